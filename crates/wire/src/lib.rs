@@ -1,0 +1,1 @@
+//! Entries, requests and answers shared by devices and nodes.
