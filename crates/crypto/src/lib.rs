@@ -1,0 +1,28 @@
+//! Lanternpost's one cipher suite, as thin typed wrappers over library primitives.
+//!
+//! | Need | Primitive | Types |
+//! |---|---|---|
+//! | Hashing, key derivation | BLAKE3 | [`Hash`], [`Secret::derive`] |
+//! | Signatures | Ed25519 under the ZIP 215 rules | [`SigningKey`], [`PublicKey`] |
+//! | Sealing to a public key | HPKE with X-Wing | [`KemPublic`], [`KemSecret`] |
+//! | Symmetric encryption | XChaCha20-Poly1305 | [`Secret`] |
+//! | Recovery | Shamir shares over GF(256), as words | [`RecoverySecret`] |
+//!
+//! Every operation takes a *context* string that names its purpose, so that bytes made for one
+//! purpose mean nothing for another. Randomness is always an argument.
+
+mod hash;
+#[doc(hidden)]
+pub mod id;
+mod kem;
+mod secret;
+mod shares;
+mod sign;
+
+pub use hash::Hash;
+pub use id::ParseIdError;
+pub use kem::{KemPublic, KemSecret, Seal};
+pub use rand::CryptoRng;
+pub use secret::Secret;
+pub use shares::{MAX_SHARES, RecoverySecret, SHARE_WORDS, ShareError};
+pub use sign::{BatchVerifier, PublicKey, Signature, SigningKey, Verifier};
