@@ -1,0 +1,148 @@
+//! What a host asks of its machines, and what it tells its driver.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{AdminError, DiskError, Job, Kv};
+
+/// A node's number: from 1, and never reused within a cluster.
+pub type NodeId = u16;
+
+/// A shard's number: from 0, below [`Config::shards`](crate::Config::shards).
+pub type ShardId = u16;
+
+/// Names one request to a host until the event that ends it. Tokens grow within a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Token(pub u64);
+
+/// One replica of one shard's state. Every replica must compute the same from the same commands.
+pub trait Machine: Sized {
+    /// What all the machines of a node are opened with.
+    type Config;
+    /// What applying a command yields.
+    type Output;
+
+    /// Opens the state that `kv` holds after `applied` commands. It must not read all of it.
+    fn open(config: &Self::Config, shard: ShardId, applied: u64, kv: &Kv) -> Self;
+
+    /// Applies a committed command. `index` counts the shard's commands from 1, without gaps.
+    ///
+    /// After a restart, the commands since the last durable flush are applied again.
+    fn apply(&mut self, index: u64, command: &Bytes, kv: &mut Kv) -> Self::Output;
+
+    /// Writes back all that is held only in memory, so that [`Machine::open`] would find it.
+    ///
+    /// Replicas flush at different moments, so a flush must not change any later result.
+    fn flush(&mut self, kv: &mut Kv);
+}
+
+/// Why a request was turned away. Nothing was proposed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// This node doesn't lead the shard, or is handing it over. Names the leader if one is known.
+    #[error("this node does not lead the shard")]
+    NotLeader(Option<NodeId>),
+    /// The leader can't hear a majority.
+    #[error("a majority of the shard's replicas is out of reach")]
+    NoMajority,
+    /// This node's disk is full, or too many of the other replicas' are.
+    #[error("a storage node's disk is full")]
+    DiskFull,
+    /// Too much is waiting for a disk or a majority. Try again shortly.
+    #[error("the shard is overloaded")]
+    Busy,
+    /// The command is longer than [`Tuning::max_command_bytes`](crate::Tuning::max_command_bytes).
+    #[error("the command is too large")]
+    TooLarge,
+}
+
+/// How a request ended that did not succeed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    /// It was not committed and never will be. Barriers only ever fail this way.
+    Never,
+    /// It may have been committed, or may yet be.
+    Unknown,
+}
+
+/// What a node knows of a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Liveness {
+    /// Each hears the other.
+    Up,
+    /// The link is open, but at least one direction has gone quiet.
+    Silent,
+    /// There is no link.
+    Down,
+}
+
+/// Something for the driver to do or to know. Events must be handled in order.
+#[derive(Debug)]
+pub enum Event<O> {
+    /// Pass `frame` to [`Host::receive`](crate::Host::receive) on node `to`, in order or not at all.
+    Send {
+        /// The peer.
+        to: NodeId,
+        /// Everything that all groups have for it.
+        frame: Bytes,
+    },
+    /// Run this on its lane, and pass the result to [`Host::job_done`](crate::Host::job_done).
+    Job(Job),
+    /// A command is on a majority's disks and was applied here. Every replica reports it.
+    Applied {
+        /// The shard.
+        shard: ShardId,
+        /// The command's index, as the machine saw it.
+        index: u64,
+        /// What the machine returned.
+        output: O,
+        /// Set on the node that proposed it, unless the token has already failed.
+        token: Option<Token>,
+    },
+    /// The local replica has applied all that was committed before the barrier was asked for.
+    Readable {
+        /// The shard.
+        shard: ShardId,
+        /// The barrier.
+        token: Token,
+    },
+    /// A proposal or barrier ended without success.
+    Failed {
+        /// The shard.
+        shard: ShardId,
+        /// The proposal or barrier.
+        token: Token,
+        /// Whether it can still take effect.
+        fate: Fate,
+    },
+    /// The shard's leader changed. A node is named only once it has applied all earlier terms.
+    Leader {
+        /// The shard.
+        shard: ShardId,
+        /// Who leads it now, if anyone within reach does.
+        leader: Option<NodeId>,
+    },
+    /// The local replica was created, replaced by a copy or dropped, with no `Applied` for the jump.
+    Reset {
+        /// The shard.
+        shard: ShardId,
+    },
+    /// A peer's liveness changed.
+    Peer {
+        /// The peer.
+        node: NodeId,
+        /// Its new state.
+        liveness: Liveness,
+    },
+    /// [`Host::map`](crate::Host::map) changed, and perhaps [`Host::peers`](crate::Host::peers).
+    MapChanged,
+    /// An operator's request ended.
+    AdminDone {
+        /// The request.
+        token: Token,
+        /// Whether the map now records it.
+        result: Result<(), AdminError>,
+    },
+    /// The disk failed in a way that can't be trusted again. The process must exit.
+    Fatal(DiskError),
+}

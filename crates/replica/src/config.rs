@@ -1,0 +1,65 @@
+//! A host's settings.
+
+use serde::{Deserialize, Serialize};
+
+use crate::NodeInfo;
+
+/// Who a node is, and the cluster that it belongs to.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// This node. If it is not among the founders, it asks them to let it join.
+    pub me: NodeInfo,
+    /// The cluster's first nodes. A cluster is founded once all of them meet with empty disks.
+    pub founders: Vec<NodeInfo>,
+    /// How many shards the cluster is founded with. It never changes.
+    pub shards: u16,
+    /// How many replicas each shard has, where there are that many nodes.
+    pub replicas: u8,
+    /// Must differ on every start of a node: it names the run, and a new disk.
+    pub seed: u64,
+    /// Timings and bounds.
+    pub tuning: Tuning,
+}
+
+/// Timings and bounds. None of them affects whether an answer is right.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tuning {
+    /// The gap between heartbeats to each peer.
+    pub heartbeat_ms: u64,
+    /// How long a peer may stay quiet before its shards fail over.
+    pub silence_ms: u64,
+    /// How long a proposal or barrier may stay open before it fails.
+    pub request_timeout_ms: u64,
+    /// How long a node may stay out of reach before its replicas are rebuilt on others.
+    pub replace_after_ms: u64,
+    /// How long applied state may stay only in memory and the log.
+    pub flush_every_ms: u64,
+    /// How many bytes of commands may be applied before a flush starts early.
+    pub flush_after_bytes: u64,
+    /// How much log a node keeps for replicas that are behind. Past it, they get a copy instead.
+    pub retain_log_bytes: u64,
+    /// How fast a node sends copies of shards.
+    pub copy_bytes_per_s: u64,
+    /// A disk with less free space than this counts as full.
+    pub reserve_bytes: u64,
+    /// The longest command.
+    pub max_command_bytes: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            heartbeat_ms: 50,
+            silence_ms: 300,
+            request_timeout_ms: 3_000,
+            replace_after_ms: 300_000,
+            flush_every_ms: 5_000,
+            flush_after_bytes: 32 << 20,
+            retain_log_bytes: 2 << 30,
+            copy_bytes_per_s: 64 << 20,
+            reserve_bytes: 16 << 20,
+            max_command_bytes: 4 << 20,
+        }
+    }
+}

@@ -1,0 +1,23 @@
+//! Many Raft groups on one node, sharing one write-ahead log and one link to each peer.
+//!
+//! [`Host`] does no writing, opens no socket and reads no clock. Its driver feeds it frames, finished
+//! [`Job`]s and the time, calls [`Host::advance`], and carries out the [`Event`]s that result. What
+//! the shards hold is up to a [`Machine`].
+
+mod api;
+mod config;
+mod disk;
+mod host;
+mod job;
+mod kv;
+mod map;
+mod status;
+
+pub use api::{Event, Fate, Liveness, Machine, NodeId, Refusal, ShardId, Token};
+pub use config::{Config, Tuning};
+pub use disk::{Disk, DiskError, MemoryDisk};
+pub use host::Host;
+pub use job::{Done, Job, Lane};
+pub use kv::{History, HistoryError, Kv};
+pub use map::{Admin, AdminError, ClusterMap, Member, NodeInfo, NodeState};
+pub use status::{Role, ShardStatus, Status};
