@@ -1,1 +1,23 @@
-//! Entries, requests and answers shared by devices and nodes.
+//! What devices and nodes say to each other.
+//!
+//! A device opens a WebSocket on TLS to any node. Each binary message is one frame: a [`Call`]
+//! going up, or a [`FromNode`] coming down. See [`encode`] for the bytes.
+
+mod answer;
+mod cluster;
+mod entry;
+mod failure;
+mod frame;
+mod ids;
+pub mod limits;
+mod members;
+mod request;
+
+pub use answer::*;
+pub use cluster::*;
+pub use entry::*;
+pub use failure::*;
+pub use frame::*;
+pub use ids::*;
+pub use members::*;
+pub use request::*;

@@ -1,0 +1,276 @@
+//! What a node says: answers to calls, and notices of its own.
+
+use bytes::Bytes;
+use lanternpost_crypto::Hash;
+use lanternpost_identity::{AccountId, DeviceId, EpochId, Fact, OwnSecrets, Proposal};
+use serde::{Deserialize, Serialize};
+
+use crate::{ChatId, Failure, MessageId, NodeAddress, NodeId, Seat, Stored, Tip};
+
+/// A frame from a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FromNode {
+    /// The one answer to a call.
+    Answer {
+        /// The call's id.
+        id: u64,
+        /// How it ended.
+        result: Result<Answer, Failure>,
+    },
+    /// Unasked.
+    Notice(Notice),
+}
+
+/// What a node tells a device unasked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Notice {
+    /// An entry was saved. The connection that sent it may get only its answer.
+    Entry(Stored),
+    /// The account's facts or proposals changed.
+    Account {
+        /// How many facts the store holds now.
+        facts: u64,
+    },
+    /// This session's key is out. It may still read its account's facts, to see why.
+    Out,
+    /// Pushes may have been missed: ask `Moved`, and for the account's facts.
+    Resync,
+    /// The node that this standby connection watches has gone silent.
+    Silent(NodeId),
+    /// This node is stopping, or has lost the rest of the cluster: use another.
+    GoAway,
+    /// The node can't go on with this connection, and closes it.
+    Closing(Failure),
+}
+
+/// A successful answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// Nothing more to say.
+    Done,
+    /// Signed in.
+    Welcome(Welcome),
+    /// The account that was looked for.
+    Account(AccountId),
+    /// A link offer.
+    Offer(Bytes),
+    /// Facts.
+    Facts(Facts),
+    /// The secrets of those asked-for epochs that the store has.
+    Secrets(Vec<(EpochId, OwnSecrets)>),
+    /// Nothing was added: a batch that brings in a holder must leave one head. These are facts
+    /// that the batch does not descend from.
+    Missed(Vec<Fact>),
+    /// Every waiting proposal.
+    Proposals(Vec<Proposal>),
+    /// The state of the account's removals.
+    Removal(Removal),
+    /// Each registered account's published epoch, in the order asked.
+    Published(Vec<(AccountId, EpochId)>),
+    /// A majority holds the entry with this id, now or from before.
+    Saved(Saved),
+    /// This copy of the entry was not added, and never will be.
+    Stale(Stale),
+    /// A conversation's present state.
+    Chat(Box<ChatState>),
+    /// Entries.
+    Page(Page),
+    /// The end of an out device's chain.
+    Proof(Box<Proof>),
+    /// Conversations that have grown.
+    Moved(Moved),
+}
+
+/// What a signed-in key may do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// Everything.
+    Member,
+    /// Read and add to its account's journal.
+    Recovery,
+    /// Read its account's facts.
+    Out,
+}
+
+/// The answer to a sign-in.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Welcome {
+    /// What the key may do.
+    pub role: Role,
+    /// False if a replica with no majority answered, so that the rest may be old.
+    pub current: bool,
+    /// This node.
+    pub node: NodeId,
+    /// The node that leads the account's shard, if known.
+    pub home: Option<NodeId>,
+    /// Rises when the cluster is restored from a backup. Cursors and positions from another era
+    /// mean nothing.
+    pub era: u64,
+    /// The version of the node list.
+    pub nodes_version: u64,
+    /// The node list, unless the device has this version.
+    pub nodes: Vec<NodeAddress>,
+    /// How many facts the account has.
+    pub facts: u64,
+    /// How many proposals wait.
+    pub proposals: u32,
+    /// Whether a removal is not yet confirmed.
+    pub removing: bool,
+}
+
+/// A run of an account's facts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Facts {
+    /// Parents first.
+    pub facts: Vec<Fact>,
+    /// What to pass as `after` next time.
+    pub next: u64,
+    /// Whether the page was full.
+    pub more: bool,
+    /// False if a replica with no majority answered.
+    pub current: bool,
+}
+
+/// How far an account's removals have come. They are confirmed once nothing is left.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Removal {
+    /// How many of the account's facts this speaks for.
+    pub facts: u64,
+    /// Whether the account needs a rotation before it has an epoch to publish.
+    pub unsettled: bool,
+    /// Conversations that have not yet barred the out devices and taken the new epoch.
+    pub untold: u32,
+    /// Cuts for a member device to append.
+    pub cuts: Vec<MissingCut>,
+}
+
+impl Removal {
+    /// Whether every removal among the first [`Removal::facts`] facts is confirmed.
+    pub fn is_confirmed(&self) -> bool {
+        !self.unsettled && self.untold == 0 && self.cuts.is_empty()
+    }
+}
+
+/// A barred device's chain that no cut ends yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MissingCut {
+    /// The conversation.
+    pub chat: ChatId,
+    /// The barred device.
+    pub device: DeviceId,
+    /// The end of its chain.
+    pub tip: Tip,
+    /// The end of the caller's own chain there, which the cut follows.
+    pub own_tip: Tip,
+    /// The caller's attempt number there.
+    pub attempt: u32,
+}
+
+/// Where an entry is stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Saved {
+    /// Its place in the log.
+    pub seq: u64,
+    /// When the store took it.
+    pub at_ms: u64,
+    /// Its `n` and hash as stored, which differ from this copy's if an earlier one was saved.
+    pub tip: Tip,
+}
+
+/// Why an entry must be written again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stale {
+    /// The end of the device's chain.
+    pub tip: Tip,
+    /// The device's attempt number.
+    pub attempt: u32,
+    /// The current generation, or 0 if there is none.
+    pub generation: u64,
+    /// The place of the current key record.
+    pub generation_seq: u64,
+    /// The first check that failed.
+    pub reason: StaleReason,
+}
+
+/// The checks on an entry that a retry can pass, in the order made.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StaleReason {
+    /// A fence has ended this attempt.
+    Attempt,
+    /// `n` and `prev` don't follow the tip.
+    Chain,
+    /// A message is not under the current generation, or a key record is not the next.
+    Generation,
+    /// A key record seats these accounts, which must be registered first.
+    Unregistered(Vec<AccountId>),
+    /// The caller is to write a key record with these seats.
+    Roster(Vec<Seat>),
+    /// Another sender has been asked to write the key record.
+    Wait {
+        /// When to try again, if the record has not been pushed by then.
+        retry_ms: u32,
+    },
+    /// A cut's device is not barred yet, or its tip is another, or it has a cut already.
+    Cut,
+}
+
+/// A conversation as one device needs to see it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChatState {
+    /// The last place that the account may read.
+    pub head: u64,
+    /// The end of the device's chain.
+    pub tip: Tip,
+    /// The device's attempt number.
+    pub attempt: u32,
+    /// The device's latest entries, oldest first, as far as the store remembers their ids.
+    pub recent: Vec<(MessageId, Saved)>,
+    /// The current key record, if the account is a member.
+    pub key: Option<Stored>,
+    /// The current members at their published epochs, if they differ from that record's roster.
+    pub reseat: Option<Vec<Seat>>,
+}
+
+/// Every entry with `after < seq <= until` that matches the filter and that the account may read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    /// The exclusive start of the range that this page covers.
+    pub after: u64,
+    /// Its inclusive end.
+    pub until: u64,
+    /// The last place that the account may read, as far as the answering replica knows.
+    pub head: u64,
+    /// In rising order.
+    pub entries: Vec<Stored>,
+}
+
+/// Shows that the entries of an out device that a reader holds lead to its cut.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proof {
+    /// The digest of each later entry of that device, in order.
+    pub digests: Vec<Hash>,
+    /// The cut, once it is written.
+    pub cut: Option<Stored>,
+}
+
+/// Conversations that have grown since a cursor.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Moved {
+    /// Each one, most recently active first.
+    pub heads: Vec<Head>,
+    /// To be kept once `heads` are. It passes no shard that was not scanned.
+    pub cursor: Bytes,
+    /// False if some shard did not answer, or there is more: ask again with the new cursor.
+    pub complete: bool,
+}
+
+/// The end of a conversation, for one account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    /// The conversation.
+    pub chat: ChatId,
+    /// The last place that the account may read.
+    pub seq: u64,
+    /// When the store took that entry.
+    pub at_ms: u64,
+}

@@ -1,0 +1,220 @@
+//! The signed entries of a conversation's log, and what travels beside them.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lanternpost_crypto::{Hash, Seal, Signature, SigningKey};
+use lanternpost_identity::{AccountId, DeviceId, EpochId};
+use serde::{Deserialize, Serialize};
+
+use crate::{ChatId, MessageId, account_prefix, to_bytes};
+
+/// The version of [`Entry`] that this build writes.
+pub const ENTRY_VERSION: u8 = 1;
+/// The signing context of an entry's hash.
+pub const ENTRY_CONTEXT: &str = "lanternpost 1 entry signature";
+
+/// One link of a device's hash chain in one conversation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// See [`ENTRY_VERSION`].
+    pub version: u8,
+    /// The conversation.
+    pub chat: ChatId,
+    /// The author's account.
+    pub account: AccountId,
+    /// The author.
+    pub device: DeviceId,
+    /// An epoch of `account` at which the author is a member.
+    pub epoch: EpochId,
+    /// The position in the author's chain here, from 1.
+    pub n: u64,
+    /// The hash of entry `n - 1`, or zeros.
+    pub prev: Hash,
+    /// The id under which the author retries.
+    pub id: MessageId,
+    /// What the entry says.
+    pub body: Body,
+    /// The author's signature on [`Entry::hash`].
+    pub signature: Signature,
+}
+
+/// What an entry says.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Body {
+    /// Content, encrypted under a ratchet key.
+    Message {
+        /// The generation of the channel key.
+        generation: u64,
+        /// Nonce, ciphertext and tag.
+        ciphertext: Bytes,
+    },
+    /// A new generation, with any change of members.
+    Key(Box<KeyRecord>),
+    /// The author's account leaves the group.
+    Leave,
+    /// The last entry here of an out device of the author's account.
+    Cut {
+        /// The out device.
+        device: DeviceId,
+        /// The end of its chain.
+        tip: Tip,
+    },
+    /// The author's account can't open a generation.
+    KeyRequest {
+        /// The generation.
+        generation: u64,
+        /// The account's published epoch, to which the answer is sealed.
+        epoch: EpochId,
+    },
+    /// Answers a key request. The seal travels beside the entry.
+    KeyRepair {
+        /// The generation.
+        generation: u64,
+        /// The account that asked.
+        account: AccountId,
+        /// The epoch that the key is sealed to.
+        epoch: EpochId,
+    },
+}
+
+/// Starts a generation of a conversation's channel key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyRecord {
+    /// From 1, with no gaps.
+    pub generation: u64,
+    /// What the conversation's id is derived from.
+    pub origin: Origin,
+    /// Every member after this record, longest-standing first.
+    pub roster: Vec<Seat>,
+    /// Accounts that join. In generation 1, all of them.
+    pub added: Vec<AccountId>,
+    /// Accounts that an admin removes.
+    pub removed: Vec<AccountId>,
+    /// A one-way digest of the channel key.
+    pub commitment: Hash,
+    /// The previous generation's key under this one. Absent when someone joins.
+    pub previous: Option<Bytes>,
+    /// The title and the like, under this generation's key.
+    pub info: Bytes,
+}
+
+/// What kind of conversation this is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Origin {
+    /// Two accounts, or one with itself. Its members never change.
+    Direct,
+    /// A group.
+    Group {
+        /// Its first admin.
+        creator: AccountId,
+        /// Chosen by the creator.
+        nonce: [u8; 16],
+    },
+}
+
+/// One account's place in a roster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seat {
+    /// The account.
+    pub account: AccountId,
+    /// The epoch that the key is sealed to.
+    pub epoch: EpochId,
+    /// Whether it may add and remove members.
+    pub admin: bool,
+}
+
+/// The end of a device's chain. The default is that of a device that has written nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tip {
+    /// The last entry's `n`.
+    pub n: u64,
+    /// The last entry's hash.
+    pub hash: Hash,
+}
+
+/// A place in a conversation's log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    /// The conversation.
+    pub chat: ChatId,
+    /// From 1, with no gaps.
+    pub seq: u64,
+}
+
+/// An earlier entry of the same device elsewhere, to be shown before this one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hint {
+    /// The earlier entry.
+    pub target: Position,
+    /// Who is told, besides the author's own account.
+    pub audience: Audience,
+}
+
+/// The members of this conversation who are also in a hint's.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Audience {
+    /// All of them.
+    Everyone,
+    /// These, by [`account_prefix`].
+    Only(Vec<[u8; 8]>),
+}
+
+/// An entry as one reader gets it from the store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stored {
+    /// Its place in the log.
+    pub seq: u64,
+    /// The place of the same device's previous entry, or 0. If the reader's account was not a
+    /// member there, this entry starts that device's chain for the reader.
+    pub prev_seq: u64,
+    /// When the store took it, in Unix time. For display only.
+    pub at_ms: u64,
+    /// The entry.
+    pub entry: Arc<Entry>,
+    /// The hints meant for the reader.
+    pub hints: Vec<Position>,
+    /// The seal meant for the reader's account, beside a key record or a repair.
+    pub seal: Option<Seal>,
+}
+
+impl Entry {
+    /// Covers everything but `prev` and the signature, so that a chain can be proved to someone
+    /// who may not read its entries.
+    pub fn digest(&self) -> Hash {
+        let Self { version, chat, account, device, epoch, n, id, body, .. } = self;
+        let fields = to_bytes(&(version, chat, account, device, epoch, n, id, body));
+        Hash::of("lanternpost 1 entry digest", &[&fields])
+    }
+
+    /// What is signed, and what the next entry names as `prev`.
+    pub fn hash(&self) -> Hash {
+        chain_hash(&self.prev, &self.digest())
+    }
+
+    /// Replaces the signature with one by `key`, and returns the chain's new end.
+    pub fn sign(&mut self, key: &SigningKey) -> Tip {
+        let hash = self.hash();
+        self.signature = key.sign(ENTRY_CONTEXT, &hash.0);
+        Tip { n: self.n, hash }
+    }
+
+    /// Whether the named device signed `hash`, which must be [`Entry::hash`].
+    pub fn is_signed(&self, hash: &Hash) -> bool {
+        self.device.key().verify(ENTRY_CONTEXT, &hash.0, &self.signature)
+    }
+}
+
+/// The hash of the entry with `digest` that follows `prev`.
+pub fn chain_hash(prev: &Hash, digest: &Hash) -> Hash {
+    Hash::of("lanternpost 1 entry hash", &[&prev.0, &digest.0])
+}
+
+/// The hints beside an entry of `author` that `reader` is told.
+pub fn hints_for(hints: &[Hint], author: &AccountId, reader: &AccountId) -> Vec<Position> {
+    let told = |hint: &&Hint| match &hint.audience {
+        Audience::Everyone => true,
+        Audience::Only(prefixes) => author == reader || prefixes.contains(&account_prefix(reader)),
+    };
+    hints.iter().filter(told).map(|hint| hint.target).collect()
+}

@@ -1,0 +1,35 @@
+//! Sizes past which a node refuses. Devices check them too, to refuse without a round trip.
+
+/// The longest text of one message.
+pub const MAX_TEXT_BYTES: usize = 64 * 1024;
+/// The longest ciphertext: the text, its content envelope, the nonce and the tag.
+pub const MAX_CIPHERTEXT_BYTES: usize = MAX_TEXT_BYTES + 1024;
+/// The longest encrypted description of a conversation, or link to its previous key.
+pub const MAX_INFO_BYTES: usize = 2048;
+/// The most accounts in a group.
+pub const MAX_GROUP_ACCOUNTS: usize = 1000;
+/// The most hints beside one entry.
+pub const MAX_HINTS: usize = 64;
+/// The largest frame. A key record for the largest group takes about 1.3 MB.
+pub const MAX_FRAME_BYTES: usize = 4 << 20;
+/// A node stops adding entries or facts to an answer once it has this many bytes.
+pub const PAGE_BYTES: usize = 512 * 1024;
+/// The most entries in a page.
+pub const PAGE_ENTRIES: u32 = 4096;
+/// The most unsaved entries that a device may have in flight in one conversation. The store
+/// remembers this many message ids for each device there.
+pub const PIPELINE_WINDOW: usize = 256;
+/// The most unanswered calls on one connection.
+pub const MAX_CALLS_IN_FLIGHT: usize = 1024;
+/// A call whose id is this far below the connection's highest is dropped like a duplicate.
+pub const CALL_ID_WINDOW: u64 = 4096;
+/// The most facts in one submission.
+pub const MAX_SUBMITTED_FACTS: usize = 64;
+/// The most epochs in one request for secrets.
+pub const MAX_SECRETS_ASKED: usize = 512;
+/// The most proposals of one author that wait at an account. A further one replaces its oldest.
+pub const MAX_PROPOSALS: usize = 16;
+/// The largest link offer.
+pub const MAX_OFFER_BYTES: usize = 8 * 1024;
+/// How long a link offer is kept.
+pub const OFFER_LIFETIME_MS: u64 = 24 * 60 * 60 * 1000;
