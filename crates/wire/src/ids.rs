@@ -19,7 +19,7 @@ id_type! {
 }
 
 /// A node of the cluster.
-pub type NodeId = u32;
+pub type NodeId = u16;
 
 impl ChatId {
     /// The conversation of two accounts, or of one account with itself.
