@@ -1,0 +1,19 @@
+//! One shard's accounts and conversations, as a deterministic state machine.
+//!
+//! A gateway proposes a [`Command`] to the shard that it is [`Placed`] in, and every replica's
+//! [`Shard`] applies it to the same effect. A [`Query`] is answered by one replica. Shards never
+//! call each other: what an account's shard owes its conversations waits in an outbox
+//! ([`Shard::pending`]) for a gateway to carry.
+
+mod command;
+mod outcome;
+mod placement;
+mod shard;
+
+pub use command::{Caller, Command, Query};
+pub use outcome::{
+    AccountChange, Applied, Change, Outcome, Progress, ReadJob, Reply, SavedEntry, Session,
+    Standing, Telling, Work,
+};
+pub use placement::{Claim, Placed};
+pub use shard::{Config, Shard};

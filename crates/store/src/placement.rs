@@ -1,0 +1,71 @@
+//! Which shard holds what. Changing any of this would lose every stored key.
+
+use lanternpost_crypto::{Hash, PublicKey};
+use lanternpost_identity::AccountId;
+use lanternpost_replica::ShardId;
+use lanternpost_wire::{ChatId, OfferId};
+
+/// Something that lives in one shard.
+pub trait Placed {
+    /// Its shard, in a cluster of `shards`.
+    fn shard(&self, shards: u16) -> ShardId;
+}
+
+/// Ids are digests already, so their first bytes spread evenly.
+fn spread(id: &[u8], shards: u16) -> ShardId {
+    let lead = u32::from_be_bytes(std::array::from_fn(|i| id[i]));
+    ((u64::from(lead) * u64::from(shards)) >> 32) as ShardId
+}
+
+impl Placed for AccountId {
+    fn shard(&self, shards: u16) -> ShardId {
+        spread(&self.0, shards)
+    }
+}
+
+impl Placed for ChatId {
+    fn shard(&self, shards: u16) -> ShardId {
+        spread(&self.0, shards)
+    }
+}
+
+impl Placed for OfferId {
+    fn shard(&self, shards: u16) -> ShardId {
+        spread(&self.0, shards)
+    }
+}
+
+impl Placed for Hash {
+    fn shard(&self, shards: u16) -> ShardId {
+        spread(&self.0, shards)
+    }
+}
+
+/// Something that belongs to the first account to ask for it.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum Claim {
+    /// An account's name, in any letter case.
+    Name(String),
+    /// The signing key of a recovery key.
+    Recovery(PublicKey),
+    /// An invitation, by a digest that is the same however it was typed.
+    Invitation(Hash),
+}
+
+impl Claim {
+    pub(crate) fn digest(&self) -> Hash {
+        match self {
+            Self::Name(name) => {
+                Hash::of("lanternpost 1 name claim", &[name.trim().to_lowercase().as_bytes()])
+            }
+            Self::Recovery(key) => Hash::of("lanternpost 1 recovery claim", &[&key.0]),
+            Self::Invitation(id) => Hash::of("lanternpost 1 invitation claim", &[&id.0]),
+        }
+    }
+}
+
+impl Placed for Claim {
+    fn shard(&self, shards: u16) -> ShardId {
+        self.digest().shard(shards)
+    }
+}
