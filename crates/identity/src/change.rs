@@ -1,0 +1,128 @@
+//! What a fact can say.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountId, DeviceId, Enrolment, Invalid};
+
+/// A device can be added only while the account has fewer members than this.
+pub const MAX_MEMBERS: usize = 12;
+/// The longest account name.
+pub const MAX_NAME_BYTES: usize = 128;
+
+/// How many members must sign a change. Each number is capped at one less than the number of
+/// members, so that one lost device never blocks the account (J1).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Policy {
+    /// To add a device or change the policy.
+    pub grant: u8,
+    /// To remove devices.
+    pub revoke: u8,
+}
+
+impl Default for Policy {
+    fn default() -> Self {
+        Self { grant: 2, revoke: 1 }
+    }
+}
+
+impl Policy {
+    /// Checks that `1 <= revoke <= grant <= MAX_MEMBERS`.
+    pub fn check(self) -> Result<(), Invalid> {
+        let sound =
+            (1..=self.grant).contains(&self.revoke) && usize::from(self.grant) <= MAX_MEMBERS;
+        sound.then_some(()).ok_or(Invalid::BadPolicy)
+    }
+}
+
+/// One change to an account.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// The first fact. The account has no id yet, so both consents name the first device instead.
+    Created {
+        /// The account's name.
+        name: String,
+        /// The first device.
+        device: Enrolment,
+        /// The first policy.
+        policy: Policy,
+        /// The first recovery key.
+        recovery: Enrolment,
+    },
+    /// A device joins.
+    DeviceAdded(Enrolment),
+    /// Devices are out for good. In ascending order: see [`Change::remove`].
+    DevicesRemoved(Vec<DeviceId>),
+    /// A new policy, and perhaps a new recovery key.
+    PolicyChanged {
+        /// The new thresholds.
+        policy: Policy,
+        /// Replaces the recovery key, which must then be the author.
+        recovery: Option<Enrolment>,
+    },
+    /// Nothing but a new epoch.
+    EpochRotated,
+}
+
+impl Change {
+    /// The removal of `devices`, given in any order.
+    pub fn remove(devices: impl IntoIterator<Item = DeviceId>) -> Self {
+        let devices: std::collections::BTreeSet<_> = devices.into_iter().collect();
+        Self::DevicesRemoved(devices.into_iter().collect())
+    }
+
+    /// The device that this change brings in.
+    pub fn device(&self) -> Option<&Enrolment> {
+        match self {
+            Self::Created { device, .. } | Self::DeviceAdded(device) => Some(device),
+            _ => None,
+        }
+    }
+
+    /// The recovery key that this change brings in.
+    pub fn recovery(&self) -> Option<&Enrolment> {
+        match self {
+            Self::Created { recovery, .. } => Some(recovery),
+            Self::PolicyChanged { recovery, .. } => recovery.as_ref(),
+            _ => None,
+        }
+    }
+
+    /// The policy that this change sets.
+    pub fn policy(&self) -> Option<Policy> {
+        match self {
+            Self::Created { policy, .. } | Self::PolicyChanged { policy, .. } => Some(*policy),
+            _ => None,
+        }
+    }
+
+    /// The devices that this change removes.
+    pub fn removed(&self) -> &[DeviceId] {
+        match self {
+            Self::DevicesRemoved(devices) => devices,
+            _ => &[],
+        }
+    }
+
+    pub(crate) fn enrolments(&self) -> impl Iterator<Item = &Enrolment> {
+        self.device().into_iter().chain(self.recovery())
+    }
+
+    /// Everything that can be checked without the account's other facts.
+    pub(crate) fn check(&self, mut account: AccountId) -> Result<(), Invalid> {
+        let well_formed = match self {
+            Self::Created { name, device, recovery, .. } => {
+                account = AccountId(device.id.0);
+                (1..=MAX_NAME_BYTES).contains(&name.len()) && device.id != recovery.id
+            }
+            Self::DevicesRemoved(devices) => {
+                !devices.is_empty() && crate::ascending(devices, |id| *id)
+            }
+            _ => true,
+        };
+        if !well_formed {
+            return Err(Invalid::Malformed);
+        }
+        self.policy().map_or(Ok(()), Policy::check)?;
+        self.enrolments().try_for_each(|enrolment| enrolment.check(account))
+    }
+}

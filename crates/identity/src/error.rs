@@ -1,0 +1,64 @@
+//! What can go wrong, grouped by whose fault it is.
+
+use serde::{Deserialize, Serialize};
+
+use crate::MAX_MEMBERS;
+
+/// Why a fact or proposal is not acceptable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "each message documents its variant")]
+pub enum Invalid {
+    #[error("the change is malformed")]
+    Malformed,
+    #[error("the change belongs to another account")]
+    WrongAccount,
+    #[error("the change was made by a newer version of Lanternpost; upgrade")]
+    UnknownVersion,
+    #[error("the change builds on facts that are not here yet; sync and try again")]
+    MissingParent,
+    #[error("a signature on the change is wrong")]
+    BadSignature,
+    #[error("a key is not fit for use")]
+    WeakKey,
+    #[error("a policy needs 1 <= revoke <= grant <= {MAX_MEMBERS}")]
+    BadPolicy,
+    #[error("a signer is not a device of this account")]
+    NotAHolder,
+    #[error("the change has {have} of the {need} signatures it needs")]
+    BelowThreshold { have: u8, need: u8 },
+    #[error("only the recovery key can replace the recovery key")]
+    NeedsRecoveryKey,
+    #[error("the account already has {MAX_MEMBERS} devices; remove one first")]
+    Full,
+    #[error("this key has joined the account before; link the device again with new keys")]
+    KeyReused,
+    #[error("a device to be removed is not a member")]
+    NotAMember,
+    #[error("a device that approved the change has since been removed; propose it again")]
+    Void,
+    #[error("the seals, links or note do not match the change, or are too large")]
+    BadSecrets,
+}
+
+/// Why the store did not admit a batch of facts. None of the batch was admitted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// A fact is invalid on its own past (J2), and always will be.
+    #[error(transparent)]
+    Invalid(Invalid),
+    /// A fact was valid when proposed, but today's account does not allow it (S1).
+    #[error("the account has changed: {0}")]
+    Outdated(Invalid),
+    /// The batch must leave one head (S2). Fetch what was missed, and resubmit it followed by
+    /// [`Keyring::merge_after`](crate::Keyring::merge_after).
+    #[error("the account has changes that this device has not seen; sync and try again")]
+    Behind,
+    /// A self-removal below the threshold must be on today's heads (S1). Sync and sign a new one.
+    #[error("a device can remove itself only when it is up to date; sync and try again")]
+    StaleSelfRemoval,
+}
+
+/// What the [`Kv`](crate::Kv) holds for an account is damaged, or is from a newer version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the stored journal is damaged, or was written by a newer version")]
+pub struct Corrupt;

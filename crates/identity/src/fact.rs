@@ -1,0 +1,205 @@
+//! The public part of a fact, and its one encoding.
+
+use std::sync::{Arc, OnceLock};
+
+use lanternpost_crypto::{Hash, KemPublic, Signature};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_bytes::{ByteBuf, Bytes};
+
+use crate::{Attestation, Change, DeviceId, HolderKeys, Invalid, ProposalId, proposal};
+
+/// The version of the facts that this build writes and understands.
+pub const FACT_VERSION: u8 = 1;
+const AUTHORSHIP: &str = "lanternpost fact author";
+
+lanternpost_crypto::id_type! {
+    /// The hash of an account's first fact. It never changes, and is the account's safety number.
+    pub struct AccountId([u8; 32]);
+}
+
+lanternpost_crypto::id_type! {
+    /// The hash of all of a fact but its author's signature.
+    pub struct FactId([u8; 32]);
+}
+
+/// Every fact opens an epoch, which has that fact's id.
+pub type EpochId = FactId;
+
+/// The start of a fact, which is the same in every version. So a device can tell that a fact it
+/// can't read really came from one of the account's holders.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Header {
+    pub version: u8,
+    /// Zeros in the first fact.
+    pub account: AccountId,
+    pub parents: Vec<FactId>,
+    pub author: DeviceId,
+}
+
+/// The rest of a fact of [`FACT_VERSION`].
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Body {
+    pub change: Change,
+    /// The signers other than the author.
+    pub attestations: Vec<Attestation>,
+    pub epoch_key: KemPublic,
+    pub secrets: Hash,
+}
+
+/// A signed change to an account, without the seals, links and note. Clones share their bytes.
+///
+/// Decoding accepts only the canonical encoding, and checks no signature: a
+/// [`Journal`](crate::Journal) does that.
+#[derive(Clone)]
+pub struct Fact(Arc<Parsed>);
+
+struct Parsed {
+    bytes: Vec<u8>,
+    signature: Signature,
+    id: FactId,
+    header: Header,
+    body: Option<Body>,
+    verdict: OnceLock<Result<(), Invalid>>,
+}
+
+impl Fact {
+    /// Its id, which is also the id of the epoch that it opens.
+    pub fn id(&self) -> FactId {
+        self.0.id
+    }
+
+    /// The account that it belongs to.
+    pub fn account(&self) -> AccountId {
+        if self.parents().is_empty() { AccountId(self.id().0) } else { self.0.header.account }
+    }
+
+    /// The heads that its proposer held.
+    pub fn parents(&self) -> &[FactId] {
+        &self.0.header.parents
+    }
+
+    /// The signer who completed it and drew its epoch secret.
+    pub fn author(&self) -> DeviceId {
+        self.0.header.author
+    }
+
+    /// Its format version.
+    pub fn version(&self) -> u8 {
+        self.0.header.version
+    }
+
+    /// What it says. `None` for a fact of an unknown version.
+    pub fn change(&self) -> Option<&Change> {
+        self.body().map(|body| &body.change)
+    }
+
+    /// The account's name, if this is its first fact.
+    pub fn name(&self) -> Option<&str> {
+        match self.change()? {
+            Change::Created { name, .. } => Some(name),
+            _ => None,
+        }
+    }
+
+    /// The proposal that it completes.
+    pub fn proposal_id(&self) -> Option<ProposalId> {
+        Some(ProposalId::of(self.0.header.account, self.parents(), self.change()?))
+    }
+
+    /// The public key of its epoch.
+    pub fn epoch_key(&self) -> Option<&KemPublic> {
+        self.body().map(|body| &body.epoch_key)
+    }
+
+    /// The author, then the other signers.
+    pub fn signers(&self) -> impl Iterator<Item = DeviceId> {
+        let others = self.body().into_iter().flat_map(|body| &body.attestations);
+        [self.author()].into_iter().chain(others.map(|attestation| attestation.signer))
+    }
+
+    /// The bytes that its id covers.
+    pub fn bytes(&self) -> &[u8] {
+        &self.0.bytes
+    }
+
+    /// Checks its form and every signature. The verdict is remembered, so calling this on another
+    /// thread first takes the work off the journal's.
+    pub fn check(&self) -> Result<(), Invalid> {
+        *self.0.verdict.get_or_init(|| {
+            let Parsed { header, id, signature, .. } = &*self.0;
+            if !header.author.key().verify(AUTHORSHIP, &id.0, signature) {
+                return Err(Invalid::BadSignature);
+            }
+            let Body { change, attestations, .. } = self.body().ok_or(Invalid::UnknownVersion)?;
+            let well_formed = match change {
+                Change::Created { device, .. } => {
+                    header.account == AccountId::default()
+                        && header.author == device.id
+                        && attestations.is_empty()
+                }
+                _ => attestations.iter().all(|attestation| attestation.signer != header.author),
+            };
+            if !well_formed {
+                return Err(Invalid::Malformed);
+            }
+            proposal::check(header.account, &header.parents, change, attestations)
+        })
+    }
+
+    /// Signs `bytes` as they are, valid or not. It is for tests and other implementations' vectors;
+    /// devices use [`Keyring::author`](crate::Keyring::author).
+    pub fn sign_bytes(bytes: Vec<u8>, keys: &HolderKeys) -> Result<Self, Invalid> {
+        let signature = keys.signing().sign(AUTHORSHIP, &id_of(&bytes).0);
+        Self::parse(bytes, signature)
+    }
+
+    pub(crate) fn body(&self) -> Option<&Body> {
+        self.0.body.as_ref()
+    }
+
+    fn parse(bytes: Vec<u8>, signature: Signature) -> Result<Self, Invalid> {
+        let (header, rest) =
+            postcard::take_from_bytes::<Header>(&bytes).map_err(|_| Invalid::Malformed)?;
+        let body = match header.version {
+            0 => return Err(Invalid::Malformed),
+            FACT_VERSION => Some(postcard::from_bytes(rest).map_err(|_| Invalid::Malformed)?),
+            _ => None,
+        };
+        if body.as_ref().is_some_and(|body: &Body| crate::encode(&(&header, body)) != bytes) {
+            return Err(Invalid::Malformed);
+        }
+        let id = id_of(&bytes);
+        Ok(Self(Arc::new(Parsed { bytes, signature, id, header, body, verdict: OnceLock::new() })))
+    }
+}
+
+fn id_of(bytes: &[u8]) -> FactId {
+    FactId(Hash::of("lanternpost fact", &[bytes]).0)
+}
+
+impl Serialize for Fact {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (Bytes::new(&self.0.bytes), self.0.signature).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Fact {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (bytes, signature) = <(ByteBuf, Signature)>::deserialize(deserializer)?;
+        Self::parse(bytes.into_vec(), signature).map_err(serde::de::Error::custom)
+    }
+}
+
+impl PartialEq for Fact {
+    fn eq(&self, other: &Self) -> bool {
+        (self.0.id, self.0.signature) == (other.0.id, other.0.signature)
+    }
+}
+
+impl Eq for Fact {}
+
+impl std::fmt::Debug for Fact {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_tuple("Fact").field(&self.0.id).field(&self.0.header).field(&self.change()).finish()
+    }
+}

@@ -1,0 +1,200 @@
+//! The store's side: which facts get in (S1, S2), and who is given which (S3).
+
+use std::collections::BTreeMap;
+
+use super::judge::capped;
+use super::view::Role;
+use super::{Journal, Summary};
+use crate::kv::Table;
+use crate::sabotage::{Rule, broken};
+use crate::{
+    Change, DeviceId, EpochId, Fact, FactId, FactSecrets, FullFact, Invalid, Kv, OwnSecrets,
+    Refusal,
+};
+
+/// Past this many heads, a batch that adds another must put a holder out. So a thief can't grow
+/// the next merge without bound, and a removal is never blocked.
+pub const MAX_HEADS: usize = 64;
+
+/// What [`Journal::admit`] changed.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Admitted {
+    /// The facts that were new. Empty if the batch was a repeat.
+    pub added: Vec<FactId>,
+    /// The devices that became members.
+    pub joined: Vec<DeviceId>,
+    /// The members that went out, removed or void.
+    pub out: Vec<DeviceId>,
+    /// The new [`Journal::published_epoch`], if it moved.
+    pub published: Option<EpochId>,
+}
+
+/// Who is asking for an account's facts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Audience {
+    /// The account's own keys, in or out, get every fact.
+    Own,
+    /// Others get the facts up to the last settled state, under which they can still send (S3).
+    Contact,
+}
+
+impl Journal {
+    /// Admits all of `batch` (parents first) and saves it, or admits none. Facts already in the set
+    /// are skipped, so a repeated batch succeeds. A batch that starts with the account's first
+    /// fact creates it.
+    pub fn admit(
+        &mut self,
+        kv: &mut (impl Kv + ?Sized),
+        batch: &[FullFact],
+    ) -> Result<Admitted, Refusal> {
+        let (len, summary, members) = (self.len(), self.summary.clone(), self.members());
+        let new = self.try_admit(batch).inspect_err(|_| self.roll_back(len, &summary))?;
+        if new.is_empty() {
+            return Ok(Admitted::default());
+        }
+        if let Some(sending) = self.sending() {
+            let rotated = new.iter().any(|full| full.fact.change() == Some(&Change::EpochRotated));
+            if rotated || !self.is_safe(self.summary.published) {
+                self.summary.published = sending;
+            }
+            self.summary.settled_len = self.end();
+        }
+        for FullFact { fact, secrets } in &new {
+            Table::Fact.put(kv, self.account, &fact.id().0, fact);
+            Table::Secrets.put(kv, self.account, &fact.id().0, secrets);
+        }
+        self.save(kv, len);
+        Ok(Admitted {
+            added: new.iter().map(|full| full.fact.id()).collect(),
+            joined: self.members().into_iter().filter(|id| !members.contains(id)).collect(),
+            out: members.into_iter().filter(|id| !self.is_member(*id)).collect(),
+            published: self
+                .published_epoch()
+                .filter(|_| len == 0 || self.summary.published != summary.published),
+        })
+    }
+
+    /// The epoch that conversations should seal to (S3). It moves to the sending epoch after a
+    /// removal or a rotation, and stays put for an add or while the account is unsettled. Only a
+    /// journal fed by [`admit`](Self::admit) tracks it.
+    pub fn published_epoch(&self) -> Option<EpochId> {
+        self.records.get(self.summary.published as usize).map(|record| record.id)
+    }
+
+    /// The ids of the facts that someone whose heads are `have` lacks, parents first. To page, send
+    /// a prefix: the asker's heads then move on.
+    pub fn facts_since(&self, have: &[FactId], audience: Audience) -> Vec<FactId> {
+        let end = if audience == Audience::Own { self.end() } else { self.summary.settled_len };
+        // Walk back from both sets of heads, marking what the asker has, until all of it is theirs.
+        let mut frontier: BTreeMap<_, _> =
+            self.summary.heads.iter().map(|head| (*head, false)).collect();
+        frontier.extend(have.iter().filter_map(|id| Some((self.position(*id)?, true))));
+        let mut lacking = Vec::new();
+        while frontier.values().any(|had| !had)
+            && let Some((at, had)) = frontier.pop_last()
+        {
+            if !had && at < end {
+                lacking.push(self.id_at(at));
+            }
+            self.parents_at(at)
+                .iter()
+                .for_each(|parent| *frontier.entry(*parent).or_default() |= had);
+        }
+        lacking.reverse();
+        lacking
+    }
+
+    /// What `holder` needs of an admitted fact's seals, links and note.
+    pub fn own_secrets(
+        &self,
+        kv: &(impl Kv + ?Sized),
+        id: FactId,
+        holder: DeviceId,
+    ) -> Option<OwnSecrets> {
+        Table::Secrets
+            .get::<FactSecrets>(kv, self.account, &id.0)
+            .map(|secrets| secrets.for_holder(holder))
+    }
+
+    fn try_admit<'a>(&mut self, batch: &'a [FullFact]) -> Result<Vec<&'a FullFact>, Refusal> {
+        let (holders, heads) = (self.holders(), self.summary.heads.len());
+        let mut new = Vec::new();
+        for full in batch {
+            if !self.contains(full.fact.id()) {
+                self.admit_one(full)?;
+                new.push(full);
+            }
+        }
+        let changes = || new.iter().filter_map(|full| full.fact.change());
+        let brings_in =
+            changes().any(|change| change.enrolments().next().is_some()) && !broken(Rule::S2);
+        let puts_out = holders.iter().any(|id| !self.is_holder(*id));
+        let most_heads = match (brings_in, puts_out) {
+            (true, _) => 1,
+            (false, true) => usize::MAX,
+            (false, false) => heads.max(MAX_HEADS),
+        };
+        if self.summary.heads.len() > most_heads { Err(Refusal::Behind) } else { Ok(new) }
+    }
+
+    fn admit_one(&mut self, FullFact { fact, secrets }: &FullFact) -> Result<(), Refusal> {
+        let record = self.judge(fact).map_err(Refusal::Invalid)?;
+        let body = fact.body().ok_or(Refusal::Invalid(Invalid::UnknownVersion))?;
+        if !self.is_empty() {
+            self.check_today(fact, &body.change)?;
+        }
+        let (at, view) = (self.end(), record.view.clone());
+        self.push(record, fact);
+        self.refresh();
+        let sealed_to = secrets.seals.iter().map(|(id, _)| *id);
+        if !secrets.within_limits()
+            || secrets.hash() != body.secrets
+            || !sealed_to.eq(view.holders.iter().map(|seat| self.key(*seat)))
+        {
+            return Err(Refusal::Invalid(Invalid::BadSecrets));
+        }
+        // A grant that would be void from the start is refused, so that its author is told.
+        if let Some(effect) =
+            self.record(at).effect.as_ref().filter(|_| body.change.removed().is_empty())
+        {
+            let sound = fact.signers().filter(|id| self.is_holder(*id)).count();
+            let void = match body.change.enrolments().next() {
+                Some(new) => !self.is_holder(new.id),
+                None => sound < effect.need.into(),
+            };
+            if void {
+                return Err(Refusal::Outdated(Invalid::Void));
+            }
+        }
+        Ok(())
+    }
+
+    /// S1: J1 once more, against today's holders and keys.
+    fn check_today(&self, fact: &Fact, change: &Change) -> Result<(), Refusal> {
+        let today = &self.summary.today;
+        if !self.is_holder(fact.author()) {
+            return Err(Refusal::Outdated(Invalid::NotAHolder));
+        }
+        let signers =
+            self.seats_today(&fact.signers().collect::<Vec<_>>()).map_err(Refusal::Outdated)?;
+        self.check_new_today(change).map_err(Refusal::Outdated)?;
+        self.meets_threshold(today, change, &signers).map_err(Refusal::Outdated)?;
+        let below_revoke = signers[0].role == Role::Device
+            && signers.len() < capped(today, today.policy.revoke).into();
+        if below_revoke && !change.removed().is_empty() && fact.parents() != self.heads() {
+            return Err(Refusal::StaleSelfRemoval);
+        }
+        Ok(())
+    }
+
+    fn roll_back(&mut self, len: usize, summary: &Summary) {
+        for record in self.records.drain(len..) {
+            self.positions.remove(&record.id);
+            // S1 admits only keys that never joined before, so these had no other grant.
+            for (_, grant) in record.effect.iter().flat_map(|effect| effect.grants(0)) {
+                self.grants.remove(&grant.key);
+            }
+        }
+        self.summary = summary.clone();
+    }
+}

@@ -1,0 +1,213 @@
+//! Whether a change is allowed in a given state (J1, J2).
+
+use std::sync::Arc;
+
+use super::view::{Effect, Role, Seat, View};
+use super::{Journal, Position, Record};
+use crate::{Change, DeviceId, Fact, FactId, Invalid, MAX_MEMBERS, Proposal};
+
+impl Journal {
+    /// How many more members must sign `proposal` before the store would admit it, if `also`
+    /// signs too. At zero, `also` can [`author`](crate::Keyring::author) it. An error means that
+    /// it can't succeed on the facts held.
+    pub fn signatures_missing(
+        &self,
+        proposal: &Proposal,
+        also: Option<DeviceId>,
+    ) -> Result<u8, Invalid> {
+        if proposal.account != self.account {
+            return Err(Invalid::WrongAccount);
+        }
+        proposal.check()?;
+        let (change, today) = (&proposal.change, &self.summary.today);
+        let past = self.view_of(&self.positions_of(&proposal.parents)?);
+        let signers: Vec<_> =
+            also.into_iter().chain(proposal.signers().filter(|id| Some(*id) != also)).collect();
+        let then = self.seats(&past, &signers)?;
+        self.check_targets(&past, change)?;
+        let need_then = self.need(&past, change, &then)?;
+        let now = self.seats_today(&signers)?;
+        self.check_new_today(change)?;
+        let need_now = self.need(today, change, &now)?;
+        // A removal stands whatever becomes of its signers. A grant counts only sound ones.
+        let have_then = if change.removed().is_empty() { now.len() } else { then.len() };
+        Ok(need_then.saturating_sub(have_then as u8).max(need_now.saturating_sub(now.len() as u8)))
+    }
+
+    /// The members that `removal` does not name but would put out, because a device that it names
+    /// approved them after it was proposed (J4).
+    pub fn would_void(&self, removal: &Proposal) -> Vec<DeviceId> {
+        let Ok(parents) = self.positions_of(&removal.parents) else { return Vec::new() };
+        let (past, targets) = (self.view_of(&parents), removal.change.removed());
+        let revokes: Vec<_> = targets.iter().filter_map(|id| self.seat_in(&past, *id)).collect();
+        let Some(&author) = revokes.first() else { return Vec::new() };
+        let effect = Effect { after: past.tips.clone(), revokes, ..Effect::default() };
+        let mut trial = self.clone();
+        trial.summary.heads.push(self.end());
+        trial.records.push(self.next_record(
+            FactId::default(),
+            parents,
+            author,
+            past,
+            Some(effect),
+        ));
+        trial.refresh();
+        self.members()
+            .into_iter()
+            .filter(|id| !trial.is_member(*id) && !targets.contains(id))
+            .collect()
+    }
+
+    /// J2: judges `fact` on its own past, and returns the record that it would get.
+    pub(super) fn judge(&self, fact: &Fact) -> Result<Record, Invalid> {
+        if fact.account() != self.account {
+            return Err(Invalid::WrongAccount);
+        }
+        fact.check()
+            .or_else(|error| if error == Invalid::UnknownVersion { Ok(()) } else { Err(error) })?;
+        let parents = self.positions_of(fact.parents())?;
+        let signers: Vec<_> = fact.signers().collect();
+        let Some(change) = fact.change() else {
+            if !parents.is_empty() {
+                self.seats(&self.view_of(&parents), &signers)?;
+            }
+            return Err(Invalid::UnknownVersion);
+        };
+        self.judge_change(fact.id(), parents, change, &signers)
+    }
+
+    /// The holders after `change`, each with the fact that enrolled it (`None` for this one).
+    pub(crate) fn holders_after(
+        &self,
+        parents: &[FactId],
+        change: &Change,
+        signers: &[DeviceId],
+    ) -> Result<Vec<(DeviceId, Option<FactId>)>, Invalid> {
+        let record =
+            self.judge_change(FactId::default(), self.positions_of(parents)?, change, signers)?;
+        let old = record.view.holders.iter().filter(|seat| seat.grant != self.end());
+        let old = old.map(|seat| (self.key(*seat), Some(self.id_at(seat.grant))));
+        let mut holders: Vec<_> =
+            old.chain(change.enrolments().map(|new| (new.id, None))).collect();
+        holders.sort();
+        Ok(holders)
+    }
+
+    fn judge_change(
+        &self,
+        id: FactId,
+        parents: Vec<Position>,
+        change: &Change,
+        signers: &[DeviceId],
+    ) -> Result<Record, Invalid> {
+        let past = self.view_of(&parents);
+        let mut effect = Effect {
+            after: past.tips.clone(),
+            device: change.device().map(Into::into),
+            recovery: change.recovery().map(Into::into),
+            policy: change.policy(),
+            ..Effect::default()
+        };
+        let mut author = Seat { grant: self.end(), role: Role::Device };
+        if !parents.is_empty() {
+            effect.signers = self.seats(&past, signers)?;
+            author = effect.signers[0];
+            effect.need = self.meets_threshold(&past, change, &effect.signers)?;
+            effect.revokes = self.check_targets(&past, change)?;
+            if change.recovery().is_some() {
+                effect.revokes.push(author);
+            }
+            if change.enrolments().any(|new| self.has_joined(&past, new.id)) {
+                return Err(Invalid::KeyReused);
+            }
+        }
+        let effect = (*change != Change::EpochRotated).then_some(effect);
+        Ok(self.next_record(id, parents, author, past, effect))
+    }
+
+    fn next_record(
+        &self,
+        id: FactId,
+        parents: Vec<Position>,
+        author: Seat,
+        past: Arc<View>,
+        effect: Option<Effect>,
+    ) -> Record {
+        let depth = parents.iter().map(|parent| self.record(*parent).depth + 1).max().unwrap_or(0);
+        let view =
+            effect.as_ref().map(|effect| Arc::new(self.view_after(&past, effect))).unwrap_or(past);
+        Record { id, depth, parents, author, effect: effect.map(Box::new), view }
+    }
+
+    /// The seats of `signers`, who must all be holders. The recovery key signs alone.
+    fn seats(&self, view: &View, signers: &[DeviceId]) -> Result<Vec<Seat>, Invalid> {
+        let seats: Option<Vec<_>> = signers.iter().map(|id| self.seat_in(view, *id)).collect();
+        let seats = seats.ok_or(Invalid::NotAHolder)?;
+        if seats.len() > 1 && seats.iter().any(|seat| seat.role == Role::Recovery) {
+            return Err(Invalid::Malformed);
+        }
+        Ok(seats)
+    }
+
+    /// The seats of those of `signers` who are still holders, of whom there must be one.
+    pub(super) fn seats_today(&self, signers: &[DeviceId]) -> Result<Vec<Seat>, Invalid> {
+        let seats: Vec<_> =
+            signers.iter().filter_map(|id| self.seat_in(&self.summary.today, *id)).collect();
+        if seats.is_empty() { Err(Invalid::NotAHolder) } else { Ok(seats) }
+    }
+
+    /// Returns the threshold, if `signers` meet it.
+    pub(super) fn meets_threshold(
+        &self,
+        view: &View,
+        change: &Change,
+        signers: &[Seat],
+    ) -> Result<u8, Invalid> {
+        let (have, need) = (signers.len() as u8, self.need(view, change, signers)?);
+        if have < need { Err(Invalid::BelowThreshold { have, need }) } else { Ok(need) }
+    }
+
+    /// J1: how many signers `change` needs, given who they are.
+    fn need(&self, view: &View, change: &Change, signers: &[Seat]) -> Result<u8, Invalid> {
+        if change.device().is_some() && view.seats(Role::Device).count() >= MAX_MEMBERS {
+            return Err(Invalid::Full);
+        }
+        if signers.first().is_some_and(|seat| seat.role == Role::Recovery) {
+            return Ok(1);
+        }
+        Ok(match change {
+            _ if change.recovery().is_some() => return Err(Invalid::NeedsRecoveryKey),
+            Change::EpochRotated => 1,
+            Change::DevicesRemoved(targets) => match signers {
+                [only] if targets[..] == [self.key(*only)] => 1,
+                _ => capped(view, view.policy.revoke),
+            },
+            _ => capped(view, view.policy.grant),
+        })
+    }
+
+    /// The seats of the devices that `change` removes, which must all be members.
+    fn check_targets(&self, view: &View, change: &Change) -> Result<Vec<Seat>, Invalid> {
+        let member =
+            |id: &DeviceId| self.seat_in(view, *id).filter(|seat| seat.role == Role::Device);
+        change.removed().iter().map(|id| member(id).ok_or(Invalid::NotAMember)).collect()
+    }
+
+    pub(super) fn check_new_today(&self, change: &Change) -> Result<(), Invalid> {
+        let reused = change.enrolments().any(|new| self.grants.contains_key(&new.id));
+        if reused { Err(Invalid::KeyReused) } else { Ok(()) }
+    }
+
+    /// Whether any grant of `key`, in force or not, is among the facts behind `view`.
+    fn has_joined(&self, view: &View, key: DeviceId) -> bool {
+        self.grants.get(&key).into_iter().flatten().any(|seat| {
+            view.tips.iter().any(|tip| self.effects_behind(*tip, seat.grant).contains(&seat.grant))
+        })
+    }
+}
+
+/// `threshold`, lowered so that the loss of one member never blocks a change.
+pub(super) fn capped(view: &View, threshold: u8) -> u8 {
+    let others = view.seats(Role::Device).count().saturating_sub(1).max(1);
+    u8::try_from(others).map_or(threshold, |others| threshold.min(others))
+}

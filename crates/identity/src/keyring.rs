@@ -1,0 +1,236 @@
+//! Opening an account's epochs through seals and links (K1).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lanternpost_crypto::{Hash, KemPublic, KemSecret, Secret};
+use serde::{Deserialize, Serialize};
+
+use crate::journal::Position;
+use crate::kv::Table;
+use crate::{AccountId, DeviceId, EpochId, HolderKeys, Journal, Kv, Link, OwnSecrets};
+
+pub(crate) const SEAL: &str = "lanternpost epoch seal";
+
+/// One holder's way into one account's epochs. What it opens is cached in the [`Kv`], and can be
+/// rebuilt from the stored facts (K5).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Keyring {
+    account: AccountId,
+    keys: HolderKeys,
+}
+
+/// What is known of one epoch.
+#[derive(Default, Serialize, Deserialize)]
+struct Epoch {
+    secret: Option<Secret>,
+    /// Whether its links and note have come.
+    received: bool,
+    /// Links that have not been tried yet.
+    links: Vec<Link>,
+    #[serde(with = "serde_bytes")]
+    note: Vec<u8>,
+    /// The epochs whose links from this one proved good.
+    reaches: Vec<EpochId>,
+    /// Whether good links lead from here to all of its past.
+    complete: bool,
+}
+
+/// What a walk over an epoch's past found out of reach.
+#[derive(Default)]
+pub(crate) struct Unreached {
+    /// Epochs that this holder can open. Linking to these brings all such within reach.
+    pub to_link: Vec<(EpochId, Secret)>,
+    /// Whether there are others.
+    closed: bool,
+}
+
+impl Keyring {
+    /// The keyring of the holder with `keys` in `account`.
+    pub fn new(account: AccountId, keys: HolderKeys) -> Self {
+        Self { account, keys }
+    }
+
+    /// The account.
+    pub fn account(&self) -> AccountId {
+        self.account
+    }
+
+    /// The holder's id.
+    pub fn id(&self) -> DeviceId {
+        self.keys.id()
+    }
+
+    /// The holder's own keys.
+    pub fn keys(&self) -> &HolderKeys {
+        &self.keys
+    }
+
+    /// Takes in the seals, links and notes of facts that `journal` already holds, in any order, and
+    /// returns the epochs that are newly open. Secrets that don't match their fact are ignored.
+    pub fn learn(
+        &self,
+        kv: &mut (impl Kv + ?Sized),
+        journal: &Journal,
+        secrets: impl IntoIterator<Item = (EpochId, OwnSecrets)>,
+    ) -> Vec<EpochId> {
+        let mut due: BTreeMap<Position, Option<OwnSecrets>> = secrets
+            .into_iter()
+            .filter_map(|(id, own)| Some((journal.position(id)?, Some(own))))
+            .collect();
+        let (mut opened, mut followed) = (Vec::new(), Vec::new());
+        // Newest first, because following a link is far cheaper than opening a seal.
+        while let Some((at, own)) = due.pop_last() {
+            let id = journal.id_at(at);
+            let mut epoch = self.epoch(kv, id);
+            if let Some(own) = own
+                && !epoch.complete
+                && let Some(fact) = journal.fact(kv, id)
+                && own.belong_to(&fact)
+            {
+                if epoch.secret.is_none()
+                    && let (Some(seal), Some(key)) = (&own.seal, fact.epoch_key())
+                {
+                    epoch.secret = self
+                        .keys
+                        .kem()
+                        .open(SEAL, key.as_bytes(), seal)
+                        .filter(|secret| fits(secret, key));
+                    opened.extend(epoch.secret.as_ref().map(|_| id));
+                }
+                (epoch.received, epoch.links, epoch.note) = (true, own.links, own.note);
+            }
+            if let Some(secret) = &epoch.secret
+                && !epoch.complete
+            {
+                for link in std::mem::take(&mut epoch.links) {
+                    let Some(target) = journal.position(link.epoch).filter(|target| *target < at)
+                    else {
+                        continue;
+                    };
+                    let Some(found) = link_key(secret).open_wrapped(&link.epoch.0, &link.wrapped)
+                    else {
+                        continue;
+                    };
+                    let mut older = self.epoch(kv, link.epoch);
+                    if older.secret.is_none()
+                        && journal.epoch_key(kv, link.epoch).is_some_and(|key| fits(&found, &key))
+                    {
+                        older.secret = Some(found.clone());
+                        self.put(kv, link.epoch, &older);
+                        opened.push(link.epoch);
+                        due.entry(target).or_default();
+                    }
+                    if older.secret == Some(found) && !epoch.reaches.contains(&link.epoch) {
+                        epoch.reaches.push(link.epoch);
+                    }
+                }
+                followed.push(at);
+            }
+            self.put(kv, id, &epoch);
+        }
+        followed.into_iter().rev().for_each(|at| self.mark_if_complete(kv, journal, at));
+        opened.reverse();
+        opened
+    }
+
+    /// The secret of `epoch`, if it is open.
+    pub fn secret(&self, kv: &(impl Kv + ?Sized), epoch: EpochId) -> Option<Secret> {
+        self.epoch(kv, epoch).secret
+    }
+
+    /// The private half of `epoch`'s public key, which opens channel keys sealed to it (K3).
+    pub fn kem(&self, kv: &(impl Kv + ?Sized), epoch: EpochId) -> Option<KemSecret> {
+        self.secret(kv, epoch).as_ref().map(epoch_kem)
+    }
+
+    /// The note that the author of `epoch` left for the account's devices.
+    pub fn note(&self, kv: &(impl Kv + ?Sized), epoch: EpochId) -> Option<Vec<u8>> {
+        let Epoch { secret, note, .. } = self.epoch(kv, epoch);
+        note_key(&secret?).decrypt(&[], &note)
+    }
+
+    /// A one-way digest of the sending epoch's secret, by which devices can be compared. `None`
+    /// while the account is unsettled, or if this holder can't open that epoch.
+    pub fn key_check(&self, kv: &(impl Kv + ?Sized), journal: &Journal) -> Option<Hash> {
+        Some(self.secret(kv, journal.sending_epoch()?)?.commitment("lanternpost key check"))
+    }
+
+    /// K2: whether this holder should rotate now, since the account is unsettled or the sending
+    /// epoch does not open.
+    pub fn must_rotate(&self, kv: &(impl Kv + ?Sized), journal: &Journal) -> bool {
+        journal.is_holder(self.id())
+            && !journal.needs_upgrade()
+            && self.key_check(kv, journal).is_none()
+    }
+
+    /// Walks `parents` and their past, newest first, for what `reached` does not lead to.
+    pub(crate) fn unreached(
+        &self,
+        kv: &(impl Kv + ?Sized),
+        journal: &Journal,
+        parents: &[Position],
+        reached: &[EpochId],
+    ) -> Unreached {
+        let mut reached: BTreeSet<_> = reached.iter().copied().collect();
+        let mut frontier: BTreeSet<_> = parents.iter().copied().collect();
+        let mut found = Unreached::default();
+        while let Some(at) = frontier.pop_last() {
+            let id = journal.id_at(at);
+            let epoch = self.epoch(kv, id);
+            match epoch.secret {
+                None => found.closed = true,
+                Some(secret) if !reached.contains(&id) => found.to_link.push((id, secret)),
+                Some(_) => {}
+            }
+            if !epoch.complete {
+                reached.extend(epoch.reaches);
+                frontier.extend(journal.parents_at(at));
+            }
+        }
+        found
+    }
+
+    fn mark_if_complete(&self, kv: &mut (impl Kv + ?Sized), journal: &Journal, at: Position) {
+        let (id, parents) = (journal.id_at(at), journal.parents_at(at));
+        let mut epoch = self.epoch(kv, id);
+        let parent_ids: Vec<_> = parents.iter().map(|parent| journal.id_at(*parent)).collect();
+        // Only a fact that links past its parents can have mended a gap, so only it is worth a walk.
+        epoch.complete = if epoch.reaches.iter().all(|target| parent_ids.contains(target)) {
+            // The first fact is complete with no links, but only once its note has come too.
+            epoch.received
+                && parent_ids.iter().all(|parent| {
+                    epoch.reaches.contains(parent) && self.epoch(kv, *parent).complete
+                })
+        } else {
+            let unreached = self.unreached(kv, journal, parents, &epoch.reaches);
+            unreached.to_link.is_empty() && !unreached.closed
+        };
+        if epoch.complete {
+            self.put(kv, id, &epoch);
+        }
+    }
+
+    fn epoch(&self, kv: &(impl Kv + ?Sized), id: EpochId) -> Epoch {
+        Table::Epoch.get(kv, self.account, &id.0).unwrap_or_default()
+    }
+
+    fn put(&self, kv: &mut (impl Kv + ?Sized), id: EpochId, epoch: &Epoch) {
+        Table::Epoch.put(kv, self.account, &id.0, epoch);
+    }
+}
+
+fn fits(secret: &Secret, key: &KemPublic) -> bool {
+    epoch_kem(secret).public() == key
+}
+
+pub(crate) fn epoch_kem(secret: &Secret) -> KemSecret {
+    KemSecret::from_seed(&secret.derive("lanternpost epoch kem key", &[]))
+}
+
+pub(crate) fn link_key(secret: &Secret) -> Secret {
+    secret.derive("lanternpost epoch link key", &[])
+}
+
+pub(crate) fn note_key(secret: &Secret) -> Secret {
+    secret.derive("lanternpost epoch note key", &[])
+}

@@ -1,0 +1,95 @@
+//! The part of a fact that only holders can use. The fact covers it by hash, and it travels apart.
+
+use lanternpost_crypto::{Hash, Seal};
+use serde::{Deserialize, Serialize};
+
+use crate::{DeviceId, EpochId, Fact};
+
+/// The longest encrypted note.
+pub const MAX_NOTE_BYTES: usize = 256 * 1024;
+/// The most links in one fact. One or two is usual.
+pub const MAX_LINKS: usize = 4096;
+
+/// An older epoch's secret, encrypted under a newer one (K1).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Link {
+    /// The older epoch.
+    pub epoch: EpochId,
+    /// Its secret.
+    #[serde(with = "serde_bytes")]
+    pub wrapped: Vec<u8>,
+}
+
+/// A fact's seals, links and note.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FactSecrets {
+    /// The epoch secret for each holder after the change, in ascending order of holder.
+    pub seals: Vec<(DeviceId, Seal)>,
+    /// The way to older epochs.
+    pub links: Vec<Link>,
+    /// Bytes for the account's own devices, encrypted under the epoch secret; or empty.
+    #[serde(with = "serde_bytes")]
+    pub note: Vec<u8>,
+}
+
+/// One holder's share of a [`FactSecrets`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnSecrets {
+    /// Its seal, if it was a holder then.
+    pub seal: Option<Seal>,
+    /// The hash of all the seals, with which the rest can be checked against the fact.
+    pub seals_hash: Hash,
+    /// As [`FactSecrets::links`].
+    pub links: Vec<Link>,
+    /// As [`FactSecrets::note`].
+    #[serde(with = "serde_bytes")]
+    pub note: Vec<u8>,
+}
+
+/// Both parts of a fact, as its author submits them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FullFact {
+    /// The public part.
+    pub fact: Fact,
+    /// The rest.
+    pub secrets: FactSecrets,
+}
+
+impl FactSecrets {
+    /// What `holder` needs of these.
+    pub fn for_holder(&self, holder: DeviceId) -> OwnSecrets {
+        OwnSecrets {
+            seal: self.seals.iter().find(|(id, _)| *id == holder).map(|(_, seal)| seal.clone()),
+            seals_hash: self.seals_hash(),
+            links: self.links.clone(),
+            note: self.note.clone(),
+        }
+    }
+
+    /// The hash by which a fact covers these.
+    pub fn hash(&self) -> Hash {
+        hash(self.seals_hash(), &self.links, &self.note)
+    }
+
+    pub(crate) fn within_limits(&self) -> bool {
+        let link_bytes = 32 + lanternpost_crypto::Secret::OVERHEAD_BYTES;
+        self.note.len() <= MAX_NOTE_BYTES
+            && self.links.len() <= MAX_LINKS
+            && self.links.iter().all(|link| link.wrapped.len() == link_bytes)
+    }
+
+    fn seals_hash(&self) -> Hash {
+        Hash::of("lanternpost seals", &[&crate::encode(&self.seals)])
+    }
+}
+
+impl OwnSecrets {
+    pub(crate) fn belong_to(&self, fact: &Fact) -> bool {
+        fact.body()
+            .is_some_and(|body| body.secrets == hash(self.seals_hash, &self.links, &self.note))
+    }
+}
+
+fn hash(seals: Hash, links: &[Link], note: &[u8]) -> Hash {
+    Hash::of("lanternpost fact secrets", &[&seals.0, &crate::encode(&links), note])
+}
