@@ -1,0 +1,117 @@
+//! Decoded values in bounded memory, written back only when flushed or evicted.
+
+use std::borrow::Cow;
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::hash::Hash;
+
+use lanternpost_replica::Kv;
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::keys::Key;
+
+/// A stored value that is worth keeping decoded.
+pub(crate) trait Cached: Clone + Serialize + DeserializeOwned {
+    type Id: Copy + Eq + Hash;
+
+    fn key(id: &Self::Id) -> Key;
+
+    /// What it holds beyond its own size.
+    fn heap_bytes(&self) -> usize {
+        0
+    }
+}
+
+pub(crate) struct Cache<T: Cached> {
+    slots: HashMap<T::Id, Slot<T>>,
+    /// Counts uses, to tell which slots were used least recently.
+    clock: u64,
+    /// Growth of a value in place is counted at the next flush.
+    held_bytes: usize,
+    budget_bytes: usize,
+}
+
+pub(crate) struct Slot<T> {
+    value: T,
+    dirty: bool,
+    used: u64,
+}
+
+impl<T: Cached> Slot<T> {
+    /// The value, to be written back.
+    pub(crate) fn edit(&mut self) -> &mut T {
+        self.dirty = true;
+        &mut self.value
+    }
+
+    fn bytes(&self) -> usize {
+        size_of::<(T::Id, Self)>() + self.value.heap_bytes()
+    }
+
+    fn write_back(&mut self, id: &T::Id, kv: &mut Kv) {
+        if std::mem::take(&mut self.dirty) {
+            T::key(id).put(kv, &self.value);
+        }
+    }
+}
+
+impl<T> std::ops::Deref for Slot<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.value
+    }
+}
+
+impl<T: Cached> Cache<T> {
+    pub(crate) fn new(budget_bytes: usize) -> Self {
+        Self { slots: HashMap::new(), clock: 0, held_bytes: 0, budget_bytes }
+    }
+
+    /// Reads without displacing anything, so that catching up doesn't evict live conversations.
+    pub(crate) fn peek(&self, id: &T::Id, kv: &Kv) -> Option<Cow<'_, T>> {
+        match self.slots.get(id) {
+            Some(slot) => Some(Cow::Borrowed(&slot.value)),
+            None => T::key(id).get(kv).map(Cow::Owned),
+        }
+    }
+
+    pub(crate) fn load(&mut self, id: &T::Id, kv: &Kv) -> Option<&mut Slot<T>> {
+        self.clock += 1;
+        let slot = match self.slots.entry(*id) {
+            Entry::Occupied(slot) => slot.into_mut(),
+            Entry::Vacant(vacant) => {
+                let value = T::key(id).get(kv)?;
+                let slot = vacant.insert(Slot { value, dirty: false, used: 0 });
+                self.held_bytes += slot.bytes();
+                slot
+            }
+        };
+        slot.used = self.clock;
+        Some(slot)
+    }
+
+    pub(crate) fn insert(&mut self, id: T::Id, value: T) -> &mut Slot<T> {
+        self.clock += 1;
+        let slot = Slot { value, dirty: true, used: self.clock };
+        self.held_bytes += slot.bytes();
+        self.slots.entry(id).insert_entry(slot).into_mut()
+    }
+
+    pub(crate) fn flush(&mut self, kv: &mut Kv) {
+        self.slots.iter_mut().for_each(|(id, slot)| slot.write_back(id, kv));
+        self.held_bytes = self.slots.values().map(Slot::bytes).sum();
+    }
+
+    /// Past the budget, evicts the least recently used quarter.
+    pub(crate) fn trim(&mut self, kv: &mut Kv) {
+        while self.held_bytes > self.budget_bytes {
+            let mut uses: Vec<_> = self.slots.values().map(|slot| slot.used).collect();
+            let (_, &mut oldest, _) = uses.select_nth_unstable(self.slots.len() / 4);
+            for (id, mut slot) in self.slots.extract_if(|_, slot| slot.used <= oldest) {
+                slot.write_back(&id, kv);
+            }
+            self.held_bytes = self.slots.values().map(Slot::bytes).sum();
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! Whether an entry may be added to its conversation (S4 to S6). Nothing here changes state.
+
+use std::collections::BTreeMap;
+
+use lanternpost_crypto::Seal;
+use lanternpost_identity::AccountId;
+use lanternpost_replica::Kv;
+use lanternpost_wire::{Append, Body, Denial, Entry, KeyRecord, Members, StaleReason};
+
+use super::standing::{held, seats};
+use super::state::{Access, Circle, KeyState, Log, Status, Writer};
+
+/// The conversation as an entry finds it.
+pub(super) struct Scene<'a> {
+    /// All zeros before the first entry.
+    pub log: &'a Log,
+    pub circle: Option<&'a Circle>,
+    pub writer: &'a Writer,
+    /// The chain that a cut names.
+    pub target: Option<&'a Writer>,
+    pub kv: &'a Kv,
+}
+
+pub(super) enum Objection {
+    Denied(Denial),
+    Stale(StaleReason),
+    /// A message that is under the latest key, which no longer fits the members.
+    NeedsKey,
+}
+
+impl From<Denial> for Objection {
+    fn from(denial: Denial) -> Self {
+        Self::Denied(denial)
+    }
+}
+
+impl From<StaleReason> for Objection {
+    fn from(reason: StaleReason) -> Self {
+        Self::Stale(reason)
+    }
+}
+
+fn require(holds: bool, otherwise: impl Into<Objection>) -> Result<(), Objection> {
+    if holds { Ok(()) } else { Err(otherwise.into()) }
+}
+
+impl Scene<'_> {
+    /// If the entry is admitted, gives the members after it, unless it can't change them. Its seals
+    /// are left in the order of their seats.
+    pub fn admit(&self, append: &mut Append) -> Result<Option<Members>, Objection> {
+        let entry = &*append.entry;
+        let (log, writer) = (self.log, self.writer);
+        require(writer.status == Status::Unbarred || unchecked(), Denial::Removed)?;
+        require(self.may_write(entry), Denial::NotInChat)?;
+        require(append.attempt >= writer.attempt, StaleReason::Attempt)?;
+        require((entry.n, entry.prev) == (writer.tip.n + 1, writer.tip.hash), StaleReason::Chain)?;
+        if let Body::Key(record) = &entry.body {
+            let members = self.after_key(entry, record)?;
+            let others = record.roster.iter().map(|seat| seat.account);
+            sort_seals(&mut append.seals, others.filter(|account| *account != entry.account))?;
+            return Ok(Some(members));
+        }
+        let circle = self.circle.ok_or(StaleReason::Generation)?;
+        let mut sealed_to = None;
+        let mut members = None;
+        match &entry.body {
+            Body::Message { generation, .. } => {
+                require(*generation == log.generation, StaleReason::Generation)?;
+                require(log.key == KeyState::Current || unchecked(), Objection::NeedsKey)?;
+            }
+            Body::Leave => members = Some(circle.members.after_leave(&entry.account)?),
+            Body::Cut { tip, .. } => {
+                let due = self.target.is_some_and(|out| {
+                    (out.account, out.status, out.tip) == (entry.account, Status::Barred, *tip)
+                });
+                require(due && tip.n > 0, StaleReason::Cut)?;
+            }
+            Body::KeyRequest { generation, epoch } => {
+                require((1..=log.generation).contains(generation), StaleReason::Generation)?;
+                // A device that is out may know any older epoch.
+                let published = held(&entry.account, self.kv).map(|standing| standing.epoch);
+                require(published == Some(*epoch), Denial::WrongEpoch)?;
+            }
+            Body::KeyRepair { generation, account, .. } => {
+                require((1..=log.generation).contains(generation), StaleReason::Generation)?;
+                require(circle.holds(account), Denial::BadRoster)?;
+                sealed_to = Some(*account);
+            }
+            Body::Key(_) => {}
+        }
+        sort_seals(&mut append.seals, sealed_to.into_iter())?;
+        Ok(members)
+    }
+
+    /// Who may found a conversation is for its first key record to show.
+    fn may_write(&self, entry: &Entry) -> bool {
+        let has_left = || Access::key(&entry.account, &entry.chat).get::<Access>(self.kv).is_some();
+        self.circle.is_none_or(|circle| circle.holds(&entry.account))
+            || matches!(entry.body, Body::Cut { .. }) && has_left()
+    }
+
+    fn after_key(&self, entry: &Entry, record: &KeyRecord) -> Result<Members, Objection> {
+        require(record.generation == self.log.generation + 1, StaleReason::Generation)?;
+        let before = self.circle.map(|circle| &circle.members);
+        // A roster that a leaving has overtaken is out of date rather than wrong.
+        let expected = match before {
+            Some(before) => before.changed(&entry.account, &record.added, &record.removed)?,
+            None => Members::after_key(None, &entry.chat, &entry.account, record)?,
+        };
+        let seats = seats(&expected, self.kv).map_err(StaleReason::Unregistered)?;
+        require(seats == record.roster, StaleReason::Roster(seats))?;
+        Ok(Members::after_key(before, &entry.chat, &entry.account, record)?)
+    }
+}
+
+/// Checks that there is exactly one seal for each of `accounts`, and puts them in that order.
+fn sort_seals(
+    seals: &mut Vec<(AccountId, Seal)>,
+    accounts: impl Iterator<Item = AccountId>,
+) -> Result<(), Denial> {
+    let count = seals.len();
+    let mut given: BTreeMap<_, _> = seals.drain(..).collect();
+    for account in accounts {
+        seals.push(given.remove_entry(&account).ok_or(Denial::BadRoster)?);
+    }
+    if seals.len() == count { Ok(()) } else { Err(Denial::BadRoster) }
+}
+
+/// Whether S4 is broken on purpose, to show that the simulator notices.
+fn unchecked() -> bool {
+    false
+}

@@ -1,0 +1,211 @@
+//! Adding an entry to a log, and fencing off those that are unsaved.
+
+use std::sync::Arc;
+
+use lanternpost_crypto::Hash;
+use lanternpost_identity::{AccountId, DeviceId};
+use lanternpost_replica::Kv;
+use lanternpost_wire::{
+    Answer, Append, Body, ChatId, Denial, Entry, Members, Saved, Stale, StaleReason, Tip,
+};
+
+use super::Chats;
+use super::admit::{Objection, Scene};
+use super::reader::Reader;
+use super::record::{self, Shelf};
+use super::standing::{enrol, listing, newcomer, seats};
+use super::state::{Access, Circle, KeyState, Log, Status, Writer, sorted};
+use crate::keys::Space;
+use crate::{Caller, Change, SavedEntry};
+
+/// In a conversation with more members than this, only one sender at a time is asked for a key.
+const SMALL_GROUP: usize = 16;
+/// How long that sender has: this, and a millisecond for every two members to seal to.
+const KEY_PATIENCE_MS: u64 = 150;
+/// How soon the others ask again, if the record has not reached them.
+const KEY_RETRY_MS: u32 = 50;
+
+/// An entry that has been committed to the shard's log.
+pub(crate) struct Proposed {
+    pub append: Append,
+    pub hash: Hash,
+    pub voucher: u64,
+    pub at_ms: u64,
+    pub index: u64,
+}
+
+impl Chats {
+    pub(crate) fn append(
+        &mut self,
+        mut proposed: Proposed,
+        kv: &mut Kv,
+    ) -> Result<(Answer, Option<Change>), Denial> {
+        let entry = proposed.append.entry.clone();
+        let (chat, who) = (entry.chat, Caller { account: entry.account, device: entry.device });
+        let target = match &entry.body {
+            Body::Cut { device, .. } => self.writers.load(&(chat, *device), kv),
+            _ => None,
+        };
+        let target = target.map(|writer| Writer::clone(writer));
+        let mut log = self.logs.load(&chat, kv);
+        let before = log.as_ref().map_or_else(Log::default, |log| ***log);
+        let circle = self.circles.load(&chat, kv).map(|circle| &**circle);
+        let known = self.writers.load(&(chat, who.device), kv);
+        let fresh = if known.is_none() { newcomer(&who, proposed.voucher, kv) } else { Writer::default() };
+        let writer = known.as_ref().map_or(&fresh, |writer| writer);
+        if writer.account != who.account {
+            return Err(Denial::NotAMember);
+        }
+        // First, so that a saved entry is never refused, whatever has happened since.
+        if let Some(saved) = earlier_copy(&entry, writer, &before, kv) {
+            return Ok((Answer::Saved(saved), None));
+        }
+
+        let scene = Scene { log: &before, circle, writer, target: target.as_ref(), kv };
+        let reason = match scene.admit(&mut proposed.append) {
+            Ok(members) => Ok(members),
+            Err(Objection::Denied(denial)) => return Err(denial),
+            Err(Objection::Stale(reason)) => Err(reason),
+            Err(Objection::NeedsKey) => {
+                let (log, circle) = log.as_mut().zip(circle).ok_or(Denial::NoSuchChat)?;
+                Err(ask_for_key(log.edit(), &circle.members, &who.device, proposed.at_ms, kv))
+            }
+        };
+        let members = match reason {
+            Ok(members) => members,
+            Err(reason) => {
+                let Log { generation, generation_seq, .. } = before;
+                let (tip, attempt) = (writer.tip, writer.attempt);
+                let stale = Stale { tip, attempt, generation, generation_seq, reason };
+                return Ok((Answer::Stale(stale), None));
+            }
+        };
+
+        let Proposed { append: Append { hints, seals, .. }, hash, voucher, at_ms, index } = proposed;
+        let after = grown(before, &entry.body, index, at_ms);
+        match log {
+            Some(log) => *log.edit() = after,
+            None => drop(self.logs.insert(chat, after)),
+        }
+        let writer = match known {
+            Some(writer) => writer.edit(),
+            None => enrol(&mut self.writers, (chat, who.device), fresh, voucher, kv).edit(),
+        };
+        let (seq, tip) = (after.seq, Tip { n: entry.n, hash });
+        let saved = SavedEntry { seq, prev_seq: writer.seq, at_ms, entry, hints, seals };
+        record::write(kv, after.shelf, writer, &saved);
+        writer.advance(&saved.entry.id, tip, seq);
+        self.growth.push(index, chat);
+
+        let mut audience = circle.map_or_else(Arc::default, |circle| circle.sorted.clone());
+        if let Some(members) = members {
+            audience = self.regroup(&chat, &after, audience, members, kv);
+        }
+        if let Body::Cut { device, .. } = saved.entry.body {
+            self.cut(&Caller { device, ..who }, &chat, seq, kv);
+        }
+        Ok((Answer::Saved(Saved { seq, at_ms, tip }), Some(Change::Entry { saved, audience })))
+    }
+
+    /// Any device may fence anywhere, since its entry may be the one that founds the conversation.
+    pub(crate) fn fence(
+        &mut self,
+        chat: &ChatId,
+        who: &Caller,
+        voucher: u64,
+        attempt: u32,
+        kv: &mut Kv,
+    ) -> Result<(), Denial> {
+        let id = (*chat, who.device);
+        let writer = match self.writers.load(&id, kv) {
+            Some(writer) => writer,
+            None => enrol(&mut self.writers, id, newcomer(who, voucher, kv), voucher, kv),
+        };
+        if writer.account != who.account {
+            return Err(Denial::NotAMember);
+        }
+        writer.edit().attempt = attempt.max(writer.attempt);
+        Ok(())
+    }
+
+    /// Records the members after the log's last entry, and returns all who may read that entry.
+    fn regroup(
+        &mut self,
+        chat: &ChatId,
+        log: &Log,
+        before: Arc<[AccountId]>,
+        members: Members,
+        kv: &mut Kv,
+    ) -> Arc<[AccountId]> {
+        let after = Circle::from(members);
+        if after.sorted == before {
+            return before;
+        }
+        let audience = sorted(before.iter().chain(&*after.sorted).copied());
+        for account in audience.iter() {
+            let (was, is) = (before.binary_search(account).is_ok(), after.holds(account));
+            if was != is {
+                let key = Access::key(account, chat);
+                let mut access: Access = key.get(kv).unwrap_or_default();
+                if is { access.join(log) } else { access.leave(log) }
+                key.put(kv, &access);
+            }
+        }
+        self.circles.insert(*chat, after);
+        audience
+    }
+
+    fn cut(&mut self, out: &Caller, chat: &ChatId, seq: u64, kv: &mut Kv) {
+        listing(Space::Uncut, out, chat).delete(kv);
+        if let Some(writer) = self.writers.load(&(*chat, out.device), kv) {
+            writer.edit().status = Status::Cut { seq };
+        }
+    }
+}
+
+/// `log` once an entry has been added to it.
+fn grown(log: Log, body: &Body, index: u64, at_ms: u64) -> Log {
+    let shelf = if log.seq == 0 { Shelf(index) } else { log.shelf };
+    let log = Log { shelf, seq: log.seq + 1, at_ms, index, ..log };
+    match body {
+        Body::Key(record) => Log {
+            generation: record.generation,
+            generation_seq: log.seq,
+            key: KeyState::Current,
+            ..log
+        },
+        Body::Leave => Log { key: KeyState::Stale, ..log },
+        _ => log,
+    }
+}
+
+/// Where an entry with the same id is among its author's latest. If history can't be read, the
+/// host discards this replica and its answer.
+fn earlier_copy(entry: &Entry, writer: &Writer, log: &Log, kv: &Kv) -> Option<Saved> {
+    writer.candidates(&entry.id).find_map(|seq| {
+        let (id, saved) = Reader::new(kv, entry.chat, log.shelf, entry.account).receipt(seq).ok()?;
+        (id == entry.id).then_some(saved)
+    })
+}
+
+/// Gateways' clocks differ, so the time decides only who does the work, never what is admitted.
+fn ask_for_key(
+    log: &mut Log,
+    members: &Members,
+    sender: &DeviceId,
+    now_ms: u64,
+    kv: &Kv,
+) -> StaleReason {
+    let (size, sender) = (members.list.len(), std::array::from_fn(|i| sender.0[i]));
+    let patience_ms = KEY_PATIENCE_MS + size as u64 / 2;
+    match log.key {
+        KeyState::Asked { device, at_ms } if now_ms.abs_diff(at_ms) < patience_ms => {
+            if device != sender {
+                return StaleReason::Wait { retry_ms: KEY_RETRY_MS };
+            }
+        }
+        _ if size > SMALL_GROUP => log.key = KeyState::Asked { device: sender, at_ms: now_ms },
+        _ => {}
+    }
+    seats(members, kv).map_or_else(StaleReason::Unregistered, StaleReason::Roster)
+}

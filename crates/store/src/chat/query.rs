@@ -1,0 +1,151 @@
+//! Questions about conversations. Each checks access here, and leaves history to a job.
+
+use std::borrow::Cow;
+use std::collections::BTreeSet;
+
+use lanternpost_identity::{AccountId, DeviceId};
+use lanternpost_replica::Kv;
+use lanternpost_wire::{Answer, ChatId, ChatState, Denial, MissingCut, Proof, Read};
+
+use super::Chats;
+use super::reader::Reader;
+use super::standing::seats;
+use super::state::{Access, KeyState, Log, Status, Writer};
+use crate::keys::{Space, decode};
+use crate::{Caller, Outcome, ReadJob};
+
+/// The most heads in one shard's answer.
+const MAX_HEADS: usize = 2048;
+/// The most missing cuts in one shard's answer.
+const MAX_CUTS: usize = 128;
+/// The most digests in a proof. They fit a frame, beside the cut.
+const MAX_PROOF_DIGESTS: usize = 120_000;
+/// With up to this many conversations here, looking at each is as quick as anything.
+const FEW_CHATS: usize = 32;
+
+impl Chats {
+    pub(crate) fn read(&self, account: &AccountId, read: Read, kv: &Kv) -> Result<ReadJob, Denial> {
+        let (log, access) = self.authorise(account, &read.chat, kv)?;
+        let (ranges, (_, head)) = (access.ranges(&log), access.head(read.chat, &log));
+        let mut reader = Reader::new(kv, read.chat, log.shelf, *account);
+        Ok(ReadJob::new(move || Ok(answer(Answer::Page(reader.page(&read, &ranges, head.seq)?)))))
+    }
+
+    pub(crate) fn open(&self, chat: &ChatId, who: &Caller, kv: &Kv) -> Result<ReadJob, Denial> {
+        Ok(self.state(chat, who, Some(self.authorise(&who.account, chat, kv)?), kv))
+    }
+
+    /// As [`Chats::open`], but a stranger is told of its own attempt number and nothing more.
+    pub(crate) fn fenced(&self, chat: &ChatId, who: &Caller, kv: &Kv) -> ReadJob {
+        self.state(chat, who, self.authorise(&who.account, chat, kv).ok(), kv)
+    }
+
+    fn state(&self, chat: &ChatId, who: &Caller, found: Option<(Log, Access)>, kv: &Kv) -> ReadJob {
+        let (log, access) = found.unwrap_or_default();
+        let writer = self.own_writer(chat, who, kv);
+        let stale = access.is_member() && log.key != KeyState::Current;
+        let circle = stale.then(|| self.circles.peek(chat, kv)).flatten();
+        let reseat = circle.and_then(|circle| seats(&circle.members, kv).ok());
+        let (head, tip, attempt) = (access.head(*chat, &log).1.seq, writer.tip, writer.attempt);
+        let places: Vec<_> = writer.recent().collect();
+        let mut reader = Reader::new(kv, *chat, log.shelf, who.account);
+        ReadJob::new(move || {
+            let recent = places.iter().rev().map(|seq| reader.receipt(*seq));
+            let recent = recent.collect::<Result<_, _>>()?;
+            let key = access.is_member().then(|| reader.entry(log.generation_seq)).transpose()?;
+            let state = ChatState { head, tip, attempt, recent, key, reseat };
+            Ok(answer(Answer::Chat(Box::new(state))))
+        })
+    }
+
+    /// Until there is a cut the proof is empty, so someone who has left can't watch a member write.
+    pub(crate) fn proof(
+        &self,
+        account: &AccountId,
+        (chat, device): (ChatId, DeviceId),
+        after_n: u64,
+        kv: &Kv,
+    ) -> Result<ReadJob, Denial> {
+        let (log, _) = self.authorise(account, &chat, kv)?;
+        let writer = self.writers.peek(&(chat, device), kv).unwrap_or_default();
+        let (count, cut_seq) = match writer.status {
+            Status::Cut { seq } => (writer.tip.n.saturating_sub(after_n), Some(seq)),
+            _ => (0, None),
+        };
+        Denial::check_limit("a proof's number of entries", count as usize, MAX_PROOF_DIGESTS)?;
+        let (mut reader, mut seq) = (Reader::new(kv, chat, log.shelf, *account), writer.seq);
+        Ok(ReadJob::new(move || {
+            let mut digests = Vec::new();
+            for _ in 0..count {
+                let stored = reader.entry(seq)?;
+                digests.push(stored.entry.digest());
+                seq = stored.prev_seq;
+            }
+            digests.reverse();
+            let mut cut = cut_seq.map(|seq| reader.entry(seq)).transpose()?;
+            cut.iter_mut().for_each(|cut| cut.hints.clear());
+            Ok(answer(Answer::Proof(Box::new(Proof { digests, cut }))))
+        }))
+    }
+
+    pub(crate) fn missing_cuts(&self, who: &Caller, kv: &Kv) -> Vec<MissingCut> {
+        let uncut = Space::Uncut.of(who.account).page(kv, None, MAX_CUTS).into_iter();
+        let cuts = uncut.map(|(mut rest, _)| {
+            let (device, chat) = (DeviceId(rest.take()), ChatId(rest.take()));
+            let tip = self.own_writer(&chat, &Caller { device, ..*who }, kv).tip;
+            let own = self.own_writer(&chat, who, kv);
+            MissingCut { chat, device, tip, own_tip: own.tip, attempt: own.attempt }
+        });
+        cuts.collect()
+    }
+
+    /// Looks at the account's conversations or at those that grew, whichever is the shorter list.
+    pub(crate) fn moved(&self, account: &AccountId, since: u64, applied: u64, kv: &Kv) -> Outcome {
+        let list = Space::Access.of(account);
+        let parse = |(mut rest, access): (crate::keys::Suffix, bytes::Bytes)| {
+            (ChatId(rest.take()), decode::<Access>(&access))
+        };
+        let chats: Vec<_> = match self.growth.since(since) {
+            Some(grown) if grown.len() == 0 => Vec::new(),
+            Some(grown) => {
+                let enough = grown.len().max(FEW_CHATS);
+                let own = list.page(kv, None, enough);
+                if own.len() < enough {
+                    own.into_iter().map(parse).collect()
+                } else {
+                    let access = |chat| Some((chat, Access::key(account, &chat).get(kv)?));
+                    grown.collect::<BTreeSet<_>>().into_iter().filter_map(access).collect()
+                }
+            }
+            None => list.all(kv).map(parse).collect(),
+        };
+        let mut heads: Vec<_> = (chats.into_iter())
+            .filter_map(|(chat, access)| Some(access.head(chat, &*self.logs.peek(&chat, kv)?)))
+            .filter(|(index, _)| *index > since)
+            .collect();
+        heads.sort_unstable_by_key(|(index, _)| *index);
+        let more = heads.len() > MAX_HEADS;
+        heads.truncate(MAX_HEADS);
+        let index = heads.last().filter(|_| more).map_or(applied, |(index, _)| *index);
+        Outcome::Moved { heads: heads.into_iter().map(|(_, head)| head).collect(), index, more }
+    }
+
+    fn authorise(
+        &self,
+        account: &AccountId,
+        chat: &ChatId,
+        kv: &Kv,
+    ) -> Result<(Log, Access), Denial> {
+        let log = self.logs.peek(chat, kv).ok_or(Denial::NoSuchChat)?;
+        Ok((*log, Access::key(account, chat).get(kv).ok_or(Denial::NotInChat)?))
+    }
+
+    fn own_writer(&self, chat: &ChatId, who: &Caller, kv: &Kv) -> Cow<'_, Writer> {
+        let writer = self.writers.peek(&(*chat, who.device), kv);
+        writer.filter(|writer| writer.account == who.account).unwrap_or_default()
+    }
+}
+
+fn answer(answer: Answer) -> crate::Reply {
+    Ok(Outcome::Answer(answer))
+}

@@ -1,0 +1,179 @@
+//! Turns history records back into entries. It needs no state, so it runs on any thread.
+
+use std::collections::HashMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lanternpost_identity::AccountId;
+use lanternpost_replica::{History, HistoryError, Kv};
+use lanternpost_wire::limits::{PAGE_BYTES, PAGE_ENTRIES};
+use lanternpost_wire::{
+    Body, ChatId, End, Entry, Filter, MessageId, Page, Read, Saved, Stored, Tip, hints_for,
+};
+
+use super::record::{Author, Authorship, Control, Message, Record, Shelf, seal_position};
+use crate::keys::decode;
+
+/// What an entry takes in a frame beyond its record: the fields that the record leaves out.
+const ELIDED_BYTES: usize = 128;
+
+pub(super) struct Reader {
+    history: History,
+    chat: ChatId,
+    shelf: Shelf,
+    /// Whose hints and seals to attach.
+    account: AccountId,
+    authors: HashMap<u64, Author>,
+    /// Roughly the size of the entries returned so far.
+    read_bytes: usize,
+}
+
+impl Reader {
+    pub fn new(kv: &Kv, chat: ChatId, shelf: Shelf, account: AccountId) -> Self {
+        let history = kv.history();
+        Self { history, chat, shelf, account, authors: HashMap::new(), read_bytes: 0 }
+    }
+
+    /// The entry at a place that exists.
+    pub fn entry(&mut self, seq: u64) -> Result<Stored, HistoryError> {
+        let record = self.record(self.shelf.entries(), seq)?.ok_or(HistoryError)?;
+        self.parse(seq, &record, Filter::All)
+    }
+
+    /// The id of the entry at a place that exists, and what its author was told.
+    pub fn receipt(&mut self, seq: u64) -> Result<(MessageId, Saved), HistoryError> {
+        let Stored { at_ms, entry, .. } = self.entry(seq)?;
+        Ok((entry.id, Saved { seq, at_ms, tip: Tip { n: entry.n, hash: entry.hash() } }))
+    }
+
+    /// Answers `read` from the places in `ranges`, which rise and end at `head`.
+    pub fn page(
+        &mut self,
+        read: &Read,
+        ranges: &[RangeInclusive<u64>],
+        head: u64,
+    ) -> Result<Page, HistoryError> {
+        let until = read.until.min(head).max(read.after);
+        let mut page = Page { after: read.after, until, head, entries: Vec::new() };
+        let limit = read.limit.clamp(1, PAGE_ENTRIES) as usize;
+        let clip = |range: &RangeInclusive<u64>| {
+            (read.after.max(range.start() - 1), until.min(*range.end()))
+        };
+        let mut spans: Vec<_> = ranges.iter().map(clip).filter(|(low, high)| low < high).collect();
+        if read.from == End::Newest {
+            spans.reverse();
+        }
+        'full: for mut span in spans {
+            let mut width = limit as u64;
+            while span.0 < span.1 {
+                for (seq, record) in self.next_run(read, &mut span, &mut width)? {
+                    page.entries.push(self.parse(seq, &record, read.filter)?);
+                    if page.entries.len() == limit || self.read_bytes >= PAGE_BYTES {
+                        match read.from {
+                            End::Oldest => page.until = seq,
+                            End::Newest => page.after = seq - 1,
+                        }
+                        break 'full;
+                    }
+                }
+            }
+        }
+        if read.from == End::Newest {
+            page.entries.reverse();
+        }
+        Ok(page)
+    }
+
+    /// Takes some records off the wanted end of `low < seq <= high`, nearest that end first.
+    ///
+    /// History reads only forwards, so the newest end is read in windows. `width` halves when a
+    /// window doesn't fit a page, and grows when it does, which crosses a sparse log quickly.
+    fn next_run(
+        &self,
+        read: &Read,
+        (low, high): &mut (u64, u64),
+        width: &mut u64,
+    ) -> Result<Vec<(u64, Bytes)>, HistoryError> {
+        let log = match read.filter {
+            Filter::All => self.shelf.entries(),
+            Filter::Control => self.shelf.controls(),
+        };
+        let span = (*width).min(*high - *low);
+        let (from, to) = match read.from {
+            End::Oldest => (*low, *low + span),
+            End::Newest => (*high - span, *high),
+        };
+        let mut records = self.history.records(log, from + 1..to + 1, PAGE_BYTES)?;
+        let bytes: usize = records.iter().map(|(_, record)| record.len()).sum();
+        let reached = records.last().filter(|_| bytes >= PAGE_BYTES).map_or(to, |(seq, _)| *seq);
+        *width = span * 4;
+        match read.from {
+            End::Oldest => *low = reached,
+            End::Newest if reached < to => {
+                *width = (span / 2).min(reached - from).max(1);
+                records.clear();
+            }
+            End::Newest => {
+                *high = from;
+                records.reverse();
+            }
+        }
+        Ok(records)
+    }
+
+    fn parse(&mut self, seq: u64, record: &[u8], log: Filter) -> Result<Stored, HistoryError> {
+        self.read_bytes += record.len();
+        if log == Filter::Control {
+            return self.control(seq, decode(record));
+        }
+        match decode(record) {
+            Record::Message(message) => self.message(seq, message),
+            Record::Control => {
+                let control = self.record(self.shelf.controls(), seq)?.ok_or(HistoryError)?;
+                self.parse(seq, &control, Filter::Control)
+            }
+        }
+    }
+
+    fn message(&mut self, seq: u64, message: Message) -> Result<Stored, HistoryError> {
+        let Message { back, at_ms, n, prev, id, version, generation, signature, .. } = message;
+        let Author { account, device, epoch } = match message.author {
+            Authorship::Named(author) => *self.authors.entry(seq).or_insert(author),
+            Authorship::As(distance) => self.author(seq - distance)?,
+        };
+        let (chat, body) = (self.chat, Body::Message { generation, ciphertext: message.ciphertext });
+        let entry = Entry { version, chat, account, device, epoch, n, prev, id, body, signature };
+        let hints = hints_for(&message.hints, &account, &self.account);
+        self.read_bytes += ELIDED_BYTES;
+        Ok(Stored { seq, prev_seq: seq - back, at_ms, entry: Arc::new(entry), hints, seal: None })
+    }
+
+    fn author(&mut self, seq: u64) -> Result<Author, HistoryError> {
+        if let Some(author) = self.authors.get(&seq) {
+            return Ok(*author);
+        }
+        match self.record(self.shelf.entries(), seq)?.map(|record| decode(&record)) {
+            Some(Record::Message(Message { author: Authorship::Named(author), .. })) => {
+                Ok(*self.authors.entry(seq).or_insert(author))
+            }
+            _ => Err(HistoryError),
+        }
+    }
+
+    fn control(&mut self, seq: u64, control: Control) -> Result<Stored, HistoryError> {
+        let Control { prev_seq, at_ms, entry, hints } = control;
+        let seal = match seal_position(seq, &entry.body, &self.account) {
+            Some(position) => self.record(self.shelf.seals(), position)?,
+            None => None,
+        };
+        self.read_bytes += seal.as_ref().map_or(0, Bytes::len);
+        let hints = hints_for(&hints, &entry.account, &self.account);
+        Ok(Stored { seq, prev_seq, at_ms, entry, hints, seal: seal.map(|seal| decode(&seal)) })
+    }
+
+    fn record(&self, log: u64, position: u64) -> Result<Option<Bytes>, HistoryError> {
+        let mut found = self.history.records(log, position..position + 1, 0)?;
+        Ok(found.pop().map(|(_, record)| record))
+    }
+}

@@ -1,0 +1,137 @@
+//! Entries as history records.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lanternpost_crypto::{Hash, Signature};
+use lanternpost_identity::{AccountId, DeviceId, EpochId};
+use lanternpost_replica::Kv;
+use lanternpost_wire::limits::MAX_GROUP_ACCOUNTS;
+use lanternpost_wire::{Body, Entry, Hint, MessageId};
+use serde::{Deserialize, Serialize};
+
+use super::state::Writer;
+use crate::SavedEntry;
+use crate::keys::encode;
+
+/// Room in the log of seals for each entry.
+const SEALS_PER_ENTRY: u64 = 1024;
+const _: () = assert!(MAX_GROUP_ACCOUNTS as u64 <= SEALS_PER_ENTRY);
+
+/// Numbers a conversation's three history logs. It is the shard's index at the first entry.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Shelf(pub u64);
+
+impl Shelf {
+    /// A [`Record`] at every place.
+    pub fn entries(self) -> u64 {
+        self.0 << 2
+    }
+
+    /// A [`Control`] at the place of each entry that is not a message.
+    pub fn controls(self) -> u64 {
+        self.0 << 2 | 1
+    }
+
+    /// Each seal apart, so that a reader fetches only its own.
+    pub fn seals(self) -> u64 {
+        self.0 << 2 | 2
+    }
+}
+
+/// Where `account`'s seal would be beside the entry at `seq`.
+pub(super) fn seal_position(seq: u64, body: &Body, account: &AccountId) -> Option<u64> {
+    let seat = match body {
+        Body::Key(record) => record.roster.iter().position(|seat| seat.account == *account)?,
+        Body::KeyRepair { account: asker, .. } if asker == account => 0,
+        _ => return None,
+    };
+    Some(seq * SEALS_PER_ENTRY + seat as u64)
+}
+
+#[derive(Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly all are messages, and none is kept")]
+pub(super) enum Record {
+    Message(Message),
+    /// See [`Shelf::controls`].
+    Control,
+}
+
+/// A message, less what its place and its author's earlier records imply.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Message {
+    pub author: Authorship,
+    /// The distance back to the author's previous entry, or to place 0.
+    pub back: u64,
+    pub at_ms: u64,
+    pub n: u64,
+    pub prev: Hash,
+    pub id: MessageId,
+    pub version: u8,
+    pub generation: u64,
+    pub signature: Signature,
+    pub hints: Vec<Hint>,
+    pub ciphertext: Bytes,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Authorship {
+    Named(Author),
+    /// As named by the message this many places back.
+    As(u64),
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Author {
+    pub account: AccountId,
+    pub device: DeviceId,
+    pub epoch: EpochId,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Control {
+    pub prev_seq: u64,
+    pub at_ms: u64,
+    pub entry: Arc<Entry>,
+    pub hints: Vec<Hint>,
+}
+
+/// Adds `saved` to the history. Its seals must be in the order of their seats.
+pub(super) fn write(kv: &mut Kv, shelf: Shelf, writer: &mut Writer, saved: &SavedEntry) {
+    let &SavedEntry { seq, prev_seq, at_ms, ref entry, .. } = saved;
+    let hints = saved.hints.clone();
+    let record = if let Body::Message { generation, ciphertext } = &entry.body {
+        let &Entry { version, account, device, epoch, n, prev, id, signature, .. } = &**entry;
+        let author = match writer.named {
+            Some((named, at)) if named == epoch => Authorship::As(seq - at),
+            _ => {
+                writer.named = Some((epoch, seq));
+                Authorship::Named(Author { account, device, epoch })
+            }
+        };
+        let (back, generation, ciphertext) = (seq - prev_seq, *generation, ciphertext.clone());
+        Record::Message(Message {
+            author,
+            back,
+            at_ms,
+            n,
+            prev,
+            id,
+            version,
+            generation,
+            signature,
+            hints,
+            ciphertext,
+        })
+    } else {
+        for (account, seal) in &saved.seals {
+            if let Some(position) = seal_position(seq, &entry.body, account) {
+                kv.append(shelf.seals(), position, encode(seal));
+            }
+        }
+        let control = Control { prev_seq, at_ms, entry: entry.clone(), hints };
+        kv.append(shelf.controls(), seq, encode(&control));
+        Record::Control
+    };
+    kv.append(shelf.entries(), seq, encode(&record));
+}

@@ -1,0 +1,138 @@
+//! How an account's changes reach its conversations here (S3): keys go stale, devices are barred.
+
+use lanternpost_identity::{AccountId, DeviceId, EpochId};
+use lanternpost_replica::Kv;
+use lanternpost_wire::{Answer, ChatId, Members, Seat};
+
+use super::Chats;
+use super::state::{Access, KeyState, Status, Writer};
+use crate::cache::{Cache, Slot};
+use crate::keys::{Key, Space, decode};
+use crate::{Caller, Outcome, Standing};
+
+/// How many writers are looked at, and so held in memory, at once.
+const BAR_BATCH: usize = 64;
+
+impl Chats {
+    /// Applies `standing` unless a newer one is held, and returns the epoch that is then published.
+    pub(crate) fn set_standing(
+        &mut self,
+        account: &AccountId,
+        standing: &Standing,
+        kv: &mut Kv,
+    ) -> EpochId {
+        let held = held(account, kv);
+        if let Some(held) = held.as_ref().filter(|held| held.index >= standing.index) {
+            return held.epoch;
+        }
+        Space::Standing.of(account).put(kv, standing);
+        if held.is_some_and(|held| held.epoch != standing.epoch) {
+            self.outdate_keys(account, kv);
+        }
+        self.bar_writers(account, standing, kv);
+        standing.epoch
+    }
+
+    fn outdate_keys(&mut self, account: &AccountId, kv: &mut Kv) {
+        let chats: Vec<_> = (Space::Access.of(account).all(kv))
+            .filter(|(_, access)| decode::<Access>(access).is_member())
+            .map(|(mut rest, _)| ChatId(rest.take()))
+            .collect();
+        for chat in chats {
+            if let Some(log) = self.logs.load(&chat, kv).filter(|log| log.key != KeyState::Stale) {
+                log.edit().key = KeyState::Stale;
+            }
+            self.logs.trim(kv);
+        }
+    }
+
+    /// The standing names who is left, not who went: a device may have come and gone since the
+    /// last one. So this visits every device that has written, skipping over the members' keys.
+    fn bar_writers(&mut self, account: &AccountId, standing: &Standing, kv: &mut Kv) {
+        let mut after: Option<Vec<u8>> = None;
+        loop {
+            let page = Space::Unbarred.of(account).page(kv, after.as_deref(), BAR_BATCH);
+            let last_page = page.len() < BAR_BATCH;
+            for (mut rest, voucher) in page {
+                let (device, chat) = (DeviceId(rest.take()), ChatId(rest.take()));
+                let skip = standing.devices.contains(&device);
+                after = Some([&device.0[..], if skip { &[u8::MAX; 16] } else { &chat.0 }].concat());
+                if standing.bars(&device, decode(&voucher)) {
+                    self.bar(&Caller { account: *account, device }, &chat, kv);
+                }
+            }
+            self.writers.trim(kv);
+            if last_page {
+                return;
+            }
+        }
+    }
+
+    fn bar(&mut self, who: &Caller, chat: &ChatId, kv: &mut Kv) {
+        listing(Space::Unbarred, who, chat).delete(kv);
+        if let Some(writer) = self.writers.load(&(*chat, who.device), kv) {
+            writer.edit().status = Status::Barred;
+            if writer.tip.n > 0 {
+                listing(Space::Uncut, who, chat).put(kv, &());
+            }
+        }
+    }
+}
+
+/// A writer's key in one of its account's lists.
+pub(super) fn listing(space: Space, who: &Caller, chat: &ChatId) -> Key {
+    space.of(who.account).and(who.device).and(chat)
+}
+
+/// The chain of a device that has neither written nor fenced in a conversation.
+pub(super) fn newcomer(who: &Caller, voucher: u64, kv: &Kv) -> Writer {
+    let barred = held(&who.account, kv).is_some_and(|held| held.bars(&who.device, voucher));
+    Writer::new(who.account, if barred { Status::Barred } else { Status::Unbarred })
+}
+
+/// Stores a [`newcomer`], where later standings will find it.
+pub(super) fn enrol<'a>(
+    writers: &'a mut Cache<Writer>,
+    (chat, device): (ChatId, DeviceId),
+    writer: Writer,
+    voucher: u64,
+    kv: &mut Kv,
+) -> &'a mut Slot<Writer> {
+    if writer.status == Status::Unbarred {
+        let who = Caller { account: writer.account, device };
+        listing(Space::Unbarred, &who, &chat).put(kv, &voucher);
+    }
+    writers.insert((chat, device), writer)
+}
+
+/// `members` at their published epochs, or those of them that have no standing here.
+pub(super) fn seats(members: &Members, kv: &Kv) -> Result<Vec<Seat>, Vec<AccountId>> {
+    let epochs = epochs(members.list.iter().map(|member| member.account), kv)?;
+    let seated = members.list.iter().zip(epochs);
+    Ok(seated.map(|(member, (account, epoch))| Seat { account, epoch, admin: member.admin }).collect())
+}
+
+pub(crate) fn published(accounts: &[AccountId], kv: &Kv) -> Outcome {
+    match epochs(accounts.iter().copied(), kv) {
+        Ok(epochs) => Outcome::Answer(Answer::Published(epochs)),
+        Err(missing) => Outcome::Unregistered(missing),
+    }
+}
+
+fn epochs(
+    accounts: impl Iterator<Item = AccountId>,
+    kv: &Kv,
+) -> Result<Vec<(AccountId, EpochId)>, Vec<AccountId>> {
+    let (mut found, mut missing) = (Vec::new(), Vec::new());
+    for account in accounts {
+        match held(&account, kv) {
+            Some(standing) => found.push((account, standing.epoch)),
+            None => missing.push(account),
+        }
+    }
+    if missing.is_empty() { Ok(found) } else { Err(missing) }
+}
+
+pub(super) fn held(account: &AccountId, kv: &Kv) -> Option<Standing> {
+    Space::Standing.of(account).get(kv)
+}

@@ -1,0 +1,224 @@
+//! What is stored of a conversation besides its entries.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use lanternpost_identity::{AccountId, DeviceId, EpochId};
+use lanternpost_wire::limits::PIPELINE_WINDOW;
+use lanternpost_wire::{ChatId, Head, Member, Members, MessageId, Tip};
+use serde::{Deserialize, Serialize};
+
+use super::record::Shelf;
+use crate::cache::Cached;
+use crate::keys::{Key, Space};
+
+/// The end of a conversation's log. It changes with every entry, so it is small.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Log {
+    pub shelf: Shelf,
+    pub seq: u64,
+    pub at_ms: u64,
+    /// The shard's index at the last entry.
+    pub index: u64,
+    pub generation: u64,
+    pub generation_seq: u64,
+    pub key: KeyState,
+}
+
+/// Whether the current key is sealed to the current members at their published epochs.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(super) enum KeyState {
+    #[default]
+    Current,
+    Stale,
+    /// Stale, and this device has been asked for the next key record.
+    Asked {
+        device: [u8; 8],
+        at_ms: u64,
+    },
+}
+
+impl Cached for Log {
+    type Id = ChatId;
+
+    fn key(chat: &ChatId) -> Key {
+        Space::Log.of(chat)
+    }
+}
+
+/// A conversation's members, also in the order that look-ups and delivery want.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "Members", into = "Members")]
+pub(super) struct Circle {
+    pub members: Members,
+    pub sorted: Arc<[AccountId]>,
+}
+
+impl Circle {
+    pub fn holds(&self, account: &AccountId) -> bool {
+        self.sorted.binary_search(account).is_ok()
+    }
+}
+
+impl From<Members> for Circle {
+    fn from(members: Members) -> Self {
+        let sorted = sorted(members.list.iter().map(|member| member.account));
+        Self { members, sorted }
+    }
+}
+
+impl From<Circle> for Members {
+    fn from(circle: Circle) -> Self {
+        circle.members
+    }
+}
+
+pub(super) fn sorted(accounts: impl Iterator<Item = AccountId>) -> Arc<[AccountId]> {
+    let mut accounts: Vec<_> = accounts.collect();
+    accounts.sort_unstable();
+    accounts.dedup();
+    accounts.into()
+}
+
+impl Cached for Circle {
+    type Id = ChatId;
+
+    fn key(chat: &ChatId) -> Key {
+        Space::Members.of(chat)
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.sorted.len() * (size_of::<Member>() + size_of::<AccountId>())
+    }
+}
+
+/// One device's chain in one conversation.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Writer {
+    pub account: AccountId,
+    pub tip: Tip,
+    /// The place of the entry at the tip.
+    pub seq: u64,
+    pub attempt: u32,
+    pub status: Status,
+    /// The epoch of its last message, and the place of the record that spells out its author.
+    pub named: Option<(EpochId, u64)>,
+    /// For each of its latest entries, oldest first: a fingerprint of the id, and the distance
+    /// back to the entry before. A match is checked against the stored entry.
+    window: VecDeque<([u8; 2], u64)>,
+}
+
+/// How far a writer's removal has come.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(super) enum Status {
+    #[default]
+    Unbarred,
+    Barred,
+    Cut {
+        seq: u64,
+    },
+}
+
+impl Writer {
+    pub fn new(account: AccountId, status: Status) -> Self {
+        Self { account, status, ..Self::default() }
+    }
+
+    pub fn advance(&mut self, id: &MessageId, tip: Tip, seq: u64) {
+        if self.window.len() == PIPELINE_WINDOW {
+            self.window.pop_front();
+        }
+        self.window.push_back((fingerprint(id), seq - self.seq));
+        (self.tip, self.seq) = (tip, seq);
+    }
+
+    /// The places of its latest entries, newest first.
+    pub fn recent(&self) -> impl Iterator<Item = u64> {
+        self.places().map(|(_, seq)| seq)
+    }
+
+    /// The places among [`Writer::recent`] that may hold an entry with this id.
+    pub fn candidates(&self, id: &MessageId) -> impl Iterator<Item = u64> {
+        let wanted = fingerprint(id);
+        self.places().filter(move |(print, _)| *print == wanted).map(|(_, seq)| seq)
+    }
+
+    fn places(&self) -> impl Iterator<Item = ([u8; 2], u64)> {
+        let step = |seq: &mut u64, &(print, back): &([u8; 2], u64)| {
+            *seq -= back;
+            Some((print, *seq + back))
+        };
+        self.window.iter().rev().scan(self.seq, step)
+    }
+}
+
+/// Folds in every byte, since a sender's ids may differ in only a few.
+fn fingerprint(id: &MessageId) -> [u8; 2] {
+    id.0.chunks_exact(2).fold([0, 0], |[a, b], pair| [a ^ pair[0], b ^ pair[1]])
+}
+
+impl Cached for Writer {
+    type Id = (ChatId, DeviceId);
+
+    fn key((chat, device): &Self::Id) -> Key {
+        Space::Writer.of(chat).and(device)
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.window.capacity() * size_of::<([u8; 2], u64)>()
+    }
+}
+
+/// What one account may read of one conversation. It outlasts the account's leaving.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Access {
+    past: Vec<Stay>,
+    /// The place of the record by which it joined, while it is a member.
+    joined: Option<u64>,
+}
+
+/// A membership that has ended.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Stay {
+    joined: u64,
+    left: u64,
+    left_index: u64,
+    left_at_ms: u64,
+}
+
+impl Access {
+    pub fn key(account: &AccountId, chat: &ChatId) -> Key {
+        Space::Access.of(account).and(chat)
+    }
+
+    pub fn is_member(&self) -> bool {
+        self.joined.is_some()
+    }
+
+    /// Starts with the log's last entry.
+    pub fn join(&mut self, log: &Log) {
+        self.joined = Some(log.seq);
+    }
+
+    /// Ends with the log's last entry.
+    pub fn leave(&mut self, log: &Log) {
+        let stay =
+            |joined| Stay { joined, left: log.seq, left_index: log.index, left_at_ms: log.at_ms };
+        self.past.extend(self.joined.take().map(stay));
+    }
+
+    /// The last place that may be read, and the shard's index there.
+    pub fn head(&self, chat: ChatId, log: &Log) -> (u64, Head) {
+        match self.past.last().filter(|_| !self.is_member()) {
+            Some(stay) => (stay.left_index, Head { chat, seq: stay.left, at_ms: stay.left_at_ms }),
+            None => (log.index, Head { chat, seq: log.seq, at_ms: log.at_ms }),
+        }
+    }
+
+    /// The places that may be read, in rising order.
+    pub fn ranges(&self, log: &Log) -> Vec<RangeInclusive<u64>> {
+        let past = self.past.iter().map(|stay| stay.joined..=stay.left);
+        past.chain(self.joined.map(|joined| joined..=log.seq)).collect()
+    }
+}

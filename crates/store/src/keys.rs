@@ -1,0 +1,123 @@
+//! Every kind of key in a shard's ordered store, and the encoding of values.
+
+use bytes::Bytes;
+use lanternpost_replica::Kv;
+use serde::{Serialize, de::DeserializeOwned};
+
+/// How many pairs a scan holds in memory at once.
+const SCAN_BATCH: usize = 256;
+
+/// The first byte of a key. Each comment gives the rest of the key, then the value.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub(crate) enum Space {
+    /// Nothing: the version of this layout.
+    Format = 0,
+    /// Digest: the account that has claimed it.
+    Claim = 1,
+    /// Offer id: the offer. With no id: how many there are.
+    Offer = 2,
+    /// Expiry time, offer id: nothing.
+    OfferExpiry = 3,
+    /// Account: its summary.
+    Account = 4,
+    /// Account, a key of the journal's own: the journal's value.
+    Journal = 5,
+    /// Account: its waiting proposals.
+    Proposals = 6,
+    /// Shard, account: the index of a standing that the shard has not acknowledged.
+    Outbox = 7,
+    /// Account: its standing, as this shard's conversations know it.
+    Standing = 8,
+    /// Conversation: the end of its log.
+    Log = 9,
+    /// Conversation: its members.
+    Members = 10,
+    /// Account, conversation: what the account may read there.
+    Access = 11,
+    /// Conversation, device: the device's chain.
+    Writer = 12,
+    /// Account, device, conversation: the voucher of a writer that is not barred.
+    Unbarred = 13,
+    /// Account, device, conversation: nothing. The writer is barred and has no cut.
+    Uncut = 14,
+}
+
+/// A key, or a prefix of keys.
+#[derive(Clone)]
+pub(crate) struct Key(Vec<u8>);
+
+impl Space {
+    pub(crate) fn key(self) -> Key {
+        let mut bytes = Vec::with_capacity(96);
+        bytes.push(self as u8);
+        Key(bytes)
+    }
+
+    pub(crate) fn of(self, part: impl AsRef<[u8]>) -> Key {
+        self.key().and(part)
+    }
+}
+
+impl Key {
+    pub(crate) fn and(mut self, part: impl AsRef<[u8]>) -> Self {
+        self.0.extend_from_slice(part.as_ref());
+        self
+    }
+
+    pub(crate) fn bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    pub(crate) fn get<T: DeserializeOwned>(&self, kv: &Kv) -> Option<T> {
+        kv.get(&self.0).map(|value| decode(&value))
+    }
+
+    pub(crate) fn put<T: Serialize>(&self, kv: &mut Kv, value: &T) {
+        kv.put(&self.0, encode(value));
+    }
+
+    pub(crate) fn delete(&self, kv: &mut Kv) {
+        kv.delete(&self.0);
+    }
+
+    /// The first `limit` pairs under this prefix and above `after`, without the prefix.
+    pub(crate) fn page(&self, kv: &Kv, after: Option<&[u8]>, limit: usize) -> Vec<(Suffix, Bytes)> {
+        let after = after.map(|suffix| self.clone().and(suffix));
+        let pairs = kv.scan(&self.0, after.as_ref().map(Key::bytes), limit);
+        pairs.into_iter().map(|(key, value)| (Suffix(key.slice(self.0.len()..)), value)).collect()
+    }
+
+    /// Every pair under this prefix, in order and without the prefix.
+    pub(crate) fn all(self, kv: &Kv) -> impl Iterator<Item = (Suffix, Bytes)> {
+        let first = self.page(kv, None, SCAN_BATCH);
+        let next = move |page: &Vec<(Suffix, Bytes)>| {
+            let (last, _) = page.get(SCAN_BATCH - 1)?;
+            Some(self.page(kv, Some(&last.0), SCAN_BATCH))
+        };
+        std::iter::successors(Some(first), next).flatten()
+    }
+}
+
+/// What follows a prefix in a key.
+pub(crate) struct Suffix(Bytes);
+
+impl Suffix {
+    /// Takes the next part off the front.
+    pub(crate) fn take<const N: usize>(&mut self) -> [u8; N] {
+        let part = self.0.split_to(N);
+        std::array::from_fn(|i| part[i])
+    }
+}
+
+pub(crate) fn encode<T: Serialize>(value: &T) -> Bytes {
+    let size = postcard::experimental::serialized_size(value).expect("stored types have a size");
+    let mut bytes = vec![0; size];
+    postcard::to_slice(value, &mut bytes).expect("the buffer has the value's size");
+    bytes.into()
+}
+
+/// The disk checksums what it returns, so a value that doesn't parse is a bug.
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> T {
+    postcard::from_bytes(bytes).expect("a stored value has its key's type")
+}
