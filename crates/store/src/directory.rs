@@ -11,7 +11,7 @@ use crate::Claim;
 use crate::keys::{Key, Space};
 
 /// The most offers that a shard keeps. Guests can leave them, so a further one evicts the oldest.
-const MAX_OFFERS: u32 = 4096;
+const MAX_OFFERS: u64 = 4096;
 /// How many expired offers each new one clears away.
 const OFFERS_SWEPT: usize = 4;
 
@@ -46,25 +46,27 @@ pub(crate) fn put_offer(
     kv: &mut Kv,
 ) -> Result<(), Denial> {
     Denial::check_limit("a link offer's size in bytes", ciphertext.len(), MAX_OFFER_BYTES)?;
-    let count_key = Space::Offer.key();
-    let mut count: u32 = count_key.get(kv).unwrap_or(0);
-    match Space::Offer.of(id).get::<Offer>(kv) {
-        Some(held) if held.expires_ms > now_ms => return Ok(()),
-        Some(held) => expiry(held.expires_ms, id).delete(kv),
-        None => count += 1,
+    if offer(id, now_ms, kv).is_ok() {
+        return Ok(());
     }
-    for (mut rest, _) in Space::OfferExpiry.key().page(kv, None, OFFERS_SWEPT) {
-        let (expires_ms, old) = (u64::from_be_bytes(rest.take()), OfferId(rest.take()));
-        if expires_ms <= now_ms || count > MAX_OFFERS {
-            expiry(expires_ms, &old).delete(kv);
-            Space::Offer.of(old).delete(kv);
-            count = count.saturating_sub(1);
+    let (mut oldest, next): (u64, u64) = Space::OfferQueue.key().get(kv).unwrap_or_default();
+    for _ in 0..OFFERS_SWEPT {
+        let Some((old, expires_ms)) = queued(oldest).get::<(OfferId, u64)>(kv) else { break };
+        if expires_ms > now_ms && next - oldest < MAX_OFFERS {
+            break;
         }
+        // The id may have been used again since.
+        let key = Space::Offer.of(old);
+        if key.get::<Offer>(kv).is_some_and(|offer| offer.expires_ms == expires_ms) {
+            key.delete(kv);
+        }
+        queued(oldest).delete(kv);
+        oldest += 1;
     }
     let expires_ms = now_ms.saturating_add(OFFER_LIFETIME_MS);
     Space::Offer.of(id).put(kv, &Offer { expires_ms, ciphertext });
-    expiry(expires_ms, id).put(kv, &());
-    count_key.put(kv, &count);
+    queued(next).put(kv, &(id, expires_ms));
+    Space::OfferQueue.key().put(kv, &(oldest, next + 1));
     Ok(())
 }
 
@@ -73,6 +75,6 @@ pub(crate) fn offer(id: &OfferId, now_ms: u64, kv: &Kv) -> Result<Bytes, Denial>
     offer.map(|offer| offer.ciphertext).ok_or(Denial::NoSuchOffer)
 }
 
-fn expiry(expires_ms: u64, id: &OfferId) -> Key {
-    Space::OfferExpiry.of(expires_ms.to_be_bytes()).and(id)
+fn queued(count: u64) -> Key {
+    Space::OfferQueue.of(count.to_be_bytes())
 }

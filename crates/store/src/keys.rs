@@ -15,17 +15,17 @@ pub(crate) enum Space {
     Format = 0,
     /// Digest: the account that has claimed it.
     Claim = 1,
-    /// Offer id: the offer. With no id: how many there are.
+    /// Offer id: the offer.
     Offer = 2,
-    /// Expiry time, offer id: nothing.
-    OfferExpiry = 3,
+    /// A count of offers: the id and expiry of that one. With no count: the range that is kept.
+    OfferQueue = 3,
     /// Account: its summary.
     Account = 4,
     /// Account, a key of the journal's own: the journal's value.
     Journal = 5,
     /// Account: its waiting proposals.
     Proposals = 6,
-    /// Shard, account: the index of a standing that the shard has not acknowledged.
+    /// Nothing: the standings that other shards have not acknowledged.
     Outbox = 7,
     /// Account: its standing, as this shard's conversations know it.
     Standing = 8,

@@ -5,7 +5,12 @@
 //! call each other: what an account's shard owes its conversations waits in an outbox
 //! ([`Shard::pending`]) for a gateway to carry.
 
+mod account;
+mod cache;
+mod chat;
 mod command;
+mod directory;
+mod keys;
 mod outcome;
 mod placement;
 mod shard;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use lanternpost_crypto::Seal;
 use lanternpost_identity::AccountId;
+use lanternpost_identity::sabotage::{Rule, broken};
 use lanternpost_replica::Kv;
 use lanternpost_wire::{Append, Body, Denial, Entry, KeyRecord, Members, StaleReason};
 
@@ -50,7 +51,7 @@ impl Scene<'_> {
     pub fn admit(&self, append: &mut Append) -> Result<Option<Members>, Objection> {
         let entry = &*append.entry;
         let (log, writer) = (self.log, self.writer);
-        require(writer.status == Status::Unbarred || unchecked(), Denial::Removed)?;
+        require(writer.status == Status::Unbarred || broken(Rule::S4), Denial::Removed)?;
         require(self.may_write(entry), Denial::NotInChat)?;
         require(append.attempt >= writer.attempt, StaleReason::Attempt)?;
         require((entry.n, entry.prev) == (writer.tip.n + 1, writer.tip.hash), StaleReason::Chain)?;
@@ -66,7 +67,7 @@ impl Scene<'_> {
         match &entry.body {
             Body::Message { generation, .. } => {
                 require(*generation == log.generation, StaleReason::Generation)?;
-                require(log.key == KeyState::Current || unchecked(), Objection::NeedsKey)?;
+                require(log.key == KeyState::Current || broken(Rule::S4), Objection::NeedsKey)?;
             }
             Body::Leave => members = Some(circle.members.after_leave(&entry.account)?),
             Body::Cut { tip, .. } => {
@@ -124,9 +125,4 @@ fn sort_seals(
         seals.push(given.remove_entry(&account).ok_or(Denial::BadRoster)?);
     }
     if seals.len() == count { Ok(()) } else { Err(Denial::BadRoster) }
-}
-
-/// Whether S4 is broken on purpose, to show that the simulator notices.
-fn unchecked() -> bool {
-    false
 }

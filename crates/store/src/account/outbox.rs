@@ -1,0 +1,77 @@
+//! Standings that other shards have yet to acknowledge (S3).
+//!
+//! It is one value, kept in memory and saved at each flush. It holds an account once, however often
+//! that changes, and is empty whenever the other shards are well.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lanternpost_identity::AccountId;
+use lanternpost_replica::{Kv, ShardId};
+use serde::{Deserialize, Serialize};
+
+use crate::keys::Space;
+use crate::{Command, Standing, Telling};
+
+pub(crate) struct Outbox {
+    owed: BTreeMap<AccountId, Owed>,
+    dirty: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Owed {
+    standing: Standing,
+    to: BTreeSet<ShardId>,
+}
+
+impl Outbox {
+    pub(super) fn open(kv: &Kv) -> Self {
+        Self { owed: Space::Outbox.key().get(kv).unwrap_or_default(), dirty: false }
+    }
+
+    pub(crate) fn flush(&mut self, kv: &mut Kv) {
+        if std::mem::take(&mut self.dirty) {
+            Space::Outbox.key().put(kv, &self.owed);
+        }
+    }
+
+    /// Supersedes any earlier standing of the account.
+    pub(super) fn publish(&mut self, account: AccountId, standing: Standing, to: &[ShardId]) {
+        if !to.is_empty() {
+            self.owed.insert(account, Owed { standing, to: to.iter().copied().collect() });
+            self.dirty = true;
+        }
+    }
+
+    /// An acknowledgement of an earlier standing clears nothing.
+    pub(crate) fn told(&mut self, at: ShardId, account: &AccountId, index: u64) {
+        if let Some(owed) = self.owed.get_mut(account).filter(|owed| owed.standing.index <= index) {
+            self.dirty |= owed.to.remove(&at);
+            if owed.to.is_empty() {
+                self.owed.remove(account);
+            }
+        }
+    }
+
+    pub(super) fn untold(&self, account: &AccountId) -> u32 {
+        self.owed.get(account).map_or(0, |owed| owed.to.len() as u32)
+    }
+
+    /// The limit is for each destination, so that one that is down holds back no other.
+    pub(crate) fn pending(&self, from: ShardId, limit: usize) -> Vec<Telling> {
+        let mut batches: BTreeMap<ShardId, Vec<_>> = BTreeMap::new();
+        for (account, owed) in &self.owed {
+            for at in &owed.to {
+                let batch = batches.entry(*at).or_default();
+                if batch.len() < limit {
+                    batch.push((*account, owed.standing.clone()));
+                }
+            }
+        }
+        let telling = |(at, standings): (ShardId, Vec<(AccountId, Standing)>)| {
+            let accounts = standings.iter().map(|(id, standing)| (*id, standing.index)).collect();
+            let told = Command::Told { shard: from, at, accounts };
+            Telling { at, tell: Command::SetStandings { shard: at, standings }, told }
+        };
+        batches.into_iter().map(telling).collect()
+    }
+}

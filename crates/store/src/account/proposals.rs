@@ -1,0 +1,71 @@
+//! Changes that wait at an account for more signatures.
+
+use lanternpost_identity::{
+    AccountId, DeviceId, Invalid, Journal, MAX_NOTE_BYTES, Proposal, ProposalId,
+};
+use lanternpost_replica::Kv;
+use lanternpost_wire::Denial;
+use lanternpost_wire::limits::MAX_PROPOSALS;
+use serde::{Deserialize, Serialize};
+
+use crate::keys::{Space, encode};
+
+/// The most that one holder's waiting proposals take. Those of every holder then fit one frame.
+const MAX_BYTES_EACH: usize = MAX_NOTE_BYTES + 16 * 1024;
+
+/// Oldest first, each with the holder that brought it. A holder can crowd out only its own.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Proposals(Vec<(DeviceId, Proposal)>);
+
+impl Proposals {
+    pub fn load(account: &AccountId, kv: &Kv) -> Self {
+        Space::Proposals.of(account).get(kv).unwrap_or_default()
+    }
+
+    /// Returns how many there are.
+    pub fn save(&self, account: &AccountId, kv: &mut Kv) -> u32 {
+        Space::Proposals.of(account).put(kv, self);
+        self.0.len() as u32
+    }
+
+    pub fn into_list(self) -> Vec<Proposal> {
+        self.0.into_iter().map(|(_, proposal)| proposal).collect()
+    }
+
+    pub fn add(&mut self, by: DeviceId, new: Proposal, journal: &Journal) -> Result<(), Denial> {
+        Denial::check_limit("a proposal's size in bytes", encode(&new).len(), MAX_BYTES_EACH)?;
+        let refuse = |invalid: Invalid| Denial::Fact(invalid.to_string());
+        new.check().map_err(refuse)?;
+        journal.signatures_missing(&new, None).map_err(refuse)?;
+        let id = new.id();
+        if let Some((_, held)) = self.0.iter_mut().find(|(_, held)| held.id() == id) {
+            held.merge(&new);
+            return Ok(());
+        }
+        self.0.push((by, new));
+        let (mut count, mut bytes) = (0, 0);
+        self.0.reverse();
+        self.0.retain(|(owner, proposal)| {
+            if *owner == by {
+                count += 1;
+                bytes += encode(proposal).len();
+            }
+            *owner != by || (count <= MAX_PROPOSALS && bytes <= MAX_BYTES_EACH)
+        });
+        self.0.reverse();
+        Ok(())
+    }
+
+    pub fn withdraw(&mut self, id: &ProposalId) {
+        self.0.retain(|(_, proposal)| proposal.id() != *id);
+    }
+
+    /// Drops those that are `completed`, that an out holder brought, or that can't pass any more.
+    pub fn prune(&mut self, completed: &[ProposalId], journal: &Journal) {
+        self.0.retain(|(by, proposal)| {
+            journal.is_holder(*by)
+                && !completed.contains(&proposal.id())
+                && journal.signatures_missing(proposal, None).is_ok()
+        });
+    }
+}

@@ -1,0 +1,119 @@
+//! Questions about accounts.
+
+use lanternpost_crypto::PublicKey;
+use lanternpost_identity::{AccountId, DeviceId, EpochId, Fact, FactId, Journal};
+use lanternpost_replica::{Kv, ShardId};
+use lanternpost_wire::limits::{MAX_FRAME_BYTES, MAX_SECRETS_ASKED, PAGE_BYTES};
+use lanternpost_wire::{Answer, Denial, Facts, Role};
+
+use super::journals::Reading;
+use super::proposals::Proposals;
+use super::{Account, Accounts, require_holder};
+use crate::keys::encode;
+use crate::{Progress, Session};
+
+impl Accounts {
+    pub(crate) fn session(
+        &mut self,
+        id: &AccountId,
+        key: &PublicKey,
+        kv: &Kv,
+    ) -> Result<Session, Denial> {
+        let (account, journal) = self.load(id, kv)?;
+        let role = match require_holder(journal, key) {
+            Ok(()) if journal.is_member(DeviceId(key.0)) => Role::Member,
+            Ok(()) => Role::Recovery,
+            Err(Denial::Removed) => Role::Out,
+            Err(denial) => return Err(denial),
+        };
+        let (facts, removing) = (journal.len() as u64, account.is_removing());
+        let Account { index, proposals, shards, .. } = account;
+        Ok(Session { role, index, facts, proposals, removing, shards })
+    }
+
+    pub(crate) fn member_at(
+        &mut self,
+        id: &AccountId,
+        device: &DeviceId,
+        epoch: &EpochId,
+        kv: &Kv,
+    ) -> Result<Answer, Denial> {
+        match self.journals.open(id, kv).is_member_at(*device, *epoch) {
+            Some(true) => Ok(Answer::Done),
+            _ => Err(Denial::WrongEpoch),
+        }
+    }
+
+    /// If the asker has more than the store, `next` falls back to what the store has.
+    pub(crate) fn facts(
+        &mut self,
+        id: &AccountId,
+        after: u64,
+        own: bool,
+        kv: &Kv,
+    ) -> Result<Answer, Denial> {
+        let (account, journal) = self.load(id, kv)?;
+        let end = if own { journal.len() as u64 } else { account.settled_facts };
+        let start = after.min(end);
+        let ids = journal.ids().take(end as usize).skip(start as usize);
+        let facts = page_of_facts(journal, ids, kv);
+        let next = start + facts.len() as u64;
+        Ok(Answer::Facts(Facts { facts, next, more: next < end, current: true }))
+    }
+
+    /// Leaves off those that would overfill a frame. The device asks again for what it still lacks.
+    pub(crate) fn secrets(
+        &mut self,
+        id: &AccountId,
+        key: &PublicKey,
+        epochs: &[EpochId],
+        kv: &Kv,
+    ) -> Result<Answer, Denial> {
+        Denial::check_limit("the number of epochs asked for", epochs.len(), MAX_SECRETS_ASKED)?;
+        let (_, journal) = self.load(id, kv)?;
+        require_holder(journal, key)?;
+        let secrets = epochs.iter().filter_map(|epoch| {
+            Some((*epoch, journal.own_secrets(&Reading(kv), *epoch, DeviceId(key.0))?))
+        });
+        Ok(Answer::Secrets(fill(secrets, MAX_FRAME_BYTES / 2, |own| encode(own).len())))
+    }
+
+    pub(crate) fn progress(&mut self, id: &AccountId, kv: &Kv) -> Result<Progress, Denial> {
+        let untold = self.outbox.untold(id);
+        let (account, journal) = self.load(id, kv)?;
+        let (facts, unsettled) = (journal.len() as u64, journal.sending_epoch().is_none());
+        let (index, removing) = (account.index, account.is_removing());
+        Ok(Progress { index, facts, removing, unsettled, untold, shards: account.shards })
+    }
+
+    pub(crate) fn proposals(id: &AccountId, kv: &Kv) -> Answer {
+        Answer::Proposals(Proposals::load(id, kv).into_list())
+    }
+
+    pub(crate) fn shards(id: &AccountId, kv: &Kv) -> Result<Vec<ShardId>, Denial> {
+        Ok(Account::load(id, kv)?.shards)
+    }
+}
+
+pub(super) fn page_of_facts(
+    journal: &Journal,
+    ids: impl Iterator<Item = FactId>,
+    kv: &Kv,
+) -> Vec<Fact> {
+    let facts = ids.map_while(|id| journal.fact(&Reading(kv), id));
+    fill(facts, PAGE_BYTES, |fact| fact.bytes().len())
+}
+
+/// `items`, up to and including the one that reaches `room_bytes`.
+fn fill<T>(
+    items: impl Iterator<Item = T>,
+    mut room_bytes: usize,
+    size_bytes: impl Fn(&T) -> usize,
+) -> Vec<T> {
+    let fits = |item: &T| {
+        let had_room = room_bytes > 0;
+        room_bytes = room_bytes.saturating_sub(size_bytes(item));
+        had_room
+    };
+    items.take_while(fits).collect()
+}
