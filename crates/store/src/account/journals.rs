@@ -22,7 +22,9 @@ impl Journals {
     pub fn open(&mut self, account: &AccountId, kv: &Kv) -> &mut Journal {
         let journal = match self.0.iter().rposition(|journal| journal.account() == *account) {
             Some(at) => self.0.remove(at),
-            None => Journal::load(&Reading(kv), *account).unwrap_or_else(|_| Journal::new(*account)),
+            None => {
+                Journal::load(&Reading(kv), *account).unwrap_or_else(|_| Journal::new(*account))
+            }
         };
         self.0.pop_if(|last| last.len() < LONG_FACTS);
         let mut facts: usize = self.0.iter().map(Journal::len).sum();

@@ -144,7 +144,8 @@ impl Accounts {
         proposal: Proposal,
         kv: &mut Kv,
     ) -> Result<(Answer, Option<Change>), Denial> {
-        let add = |all: &mut Proposals, journal: &Journal| all.add(DeviceId(by.0), proposal, journal);
+        let add =
+            |all: &mut Proposals, journal: &Journal| all.add(DeviceId(by.0), proposal, journal);
         let (proposals, change) = self.edit_proposals(id, by, add, kv)?;
         Ok((Answer::Proposals(proposals.into_list()), Some(change)))
     }

@@ -35,7 +35,6 @@ impl Proposals {
     pub fn add(&mut self, by: DeviceId, new: Proposal, journal: &Journal) -> Result<(), Denial> {
         Denial::check_limit("a proposal's size in bytes", encode(&new).len(), MAX_BYTES_EACH)?;
         let refuse = |invalid: Invalid| Denial::Fact(invalid.to_string());
-        new.check().map_err(refuse)?;
         journal.signatures_missing(&new, None).map_err(refuse)?;
         let id = new.id();
         if let Some((_, held)) = self.0.iter_mut().find(|(_, held)| held.id() == id) {

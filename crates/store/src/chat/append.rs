@@ -51,7 +51,8 @@ impl Chats {
         let before = log.as_ref().map_or_else(Log::default, |log| ***log);
         let circle = self.circles.load(&chat, kv).map(|circle| &**circle);
         let known = self.writers.load(&(chat, who.device), kv);
-        let fresh = if known.is_none() { newcomer(&who, proposed.voucher, kv) } else { Writer::default() };
+        let fresh =
+            if known.is_none() { newcomer(&who, proposed.voucher, kv) } else { Writer::default() };
         let writer = known.as_ref().map_or(&fresh, |writer| writer);
         if writer.account != who.account {
             return Err(Denial::NotAMember);
@@ -81,7 +82,8 @@ impl Chats {
             }
         };
 
-        let Proposed { append: Append { hints, seals, .. }, hash, voucher, at_ms, index } = proposed;
+        let Proposed { append: Append { hints, seals, .. }, hash, voucher, at_ms, index } =
+            proposed;
         let after = grown(before, &entry.body, index, at_ms);
         match log {
             Some(log) => *log.edit() = after,
@@ -147,7 +149,11 @@ impl Chats {
             if was != is {
                 let key = Access::key(account, chat);
                 let mut access: Access = key.get(kv).unwrap_or_default();
-                if is { access.join(log) } else { access.leave(log) }
+                if is {
+                    access.join(log)
+                } else {
+                    access.leave(log)
+                }
                 key.put(kv, &access);
             }
         }
@@ -183,7 +189,8 @@ fn grown(log: Log, body: &Body, index: u64, at_ms: u64) -> Log {
 /// host discards this replica and its answer.
 fn earlier_copy(entry: &Entry, writer: &Writer, log: &Log, kv: &Kv) -> Option<Saved> {
     writer.candidates(&entry.id).find_map(|seq| {
-        let (id, saved) = Reader::new(kv, entry.chat, log.shelf, entry.account).receipt(seq).ok()?;
+        let (id, saved) =
+            Reader::new(kv, entry.chat, log.shelf, entry.account).receipt(seq).ok()?;
         (id == entry.id).then_some(saved)
     })
 }

@@ -142,7 +142,8 @@ impl Reader {
             Authorship::Named(author) => *self.authors.entry(seq).or_insert(author),
             Authorship::As(distance) => self.author(seq - distance)?,
         };
-        let (chat, body) = (self.chat, Body::Message { generation, ciphertext: message.ciphertext });
+        let (chat, body) =
+            (self.chat, Body::Message { generation, ciphertext: message.ciphertext });
         let entry = Entry { version, chat, account, device, epoch, n, prev, id, body, signature };
         let hints = hints_for(&message.hints, &account, &self.account);
         self.read_bytes += ELIDED_BYTES;

@@ -109,7 +109,9 @@ pub(super) fn enrol<'a>(
 pub(super) fn seats(members: &Members, kv: &Kv) -> Result<Vec<Seat>, Vec<AccountId>> {
     let epochs = epochs(members.list.iter().map(|member| member.account), kv)?;
     let seated = members.list.iter().zip(epochs);
-    Ok(seated.map(|(member, (account, epoch))| Seat { account, epoch, admin: member.admin }).collect())
+    Ok(seated
+        .map(|(member, (account, epoch))| Seat { account, epoch, admin: member.admin })
+        .collect())
 }
 
 pub(crate) fn published(accounts: &[AccountId], kv: &Kv) -> Outcome {
