@@ -68,7 +68,7 @@ impl Shard {
     }
 
     /// What other shards have not acknowledged: up to `limit` standings for each.
-    pub fn pending(&self, limit: usize, _: &Kv) -> Vec<Telling> {
+    pub fn pending(&self, limit: usize) -> Vec<Telling> {
         self.accounts.outbox.pending(self.id, limit)
     }
 

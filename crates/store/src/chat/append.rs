@@ -205,14 +205,15 @@ fn ask_for_key(
 ) -> StaleReason {
     let (size, sender) = (members.list.len(), std::array::from_fn(|i| sender.0[i]));
     let patience_ms = KEY_PATIENCE_MS + size as u64 / 2;
-    match log.key {
-        KeyState::Asked { device, at_ms } if now_ms.abs_diff(at_ms) < patience_ms => {
-            if device != sender {
-                return StaleReason::Wait { retry_ms: KEY_RETRY_MS };
-            }
-        }
-        _ if size > SMALL_GROUP => log.key = KeyState::Asked { device: sender, at_ms: now_ms },
-        _ => {}
+    let asked = match log.key {
+        KeyState::Asked { device, at_ms } if now_ms.abs_diff(at_ms) < patience_ms => Some(device),
+        _ => None,
+    };
+    if asked.is_some_and(|device| device != sender) {
+        return StaleReason::Wait { retry_ms: KEY_RETRY_MS };
+    }
+    if asked.is_none() && size > SMALL_GROUP {
+        log.key = KeyState::Asked { device: sender, at_ms: now_ms };
     }
     seats(members, kv).map_or_else(StaleReason::Unregistered, StaleReason::Roster)
 }
