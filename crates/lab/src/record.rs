@@ -1,0 +1,339 @@
+//! The record of a run: what each device sent, was told and showed. The checker and the report read only this.
+
+use std::io::{BufRead, Write};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::workload::{Churn, EventKind};
+use crate::{ChatNo, DeviceNo, MessageNo, Micros, NEVER, User};
+
+/// The version of the JSON lines.
+const VERSION: u32 = 1;
+
+/// All that happened in a run, or on one generator of it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    /// Facts about the whole run.
+    pub run: Run,
+    /// Joins and leavings of conversations.
+    pub memberships: Vec<Membership>,
+    /// Every message that fell due.
+    pub sends: Vec<Send>,
+    /// Every device.
+    pub devices: Vec<Device>,
+    /// Identity and membership operations.
+    pub operations: Vec<Operation>,
+    /// Comparisons of one user's devices.
+    pub comparisons: Vec<Comparison>,
+    /// Faults injected, or listed for injection from outside.
+    pub faults: Vec<Fault>,
+}
+
+/// Facts about a whole run.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Run {
+    /// When each phase ended.
+    pub phase_ends_us: Vec<Micros>,
+    /// How far two generators' clocks may differ.
+    pub clock_error_us: Micros,
+    /// Arrivals that had no eligible subject.
+    pub skipped: u64,
+    /// How long setup took.
+    pub setup_us: Micros,
+    /// How long the drain took.
+    pub drain_us: Micros,
+    /// What the nodes used, where that could be read.
+    pub usage: Option<Usage>,
+}
+
+/// What all nodes together used.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Usage {
+    /// CPU time in each phase.
+    pub phase_cpu_s: Vec<f64>,
+    /// The most memory that any one node held.
+    pub peak_memory_bytes: u64,
+    /// Bytes on all nodes' disks at the end.
+    pub stored_bytes: u64,
+}
+
+/// The time in which a change took effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    /// When it was first asked for.
+    pub begun_us: Micros,
+    /// When it was confirmed, if it was.
+    pub confirmed_us: Option<Micros>,
+}
+
+impl Span {
+    /// A change that took effect before anything was sent.
+    pub const SETUP: Self = Self { begun_us: -NEVER, confirmed_us: Some(-NEVER) };
+}
+
+/// A user joining or leaving a conversation.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Membership {
+    /// The conversation.
+    pub chat: ChatNo,
+    /// The user.
+    pub user: User,
+    /// True for a join. One user's joins and leavings alternate.
+    pub joins: bool,
+    /// When it fell due, which orders one user's changes.
+    pub due_us: Micros,
+    /// When it took effect.
+    pub span: Span,
+}
+
+/// One message, from its sender's side.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Send {
+    /// Its number.
+    pub message: MessageNo,
+    /// Its sender.
+    pub device: DeviceNo,
+    /// Its conversation.
+    pub chat: ChatNo,
+    /// Whether it went to the hot group or to user 0.
+    pub hot: bool,
+    /// When it fell due.
+    pub due_us: Micros,
+    /// When the generator handed it to the device.
+    pub handed_us: Micros,
+    /// When its last offer began. A device's offers have strictly rising times.
+    pub begun_us: Micros,
+    /// How many of its offers were refused. Offers count from 0, and each has its own message id.
+    pub refusals: u16,
+    /// When the device was told that offer number `refusals` was saved.
+    pub saved_us: Option<Micros>,
+}
+
+/// One device's life.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Device {
+    /// Its number.
+    pub device: DeviceNo,
+    /// Its owner.
+    pub user: User,
+    /// When it was online in the schedule, in order.
+    pub stays: Vec<Stay>,
+    /// Its removal.
+    pub removal: Option<Span>,
+    /// What it showed, in order.
+    pub shows: Vec<Show>,
+}
+
+/// A stretch of being online.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stay {
+    /// Why the device came online.
+    pub arrival: Arrival,
+    /// When it did.
+    pub from_us: Micros,
+    /// When it went offline or was removed, if it did.
+    pub until_us: Option<Micros>,
+}
+
+/// Why a device came online.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Arrival {
+    /// It was online when the phases began.
+    Setup,
+    /// It took another device's place.
+    Swap,
+    /// It returned from a storm.
+    Storm,
+    /// It woke.
+    Sleeper,
+    /// It was added or restored.
+    NewDevice,
+}
+
+/// A device showing one message.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Show {
+    /// The message.
+    pub message: MessageNo,
+    /// Which offer of it.
+    pub offer: u16,
+    /// Whether it was read from history rather than shown as new.
+    pub history: bool,
+    /// Whether its bytes, sender and conversation were those that were sent.
+    pub intact: bool,
+    /// When.
+    pub at_us: Micros,
+}
+
+/// An identity or membership operation.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Operation {
+    /// Who made it.
+    pub user: User,
+    /// Which.
+    pub kind: Churn,
+    /// When it fell due.
+    pub due_us: Micros,
+    /// When it was confirmed, if it was.
+    pub confirmed_us: Option<Micros>,
+}
+
+/// The tree state and keys of one user's online devices, at a time when they must agree.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Comparison {
+    /// The user.
+    pub user: User,
+    /// When.
+    pub at_us: Micros,
+    /// Each device's root commitment and key check; none if it has no sending key.
+    pub states: Vec<(DeviceNo, Option<String>)>,
+}
+
+impl Comparison {
+    /// Whether all the devices have a sending key, and the same state.
+    pub fn agrees(&self) -> bool {
+        self.states.iter().all(|(_, state)| state.is_some() && *state == self.states[0].1)
+    }
+}
+
+/// A fault and its time.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fault {
+    /// Which fault.
+    pub kind: EventKind,
+    /// The nodes that it hit; empty if it was left to be injected from outside.
+    pub nodes: Vec<usize>,
+    /// When it began.
+    pub from_us: Micros,
+    /// When it ended.
+    pub until_us: Micros,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+enum Line {
+    Run {
+        version: u32,
+        #[serde(flatten)]
+        run: Run,
+    },
+    Membership(Membership),
+    Send(Send),
+    Operation(Operation),
+    Comparison(Comparison),
+    Fault(Fault),
+    Device {
+        device: DeviceNo,
+        user: User,
+        stays: Vec<Stay>,
+        removal: Option<Span>,
+    },
+    Show {
+        device: DeviceNo,
+        #[serde(flatten)]
+        show: Show,
+    },
+}
+
+impl Record {
+    /// Adds what another generator recorded.
+    pub fn merge(&mut self, other: Self) {
+        self.run.drain_us = self.run.drain_us.max(other.run.drain_us);
+        self.run.clock_error_us = self.run.clock_error_us.max(other.run.clock_error_us);
+        self.memberships.extend(other.memberships);
+        self.sends.extend(other.sends);
+        self.devices.extend(other.devices);
+        self.operations.extend(other.operations);
+        self.comparisons.extend(other.comparisons);
+        self.faults.extend(other.faults);
+    }
+
+    /// Corrects every time at which a device did something.
+    pub fn retime(&mut self, correct: impl Fn(Micros) -> Micros) {
+        let fix = |at_us: &mut Micros| *at_us = correct(*at_us);
+        let fix_span = |span: &mut Span| {
+            span.confirmed_us.iter_mut().chain([&mut span.begun_us]).for_each(fix)
+        };
+        self.memberships.iter_mut().for_each(|membership| fix_span(&mut membership.span));
+        for Send { due_us, handed_us, begun_us, saved_us, .. } in &mut self.sends {
+            saved_us.iter_mut().chain([due_us, handed_us, begun_us]).for_each(fix);
+        }
+        for Operation { due_us, confirmed_us, .. } in &mut self.operations {
+            confirmed_us.iter_mut().chain([due_us]).for_each(fix);
+        }
+        for device in &mut self.devices {
+            device.removal.iter_mut().for_each(fix_span);
+            device
+                .stays
+                .iter_mut()
+                .flat_map(|stay| stay.until_us.iter_mut().chain([&mut stay.from_us]))
+                .for_each(fix);
+            device.shows.iter_mut().for_each(|show| fix(&mut show.at_us));
+        }
+    }
+
+    /// Writes one JSON object a line. A device's `show` lines follow its `device` line.
+    pub fn write_lines(&self, mut out: impl Write) -> Result<()> {
+        let devices = self.devices.iter().flat_map(
+            |&Device { device, user, ref stays, removal, ref shows }| {
+                let head = Line::Device { device, user, stays: stays.clone(), removal };
+                std::iter::once(head)
+                    .chain(shows.iter().map(move |&show| Line::Show { device, show }))
+            },
+        );
+        let lines = std::iter::once(Line::Run { version: VERSION, run: self.run.clone() })
+            .chain(self.faults.iter().cloned().map(Line::Fault))
+            .chain(self.memberships.iter().copied().map(Line::Membership))
+            .chain(self.operations.iter().copied().map(Line::Operation))
+            .chain(self.comparisons.iter().cloned().map(Line::Comparison))
+            .chain(self.sends.iter().copied().map(Line::Send))
+            .chain(devices);
+        for line in lines {
+            serde_json::to_writer(&mut out, &line)?;
+            out.write_all(b"\n")?;
+        }
+        Ok(out.flush()?)
+    }
+
+    /// Reads what [`Self::write_lines`] wrote.
+    pub fn read_lines(input: impl BufRead) -> Result<Self> {
+        let mut record = Self::default();
+        for (index, line) in input.lines().enumerate() {
+            record
+                .read_line(&line?)
+                .with_context(|| format!("line {} of the record", index + 1))?;
+        }
+        ensure!(!record.run.phase_ends_us.is_empty(), "the record has no `run` line");
+        Ok(record)
+    }
+
+    fn read_line(&mut self, line: &str) -> Result<()> {
+        if line.trim().is_empty() {
+            return Ok(());
+        }
+        match serde_json::from_str(line)? {
+            Line::Run { version, run } => {
+                ensure!(version == VERSION, "this lab reads version {VERSION}, not {version}");
+                self.run = run;
+            }
+            Line::Membership(membership) => self.memberships.push(membership),
+            Line::Send(send) => self.sends.push(send),
+            Line::Operation(operation) => self.operations.push(operation),
+            Line::Comparison(comparison) => self.comparisons.push(comparison),
+            Line::Fault(fault) => self.faults.push(fault),
+            Line::Device { device, user, stays, removal } => {
+                self.devices.push(Device { device, user, stays, removal, shows: Vec::new() });
+            }
+            Line::Show { device, show } => {
+                let current = self.devices.last_mut().filter(|current| current.device == device);
+                current
+                    .context("a `show` line must follow its own `device` line")?
+                    .shows
+                    .push(show);
+            }
+        }
+        Ok(())
+    }
+}

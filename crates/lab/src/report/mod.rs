@@ -1,0 +1,277 @@
+//! The report of a run: its timings, costs and violations.
+
+#[cfg(test)]
+mod tests;
+pub mod timing;
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::Serialize;
+
+use self::timing::{Delivery, Spread, Timings, between, worst_window};
+use crate::check::index::Index;
+use crate::check::{Verdict, check};
+use crate::record::{Arrival, Fault, Record, Send};
+use crate::workload::Churn;
+use crate::{Micros, NEVER, SECOND_US};
+
+/// Above this p99 of generator lag, a run measured the generator.
+const MAX_LAG_MS: f64 = 10.0;
+
+/// What a run found. Times leave out the first phase, unless it is the only one.
+#[derive(Debug, Serialize)]
+pub struct Report {
+    /// The number of violations of all kinds.
+    pub violations: u64,
+    /// The violations by kind, with examples.
+    pub violation_kinds: Verdict,
+    /// Sends never saved and operations never confirmed, by the end of the drain.
+    pub unfinished: usize,
+    /// Whether the generator lagged too much for the timings to count.
+    pub void: bool,
+    /// From due until handed to the device.
+    pub generator_lag: Spread,
+    /// The p99 delivery time in the worst 10 s.
+    pub worst_window_p99_ms: f64,
+    /// When that window began.
+    pub worst_window_at_s: f64,
+    /// The same p99 for sends that went neither to the hot group nor to user 0.
+    pub ordinary_worst_window_p99_ms: f64,
+    /// All nodes' CPU time for each message saved.
+    pub server_cpu_us_per_message: Option<f64>,
+    /// All nodes' CPU time.
+    pub server_cpu_s: Option<f64>,
+    /// The most memory that one node held.
+    pub server_peak_memory_bytes: Option<u64>,
+    /// Bytes on all nodes' disks.
+    pub stored_bytes: Option<u64>,
+    /// Each phase, the warm-up too.
+    pub phases: Vec<Phase>,
+    /// Catch-up times, by why the device came online.
+    pub catch_up: BTreeMap<Arrival, Spread>,
+    /// From due until confirmed, by operation.
+    pub operations: BTreeMap<Churn, Spread>,
+    /// The faults.
+    pub faults: Vec<Fault>,
+    /// The number of devices.
+    pub devices: usize,
+    /// The number of shows that were checked.
+    pub shows: usize,
+    /// Arrivals that had no eligible subject.
+    pub skipped: u64,
+    /// How far two generators' clocks may differ.
+    pub clock_error_ms: f64,
+    /// How long setup took.
+    pub setup_s: f64,
+    /// How long the drain took.
+    pub drain_s: f64,
+    /// Each message's delivery time, for plots.
+    #[serde(skip)]
+    pub deliveries: Vec<Delivery>,
+}
+
+/// One phase of a [`Report`].
+#[derive(Debug, Serialize)]
+pub struct Phase {
+    /// Whether this is the warm-up.
+    pub warm_up: bool,
+    /// Its length.
+    pub secs: f64,
+    /// Sends that fell due in it.
+    pub due: usize,
+    /// Sends that were saved during it.
+    pub saved: usize,
+    /// Refused offers of the sends that fell due in it.
+    pub refused: u64,
+    /// `saved` a second.
+    pub saved_per_s: f64,
+    /// Messages shown during it, a second.
+    pub shows_per_s: f64,
+    /// Delivery times of the sends that fell due in it.
+    #[serde(flatten)]
+    pub delivery: Spread,
+    /// The same for ordinary sends alone.
+    pub ordinary: Spread,
+    /// All nodes' CPU time during it, for each message saved.
+    pub server_cpu_us_per_message: Option<f64>,
+}
+
+fn seconds(time_us: Micros) -> f64 {
+    time_us as f64 / SECOND_US as f64
+}
+
+fn spreads<K: Ord>(times: impl Iterator<Item = (K, Micros)>) -> BTreeMap<K, Spread> {
+    let mut groups = BTreeMap::<K, Vec<_>>::new();
+    times.for_each(|(key, time_us)| groups.entry(key).or_default().push(time_us));
+    groups.into_iter().map(|(key, times)| (key, Spread::of(times))).collect()
+}
+
+fn phases(record: &Record, sends: &[&Send], all: &[Delivery], ordinary: &[Delivery]) -> Vec<Phase> {
+    let ends = &record.run.phase_ends_us;
+    let bounds = std::iter::once(&0).chain(ends).zip(ends).enumerate();
+    let phase = |(nth, (&from_us, &until_us)): (usize, (&Micros, &Micros))| {
+        let (during, secs) = (from_us..until_us, seconds(until_us - from_us));
+        let due = || sends.iter().filter(|send| during.contains(&send.due_us));
+        let saved = sends
+            .iter()
+            .filter(|send| send.saved_us.is_some_and(|at_us| during.contains(&at_us)))
+            .count();
+        let shows = record
+            .devices
+            .iter()
+            .flat_map(|device| &device.shows)
+            .filter(|show| during.contains(&show.at_us));
+        let spread = |deliveries| {
+            Spread::of(between(deliveries, from_us, until_us).iter().map(|d| d.took_us))
+        };
+        let cpu_s = record.run.usage.as_ref().and_then(|usage| usage.phase_cpu_s.get(nth));
+        Phase {
+            warm_up: nth == 0 && ends.len() > 1,
+            secs,
+            due: due().count(),
+            saved,
+            refused: due().map(|send| u64::from(send.refusals)).sum(),
+            saved_per_s: saved as f64 / secs,
+            shows_per_s: shows.count() as f64 / secs,
+            delivery: spread(all),
+            ordinary: spread(ordinary),
+            server_cpu_us_per_message: cpu_s.map(|cpu_s| cpu_s * 1e6 / saved as f64),
+        }
+    };
+    bounds.map(phase).collect()
+}
+
+impl Report {
+    /// Checks and summarises a record.
+    pub fn of(record: &Record) -> Self {
+        let (run, verdict, index) = (&record.run, check(record), Index::new(record));
+        let Timings { deliveries, catch_ups } = Timings::of(&index);
+        let ordinary: Vec<_> =
+            deliveries.iter().copied().filter(|delivery| !delivery.hot).collect();
+        let sends: Vec<_> = record.sends.iter().filter(|send| !index.is_forbidden(send)).collect();
+        let warm_ups = usize::from(run.phase_ends_us.len() > 1);
+        let from_us = run.phase_ends_us[..warm_ups].last().copied().unwrap_or(0);
+        let until_us = run.phase_ends_us.last().copied().unwrap_or(0);
+        let phases = phases(record, &sends, &deliveries, &ordinary);
+        let lags = sends
+            .iter()
+            .filter(|send| send.due_us >= from_us)
+            .map(|send| send.handed_us - send.due_us);
+        let generator_lag = Spread::of(lags);
+        let (worst_us, worst_window_p99_ms) = worst_window(&deliveries, from_us, until_us);
+        let server_cpu_s =
+            run.usage.as_ref().map(|usage| usage.phase_cpu_s.iter().skip(warm_ups).sum::<f64>());
+        let saved: usize = phases[warm_ups..].iter().map(|phase| phase.saved).sum();
+        let operations = record.operations.iter().filter(|operation| operation.due_us >= from_us);
+        Self {
+            violations: verdict.total(),
+            violation_kinds: verdict,
+            unfinished: sends.iter().filter(|send| send.saved_us.is_none()).count()
+                + record
+                    .operations
+                    .iter()
+                    .filter(|operation| operation.confirmed_us.is_none())
+                    .count(),
+            void: generator_lag.p99_ms > MAX_LAG_MS,
+            generator_lag,
+            worst_window_p99_ms,
+            worst_window_at_s: seconds(worst_us),
+            ordinary_worst_window_p99_ms: worst_window(&ordinary, from_us, until_us).1,
+            server_cpu_us_per_message: server_cpu_s.map(|cpu_s| cpu_s * 1e6 / saved as f64),
+            server_cpu_s,
+            server_peak_memory_bytes: run.usage.as_ref().map(|usage| usage.peak_memory_bytes),
+            stored_bytes: run.usage.as_ref().map(|usage| usage.stored_bytes),
+            phases,
+            catch_up: spreads(
+                catch_ups.into_iter().filter(|c| c.1 >= from_us).map(|(why, _, took)| (why, took)),
+            ),
+            operations: spreads(
+                operations
+                    .map(|o| (o.kind, o.confirmed_us.map_or(NEVER, |at_us| at_us - o.due_us))),
+            ),
+            faults: record.faults.clone(),
+            devices: record.devices.len(),
+            shows: record.devices.iter().map(|device| device.shows.len()).sum(),
+            skipped: run.skipped,
+            clock_error_ms: seconds(run.clock_error_us) * 1e3,
+            setup_s: seconds(run.setup_us),
+            drain_s: seconds(run.drain_us),
+            deliveries,
+        }
+    }
+
+    /// Whether every promise held and everything that fell due was done.
+    pub fn is_clean(&self) -> bool {
+        self.violations == 0 && self.unfinished == 0
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(
+            f,
+            "{} devices; setup {:.1} s, drain {:.1} s",
+            self.devices, self.setup_s, self.drain_s
+        )?;
+        for (nth, phase) in self.phases.iter().enumerate() {
+            let Phase { due, refused, saved_per_s, shows_per_s, .. } = phase;
+            let note = if phase.warm_up { " (warm-up)" } else { "" };
+            write!(f, "phase {}{note}: {due} due, {refused} refused, ", nth + 1)?;
+            writeln!(
+                f,
+                "{saved_per_s:.0} saved/s, {shows_per_s:.0} shows/s\n  delivery  {}",
+                phase.delivery
+            )?;
+        }
+        for Fault { kind, nodes, from_us, until_us } in &self.faults {
+            writeln!(
+                f,
+                "fault: {kind:?} of nodes {nodes:?}, {:.1} to {:.1} s",
+                seconds(*from_us),
+                seconds(*until_us)
+            )?;
+        }
+        write!(
+            f,
+            "worst 10 s: p99 {:.1} ms, from {:.0} s",
+            self.worst_window_p99_ms, self.worst_window_at_s
+        )?;
+        writeln!(f, "; ordinary sends {:.1} ms", self.ordinary_worst_window_p99_ms)?;
+        self.catch_up
+            .iter()
+            .try_for_each(|(why, spread)| writeln!(f, "catch-up, {why:?}: {spread}"))?;
+        self.operations
+            .iter()
+            .try_for_each(|(kind, spread)| writeln!(f, "operation, {kind:?}: {spread}"))?;
+        if let (Some(cpu_us), Some(memory), Some(stored)) =
+            (self.server_cpu_us_per_message, self.server_peak_memory_bytes, self.stored_bytes)
+        {
+            let (memory, stored) = (memory >> 20, stored >> 20);
+            writeln!(
+                f,
+                "servers: {cpu_us:.0} µs of CPU a message, {memory} MiB at most in one, {stored} MiB stored"
+            )?;
+        }
+        writeln!(
+            f,
+            "generator lag: {}; clock error {:.2} ms",
+            self.generator_lag, self.clock_error_ms
+        )?;
+        if self.void {
+            writeln!(
+                f,
+                "VOID: the generator lagged by over {MAX_LAG_MS} ms; lower the scale or add generators"
+            )?;
+        }
+        for (violation, cases) in &self.violation_kinds.0 {
+            writeln!(f, "{violation:?}: {}", cases.count)?;
+            cases.examples.iter().try_for_each(|example| writeln!(f, "  {example}"))?;
+        }
+        write!(
+            f,
+            "{} violations in {} shows; {} unfinished",
+            self.violations, self.shows, self.unfinished
+        )
+    }
+}

@@ -1,0 +1,47 @@
+use super::*;
+use crate::check::tests::clean;
+use crate::record::Stay;
+
+fn report(change: impl FnOnce(&mut Record)) -> Report {
+    let mut record = clean();
+    change(&mut record);
+    Report::of(&record)
+}
+
+#[test]
+fn delivery_ends_with_the_last_of_the_audience() {
+    let plain = report(|_| {});
+    assert!(plain.is_clean() && !plain.void);
+    assert_eq!(
+        (plain.phases[1].due, plain.phases[1].delivery.p50_ms, plain.worst_window_p99_ms),
+        (4, 8.0, 8.0)
+    );
+    assert_eq!(report(|r| r.devices[3].shows[0].at_us += 100_000).worst_window_p99_ms, 108.0);
+}
+
+#[test]
+fn a_device_that_leaves_first_counts_with_its_leaving() {
+    assert_eq!(report(|r| r.devices[2].shows.truncate(2)).worst_window_p99_ms, 1_000.0);
+}
+
+#[test]
+fn a_message_never_shown_or_never_saved_is_infinite() {
+    assert_eq!(report(|r| r.devices[3].shows.clear()).worst_window_p99_ms, f64::INFINITY);
+    let unsaved = report(|r| r.sends[0].saved_us = None);
+    assert_eq!((unsaved.unfinished, unsaved.worst_window_p99_ms), (1, f64::INFINITY));
+}
+
+#[test]
+fn a_device_just_arrived_is_catching_up_and_in_no_audience() {
+    let report = report(|r| {
+        r.devices[1].stays =
+            vec![Stay { arrival: Arrival::Swap, from_us: 2_500_000, until_us: None }];
+        r.devices[1].shows.iter_mut().for_each(|show| show.at_us += SECOND_US);
+    });
+    assert_eq!((report.catch_up[&Arrival::Swap].max_ms, report.worst_window_p99_ms), (508.0, 8.0));
+}
+
+#[test]
+fn a_lagging_generator_voids_the_run() {
+    assert!(report(|r| r.sends[1].handed_us += 10_001).void);
+}

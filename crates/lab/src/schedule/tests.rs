@@ -1,0 +1,120 @@
+use std::collections::BTreeSet;
+
+use super::*;
+
+fn everyday(seed: i64) -> Workload {
+    let text = include_str!("../../../../workloads/everyday.toml");
+    Workload {
+        seed,
+        churn_per_s: 5.0,
+        sleeper_messages: 100,
+        ..Workload::parse(text, Some(0.2)).unwrap()
+    }
+}
+
+#[test]
+fn the_seed_alone_fixes_the_schedule() {
+    assert!(Schedule::of(&everyday(1)) == Schedule::of(&everyday(1)));
+    assert!(Schedule::of(&everyday(1)) != Schedule::of(&everyday(2)));
+}
+
+#[test]
+fn rates_and_shares_follow_the_file() {
+    let workload = everyday(1);
+    let schedule = Schedule::of(&workload);
+    let sends =
+        schedule.steps.iter().filter(|step| matches!(step.action, Action::Send(_))).count() as f64;
+    let wanted: f64 = workload.phases.iter().map(|phase| phase.secs * phase.rate).sum();
+    assert!((sends / wanted - 1.0).abs() < 0.03, "{sends} sends, wanted {wanted}");
+    let count =
+        |start| schedule.devices.iter().filter(|device| device.start == start).count() as f64;
+    assert!(
+        (count(Start::Online) / (count(Start::Online) + count(Start::Offline)) - 0.25).abs()
+            < 0.002
+    );
+    assert_eq!(count(Start::Asleep), 1.0);
+    let to_groups = schedule
+        .messages
+        .iter()
+        .filter(|m| schedule.chats[m.chat as usize].kind == ChatKind::Group);
+    assert!((to_groups.count() as f64 / sends - 0.2).abs() < 0.02);
+    assert_eq!(
+        (schedule.faults[0].from_us, schedule.faults[0].until_us),
+        (150_000_000, 180_000_000)
+    );
+}
+
+#[test]
+fn every_step_is_possible_when_it_falls_due() {
+    for seed in 0..5 {
+        let schedule = Schedule::of(&everyday(seed));
+        let starting = |keep: fn(Start) -> bool| -> BTreeSet<DeviceNo> {
+            (0..)
+                .zip(&schedule.devices)
+                .filter(|(_, device)| keep(device.start))
+                .map(|(no, _)| no)
+                .collect()
+        };
+        let (mut online, mut members) =
+            (starting(|s| s == Start::Online), starting(|s| s != Start::Later));
+        let mut rosters: Vec<_> = schedule.chats.iter().map(|chat| chat.users.clone()).collect();
+        let mut kinds = BTreeSet::new();
+        for Step { action, .. } in &schedule.steps {
+            let user = schedule.actor(action);
+            let operation = match action {
+                Action::Operate(_, operation) => operation,
+                Action::Send(message) => {
+                    let Message { device, chat, .. } = schedule.messages[*message as usize];
+                    assert!(online.contains(&device) && rosters[chat as usize].contains(&user));
+                    continue;
+                }
+                Action::Connect(device, _) => {
+                    assert!(members.contains(device) && online.insert(*device));
+                    continue;
+                }
+                Action::Disconnect(device) | Action::CutOff(device) => {
+                    assert!(online.remove(device));
+                    continue;
+                }
+            };
+            kinds.insert(operation.kind());
+            match &**operation {
+                Operation::Race(add, remove) => {
+                    assert!(
+                        add.by.len() == 2
+                            && !add.by.contains(&remove.by)
+                            && !add.by.contains(&remove.target)
+                    );
+                }
+                Operation::Invite { chat, joiner, .. } => {
+                    assert!(
+                        rosters[*chat as usize][0] == user
+                            && !rosters[*chat as usize].contains(joiner)
+                    );
+                    rosters[*chat as usize].push(*joiner);
+                }
+                Operation::Leave { chat, .. } => {
+                    rosters[*chat as usize].retain(|&member| member != user);
+                }
+                _ => {}
+            }
+            let (new, gone) = operation.devices();
+            assert!(gone.iter().all(|device| members.remove(device)));
+            online.retain(|device| !gone.contains(device));
+            online.extend(new);
+            members.extend(new);
+            let owned = members
+                .iter()
+                .filter(|&&device| schedule.devices[device as usize].user == user)
+                .count();
+            assert!((1..=12).contains(&owned));
+        }
+        assert_eq!(kinds.len(), 6);
+    }
+}
+
+#[test]
+fn a_lone_user_skips_what_it_cannot_do() {
+    let schedule = Schedule::of(&Workload { users: 1, hot_size: 0, ..everyday(3) });
+    assert!(schedule.skipped > 0 && schedule.backlogs.is_empty());
+}
