@@ -81,10 +81,19 @@ impl Journal {
         self.records.get(self.summary.published as usize).map(|record| record.id)
     }
 
-    /// The ids of the facts that someone whose heads are `have` lacks, parents first. To page, send
-    /// a prefix: the asker's heads then move on.
+    /// The ids of the facts that `audience` may have, in the order admitted, less the first `after`.
+    pub fn ids_after(
+        &self,
+        after: u64,
+        audience: Audience,
+    ) -> impl ExactSizeIterator<Item = FactId> {
+        let end = self.end_for(audience);
+        (after.min(end.into()) as u32..end).map(|at| self.id_at(at))
+    }
+
+    /// The ids of the facts that someone whose heads are `have` lacks, parents first.
     pub fn facts_since(&self, have: &[FactId], audience: Audience) -> Vec<FactId> {
-        let end = if audience == Audience::Own { self.end() } else { self.summary.settled_len };
+        let end = self.end_for(audience);
         // Walk back from both sets of heads, marking what the asker has, until all of it is theirs.
         let mut frontier: BTreeMap<_, _> =
             self.summary.heads.iter().map(|head| (*head, false)).collect();
@@ -114,6 +123,10 @@ impl Journal {
         Table::Secrets
             .get::<FactSecrets>(kv, self.account, &id.0)
             .map(|secrets| secrets.for_holder(holder))
+    }
+
+    fn end_for(&self, audience: Audience) -> u32 {
+        if audience == Audience::Own { self.end() } else { self.summary.settled_len }
     }
 
     fn try_admit<'a>(&mut self, batch: &'a [FullFact]) -> Result<Vec<&'a FullFact>, Refusal> {
