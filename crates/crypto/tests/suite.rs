@@ -1,0 +1,143 @@
+//! The suite's promises, and shares as people really type them.
+
+use lanternpost_crypto::*;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+fn rng() -> ChaCha8Rng {
+    ChaCha8Rng::seed_from_u64(1)
+}
+
+fn shares(needed: u8, count: u8) -> (Secret, Vec<String>) {
+    let secret = RecoverySecret::generate(&mut rng());
+    (secret.seed(), secret.split(needed, count, &mut rng()).expect("the split is allowed"))
+}
+
+fn recover(text: &str) -> Result<Secret, ShareError> {
+    RecoverySecret::from_shares(text).map(|secret| secret.seed())
+}
+
+#[test]
+fn hashes_and_keys_depend_on_context_and_boundaries() {
+    assert_ne!(Hash::of("a", &[b"bc", b"d"]), Hash::of("a", &[b"b", b"cd"]));
+    assert_ne!(Hash::of("ab", &[]), Hash::of("a", &[b"b"]));
+    let secret = Secret::generate(&mut rng());
+    assert_ne!(secret.derive("a", &[]), secret.derive("b", &[]));
+    assert_ne!(&secret.commitment("a").0, secret.derive("a", &[]).as_bytes());
+}
+
+#[test]
+fn only_the_right_key_and_context_open_anything() {
+    let rng = &mut rng();
+    let (secret, key, other) =
+        (Secret::generate(rng), KemSecret::generate(rng), KemSecret::generate(rng));
+    let seal = key.public().seal("a", b"x", &secret, rng);
+    assert_eq!(key.open("a", b"x", &seal).as_ref(), Some(&secret));
+    assert_eq!(
+        [key.open("b", b"x", &seal), key.open("a", b"y", &seal), other.open("a", b"x", &seal)],
+        [None, None, None]
+    );
+    let ciphertext = secret.encrypt(b"x", b"hello", rng);
+    assert_eq!(ciphertext.len(), 5 + Secret::OVERHEAD_BYTES);
+    assert_eq!(secret.decrypt(b"x", &ciphertext).unwrap(), b"hello");
+    assert_eq!(
+        [secret.decrypt(b"y", &ciphertext), secret.decrypt(b"x", &ciphertext[..9])],
+        [None, None]
+    );
+}
+
+#[test]
+fn a_malformed_public_key_does_not_stop_a_sender() {
+    let key: KemPublic = serde_json::from_value("ff".repeat(1216).into()).unwrap();
+    let seal = key.seal("a", b"", &Secret::generate(&mut rng()), &mut rng());
+    assert!(seal.as_bytes().iter().all(|byte| *byte == 0));
+    assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&seal).unwrap()), Ok(seal));
+}
+
+#[test]
+fn a_batch_names_its_bad_signatures() {
+    let key = SigningKey::generate(&mut rng());
+    for bad in [None, Some(2)] {
+        let mut batch = BatchVerifier::new();
+        for n in 0..4 {
+            batch.push(
+                &key.public(),
+                if bad == Some(n) { "b" } else { "a" },
+                &[n],
+                &key.sign("a", &[n]),
+            );
+        }
+        assert_eq!(batch.verdicts(&mut rng()), [true, true, bad.is_none(), true]);
+    }
+}
+
+#[test]
+fn any_quorum_recovers_and_less_does_not() {
+    for (needed, count) in [(1, 1), (1, 3), (2, 3), (3, 5), (15, 15)] {
+        let (seed, shares) = shares(needed, count);
+        for quorum in shares.windows(needed.into()) {
+            assert_eq!(recover(&quorum.join("\n")).as_ref(), Ok(&seed));
+            let (have, need) = (quorum.len() - 1, quorum.len());
+            let short =
+                if have == 0 { ShareError::NoShares } else { ShareError::NotEnough { have, need } };
+            assert_eq!(recover(&[&quorum[1..], &quorum[1..]].concat().join("\n")), Err(short));
+        }
+    }
+    assert_eq!(
+        RecoverySecret::generate(&mut rng()).split(4, 3, &mut rng()),
+        Err(ShareError::BadSplit)
+    );
+}
+
+#[test]
+fn layout_makes_no_difference() {
+    let (seed, shares) = shares(2, 3);
+    let each_word = |format: fn(usize, &str) -> String| -> String {
+        shares[1..]
+            .iter()
+            .flat_map(|share| (1..).zip(share.split(' ')))
+            .map(|(n, word)| format(n, word))
+            .collect()
+    };
+    for text in [
+        shares.join(" ").to_uppercase(),
+        each_word(|n, word| format!("{n}. {word}\r\n")),
+        each_word(|n, word| {
+            format!("{n:>2}){word},{}", if n % 6 == 0 { "\n" } else { "\u{a0}\t" })
+        }),
+        each_word(|_, word| format!("{word:.4} ")),
+        format!(
+            "\u{feff}Keep each share safe.\n\nShare 1 of 3: {}\nShare 3 of 3:\n  {}\n",
+            shares[0], shares[2]
+        ),
+        serde_json::json!({ "account": "00ab", "shares": shares }).to_string(),
+    ] {
+        assert_eq!(recover(&text).as_ref(), Ok(&seed), "{text}");
+    }
+}
+
+#[test]
+fn a_mistake_is_named() {
+    let (_, shares) = shares(2, 3);
+    type Edit = fn(&mut Vec<&str>);
+    let cases: [(Edit, ShareError); 6] = [
+        (|words| words[4] = "zzyzx", ShareError::UnknownWord { share: 2, word: 5 }),
+        (|words| words[23] = "zoo", ShareError::WrongWord { share: 2, word: 24 }),
+        (|words| words.swap(2, 9), ShareError::Swapped { share: 2, first: 3, second: 10 }),
+        (|words| _ = words.remove(7), ShareError::WordCount { share: 2, words: 23 }),
+        (|words| words.insert(7, "zoo"), ShareError::WordCount { share: 2, words: 25 }),
+        (|words| words.reverse(), ShareError::Checksum { share: 2 }),
+    ];
+    for (edit, error) in cases {
+        let mut words: Vec<_> = shares[1].split(' ').collect();
+        edit(&mut words);
+        let wrapped = words.chunks(8).map(|line| line.join(" ")).collect::<Vec<_>>().join("\n");
+        for typed in [words.join(" "), format!("Share 2 of 3: {wrapped}"), words.join("\n")] {
+            assert_eq!(recover(&format!("{}\n{typed}", shares[0])), Err(error), "{typed}");
+        }
+    }
+    let other = RecoverySecret::generate(&mut ChaCha8Rng::seed_from_u64(2))
+        .split(2, 3, &mut rng())
+        .unwrap();
+    assert_eq!(recover(&format!("{}\n{}", shares[0], other[1])), Err(ShareError::MixedSets));
+}
