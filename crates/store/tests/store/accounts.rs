@@ -1,0 +1,195 @@
+//! S1 and S2, sessions and proposals.
+
+use lanternpost_identity::{Change, HolderKeys, Policy, Proposal};
+use lanternpost_store::{self as store, Command, Query};
+use lanternpost_wire::limits::MAX_PROPOSALS;
+use lanternpost_wire::{Answer, Denial, Facts, Role};
+
+use crate::people::Person;
+use crate::world::World;
+
+fn facts(world: &mut World, person: &Person, after: u64, own: bool) -> Facts {
+    let answer = world.ask(Query::Facts { account: person.id, after, own });
+    let Ok(Answer::Facts(facts)) = answer else { panic!("no facts: {answer:?}") };
+    facts
+}
+
+fn newcomer(world: &mut World, person: &Person) -> (HolderKeys, Change) {
+    let keys = HolderKeys::generate(&mut world.rng);
+    let change = Change::DeviceAdded(keys.enrol(person.id));
+    (keys, change)
+}
+
+fn propose(world: &mut World, by: &HolderKeys, proposal: &Proposal) -> Result<Vec<Proposal>, Denial> {
+    let (account, by, proposal) = (proposal.account, by.id().key(), proposal.clone().into());
+    world.run(Command::Propose { account, by, proposal }).map(|answer| {
+        let Answer::Proposals(all) = answer else { panic!("no proposals") };
+        all
+    })
+}
+
+#[test]
+fn a_key_signs_in_with_the_role_that_the_facts_give_it() {
+    let w = &mut World::new(1);
+    let mut ann = Person::new(w, 2);
+    ann.remove(w, 1);
+    let Some(store::Change::Account(change)) = w.change.clone() else { panic!("no change") };
+    assert_eq!((change.facts, change.out), (3, vec![ann.device(1).key()]));
+
+    let stranger = HolderKeys::generate(&mut w.rng);
+    let keys = [&ann.devices[0], &ann.recovery, &ann.devices[1], &stranger];
+    let roles = keys.map(|keys| ann.session(w, keys).map(|session| session.role));
+    assert_eq!(roles, [Ok(Role::Member), Ok(Role::Recovery), Ok(Role::Out), Err(Denial::NotAMember)]);
+
+    let epochs: Vec<_> = ann.journal.ids().collect();
+    let (account, device) = (ann.id, ann.device(1));
+    let member_at = |epoch: &_| w.ask(Query::MemberAt { account, device, epoch: *epoch }).is_ok();
+    assert_eq!(epochs.iter().map(member_at).collect::<Vec<_>>(), [false, true, false]);
+    let secrets = w.ask(Query::Secrets { account, key: device.key(), epochs: epochs.clone() });
+    assert_eq!(secrets, Err(Denial::Removed));
+    let secrets = w.ask(Query::Secrets { account, key: ann.device(0).key(), epochs });
+    assert!(matches!(secrets, Ok(Answer::Secrets(all)) if all.len() == 3));
+}
+
+#[test]
+fn s1_a_removed_device_adds_nothing_on_its_old_view() {
+    let w = &mut World::new(2);
+    let mut ann = Person::new(w, 2);
+    let mut thief = ann.clone();
+    ann.remove(w, 1);
+    let (_, add) = newcomer(w, &ann);
+    for change in [add, Change::remove([ann.device(0)]), Change::EpochRotated] {
+        let fact = thief.fact(w, &[&ann.devices[1]], change);
+        assert!(matches!(thief.submit(w, &[fact]), Err(Denial::Fact(_))));
+    }
+    assert_eq!(facts(w, &ann, 0, true).next, 3);
+}
+
+#[test]
+fn s1_a_thief_that_keeps_writing_cannot_starve_a_removal() {
+    let w = &mut World::new(3);
+    let mut ann = Person::new(w, 2);
+    let (mut thief, stolen) = (ann.clone(), ann.devices[1].clone());
+    for _ in 0..70 {
+        let fact = thief.fact(w, &[&stolen], Change::EpochRotated);
+        thief.submit(w, &[fact]).unwrap();
+    }
+    let removal = ann.fact(w, &[&ann.devices[0]], Change::remove([stolen.id()]));
+    assert_eq!(ann.submit(w, std::slice::from_ref(&removal)), Ok(Answer::Done));
+    assert_eq!(ann.session(w, &stolen).unwrap().role, Role::Out);
+    // A repeat succeeds, and tells no one again.
+    assert_eq!(ann.submit(w, &[removal]), Ok(Answer::Done));
+    assert_eq!(w.change, None);
+}
+
+#[test]
+fn s1_a_back_dated_self_removal_cannot_void_the_other_devices() {
+    let w = &mut World::new(4);
+    let mut ann = Person::new(w, 1);
+    let (mut thief, first) = (ann.clone(), ann.devices[0].clone());
+    for _ in 0..2 {
+        let (keys, add) = newcomer(w, &ann);
+        let fact = ann.fact(w, &[&first], add);
+        ann.submit(w, &[fact]).unwrap();
+        ann.devices.push(keys);
+    }
+    ann.change(w, Change::PolicyChanged { policy: Policy { grant: 2, revoke: 2 }, recovery: None });
+    let fact = thief.fact(w, &[&first], Change::remove([first.id()]));
+    assert!(matches!(thief.submit(w, &[fact]), Ok(Answer::Missed(missed)) if missed.len() == 3));
+    assert_eq!(ann.session(w, &ann.devices[2]).unwrap().role, Role::Member);
+}
+
+#[test]
+fn s2_an_add_that_crosses_a_removal_needs_its_authors_merge() {
+    let w = &mut World::new(5);
+    let mut ann = Person::new(w, 4);
+    let [a, b, c, stolen] = ann.devices.clone().try_into().unwrap();
+    let (laptop, add) = newcomer(w, &ann);
+    let add = ann.fact(w, &[&b, &c], add);
+    let removal = ann.fact(w, &[&a], Change::remove([stolen.id()]));
+    ann.submit(w, std::slice::from_ref(&removal)).unwrap();
+
+    let refused = ann.submit(w, std::slice::from_ref(&add));
+    assert_eq!(refused, Ok(Answer::Missed(vec![removal.fact])));
+    assert_eq!(ann.session(w, &laptop), Err(Denial::NotAMember));
+    let merge = ann.merge_after(w, &b, &add);
+    assert_eq!(ann.submit(w, &[add, merge]), Ok(Answer::Done));
+    assert_eq!(ann.session(w, &laptop).unwrap().role, Role::Member);
+    assert_eq!(ann.session(w, &stolen).unwrap().role, Role::Out);
+}
+
+#[test]
+fn of_two_adds_at_eleven_members_one_is_refused_and_told_why() {
+    let w = &mut World::new(6);
+    let mut ann = Person::new(w, 11);
+    let (_, add) = newcomer(w, &ann);
+    let late = ann.fact(w, &[&ann.recovery], add);
+    ann.add(w);
+    assert!(matches!(ann.submit(w, &[late]), Err(Denial::Fact(why)) if why.contains("12 devices")));
+}
+
+#[test]
+fn contacts_get_facts_only_up_to_the_last_settled_state() {
+    let w = &mut World::new(7);
+    let mut ann = Person::new(w, 4);
+    let crossed = ann.fact(w, &[&ann.devices[0]], Change::remove([ann.device(3)]));
+    ann.remove(w, 2);
+    ann.submit(w, &[crossed]).unwrap();
+    assert!(ann.progress(w).unsettled);
+    assert_eq!((facts(w, &ann, 0, true).next, facts(w, &ann, 0, false).next), (6, 5));
+    ann.change(w, Change::EpochRotated);
+    assert_eq!(facts(w, &ann, 5, false).facts.len(), 2);
+}
+
+#[test]
+fn a_long_journal_comes_in_pages() {
+    let w = &mut World::new(8);
+    let mut ann = Person::new(w, 1);
+    (0..450).for_each(|_| ann.change(w, Change::EpochRotated));
+    let first = facts(w, &ann, 0, true);
+    let rest = facts(w, &ann, first.next, true);
+    assert!(first.more && !rest.more);
+    assert!(first.facts.iter().chain(&rest.facts).map(|fact| fact.id()).eq(ann.journal.ids()));
+}
+
+#[test]
+fn a_proposal_gathers_signatures_until_its_fact_arrives() {
+    let w = &mut World::new(9);
+    let mut ann = Person::new(w, 3);
+    let [a, b, _] = ann.devices.clone().try_into().unwrap();
+    let (_, add) = newcomer(w, &ann);
+    for keys in [&a, &b] {
+        let copy = ann.propose(w, keys, add.clone());
+        propose(w, keys, &copy).unwrap();
+    }
+    let Ok(Answer::Proposals(all)) = w.ask(Query::Proposals { account: ann.id }) else { panic!() };
+    assert_eq!(all.iter().map(|proposal| proposal.signers().count()).collect::<Vec<_>>(), [2]);
+
+    let mut forged = all[0].clone();
+    forged.attestations[0].signature.0[0] ^= 1;
+    assert!(matches!(propose(w, &a, &forged), Err(Denial::Fact(_))));
+    let fact = ann.fact(w, &[&b, &a], add);
+    ann.submit(w, &[fact]).unwrap();
+    assert_eq!(ann.session(w, &a).unwrap().proposals, 0);
+}
+
+#[test]
+fn a_thiefs_proposals_crowd_out_no_others_and_go_with_it() {
+    let w = &mut World::new(10);
+    let mut ann = Person::new(w, 3);
+    let [honest, stolen, _] = ann.devices.clone().try_into().unwrap();
+    let mut latest = Vec::new();
+    for keys in [&honest].into_iter().chain([&stolen; MAX_PROPOSALS + 3]) {
+        let (_, add) = newcomer(w, &ann);
+        let proposal = ann.propose(w, keys, add);
+        latest = propose(w, keys, &proposal).unwrap();
+    }
+    assert_eq!(latest.len(), MAX_PROPOSALS + 1);
+    ann.remove(w, 1);
+    let (account, proposal) = (ann.id, latest[0].id());
+    let withdraw = |keys: &HolderKeys| Command::Withdraw { account, by: keys.id().key(), proposal };
+    assert_eq!(w.run(withdraw(&stolen)), Err(Denial::Removed));
+    assert_eq!(w.ask(Query::Proposals { account }), Ok(Answer::Proposals(latest[..1].to_vec())));
+    w.run(withdraw(&honest)).unwrap();
+    assert_eq!(ann.session(w, &honest).unwrap().proposals, 0);
+}

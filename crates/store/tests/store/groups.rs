@@ -1,0 +1,81 @@
+//! S5, and who writes the key in a large group.
+
+use lanternpost_identity::Change;
+use lanternpost_store::{self as store, Placed};
+use lanternpost_wire::{Body, Denial, StaleReason};
+
+use crate::people::{Person, group, saved, stale};
+use crate::world::{SHARDS, World, everything};
+
+#[test]
+fn an_account_reads_from_its_joining_to_its_leaving() {
+    let w = &mut World::new(1);
+    let [ann, bob] = [(); 2].map(|()| Person::new(w, 1));
+    let [mut a] = group(w, [&ann]);
+    let (chat, mut b) = (a.chat, bob.pen(w, 0, a.chat));
+    saved(a.say(w));
+    a.rekey(w, &[bob.id], &[]);
+    saved(a.say(w));
+    assert_eq!(w.read(bob.id, everything(chat)).unwrap().entries[0].prev_seq, 2);
+
+    assert_eq!(a.rekey(w, &[], &[bob.id]).seq, 5);
+    let Some(store::Change::Entry { audience, saved: entry }) = w.change.clone() else { panic!() };
+    assert!(audience.contains(&bob.id) && entry.for_reader(&bob.id).seal.is_none());
+    let (heads, cursor) = w.moved(chat.shard(SHARDS), bob.id, 0);
+    assert_eq!(heads[0].seq, 5);
+    saved(a.say(w));
+    assert!(matches!(&w.change, Some(store::Change::Entry { audience, .. }) if **audience == [ann.id]));
+    assert_eq!(w.moved(chat.shard(SHARDS), bob.id, cursor).0, []);
+    assert_eq!(b.say(w), Err(Denial::NotInChat));
+    let state = b.open(w).unwrap();
+    assert_eq!((state.head, state.key), (5, None));
+
+    a.rekey(w, &[bob.id], &[]);
+    saved(b.write(w, Body::Leave));
+    a.rekey(w, &[], &[]);
+    assert_eq!(w.readable(bob.id, chat), [3, 4, 5, 7, 8]);
+}
+
+#[test]
+fn only_an_admin_changes_members_and_the_senior_member_succeeds_the_last() {
+    let w = &mut World::new(2);
+    let [ann, bob, cy, di] = [(); 4].map(|()| Person::new(w, 1));
+    let [mut a, mut b, mut c] = group(w, [&ann, &bob, &cy]);
+    let add = b.next_key(w, &[di.id], &[]);
+    assert_eq!(b.write(w, add.clone()), Err(Denial::NotAdmin));
+
+    saved(a.write(w, Body::Leave));
+    assert!(matches!(stale(c.say(w)), StaleReason::Roster(seats) if seats.len() == 2));
+    let StaleReason::Roster(seats) = stale(b.write(w, add)) else { panic!("no roster") };
+    let seats: Vec<_> = seats.iter().map(|seat| (seat.account, seat.admin)).collect();
+    assert_eq!(seats, [(bob.id, true), (cy.id, false), (di.id, false)]);
+    b.rekey(w, &[di.id], &[]);
+}
+
+#[test]
+fn a_leaving_account_is_told_that_its_entry_was_saved_even_when_it_asks_again() {
+    let w = &mut World::new(3);
+    let ann = Person::new(w, 1);
+    let [mut a] = group(w, [&ann]);
+    let leave = a.draft(w, Body::Leave);
+    assert_eq!(saved(a.post(w, &leave)), saved(a.post(w, &leave)));
+    assert_eq!(a.say(w), Err(Denial::NotInChat));
+}
+
+#[test]
+fn in_a_large_group_one_sender_at_a_time_is_asked_for_the_key() {
+    let w = &mut World::new(4);
+    let mut people: [_; 20] = std::array::from_fn(|_| Person::new(w, 1));
+    let [mut a, mut b, ..] = group(w, people.each_ref());
+    people[7].change(w, Change::EpochRotated);
+    w.tell();
+    let asked = |reason| matches!(reason, StaleReason::Roster(_));
+    assert!(asked(stale(a.say(w))));
+    assert!(matches!(stale(b.say(w)), StaleReason::Wait { .. }));
+    assert!(asked(stale(a.say(w))));
+    w.now_ms += 1000;
+    assert!(asked(stale(b.say(w))));
+    // Not having been asked is no reason to refuse a good record.
+    a.rekey(w, &[], &[]);
+    saved(a.say(w));
+}

@@ -1,0 +1,12 @@
+//! The store's rules, S1 to S6, checked on shards that the tests drive as a gateway would.
+#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
+
+mod accounts;
+mod directory;
+mod groups;
+mod model;
+mod people;
+mod reading;
+mod removal;
+mod sending;
+mod world;

@@ -1,0 +1,161 @@
+//! S3 and S6: bars, cuts and confirmation.
+
+use lanternpost_identity::Change;
+use lanternpost_store::{Command, Query};
+use lanternpost_wire::{Answer, Body, Denial, StaleReason, chain_hash};
+
+use crate::people::{Pen, Person, group, saved, stale};
+use crate::world::{SHARDS, World};
+
+/// Writes every missing cut, and says how many there were.
+fn cut_all(world: &mut World, pen: &Pen) -> usize {
+    let cuts = pen.missing_cuts(world);
+    for cut in &cuts {
+        let mut pen = Pen { chat: cut.chat, tip: cut.own_tip, attempt: cut.attempt, ..pen.clone() };
+        saved(pen.write(world, Body::Cut { device: cut.device, tip: cut.tip }));
+    }
+    assert_eq!(pen.missing_cuts(world), []);
+    cuts.len()
+}
+
+#[test]
+fn a_removal_is_barred_then_cut_at_the_tip_then_confirmed() {
+    let w = &mut World::new(1);
+    let (mut ann, bob) = (Person::new(w, 2), Person::new(w, 1));
+    let [mut a, mut b] = group(w, [&ann, &bob]);
+    let mut stolen = ann.pen(w, 1, a.chat);
+    let device = stolen.caller.device;
+    let early = saved(stolen.say(w)).tip;
+    ann.remove(w, 1);
+    assert_eq!((ann.progress(w).untold, ann.progress(w).removing), (1, true));
+    assert_eq!(stale(a.write(w, Body::Cut { device, tip: early })), StaleReason::Cut);
+    let in_flight = stolen.draft(w, stolen.message(1));
+    let last = saved(stolen.post(w, &in_flight));
+
+    w.tell();
+    assert_eq!(stolen.say(w), Err(Denial::Removed));
+    assert_eq!(saved(stolen.post(w, &in_flight)), last);
+    assert!(matches!(stale(b.say(w)), StaleReason::Roster(_)));
+    assert_eq!(stale(a.write(w, Body::Cut { device, tip: early })), StaleReason::Cut);
+    assert_eq!(stale(b.write(w, Body::Cut { device, tip: last.tip })), StaleReason::Cut);
+    assert_eq!(cut_all(w, &a), 1);
+    a.tip = a.open(w).unwrap().tip;
+    assert_eq!(stale(a.write(w, Body::Cut { device, tip: last.tip })), StaleReason::Cut);
+
+    let progress = ann.progress(w);
+    assert_eq!(progress.untold, 0);
+    w.run(Command::Confirmed { account: ann.id, index: progress.index }).unwrap();
+    assert!(!ann.progress(w).removing);
+}
+
+#[test]
+fn a_late_acknowledgement_or_confirmation_does_not_cover_a_later_removal() {
+    let w = &mut World::new(2);
+    let mut ann = Person::new(w, 3);
+    group(w, [&ann]);
+    ann.remove(w, 1);
+    let (first, index) = (w.pending().remove(0), ann.progress(w).index);
+    w.apply(first.tell).unwrap();
+    ann.remove(w, 2);
+    w.apply(first.told).unwrap();
+    w.run(Command::Confirmed { account: ann.id, index }).unwrap();
+    assert_eq!((ann.progress(w).untold, ann.progress(w).removing), (1, true));
+}
+
+#[test]
+fn a_device_that_came_and_went_between_standings_is_barred() {
+    let w = &mut World::new(3);
+    let mut ann = Person::new(w, 2);
+    let [a] = group(w, [&ann]);
+    ann.remove(w, 1);
+    let before_it_came = w.pending().remove(0).tell;
+    ann.add(w);
+    ann.add(w);
+    let [mut wrote, mut silent] = [2, 3].map(|number| ann.pen(w, number, a.chat));
+    saved(wrote.say(w));
+    silent.fence(w);
+    w.apply(before_it_came).unwrap();
+    assert_eq!(a.missing_cuts(w), []);
+    wrote.rekey(w, &[], &[]);
+
+    ann.change(w, Change::remove([ann.device(2), ann.device(3)]));
+    w.tell();
+    assert_eq!([wrote.say(w), silent.say(w)], [Err(Denial::Removed), Err(Denial::Removed)]);
+    assert_eq!(cut_all(w, &a), 1);
+}
+
+#[test]
+fn an_unsettled_account_bars_its_devices_and_stalls_no_one() {
+    let w = &mut World::new(4);
+    let (mut ann, bob) = (Person::new(w, 3), Person::new(w, 1));
+    let [_, mut b] = group(w, [&ann, &bob]);
+    let mut stolen = ann.pen(w, 2, b.chat);
+    let crossed = ann.fact(w, &[&ann.devices[0]], Change::remove([ann.device(2)]));
+    ann.remove(w, 1);
+    w.tell();
+    b.rekey(w, &[], &[]);
+    ann.submit(w, &[crossed]).unwrap();
+    w.tell();
+    assert!(ann.progress(w).unsettled);
+    assert_eq!(stolen.say(w), Err(Denial::Removed));
+    saved(b.say(w));
+    ann.change(w, Change::EpochRotated);
+    w.tell();
+    assert!(matches!(stale(b.say(w)), StaleReason::Roster(_)));
+}
+
+#[test]
+fn bars_and_cuts_reach_a_group_that_the_account_has_left() {
+    let w = &mut World::new(5);
+    let (bob, mut ann) = (Person::new(w, 1), Person::new(w, 2));
+    let [mut b, mut a] = group(w, [&bob, &ann]);
+    saved(ann.pen(w, 1, a.chat).say(w));
+    saved(a.write(w, Body::Leave));
+    b.rekey(w, &[], &[]);
+    ann.remove(w, 1);
+    w.tell();
+    saved(b.say(w));
+    assert_eq!(cut_all(w, &a), 1);
+    let proof = w.ask(Query::Proof { account: ann.id, chat: a.chat, device: ann.device(1), after_n: 1 });
+    assert!(matches!(proof, Ok(Answer::Proof(proof)) if proof.cut.is_some()));
+}
+
+#[test]
+fn a_proof_leads_from_what_a_leaver_holds_to_the_cut() {
+    let w = &mut World::new(6);
+    let (mut ann, bob, eve) = (Person::new(w, 2), Person::new(w, 1), Person::new(w, 1));
+    let [a, mut b] = group(w, [&ann, &bob]);
+    let mut stolen = ann.pen(w, 1, a.chat);
+    let held = saved(stolen.say(w)).tip;
+    saved(b.write(w, Body::Leave));
+    stolen.rekey(w, &[], &[]);
+    let last = saved(stolen.say(w)).tip;
+    let (chat, device) = (a.chat, stolen.caller.device);
+    let prove = |w: &mut World, account| w.ask(Query::Proof { account, chat, device, after_n: held.n });
+    assert!(matches!(prove(w, bob.id), Ok(Answer::Proof(proof)) if proof.digests.is_empty()));
+
+    ann.remove(w, 1);
+    w.tell();
+    cut_all(w, &a);
+    let Ok(Answer::Proof(proof)) = prove(w, bob.id) else { panic!("no proof") };
+    assert_eq!(proof.digests.iter().fold(held.hash, |prev, next| chain_hash(&prev, next)), last.hash);
+    assert_eq!(proof.cut.unwrap().entry.body, Body::Cut { device, tip: last });
+    assert_eq!(prove(w, eve.id), Err(Denial::NotInChat));
+}
+
+#[test]
+fn a_removal_in_many_conversations_tells_each_shard_once() {
+    let w = &mut World::new(7);
+    let mut ann = Person::new(w, 3);
+    let mut pens = Vec::new();
+    for _ in 0..300 {
+        let [a] = group(w, [&ann]);
+        (1..3).for_each(|number| assert_eq!(saved(ann.pen(w, number, a.chat).say(w)).tip.n, 1));
+        pens.push(a);
+    }
+    ann.remove(w, 1);
+    assert_eq!(w.pending().len(), usize::from(SHARDS));
+    w.tell();
+    assert!(pens.iter_mut().all(|a| matches!(stale(a.say(w)), StaleReason::Roster(_))));
+    assert_eq!(cut_all(w, &pens[0]), 300);
+}

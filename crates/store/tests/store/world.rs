@@ -1,0 +1,137 @@
+//! A cluster of shards, each with two replicas that must always agree.
+
+use lanternpost_identity::AccountId;
+use lanternpost_replica::{Kv, Machine, ShardId};
+use lanternpost_store::{Change, Command, Config, Outcome, Placed, Query, Reply, Shard, Telling};
+use lanternpost_wire::{Answer, ChatId, Denial, End, Filter, Head, Page, Read};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+pub const SHARDS: u16 = 4;
+const TINY: Config = Config { cache_bytes: 2048 };
+
+pub struct World {
+    shards: Vec<Pair>,
+    pub rng: ChaCha8Rng,
+    pub now_ms: u64,
+    /// What the last command gave for delivery.
+    pub change: Option<Change>,
+}
+
+/// `steady` never flushes. `forgetful` keeps evicting, and restarts every few commands.
+struct Pair {
+    index: u64,
+    steady: (Shard, Kv),
+    forgetful: (Shard, Kv),
+}
+
+impl World {
+    pub fn new(seed: u64) -> Self {
+        let replica = |config: &Config, id| {
+            let kv = Kv::in_memory();
+            (Shard::open(config, id, 0, &kv), kv)
+        };
+        let pair = |id| Pair {
+            index: 0,
+            steady: replica(&Config::default(), id),
+            forgetful: replica(&TINY, id),
+        };
+        let (shards, rng) = ((0..SHARDS).map(pair).collect(), ChaCha8Rng::seed_from_u64(seed));
+        Self { shards, rng, now_ms: 1_800_000_000_000, change: None }
+    }
+
+    pub fn apply(&mut self, command: Command) -> Reply {
+        let id = command.shard(SHARDS);
+        let Pair { index, steady, forgetful } = &mut self.shards[usize::from(id)];
+        *index += 1;
+        let [first, second] = [steady, &mut *forgetful].map(|(shard, kv)| {
+            let applied = shard.apply(*index, &command.encode(), kv);
+            (applied.work.finish().unwrap(), applied.change)
+        });
+        assert_eq!(first, second, "the replicas differ");
+        if index.is_multiple_of(5) {
+            let (shard, kv) = forgetful;
+            shard.flush(kv);
+            *shard = Shard::open(&TINY, id, *index, kv);
+        }
+        self.change = first.1;
+        first.0
+    }
+
+    pub fn query(&mut self, query: Query) -> Reply {
+        let Pair { steady, forgetful, .. } = &mut self.shards[usize::from(query.shard(SHARDS))];
+        let [first, second] =
+            [steady, forgetful].map(|(shard, kv)| shard.query(&query, kv).finish().unwrap());
+        assert_eq!(first, second, "the replicas differ");
+        first
+    }
+
+    pub fn run(&mut self, command: Command) -> Result<Answer, Denial> {
+        self.apply(command).map(answer)
+    }
+
+    pub fn ask(&mut self, query: Query) -> Result<Answer, Denial> {
+        self.query(query).map(answer)
+    }
+
+    pub fn pending(&self) -> Vec<Telling> {
+        let owed = |pair: &Pair| {
+            assert_eq!(pair.steady.0.pending(8), pair.forgetful.0.pending(8));
+            pair.steady.0.pending(8)
+        };
+        self.shards.iter().flat_map(owed).collect()
+    }
+
+    /// Empties every outbox.
+    pub fn tell(&mut self) {
+        while let Some(Telling { tell, told, .. }) = self.pending().pop() {
+            self.apply(tell).unwrap();
+            self.apply(told).unwrap();
+        }
+    }
+
+    /// Registers at the account, and returns the second half of the registration.
+    pub fn begin_registration(&mut self, account: AccountId, at: ShardId) -> Command {
+        let Ok(Outcome::Standing(standing)) = self.apply(Command::Register { account, at }) else {
+            panic!("the account exists");
+        };
+        Command::SetStandings { shard: at, standings: vec![(account, standing)] }
+    }
+
+    pub fn register(&mut self, account: AccountId, chat: ChatId) {
+        let set = self.begin_registration(account, chat.shard(SHARDS));
+        self.apply(set).unwrap();
+    }
+
+    pub fn read(&mut self, account: AccountId, read: Read) -> Result<Page, Denial> {
+        self.ask(Query::Read { account, read }).map(|answer| match answer {
+            Answer::Page(page) => page,
+            other => panic!("not a page: {other:?}"),
+        })
+    }
+
+    /// The places that `account` can read.
+    pub fn readable(&mut self, account: AccountId, chat: ChatId) -> Vec<u64> {
+        let page = self.read(account, everything(chat)).unwrap();
+        page.entries.iter().map(|stored| stored.seq).collect()
+    }
+
+    /// What has grown at one shard, and the next cursor.
+    pub fn moved(&mut self, shard: ShardId, account: AccountId, since: u64) -> (Vec<Head>, u64) {
+        match self.query(Query::Moved { shard, account, since }) {
+            Ok(Outcome::Moved { heads, index, .. }) => (heads, index),
+            other => panic!("not what moved: {other:?}"),
+        }
+    }
+}
+
+pub fn everything(chat: ChatId) -> Read {
+    Read { chat, after: 0, until: u64::MAX, from: End::Oldest, filter: Filter::All, limit: 4096 }
+}
+
+fn answer(outcome: Outcome) -> Answer {
+    match outcome {
+        Outcome::Answer(answer) => answer,
+        other => panic!("not an answer: {other:?}"),
+    }
+}
