@@ -50,6 +50,8 @@ pub struct Session {
     pub index: u64,
     /// How many facts the account has.
     pub facts: u64,
+    /// The account's sending epoch, if it has one and the key is a member device.
+    pub epoch: Option<EpochId>,
     /// How many proposals wait.
     pub proposals: u32,
     /// Whether a removal is not yet confirmed.
@@ -164,6 +166,8 @@ pub enum Change {
     },
     /// An account's facts or proposals changed.
     Account(AccountChange),
+    /// A further shard may now hold conversations of the account.
+    Registered(AccountId),
 }
 
 /// A saved entry, with what travels beside it for all its readers.

@@ -102,8 +102,8 @@ impl Shard {
                 done(directory::put_offer(&id, ciphertext, at_ms, kv)?)
             }
             Command::Register { account, at } => {
-                let standing = accounts.register(&account, at, kv)?;
-                return Ok((Work::Ready(Ok(Outcome::Standing(standing))), None));
+                let (standing, change) = accounts.register(&account, at, kv)?;
+                return Ok((Work::Ready(Ok(Outcome::Standing(standing))), change));
             }
             Command::SetStandings { standings, .. } => {
                 let set = standings.iter().map(|(id, new)| (*id, chats.set_standing(id, new, kv)));

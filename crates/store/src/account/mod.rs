@@ -30,8 +30,6 @@ pub(crate) struct Accounts {
 struct Account {
     /// The shard's index at the last fact.
     index: u64,
-    /// How many facts there were when it was last settled.
-    settled_facts: u64,
     /// The index at which a holder last went out.
     removal_index: u64,
     /// Every removal up to this index is confirmed.
@@ -118,9 +116,6 @@ impl Accounts {
         let out = holders.iter().filter(|key| !journal.is_holder(**key));
         let out: Vec<_> = out.map(DeviceId::key).collect();
         account.index = index;
-        if journal.sending_epoch().is_some() {
-            account.settled_facts = journal.len() as u64;
-        }
         if !out.is_empty() {
             account.removal_index = index;
         }
@@ -186,13 +181,14 @@ impl Accounts {
         id: &AccountId,
         at: ShardId,
         kv: &mut Kv,
-    ) -> Result<Standing, Denial> {
+    ) -> Result<(Standing, Option<Change>), Denial> {
         let (mut account, journal) = self.load(id, kv)?;
-        if let Err(place) = account.shards.binary_search(&at) {
+        let change = account.shards.binary_search(&at).err().map(|place| {
             account.shards.insert(place, at);
             account.save(id, kv);
-        }
-        Ok(account.standing(journal))
+            Change::Registered(*id)
+        });
+        Ok((account.standing(journal), change))
     }
 
     fn load(&mut self, id: &AccountId, kv: &Kv) -> Result<(Account, &Journal), Denial> {

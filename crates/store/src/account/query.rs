@@ -1,7 +1,7 @@
 //! Questions about accounts.
 
 use lanternpost_crypto::PublicKey;
-use lanternpost_identity::{AccountId, DeviceId, EpochId, Fact, FactId, Journal};
+use lanternpost_identity::{AccountId, Audience, DeviceId, EpochId, Fact, FactId, Journal};
 use lanternpost_replica::{Kv, ShardId};
 use lanternpost_wire::limits::{MAX_FRAME_BYTES, MAX_SECRETS_ASKED, PAGE_BYTES};
 use lanternpost_wire::{Answer, Denial, Facts, Role};
@@ -28,7 +28,8 @@ impl Accounts {
         };
         let (facts, removing) = (journal.len() as u64, account.is_removing());
         let Account { index, proposals, shards, .. } = account;
-        Ok(Session { role, index, facts, proposals, removing, shards })
+        let epoch = journal.sending_epoch().filter(|_| role == Role::Member);
+ Ok(Session { role, index, facts, epoch, proposals, removing, shards })
     }
 
     pub(crate) fn member_at(
@@ -52,10 +53,11 @@ impl Accounts {
         own: bool,
         kv: &Kv,
     ) -> Result<Answer, Denial> {
-        let (account, journal) = self.load(id, kv)?;
-        let end = if own { journal.len() as u64 } else { account.settled_facts };
+        let (_, journal) = self.load(id, kv)?;
+        let audience = if own { Audience::Own } else { Audience::Contact };
+        let end = journal.ids_after(0, audience).len() as u64;
         let start = after.min(end);
-        let ids = journal.ids().take(end as usize).skip(start as usize);
+        let ids = journal.ids_after(start, audience);
         let facts = page_of_facts(journal, ids, kv);
         let next = start + facts.len() as u64;
         Ok(Answer::Facts(Facts { facts, next, more: next < end, current: true }))

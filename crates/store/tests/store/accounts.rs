@@ -20,7 +20,11 @@ fn newcomer(world: &mut World, person: &Person) -> (HolderKeys, Change) {
     (keys, change)
 }
 
-fn propose(world: &mut World, by: &HolderKeys, proposal: &Proposal) -> Result<Vec<Proposal>, Denial> {
+fn propose(
+    world: &mut World,
+    by: &HolderKeys,
+    proposal: &Proposal,
+) -> Result<Vec<Proposal>, Denial> {
     let (account, by, proposal) = (proposal.account, by.id().key(), proposal.clone().into());
     world.run(Command::Propose { account, by, proposal }).map(|answer| {
         let Answer::Proposals(all) = answer else { panic!("no proposals") };
@@ -39,7 +43,10 @@ fn a_key_signs_in_with_the_role_that_the_facts_give_it() {
     let stranger = HolderKeys::generate(&mut w.rng);
     let keys = [&ann.devices[0], &ann.recovery, &ann.devices[1], &stranger];
     let roles = keys.map(|keys| ann.session(w, keys).map(|session| session.role));
-    assert_eq!(roles, [Ok(Role::Member), Ok(Role::Recovery), Ok(Role::Out), Err(Denial::NotAMember)]);
+    assert_eq!(
+        roles,
+        [Ok(Role::Member), Ok(Role::Recovery), Ok(Role::Out), Err(Denial::NotAMember)]
+    );
 
     let epochs: Vec<_> = ann.journal.ids().collect();
     let (account, device) = (ann.id, ann.device(1));

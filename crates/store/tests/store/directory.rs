@@ -24,7 +24,8 @@ fn the_first_claim_wins_and_can_be_repeated() {
     let name = Claim::Name("Åsa".into());
     for claim in [name, Claim::Recovery(PublicKey([3; 32])), Claim::Invitation(Hash([3; 32]))] {
         assert_eq!(w.ask(Query::Find(claim.clone())), Err(Denial::NoSuchAccount));
-        let taken = [ann, bob, ann].map(|account| w.run(Command::Claim { claim: claim.clone(), account }).is_ok());
+        let taken = [ann, bob, ann]
+            .map(|account| w.run(Command::Claim { claim: claim.clone(), account }).is_ok());
         assert_eq!(taken, [true, false, true]);
         assert_eq!(w.ask(Query::Find(claim)), Ok(Answer::Account(ann)));
     }

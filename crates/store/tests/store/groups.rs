@@ -24,7 +24,9 @@ fn an_account_reads_from_its_joining_to_its_leaving() {
     let (heads, cursor) = w.moved(chat.shard(SHARDS), bob.id, 0);
     assert_eq!(heads[0].seq, 5);
     saved(a.say(w));
-    assert!(matches!(&w.change, Some(store::Change::Entry { audience, .. }) if **audience == [ann.id]));
+    assert!(
+        matches!(&w.change, Some(store::Change::Entry { audience, .. }) if **audience == [ann.id])
+    );
     assert_eq!(w.moved(chat.shard(SHARDS), bob.id, cursor).0, []);
     assert_eq!(b.say(w), Err(Denial::NotInChat));
     let state = b.open(w).unwrap();

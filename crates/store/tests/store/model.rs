@@ -47,7 +47,9 @@ impl Run {
                 let new = (*owner, person.pen(w, person.devices.len() - 1, pen.chat));
                 return self.pens.push(new);
             }
-            1 if person.journal.members().len() > 1 && person.journal.is_member(pen.caller.device) => {
+            1 if person.journal.members().len() > 1
+                && person.journal.is_member(pen.caller.device) =>
+            {
                 return person.change(w, Change::remove([pen.caller.device]));
             }
             2 => return person.change(w, Change::EpochRotated),
@@ -90,7 +92,9 @@ impl Run {
 
     /// A message is saved only under a key whose seats are past every removal that has been told.
     fn check_key(&mut self) {
-        let Some(store::Change::Entry { saved, .. }) = &self.world.change else { panic!("no push") };
+        let Some(store::Change::Entry { saved, .. }) = &self.world.change else {
+            panic!("no push")
+        };
         let log = self.pushed[&saved.entry.account].iter().rev();
         let mut records = log.filter_map(|stored| match &stored.entry.body {
             Body::Key(record) => Some(record),
@@ -101,7 +105,10 @@ impl Run {
             assert_eq!(record.generation, generation);
             for seat in &record.roster {
                 let told = &self.told.iter().find(|told| told.id == seat.account).unwrap().journal;
-                assert!(told.is_safe_epoch(seat.epoch) || !told.contains(seat.epoch), "a stale key");
+                assert!(
+                    told.is_safe_epoch(seat.epoch) || !told.contains(seat.epoch),
+                    "a stale key"
+                );
             }
         }
     }
@@ -124,7 +131,8 @@ impl Run {
                 let from = *[End::Oldest, End::Newest].choose(&mut w.rng).unwrap();
                 let filter = *[Filter::All, Filter::Control].choose(&mut w.rng).unwrap();
                 let limit = 1 << w.rng.random_range(0..8);
-                let page = w.read(*account, Read { chat, after, until, from, filter, limit }).unwrap();
+                let page =
+                    w.read(*account, Read { chat, after, until, from, filter, limit }).unwrap();
                 let matching = |after, until| {
                     let is_message = |s: &Stored| matches!(s.entry.body, Body::Message { .. });
                     let wanted = pushed.iter().filter(|s| filter == Filter::All || !is_message(s));

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use lanternpost_crypto::{Hash, Seal, Signature};
 use lanternpost_identity::{
-    AccountId, Change, DeviceId, FullFact, HolderKeys, Journal, Keyring, MemoryKv, Policy, Proposal,
-    create_account,
+    AccountId, Change, DeviceId, FullFact, HolderKeys, Journal, Keyring, MemoryKv, Policy,
+    Proposal, create_account,
 };
 use lanternpost_store::{Caller, Command, Outcome, Placed, Progress, Query, Session};
 use lanternpost_wire::{
@@ -35,7 +35,9 @@ impl Person {
         let (id, mut kv) = (fact.account(), MemoryKv::new());
         let mut journal = Journal::new(id);
         journal.insert(&mut kv, [fact.clone()]);
-        world.run(Command::Create { account: id, fact: fact.into(), secrets: secrets.into() }).unwrap();
+        world
+            .run(Command::Create { account: id, fact: fact.into(), secrets: secrets.into() })
+            .unwrap();
         let mut person = Self { id, devices: vec![first], recovery, journal, kv };
         (1..devices).for_each(|_| person.add(world));
         person
@@ -136,7 +138,8 @@ impl Pen {
             Body::KeyRepair { account, .. } => vec![*account],
             _ => Vec::new(),
         };
-        let seals = sealed_to.into_iter().rev().map(|id| (id, Seal::junk(&mut world.rng))).collect();
+        let seals =
+            sealed_to.into_iter().rev().map(|id| (id, Seal::junk(&mut world.rng))).collect();
         let entry = Entry {
             version: ENTRY_VERSION,
             chat: self.chat,
@@ -155,7 +158,8 @@ impl Pen {
     /// Proposes `append`, and follows what the answer says of the tip and the generation.
     pub fn post(&mut self, world: &mut World, append: &Append) -> Result<Answer, Denial> {
         let (append, hash) = (append.clone(), append.entry.hash());
-        let generation = if let Body::Key(record) = &append.entry.body { record.generation } else { 0 };
+        let generation =
+            if let Body::Key(record) = &append.entry.body { record.generation } else { 0 };
         let command = Command::Append { append, hash, voucher: self.voucher, at_ms: world.now_ms };
         let answer = world.run(command)?;
         (self.tip, self.generation) = match &answer {
@@ -202,7 +206,12 @@ impl Pen {
         Body::Key(record)
     }
 
-    pub fn rekey(&mut self, world: &mut World, added: &[AccountId], removed: &[AccountId]) -> Saved {
+    pub fn rekey(
+        &mut self,
+        world: &mut World,
+        added: &[AccountId],
+        removed: &[AccountId],
+    ) -> Saved {
         let body = self.next_key(world, added, removed);
         saved(self.write(world, body))
     }

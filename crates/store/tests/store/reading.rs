@@ -19,7 +19,8 @@ fn large_messages_are_paged_from_either_end() {
         assert!(page.entries.iter().map(|stored| stored.seq).eq(after + 1..=until));
         assert!(encode(&page).len() < MAX_FRAME_BYTES / 4);
     }
-    let newest_key = Read { from: End::Newest, filter: Filter::Control, limit: 1, ..everything(a.chat) };
+    let newest_key =
+        Read { from: End::Newest, filter: Filter::Control, limit: 1, ..everything(a.chat) };
     assert_eq!(w.read(ann.id, newest_key).unwrap().entries[0].seq, 1);
     let past_the_end = w.read(ann.id, Read { after: u64::MAX, ..everything(a.chat) }).unwrap();
     assert_eq!((past_the_end.head, past_the_end.entries), (100, Vec::new()));
@@ -52,6 +53,9 @@ fn an_account_with_very_many_conversations_learns_of_each_in_turn() {
 
     saved(pens[5].say(w));
     let (heads, cursor) = w.moved(0, ann.id, cursor);
-    assert_eq!(heads.iter().map(|head| (head.chat, head.seq)).collect::<Vec<_>>(), [(pens[5].chat, 2)]);
+    assert_eq!(
+        heads.iter().map(|head| (head.chat, head.seq)).collect::<Vec<_>>(),
+        [(pens[5].chat, 2)]
+    );
     assert_eq!(w.moved(0, ann.id, cursor).0, []);
 }

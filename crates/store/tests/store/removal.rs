@@ -116,7 +116,8 @@ fn bars_and_cuts_reach_a_group_that_the_account_has_left() {
     w.tell();
     saved(b.say(w));
     assert_eq!(cut_all(w, &a), 1);
-    let proof = w.ask(Query::Proof { account: ann.id, chat: a.chat, device: ann.device(1), after_n: 1 });
+    let proof =
+        w.ask(Query::Proof { account: ann.id, chat: a.chat, device: ann.device(1), after_n: 1 });
     assert!(matches!(proof, Ok(Answer::Proof(proof)) if proof.cut.is_some()));
 }
 
@@ -131,14 +132,18 @@ fn a_proof_leads_from_what_a_leaver_holds_to_the_cut() {
     stolen.rekey(w, &[], &[]);
     let last = saved(stolen.say(w)).tip;
     let (chat, device) = (a.chat, stolen.caller.device);
-    let prove = |w: &mut World, account| w.ask(Query::Proof { account, chat, device, after_n: held.n });
+    let prove =
+        |w: &mut World, account| w.ask(Query::Proof { account, chat, device, after_n: held.n });
     assert!(matches!(prove(w, bob.id), Ok(Answer::Proof(proof)) if proof.digests.is_empty()));
 
     ann.remove(w, 1);
     w.tell();
     cut_all(w, &a);
     let Ok(Answer::Proof(proof)) = prove(w, bob.id) else { panic!("no proof") };
-    assert_eq!(proof.digests.iter().fold(held.hash, |prev, next| chain_hash(&prev, next)), last.hash);
+    assert_eq!(
+        proof.digests.iter().fold(held.hash, |prev, next| chain_hash(&prev, next)),
+        last.hash
+    );
     assert_eq!(proof.cut.unwrap().entry.body, Body::Cut { device, tip: last });
     assert_eq!(prove(w, eve.id), Err(Denial::NotInChat));
 }

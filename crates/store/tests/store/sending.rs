@@ -173,8 +173,14 @@ fn k7_a_key_is_resealed_only_to_a_member_at_its_published_epoch() {
     let [ann, bob, eve] = [(); 3].map(|()| Person::new(w, 1));
     let [mut a, mut b] = group(w, [&ann, &bob]);
     let epoch = b.epoch;
-    assert_eq!(b.write(w, Body::KeyRequest { generation: 1, epoch: a.epoch }), Err(Denial::WrongEpoch));
-    assert_eq!(stale(b.write(w, Body::KeyRequest { generation: 2, epoch })), StaleReason::Generation);
+    assert_eq!(
+        b.write(w, Body::KeyRequest { generation: 1, epoch: a.epoch }),
+        Err(Denial::WrongEpoch)
+    );
+    assert_eq!(
+        stale(b.write(w, Body::KeyRequest { generation: 2, epoch })),
+        StaleReason::Generation
+    );
     saved(b.write(w, Body::KeyRequest { generation: 1, epoch }));
 
     let repair = |account| Body::KeyRepair { generation: 1, account, epoch };
