@@ -167,7 +167,7 @@ fn nothing_is_saved_past_a_told_removal_and_history_matches_the_pushes() {
 
 #[cfg(feature = "sabotage")]
 #[test]
-#[should_panic(expected = "a stale key")]
+#[should_panic(expected = "an out device wrote")]
 fn the_model_notices_when_s4_is_broken() {
     use lanternpost_identity::sabotage::{Rule, set};
     set(Some(Rule::S4));
