@@ -55,7 +55,9 @@ impl Members {
     ) -> Result<Self, Denial> {
         let stated = Self::stated(chat, record)?;
         let expected = match before {
-            None if record.removed.is_empty() => Self::founded(record.origin, author, &record.added)?,
+            None if record.removed.is_empty() => {
+                Self::founded(record.origin, author, &record.added)?
+            }
             None => return Err(Denial::BadRoster),
             Some(before) => before.changed(author, &record.added, &record.removed)?,
         };
@@ -63,7 +65,11 @@ impl Members {
     }
 
     /// The members of a new conversation: `accounts`, in that order, which include `author`.
-    pub fn founded(origin: Origin, author: &AccountId, accounts: &[AccountId]) -> Result<Self, Denial> {
+    pub fn founded(
+        origin: Origin,
+        author: &AccountId,
+        accounts: &[AccountId],
+    ) -> Result<Self, Denial> {
         let admin = match &origin {
             Origin::Direct => None,
             Origin::Group { creator, .. } => Some(creator),
@@ -71,7 +77,8 @@ impl Members {
         if !accounts.contains(author) || admin.is_some_and(|creator| creator != author) {
             return Err(Denial::NotInChat);
         }
-        let member = |account| Member { account: *account, admin: admin == Some(account) };
+        let member =
+            |account: &AccountId| Member { account: *account, admin: admin == Some(account) };
         Ok(Self { origin, list: accounts.iter().map(member).collect() })
     }
 

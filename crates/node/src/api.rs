@@ -1,0 +1,143 @@
+//! What a node is configured with, and what it asks of its runtime.
+
+use bytes::Bytes;
+use lanternpost_crypto::Secret;
+use lanternpost_replica::{AdminError, DiskError, Job, Token};
+use lanternpost_wire::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::ReadJob;
+
+/// A device's connection. The runtime chooses the number, and never reuses it.
+pub type ConnId = u64;
+
+/// A node's settings.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// This node.
+    pub me: NodeId,
+    /// If set, sign-up needs an invitation made under this key by [`crate::mint_invitation`].
+    pub invitation_key: Option<Secret>,
+    /// Bounds on load.
+    pub limits: Limits,
+}
+
+/// Bounds on load. A call past one is refused with a time to retry.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// Calls a second from one account, on one node. Removal and recovery are not counted.
+    pub account_calls_per_s: u32,
+    /// Calls a second from one connection that is not signed in.
+    pub guest_calls_per_s: u32,
+    /// How many seconds' worth of either may come at once.
+    pub burst_s: u32,
+    /// Connections of one key to one node. A further one closes the oldest.
+    pub connections_per_key: usize,
+    /// Calls that a node works on at once. Reads are refused at half of this.
+    pub open_calls: usize,
+    /// The bytes of all the appends that a node works on at once.
+    pub open_bytes: usize,
+    /// Pages that a node reads at once, or has queued.
+    pub open_reads: usize,
+    /// The bytes of recent changes that a node keeps for peers that change source.
+    pub ring_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            account_calls_per_s: 10_000,
+            guest_calls_per_s: 20,
+            burst_s: 5,
+            connections_per_key: 8,
+            open_calls: 20_000,
+            open_bytes: 128 << 20,
+            open_reads: 4096,
+            ring_bytes: 32 << 20,
+        }
+    }
+}
+
+/// Which part of a node a peer's frame is for. Both share one ordered link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Channel {
+    /// Replication.
+    Replica,
+    /// Forwarded calls, presence and pushes.
+    Gateway,
+}
+
+/// Something for the runtime to do, in order.
+#[derive(Debug)]
+pub enum Output {
+    /// Send a frame to a device. If it can't be queued, close the connection.
+    ToDevice {
+        /// The connection.
+        conn: ConnId,
+        /// An encoded `FromNode`.
+        frame: Bytes,
+    },
+    /// Close a connection once its frames are sent. The node has already forgotten it.
+    Close(ConnId),
+    /// Send a frame to a peer. A link that drops one must be reported down.
+    ToPeer {
+        /// The peer.
+        to: NodeId,
+        /// Passed to [`crate::Node::peer_frame`] with the frame.
+        channel: Channel,
+        /// The frame.
+        frame: Bytes,
+    },
+    /// Run this on its lane, then call [`crate::Node::job_done`].
+    Job(Job),
+    /// Run this on any thread, then call [`crate::Node::read_done`].
+    Read(ReadJob),
+    /// The host's map changed, and perhaps its peers.
+    MapChanged,
+    /// An operator's request to the host ended.
+    AdminDone {
+        /// The request.
+        token: Token,
+        /// How.
+        result: Result<(), AdminError>,
+    },
+    /// The process must exit.
+    Fatal(DiskError),
+}
+
+/// Counters since the start, and present sizes, for metrics.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Stats {
+    /// Open device connections.
+    pub connections: u64,
+    /// Accounts with an active session here.
+    pub accounts_online: u64,
+    /// Calls being worked on.
+    pub open_calls: u64,
+    /// Calls taken.
+    pub calls: u64,
+    /// Appends answered as saved.
+    pub saved: u64,
+    /// Appends answered as stale.
+    pub stale: u64,
+    /// Calls denied.
+    pub denied: u64,
+    /// Calls refused for load or for want of a majority.
+    pub unavailable: u64,
+    /// Calls whose outcome is unknown.
+    pub unknown: u64,
+    /// Entries pushed to devices.
+    pub pushes: u64,
+    /// Times that devices were told that pushes may have been missed.
+    pub resyncs: u64,
+}
+
+/// The present moment.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Time {
+    /// On a clock that never goes back, and that the host was opened with.
+    pub steady_ms: u64,
+    /// Unix time. It only labels entries and expires link offers.
+    pub unix_ms: u64,
+}

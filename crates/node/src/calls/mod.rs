@@ -1,0 +1,238 @@
+//! A call's way through its gateway: admitted, checked against its session, started, answered.
+
+mod finish;
+mod sign_in;
+mod start;
+
+pub(crate) use finish::Running;
+use lanternpost_crypto::PublicKey;
+use lanternpost_identity::EpochId;
+use lanternpost_wire::{
+    Answer, Denial, Failure, FromNode, Outage, Request, Role, encode, limits::MAX_CALLS_IN_FLIGHT,
+};
+
+use crate::{
+    Checked, ConnId, Node, Output,
+    outbox::Debt,
+    router::unavailable,
+    sessions::{Session, Trust},
+};
+
+/// A call that is owed an answer.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Caller {
+    conn: ConnId,
+    id: u64,
+}
+
+/// Who waits for a shard's work.
+#[derive(Debug)]
+pub(crate) enum Waiter {
+    /// The result is the call's answer.
+    Call(Caller),
+    Plan {
+        plan: u64,
+        step: usize,
+    },
+    SignIn {
+        caller: Caller,
+        nodes_version: u64,
+    },
+    /// A lapsed session's role.
+    Role {
+        conn: ConnId,
+        key: PublicKey,
+    },
+    /// Whether a session's device is a member at an epoch.
+    Epoch {
+        conn: ConnId,
+        key: PublicKey,
+        epoch: EpochId,
+    },
+}
+
+/// Who waits for a plan.
+#[derive(Clone, Copy, Debug)]
+enum Owner {
+    Call(Caller),
+    Outbox(Debt),
+}
+
+/// Calls of one kind start in the order that they came.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    /// Needs nothing of the session.
+    Open,
+    /// Changes who the session is.
+    Session,
+    /// Adds to a conversation, which checks the device itself.
+    Write,
+    Other,
+}
+
+fn kind(call: &Checked) -> Kind {
+    match &call.request {
+        Err(_) | Ok(Request::Ping) => Kind::Open,
+        Ok(Request::SignIn(_) | Request::Standby(_)) => Kind::Session,
+        Ok(Request::Append(_) | Request::Fence { .. }) => Kind::Write,
+        Ok(_) => Kind::Other,
+    }
+}
+
+impl Node {
+    pub(crate) fn admit(&mut self, conn: ConnId, call: Checked) {
+        let Some(session) = self.sessions.by_conn.get_mut(&conn) else { return };
+        self.stats.calls += 1;
+        session.open_calls += 1;
+        if let Err(why) = self.within_limits(conn, &call) {
+            return self.answer(Caller { conn, id: call.id }, Err(unavailable(why)));
+        }
+        self.offer(conn, call);
+    }
+
+    /// Starts the call, unless it must wait for a check on its session or for an earlier call.
+    fn offer(&mut self, conn: ConnId, call: Checked) {
+        let Some(session) = self.sessions.by_conn.get(&conn) else { return };
+        let kind = kind(&call);
+        let goes_first = |earlier: &Checked| {
+            let earlier = self::kind(earlier);
+            earlier == kind || earlier == Kind::Session || kind == Kind::Session
+        };
+        let ready = kind == Kind::Open
+            || (!session.waiting.iter().any(goes_first) && self.session_allows(conn, kind, &call));
+        if ready {
+            self.start(Caller { conn, id: call.id }, call);
+        } else if let Some(session) = self.sessions.by_conn.get_mut(&conn) {
+            session.waiting.push_back(call);
+        }
+    }
+
+    /// If the session needs a check first, starts it.
+    fn session_allows(&mut self, conn: ConnId, kind: Kind, call: &Checked) -> bool {
+        let Some(user) = self.sessions.user(conn) else { return true };
+        match (user.role, &call.request) {
+            (None, _) => false,
+            (Some(Role::Out), _) => true,
+            (Some(Role::Member), Ok(Request::Append(append))) => {
+                let epoch = append.entry.epoch;
+                let known = user.epochs.contains(&epoch);
+                if !known {
+                    self.check_epoch(conn, epoch);
+                }
+                known
+            }
+            _ if kind != Kind::Other || user.trust == Trust::Watched => true,
+            _ => {
+                self.check_role(conn);
+                false
+            }
+        }
+    }
+
+    /// Offers the calls that waited, now that a check has ended.
+    fn resume(&mut self, conn: ConnId) {
+        let waiting = self
+            .sessions
+            .by_conn
+            .get_mut(&conn)
+            .map(|session| std::mem::take(&mut session.waiting));
+        for call in waiting.into_iter().flatten() {
+            self.offer(conn, call);
+        }
+    }
+
+    /// Answers the waiting calls that `hit` picks with `failure`.
+    fn fail_waiting(&mut self, conn: ConnId, failure: &Failure, hit: impl Fn(&Checked) -> bool) {
+        let Some(session) = self.sessions.by_conn.get_mut(&conn) else { return };
+        let (failed, kept): (Vec<_>, Vec<_>) = session.waiting.drain(..).partition(hit);
+        session.waiting = kept.into();
+        for call in failed {
+            self.answer(Caller { conn, id: call.id }, Err(failure.clone()));
+        }
+    }
+
+    fn within_limits(&mut self, conn: ConnId, call: &Checked) -> Result<(), Outage> {
+        let limits = self.config.limits;
+        let Some(Session { user, open_calls, guest_rate, .. }) =
+            self.sessions.by_conn.get_mut(&conn)
+        else {
+            return Ok(());
+        };
+        if *open_calls > MAX_CALLS_IN_FLIGHT {
+            return Err(Outage::RateLimited);
+        }
+        let now_ms = self.now.steady_ms;
+        let signed_in = user.as_ref().filter(|user| user.role != Some(Role::Out));
+        let Some(user) = signed_in else {
+            let fits = guest_rate.take(now_ms, limits.guest_calls_per_s, limits.burst_s);
+            let room = self.router.len() < limits.open_calls;
+            return if !fits {
+                Err(Outage::RateLimited)
+            } else if room {
+                Ok(())
+            } else {
+                Err(Outage::Overloaded)
+            };
+        };
+        let most_open = match &call.request {
+            // A thief who uses up the account's rate must not hold up its own removal.
+            Ok(request) if serves_removal(request) => return Ok(()),
+            Ok(Request::Read(_) | Request::Moved { .. }) => limits.open_calls / 2,
+            _ => limits.open_calls,
+        };
+        if self.router.len() >= most_open || self.router.command_bytes() >= limits.open_bytes {
+            return Err(Outage::Overloaded);
+        }
+        // Only a key that the store has vouched for spends the account's rate.
+        let local = self.sessions.by_account.get_mut(&user.account).filter(|_| user.role.is_some());
+        let fits = local.is_none_or(|local| {
+            local.rate.take(now_ms, limits.account_calls_per_s, limits.burst_s)
+        });
+        if fits { Ok(()) } else { Err(Outage::RateLimited) }
+    }
+
+    fn answer(&mut self, caller: Caller, result: Result<Answer, Failure>) {
+        match &result {
+            Ok(Answer::Saved(_)) => self.stats.saved += 1,
+            Ok(Answer::Stale(_)) => self.stats.stale += 1,
+            Ok(_) => {}
+            Err(Failure::Denied(_)) => self.stats.denied += 1,
+            Err(Failure::Unavailable { .. }) => self.stats.unavailable += 1,
+            Err(Failure::Unknown) => self.stats.unknown += 1,
+        }
+        self.answer_with_frame(caller, encode(&FromNode::Answer { id: caller.id, result }));
+    }
+
+    fn answer_with_frame(&mut self, Caller { conn, .. }: Caller, frame: bytes::Bytes) {
+        if let Some(session) = self.sessions.by_conn.get_mut(&conn) {
+            session.open_calls -= 1;
+            self.outputs.push_back(Output::ToDevice { conn, frame });
+        }
+    }
+
+    fn shards(&self) -> Result<u16, Failure> {
+        let map = self.host.map().ok_or(unavailable(Outage::NoMajority))?;
+        Ok(map.placement.len() as u16)
+    }
+}
+
+fn serves_removal(request: &Request) -> bool {
+    match request {
+        Request::Append(append) => matches!(append.entry.body, lanternpost_wire::Body::Cut { .. }),
+        Request::Ping
+        | Request::SignIn(_)
+        | Request::Standby(_)
+        | Request::Facts { .. }
+        | Request::Secrets(_)
+        | Request::Submit(_)
+        | Request::Propose(_)
+        | Request::Proposals
+        | Request::Removal => true,
+        _ => false,
+    }
+}
+
+/// Why a key with this role may not make a call.
+fn not_allowed(role: Option<Role>) -> Failure {
+    if role == Some(Role::Out) { Denial::Removed } else { Denial::NotSignedIn }.into()
+}

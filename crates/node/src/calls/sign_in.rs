@@ -1,0 +1,249 @@
+//! Learns from an account's shard what a session's key may do, and keeps that true.
+
+use lanternpost_crypto::PublicKey;
+use lanternpost_identity::{DeviceId, EpochId};
+use lanternpost_replica::{Liveness, NodeState};
+use lanternpost_store::{self as store, Outcome, Placed, Query};
+use lanternpost_wire::{
+    Answer, Denial, Failure, NodeAddress, NodeId, Notice, Outage, Request, Role, SignIn, Welcome,
+};
+
+use super::{Caller, Kind, Waiter, kind};
+use crate::{
+    Checked, ConnId, Node, Output,
+    plan::{Step, StepResult, unexpected},
+    router::{Freshness, unavailable},
+    sessions::{Trust, User},
+};
+
+/// How many epochs a session remembers being a member at.
+const EPOCHS_KEPT: usize = 4;
+
+fn session(result: StepResult) -> Result<store::Session, Failure> {
+    match result? {
+        Outcome::Session(session) => Ok(session),
+        _ => unexpected(),
+    }
+}
+
+impl Node {
+    pub(super) fn sign_in(&mut self, caller: Caller, proof: SignIn, shards: u16) {
+        let SignIn { account, key, standby, nodes_version, .. } = proof;
+        let user = User {
+            account,
+            key,
+            role: None,
+            voucher: 0,
+            standby,
+            trust: Trust::Asking,
+            epochs: Vec::new(),
+            checking_epoch: false,
+            expects_pushes: false,
+        };
+        // Presence goes first, so that a removal after the answer is pushed here.
+        self.sessions.set_user(caller.conn, Some(user), &mut self.links);
+        let step = Step::Ask(Query::SignIn { account, key }, Freshness::BestEffort);
+        self.route(step.task(shards), Waiter::SignIn { caller, nodes_version });
+    }
+
+    pub(super) fn signed_in(
+        &mut self,
+        caller: Caller,
+        nodes_version: u64,
+        result: StepResult,
+        current: bool,
+    ) {
+        let conn = caller.conn;
+        match session(result)
+            .and_then(|session| self.welcome(conn, &session, nodes_version, current))
+        {
+            Ok(welcome) => {
+                self.answer(caller, Ok(Answer::Welcome(welcome)));
+                self.close_surplus(conn);
+                self.warn_if_silent(conn);
+                self.resume_as_checked(conn, current);
+            }
+            Err(failure) => {
+                self.sessions.set_user(conn, None, &mut self.links);
+                self.answer(caller, Err(failure.clone()));
+                if !matches!(failure, Failure::Denied(_)) {
+                    self.fail_waiting(conn, &failure, |call| kind(call) != Kind::Session);
+                }
+                self.resume(conn);
+            }
+        }
+    }
+
+    fn welcome(
+        &mut self,
+        conn: ConnId,
+        session: &store::Session,
+        nodes_version: u64,
+        current: bool,
+    ) -> Result<Welcome, Failure> {
+        let user = self.sessions.user(conn).ok_or(Denial::NotSignedIn)?;
+        // A removal that was pushed meanwhile is newer than any answer.
+        let role = *user.role.get_or_insert(session.role);
+        user.voucher = session.index;
+        user.epochs.extend(session.epoch);
+        let account = user.account;
+        self.sessions.announce(&account, &mut self.links);
+
+        let map = self.host.map().ok_or(unavailable(Outage::NoMajority))?;
+        let listed = map
+            .nodes
+            .values()
+            .filter(|node| node.state != NodeState::Removed && map.version != nodes_version);
+        Ok(Welcome {
+            role,
+            current,
+            node: self.config.me,
+            home: self.host.leader(account.shard(map.placement.len() as u16)),
+            era: map.era,
+            nodes_version: map.version,
+            nodes: listed
+                .map(|node| NodeAddress { id: node.info.id, addr: node.info.addr.clone() })
+                .collect(),
+            facts: session.facts,
+            proposals: session.proposals,
+            removing: session.removing,
+        })
+    }
+
+    /// Closes the oldest connections of this one's key. Refusing the newest instead would let dead
+    /// connections lock a device out.
+    fn close_surplus(&mut self, conn: ConnId) {
+        let Some(&mut User { account, key, .. }) = self.sessions.user(conn) else { return };
+        let same_key: Vec<_> = self
+            .sessions
+            .of(&account)
+            .filter(|(_, user)| user.key == key)
+            .map(|(conn, _)| conn)
+            .collect();
+        let surplus = same_key.len().saturating_sub(self.config.limits.connections_per_key);
+        for old in same_key.into_iter().filter(|&old| old != conn).take(surplus) {
+            self.notify(old, Notice::Closing(unavailable(Outage::TooManyConnections)));
+            self.outputs.push_back(Output::Close(old));
+            self.disconnected(old);
+        }
+    }
+
+    /// Lets the waiting calls go on the answer just had, which lasts only if it was current and the
+    /// session is one that removals are pushed to.
+    fn resume_as_checked(&mut self, conn: ConnId, current: bool) {
+        let Some(user) = self.sessions.user(conn) else { return };
+        let lasts = current && user.standby.is_none();
+        user.trust = Trust::Watched;
+        self.resume(conn);
+        if let Some(user) =
+            self.sessions.user(conn).filter(|user| !lasts && user.trust == Trust::Watched)
+        {
+            user.trust = Trust::Lapsed;
+        }
+    }
+
+    pub(super) fn stand_by(
+        &mut self,
+        conn: ConnId,
+        watched: Option<NodeId>,
+    ) -> Result<(), Failure> {
+        let user = self.sessions.user(conn).ok_or(Denial::NotSignedIn)?;
+        let was = std::mem::replace(&mut user.standby, watched);
+        if (was.is_some() || watched.is_some()) && user.trust == Trust::Watched {
+            user.trust = Trust::Lapsed;
+        }
+        let account = user.account;
+        self.sessions.announce(&account, &mut self.links);
+        if was.is_some() && watched.is_none() {
+            self.check_role(conn);
+        }
+        self.warn_if_silent(conn);
+        Ok(())
+    }
+
+    fn warn_if_silent(&mut self, conn: ConnId) {
+        if let Some(node) = self.sessions.user(conn).and_then(|user| user.standby)
+            && node != self.config.me
+            && self.host.liveness(node) != Liveness::Up
+            && !self.is_isolated()
+        {
+            self.notify(conn, Notice::Silent(node));
+        }
+    }
+
+    pub(super) fn check_role(&mut self, conn: ConnId) {
+        let Ok(shards) = self.shards() else { return };
+        let Some(user) = self.sessions.user(conn) else { return };
+        if user.role != Some(Role::Out)
+            && std::mem::replace(&mut user.trust, Trust::Asking) != Trust::Asking
+        {
+            let (account, key) = (user.account, user.key);
+            let step = Step::Ask(Query::SignIn { account, key }, Freshness::BestEffort);
+            self.route(step.task(shards), Waiter::Role { conn, key });
+        }
+    }
+
+    pub(super) fn role_checked(
+        &mut self,
+        conn: ConnId,
+        key: &PublicKey,
+        result: StepResult,
+        current: bool,
+    ) {
+        let Some(user) =
+            self.sessions.user(conn).filter(|user| user.key == *key && user.role.is_some())
+        else {
+            return;
+        };
+        match session(result) {
+            Ok(session) => {
+                if session.role == Role::Out {
+                    self.put_out(conn);
+                }
+                self.resume_as_checked(conn, current);
+            }
+            Err(failure) => {
+                user.trust = Trust::Lapsed;
+                self.fail_waiting(conn, &failure, |call| kind(call) == Kind::Other);
+                self.resume(conn);
+            }
+        }
+    }
+
+    pub(super) fn check_epoch(&mut self, conn: ConnId, epoch: EpochId) {
+        let Ok(shards) = self.shards() else { return };
+        let Some(user) = self.sessions.user(conn) else { return };
+        if !std::mem::replace(&mut user.checking_epoch, true) {
+            let (account, key) = (user.account, user.key);
+            let step = Step::Ask(
+                Query::MemberAt { account, device: DeviceId(key.0), epoch },
+                Freshness::Any,
+            );
+            self.route(step.task(shards), Waiter::Epoch { conn, key, epoch });
+        }
+    }
+
+    pub(super) fn epoch_checked(
+        &mut self,
+        conn: ConnId,
+        key: &PublicKey,
+        epoch: EpochId,
+        result: StepResult,
+    ) {
+        let Some(user) = self.sessions.user(conn).filter(|user| user.key == *key) else { return };
+        user.checking_epoch = false;
+        match result {
+            Ok(_) => {
+                if user.epochs.len() == EPOCHS_KEPT {
+                    user.epochs.remove(0);
+                }
+                user.epochs.push(epoch);
+            }
+            Err(failure) => {
+                let names_it = |call: &Checked| matches!(&call.request, Ok(Request::Append(append)) if append.entry.epoch == epoch);
+                self.fail_waiting(conn, &failure, names_it);
+            }
+        }
+        self.resume(conn);
+    }
+}

@@ -1,0 +1,152 @@
+//! Turns a call that its session is ready for into work, if its role allows it.
+
+use lanternpost_crypto::Hash;
+use lanternpost_identity::DeviceId;
+use lanternpost_store::{self as store, Claim, Command, Placed, Query};
+use lanternpost_wire::{Answer, Denial, Failure, Request, Role};
+
+use super::{Caller, Owner, Waiter, not_allowed};
+use crate::{
+    Checked, Node,
+    links::{Barrier, Work},
+    plan::{self, Plan, Planned, Step},
+    router::{Freshness, Task},
+};
+
+enum Start {
+    Step(Step),
+    Page(Query),
+    Plan(Planned),
+}
+
+impl Node {
+    pub(super) fn start(&mut self, caller: Caller, call: Checked) {
+        let started = self.shards().and_then(|shards| {
+            let task = match call.request? {
+                Request::SignIn(proof) => {
+                    self.sign_in(caller, proof, shards);
+                    return Ok(());
+                }
+                request => match self.work_for(caller, request, call.hash, shards)? {
+                    Start::Step(step) => step.task(shards),
+                    Start::Page(query) => Task {
+                        shard: query.shard(shards),
+                        work: Work::Page { query, call: caller.id, barrier: Barrier::Without },
+                        freshness: Freshness::Any,
+                    },
+                    Start::Plan(planned) => {
+                        self.run_plan(Owner::Call(caller), planned);
+                        return Ok(());
+                    }
+                },
+            };
+            self.route(task, Waiter::Call(caller));
+            Ok(())
+        });
+        if let Err(failure) = started {
+            self.answer(caller, Err(failure));
+        }
+    }
+
+    pub(super) fn route(&mut self, task: Task, waiter: Waiter) {
+        self.router.start(task, waiter, self.now.steady_ms, &self.host, &mut self.links);
+    }
+
+    fn work_for(
+        &mut self,
+        caller: Caller,
+        request: Request,
+        hash: Hash,
+        shards: u16,
+    ) -> Result<Start, Failure> {
+        let at_ms = self.now.unix_ms;
+        let done = Start::Plan(Ok(Plan::Answer(Answer::Done)));
+        Ok(match request {
+            Request::Ping => done,
+            Request::SignUp(sign_up) => {
+                Start::Plan(plan::sign_up(*sign_up, self.config.invitation_key.as_ref()))
+            }
+            Request::FindName(name) => {
+                Start::Step(Step::Ask(Query::Find(Claim::Name(name)), Freshness::Any))
+            }
+            Request::FindRecovery(key) => {
+                Start::Step(Step::Ask(Query::Find(Claim::Recovery(key)), Freshness::Any))
+            }
+            Request::PutOffer { id, ciphertext } => {
+                Start::Step(Step::Do(Command::PutOffer { id, ciphertext, at_ms }))
+            }
+            Request::GetOffer(id) => {
+                Start::Step(Step::Ask(Query::GetOffer { id, at_ms }, Freshness::Any))
+            }
+            Request::Standby(watched) => {
+                self.stand_by(caller.conn, watched)?;
+                done
+            }
+            request => return self.signed_in_work(caller, request, hash, shards),
+        })
+    }
+
+    fn signed_in_work(
+        &mut self,
+        caller: Caller,
+        request: Request,
+        hash: Hash,
+        shards: u16,
+    ) -> Result<Start, Failure> {
+        let (at_ms, era) = (self.now.unix_ms, self.host.map().map_or(0, |map| map.era));
+        let user = self.sessions.user(caller.conn).ok_or(Denial::NotSignedIn)?;
+        let (account, key, voucher) = (user.account, user.key, user.voucher);
+        let who = store::Caller { account, device: DeviceId(key.0) };
+        let member = user.role == Some(Role::Member);
+        let holder = member || user.role == Some(Role::Recovery);
+
+        Ok(Start::Step(match request {
+            Request::Facts { account: whose, after } if member || whose == account => Step::Ask(
+                Query::Facts { account: whose, after, own: whose == account },
+                Freshness::BestEffort,
+            ),
+            Request::Secrets(epochs) if holder => {
+                Step::Ask(Query::Secrets { account, key, epochs }, Freshness::BestEffort)
+            }
+            Request::Submit(facts) if holder => {
+                return Ok(Start::Plan(plan::submit(account, facts)));
+            }
+            Request::Propose(proposal) if holder => {
+                Step::Do(Command::Propose { account, by: key, proposal })
+            }
+            Request::Proposals if holder => Step::current(Query::Proposals { account }),
+            Request::Withdraw(proposal) if holder => {
+                Step::Do(Command::Withdraw { account, by: key, proposal })
+            }
+            _ if !member => return Err(not_allowed(user.role)),
+
+            Request::Append(append)
+                if (append.entry.account, append.entry.device) == (account, who.device) =>
+            {
+                Step::Do(Command::Append { append, hash, voucher, at_ms })
+            }
+            Request::Fence { chat, attempt } => {
+                Step::Do(Command::Fence { chat, caller: who, voucher, attempt })
+            }
+            Request::Open(chat) => Step::current(Query::Open { chat, caller: who }),
+            Request::Proof { chat, device, after_n } => {
+                Step::current(Query::Proof { account, chat, device, after_n })
+            }
+            Request::Read(read) => return Ok(Start::Page(Query::Read { account, read })),
+            Request::Removal => return Ok(Start::Plan(plan::removal(who))),
+            Request::Register { chat, accounts } => {
+                return Ok(Start::Plan(plan::register(chat.shard(shards), accounts)));
+            }
+            Request::Moved { cursor } => {
+                user.expects_pushes = true;
+                return Ok(Start::Plan(plan::moved(account, &cursor, era)));
+            }
+            _ => {
+                return Err(Denial::Malformed(
+                    "the entry is by another device than the session's".into(),
+                )
+                .into());
+            }
+        }))
+    }
+}

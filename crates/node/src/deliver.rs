@@ -1,0 +1,128 @@
+//! Hands changes to the devices that are connected here.
+
+use lanternpost_store::{AccountChange, SavedEntry};
+use lanternpost_wire::{FromNode, NodeId, Notice, Role, encode};
+
+use crate::{
+    ConnId, Node, Output,
+    feed::Delivery,
+    sessions::{Session, Trust, User},
+};
+
+/// How many devices are told to resync on one sweep, so that their questions are spread out.
+const RESYNCS_PER_SWEEP: usize = 2_000;
+
+impl User {
+    /// A sign-in's answer may still be on its way: what comes before it is covered by `Moved`.
+    fn takes_pushes(&self) -> bool {
+        self.role == Some(Role::Member) && self.standby.is_none()
+    }
+}
+
+impl Node {
+    pub(crate) fn deliver(&mut self, delivery: Delivery) {
+        match delivery {
+            Delivery::Entry { saved, readers, answered } => {
+                self.push_entry(&saved, &readers, answered)
+            }
+            Delivery::Account(change) => self.push_account(&change),
+            Delivery::Registered(account) => {
+                let told = self.sessions.of(&account).filter(|(_, user)| user.expects_pushes);
+                self.resyncs.extend(told.map(|(conn, _)| conn));
+            }
+        }
+    }
+
+    fn push_entry(
+        &mut self,
+        saved: &SavedEntry,
+        readers: &[lanternpost_identity::AccountId],
+        answered: bool,
+    ) {
+        let author = saved.entry.device.key();
+        // Most readers get the same bytes.
+        let mut last = None;
+        for reader in readers {
+            let wanted = |user: &User| user.takes_pushes() && !(answered && user.key == author);
+            let mut conns = self.sessions.of(reader).filter(|(_, user)| wanted(user)).peekable();
+            if conns.peek().is_none() {
+                continue;
+            }
+            let stored = saved.for_reader(reader);
+            let own_part = (stored.hints.clone(), stored.seal.is_some());
+            let frame = match last.take() {
+                Some((part, frame)) if part == own_part && !own_part.1 => frame,
+                _ => encode(&FromNode::Notice(Notice::Entry(stored))),
+            };
+            for (conn, _) in conns {
+                self.stats.pushes += 1;
+                self.outputs.push_back(Output::ToDevice { conn, frame: frame.clone() });
+            }
+            last = Some((own_part, frame));
+        }
+    }
+
+    fn push_account(&mut self, change: &AccountChange) {
+        let conns: Vec<_> = self.sessions.of(&change.account).map(|(conn, _)| conn).collect();
+        for conn in conns {
+            let Some(user) = self.sessions.user(conn) else { continue };
+            if change.out.contains(&user.key) {
+                self.put_out(conn);
+            } else if user.role.is_some_and(|role| role != Role::Out) && user.standby.is_none() {
+                self.notify(conn, Notice::Account { facts: change.facts });
+            }
+        }
+    }
+
+    /// The session's key has gone out: from now on it may only read its account's facts.
+    pub(crate) fn put_out(&mut self, conn: ConnId) {
+        let Some(user) = self.sessions.user(conn) else { return };
+        let account = user.account;
+        if user.role.replace(Role::Out).is_some_and(|role| role != Role::Out) {
+            self.notify(conn, Notice::Out);
+        }
+        self.sessions.announce(&account, &mut self.links);
+    }
+
+    /// Some shard's changes may have been missed, among them perhaps a removal.
+    pub(crate) fn lose_track(&mut self) {
+        for (&conn, session) in &mut self.sessions.by_conn {
+            let Some(user) = &mut session.user else { continue };
+            if user.trust == Trust::Watched {
+                user.trust = Trust::Lapsed;
+            }
+            if user.expects_pushes {
+                self.resyncs.insert(conn);
+            }
+        }
+    }
+
+    pub(crate) fn send_resyncs(&mut self) {
+        for _ in 0..RESYNCS_PER_SWEEP {
+            let Some(conn) = self.resyncs.pop_first() else { break };
+            if self.sessions.user(conn).is_some_and(|user| user.takes_pushes()) {
+                self.stats.resyncs += 1;
+                self.notify(conn, Notice::Resync);
+            }
+        }
+    }
+
+    pub(crate) fn report_silence(&mut self, node: NodeId) {
+        let watches = |session: &Session| {
+            session.user.as_ref().is_some_and(|user| user.standby == Some(node))
+        };
+        for conn in self.sessions.matching(watches) {
+            self.notify(conn, Notice::Silent(node));
+        }
+    }
+
+    pub(crate) fn send_all_away(&mut self) {
+        for conn in self.sessions.matching(|_| true) {
+            self.notify(conn, Notice::GoAway);
+        }
+    }
+
+    pub(crate) fn notify(&mut self, conn: ConnId, notice: Notice) {
+        self.outputs.push_back(Output::ToDevice { conn, frame: encode(&FromNode::Notice(notice)) });
+    }
+}

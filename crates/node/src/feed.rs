@@ -1,0 +1,233 @@
+//! Sends each change once to every node where someone who may read it is online.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use foldhash::HashMap;
+use lanternpost_identity::AccountId;
+use lanternpost_replica::ShardId;
+use lanternpost_store::{AccountChange, Change, SavedEntry};
+use lanternpost_wire::{Body, NodeId, account_prefix};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Host,
+    links::{FollowId, Links, News, PeerMessage},
+};
+
+/// How long a change is kept for followers that come from another source.
+const RING_MS: u64 = 3_000;
+
+/// One change, cut down to what one node's devices need.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Delivery {
+    Entry {
+        saved: SavedEntry,
+        readers: Vec<AccountId>,
+        /// The author sent it through this node, and gets an answer instead.
+        answered: bool,
+    },
+    Account(AccountChange),
+    /// The account has a conversation in a shard that is new to it.
+    Registered(AccountId),
+}
+
+#[derive(Debug)]
+struct Subscriber {
+    id: FollowId,
+    told_index: u64,
+}
+
+#[derive(Debug)]
+struct Kept {
+    index: u64,
+    at_ms: u64,
+    change: Change,
+}
+
+#[derive(Debug, Default)]
+struct ShardFeed {
+    subscribers: BTreeMap<NodeId, Subscriber>,
+    /// Every change after `floor`.
+    ring: VecDeque<Kept>,
+    floor: u64,
+    /// The last command seen. The host may have applied more, whose events are still to come.
+    index: u64,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Feed {
+    /// Where each account has active sessions. Never iterated to make output.
+    presence: HashMap<[u8; 8], Vec<NodeId>>,
+    shards: BTreeMap<ShardId, ShardFeed>,
+    ring_bytes: usize,
+}
+
+impl Feed {
+    pub fn presence(&mut self, node: NodeId, prefix: [u8; 8], online: bool) {
+        let nodes = self.presence.entry(prefix).or_default();
+        nodes.retain(|&other| other != node);
+        if online {
+            nodes.push(node);
+        } else if nodes.is_empty() {
+            self.presence.remove(&prefix);
+        }
+    }
+
+    pub fn link_down(&mut self, peer: NodeId) {
+        self.presence.retain(|_, nodes| {
+            nodes.retain(|&node| node != peer);
+            !nodes.is_empty()
+        });
+        for feed in self.shards.values_mut() {
+            feed.subscribers.remove(&peer);
+        }
+    }
+
+    pub fn follow(
+        &mut self,
+        (node, id): (NodeId, FollowId),
+        shard: ShardId,
+        since: Option<u64>,
+        host: &Host,
+        links: &mut Links,
+    ) {
+        let mut say = |news| links.send(node, PeerMessage::Feed { shard, id, news });
+        let Some(applied) = host.applied(shard) else { return say(News::Ended) };
+        let feed = self.shards.entry(shard).or_insert_with(|| ShardFeed::after(applied));
+        match since.filter(|&since| since >= feed.floor) {
+            Some(since) => {
+                let missed =
+                    feed.ring.range(feed.ring.partition_point(|kept| kept.index <= since)..);
+                for Kept { index, change, .. } in missed {
+                    if let Some(readers) = readers_by_node(&self.presence, change).remove(&node) {
+                        say(News::Change {
+                            index: *index,
+                            delivery: deliver(change, readers, false),
+                        });
+                    }
+                }
+                say(News::Progress(feed.index));
+            }
+            None => say(News::Gap(feed.index)),
+        }
+        feed.subscribers.insert(node, Subscriber { id, told_index: feed.index });
+    }
+
+    pub fn unfollow(&mut self, node: NodeId, shard: ShardId) {
+        if let Some(feed) = self.shards.get_mut(&shard) {
+            feed.subscribers.remove(&node);
+        }
+    }
+
+    /// Takes each command that a local replica applies. `gateway` is the node that brought it.
+    pub fn applied(
+        &mut self,
+        (shard, index): (ShardId, u64),
+        change: Option<Change>,
+        gateway: Option<NodeId>,
+        now_ms: u64,
+        links: &mut Links,
+    ) {
+        let feed = self.shards.entry(shard).or_insert_with(|| ShardFeed::after(index - 1));
+        feed.index = index;
+        let Some(change) = change else { return };
+        if !feed.subscribers.is_empty() {
+            for (node, readers) in readers_by_node(&self.presence, &change) {
+                if let Some(subscriber) = feed.subscribers.get_mut(&node) {
+                    subscriber.told_index = index;
+                    let delivery = deliver(&change, readers, gateway == Some(node));
+                    let news = News::Change { index, delivery };
+                    links.send(node, PeerMessage::Feed { shard, id: subscriber.id, news });
+                }
+            }
+        }
+        self.ring_bytes += weight(&change);
+        feed.ring.push_back(Kept { index, at_ms: now_ms, change });
+    }
+
+    /// The local replica jumped or went, so its followers must ask again.
+    pub fn reset(&mut self, shard: ShardId, links: &mut Links) {
+        let Some(feed) = self.shards.remove(&shard) else { return };
+        self.ring_bytes -= feed.ring.iter().map(|kept| weight(&kept.change)).sum::<usize>();
+        for (node, Subscriber { id, .. }) in feed.subscribers {
+            links.send(node, PeerMessage::Feed { shard, id, news: News::Ended });
+        }
+    }
+
+    /// Moves followers' cursors on, and forgets the oldest changes.
+    pub fn sweep(&mut self, now_ms: u64, most_bytes: usize, links: &mut Links) {
+        let keep_ms = if self.ring_bytes <= most_bytes {
+            RING_MS
+        } else {
+            let fronts = self.shards.values().filter_map(|feed| feed.ring.front());
+            let span_ms = fronts.map(|kept| now_ms - kept.at_ms).max().unwrap_or(0);
+            span_ms * most_bytes as u64 / self.ring_bytes as u64
+        };
+        for (&shard, feed) in &mut self.shards {
+            for (&node, subscriber) in &mut feed.subscribers {
+                if std::mem::replace(&mut subscriber.told_index, feed.index) < feed.index {
+                    let news = News::Progress(feed.index);
+                    links.send(node, PeerMessage::Feed { shard, id: subscriber.id, news });
+                }
+            }
+            while let Some(old) = feed.ring.pop_front_if(|kept| kept.at_ms + keep_ms < now_ms) {
+                feed.floor = old.index;
+                self.ring_bytes -= weight(&old.change);
+            }
+        }
+    }
+}
+
+impl ShardFeed {
+    fn after(index: u64) -> Self {
+        Self { floor: index, index, ..Self::default() }
+    }
+}
+
+fn readers_by_node(
+    presence: &HashMap<[u8; 8], Vec<NodeId>>,
+    change: &Change,
+) -> BTreeMap<NodeId, Vec<AccountId>> {
+    let audience = match change {
+        Change::Entry { audience, .. } => audience,
+        Change::Account(AccountChange { account, .. }) | Change::Registered(account) => {
+            std::slice::from_ref(account)
+        }
+    };
+    let mut readers = BTreeMap::<_, Vec<_>>::new();
+    for account in audience {
+        for &node in presence.get(&account_prefix(account)).into_iter().flatten() {
+            readers.entry(node).or_default().push(*account);
+        }
+    }
+    readers
+}
+
+/// `readers` are in rising order.
+fn deliver(change: &Change, readers: Vec<AccountId>, answered: bool) -> Delivery {
+    match change {
+        Change::Entry { saved, .. } => {
+            let theirs =
+                saved.seals.iter().filter(|(account, _)| readers.binary_search(account).is_ok());
+            let saved = SavedEntry {
+                entry: saved.entry.clone(),
+                hints: saved.hints.clone(),
+                seals: theirs.cloned().collect(),
+                ..*saved
+            };
+            Delivery::Entry { saved, readers, answered }
+        }
+        Change::Account(change) => Delivery::Account(change.clone()),
+        Change::Registered(account) => Delivery::Registered(*account),
+    }
+}
+
+/// About how much memory a kept change holds.
+fn weight(change: &Change) -> usize {
+    let Change::Entry { saved, .. } = change else { return 200 };
+    let body = match &saved.entry.body {
+        Body::Message { ciphertext, .. } => ciphertext.len(),
+        _ => saved.seals.len() * 1300,
+    };
+    500 + body
+}

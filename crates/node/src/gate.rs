@@ -1,0 +1,228 @@
+//! The checks on a device's frames that need no state of the store. They cost most of a call's
+//! CPU time, so the runtime makes them beside the socket, before the node sees the call.
+
+use lanternpost_crypto::{BatchVerifier, Hash, Verifier};
+use lanternpost_identity::{DeviceId, Fact};
+use lanternpost_wire::{
+    Append, Binding, Body, Call, Denial, ENTRY_CONTEXT, ENTRY_VERSION, Request, decode, limits::*,
+};
+use rand::CryptoRng;
+
+/// One connection's checks.
+#[derive(Debug)]
+pub struct Gate {
+    binding: Binding,
+    ids: IdWindow,
+    verifier: Option<(DeviceId, Verifier)>,
+}
+
+/// A call that has passed every check but that of its entry's signature.
+#[derive(Debug)]
+pub struct Parsed(Checked);
+
+/// A call that has been through a [`Gate`]. Nothing else can make one.
+#[derive(Debug)]
+pub struct Checked {
+    pub(crate) id: u64,
+    pub(crate) request: Result<Request, Denial>,
+    /// The hash of an appended entry.
+    pub(crate) hash: Hash,
+}
+
+impl Gate {
+    /// For the connection with this binding.
+    pub fn new(binding: Binding) -> Self {
+        Self { binding, ids: IdWindow::default(), verifier: None }
+    }
+
+    /// [`Gate::parse`], then [`Gate::verify`].
+    pub fn check(&mut self, frame: &[u8]) -> Result<Option<Checked>, Denial> {
+        Ok(self.parse(frame)?.map(|parsed| self.verify(parsed)))
+    }
+
+    /// `None` for a repeated call, which is dropped. After an error, the runtime sends
+    /// `Notice::Closing` and closes the connection.
+    pub fn parse(&mut self, frame: &[u8]) -> Result<Option<Parsed>, Denial> {
+        let Call { id, request } = decode(frame)?;
+        if !self.ids.admit(id) {
+            return Ok(None);
+        }
+        let request = self.well_formed(&request).map(|()| request);
+        let hash = match &request {
+            Ok(Request::Append(append)) => append.entry.hash(),
+            _ => Hash::default(),
+        };
+        Ok(Some(Parsed(Checked { id, request, hash })))
+    }
+
+    /// Checks the entry's signature, if the call has one.
+    pub fn verify(&mut self, parsed: Parsed) -> Checked {
+        let Some(append) = parsed.append() else { return parsed.0 };
+        let entry = &append.entry;
+        if self.verifier.is_none_or(|(device, _)| device != entry.device) {
+            self.verifier = Verifier::new(&entry.device.key()).map(|key| (entry.device, key));
+        }
+        let signed = self
+            .verifier
+            .is_some_and(|(_, key)| key.verify(ENTRY_CONTEXT, &parsed.0.hash.0, &entry.signature));
+        parsed.judged(signed)
+    }
+
+    /// As [`Gate::verify`] on each, in order, for calls from any connections, at a lower cost.
+    pub fn verify_batch(calls: Vec<Parsed>, rng: &mut (impl CryptoRng + ?Sized)) -> Vec<Checked> {
+        let mut batch = BatchVerifier::new();
+        for call in &calls {
+            if let Some(Append { entry, .. }) = call.append() {
+                batch.push(&entry.device.key(), ENTRY_CONTEXT, &call.0.hash.0, &entry.signature);
+            }
+        }
+        let mut verdicts = batch.verdicts(rng).into_iter();
+        let judge = |call: Parsed| {
+            let signed = call.append().is_none() || verdicts.next() == Some(true);
+            call.judged(signed)
+        };
+        calls.into_iter().map(judge).collect()
+    }
+
+    fn well_formed(&self, request: &Request) -> Result<(), Denial> {
+        match request {
+            Request::SignIn(proof) if !proof.is_signed(&self.binding) => Err(Denial::BadSignature),
+            Request::SignUp(sign_up) => well_signed(&sign_up.fact),
+            Request::FindName(name) => Denial::check_limit("a name's bytes", name.len(), 1024),
+            Request::PutOffer { ciphertext, .. } => {
+                Denial::check_limit("an offer's bytes", ciphertext.len(), MAX_OFFER_BYTES)
+            }
+            Request::Secrets(epochs) => {
+                Denial::check_limit("the number of epochs", epochs.len(), MAX_SECRETS_ASKED)
+            }
+            Request::Submit(facts) => {
+                Denial::check_limit("the number of facts", facts.len(), MAX_SUBMITTED_FACTS)?;
+                facts.iter().try_for_each(|(fact, _)| well_signed(fact))
+            }
+            Request::Register { accounts, .. } if accounts.len() > MAX_GROUP_ACCOUNTS => {
+                Err(Denial::GroupFull)
+            }
+            Request::Append(append) => append_within_limits(append),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Parsed {
+    /// Whether this is an append, whose signature is still to be checked.
+    pub fn is_append(&self) -> bool {
+        self.append().is_some()
+    }
+
+    /// The call's id, for a runtime that refuses it unchecked when overloaded.
+    pub fn id(&self) -> u64 {
+        self.0.id
+    }
+
+    fn append(&self) -> Option<&Append> {
+        match &self.0.request {
+            Ok(Request::Append(append)) => Some(append),
+            _ => None,
+        }
+    }
+
+    fn judged(mut self, signed: bool) -> Checked {
+        if !signed {
+            self.0.request = Err(Denial::BadSignature);
+        }
+        self.0
+    }
+}
+
+/// Shards check facts for themselves. This keeps junk from claiming names and filling logs.
+fn well_signed(fact: &Fact) -> Result<(), Denial> {
+    fact.check().map_err(|invalid| Denial::Fact(invalid.to_string()))
+}
+
+fn append_within_limits(Append { entry, seals, hints, .. }: &Append) -> Result<(), Denial> {
+    if entry.version != ENTRY_VERSION {
+        return Err(Denial::Version(entry.version));
+    }
+    Denial::check_limit("the number of hints", hints.len(), MAX_HINTS)?;
+    for hint in hints {
+        if let lanternpost_wire::Audience::Only(prefixes) = &hint.audience {
+            Denial::check_limit("a hint's audience", prefixes.len(), MAX_GROUP_ACCOUNTS)?;
+        }
+    }
+    let most_seals = match &entry.body {
+        Body::Message { ciphertext, .. } => {
+            Denial::check_limit("a message's bytes", ciphertext.len(), MAX_CIPHERTEXT_BYTES)?;
+            0
+        }
+        Body::Key(record) => {
+            let lists = [record.roster.len(), record.added.len(), record.removed.len()];
+            if lists.iter().any(|&len| len > MAX_GROUP_ACCOUNTS) {
+                return Err(Denial::GroupFull);
+            }
+            let link_bytes = record.previous.as_ref().map_or(0, |link| link.len());
+            let bytes = record.info.len().max(link_bytes);
+            Denial::check_limit("a conversation's description", bytes, MAX_INFO_BYTES)?;
+            record.roster.len()
+        }
+        Body::KeyRepair { .. } => 1,
+        Body::Leave | Body::Cut { .. } | Body::KeyRequest { .. } => 0,
+    };
+    Denial::check_limit("the number of seals", seals.len(), most_seals)
+}
+
+/// The call ids seen lately, as a ring of bits behind the highest.
+#[derive(Debug)]
+struct IdWindow {
+    highest: u64,
+    seen: [u64; (CALL_ID_WINDOW / 64) as usize],
+}
+
+impl Default for IdWindow {
+    fn default() -> Self {
+        Self { highest: 0, seen: [0; _] }
+    }
+}
+
+impl IdWindow {
+    /// Whether `id` is new, and recent enough to tell.
+    fn admit(&mut self, id: u64) -> bool {
+        let bit = |id: u64| ((id % CALL_ID_WINDOW / 64) as usize, 1 << (id % 64));
+        if id > self.highest {
+            for fresh in (self.highest + 1).max(id.saturating_sub(CALL_ID_WINDOW - 1))..=id {
+                let (word, mask) = bit(fresh);
+                self.seen[word] &= !mask;
+            }
+            self.highest = id;
+        }
+        let (word, mask) = bit(id);
+        let new = self.highest - id < CALL_ID_WINDOW && self.seen[word] & mask == 0;
+        if new {
+            self.seen[word] |= mask;
+        }
+        new
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_id_is_admitted_once_in_any_order() {
+        let mut ids = IdWindow::default();
+        let admitted = [0, 3, 1, 3, 0, 2, 1].map(|id| ids.admit(id));
+        assert_eq!(admitted, [true, true, true, false, false, true, false]);
+    }
+
+    #[test]
+    fn an_id_behind_the_window_is_never_admitted() {
+        let mut ids = IdWindow::default();
+        assert!(ids.admit(5));
+        assert!(ids.admit(5 + CALL_ID_WINDOW));
+        assert!(!ids.admit(5));
+        assert!(!ids.admit(4));
+        assert!(ids.admit(6));
+        assert!(ids.admit(u64::MAX));
+        assert!(!ids.admit(u64::MAX));
+    }
+}

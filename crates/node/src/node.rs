@@ -1,0 +1,350 @@
+//! The node: its inputs, and the turn in which it acts on them.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use lanternpost_replica::{Done, Event, Liveness, NodeState};
+use lanternpost_store::{Applied, Change};
+use lanternpost_wire::{NodeId, Notice};
+
+use crate::{
+    Channel, Config, ConnId, Host, Output, ReadDone, Stats, Time,
+    calls::{Running, Waiter},
+    feed::Feed,
+    follow::{Follower, Heard},
+    links::{self, Links, PeerMessage},
+    outbox::Outbox,
+    router::Router,
+    serve::{Means, Server},
+    sessions::{Session, Sessions},
+};
+
+/// The gap between rounds of housekeeping.
+const SWEEP_MS: u64 = 100;
+
+/// One storage node.
+///
+/// Feed it any number of inputs, call [`Node::advance`] once, then take every output.
+pub struct Node {
+    pub(crate) config: Config,
+    pub(crate) host: Host,
+    pub(crate) now: Time,
+    pub(crate) links: Links,
+    pub(crate) router: Router<Waiter>,
+    pub(crate) sessions: Sessions,
+    pub(crate) plans: BTreeMap<u64, Running>,
+    pub(crate) last_plan: u64,
+    pub(crate) outbox: Outbox,
+    pub(crate) resyncs: BTreeSet<ConnId>,
+    pub(crate) outputs: VecDeque<Output>,
+    pub(crate) stats: Stats,
+    /// Calls and peers' messages, which wait for the time that `advance` brings.
+    inputs: VecDeque<Input>,
+    server: Server,
+    feed: Feed,
+    follower: Follower,
+    sweep_at_ms: u64,
+    lost_track: bool,
+    isolated: bool,
+    stopping: bool,
+}
+
+enum Input {
+    Call(ConnId, crate::Checked),
+    Gateway(NodeId, Vec<PeerMessage>),
+    LinkUp(NodeId),
+    LinkDown(NodeId),
+}
+
+impl Node {
+    /// Wraps an opened host.
+    pub fn new(config: Config, host: Host) -> Self {
+        Self {
+            host,
+            now: Time::default(),
+            links: Links::new(config.me),
+            router: Router::new(),
+            sessions: Sessions::default(),
+            plans: BTreeMap::new(),
+            last_plan: 0,
+            outbox: Outbox::default(),
+            resyncs: BTreeSet::new(),
+            outputs: VecDeque::new(),
+            stats: Stats::default(),
+            inputs: VecDeque::new(),
+            server: Server::new(config.limits.open_reads),
+            feed: Feed::default(),
+            follower: Follower::default(),
+            sweep_at_ms: 0,
+            lost_track: false,
+            isolated: true,
+            stopping: false,
+            config,
+        }
+    }
+
+    /// A device has connected.
+    pub fn connected(&mut self, conn: ConnId) {
+        self.sessions.by_conn.insert(conn, Session::default());
+        if self.stopping {
+            self.notify(conn, Notice::GoAway);
+        }
+    }
+
+    /// A device has called.
+    pub fn call(&mut self, conn: ConnId, call: crate::Checked) {
+        self.inputs.push_back(Input::Call(conn, call));
+    }
+
+    /// A device's connection has closed. Its calls that were already forwarded still run.
+    pub fn disconnected(&mut self, conn: ConnId) {
+        self.sessions.set_user(conn, None, &mut self.links);
+        self.sessions.by_conn.remove(&conn);
+    }
+
+    /// A link to `peer` is open. It replaces any other.
+    pub fn link_up(&mut self, peer: NodeId) {
+        self.host.link_up(peer);
+        self.inputs.push_back(Input::LinkUp(peer));
+    }
+
+    /// The link to `peer` has closed.
+    pub fn link_down(&mut self, peer: NodeId) {
+        self.host.link_down(peer);
+        self.inputs.push_back(Input::LinkDown(peer));
+    }
+
+    /// Takes a peer's frame.
+    pub fn peer_frame(&mut self, from: NodeId, channel: Channel, frame: Bytes) {
+        match channel {
+            Channel::Replica => self.host.receive(from, frame),
+            Channel::Gateway => match links::parse(&frame) {
+                Some(messages) => self.inputs.push_back(Input::Gateway(from, messages)),
+                None => tracing::error!(from, "a peer's frame is of an unknown format"),
+            },
+        }
+    }
+
+    /// Takes the result of an [`Output::Job`].
+    pub fn job_done(&mut self, done: Done) {
+        self.host.job_done(done);
+    }
+
+    /// Takes the result of an [`Output::Read`].
+    pub fn read_done(&mut self, done: ReadDone) {
+        self.server.read_done(done, &mut self.links);
+    }
+
+    /// Acts on all input since the last call, and on timers.
+    pub fn advance(&mut self, now: Time) {
+        self.now = now;
+        while let Some(input) = self.inputs.pop_front() {
+            self.take(input);
+        }
+        if now.steady_ms >= self.sweep_at_ms {
+            self.sweep();
+        }
+        self.settle();
+        // Events can lead to more work for the host, such as the next step of a plan.
+        loop {
+            self.server.start_barriers();
+            self.host.advance(now.steady_ms);
+            while let Some(event) = self.host.next_event() {
+                self.handle(event);
+            }
+            if !self.settle() {
+                break;
+            }
+        }
+        self.links.flush(&mut self.outputs);
+    }
+
+    /// The next thing for the runtime to do.
+    pub fn next_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    /// When [`Node::advance`] is due if nothing else happens, on the steady clock.
+    pub fn wake_at_ms(&self) -> u64 {
+        self.host
+            .wake_at_ms()
+            .min(self.sweep_at_ms)
+            .min(self.router.wake_at_ms().unwrap_or(u64::MAX))
+    }
+
+    /// Hands over leadership and sends devices elsewhere, before a stop.
+    pub fn step_aside(&mut self) {
+        self.stopping = true;
+        self.host.step_aside();
+        self.send_all_away();
+    }
+
+    /// Counters and sizes.
+    pub fn stats(&self) -> Stats {
+        Stats {
+            connections: self.sessions.by_conn.len() as u64,
+            accounts_online: self.sessions.accounts_online() as u64,
+            open_calls: self.router.len() as u64,
+            ..self.stats
+        }
+    }
+
+    /// The replication host, for status.
+    pub fn host(&self) -> &Host {
+        &self.host
+    }
+
+    /// The replication host, for operators' requests. Its events belong to the node.
+    pub fn host_mut(&mut self) -> &mut Host {
+        &mut self.host
+    }
+
+    fn take(&mut self, input: Input) {
+        match input {
+            Input::Call(conn, call) => self.admit(conn, call),
+            Input::Gateway(from, messages) => {
+                for message in messages {
+                    self.hear(from, message);
+                    // An answer must reach its session before the pushes that follow it.
+                    self.finish_done();
+                }
+            }
+            Input::LinkUp(peer) => {
+                self.forget_link(peer);
+                self.links.up(peer);
+                self.sessions.announce_all(peer, &mut self.links);
+                self.follower.align_all(&self.host, &mut self.links);
+            }
+            Input::LinkDown(peer) => self.forget_link(peer),
+        }
+    }
+
+    fn forget_link(&mut self, peer: NodeId) {
+        if self.links.reaches(peer) {
+            self.links.down(peer);
+            self.router.lost(peer, self.now.steady_ms);
+            self.follower.link_down(peer);
+            self.feed.link_down(peer);
+        }
+    }
+
+    /// Runs the gateway until it has nothing left to do. True if it asked anything of the host.
+    fn settle(&mut self) -> bool {
+        let mut asked = false;
+        loop {
+            self.router.advance(self.now.steady_ms, &self.host, &mut self.links);
+            self.finish_done();
+            self.carry_standings();
+            let mut quiet = true;
+            while let Some(message) = self.links.next_own() {
+                quiet = false;
+                asked |= matches!(message, PeerMessage::Ask { .. });
+                self.hear(self.config.me, message);
+                self.finish_done();
+            }
+            if quiet {
+                break;
+            }
+        }
+        if std::mem::take(&mut self.lost_track) {
+            self.lose_track();
+        }
+        asked
+    }
+
+    fn hear(&mut self, from: NodeId, message: PeerMessage) {
+        match message {
+            PeerMessage::Ask { ticket, shard, work } => {
+                let asker = self.links.asker(from, ticket);
+                let (server, mut means) = self.serving();
+                server.ask(asker, shard, work, &mut means);
+            }
+            PeerMessage::Answer { ticket, ended } => {
+                self.router.answered(from, ticket, ended, self.now.steady_ms);
+            }
+            PeerMessage::Presence { prefix, online } => self.feed.presence(from, prefix, online),
+            PeerMessage::Follow { shard, id, since } => {
+                self.feed.follow((from, id), shard, since, &self.host, &mut self.links);
+            }
+            PeerMessage::Unfollow { shard } => self.feed.unfollow(from, shard),
+            PeerMessage::Feed { shard, id, news } => {
+                match self.follower.hear(from, shard, id, news) {
+                    Heard::Delivery(delivery) => self.deliver(delivery),
+                    Heard::Gap => self.lost_track = true,
+                    Heard::Nothing => {}
+                }
+            }
+        }
+    }
+
+    fn handle(&mut self, event: Event<Applied>) {
+        let now_ms = self.now.steady_ms;
+        let (server, mut means) = self.serving();
+        match event {
+            Event::Send { to, frame } => {
+                self.outputs.push_back(Output::ToPeer { to, channel: Channel::Replica, frame });
+            }
+            Event::Job(job) => self.outputs.push_back(Output::Job(job)),
+            Event::Applied { shard, index, output: Applied { work, change }, token } => {
+                let gateway = token.and_then(|token| server.applied(token, work, &mut means));
+                if matches!(change, Some(Change::Account(_))) {
+                    self.outbox.may_owe(shard);
+                }
+                self.feed.applied((shard, index), change, gateway, now_ms, &mut self.links);
+            }
+            Event::Readable { shard, token } => server.readable(shard, token, &mut means),
+            Event::Failed { token, fate, .. } => server.failed(token, fate, means.links),
+            Event::Leader { shard, leader } => {
+                self.follower.align(shard, &self.host, &mut self.links);
+                self.router.leader_changed(shard, leader, now_ms);
+                self.outbox.may_owe(shard);
+            }
+            Event::Reset { shard } => self.feed.reset(shard, &mut self.links),
+            Event::Peer { liveness: Liveness::Up, .. } => {}
+            Event::Peer { node, .. } => {
+                self.router.lost(node, now_ms);
+                if !self.is_isolated() {
+                    self.report_silence(node);
+                }
+            }
+            Event::MapChanged => self.outputs.push_back(Output::MapChanged),
+            Event::AdminDone { token, result } => {
+                self.outputs.push_back(Output::AdminDone { token, result })
+            }
+            Event::Fatal(error) => self.outputs.push_back(Output::Fatal(error)),
+        }
+    }
+
+    fn serving(&mut self) -> (&mut Server, Means<'_>) {
+        let means =
+            Means { host: &mut self.host, links: &mut self.links, outputs: &mut self.outputs };
+        (&mut self.server, means)
+    }
+
+    fn sweep(&mut self) {
+        self.sweep_at_ms = self.now.steady_ms + SWEEP_MS;
+        self.feed.sweep(self.now.steady_ms, self.config.limits.ring_bytes, &mut self.links);
+        self.follower.align_all(&self.host, &mut self.links);
+        self.outbox.retry_failed();
+        self.send_resyncs();
+        let isolated = self.is_isolated();
+        if !std::mem::replace(&mut self.isolated, isolated) && isolated {
+            self.send_all_away();
+        }
+    }
+
+    /// Whether this node reaches less than half of the cluster, so that another would serve better.
+    pub(crate) fn is_isolated(&self) -> bool {
+        let Some(map) = self.host.map() else { return true };
+        let serving = map
+            .nodes
+            .values()
+            .filter(|node| matches!(node.state, NodeState::Active | NodeState::Draining));
+        let (mut all, mut reached) = (0, 0);
+        for id in serving.map(|node| node.info.id) {
+            all += 1;
+            reached += usize::from(id == self.config.me || self.host.liveness(id) == Liveness::Up);
+        }
+        2 * reached < all
+    }
+}

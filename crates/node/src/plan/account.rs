@@ -1,0 +1,82 @@
+//! Plans that change an account, or follow a change to its end.
+
+use lanternpost_crypto::Secret;
+use lanternpost_identity::{AccountId, Fact, FactSecrets};
+use lanternpost_store::{Caller, Claim, Command, Outcome, Progress, Query};
+use lanternpost_wire::{Answer, Denial, Failure, Removal, SignUp};
+
+use super::{Plan, Planned, Step, all, each, unexpected};
+use crate::invitation;
+
+/// Takes the invitation, the name and the recovery key, then creates the account. Every step is
+/// safe to repeat, so a device that is interrupted starts again with the same first fact.
+pub(crate) fn sign_up(sign_up: SignUp, invitation_key: Option<&Secret>) -> Planned {
+    let SignUp { fact, secrets, invitation } = sign_up;
+    let account = fact.account();
+    let name = fact.name().ok_or_else(|| Denial::Fact("it does not create an account".into()))?;
+    let name = Claim::Name(name.to_owned());
+    let invitation = invitation_key
+        .map(|key| {
+            invitation.and_then(|typed| invitation::check(key, &typed)).ok_or(Denial::Invitation)
+        })
+        .transpose()?;
+    let claim = move |claim| Step::Do(Command::Claim { claim, account });
+
+    // Looking first spares the invitation of someone whose name is taken.
+    Step::current(Query::Find(name.clone())).with_result(move |owner| {
+        match owner {
+            Ok(Outcome::Answer(Answer::Account(owner))) if owner != account => {
+                Err(Denial::NameTaken)?
+            }
+            Ok(_) | Err(Failure::Denied(_)) => {}
+            Err(failure) => Err(failure)?,
+        }
+        all(invitation.map(Claim::Invitation).map(claim).into_iter().collect(), move |_| {
+            all([name].into_iter().chain(recovery_claim(&fact)).map(claim).collect(), move |_| {
+                Step::Do(Command::Create { account, fact: fact.into(), secrets: secrets.into() })
+                    .last()
+            })
+        })
+    })
+}
+
+/// Adds facts, once any new recovery key in them leads to the account.
+pub(crate) fn submit(account: AccountId, facts: Vec<(Fact, FactSecrets)>) -> Planned {
+    let claims = facts.iter().filter_map(|(fact, _)| recovery_claim(fact));
+    let claims = claims.map(|claim| Step::Do(Command::Claim { claim, account })).collect();
+    all(claims, move |_| Step::Do(Command::Submit { account, facts }).last())
+}
+
+fn recovery_claim(fact: &Fact) -> Option<Claim> {
+    Some(Claim::Recovery(fact.change()?.recovery()?.id.key()))
+}
+
+/// Gathers what is left of an account's removals (S6), and records when nothing is.
+pub(crate) fn removal(caller: Caller) -> Planned {
+    let account = caller.account;
+    Step::current(Query::Progress { account }).then(move |outcome| {
+        let Outcome::Progress(Progress { index, facts, removing, unsettled, untold, shards }) =
+            outcome
+        else {
+            return unexpected();
+        };
+        let mut removal = Removal { facts, unsettled, untold, cuts: Vec::new() };
+        if !removing {
+            return Ok(Plan::Answer(Answer::Removal(removal)));
+        }
+        let asks =
+            shards.into_iter().map(|shard| Step::current(Query::MissingCuts { shard, caller }));
+        each(asks.collect(), move |results| {
+            for result in results {
+                match result {
+                    Ok(Outcome::Cuts(cuts)) => removal.cuts.extend(cuts),
+                    // Cuts elsewhere need not wait for this shard, but confirmation must.
+                    _ => removal.untold += 1,
+                }
+            }
+            let record =
+                removal.is_confirmed().then_some(Step::Do(Command::Confirmed { account, index }));
+            each(record.into_iter().collect(), |_| Ok(Plan::Answer(Answer::Removal(removal))))
+        })
+    })
+}

@@ -1,0 +1,272 @@
+//! Takes work to the shard that must do it, and brings back one result for each piece.
+//!
+//! A command is sent again only after a definite refusal. So a result other than
+//! [`Failure::Unknown`] speaks for every copy that left this node.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use lanternpost_replica::{Fate, Liveness, Refusal, ShardId};
+use lanternpost_store::Outcome;
+use lanternpost_wire::{Failure, NodeId, Outage};
+
+use crate::{
+    Host,
+    links::{Barrier, Ended, Links, PeerMessage, Work},
+};
+
+/// How long work waits for a shard to find a leader: longer than a failover.
+const HOLD_MS: u64 = 800;
+/// How long work may go unanswered by a node that seems alive.
+const ANSWER_MS: u64 = 5_000;
+/// How soon work is offered again after a refusal that no change of leader follows.
+const RETRY_MS: u64 = 10;
+
+/// How new an answer must be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Freshness {
+    /// It reflects all that was saved before the question.
+    Current,
+    /// Current if a majority is in reach, else whatever a replica holds.
+    BestEffort,
+    /// Whatever a replica holds, since the answer never becomes false. Denials are current.
+    Any,
+}
+
+#[derive(Debug)]
+pub(crate) struct Task {
+    pub shard: ShardId,
+    pub work: Work,
+    pub freshness: Freshness,
+}
+
+#[derive(Debug)]
+pub(crate) enum Got {
+    Outcome { outcome: Outcome, current: bool },
+    Frame(Bytes),
+}
+
+#[derive(Debug)]
+struct Pending<W> {
+    task: Task,
+    waiter: W,
+    began_ms: u64,
+    sent_to: Option<NodeId>,
+    /// Replicas that could not answer without a barrier.
+    unable: Vec<NodeId>,
+}
+
+/// `W` says who waits for a result.
+#[derive(Debug)]
+pub(crate) struct Router<W> {
+    /// By ticket, which is the order of arrival.
+    pending: BTreeMap<u64, Pending<W>>,
+    held: BTreeMap<ShardId, BTreeSet<u64>>,
+    leaderless_since_ms: BTreeMap<ShardId, u64>,
+    retry_at_ms: u64,
+    last_ticket: u64,
+    command_bytes: usize,
+    done: VecDeque<(W, Result<Got, Failure>)>,
+}
+
+pub(crate) fn unavailable(why: Outage) -> Failure {
+    let retry_ms = match why {
+        Outage::NoMajority => 100,
+        Outage::Overloaded | Outage::RateLimited => 250,
+        Outage::DiskFull | Outage::TooManyConnections => 1000,
+    };
+    Failure::Unavailable { why, retry_ms }
+}
+
+impl<W> Router<W> {
+    pub fn new() -> Self {
+        Self {
+            pending: BTreeMap::new(),
+            held: BTreeMap::new(),
+            leaderless_since_ms: BTreeMap::new(),
+            retry_at_ms: 0,
+            last_ticket: 0,
+            command_bytes: 0,
+            done: VecDeque::new(),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.pending.len()
+    }
+
+    pub fn command_bytes(&self) -> usize {
+        self.command_bytes
+    }
+
+    pub fn next_done(&mut self) -> Option<(W, Result<Got, Failure>)> {
+        self.done.pop_front()
+    }
+
+    pub fn wake_at_ms(&self) -> Option<u64> {
+        (!self.held.is_empty()).then_some(self.retry_at_ms)
+    }
+
+    pub fn start(&mut self, task: Task, waiter: W, now_ms: u64, host: &Host, links: &mut Links) {
+        self.last_ticket += 1;
+        let (ticket, shard) = (self.last_ticket, task.shard);
+        self.command_bytes += task.command_bytes();
+        let pending = Pending { task, waiter, began_ms: now_ms, sent_to: None, unable: Vec::new() };
+        self.pending.insert(ticket, pending);
+        // Work that is held goes first, so that a device's entries stay in order.
+        if self.held.contains_key(&shard) || !self.dispatch(ticket, now_ms, host, links) {
+            self.hold(ticket, shard, now_ms);
+        }
+    }
+
+    pub fn answered(&mut self, from: NodeId, ticket: u64, ended: Ended, now_ms: u64) {
+        let Some(pending) = self.pending.get_mut(&ticket).filter(|p| p.sent_to == Some(from))
+        else {
+            return;
+        };
+        let shard = pending.task.shard;
+        let current = pending.task.barrier() == Barrier::With;
+        let result = match ended {
+            Ended::Frame(frame) => Ok(Got::Frame(frame)),
+            Ended::Reply(Ok(outcome)) => Ok(Got::Outcome { outcome, current }),
+            Ended::Reply(Err(denial)) if current => Err(denial.into()),
+            Ended::Reply(Err(_)) => {
+                pending.task.freshness = Freshness::Current;
+                return self.hold(ticket, shard, now_ms);
+            }
+            Ended::Refused(Refusal::NotLeader(_) | Refusal::NoMajority)
+            | Ended::Failed(Fate::Never) => {
+                if !current {
+                    pending.unable.push(from);
+                }
+                return self.hold(ticket, shard, now_ms);
+            }
+            Ended::Refused(Refusal::Busy) => Err(unavailable(Outage::Overloaded)),
+            Ended::Refused(Refusal::DiskFull) => Err(unavailable(Outage::DiskFull)),
+            Ended::Refused(Refusal::TooLarge) => {
+                Err(lanternpost_wire::Denial::Malformed("too large to store".into()).into())
+            }
+            Ended::Failed(Fate::Unknown) => Err(Failure::Unknown),
+        };
+        self.finish(ticket, result);
+    }
+
+    /// Stops waiting for a node that has gone silent or down.
+    pub fn lost(&mut self, node: NodeId, now_ms: u64) {
+        let there = self.pending.iter().filter(|(_, pending)| pending.sent_to == Some(node));
+        let tickets: Vec<_> =
+            there.map(|(&ticket, pending)| (ticket, pending.task.is_command())).collect();
+        for (ticket, is_command) in tickets {
+            let fate = if is_command { Fate::Unknown } else { Fate::Never };
+            self.answered(node, ticket, Ended::Failed(fate), now_ms);
+        }
+    }
+
+    pub fn leader_changed(&mut self, shard: ShardId, leader: Option<NodeId>, now_ms: u64) {
+        match leader {
+            Some(_) => {
+                self.leaderless_since_ms.remove(&shard);
+                self.retry_at_ms = now_ms;
+            }
+            None => _ = self.leaderless_since_ms.entry(shard).or_insert(now_ms),
+        }
+    }
+
+    /// Offers held work again, and gives up on work that is overdue.
+    pub fn advance(&mut self, now_ms: u64, host: &Host, links: &mut Links) {
+        while let Some((&ticket, oldest)) = self.pending.first_key_value()
+            && now_ms >= oldest.began_ms + ANSWER_MS
+        {
+            let maybe_proposed = oldest.sent_to.is_some() && oldest.task.is_command();
+            let failure =
+                if maybe_proposed { Failure::Unknown } else { unavailable(Outage::Overloaded) };
+            self.finish(ticket, Err(failure));
+        }
+        if now_ms >= self.retry_at_ms {
+            self.retry_at_ms = now_ms + RETRY_MS;
+            for (shard, tickets) in std::mem::take(&mut self.held) {
+                for ticket in tickets {
+                    if !self.dispatch(ticket, now_ms, host, links) {
+                        self.hold(ticket, shard, now_ms);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Sends the work or ends it. False if it has to wait.
+    fn dispatch(&mut self, ticket: u64, now_ms: u64, host: &Host, links: &mut Links) -> bool {
+        let Some(pending) = self.pending.get_mut(&ticket) else { return true };
+        let Task { shard, freshness, .. } = pending.task;
+        let alive = |node: &NodeId| *node == links.me || host.liveness(*node) == Liveness::Up;
+        let leader = host.leader(shard).filter(|node| alive(node) && links.reaches(*node));
+        let waiting_since_ms = self
+            .leaderless_since_ms
+            .get(&shard)
+            .map_or(pending.began_ms, |&since| since.min(pending.began_ms));
+        let overdue = now_ms >= waiting_since_ms + HOLD_MS;
+
+        let (to, barrier) =
+            if freshness == Freshness::Any || (overdue && freshness == Freshness::BestEffort) {
+                let replicas = host.map().and_then(|map| map.placement.get(usize::from(shard)));
+                let mut able = leader.iter().chain(replicas.into_iter().flatten());
+                let to = able.find(|node| alive(node) && !pending.unable.contains(node));
+                (to.copied(), Barrier::Without)
+            } else {
+                (leader.filter(|_| !overdue), Barrier::With)
+            };
+        match to {
+            Some(to) => {
+                pending.task.set_barrier(barrier);
+                pending.sent_to = Some(to);
+                links.send(to, PeerMessage::Ask { ticket, shard, work: pending.task.work.clone() });
+            }
+            None if overdue => self.finish(ticket, Err(unavailable(Outage::NoMajority))),
+            None => return false,
+        }
+        true
+    }
+
+    fn hold(&mut self, ticket: u64, shard: ShardId, now_ms: u64) {
+        if let Some(pending) = self.pending.get_mut(&ticket) {
+            pending.sent_to = None;
+            if self.held.is_empty() {
+                self.retry_at_ms = self.retry_at_ms.max(now_ms + 1);
+            }
+            self.held.entry(shard).or_default().insert(ticket);
+        }
+    }
+
+    fn finish(&mut self, ticket: u64, result: Result<Got, Failure>) {
+        if let Some(pending) = self.pending.remove(&ticket) {
+            self.command_bytes -= pending.task.command_bytes();
+            self.done.push_back((pending.waiter, result));
+        }
+    }
+}
+
+impl Task {
+    fn is_command(&self) -> bool {
+        matches!(self.work, Work::Command(_))
+    }
+
+    fn command_bytes(&self) -> usize {
+        match &self.work {
+            Work::Command(bytes) => bytes.len(),
+            Work::Query(..) | Work::Page { .. } => 0,
+        }
+    }
+
+    fn barrier(&self) -> Barrier {
+        match self.work {
+            Work::Command(_) => Barrier::With,
+            Work::Query(_, barrier) | Work::Page { barrier, .. } => barrier,
+        }
+    }
+
+    fn set_barrier(&mut self, to: Barrier) {
+        if let Work::Query(_, barrier) | Work::Page { barrier, .. } = &mut self.work {
+            *barrier = to;
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! Does the work that gateways bring to this node's replicas.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use lanternpost_replica::{Fate, Refusal, ShardId, Token};
+use lanternpost_store::{self as store, Outcome, Reply};
+use lanternpost_wire::{FromNode, NodeId, encode};
+
+use crate::{
+    Host, Output,
+    links::{Asker, Barrier, Ended, Links, Work},
+};
+
+/// Reads history, away from the thread that drives the node.
+#[derive(Debug)]
+pub struct ReadJob {
+    read: store::ReadJob,
+    recipient: Recipient,
+}
+
+/// A [`ReadJob`]'s result.
+#[derive(Debug)]
+pub struct ReadDone {
+    asker: Asker,
+    ended: Ended,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Recipient {
+    asker: Asker,
+    /// For a page: the call whose answer is framed here, so that its gateway need only pass it on.
+    call: Option<u64>,
+    /// The work was a command, which has taken effect whatever becomes of its answer.
+    committed: bool,
+}
+
+impl ReadJob {
+    /// Does the reading.
+    pub fn run(self) -> ReadDone {
+        let ended = match self.read.run() {
+            Ok(reply) => self.recipient.ended(reply),
+            Err(error) => {
+                tracing::warn!(%error, "history could not be read");
+                self.recipient.failed()
+            }
+        };
+        ReadDone { asker: self.recipient.asker, ended }
+    }
+}
+
+impl Recipient {
+    fn ended(&self, reply: Reply) -> Ended {
+        match (self.call, reply) {
+            (Some(id), Ok(Outcome::Answer(answer))) => {
+                Ended::Frame(encode(&FromNode::Answer { id, result: Ok(answer) }))
+            }
+            (_, reply) => Ended::Reply(reply),
+        }
+    }
+
+    fn failed(&self) -> Ended {
+        Ended::Failed(if self.committed { Fate::Unknown } else { Fate::Never })
+    }
+}
+
+/// What serving needs of the rest of the node.
+pub(crate) struct Means<'a> {
+    pub host: &'a mut Host,
+    pub links: &'a mut Links,
+    pub outputs: &'a mut VecDeque<Output>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Server {
+    proposed: BTreeMap<Token, Asker>,
+    barriers: BTreeMap<Token, Vec<(Asker, Work)>>,
+    /// Barriers that have been asked for but not yet started, which later queries may share.
+    unstarted: BTreeMap<ShardId, Token>,
+    open_reads: usize,
+    most_reads: usize,
+}
+
+impl Server {
+    pub fn new(most_reads: usize) -> Self {
+        Self { most_reads, ..Self::default() }
+    }
+
+    pub fn ask(&mut self, asker: Asker, shard: ShardId, work: Work, means: &mut Means) {
+        let refusal = match work {
+            Work::Command(command) => means.host.propose(shard, command).map(|token| {
+                self.proposed.insert(token, asker);
+            }),
+            Work::Query(_, Barrier::With) | Work::Page { barrier: Barrier::With, .. } => {
+                let shared = self.unstarted.get(&shard).copied();
+                shared.map_or_else(|| means.host.read_barrier(shard), Ok).map(|token| {
+                    self.unstarted.insert(shard, token);
+                    self.barriers.entry(token).or_default().push((asker, work));
+                })
+            }
+            work => return self.query(asker, shard, &work, means),
+        };
+        if let Err(refusal) = refusal {
+            means.links.answer(asker, Ended::Refused(refusal));
+        }
+    }
+
+    /// To be called just before the host advances.
+    pub fn start_barriers(&mut self) {
+        self.unstarted.clear();
+    }
+
+    /// Answers a command, and says which node brought it.
+    pub fn applied(
+        &mut self,
+        token: Token,
+        work: store::Work,
+        means: &mut Means,
+    ) -> Option<NodeId> {
+        let asker = self.proposed.remove(&token)?;
+        self.answer(Recipient { asker, call: None, committed: true }, work, means);
+        Some(asker.node)
+    }
+
+    pub fn readable(&mut self, shard: ShardId, token: Token, means: &mut Means) {
+        for (asker, work) in self.barriers.remove(&token).unwrap_or_default() {
+            self.query(asker, shard, &work, means);
+        }
+    }
+
+    pub fn failed(&mut self, token: Token, fate: Fate, links: &mut Links) {
+        let queries = self.barriers.remove(&token).unwrap_or_default();
+        for asker in queries.into_iter().map(|(asker, _)| asker).chain(self.proposed.remove(&token))
+        {
+            links.answer(asker, Ended::Failed(fate));
+        }
+    }
+
+    pub fn read_done(&mut self, done: ReadDone, links: &mut Links) {
+        self.open_reads = self.open_reads.saturating_sub(1);
+        links.answer(done.asker, done.ended);
+    }
+
+    fn query(&mut self, asker: Asker, shard: ShardId, work: &Work, means: &mut Means) {
+        let (query, call) = match work {
+            Work::Page { .. } if self.open_reads >= self.most_reads => {
+                return means.links.answer(asker, Ended::Refused(Refusal::Busy));
+            }
+            Work::Page { query, call, .. } => (query, Some(*call)),
+            Work::Query(query, _) => (query, None),
+            Work::Command(_) => unreachable!("commands are proposed"),
+        };
+        match means.host.read(shard, |machine, kv| machine.query(query, kv)) {
+            Some(work) => self.answer(Recipient { asker, call, committed: false }, work, means),
+            None => means.links.answer(asker, Ended::Refused(Refusal::NotLeader(None))),
+        }
+    }
+
+    fn answer(&mut self, recipient: Recipient, work: store::Work, means: &mut Means) {
+        match work {
+            store::Work::Ready(reply) => {
+                means.links.answer(recipient.asker, recipient.ended(reply))
+            }
+            store::Work::Job(read) => {
+                self.open_reads += 1;
+                means.outputs.push_back(Output::Read(ReadJob { read, recipient }));
+            }
+        }
+    }
+}
