@@ -1,0 +1,58 @@
+//! `dev`: a local cluster in the foreground.
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::Args;
+
+use crate::runtime::StopSignals;
+use crate::{LocalCluster, LocalOptions};
+
+const WATCH_EVERY: Duration = Duration::from_millis(50);
+
+/// Run a cluster of node processes on this machine, until interrupted
+#[derive(Args, Debug)]
+pub struct DevArgs {
+    /// How many nodes a new cluster has
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=100))]
+    nodes: u8,
+    /// Where the cluster is kept. A folder that holds one resumes it
+    #[arg(long, default_value = "lanternpost-dev")]
+    dir: PathBuf,
+    /// How many shards a new cluster has
+    #[arg(long)]
+    shards: Option<u16>,
+    /// Make a new cluster ask for an invitation at sign-up
+    #[arg(long)]
+    invitations: bool,
+}
+
+impl DevArgs {
+    /// Runs the command. Its `ready` line is the same with or without JSON.
+    pub fn run(self, _json: bool) -> Result<ExitCode> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let mut signals = runtime.block_on(async { StopSignals::listen() })?;
+        let mut options = LocalOptions::new(std::env::current_exe()?, self.dir, self.nodes.into());
+        options.shards = self.shards.unwrap_or(options.shards);
+        options.invitations = self.invitations;
+        let mut cluster = LocalCluster::start(options)?;
+        let mut running: Vec<usize> = (0..cluster.nodes().len()).filter(|&index| cluster.is_running(index)).collect();
+        let file = cluster.cluster_file();
+        writeln!(std::io::stdout(), "ready: {} nodes; sign up with --cluster {}", running.len(), file.display())?;
+        while runtime.block_on(async { tokio::time::timeout(WATCH_EVERY, signals.next()).await.is_err() }) {
+            running.retain(|&index| {
+                let alive = cluster.is_running(index);
+                if !alive {
+                    let node = &cluster.nodes()[index];
+                    let _ = writeln!(std::io::stderr(), "node {} has stopped; start it again with: {}", node.name, node.argv.join(" "));
+                }
+                alive
+            });
+        }
+        cluster.stop_all()?;
+        Ok(ExitCode::SUCCESS)
+    }
+}

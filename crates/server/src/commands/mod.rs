@@ -1,0 +1,19 @@
+//! The `node`, `dev` and `cluster` commands, for a binary to mount. Each `run` blocks, and must be
+//! called outside any async runtime.
+
+mod cluster;
+mod dev;
+mod node;
+
+use std::io::Write;
+
+pub use cluster::ClusterArgs;
+pub use dev::DevArgs;
+pub use node::NodeArgs;
+
+/// Prints one result: as a line of JSON for scripts, or as text for people.
+fn say(json: bool, value: serde_json::Value, text: impl std::fmt::Display) -> anyhow::Result<()> {
+    let mut out = std::io::stdout().lock();
+    if json { writeln!(out, "{value}")? } else { writeln!(out, "{text}")? }
+    Ok(out.flush()?)
+}

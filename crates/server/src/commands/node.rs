@@ -1,0 +1,98 @@
+//! `node`: setting up and running one storage node.
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Result, ensure};
+use clap::{Args, Subcommand};
+use serde_json::json;
+
+use super::say;
+use crate::pki::Credentials;
+use crate::{Settings, Token, files, runtime};
+
+/// Set up or run one storage node
+#[derive(Args, Debug)]
+pub struct NodeArgs {
+    /// The node's folder: its settings and certificate
+    #[arg(long, global = true, env = "LANTERNPOST_NODE", default_value = "/var/lib/lanternpost")]
+    dir: PathBuf,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand, Debug)]
+enum Command {
+    /// Set this machine up as a node from a token, and run it
+    Join {
+        /// A file that holds the token, or `-` for standard input
+        token: PathBuf,
+        /// Where to keep stored state [default: DIR/data]
+        #[arg(long)]
+        data: Option<PathBuf>,
+        /// The memory for caches, buffers and queues
+        #[arg(long, value_parser = clap::value_parser!(u64).range(64..))]
+        memory_mib: Option<u64>,
+        /// Only write the node's folder
+        #[arg(long)]
+        no_run: bool,
+    },
+    /// Run a node that has been set up. SIGTERM makes it hand over its work and stop
+    Run,
+    /// Print a systemd unit that runs this node
+    Unit {
+        /// The user to run as, who must own the node's folder and data
+        #[arg(long, default_value = "lanternpost")]
+        user: String,
+    },
+}
+
+impl NodeArgs {
+    /// Runs the command.
+    pub fn run(self, json: bool) -> Result<ExitCode> {
+        let dir = std::path::absolute(&self.dir)?;
+        match self.command {
+            Command::Run => runtime::run(&dir)?,
+            Command::Join { token, data, memory_mib, no_run } => {
+                let token = read_token(&token)?;
+                if Settings::exist_in(&dir) {
+                    let node = Settings::load(&dir)?.node;
+                    let same = node.id == token.node.id && Credentials::load(&dir)?.authority == token.credentials.authority;
+                    ensure!(same, "{} belongs to another node, {}; choose another --dir", dir.display(), node.name);
+                } else {
+                    let mut settings = token.settings(data.map_or(Ok("data".into()), std::path::absolute)?);
+                    settings.limits.memory_mib = memory_mib.unwrap_or(settings.limits.memory_mib);
+                    token.install(&dir, &settings)?;
+                }
+                let name = &token.node.name;
+                say(json, json!({"node": name, "dir": dir}), format!("Node {name} is set up in {}.", dir.display()))?;
+                if !no_run {
+                    runtime::run(&dir)?;
+                }
+            }
+            Command::Unit { user } => {
+                let unit = unit(&dir, &Settings::load(&dir)?.data, &user)?;
+                say(json, json!({"unit": unit}), unit.trim_end())?;
+            }
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+fn read_token(source: &Path) -> Result<Token> {
+    match source.to_str() {
+        Some("-") => std::io::read_to_string(std::io::stdin())?.parse(),
+        Some(text) if text.starts_with(crate::token::PREFIX) => text.parse(),
+        _ => files::read_text(source)?.parse(),
+    }
+}
+
+fn unit(dir: &Path, data: &Path, user: &str) -> Result<String> {
+    ensure!(!user.is_empty() && user.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c)), "{user:?} is not a user's name");
+    let quote = |path: &Path| format!("{:?}", path.to_string_lossy().replace('%', "%%"));
+    Ok(include_str!("lanternpost.service")
+        .replace("@USER@", user)
+        .replace("@PROGRAM@", &quote(&std::env::current_exe()?))
+        .replace("@DIR@", &quote(dir))
+        .replace("@DATA@", &quote(data)))
+}

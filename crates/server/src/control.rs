@@ -1,0 +1,42 @@
+//! What an operator and a node say to each other: one line of JSON each way.
+
+use lanternpost_replica::{Admin, ClusterMap, Status};
+use serde::{Deserialize, Serialize};
+
+/// The longest line.
+pub(crate) const MAX_LINE_BYTES: u64 = 8 << 20;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Order {
+    Report,
+    Change(Admin),
+    TrustDisk,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Report(Box<Report>),
+    Done,
+    Failed(String),
+}
+
+/// What a node says of itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    /// The release that it runs.
+    pub release: String,
+    /// How long it has run.
+    pub uptime_s: u64,
+    /// Why devices should go elsewhere. Empty if it is ready.
+    pub unready: Vec<String>,
+    /// Connected devices.
+    pub connections: u64,
+    /// Resident memory, where the system tells.
+    pub memory_bytes: u64,
+    /// Free space on the disk of its data.
+    pub disk_free_bytes: u64,
+    /// Its replicas and peers.
+    pub status: Status,
+    /// The newest map that it has heard of.
+    pub map: Option<ClusterMap>,
+}

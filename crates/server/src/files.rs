@@ -1,0 +1,71 @@
+//! Small files and folders, with errors that name the path.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use walkdir::WalkDir;
+
+pub(crate) fn read_text(path: &Path) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("can't read {}", path.display()))
+}
+
+pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    serde_json::from_str(&read_text(path)?).with_context(|| format!("can't understand {}", path.display()))
+}
+
+pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    write(path, &(serde_json::to_string_pretty(value)? + "\n"))
+}
+
+/// Writes a file that only its owner can read, durably and all at once.
+pub(crate) fn write(path: &Path, text: &str) -> Result<()> {
+    replace(path, text.as_bytes())?;
+    File::open(path)?.sync_all()?;
+    Ok(File::open(parent(path))?.sync_all()?)
+}
+
+/// Writes a file that only its owner can read, so that a reader sees all of it or none.
+pub(crate) fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
+    let attempt = || -> std::io::Result<()> {
+        fs::create_dir_all(parent(path))?;
+        let mut file = tempfile::NamedTempFile::new_in(parent(path))?;
+        file.write_all(bytes)?;
+        file.persist(path)?;
+        Ok(())
+    };
+    attempt().with_context(|| format!("can't write {}", path.display()))
+}
+
+fn parent(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+pub(crate) fn empty_dir(dir: &Path) -> Result<()> {
+    if dir.exists() {
+        fs::remove_dir_all(dir).with_context(|| format!("can't empty {}", dir.display()))?;
+    }
+    Ok(fs::create_dir_all(dir)?)
+}
+
+pub(crate) fn copy_dir(from: &Path, to: &Path) -> Result<()> {
+    for entry in WalkDir::new(from) {
+        let entry = entry?;
+        let target = to.join(entry.path().strip_prefix(from)?);
+        if entry.file_type().is_dir() {
+            fs::create_dir_all(&target)?;
+        } else {
+            fs::copy(entry.path(), &target).with_context(|| format!("can't write {}", target.display()))?;
+        }
+    }
+    Ok(())
+}
+
+/// The blocks in use under a folder. Files that vanish meanwhile count as empty.
+pub(crate) fn bytes_under(dir: &Path) -> u64 {
+    WalkDir::new(dir).into_iter().flatten().flat_map(|entry| entry.metadata()).map(|file| file.blocks() * 512).sum()
+}

@@ -1,0 +1,341 @@
+//! A cluster of real node processes on this machine, and the faults that can befall it.
+//!
+//! Every method blocks, and none needs an async runtime. Nodes are named by their index, from 0,
+//! which is never reused.
+
+mod faults;
+mod process;
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use lanternpost_replica::{NodeId, Tuning};
+use serde::{Deserialize, Serialize};
+
+use self::process::Process;
+pub use self::process::Usage;
+pub(crate) use self::process::measure;
+use crate::operator::{ClusterStatus, Operator, Plan, Site};
+use crate::settings::{Limits, Settings};
+use crate::token::Token;
+use crate::files;
+
+const START_TIMEOUT: Duration = Duration::from_secs(60);
+const POLL: Duration = Duration::from_millis(20);
+
+/// How to start a [`LocalCluster`].
+#[derive(Clone, Debug)]
+pub struct LocalOptions {
+    /// The program to execute. It must mount [`NodeArgs`](crate::NodeArgs) as its `node` command.
+    pub program: PathBuf,
+    /// Where everything is kept. If it holds a cluster, that one is resumed.
+    pub dir: PathBuf,
+    /// How many nodes a new cluster has.
+    pub nodes: usize,
+    /// How many shards a new cluster has.
+    pub shards: u16,
+    /// How many replicas each shard of a new cluster has.
+    pub replicas: u8,
+    /// How many zones the nodes are dealt into, or 0 for none.
+    pub zones: usize,
+    /// The CPUs that all nodes share, or empty for any.
+    pub cpus: Vec<usize>,
+    /// Whether signing up takes an invitation.
+    pub invitations: bool,
+    /// Each node's bounds.
+    pub limits: Limits,
+    /// Each node's replication timings.
+    pub tuning: Tuning,
+}
+
+impl LocalOptions {
+    /// `nodes` nodes with default settings and open sign-up.
+    pub fn new(program: impl Into<PathBuf>, dir: impl Into<PathBuf>, nodes: usize) -> Self {
+        Self {
+            program: program.into(),
+            dir: dir.into(),
+            nodes,
+            shards: 48,
+            replicas: 3,
+            zones: 0,
+            cpus: Vec::new(),
+            invitations: false,
+            limits: Limits::default(),
+            tuning: Tuning::default(),
+        }
+    }
+}
+
+/// One entry of `nodes.json`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LocalNode {
+    /// Its name: `n1`, `n2` and so on.
+    pub name: String,
+    /// Its number in the cluster: its index plus one.
+    pub id: NodeId,
+    /// Where it listens.
+    pub addr: String,
+    /// Where it serves metrics and health checks over HTTP.
+    pub http: String,
+    /// The process last started for it.
+    pub pid: u32,
+    /// The folder of its stored state.
+    pub data: PathBuf,
+    /// The file that its standard error goes to.
+    pub log: PathBuf,
+    /// The command that runs it.
+    pub argv: Vec<String>,
+    /// Whether it has left the cluster for good.
+    #[serde(default)]
+    pub removed: bool,
+}
+
+/// Node processes on loopback ports. Dropping it kills them.
+pub struct LocalCluster {
+    options: LocalOptions,
+    operator: Operator,
+    nodes: Vec<LocalNode>,
+    processes: Vec<Process>,
+}
+
+impl LocalCluster {
+    /// Founds or resumes the cluster in `options.dir`, and waits until every node serves.
+    pub fn start(mut options: LocalOptions) -> Result<Self> {
+        fs::create_dir_all(&options.dir)
+            .with_context(|| format!("can't create {}", options.dir.display()))?;
+        options.dir = options.dir.canonicalize()?;
+        options.program = std::path::absolute(&options.program)?;
+        let mut cluster =
+            if options.dir.join("nodes.json").exists() { Self::reopen(options)? } else { Self::found(options)? };
+        cluster.restart_all()?;
+        cluster.wait_ready(START_TIMEOUT)?;
+        Ok(cluster)
+    }
+
+    fn found(options: LocalOptions) -> Result<Self> {
+        let sites = (0..options.nodes).map(|index| site(&options, index)).collect::<Result<Vec<_>>>()?;
+        let plan = Plan { shards: options.shards, replicas: options.replicas, invitations: options.invitations };
+        let (operator, tokens) = Operator::init(&options.dir.join("operator"), plan, &sites)?;
+        let mut cluster = Self { options, operator, nodes: Vec::new(), processes: Vec::new() };
+        for token in &tokens {
+            cluster.install(token)?;
+        }
+        Ok(cluster)
+    }
+
+    fn reopen(options: LocalOptions) -> Result<Self> {
+        let operator = Operator::open(&options.dir.join("operator"))?;
+        let nodes: Vec<LocalNode> = files::read_json(&options.dir.join("nodes.json"))?;
+        let processes = nodes.iter().map(|_| Process::default()).collect();
+        let mut cluster = Self { options, operator, nodes, processes };
+        for index in 0..cluster.nodes.len() {
+            cluster.nodes[index].argv = cluster.argv(index);
+        }
+        cluster.heal()?;
+        Ok(cluster)
+    }
+
+    fn install(&mut self, token: &Token) -> Result<usize> {
+        let index = self.nodes.len();
+        let dir = self.node_dir(index);
+        let http = free_addr()?;
+        let mut settings = token.settings(dir.join("data"));
+        settings.listen = token.node.addr.parse()?;
+        settings.http = Some(http.parse()?);
+        settings.cpus.clone_from(&self.options.cpus);
+        settings.limits = self.options.limits.clone();
+        settings.tuning = self.options.tuning.clone();
+        settings.faults = Some(dir.join("faults.json"));
+        token.install(&dir, &settings)?;
+        self.nodes.push(LocalNode {
+            name: token.node.name.clone(),
+            id: token.node.id,
+            addr: token.node.addr.clone(),
+            http,
+            pid: 0,
+            data: settings.data,
+            log: dir.join("node.log"),
+            argv: self.argv(index),
+            removed: false,
+        });
+        self.processes.push(Process::default());
+        Ok(index)
+    }
+
+    fn node_dir(&self, index: usize) -> PathBuf {
+        self.options.dir.join(name(index))
+    }
+
+    fn argv(&self, index: usize) -> Vec<String> {
+        let program = self.options.program.display().to_string();
+        vec![program, "node".into(), "run".into(), "--dir".into(), self.node_dir(index).display().to_string()]
+    }
+
+    fn publish(&self) -> Result<()> {
+        fs::copy(self.operator.cluster_file(), self.cluster_file())?;
+        files::write_json(&self.options.dir.join("nodes.json"), &self.nodes)
+    }
+
+    /// The cluster's folder.
+    pub fn dir(&self) -> &Path {
+        &self.options.dir
+    }
+
+    /// The path of `cluster.json`.
+    pub fn cluster_file(&self) -> PathBuf {
+        self.options.dir.join("cluster.json")
+    }
+
+    /// Every node that was ever started.
+    pub fn nodes(&self) -> &[LocalNode] {
+        &self.nodes
+    }
+
+    /// The operator's credentials, for anything that has no method here.
+    pub fn operator(&self) -> &Operator {
+        &self.operator
+    }
+
+    /// What every node within reach says of itself.
+    pub fn status(&self) -> Result<ClusterStatus> {
+        self.operator.status()
+    }
+
+    /// Whether a node's process exists, paused or not. Reaps it if it has ended.
+    pub fn is_running(&mut self, index: usize) -> bool {
+        self.processes[index].is_running()
+    }
+
+    /// Waits until every running node that is not paused has a leader in reach for every shard.
+    ///
+    /// Fails at once, quoting its log, if a node ends by itself meanwhile.
+    pub fn wait_ready(&mut self, timeout: Duration) -> Result<()> {
+        let deadline = Instant::now() + timeout;
+        let awake: Vec<usize> = (0..self.nodes.len()).filter(|&index| self.processes[index].is_awake()).collect();
+        for &index in &awake {
+            loop {
+                let why = match self.operator.report(&self.nodes[index].addr) {
+                    Ok(report) if report.unready.is_empty() => break,
+                    Ok(report) => report.unready.join("; "),
+                    Err(error) => format!("{error:#}"),
+                };
+                if let Some(&ended) = awake.iter().find(|&&other| !self.processes[other].is_running()) {
+                    bail!("node {} stopped:\n{}", name(ended), self.log_tail(ended));
+                }
+                ensure!(Instant::now() < deadline, "node {} is not ready: {why}", name(index));
+                std::thread::sleep(POLL);
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until every shard is where the map wants it, with all its replicas voting.
+    pub fn wait_settled(&self, timeout: Duration) -> Result<()> {
+        self.operator.wait_settled(timeout)
+    }
+
+    /// The last lines that a node logged.
+    pub fn log_tail(&self, index: usize) -> String {
+        let log = fs::read_to_string(&self.nodes[index].log).unwrap_or_default();
+        let lines: Vec<&str> = log.lines().collect();
+        lines[lines.len().saturating_sub(20)..].join("\n")
+    }
+
+    /// Starts a node that is not running, from whatever its disk holds. Does not wait for it.
+    pub fn restart(&mut self, index: usize) -> Result<()> {
+        self.spawn(index)?;
+        self.publish()
+    }
+
+    /// Starts every node that is not running and has not been removed. Does not wait for them.
+    pub fn restart_all(&mut self) -> Result<()> {
+        for index in 0..self.nodes.len() {
+            if !self.nodes[index].removed && !self.is_running(index) {
+                self.spawn(index)?;
+            }
+        }
+        self.publish()
+    }
+
+    fn spawn(&mut self, index: usize) -> Result<()> {
+        ensure!(!self.is_running(index), "node {} is already running", name(index));
+        let node = &mut self.nodes[index];
+        node.pid = self.processes[index].spawn(&node.argv, &node.log)?;
+        Ok(())
+    }
+
+    /// Stops a node with SIGTERM, so that it first hands over what it leads, and waits for it.
+    pub fn stop(&mut self, index: usize) -> Result<()> {
+        self.processes[index].terminate()?;
+        self.processes[index].wait_for_exit()
+    }
+
+    /// Stops all nodes at once with SIGTERM, and waits for them.
+    pub fn stop_all(&mut self) -> Result<()> {
+        self.processes.iter_mut().try_for_each(Process::terminate)?;
+        self.processes.iter_mut().try_for_each(Process::wait_for_exit)
+    }
+
+    /// Changes a node's settings. They take effect when it next starts.
+    pub fn configure(&self, index: usize, change: impl FnOnce(&mut Settings)) -> Result<()> {
+        let dir = self.node_dir(index);
+        let mut settings = Settings::load(&dir)?;
+        change(&mut settings);
+        settings.save(&dir)
+    }
+
+    /// Starts a new node, which joins the cluster, and returns its index. Does not wait for it.
+    pub fn add_node(&mut self) -> Result<usize> {
+        let token = self.operator.token(&site(&self.options, self.nodes.len())?)?;
+        let index = self.install(&token)?;
+        self.restart(index)?;
+        Ok(index)
+    }
+
+    /// Moves all replicas off these nodes, waits for that, then retires and stops them.
+    pub fn drain(&mut self, indexes: &[usize], timeout: Duration) -> Result<()> {
+        let names: Vec<String> = indexes.iter().map(|&index| name(index)).collect();
+        self.operator.remove(&names, timeout, &mut |_| ())?;
+        for &index in indexes {
+            self.nodes[index].removed = true;
+            self.stop(index)?;
+        }
+        self.publish()
+    }
+
+    /// The CPU time and memory of a node, over all the processes started for it. Linux only.
+    pub fn usage(&mut self, index: usize) -> Usage {
+        self.processes[index].usage()
+    }
+
+    /// The disk space that a node's data takes.
+    pub fn stored_bytes(&self, index: usize) -> u64 {
+        files::bytes_under(&self.nodes[index].data)
+    }
+}
+
+fn name(index: usize) -> String {
+    format!("n{}", index + 1)
+}
+
+fn site(options: &LocalOptions, index: usize) -> Result<Site> {
+    let zone = index.checked_rem(options.zones).map(|zone| format!("z{}", zone + 1));
+    Ok(Site { name: name(index), addr: free_addr()?, zone: zone.unwrap_or_default() })
+}
+
+/// A free port below the range that systems give to outgoing connections, one of which could
+/// otherwise take it while its node is down.
+fn free_addr() -> Result<String> {
+    static NEXT: std::sync::LazyLock<std::sync::atomic::AtomicU32> =
+        std::sync::LazyLock::new(|| rand::random_range(0..PORTS).into());
+    const FIRST_PORT: u32 = 10_000;
+    const PORTS: u32 = 22_000;
+    (0..PORTS)
+        .map(|_| FIRST_PORT + NEXT.fetch_add(1, std::sync::atomic::Ordering::Relaxed) % PORTS)
+        .map(|port| format!("127.0.0.1:{port}"))
+        .find(|addr| TcpListener::bind(addr).is_ok())
+        .context("no loopback port is free")
+}

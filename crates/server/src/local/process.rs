@@ -1,0 +1,138 @@
+//! One node's child process, across restarts.
+
+use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::runtime::STOP_WITH_STDIN;
+
+const STOP_TIMEOUT: Duration = Duration::from_secs(20);
+/// The unit of the times in `/proc/PID/stat`, which Linux fixes for all programs.
+const CLOCK_TICK: Duration = Duration::from_millis(10);
+
+/// What a node has used.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    /// User and system time.
+    pub cpu: Duration,
+    /// Resident memory now.
+    pub memory_bytes: u64,
+    /// The most resident memory that it has had.
+    pub peak_memory_bytes: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Process {
+    child: Option<Child>,
+    paused: bool,
+    /// What earlier processes had used when last looked at.
+    earlier: Usage,
+    current: Usage,
+}
+
+impl Process {
+    pub fn spawn(&mut self, argv: &[String], log: &Path) -> Result<u32> {
+        self.earlier = self.usage();
+        self.current = Usage::default();
+        let child = Command::new(&argv[0])
+            .args(&argv[1..])
+            .env(STOP_WITH_STDIN, "1")
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(File::options().create(true).append(true).open(log)?)
+            .process_group(0)
+            .spawn()
+            .with_context(|| format!("can't run {}", argv[0]))?;
+        self.paused = false;
+        Ok(self.child.insert(child).id())
+    }
+
+    pub fn is_running(&mut self) -> bool {
+        self.child.take_if(|child| !matches!(child.try_wait(), Ok(None)));
+        self.child.is_some()
+    }
+
+    pub fn is_awake(&mut self) -> bool {
+        self.is_running() && !self.paused
+    }
+
+    /// Does nothing if the process has ended.
+    pub fn signal(&mut self, signal: Signal) -> Result<()> {
+        self.usage();
+        if let Some(child) = &self.child {
+            kill_process(Pid::from_child(child), signal)?;
+        }
+        Ok(())
+    }
+
+    pub fn set_paused(&mut self, paused: bool) -> Result<()> {
+        self.paused = paused;
+        self.signal(if paused { Signal::STOP } else { Signal::CONT })
+    }
+
+    pub fn terminate(&mut self) -> Result<()> {
+        self.signal(Signal::TERM)?;
+        self.set_paused(false)
+    }
+
+    /// Tells the node to read its faults again. A pipe keeps the news for one that is still starting.
+    pub fn poke(&mut self) {
+        use std::io::Write;
+        if let Some(stdin) = self.child.as_mut().and_then(|child| child.stdin.as_mut()) {
+            // A node that has ended reads its faults when it next starts.
+            let _ = stdin.write_all(b"\n");
+        }
+    }
+
+    pub fn wait_for_exit(&mut self) -> Result<()> {
+        let deadline = Instant::now() + STOP_TIMEOUT;
+        while self.is_running() {
+            if Instant::now() > deadline {
+                self.signal(Signal::KILL)?;
+                bail!("a node did not stop within {} s, and was killed", STOP_TIMEOUT.as_secs());
+            }
+            std::thread::sleep(Duration::from_millis(2));
+        }
+        Ok(())
+    }
+
+    pub fn usage(&mut self) -> Usage {
+        match self.child.as_ref().and_then(|child| measure(child.id())) {
+            Some(usage) => self.current = usage,
+            None => self.current.memory_bytes = 0,
+        }
+        Usage {
+            cpu: self.earlier.cpu + self.current.cpu,
+            memory_bytes: self.current.memory_bytes,
+            peak_memory_bytes: self.earlier.peak_memory_bytes.max(self.current.peak_memory_bytes),
+        }
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        if let Some(child) = &mut self.child {
+            let _ = child.kill();
+            let _ = child.wait();
+        }
+    }
+}
+
+/// Reads a live process's usage from `/proc`.
+pub(crate) fn measure(pid: u32) -> Option<Usage> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    // User and system time are the 12th and 13th fields after the name, which may hold spaces.
+    let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+    let ticks = times.map(|field| field.parse::<u32>().ok()).sum::<Option<u32>>()?;
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let bytes = |key: &str| {
+        let line = status.lines().find_map(|line| line.strip_prefix(key))?;
+        Some(line.split_whitespace().next()?.parse::<u64>().ok()? * 1024)
+    };
+    Some(Usage { cpu: CLOCK_TICK * ticks, memory_bytes: bytes("VmRSS:")?, peak_memory_bytes: bytes("VmHWM:")? })
+}

@@ -1,0 +1,160 @@
+//! The cluster's certificates, and the TLS settings that follow from them.
+//!
+//! One authority signs all. Its key stays with the operator, so no node can mint a certificate. The
+//! names in a certificate say what its holder is: a given node, or an operator.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use lanternpost_replica::NodeId;
+use lanternpost_wire::TLS_SERVER_NAME;
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose,
+};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier};
+use rustls::{ClientConfig, CommonState, RootCertStore, ServerConfig};
+use serde::{Deserialize, Serialize};
+
+use crate::files;
+
+/// The ALPN name of the protocol between nodes.
+pub(crate) const PEER_PROTOCOL: &[u8] = b"lanternpost-peer/1";
+/// The ALPN name of the operator's protocol.
+pub(crate) const CONTROL_PROTOCOL: &[u8] = b"lanternpost-control/1";
+
+const AUTHORITY_CERT: &str = "authority.crt";
+const AUTHORITY_KEY: &str = "authority.key";
+const CERT: &str = "tls.crt";
+const KEY: &str = "tls.key";
+
+/// What a certificate says that its holder is.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Holder {
+    AnyNode,
+    Node(NodeId),
+    Operator,
+}
+
+impl Holder {
+    pub fn name(self) -> ServerName<'static> {
+        let name = match self {
+            Self::AnyNode => TLS_SERVER_NAME.to_owned(),
+            Self::Node(id) => format!("n{id}.{TLS_SERVER_NAME}"),
+            Self::Operator => "operator.lanternpost.invalid".to_owned(),
+        };
+        ServerName::try_from(name).expect("these are valid DNS names")
+    }
+
+    /// Whether the other end of a finished handshake proved that it is this.
+    pub fn is_behind(self, connection: &CommonState) -> bool {
+        let cert = connection.peer_certificates().and_then(<[_]>::first);
+        cert.and_then(|cert| ParsedCertificate::try_from(cert).ok())
+            .is_some_and(|cert| rustls::client::verify_server_name(&cert, &self.name()).is_ok())
+    }
+}
+
+/// The key that signs a cluster's certificates.
+pub(crate) struct Authority {
+    cert: String,
+    issuer: Issuer<'static, KeyPair>,
+}
+
+impl Authority {
+    pub fn create(dir: &Path) -> Result<Self> {
+        let key = new_key()?;
+        let mut params = CertificateParams::default();
+        params.distinguished_name.push(DnType::CommonName, "Lanternpost cluster");
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        files::write(&dir.join(AUTHORITY_KEY), &key.serialize_pem())?;
+        files::write(&dir.join(AUTHORITY_CERT), &params.self_signed(&key)?.pem())?;
+        Self::load(dir)
+    }
+
+    pub fn load(dir: &Path) -> Result<Self> {
+        let cert = files::read_text(&dir.join(AUTHORITY_CERT))?;
+        let key = KeyPair::from_pem(&files::read_text(&dir.join(AUTHORITY_KEY))?)?;
+        Ok(Self { issuer: Issuer::from_ca_cert_pem(&cert, key)?, cert })
+    }
+
+    pub fn issue(&self, holder: Holder) -> Result<Credentials> {
+        use ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+        let (holders, uses) = match holder {
+            Holder::Operator => (vec![holder], vec![ClientAuth]),
+            _ => (vec![holder, Holder::AnyNode], vec![ClientAuth, ServerAuth]),
+        };
+        let names: Vec<String> = holders.iter().map(|holder| holder.name().to_str().into_owned()).collect();
+        let mut params = CertificateParams::new(names)?;
+        params.distinguished_name.push(DnType::CommonName, holder.name().to_str());
+        params.extended_key_usages = uses;
+        let key = new_key()?;
+        let cert = params.signed_by(&key, &self.issuer)?.pem();
+        Ok(Credentials { authority: self.cert.clone(), cert, key: key.serialize_pem() })
+    }
+}
+
+/// P-256, which every TLS library takes, and which signs a handshake faster than Ed25519 in `ring`.
+fn new_key() -> Result<KeyPair> {
+    Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
+}
+
+/// A key, its certificate and the authority's certificate, all in PEM.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Credentials {
+    pub authority: String,
+    cert: String,
+    key: String,
+}
+
+impl Credentials {
+    pub fn load(dir: &Path) -> Result<Self> {
+        let read = |file| files::read_text(&dir.join(file));
+        Ok(Self { authority: read(AUTHORITY_CERT)?, cert: read(CERT)?, key: read(KEY)? })
+    }
+
+    pub fn save(&self, dir: &Path) -> Result<()> {
+        files::write(&dir.join(AUTHORITY_CERT), &self.authority)?;
+        files::write(&dir.join(CERT), &self.cert)?;
+        files::write(&dir.join(KEY), &self.key)
+    }
+
+    /// Settings for a node's one port. Devices bring no certificate; nodes and operators do.
+    pub fn server_config(&self) -> Result<Arc<ServerConfig>> {
+        let (roots, chain, key) = self.parse()?;
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone()).allow_unauthenticated().build()?;
+        let mut config = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(chain, key)?;
+        config.alpn_protocols = vec![PEER_PROTOCOL.into(), CONTROL_PROTOCOL.into(), b"http/1.1".into()];
+        config.session_storage = Arc::new(NoServerSessionStorage {});
+        config.send_tls13_tickets = 0;
+        Ok(Arc::new(config))
+    }
+
+    /// Settings for calling a node, as another node or as an operator.
+    pub fn client_config(&self, protocol: &[u8]) -> Result<Arc<ClientConfig>> {
+        let (roots, chain, key) = self.parse()?;
+        let mut config = ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_root_certificates(roots)
+            .with_client_auth_cert(chain, key)?;
+        config.alpn_protocols = vec![protocol.into()];
+        Ok(Arc::new(config))
+    }
+
+    fn parse(&self) -> Result<(RootCertStore, Vec<CertificateDer<'static>>, PrivateKeyDer<'static>)> {
+        let damaged = |file| format!("{file} is damaged");
+        let mut roots = RootCertStore::empty();
+        roots.add(CertificateDer::from_pem_slice(self.authority.as_bytes()).context(damaged(AUTHORITY_CERT))?)?;
+        let cert = CertificateDer::from_pem_slice(self.cert.as_bytes()).context(damaged(CERT))?;
+        let key = PrivateKeyDer::from_pem_slice(self.key.as_bytes()).context(damaged(KEY))?;
+        Ok((roots, vec![cert], key))
+    }
+}

@@ -1,0 +1,124 @@
+//! A node's settings: `node.toml` in its folder.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use lanternpost_replica::{NodeInfo, Tuning};
+use serde::{Deserialize, Serialize};
+
+use crate::files;
+use crate::operator::Plan;
+
+const FILE: &str = "node.toml";
+pub(crate) const VERSION: u32 = 1;
+
+/// All that a node needs besides its credentials and its data.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Settings {
+    /// The version of this format.
+    pub version: u32,
+    /// The one port for devices, nodes and operators.
+    pub listen: SocketAddr,
+    /// Where to serve metrics and health checks, over plain HTTP.
+    pub http: Option<SocketAddr>,
+    /// The folder of stored state.
+    pub data: PathBuf,
+    /// The CPUs to run on, or empty for any. Linux only.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cpus: Vec<usize>,
+    /// A file of faults to act out. Refused unless the node listens on loopback.
+    pub faults: Option<PathBuf>,
+    /// Who this node is, and where others reach it.
+    pub node: NodeInfo,
+    /// What the cluster was founded with.
+    pub cluster: Plan,
+    /// The cluster's founders or, for a node that joined later, the nodes that it first asks.
+    pub seeds: Vec<NodeInfo>,
+    /// Bounds on connections and memory.
+    #[serde(default)]
+    pub limits: Limits,
+    /// Replication's timings and bounds.
+    #[serde(default)]
+    pub tuning: Tuning,
+}
+
+/// Bounds on what one node takes on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// The memory for caches, buffers and queues. Each connection takes its own besides.
+    pub memory_mib: u64,
+    /// How many devices may be connected. The limit on open files may lower it.
+    pub connections: usize,
+    /// How many connections may be in their handshakes at once.
+    pub handshakes: usize,
+    /// How long a handshake may take.
+    pub handshake_timeout_ms: u64,
+    /// How much may wait for one device that isn't reading before it is disconnected.
+    pub device_queue_bytes: usize,
+    /// How many threads serve sockets, or 0 to follow the number of CPUs.
+    pub socket_threads: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            memory_mib: 1024,
+            connections: 250_000,
+            handshakes: 8192,
+            handshake_timeout_ms: 10_000,
+            device_queue_bytes: 16 << 20,
+            socket_threads: 0,
+        }
+    }
+}
+
+impl Settings {
+    /// Reads and checks the settings in a node's folder.
+    pub fn load(dir: &Path) -> Result<Self> {
+        let path = dir.join(FILE);
+        ensure!(path.exists(), "{} holds no node; set one up with `lanternpost node join`", dir.display());
+        let parse = |text: &str| -> Result<Self> {
+            let settings: Self = toml::from_str(text)?;
+            settings.check()?;
+            Ok(settings)
+        };
+        let mut settings =
+            parse(&files::read_text(&path)?).with_context(|| format!("can't use {}", path.display()))?;
+        settings.data = dir.join(&settings.data);
+        Ok(settings)
+    }
+
+    fn check(&self) -> Result<()> {
+        ensure!(self.version == VERSION, "its format is version {}; upgrade Lanternpost", self.version);
+        ensure!(
+            self.faults.is_none() || self.listen.ip().is_loopback(),
+            "`faults` is only for nodes that listen on loopback; delete that line"
+        );
+        ensure!(self.limits.memory_mib >= 64, "`limits.memory_mib` must be at least 64");
+        ensure!(self.limits.handshakes > 0, "`limits.handshakes` must be at least 1");
+        Ok(())
+    }
+
+    /// Writes the settings to a node's folder. Bounds and timings that have their default value are
+    /// left out, so that they follow the defaults of later versions.
+    pub fn save(&self, dir: &Path) -> Result<()> {
+        let mut table = toml::Table::try_from(self)?;
+        let defaults = [
+            ("limits", toml::Table::try_from(Limits::default())?),
+            ("tuning", toml::Table::try_from(Tuning::default())?),
+        ];
+        for (section, defaults) in defaults {
+            if let Some(toml::Value::Table(values)) = table.get_mut(section) {
+                values.retain(|key, value| defaults.get(key) != Some(value));
+            }
+        }
+        files::write(&dir.join(FILE), &toml::to_string(&table)?)
+    }
+
+    pub(crate) fn exist_in(dir: &Path) -> bool {
+        dir.join(FILE).exists()
+    }
+}

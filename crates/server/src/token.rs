@@ -1,0 +1,114 @@
+//! All that a new node needs, as one line of text.
+
+use std::fmt;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+
+use anyhow::{Context, Result, bail, ensure};
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use lanternpost_crypto::Hash;
+use lanternpost_replica::NodeInfo;
+use serde::{Deserialize, Serialize};
+
+use crate::files;
+use crate::operator::Plan;
+use crate::pki::Credentials;
+use crate::settings::{self, Settings};
+
+pub(crate) const PREFIX: &str = "lpnode1-";
+const CHECK_BYTES: usize = 4;
+const INVITATION_KEY: &str = "invitation.key";
+const HTTP_PORT: u16 = 7401;
+
+/// One node's identity, settings and private key. It is a secret.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Token {
+    /// The node that it is for.
+    pub node: NodeInfo,
+    pub(crate) plan: Plan,
+    pub(crate) seeds: Vec<NodeInfo>,
+    pub(crate) credentials: Credentials,
+    pub(crate) invitation_key: InvitationKey,
+}
+
+impl Token {
+    /// The default settings of its node: all interfaces for TLS, and loopback for metrics.
+    pub(crate) fn settings(&self, data: PathBuf) -> Settings {
+        let port = self.node.addr.rsplit(':').next().and_then(|port| port.parse().ok()).unwrap_or_default();
+        let listen = match self.node.addr.parse::<SocketAddr>() {
+            Ok(addr) if addr.ip().is_loopback() => addr,
+            Ok(SocketAddr::V6(_)) => (Ipv6Addr::UNSPECIFIED, port).into(),
+            _ => (Ipv4Addr::UNSPECIFIED, port).into(),
+        };
+        Settings {
+            version: settings::VERSION,
+            listen,
+            http: Some((Ipv4Addr::LOCALHOST, port.checked_add(1).unwrap_or(HTTP_PORT)).into()),
+            data,
+            cpus: Vec::new(),
+            faults: None,
+            node: self.node.clone(),
+            cluster: self.plan,
+            seeds: self.seeds.clone(),
+            limits: Default::default(),
+            tuning: Default::default(),
+        }
+    }
+
+    /// Writes a node's folder. The settings go last, since they mark the folder as complete.
+    pub(crate) fn install(&self, dir: &Path, settings: &Settings) -> Result<()> {
+        std::fs::create_dir_all(dir.join(&settings.data))
+            .with_context(|| format!("can't create {}", dir.join(&settings.data).display()))?;
+        self.credentials.save(dir)?;
+        self.invitation_key.save(dir)?;
+        settings.save(dir)
+    }
+}
+
+fn check(body: &[u8]) -> [u8; CHECK_BYTES] {
+    let hash = Hash::of("lanternpost 1 node token", &[body]);
+    std::array::from_fn(|i| hash.0[i])
+}
+
+impl fmt::Display for Token {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut bytes = lanternpost_wire::to_bytes(self);
+        bytes.extend(check(&bytes));
+        write!(f, "{PREFIX}{}", URL_SAFE_NO_PAD.encode(bytes))
+    }
+}
+
+impl FromStr for Token {
+    type Err = anyhow::Error;
+
+    /// Ignores white space, which terminals and mail add to long lines.
+    fn from_str(text: &str) -> Result<Self> {
+        const DAMAGED: &str = "the token is cut short or changed; copy it again";
+        let text: String = text.trim_start_matches('\u{feff}').split_whitespace().collect();
+        let Some(text) = text.strip_prefix(PREFIX) else {
+            bail!("that is not a node's token, which starts with `{PREFIX}`; `lanternpost cluster token` makes one");
+        };
+        let bytes = URL_SAFE_NO_PAD.decode(text).ok().context(DAMAGED)?;
+        let (body, sum) = bytes.split_last_chunk::<CHECK_BYTES>().context(DAMAGED)?;
+        ensure!(check(body) == *sum, DAMAGED);
+        postcard::from_bytes(body).context(DAMAGED)
+    }
+}
+
+/// The key under which the operator makes invitations, and nodes check them.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct InvitationKey(pub [u8; 32]);
+
+impl InvitationKey {
+    pub fn load(dir: &Path) -> Result<Self> {
+        let path = dir.join(INVITATION_KEY);
+        let key = hex::FromHex::from_hex(files::read_text(&path)?.trim());
+        Ok(Self(key.with_context(|| format!("{} is damaged", path.display()))?))
+    }
+
+    pub fn save(&self, dir: &Path) -> Result<()> {
+        files::write(&dir.join(INVITATION_KEY), &(hex::encode(self.0) + "\n"))
+    }
+}
