@@ -33,6 +33,12 @@ pub struct Report {
     pub connections: u64,
     /// Resident memory, where the system tells.
     pub memory_bytes: u64,
+    /// The most resident memory so far.
+    pub peak_memory_bytes: u64,
+    /// User and system time so far.
+    pub cpu_s: f64,
+    /// The disk space that its data takes.
+    pub stored_bytes: u64,
     /// Free space on the disk of its data.
     pub disk_free_bytes: u64,
     /// Its replicas and peers.

@@ -15,7 +15,8 @@ pub(crate) fn read_text(path: &Path) -> Result<String> {
 }
 
 pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    serde_json::from_str(&read_text(path)?).with_context(|| format!("can't understand {}", path.display()))
+    serde_json::from_str(&read_text(path)?)
+        .with_context(|| format!("can't understand {}", path.display()))
 }
 
 pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
@@ -59,7 +60,8 @@ pub(crate) fn copy_dir(from: &Path, to: &Path) -> Result<()> {
         if entry.file_type().is_dir() {
             fs::create_dir_all(&target)?;
         } else {
-            fs::copy(entry.path(), &target).with_context(|| format!("can't write {}", target.display()))?;
+            fs::copy(entry.path(), &target)
+                .with_context(|| format!("can't write {}", target.display()))?;
         }
     }
     Ok(())
@@ -67,5 +69,10 @@ pub(crate) fn copy_dir(from: &Path, to: &Path) -> Result<()> {
 
 /// The blocks in use under a folder. Files that vanish meanwhile count as empty.
 pub(crate) fn bytes_under(dir: &Path) -> u64 {
-    WalkDir::new(dir).into_iter().flatten().flat_map(|entry| entry.metadata()).map(|file| file.blocks() * 512).sum()
+    WalkDir::new(dir)
+        .into_iter()
+        .flatten()
+        .flat_map(|entry| entry.metadata())
+        .map(|file| file.blocks() * 512)
+        .sum()
 }

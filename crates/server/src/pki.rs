@@ -87,7 +87,8 @@ impl Authority {
             Holder::Operator => (vec![holder], vec![ClientAuth]),
             _ => (vec![holder, Holder::AnyNode], vec![ClientAuth, ServerAuth]),
         };
-        let names: Vec<String> = holders.iter().map(|holder| holder.name().to_str().into_owned()).collect();
+        let names: Vec<String> =
+            holders.iter().map(|holder| holder.name().to_str().into_owned()).collect();
         let mut params = CertificateParams::new(names)?;
         params.distinguished_name.push(DnType::CommonName, holder.name().to_str());
         params.extended_key_usages = uses;
@@ -126,13 +127,15 @@ impl Credentials {
     pub fn server_config(&self) -> Result<Arc<ServerConfig>> {
         let (roots, chain, key) = self.parse()?;
         let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let verifier =
-            WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone()).allow_unauthenticated().build()?;
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone())
+            .allow_unauthenticated()
+            .build()?;
         let mut config = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier)
             .with_single_cert(chain, key)?;
-        config.alpn_protocols = vec![PEER_PROTOCOL.into(), CONTROL_PROTOCOL.into(), b"http/1.1".into()];
+        config.alpn_protocols =
+            vec![PEER_PROTOCOL.into(), CONTROL_PROTOCOL.into(), b"http/1.1".into()];
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
         Ok(Arc::new(config))
@@ -141,18 +144,24 @@ impl Credentials {
     /// Settings for calling a node, as another node or as an operator.
     pub fn client_config(&self, protocol: &[u8]) -> Result<Arc<ClientConfig>> {
         let (roots, chain, key) = self.parse()?;
-        let mut config = ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into())
-            .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_root_certificates(roots)
-            .with_client_auth_cert(chain, key)?;
+        let mut config =
+            ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into())
+                .with_protocol_versions(&[&rustls::version::TLS13])?
+                .with_root_certificates(roots)
+                .with_client_auth_cert(chain, key)?;
         config.alpn_protocols = vec![protocol.into()];
         Ok(Arc::new(config))
     }
 
-    fn parse(&self) -> Result<(RootCertStore, Vec<CertificateDer<'static>>, PrivateKeyDer<'static>)> {
+    fn parse(
+        &self,
+    ) -> Result<(RootCertStore, Vec<CertificateDer<'static>>, PrivateKeyDer<'static>)> {
         let damaged = |file| format!("{file} is damaged");
         let mut roots = RootCertStore::empty();
-        roots.add(CertificateDer::from_pem_slice(self.authority.as_bytes()).context(damaged(AUTHORITY_CERT))?)?;
+        roots.add(
+            CertificateDer::from_pem_slice(self.authority.as_bytes())
+                .context(damaged(AUTHORITY_CERT))?,
+        )?;
         let cert = CertificateDer::from_pem_slice(self.cert.as_bytes()).context(damaged(CERT))?;
         let key = PrivateKeyDer::from_pem_slice(self.key.as_bytes()).context(damaged(KEY))?;
         Ok((roots, vec![cert], key))

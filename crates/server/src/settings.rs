@@ -79,20 +79,28 @@ impl Settings {
     /// Reads and checks the settings in a node's folder.
     pub fn load(dir: &Path) -> Result<Self> {
         let path = dir.join(FILE);
-        ensure!(path.exists(), "{} holds no node; set one up with `lanternpost node join`", dir.display());
+        ensure!(
+            path.exists(),
+            "{} holds no node; set one up with `lanternpost node join`",
+            dir.display()
+        );
         let parse = |text: &str| -> Result<Self> {
             let settings: Self = toml::from_str(text)?;
             settings.check()?;
             Ok(settings)
         };
-        let mut settings =
-            parse(&files::read_text(&path)?).with_context(|| format!("can't use {}", path.display()))?;
+        let mut settings = parse(&files::read_text(&path)?)
+            .with_context(|| format!("can't use {}", path.display()))?;
         settings.data = dir.join(&settings.data);
         Ok(settings)
     }
 
     fn check(&self) -> Result<()> {
-        ensure!(self.version == VERSION, "its format is version {}; upgrade Lanternpost", self.version);
+        ensure!(
+            self.version == VERSION,
+            "its format is version {}; upgrade Lanternpost",
+            self.version
+        );
         ensure!(
             self.faults.is_none() || self.listen.ip().is_loopback(),
             "`faults` is only for nodes that listen on loopback; delete that line"

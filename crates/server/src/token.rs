@@ -36,7 +36,13 @@ pub struct Token {
 impl Token {
     /// The default settings of its node: all interfaces for TLS, and loopback for metrics.
     pub(crate) fn settings(&self, data: PathBuf) -> Settings {
-        let port = self.node.addr.rsplit(':').next().and_then(|port| port.parse().ok()).unwrap_or_default();
+        let port = self
+            .node
+            .addr
+            .rsplit(':')
+            .next()
+            .and_then(|port| port.parse().ok())
+            .unwrap_or_default();
         let listen = match self.node.addr.parse::<SocketAddr>() {
             Ok(addr) if addr.ip().is_loopback() => addr,
             Ok(SocketAddr::V6(_)) => (Ipv6Addr::UNSPECIFIED, port).into(),
@@ -88,7 +94,9 @@ impl FromStr for Token {
         const DAMAGED: &str = "the token is cut short or changed; copy it again";
         let text: String = text.trim_start_matches('\u{feff}').split_whitespace().collect();
         let Some(text) = text.strip_prefix(PREFIX) else {
-            bail!("that is not a node's token, which starts with `{PREFIX}`; `lanternpost cluster token` makes one");
+            bail!(
+                "that is not a node's token, which starts with `{PREFIX}`; `lanternpost cluster token` makes one"
+            );
         };
         let bytes = URL_SAFE_NO_PAD.decode(text).ok().context(DAMAGED)?;
         let (body, sum) = bytes.split_last_chunk::<CHECK_BYTES>().context(DAMAGED)?;

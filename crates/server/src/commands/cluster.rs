@@ -27,7 +27,9 @@ pub struct ClusterArgs {
 #[derive(Subcommand, Debug)]
 enum Command {
     /// Create the operator's folder, the cluster file, and a token for each founding node
-    #[command(after_help = "Example:\n  lanternpost cluster init n1=10.0.0.1/a n2=10.0.0.2/b n3=10.0.0.3/c")]
+    #[command(
+        after_help = "Example:\n  lanternpost cluster init n1=10.0.0.1/a n2=10.0.0.2/b n3=10.0.0.3/c"
+    )]
     Init {
         /// The founding nodes
         #[arg(required = true, value_name = "NAME=HOST[:PORT][/ZONE]")]
@@ -109,7 +111,10 @@ impl ClusterArgs {
                 let (operator, tokens) = Operator::init(&self.operator, plan, nodes)?;
                 tokens.iter().try_for_each(|token| self.hand_out(token, json))?;
                 let file = operator.cluster_file();
-                let text = format!("Devices need {}. Keep the rest of that folder secret, and back it up.", file.display());
+                let text = format!(
+                    "Devices need {}. Keep the rest of that folder secret, and back it up.",
+                    file.display()
+                );
                 say(json, json!({"cluster_file": file}), text)?;
             }
             Command::Token { node } => self.hand_out(&open()?.token(node)?, json)?,
@@ -127,7 +132,9 @@ impl ClusterArgs {
             }
             Command::Drain { node } => {
                 open()?.drain(node)?;
-                done(format!("{node} is draining. `lanternpost cluster wait` returns once it is empty."))?;
+                done(format!(
+                    "{node} is draining. `lanternpost cluster wait` returns once it is empty."
+                ))?;
             }
             Command::Resume { node } => {
                 open()?.resume(node)?;
@@ -149,7 +156,10 @@ impl ClusterArgs {
         let name = &token.node.name;
         let path = self.operator.join(format!("{name}.token"));
         files::write(&path, &format!("{token}\n"))?;
-        let text = format!("Copy {} to {name}, and there run: lanternpost node join {name}.token", path.display());
+        let text = format!(
+            "Copy {} to {name}, and there run: lanternpost node join {name}.token",
+            path.display()
+        );
         say(json, json!({"node": name, "token_file": path}), text)
     }
 }

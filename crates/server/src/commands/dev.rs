@@ -39,15 +39,28 @@ impl DevArgs {
         options.shards = self.shards.unwrap_or(options.shards);
         options.invitations = self.invitations;
         let mut cluster = LocalCluster::start(options)?;
-        let mut running: Vec<usize> = (0..cluster.nodes().len()).filter(|&index| cluster.is_running(index)).collect();
+        let mut running: Vec<usize> =
+            (0..cluster.nodes().len()).filter(|&index| cluster.is_running(index)).collect();
         let file = cluster.cluster_file();
-        writeln!(std::io::stdout(), "ready: {} nodes; sign up with --cluster {}", running.len(), file.display())?;
-        while runtime.block_on(async { tokio::time::timeout(WATCH_EVERY, signals.next()).await.is_err() }) {
+        writeln!(
+            std::io::stdout(),
+            "ready: {} nodes; sign up with --cluster {}",
+            running.len(),
+            file.display()
+        )?;
+        while runtime
+            .block_on(async { tokio::time::timeout(WATCH_EVERY, signals.next()).await.is_err() })
+        {
             running.retain(|&index| {
                 let alive = cluster.is_running(index);
                 if !alive {
                     let node = &cluster.nodes()[index];
-                    let _ = writeln!(std::io::stderr(), "node {} has stopped; start it again with: {}", node.name, node.argv.join(" "));
+                    let _ = writeln!(
+                        std::io::stderr(),
+                        "node {} has stopped; start it again with: {}",
+                        node.name,
+                        node.argv.join(" ")
+                    );
                 }
                 alive
             });

@@ -14,6 +14,10 @@ pub use node::NodeArgs;
 /// Prints one result: as a line of JSON for scripts, or as text for people.
 fn say(json: bool, value: serde_json::Value, text: impl std::fmt::Display) -> anyhow::Result<()> {
     let mut out = std::io::stdout().lock();
-    if json { writeln!(out, "{value}")? } else { writeln!(out, "{text}")? }
+    if json {
+        writeln!(out, "{value}")?
+    } else {
+        writeln!(out, "{text}")?
+    }
     Ok(out.flush()?)
 }

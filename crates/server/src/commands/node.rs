@@ -57,15 +57,26 @@ impl NodeArgs {
                 let token = read_token(&token)?;
                 if Settings::exist_in(&dir) {
                     let node = Settings::load(&dir)?.node;
-                    let same = node.id == token.node.id && Credentials::load(&dir)?.authority == token.credentials.authority;
-                    ensure!(same, "{} belongs to another node, {}; choose another --dir", dir.display(), node.name);
+                    let same = node.id == token.node.id
+                        && Credentials::load(&dir)?.authority == token.credentials.authority;
+                    ensure!(
+                        same,
+                        "{} belongs to another node, {}; choose another --dir",
+                        dir.display(),
+                        node.name
+                    );
                 } else {
-                    let mut settings = token.settings(data.map_or(Ok("data".into()), std::path::absolute)?);
+                    let mut settings =
+                        token.settings(data.map_or(Ok("data".into()), std::path::absolute)?);
                     settings.limits.memory_mib = memory_mib.unwrap_or(settings.limits.memory_mib);
                     token.install(&dir, &settings)?;
                 }
                 let name = &token.node.name;
-                say(json, json!({"node": name, "dir": dir}), format!("Node {name} is set up in {}.", dir.display()))?;
+                say(
+                    json,
+                    json!({"node": name, "dir": dir}),
+                    format!("Node {name} is set up in {}.", dir.display()),
+                )?;
                 if !no_run {
                     runtime::run(&dir)?;
                 }
@@ -88,7 +99,10 @@ fn read_token(source: &Path) -> Result<Token> {
 }
 
 fn unit(dir: &Path, data: &Path, user: &str) -> Result<String> {
-    ensure!(!user.is_empty() && user.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c)), "{user:?} is not a user's name");
+    ensure!(
+        !user.is_empty() && user.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c)),
+        "{user:?} is not a user's name"
+    );
     let quote = |path: &Path| format!("{:?}", path.to_string_lossy().replace('%', "%%"));
     Ok(include_str!("lanternpost.service")
         .replace("@USER@", user)

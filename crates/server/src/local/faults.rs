@@ -66,7 +66,8 @@ impl LocalCluster {
     /// Stops what the nodes `from` send from reaching the nodes `to`. The other way stays open.
     pub fn cut_one_way(&mut self, from: &[usize], to: &[usize]) -> Result<()> {
         let senders: Vec<_> = from.iter().map(|&index| self.nodes[index].id).collect();
-        to.iter().try_for_each(|&index| self.set_faults(index, |faults| faults.deaf_to.extend(&senders)))
+        to.iter()
+            .try_for_each(|&index| self.set_faults(index, |faults| faults.deaf_to.extend(&senders)))
     }
 
     /// Cuts all links between two sets of nodes, both ways.
@@ -77,12 +78,15 @@ impl LocalCluster {
 
     /// Cuts nodes off from all devices.
     pub fn cut_devices(&mut self, indexes: &[usize]) -> Result<()> {
-        indexes.iter().try_for_each(|&index| self.set_faults(index, |faults| faults.no_devices = true))
+        indexes
+            .iter()
+            .try_for_each(|&index| self.set_faults(index, |faults| faults.no_devices = true))
     }
 
     /// Leaves these nodes able to reach each other, but no other node and no device.
     pub fn isolate(&mut self, indexes: &[usize]) -> Result<()> {
-        let others: Vec<usize> = (0..self.nodes.len()).filter(|index| !indexes.contains(index)).collect();
+        let others: Vec<usize> =
+            (0..self.nodes.len()).filter(|index| !indexes.contains(index)).collect();
         self.cut(indexes, &others)?;
         self.cut_devices(indexes)
     }

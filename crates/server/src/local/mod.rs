@@ -21,7 +21,7 @@ pub(crate) use self::process::measure;
 use crate::operator::{ClusterStatus, Operator, Plan, Site};
 use crate::settings::{Limits, Settings};
 use crate::token::Token;
-use crate::files;
+use crate::{Report, files};
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(20);
@@ -108,16 +108,24 @@ impl LocalCluster {
             .with_context(|| format!("can't create {}", options.dir.display()))?;
         options.dir = options.dir.canonicalize()?;
         options.program = std::path::absolute(&options.program)?;
-        let mut cluster =
-            if options.dir.join("nodes.json").exists() { Self::reopen(options)? } else { Self::found(options)? };
+        let mut cluster = if options.dir.join("nodes.json").exists() {
+            Self::reopen(options)?
+        } else {
+            Self::found(options)?
+        };
         cluster.restart_all()?;
         cluster.wait_ready(START_TIMEOUT)?;
         Ok(cluster)
     }
 
     fn found(options: LocalOptions) -> Result<Self> {
-        let sites = (0..options.nodes).map(|index| site(&options, index)).collect::<Result<Vec<_>>>()?;
-        let plan = Plan { shards: options.shards, replicas: options.replicas, invitations: options.invitations };
+        let sites =
+            (0..options.nodes).map(|index| site(&options, index)).collect::<Result<Vec<_>>>()?;
+        let plan = Plan {
+            shards: options.shards,
+            replicas: options.replicas,
+            invitations: options.invitations,
+        };
         let (operator, tokens) = Operator::init(&options.dir.join("operator"), plan, &sites)?;
         let mut cluster = Self { options, operator, nodes: Vec::new(), processes: Vec::new() };
         for token in &tokens {
@@ -171,7 +179,13 @@ impl LocalCluster {
 
     fn argv(&self, index: usize) -> Vec<String> {
         let program = self.options.program.display().to_string();
-        vec![program, "node".into(), "run".into(), "--dir".into(), self.node_dir(index).display().to_string()]
+        vec![
+            program,
+            "node".into(),
+            "run".into(),
+            "--dir".into(),
+            self.node_dir(index).display().to_string(),
+        ]
     }
 
     fn publish(&self) -> Result<()> {
@@ -214,15 +228,23 @@ impl LocalCluster {
     /// Fails at once, quoting its log, if a node ends by itself meanwhile.
     pub fn wait_ready(&mut self, timeout: Duration) -> Result<()> {
         let deadline = Instant::now() + timeout;
-        let awake: Vec<usize> = (0..self.nodes.len()).filter(|&index| self.processes[index].is_awake()).collect();
+        let awake: Vec<usize> =
+            (0..self.nodes.len()).filter(|&index| self.processes[index].is_awake()).collect();
         for &index in &awake {
             loop {
                 let why = match self.operator.report(&self.nodes[index].addr) {
-                    Ok(report) if report.unready.is_empty() => break,
-                    Ok(report) => report.unready.join("; "),
+                    Ok(report) if report.unready.is_empty() && report.status.leaderless == 0 => {
+                        break;
+                    }
+                    Ok(Report { unready, status, .. }) => {
+                        let reasons = [unready, status.waiting].concat().join("; ");
+                        format!("{} shards have no leader; {reasons}", status.leaderless)
+                    }
                     Err(error) => format!("{error:#}"),
                 };
-                if let Some(&ended) = awake.iter().find(|&&other| !self.processes[other].is_running()) {
+                if let Some(&ended) =
+                    awake.iter().find(|&&other| !self.processes[other].is_running())
+                {
                     bail!("node {} stopped:\n{}", name(ended), self.log_tail(ended));
                 }
                 ensure!(Instant::now() < deadline, "node {} is not ready: {why}", name(index));

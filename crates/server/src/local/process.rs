@@ -134,5 +134,9 @@ pub(crate) fn measure(pid: u32) -> Option<Usage> {
         let line = status.lines().find_map(|line| line.strip_prefix(key))?;
         Some(line.split_whitespace().next()?.parse::<u64>().ok()? * 1024)
     };
-    Some(Usage { cpu: CLOCK_TICK * ticks, memory_bytes: bytes("VmRSS:")?, peak_memory_bytes: bytes("VmHWM:")? })
+    Some(Usage {
+        cpu: CLOCK_TICK * ticks,
+        memory_bytes: bytes("VmRSS:")?,
+        peak_memory_bytes: bytes("VmHWM:")?,
+    })
 }

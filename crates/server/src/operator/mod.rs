@@ -56,18 +56,33 @@ impl FromStr for Site {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let (name, place) = text.trim().split_once('=').context("write a node as NAME=HOST[:PORT][/ZONE]")?;
+        let (name, place) =
+            text.trim().split_once('=').context("write a node as NAME=HOST[:PORT][/ZONE]")?;
         ensure!(!place.contains("://"), "give the host without a scheme, as in n1=10.0.0.1:7400");
         let (addr, zone) = place.split_once('/').unwrap_or((place, ""));
-        let plain = |word: &str| word.len() <= 63 && word.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c));
-        ensure!(!name.is_empty() && plain(name) && plain(zone), "names and zones take up to 63 letters, digits, `-` and `_`");
+        let plain = |word: &str| {
+            word.len() <= 63 && word.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c))
+        };
+        ensure!(
+            !name.is_empty() && plain(name) && plain(zone),
+            "names and zones take up to 63 letters, digits, `-` and `_`"
+        );
         let (host, port) = match addr.rsplit_once(':').filter(|_| !addr.ends_with(']')) {
-            Some((host, port)) => (host, port.parse().ok().filter(|&port| port > 0).context("the port must be from 1 to 65535")?),
+            Some((host, port)) => (
+                host,
+                port.parse()
+                    .ok()
+                    .filter(|&port| port > 0)
+                    .context("the port must be from 1 to 65535")?,
+            ),
             None => (addr, DEFAULT_PORT),
         };
         let addr = format!("{host}:{port}");
         match addr.parse::<std::net::SocketAddr>() {
-            Ok(ip) => ensure!(!ip.ip().is_unspecified(), "give the address at which others reach the node, not {host}"),
+            Ok(ip) => ensure!(
+                !ip.ip().is_unspecified(),
+                "give the address at which others reach the node, not {host}"
+            ),
             Err(_) => ensure!(
                 host.split('.').all(|label| !label.is_empty() && plain(label)),
                 "{host:?} is not a host name or address; an IPv6 address goes in [brackets]"
@@ -94,10 +109,17 @@ impl Roster {
     }
 
     fn add(&mut self, site: &Site, id: NodeId) -> Result<NodeInfo> {
-        if let Some(other) = self.current().find(|node| node.name == site.name || node.addr == site.addr) {
+        if let Some(other) =
+            self.current().find(|node| node.name == site.name || node.addr == site.addr)
+        {
             bail!("node {} at {} already has that name or address", other.name, other.addr);
         }
-        let node = NodeInfo { id, name: site.name.clone(), addr: site.addr.clone(), zone: site.zone.clone() };
+        let node = NodeInfo {
+            id,
+            name: site.name.clone(),
+            addr: site.addr.clone(),
+            zone: site.zone.clone(),
+        };
         self.nodes.push(node.clone());
         Ok(node)
     }
@@ -113,11 +135,24 @@ pub struct Operator {
 impl Operator {
     /// Creates a cluster's authority in `dir`, and returns a token for each founding node.
     pub fn init(dir: &Path, plan: Plan, sites: &[Site]) -> Result<(Self, Vec<Token>)> {
-        ensure!(!dir.join(ROSTER).exists(), "{} already holds a cluster; choose another folder", dir.display());
+        ensure!(
+            !dir.join(ROSTER).exists(),
+            "{} already holds a cluster; choose another folder",
+            dir.display()
+        );
         ensure!(!sites.is_empty(), "a cluster needs at least one node");
-        ensure!((1..=MAX_SHARDS).contains(&plan.shards), "a cluster has from 1 to {MAX_SHARDS} shards");
+        ensure!(
+            (1..=MAX_SHARDS).contains(&plan.shards),
+            "a cluster has from 1 to {MAX_SHARDS} shards"
+        );
         ensure!([1, 3, 5].contains(&plan.replicas), "a shard has 1, 3 or 5 replicas");
-        let mut roster = Roster { version: ROSTER_VERSION, plan, founders: sites.len(), nodes: Vec::new(), removed: Vec::new() };
+        let mut roster = Roster {
+            version: ROSTER_VERSION,
+            plan,
+            founders: sites.len(),
+            nodes: Vec::new(),
+            removed: Vec::new(),
+        };
         for (site, id) in sites.iter().zip(1..) {
             roster.add(site, id)?;
         }
@@ -126,7 +161,8 @@ impl Operator {
         files::write_json(&dir.join(ROSTER), &roster)?;
         let operator = Self::open(dir)?;
         operator.save(&roster)?;
-        let tokens = roster.nodes.iter().map(|node| operator.issue(&roster, node)).collect::<Result<_>>()?;
+        let tokens =
+            roster.nodes.iter().map(|node| operator.issue(&roster, node)).collect::<Result<_>>()?;
         Ok((operator, tokens))
     }
 
@@ -143,14 +179,25 @@ impl Operator {
 
     fn roster(&self) -> Result<Roster> {
         let roster: Roster = files::read_json(&self.dir.join(ROSTER))?;
-        ensure!(roster.version == ROSTER_VERSION, "{ROSTER} is of version {}; upgrade Lanternpost", roster.version);
+        ensure!(
+            roster.version == ROSTER_VERSION,
+            "{ROSTER} is of version {}; upgrade Lanternpost",
+            roster.version
+        );
         Ok(roster)
     }
 
     fn save(&self, roster: &Roster) -> Result<()> {
         files::write_json(&self.dir.join(ROSTER), roster)?;
-        let nodes = roster.current().map(|node| NodeAddress { id: node.id, addr: node.addr.clone() }).collect();
-        let file = ClusterFile { version: CLUSTER_FILE_VERSION, ca: self.credentials.authority.clone(), nodes };
+        let nodes = roster
+            .current()
+            .map(|node| NodeAddress { id: node.id, addr: node.addr.clone() })
+            .collect();
+        let file = ClusterFile {
+            version: CLUSTER_FILE_VERSION,
+            ca: self.credentials.authority.clone(),
+            nodes,
+        };
         files::write(&self.cluster_file(), &file.to_json())?;
         let public = std::os::unix::fs::PermissionsExt::from_mode(0o644);
         Ok(std::fs::set_permissions(self.cluster_file(), public)?)
@@ -164,16 +211,22 @@ impl Operator {
     /// A token for a further node. Asked again for the same site, it gives one for the same node.
     pub fn token(&self, site: &Site) -> Result<Token> {
         let mut roster = self.roster()?;
-        let known = roster.current().find(|node| node.name == site.name && node.addr == site.addr).cloned();
+        let known =
+            roster.current().find(|node| node.name == site.name && node.addr == site.addr).cloned();
         let node = match known {
             Some(node) => node,
             None => {
                 // Another copy of this folder may have added nodes, so the cluster has the last word.
                 let joined = self.status()?.nodes.into_iter().map(|node| node.info);
-                let strangers: Vec<_> = joined.filter(|node| roster.nodes.iter().all(|own| own.id != node.id)).collect();
+                let strangers: Vec<_> = joined
+                    .filter(|node| roster.nodes.iter().all(|own| own.id != node.id))
+                    .collect();
                 roster.nodes.extend(strangers);
                 let last = roster.nodes.iter().map(|node| node.id).max().unwrap_or(0);
-                roster.add(site, last.checked_add(1).context("the cluster has used up its node numbers")?)?
+                roster.add(
+                    site,
+                    last.checked_add(1).context("the cluster has used up its node numbers")?,
+                )?
             }
         };
         self.save(&roster)?;
@@ -217,7 +270,12 @@ impl Operator {
     }
 
     /// Moves all replicas off these nodes, retires them for good, and waits for that.
-    pub fn remove(&self, names: &[String], timeout: Duration, progress: &mut dyn FnMut(&ClusterStatus)) -> Result<()> {
+    pub fn remove(
+        &self,
+        names: &[String],
+        timeout: Duration,
+        progress: &mut dyn FnMut(&ClusterStatus),
+    ) -> Result<()> {
         let status = self.status()?;
         let nodes = names.iter().map(|name| status.node(name)).collect::<Result<Vec<_>>>()?;
         for node in nodes.iter().filter(|node| node.is_in_cluster()) {
@@ -244,10 +302,21 @@ impl Operator {
     }
 
     /// Waits until `obstacle` names none.
-    pub(crate) fn wait(&self, timeout: Duration, mut obstacle: impl FnMut(&ClusterStatus) -> Option<String>) -> Result<()> {
+    pub(crate) fn wait(
+        &self,
+        timeout: Duration,
+        mut obstacle: impl FnMut(&ClusterStatus) -> Option<String>,
+    ) -> Result<()> {
         let started = Instant::now();
-        while let Some(why) = self.status().map_or_else(|error| Some(format!("{error:#}")), |status| obstacle(&status)) {
-            ensure!(started.elapsed() < timeout, "gave up waiting after {} s: {why}", timeout.as_secs());
+        while let Some(why) = self
+            .status()
+            .map_or_else(|error| Some(format!("{error:#}")), |status| obstacle(&status))
+        {
+            ensure!(
+                started.elapsed() < timeout,
+                "gave up waiting after {} s: {why}",
+                timeout.as_secs()
+            );
             std::thread::sleep(POLL);
         }
         Ok(())
@@ -255,15 +324,22 @@ impl Operator {
 
     fn change(&self, status: &ClusterStatus, change: Admin) -> Result<()> {
         let via = status.nodes.iter().filter_map(|node| Some((node, node.report.as_ref()?)));
-        let (node, _) = via.min_by_key(|(_, report)| report.unready.len()).context("no node answers")?;
+        let (node, _) =
+            via.min_by_key(|(_, report)| report.unready.len()).context("no node answers")?;
         self.ask(&node.info.addr, &Order::Change(change), ORDER_TIMEOUT).map(drop)
     }
 
     /// Returns the reply, and the connection for whatever follows it.
-    fn ask(&self, addr: &str, order: &Order, timeout: Duration) -> Result<(Reply, impl BufRead + use<>)> {
+    fn ask(
+        &self,
+        addr: &str,
+        order: &Order,
+        timeout: Duration,
+    ) -> Result<(Reply, impl BufRead + use<>)> {
         let mut socket = Err(anyhow!("{addr} has no address"));
         for ip in addr.to_socket_addrs().with_context(|| format!("can't look up {addr}"))? {
-            socket = socket.or_else(|_| TcpStream::connect_timeout(&ip, REPORT_TIMEOUT).map_err(Into::into));
+            socket = socket
+                .or_else(|_| TcpStream::connect_timeout(&ip, REPORT_TIMEOUT).map_err(Into::into));
         }
         let socket = socket?;
         socket.set_nodelay(true)?;
@@ -274,7 +350,9 @@ impl Operator {
         let mut line = serde_json::to_string(order)? + "\n";
         let sent = stream.get_mut().write_all(std::mem::take(&mut line).as_bytes());
         match sent.and_then(|()| stream.by_ref().take(MAX_LINE_BYTES).read_line(&mut line)) {
-            Err(error) if error.kind() == std::io::ErrorKind::WouldBlock => bail!("no answer in {} s", timeout.as_secs()),
+            Err(error) if error.kind() == std::io::ErrorKind::WouldBlock => {
+                bail!("no answer in {} s", timeout.as_secs())
+            }
             other => other?,
         };
         match serde_json::from_str(&line).context("the node's answer makes no sense")? {
@@ -290,7 +368,9 @@ mod tests {
 
     #[test]
     fn sites_parse_or_name_their_fault() {
-        let parsed = |text: &str| text.parse::<Site>().map(|site| format!("{} {} {}", site.name, site.addr, site.zone));
+        let parsed = |text: &str| {
+            text.parse::<Site>().map(|site| format!("{} {} {}", site.name, site.addr, site.zone))
+        };
         assert_eq!(parsed("a=db.example.org").unwrap(), "a db.example.org:7400 ");
         assert_eq!(parsed(" a=10.0.0.1:81/eu-1 ").unwrap(), "a 10.0.0.1:81 eu-1");
         assert_eq!(parsed("a=[fd00::1]/z").unwrap(), "a [fd00::1]:7400 z");
@@ -317,7 +397,11 @@ mod tests {
         let wrapped = format!("\u{feff} {}\r\n  {}\n", &text[..80], &text[80..]);
         assert_eq!(wrapped.parse::<Token>().unwrap().to_string(), text);
         for end in (8..text.len()).step_by(7) {
-            assert!(text[..end].parse::<Token>().is_err_and(|error| error.to_string().contains("cut short")));
+            assert!(
+                text[..end]
+                    .parse::<Token>()
+                    .is_err_and(|error| error.to_string().contains("cut short"))
+            );
         }
     }
 }

@@ -71,24 +71,41 @@ impl Operator {
             .collect();
         nodes.extend(self.ask_all(unasked.into_iter()));
         if nodes.values().all(|node| node.report.is_none()) {
-            let errors: Vec<_> = nodes.values().map(|node| format!("{}: {}", node.info.addr, node.problems().concat())).collect();
+            let errors: Vec<_> = nodes
+                .values()
+                .map(|node| format!("{}: {}", node.info.addr, node.problems().concat()))
+                .collect();
             bail!("no node answers ({})", errors.join("; "));
         }
         for member in members() {
-            nodes.entry(member.info.id).or_insert_with(|| unasked_node(&member.info)).state = Some(member.state);
+            nodes.entry(member.info.id).or_insert_with(|| unasked_node(&member.info)).state =
+                Some(member.state);
         }
         Ok(ClusterStatus::of(usize::from(roster.plan.shards), map.as_ref(), nodes))
     }
 
-    fn ask_all<'a>(&self, nodes: impl Iterator<Item = &'a NodeInfo>) -> std::vec::IntoIter<(NodeId, NodeStatus)> {
+    fn ask_all<'a>(
+        &self,
+        nodes: impl Iterator<Item = &'a NodeInfo>,
+    ) -> std::vec::IntoIter<(NodeId, NodeStatus)> {
         let ask = |info: &NodeInfo| match self.report(&info.addr) {
-            Ok(report) if report.status.node == info.id => NodeStatus { report: Some(report), ..unasked_node(info) },
-            Ok(_) => NodeStatus { error: Some("another node is at its address".into()), ..unasked_node(info) },
+            Ok(report) if report.status.node == info.id => {
+                NodeStatus { report: Some(report), ..unasked_node(info) }
+            }
+            Ok(_) => NodeStatus {
+                error: Some("another node is at its address".into()),
+                ..unasked_node(info)
+            },
             Err(error) => NodeStatus { error: Some(format!("{error:#}")), ..unasked_node(info) },
         };
         std::thread::scope(|scope| {
-            let asking: Vec<_> = nodes.map(|info| scope.spawn(move || (info.id, ask(info)))).collect();
-            asking.into_iter().filter_map(|thread| thread.join().ok()).collect::<Vec<_>>().into_iter()
+            let asking: Vec<_> =
+                nodes.map(|info| scope.spawn(move || (info.id, ask(info)))).collect();
+            asking
+                .into_iter()
+                .filter_map(|thread| thread.join().ok())
+                .collect::<Vec<_>>()
+                .into_iter()
         })
     }
 }
@@ -98,10 +115,14 @@ fn unasked_node(info: &NodeInfo) -> NodeStatus {
 }
 
 /// Each shard's leader of the highest term, and what it says.
-pub(super) fn leaders<'a>(nodes: impl Iterator<Item = &'a NodeStatus>) -> BTreeMap<ShardId, (NodeId, ShardStatus)> {
+pub(super) fn leaders<'a>(
+    nodes: impl Iterator<Item = &'a NodeStatus>,
+) -> BTreeMap<ShardId, (NodeId, ShardStatus)> {
     let mut claims: Vec<_> = nodes
         .filter_map(|node| node.report.as_ref())
-        .flat_map(|report| report.status.shards.iter().map(|shard| (report.status.node, shard.clone())))
+        .flat_map(|report| {
+            report.status.shards.iter().map(|shard| (report.status.node, shard.clone()))
+        })
         .filter(|(_, shard)| shard.role == Role::Leader)
         .collect();
     claims.sort_by_key(|(_, shard)| shard.term);
@@ -109,18 +130,26 @@ pub(super) fn leaders<'a>(nodes: impl Iterator<Item = &'a NodeStatus>) -> BTreeM
 }
 
 impl ClusterStatus {
-    fn of(shards: usize, map: Option<&ClusterMap>, mut nodes: BTreeMap<NodeId, NodeStatus>) -> Self {
+    fn of(
+        shards: usize,
+        map: Option<&ClusterMap>,
+        mut nodes: BTreeMap<NodeId, NodeStatus>,
+    ) -> Self {
         let era = map.map_or(0, |map| map.era);
-        let mut status = Self { shards, unavailable: shards, degraded: 0, moving: 0, era, nodes: Vec::new() };
+        let mut status =
+            Self { shards, unavailable: shards, degraded: 0, moving: 0, era, nodes: Vec::new() };
         for (leader, shard) in leaders(nodes.values()).into_values() {
             nodes.entry(leader).and_modify(|node| node.leads += 1);
             for &voter in &shard.voters {
                 nodes.entry(voter).and_modify(|node| node.replicas += 1);
             }
             if shard.healthy_voters * 2 > shard.voters.len() {
-                let wanted = map.and_then(|map| map.placement.get(usize::from(shard.shard))).map_or(0, Vec::len);
+                let wanted = map
+                    .and_then(|map| map.placement.get(usize::from(shard.shard)))
+                    .map_or(0, Vec::len);
                 status.unavailable = status.unavailable.saturating_sub(1);
-                status.degraded += usize::from(shard.healthy_voters < wanted.max(shard.voters.len()));
+                status.degraded +=
+                    usize::from(shard.healthy_voters < wanted.max(shard.voters.len()));
                 status.moving += usize::from(!shard.in_place);
             }
         }
@@ -131,7 +160,9 @@ impl ClusterStatus {
     /// The newest node of this name.
     pub fn node(&self, name: &str) -> Result<&NodeStatus> {
         let mut named = self.nodes.iter().filter(|node| node.info.name == name);
-        named.next_back().with_context(|| format!("no node is named {name:?}; `lanternpost cluster status` lists them"))
+        named.next_back().with_context(|| {
+            format!("no node is named {name:?}; `lanternpost cluster status` lists them")
+        })
     }
 
     /// Whether every shard serves with all its replicas.
@@ -145,14 +176,22 @@ impl ClusterStatus {
             let name = &node.info.name;
             if leaving.contains(&node.info.id) {
                 if node.is_in_cluster() || node.replicas > 0 {
-                    return Some(format!("{name} has not left, and holds {} replicas", node.replicas));
+                    return Some(format!(
+                        "{name} has not left, and holds {} replicas",
+                        node.replicas
+                    ));
                 }
             } else if node.report.is_some() && node.state.is_none() {
                 return Some(format!("{name} has not joined"));
             }
         }
-        let busy = self.unavailable + self.moving + if leaving.is_empty() { self.degraded } else { 0 };
-        let mut maps = self.nodes.iter().filter(|node| node.is_in_cluster()).filter_map(|node| node.report.as_ref());
+        let busy =
+            self.unavailable + self.moving + if leaving.is_empty() { self.degraded } else { 0 };
+        let mut maps = self
+            .nodes
+            .iter()
+            .filter(|node| node.is_in_cluster())
+            .filter_map(|node| node.report.as_ref());
         let version = |report: &Report| report.map.as_ref().map(|map| map.version);
         let first = maps.next().and_then(version);
         if maps.any(|report| version(report) != first) {
@@ -163,23 +202,51 @@ impl ClusterStatus {
 
     pub(crate) fn summary(&self) -> String {
         let Self { shards, unavailable, degraded, moving, .. } = self;
-        format!("{shards} shards: {unavailable} unavailable, {degraded} short of a replica, {moving} moving")
+        format!(
+            "{shards} shards: {unavailable} unavailable, {degraded} short of a replica, {moving} moving"
+        )
     }
 }
 
 impl fmt::Display for ClusterStatus {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let header = ["NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADS", "DEVICES", "MEMORY", "DISK FREE"];
+        let header = [
+            "NODE",
+            "ADDRESS",
+            "ZONE",
+            "STATE",
+            "REPLICAS",
+            "LEADS",
+            "DEVICES",
+            "MEMORY",
+            "DISK FREE",
+        ];
         let mut rows = vec![header.map(String::from)];
-        let shown = || self.nodes.iter().filter(|node| node.state != Some(NodeState::Removed) || node.replicas > 0);
+        let shown = || {
+            self.nodes
+                .iter()
+                .filter(|node| node.state != Some(NodeState::Removed) || node.replicas > 0)
+        };
         for node in shown() {
             let state = match (node.state, &node.report) {
                 (None, _) => "not joined",
                 (Some(NodeState::Dead), None) => "dead",
                 (Some(NodeState::Removed), _) => "leaving",
                 (_, None) => "unreachable",
-                (Some(NodeState::Draining), _) => if node.replicas == 0 { "drained" } else { "draining" },
-                (_, Some(report)) => if report.unready.is_empty() { "ready" } else { "not ready" },
+                (Some(NodeState::Draining), _) => {
+                    if node.replicas == 0 {
+                        "drained"
+                    } else {
+                        "draining"
+                    }
+                }
+                (_, Some(report)) => {
+                    if report.unready.is_empty() {
+                        "ready"
+                    } else {
+                        "not ready"
+                    }
+                }
             };
             let figure = |of: fn(&Report) -> String| node.report.as_ref().map_or("-".into(), of);
             rows.push([
@@ -196,12 +263,18 @@ impl fmt::Display for ClusterStatus {
         }
         let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
         for row in &rows {
-            let cells: Vec<_> = row.iter().enumerate().map(|(column, cell)| format!("{cell:0$}", width(column))).collect();
+            let cells: Vec<_> = row
+                .iter()
+                .enumerate()
+                .map(|(column, cell)| format!("{cell:0$}", width(column)))
+                .collect();
             writeln!(f, "{}", cells.join("  ").trim_end())?;
         }
         write!(f, "\n{}", self.summary())?;
         for node in shown() {
-            node.problems().iter().try_for_each(|problem| write!(f, "\n{}: {problem}", node.info.name))?;
+            node.problems()
+                .iter()
+                .try_for_each(|problem| write!(f, "\n{}: {problem}", node.info.name))?;
         }
         Ok(())
     }
