@@ -98,6 +98,14 @@ impl Authority {
     }
 }
 
+#[allow(
+    deprecated,
+    reason = "`ring` has no post-quantum key exchange, but messages are sealed with one"
+)]
+fn provider() -> Arc<rustls::crypto::CryptoProvider> {
+    rustls::crypto::ring::default_provider().into()
+}
+
 /// P-256, which every TLS library takes, and which signs a handshake faster than Ed25519 in `ring`.
 fn new_key() -> Result<KeyPair> {
     Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
@@ -126,7 +134,7 @@ impl Credentials {
     /// Settings for a node's one port. Devices bring no certificate; nodes and operators do.
     pub fn server_config(&self) -> Result<Arc<ServerConfig>> {
         let (roots, chain, key) = self.parse()?;
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let provider = provider();
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone())
             .allow_unauthenticated()
             .build()?;
@@ -144,11 +152,10 @@ impl Credentials {
     /// Settings for calling a node, as another node or as an operator.
     pub fn client_config(&self, protocol: &[u8]) -> Result<Arc<ClientConfig>> {
         let (roots, chain, key) = self.parse()?;
-        let mut config =
-            ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into())
-                .with_protocol_versions(&[&rustls::version::TLS13])?
-                .with_root_certificates(roots)
-                .with_client_auth_cert(chain, key)?;
+        let mut config = ClientConfig::builder_with_provider(provider())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_root_certificates(roots)
+            .with_client_auth_cert(chain, key)?;
         config.alpn_protocols = vec![protocol.into()];
         Ok(Arc::new(config))
     }

@@ -39,6 +39,9 @@ pub struct Settings {
     /// Bounds on connections and memory.
     #[serde(default)]
     pub limits: Limits,
+    /// Bounds on calls.
+    #[serde(default)]
+    pub load: lanternpost_node::Limits,
     /// Replication's timings and bounds.
     #[serde(default)]
     pub tuning: Tuning,
@@ -72,6 +75,23 @@ impl Default for Limits {
             device_queue_bytes: 16 << 20,
             socket_threads: 0,
         }
+    }
+}
+
+impl Limits {
+    /// One `parts`-th of the memory, in bytes.
+    pub(crate) fn memory_share(&self, parts: usize) -> usize {
+        usize::try_from(self.memory_mib.saturating_mul(1 << 20)).unwrap_or(usize::MAX) / parts
+    }
+
+    /// What all devices' unfinished and unsent frames may hold.
+    pub(crate) fn socket_bytes(&self) -> usize {
+        self.memory_share(8).max(self.device_queue_bytes)
+    }
+
+    /// What may wait for one peer before its link is closed.
+    pub(crate) fn link_bytes(&self) -> usize {
+        self.memory_share(16).max(32 << 20)
     }
 }
 
@@ -116,6 +136,7 @@ impl Settings {
         let mut table = toml::Table::try_from(self)?;
         let defaults = [
             ("limits", toml::Table::try_from(Limits::default())?),
+            ("load", toml::Table::try_from(lanternpost_node::Limits::default())?),
             ("tuning", toml::Table::try_from(Tuning::default())?),
         ];
         for (section, defaults) in defaults {

@@ -59,6 +59,7 @@ impl Token {
             cluster: self.plan,
             seeds: self.seeds.clone(),
             limits: Default::default(),
+            load: Default::default(),
             tuning: Default::default(),
         }
     }

@@ -50,6 +50,12 @@ enum Command {
         #[arg(value_name = "NAME=HOST[:PORT][/ZONE]")]
         node: Site,
     },
+    /// Print invitations, each good for one account
+    Invite {
+        /// How many
+        #[arg(long, default_value_t = 1)]
+        count: u32,
+    },
     /// Show every node and the health of the shards. Exits 4 unless all shards have all their replicas
     Status,
     /// Wait until every shard is in place, with all its replicas
@@ -118,6 +124,13 @@ impl ClusterArgs {
                 say(json, json!({"cluster_file": file}), text)?;
             }
             Command::Token { node } => self.hand_out(&open()?.token(node)?, json)?,
+            Command::Invite { count } => {
+                let operator = open()?;
+                for _ in 0..*count {
+                    let invitation = operator.invite()?;
+                    say(json, json!({"invitation": invitation}), &invitation)?;
+                }
+            }
             Command::Status => {
                 let status = open()?.status()?;
                 say(json, serde_json::to_value(&status)?, &status)?;

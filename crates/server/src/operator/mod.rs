@@ -249,6 +249,12 @@ impl Operator {
         })
     }
 
+    /// Makes an invitation, which is good for one account.
+    pub fn invite(&self) -> Result<String> {
+        let key = lanternpost_crypto::Secret::from_bytes(InvitationKey::load(&self.dir)?.0);
+        Ok(lanternpost_node::mint_invitation(&key, &mut rand::rng()))
+    }
+
     /// Asks the node at `addr` about itself.
     pub fn report(&self, addr: &str) -> Result<Report> {
         match self.ask(addr, &Order::Report, REPORT_TIMEOUT)?.0 {

@@ -1,12 +1,144 @@
 //! A running node: its threads and sockets.
+//!
+//! | Thread | Work |
+//! |---|---|
+//! | front | Accepting, dialling and handshakes; operators, metrics and health checks |
+//! | devices | Established devices' sockets, frames and signature checks |
+//! | core | The [`Node`](lanternpost_node::Node), and the links to its peers |
+//! | log, state, bulk, read | Whatever waits for the disk |
+//!
+//! Threads pass each other whole batches, and wake each other only when asleep.
 
+mod devices;
+mod driver;
+mod front;
+mod http;
+mod links;
+mod mailbox;
+mod metrics;
+mod orders;
 mod process;
+mod stream;
+mod websocket;
+mod workers;
 
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use lanternpost_crypto::Secret;
+use lanternpost_node::Node;
+use lanternpost_replica::{Config, Disk, Host};
+use tokio::sync::{Semaphore, watch};
+
+use self::driver::{Driver, Input};
+use self::mailbox::Mailbox;
+use self::metrics::Counters;
 pub use self::process::raise_open_file_limit;
 pub(crate) use self::process::{STOP_WITH_STDIN, StopSignals};
+use crate::faults::Faults;
+use crate::pki::Credentials;
+use crate::settings::Settings;
+use crate::token::InvitationKey;
+
+/// Open files that devices can't take: the disk's, the peers' and the operators'.
+const RESERVED_FILES: u64 = 1024;
+
+/// What all of a node's threads share.
+struct Shared {
+    settings: Settings,
+    started: Instant,
+    core: Mailbox<Input>,
+    devices: Vec<Mailbox<devices::Input>>,
+    /// A permit for each device that may yet connect.
+    seats: Arc<Semaphore>,
+    stopping: AtomicBool,
+    faults: watch::Sender<Faults>,
+    counters: Counters,
+}
 
 /// Runs the node in `dir` until it is told to stop.
-pub(crate) fn run(dir: &std::path::Path) -> anyhow::Result<()> {
-    crate::Settings::load(dir)?;
-    anyhow::bail!("this build has no node runtime yet")
+pub(crate) fn run(dir: &Path) -> Result<()> {
+    let settings = Settings::load(dir)?;
+    let credentials = Credentials::load(dir)?;
+    process::prepare(&settings.cpus)?;
+    let files = raise_open_file_limit();
+    let spare_files = files.saturating_sub(RESERVED_FILES).max(files / 2);
+    let seats = settings.limits.connections.min(usize::try_from(spare_files).unwrap_or(usize::MAX));
+    let cpus = std::thread::available_parallelism()?.get();
+    let front_threads = cpus.div_ceil(4).min(4);
+    let front = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(front_threads)
+        .thread_name("front")
+        .enable_all()
+        .build()?;
+    let _entered = front.enter();
+    let signals = StopSignals::listen()?;
+    let node = open_node(dir, &settings)?;
+
+    let socket_threads = match settings.limits.socket_threads {
+        0 => (cpus / 3).clamp(1, 8),
+        chosen => chosen.min(devices::MAX_THREADS),
+    };
+    let (core, core_poll) = Mailbox::new()?;
+    let (devices, device_polls): (Vec<_>, Vec<_>) =
+        (0..socket_threads).map(|_| Mailbox::new()).collect::<Result<_, _>>()?;
+    let faults = settings.faults.as_deref().map(Faults::load).transpose()?.unwrap_or_default();
+    let shared = Arc::new(Shared {
+        settings,
+        started: Instant::now(),
+        core,
+        devices,
+        seats: Arc::new(Semaphore::new(seats)),
+        stopping: AtomicBool::new(false),
+        faults: watch::Sender::new(faults),
+        counters: Counters::default(),
+    });
+    for (index, poll) in device_polls.into_iter().enumerate() {
+        let shared = shared.clone();
+        process::spawn("devices", move || devices::serve(&shared, index, poll))?;
+    }
+    let workers = workers::Workers::start(&shared, cpus.clamp(2, 8))?;
+    let dialler = front::start(&shared, &credentials)?;
+    process::watch_for_stop(&shared, signals)?;
+    let Settings { node: me, listen, .. } = &shared.settings;
+    tracing::info!("node {} listens on {listen}, with room for {seats} devices", me.name);
+
+    let result = Driver::new(shared.clone(), node, core_poll, workers, dialler).run();
+    drop(_entered);
+    front.shutdown_background();
+    result
+}
+
+fn open_node(dir: &Path, settings: &Settings) -> Result<Node> {
+    let invitation_key =
+        settings.cluster.invitations.then(|| InvitationKey::load(dir)).transpose()?;
+    let data = &settings.data;
+    let unusable = || format!("can't use the data in {}", data.display());
+    std::fs::create_dir_all(data).with_context(unusable)?;
+    let share = |parts| settings.limits.memory_share(parts);
+    let (mut tuning, mut load) = (settings.tuning.clone(), settings.load);
+    tuning.flush_after_bytes = tuning.flush_after_bytes.min(share(32) as u64);
+    load.open_bytes = load.open_bytes.min(share(8));
+    load.ring_bytes = load.ring_bytes.min(share(32));
+    let config = Config {
+        me: settings.node.clone(),
+        founders: settings.seeds.clone(),
+        shards: settings.cluster.shards,
+        replicas: settings.cluster.replicas,
+        seed: rand::random(),
+        tuning,
+    };
+    let disk = Disk::open(data).with_context(unusable)?;
+    let shard =
+        lanternpost_store::Config { cache_bytes: share(4) / usize::from(settings.cluster.shards) };
+    let host = Host::open(config, shard, disk, 0).with_context(unusable)?;
+    let config = lanternpost_node::Config {
+        me: settings.node.id,
+        invitation_key: invitation_key.map(|key| Secret::from_bytes(key.0)),
+        limits: load,
+    };
+    Ok(Node::new(config, host))
 }

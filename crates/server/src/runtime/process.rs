@@ -1,9 +1,14 @@
 //! What a node asks of the operating system.
 
-use std::io;
+use std::io::{self, IsTerminal};
+use std::sync::Arc;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{Signal, SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+use super::{Input, Shared, devices};
+use crate::faults::Faults;
 
 /// If this variable is set, the node stops when its standard input ends, so that it doesn't outlive
 /// the program that started it, and reads its faults again at each line.
@@ -32,4 +37,66 @@ impl StopSignals {
             _ = terminate.recv() => {}
         }
     }
+}
+
+/// Sets up logging, the CPUs that later threads inherit, and what a panic does.
+pub(super) fn prepare(cpus: &[usize]) -> anyhow::Result<()> {
+    let filter = EnvFilter::try_from_env("LANTERNPOST_LOG")
+        .unwrap_or_else(|_| "warn,lanternpost=info".into());
+    let log = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_target(false)
+        .log_internal_errors(false);
+    // The program that embeds the node may have set up its own.
+    let _ = log.with_ansi(io::stderr().is_terminal()).with_writer(io::stderr).try_init();
+
+    // A node that has lost a thread must not go on looking alive to its peers.
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::exit(101);
+    }));
+
+    #[cfg(target_os = "linux")]
+    if !cpus.is_empty() {
+        use anyhow::Context;
+        use rustix::thread::{CpuSet, sched_setaffinity};
+        let mut set = CpuSet::new();
+        cpus.iter().filter(|&&cpu| cpu < CpuSet::MAX_CPU).for_each(|&cpu| set.set(cpu));
+        sched_setaffinity(None, &set).context("`cpus` names no CPU that this process may use")?;
+    }
+    Ok(())
+}
+
+/// Starts a thread that the node can't do without.
+pub(super) fn spawn(
+    name: &'static str,
+    work: impl FnOnce() -> io::Result<()> + Send + 'static,
+) -> io::Result<()> {
+    let body = move || work().unwrap_or_else(|error| panic!("the {name} thread failed: {error}"));
+    std::thread::Builder::new().name(name.into()).spawn(body).map(drop)
+}
+
+/// Tells the core to stop at a signal, and see [`STOP_WITH_STDIN`].
+pub(super) fn watch_for_stop(shared: &Arc<Shared>, mut signals: StopSignals) -> io::Result<()> {
+    let signalled = shared.clone();
+    tokio::spawn(async move {
+        signals.next().await;
+        signalled.core.send(Input::Stop);
+    });
+    if std::env::var_os(STOP_WITH_STDIN).is_none() {
+        return Ok(());
+    }
+    let shared = shared.clone();
+    spawn("stdin", move || {
+        for _ in io::stdin().lines().map_while(Result::ok) {
+            if let Some(path) = &shared.settings.faults {
+                shared.faults.send_replace(Faults::load(path).map_err(io::Error::other)?);
+                shared.core.send(Input::Faults);
+                shared.devices.iter().for_each(|thread| thread.send(devices::Input::Faults));
+            }
+        }
+        shared.core.send(Input::Stop);
+        Ok(())
+    })
 }

@@ -1,0 +1,40 @@
+//! `lanternpost-node`: the commands for servers, without those for devices.
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+use lanternpost_server::{Allocator, ClusterArgs, DevArgs, NodeArgs};
+
+#[global_allocator]
+static ALLOCATOR: Allocator = Allocator;
+
+/// Lanternpost's storage node, and the commands that operate a cluster
+#[derive(Parser)]
+#[command(version)]
+struct Args {
+    /// Print one JSON object a line
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    Node(NodeArgs),
+    Dev(DevArgs),
+    Cluster(ClusterArgs),
+}
+
+fn main() -> ExitCode {
+    let Args { json, command } = Args::parse();
+    let result = match command {
+        Command::Node(args) => args.run(json),
+        Command::Dev(args) => args.run(json),
+        Command::Cluster(args) => args.run(json),
+    };
+    result.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}

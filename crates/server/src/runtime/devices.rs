@@ -1,0 +1,359 @@
+//! A thread that serves devices' sockets: frames in, checked calls to the core, and frames out.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use lanternpost_node::{ConnId, Gate, Parsed};
+use lanternpost_wire::{Denial, FromNode, Notice, encode};
+use mio::{Events, Poll, Token};
+use slab::Slab;
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::mailbox::MAIL;
+use super::stream::{Scratch, Stream};
+use super::websocket::{self, BINARY, CLOSE, Decoder, Message, PONG};
+use super::{Shared, driver};
+
+/// A [`ConnId`] holds a serial number, then 6 bits of thread and 24 of slot.
+pub(super) const MAX_THREADS: usize = 1 << 6;
+const SLOT_BITS: u32 = 24;
+/// What one connection may read before the others have their turn.
+const TURN_BYTES: usize = 16 * 1024;
+/// How many calls are checked together, and so how long frames for devices may wait for checks.
+const BATCH_CALLS: usize = 128;
+/// Reading pauses while the core has this much waiting.
+const CORE_BACKLOG_BYTES: usize = 4 << 20;
+/// A connection that has bytes waiting and takes none for this long is dropped.
+const STALL: Duration = Duration::from_secs(60);
+const SWEEP_EVERY: Duration = Duration::from_secs(10);
+/// WebSocket's code for a normal closure.
+const NORMAL_CLOSURE: &[u8] = &1000u16.to_be_bytes();
+
+/// The thread that serves a connection.
+pub(super) fn thread_of(conn: ConnId) -> usize {
+    (conn >> SLOT_BITS) as usize % MAX_THREADS
+}
+
+fn slot_of(conn: ConnId) -> usize {
+    conn as usize % (1 << SLOT_BITS)
+}
+
+pub(super) enum Input {
+    Adopt(Box<Device>),
+    Send(ConnId, Bytes),
+    Close(ConnId),
+    Faults,
+}
+
+pub(super) struct Device {
+    id: ConnId,
+    stream: Stream,
+    decoder: Decoder,
+    gate: Gate,
+    /// Whether it is in the thread's queue to be read, and in that to be written.
+    to_read: bool,
+    to_write: bool,
+    /// The core has forgotten it. It lasts until its frames are sent.
+    closed: bool,
+    /// Its part of the thread's `held_bytes`.
+    held_bytes: usize,
+    /// Since when it has had bytes waiting and taken none.
+    stalled: Option<Instant>,
+    _seat: OwnedSemaphorePermit,
+}
+
+impl Device {
+    pub fn new(stream: Stream, gate: Gate, seat: OwnedSemaphorePermit) -> Box<Self> {
+        Box::new(Self {
+            id: 0,
+            stream,
+            decoder: Decoder::default(),
+            gate,
+            to_read: false,
+            to_write: false,
+            closed: false,
+            held_bytes: 0,
+            stalled: None,
+            _seat: seat,
+        })
+    }
+
+    /// Parses every whole frame that has arrived. Returns whether the device has said goodbye.
+    fn parse(&mut self, batch: &mut Batch) -> Result<bool, Denial> {
+        let mut at = 0;
+        while let Some((message, length)) = self.decoder.next(&mut self.stream.inbound[at..])? {
+            at += length;
+            match message {
+                Message::Binary(frame) => {
+                    if let Some(call) = self.gate.parse(&frame)? {
+                        batch.bytes += frame.len() + size_of::<Parsed>();
+                        batch.conns.push(self.id);
+                        batch.calls.push(call);
+                    }
+                }
+                Message::Ping(payload) => {
+                    let payload = Bytes::copy_from_slice(payload);
+                    self.stream.push(PONG, payload);
+                }
+                Message::Close => return Ok(true),
+                Message::Nothing => {}
+            }
+        }
+        self.stream.consume(at);
+        Ok(false)
+    }
+}
+
+/// Calls whose signatures have yet to be checked.
+#[derive(Default)]
+struct Batch {
+    conns: Vec<ConnId>,
+    calls: Vec<Parsed>,
+    bytes: usize,
+}
+
+struct Thread<'a> {
+    shared: &'a Shared,
+    index: usize,
+    poll: Poll,
+    devices: Slab<Box<Device>>,
+    serial: u64,
+    to_read: VecDeque<usize>,
+    to_write: Vec<usize>,
+    batch: Batch,
+    /// Connections that ended. The core hears of them after their last calls.
+    ended: Vec<ConnId>,
+    to_core: Vec<driver::Input>,
+    /// Unfinished frames in and unsent frames out, over all connections.
+    held_bytes: usize,
+    scratch: Scratch,
+}
+
+pub(super) fn serve(shared: &Shared, index: usize, poll: Poll) -> io::Result<()> {
+    let mut thread = Thread {
+        shared,
+        index,
+        poll,
+        devices: Slab::new(),
+        serial: 0,
+        to_read: VecDeque::new(),
+        to_write: Vec::new(),
+        batch: Batch::default(),
+        ended: Vec::new(),
+        to_core: Vec::new(),
+        held_bytes: 0,
+        scratch: Scratch::new(TURN_BYTES),
+    };
+    let (mut events, mut mail) = (Events::with_capacity(1024), Vec::new());
+    let mut cut_off = shared.faults.borrow().no_devices;
+    let mut swept = Instant::now();
+    loop {
+        let core_is_behind = shared.counters.core_backlog_bytes.load(Relaxed) > CORE_BACKLOG_BYTES;
+        let timeout = match (cut_off || thread.to_read.is_empty(), core_is_behind) {
+            (true, _) => SWEEP_EVERY,
+            (false, true) => Duration::from_millis(1),
+            (false, false) => Duration::ZERO,
+        };
+        shared.devices[index].wait(&mut thread.poll, &mut events, timeout, &mut mail)?;
+        for event in events.iter().filter(|event| event.token() != MAIL) {
+            if let Some(device) = thread.devices.get_mut(event.token().0) {
+                device.stream.note(event);
+                thread.schedule(event.token().0);
+            }
+        }
+        for input in mail.drain(..) {
+            match input {
+                Input::Adopt(device) => thread.adopt(device),
+                Input::Send(conn, frame) => thread.send(conn, frame),
+                Input::Close(conn) => thread.close(conn),
+                Input::Faults => cut_off = shared.faults.borrow().no_devices,
+            }
+        }
+        if !cut_off {
+            if !core_is_behind {
+                thread.read();
+            }
+            thread.hand_over();
+            thread.write();
+        }
+        if swept.elapsed() >= SWEEP_EVERY {
+            swept = Instant::now();
+            thread.drop_all(|device| device.stalled.is_some_and(|since| swept - since > STALL));
+        }
+        thread.keep_within_budget();
+        thread.hand_over();
+    }
+}
+
+impl Thread<'_> {
+    fn adopt(&mut self, mut device: Box<Device>) {
+        let slot = self.devices.vacant_key();
+        if device.stream.register(self.poll.registry(), Token(slot)).is_ok() {
+            self.serial += 1;
+            device.id =
+                (self.serial * MAX_THREADS as u64 + self.index as u64) << SLOT_BITS | slot as u64;
+            self.to_core.push(driver::Input::Connected(device.id));
+            self.devices.insert(device);
+            self.schedule(slot);
+        }
+    }
+
+    /// Queues a connection for whatever it now has to do, and counts what it holds.
+    fn schedule(&mut self, slot: usize) {
+        let device = &mut self.devices[slot];
+        if device.stream.is_readable() && !std::mem::replace(&mut device.to_read, true) {
+            self.to_read.push_back(slot);
+        }
+        if device.stream.unsent_bytes() > 0 && !std::mem::replace(&mut device.to_write, true) {
+            self.to_write.push(slot);
+        }
+        self.count(slot);
+    }
+
+    fn count(&mut self, slot: usize) {
+        let device = &mut self.devices[slot];
+        let held = device.stream.unsent_bytes()
+            + device.stream.inbound.len()
+            + device.decoder.held_bytes();
+        self.held_bytes = self.held_bytes + held - std::mem::replace(&mut device.held_bytes, held);
+    }
+
+    fn open(&mut self, conn: ConnId) -> Option<&mut Device> {
+        self.devices
+            .get_mut(slot_of(conn))
+            .map(Box::as_mut)
+            .filter(|device| device.id == conn && !device.closed)
+    }
+
+    fn send(&mut self, conn: ConnId, frame: Bytes) {
+        if let Some(device) = self.open(conn) {
+            device.stream.push(BINARY, frame);
+            self.schedule(slot_of(conn));
+        }
+    }
+
+    fn close(&mut self, conn: ConnId) {
+        if let Some(device) = self.open(conn) {
+            device.closed = true;
+            device.stream.inbound = Vec::new();
+            device.stream.push(CLOSE, Bytes::from_static(NORMAL_CLOSURE));
+            self.schedule(slot_of(conn));
+        }
+    }
+
+    fn remove(&mut self, slot: usize) {
+        let device = self.devices.remove(slot);
+        self.held_bytes -= device.held_bytes;
+        if !device.closed {
+            self.ended.push(device.id);
+        }
+    }
+
+    /// Gives readable connections a turn each, until there is a batch of calls.
+    fn read(&mut self) {
+        for _ in 0..self.to_read.len() {
+            let Some(slot) = self.to_read.pop_front() else { break };
+            let Some(device) = self.devices.get_mut(slot).filter(|device| device.to_read) else {
+                continue;
+            };
+            device.to_read = false;
+            let (conn, read) = (device.id, device.stream.read(&mut self.scratch));
+            let parsed = if device.closed {
+                device.stream.inbound = Vec::new();
+                Ok(false)
+            } else {
+                device.parse(&mut self.batch)
+            };
+            if read.is_err() {
+                self.remove(slot);
+                continue;
+            }
+            if let Err(denial) = &parsed {
+                self.shared.counters.malformed.fetch_add(1, Relaxed);
+                self.send(conn, encode(&FromNode::Notice(Notice::Closing(denial.clone().into()))));
+            }
+            if parsed != Ok(false) {
+                self.close(conn);
+                self.ended.push(conn);
+            }
+            self.schedule(slot);
+            if self.batch.calls.len() >= BATCH_CALLS {
+                break;
+            }
+        }
+    }
+
+    /// Checks the batch's signatures, and tells the core all that has happened.
+    fn hand_over(&mut self) {
+        if !self.batch.calls.is_empty() {
+            let Batch { conns, mut calls, bytes } = std::mem::take(&mut self.batch);
+            let alone = self.devices.get_mut(slot_of(conns[0])).filter(|_| calls.len() == 1);
+            let checked = match alone {
+                Some(device) => calls.drain(..).map(|call| device.gate.verify(call)).collect(),
+                None => Gate::verify_batch(calls, &mut rand::rng()),
+            };
+            self.shared.counters.core_backlog_bytes.fetch_add(bytes, Relaxed);
+            self.to_core.push(driver::Input::Calls { conns, calls: checked, bytes });
+        }
+        self.to_core.extend(self.ended.drain(..).map(driver::Input::Disconnected));
+        self.shared.core.send_all(&mut self.to_core);
+    }
+
+    fn write(&mut self) {
+        let mut slots = std::mem::take(&mut self.to_write);
+        for slot in slots.drain(..) {
+            let Some(device) = self.devices.get_mut(slot).filter(|device| device.to_write) else {
+                continue;
+            };
+            device.to_write = false;
+            let flushed = device.stream.flush(&mut self.scratch, websocket::header);
+            let unsent = device.stream.unsent_bytes();
+            device.stalled = match flushed {
+                _ if unsent == 0 => None,
+                Ok(false) if device.stalled.is_some() => device.stalled,
+                _ => Some(Instant::now()),
+            };
+            let overflows = unsent > self.shared.settings.limits.device_queue_bytes;
+            if overflows {
+                self.shared.counters.dropped.fetch_add(1, Relaxed);
+            }
+            if overflows || flushed.is_err() || (device.closed && unsent == 0) {
+                self.remove(slot);
+            } else {
+                self.count(slot);
+            }
+        }
+        self.to_write = slots;
+    }
+
+    /// Past its share of memory, drops the connections that hold the most until a quarter is free.
+    fn keep_within_budget(&mut self) {
+        let budget = self.shared.settings.limits.socket_bytes() / self.shared.devices.len();
+        if self.held_bytes <= budget {
+            return;
+        }
+        let mut sizes: Vec<usize> =
+            self.devices.iter().map(|(_, device)| device.held_bytes).collect();
+        sizes.sort_unstable();
+        let mut kept = 0;
+        let too_large = sizes.into_iter().find(|size| {
+            kept += size;
+            kept > budget / 4 * 3
+        });
+        self.drop_all(|device| too_large.is_some_and(|size| device.held_bytes >= size));
+    }
+
+    fn drop_all(&mut self, doomed: impl Fn(&Device) -> bool) {
+        let slots: Vec<usize> = self
+            .devices
+            .iter()
+            .filter(|(_, device)| doomed(device))
+            .map(|(slot, _)| slot)
+            .collect();
+        self.shared.counters.dropped.fetch_add(slots.len() as u64, Relaxed);
+        slots.into_iter().for_each(|slot| self.remove(slot));
+    }
+}

@@ -1,0 +1,200 @@
+//! The core thread: it feeds the node all that has arrived, advances it once, and carries out the result.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Result, bail};
+use lanternpost_node::{Checked, ConnId, Node, Output, ReadDone, Time};
+use lanternpost_replica::{Admin, AdminError, Done, NodeId, Token};
+use mio::{Events, Poll};
+use tokio::sync::oneshot;
+
+use super::front::Dialler;
+use super::links::Links;
+use super::mailbox::MAIL;
+use super::stream::Stream;
+use super::workers::Workers;
+use super::{Shared, devices};
+use crate::faults::Faults;
+
+const TEND_EVERY: Duration = Duration::from_millis(50);
+/// How long a stopping node waits for others to take over what it leads, and for devices to leave.
+const HAND_OVER: Duration = Duration::from_secs(3);
+/// How long it then goes on forwarding, for peers that have yet to hear who took over.
+const LINGER: Duration = Duration::from_millis(100);
+
+pub(super) enum Input {
+    Connected(ConnId),
+    Calls { conns: Vec<ConnId>, calls: Vec<Checked>, bytes: usize },
+    Disconnected(ConnId),
+    Link(NodeId, Box<Stream>),
+    DialEnded(NodeId),
+    JobDone(Done),
+    ReadDone(ReadDone),
+    Visit(Box<dyn FnOnce(&mut Node) + Send>),
+    Change(Admin, oneshot::Sender<Result<(), AdminError>>),
+    Faults,
+    Stop,
+}
+
+pub(super) struct Driver {
+    shared: Arc<Shared>,
+    node: Node,
+    poll: Poll,
+    workers: Workers,
+    links: Links,
+    /// For each devices' thread, what it is to be sent after this round.
+    to_devices: Vec<Vec<devices::Input>>,
+    changes: BTreeMap<Token, oneshot::Sender<Result<(), AdminError>>>,
+    faults: Faults,
+    stop_at: Option<Instant>,
+}
+
+impl Driver {
+    pub fn new(
+        shared: Arc<Shared>,
+        node: Node,
+        poll: Poll,
+        workers: Workers,
+        dialler: Dialler,
+    ) -> Self {
+        let settings = &shared.settings;
+        Self {
+            links: Links::new(settings.node.id, dialler, settings.limits.link_bytes()),
+            to_devices: shared.devices.iter().map(|_| Vec::new()).collect(),
+            changes: BTreeMap::new(),
+            faults: Faults::default(),
+            stop_at: None,
+            shared,
+            node,
+            poll,
+            workers,
+        }
+    }
+
+    pub fn run(mut self) -> Result<()> {
+        let (mut events, mut mail) = (Events::with_capacity(256), Vec::new());
+        self.take(Input::Faults);
+        self.links.refresh(&mut self.node);
+        let mut tend_at = Instant::now();
+        let mut timeout = Duration::ZERO;
+        loop {
+            self.shared.core.wait(&mut self.poll, &mut events, timeout, &mut mail)?;
+            let now = Instant::now();
+            events
+                .iter()
+                .filter(|event| event.token() != MAIL)
+                .for_each(|event| self.links.note(event));
+            mail.drain(..).for_each(|input| self.take(input));
+            self.links.read(&mut self.node, now);
+            if now >= tend_at {
+                tend_at = now + TEND_EVERY;
+                self.links.tend(&mut self.node, now);
+                if self.has_stopped(now) {
+                    tracing::info!("stopped");
+                    return Ok(());
+                }
+            }
+            self.node.advance(self.time(now));
+            let again = self.carry_out()? || self.links.has_unread();
+            let done = Instant::now();
+            self.shared.counters.core_rounds.record(done - now);
+            let due_ms = self.node.wake_at_ms().saturating_sub(self.steady_ms(done));
+            timeout =
+                if again { Duration::ZERO } else { Duration::from_millis(due_ms).min(TEND_EVERY) };
+        }
+    }
+
+    fn steady_ms(&self, now: Instant) -> u64 {
+        (now - self.shared.started).as_millis() as u64 + self.faults.timer_offset_ms
+    }
+
+    fn time(&self, now: Instant) -> Time {
+        let unix_ms =
+            SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+        Time {
+            steady_ms: self.steady_ms(now),
+            unix_ms: unix_ms.saturating_add_signed(self.faults.wall_offset_ms),
+        }
+    }
+
+    fn take(&mut self, input: Input) {
+        match input {
+            Input::Connected(conn) => self.node.connected(conn),
+            Input::Calls { conns, calls, bytes } => {
+                conns.into_iter().zip(calls).for_each(|(conn, call)| self.node.call(conn, call));
+                self.shared.counters.core_backlog_bytes.fetch_sub(bytes, Relaxed);
+            }
+            Input::Disconnected(conn) => self.node.disconnected(conn),
+            Input::Link(peer, stream) => {
+                self.links.adopt(&mut self.node, self.poll.registry(), peer, *stream)
+            }
+            Input::DialEnded(peer) => self.links.dial_later(peer),
+            Input::JobDone(done) => self.node.job_done(done),
+            Input::ReadDone(done) => self.node.read_done(done),
+            Input::Visit(visit) => visit(&mut self.node),
+            Input::Change(change, answer) => {
+                tracing::info!("an operator asks: {change:?}");
+                self.changes.insert(self.node.host_mut().admin(change), answer);
+            }
+            Input::Faults => {
+                self.faults = self.shared.faults.borrow().clone();
+                self.links.deaf_to.clone_from(&self.faults.deaf_to);
+            }
+            Input::Stop => {
+                if !self.shared.stopping.swap(true, Relaxed) {
+                    tracing::info!("handing over, to stop");
+                    self.stop_at = Some(Instant::now() + HAND_OVER);
+                    self.node.step_aside();
+                }
+            }
+        }
+    }
+
+    /// Returns whether that gave the node more to do.
+    fn carry_out(&mut self) -> Result<bool> {
+        let mut map_changed = false;
+        while let Some(output) = self.node.next_output() {
+            match output {
+                Output::ToDevice { conn, frame } => {
+                    self.to_devices[devices::thread_of(conn)]
+                        .push(devices::Input::Send(conn, frame));
+                }
+                Output::Close(conn) => {
+                    self.to_devices[devices::thread_of(conn)].push(devices::Input::Close(conn))
+                }
+                Output::ToPeer { to, channel, frame } => self.links.send(to, channel, frame),
+                Output::Job(job) => self.workers.run(job),
+                Output::Read(job) => self.workers.read(job),
+                Output::MapChanged => map_changed = true,
+                Output::AdminDone { token, result } => {
+                    // The operator may have hung up.
+                    self.changes.remove(&token).map(|answer| answer.send(result));
+                }
+                Output::Fatal(error) => {
+                    bail!("stopping, since {error} ({})", self.shared.settings.data.display())
+                }
+            }
+        }
+        self.shared
+            .devices
+            .iter()
+            .zip(&mut self.to_devices)
+            .for_each(|(thread, batch)| thread.send_all(batch));
+        if map_changed {
+            self.links.refresh(&mut self.node);
+        }
+        Ok(self.links.flush(&mut self.node))
+    }
+
+    fn has_stopped(&mut self, now: Instant) -> bool {
+        let Some(stop_at) = &mut self.stop_at else { return false };
+        let stats = self.node.stats();
+        if self.node.host().leading() == 0 && stats.open_calls == 0 && stats.connections == 0 {
+            *stop_at = (now + LINGER).min(*stop_at);
+        }
+        now >= *stop_at
+    }
+}

@@ -1,0 +1,77 @@
+//! A queue into a thread that also waits on sockets.
+
+use std::io;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use mio::{Events, Poll, Token, Waker};
+
+/// The token of the event that says only that there is mail.
+pub(super) const MAIL: Token = Token(usize::MAX);
+
+/// Senders make a system call only if the owner is asleep, so a busy thread costs them none.
+pub(super) struct Mailbox<T> {
+    state: Mutex<State<T>>,
+    waker: Waker,
+}
+
+struct State<T> {
+    items: Vec<T>,
+    asleep: bool,
+}
+
+impl<T> Mailbox<T> {
+    /// A mailbox, and the poll on which its owner waits.
+    pub fn new() -> io::Result<(Self, Poll)> {
+        let poll = Poll::new()?;
+        let state = Mutex::new(State { items: Vec::new(), asleep: false });
+        Ok((Self { state, waker: Waker::new(poll.registry(), MAIL)? }, poll))
+    }
+
+    fn state(&self) -> MutexGuard<'_, State<T>> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn send(&self, item: T) {
+        self.deliver(|items| items.push(item));
+    }
+
+    /// Sends and empties a batch.
+    pub fn send_all(&self, batch: &mut Vec<T>) {
+        if !batch.is_empty() {
+            self.deliver(|items| items.append(batch));
+        }
+    }
+
+    fn deliver(&self, add: impl FnOnce(&mut Vec<T>)) {
+        let mut state = self.state();
+        add(&mut state.items);
+        let asleep = std::mem::take(&mut state.asleep);
+        drop(state);
+        if asleep {
+            self.waker.wake().expect("a waker's descriptor stays writable");
+        }
+    }
+
+    /// Waits for mail, a socket or the timeout, then swaps the mail into `mail`, which is empty.
+    pub fn wait(
+        &self,
+        poll: &mut Poll,
+        events: &mut Events,
+        timeout: Duration,
+        mail: &mut Vec<T>,
+    ) -> io::Result<()> {
+        let mut state = self.state();
+        state.asleep = state.items.is_empty() && !timeout.is_zero();
+        let timeout = if state.asleep { timeout } else { Duration::ZERO };
+        drop(state);
+        match poll.poll(events, Some(timeout)) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            other => other?,
+        }
+        let mut state = self.state();
+        state.asleep = false;
+        std::mem::swap(&mut state.items, mail);
+        Ok(())
+    }
+}
