@@ -21,6 +21,8 @@ use crate::{
 
 /// The gap between rounds of housekeeping.
 const SWEEP_MS: u64 = 100;
+/// A connection that is not signed in is closed after one to two such spells without a call.
+const GUEST_IDLE_MS: u64 = 300_000;
 
 /// One storage node.
 ///
@@ -44,6 +46,7 @@ pub struct Node {
     feed: Feed,
     follower: Follower,
     sweep_at_ms: u64,
+    guests_checked_ms: u64,
     lost_track: bool,
     isolated: bool,
     stopping: bool,
@@ -76,6 +79,7 @@ impl Node {
             feed: Feed::default(),
             follower: Follower::default(),
             sweep_at_ms: 0,
+            guests_checked_ms: 0,
             lost_track: false,
             isolated: true,
             stopping: false,
@@ -85,7 +89,8 @@ impl Node {
 
     /// A device has connected.
     pub fn connected(&mut self, conn: ConnId) {
-        self.sessions.by_conn.insert(conn, Session::default());
+        let session = Session { last_call_ms: self.now.steady_ms, ..Session::default() };
+        self.sessions.by_conn.insert(conn, session);
         if self.stopping {
             self.notify(conn, Notice::GoAway);
         }
@@ -327,9 +332,22 @@ impl Node {
         self.follower.align_all(&self.host, &mut self.links);
         self.outbox.retry_failed();
         self.send_resyncs();
+        self.close_idle_guests();
         let isolated = self.is_isolated();
         if !std::mem::replace(&mut self.isolated, isolated) && isolated {
             self.send_all_away();
+        }
+    }
+
+    fn close_idle_guests(&mut self) {
+        if self.now.steady_ms < self.guests_checked_ms + GUEST_IDLE_MS {
+            return;
+        }
+        let since_ms = std::mem::replace(&mut self.guests_checked_ms, self.now.steady_ms);
+        let idle = |session: &Session| session.user.is_none() && session.last_call_ms < since_ms;
+        for conn in self.sessions.matching(idle) {
+            self.outputs.push_back(Output::Close(conn));
+            self.disconnected(conn);
         }
     }
 

@@ -21,6 +21,7 @@ pub(crate) struct Session {
     pub waiting: VecDeque<Checked>,
     pub open_calls: usize,
     pub guest_rate: Bucket,
+    pub last_call_ms: u64,
 }
 
 /// The key that a connection has proved.

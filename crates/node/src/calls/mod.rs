@@ -84,6 +84,7 @@ impl Node {
         let Some(session) = self.sessions.by_conn.get_mut(&conn) else { return };
         self.stats.calls += 1;
         session.open_calls += 1;
+        session.last_call_ms = self.now.steady_ms;
         if let Err(why) = self.within_limits(conn, &call) {
             return self.answer(Caller { conn, id: call.id }, Err(unavailable(why)));
         }

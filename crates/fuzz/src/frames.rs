@@ -1,0 +1,64 @@
+//! Frames in both directions, and the cluster file.
+
+use lanternpost_node::Gate;
+use lanternpost_wire::{
+    Answer, Call, ChatId, ClusterFile, End, Facts, Filter, FromNode, Notice, Read, Request, SignUp,
+    Stored, decode, encode,
+};
+
+use crate::{entries, facts};
+
+/// What parses must mean the same once written again, and the gate must agree that it parses.
+pub fn check(input: &[u8]) -> bool {
+    let call = decode::<Call>(input);
+    assert_eq!(Gate::new([0; 32]).check(input).is_ok(), call.is_ok());
+    if let Ok(call) = &call {
+        assert_eq!(decode::<Call>(&encode(call)).as_ref(), Ok(call));
+    }
+    let from_node = decode::<FromNode>(input);
+    if let Ok(frame) = &from_node {
+        assert_eq!(decode::<FromNode>(&encode(frame)).as_ref(), Ok(frame));
+    }
+    let file = ClusterFile::parse(&String::from_utf8_lossy(input));
+    call.is_ok() || from_node.is_ok() || file.is_ok()
+}
+
+/// One frame of each kind that has parts.
+pub fn seeds() -> Vec<Vec<u8>> {
+    let chat = ChatId([1; 16]);
+    let first = facts::FIXTURE.history[0].clone();
+    let appends = entries::script();
+    let stored = appends.iter().map(|append| Stored {
+        seq: 1,
+        prev_seq: 0,
+        at_ms: 1,
+        entry: append.entry.clone(),
+        hints: Vec::new(),
+        seal: append.seals.first().map(|(_, seal)| seal.clone()),
+    });
+    let page = Facts { facts: vec![first.fact.clone()], next: 1, more: false, current: true };
+    let down = stored
+        .map(|stored| FromNode::Notice(Notice::Entry(stored)))
+        .chain([FromNode::Answer { id: 1, result: Ok(Answer::Facts(page)) }]);
+    let up = appends.iter().cloned().map(Request::Append).chain([
+        Request::FindName("ada".into()),
+        Request::Submit(vec![(first.fact.clone(), first.secrets.clone())]),
+        Request::SignUp(Box::new(SignUp {
+            fact: first.fact,
+            secrets: first.secrets,
+            invitation: None,
+        })),
+        Request::Read(Read {
+            chat,
+            after: 0,
+            until: 9,
+            from: End::Oldest,
+            filter: Filter::All,
+            limit: 9,
+        }),
+    ]);
+    let frames =
+        up.map(|request| encode(&Call { id: 1, request })).chain(down.map(|frame| encode(&frame)));
+    let file = br#"{"version":1,"ca":"","nodes":[{"id":1,"addr":"127.0.0.1:1"}]}"#;
+    frames.map(Vec::from).chain([file.to_vec()]).collect()
+}

@@ -1,0 +1,37 @@
+//! Fuzz targets. Each takes any bytes as far into the real code as they will go, and panics if a
+//! rule breaks. They sign what they are given, so that signatures don't hide the code behind them.
+//!
+//! ```sh
+//! cargo run -p lanternpost-fuzz --example seed -- crates/fuzz/corpus
+//! cargo fuzz run --fuzz-dir crates/fuzz --features libfuzzer --sanitizer none entries
+//! ```
+//!
+//! An input that found a bug goes in `findings/TARGET/`, where the tests replay it.
+
+pub mod entries;
+pub mod facts;
+pub mod frames;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+/// A target, for tools that run them all.
+pub struct Target {
+    /// Its name.
+    pub name: &'static str,
+    /// Panics on a broken rule. Says whether the product accepted the input.
+    pub check: fn(&[u8]) -> bool,
+    /// Inputs that the product accepts.
+    pub seeds: fn() -> Vec<Vec<u8>>,
+}
+
+/// Every target.
+pub const TARGETS: [Target; 3] = [
+    Target { name: "frames", check: frames::check, seeds: frames::seeds },
+    Target { name: "facts", check: facts::check, seeds: facts::seeds },
+    Target { name: "entries", check: entries::check, seeds: entries::seeds },
+];
+
+fn rng() -> ChaCha8Rng {
+    ChaCha8Rng::seed_from_u64(1)
+}
