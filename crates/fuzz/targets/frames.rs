@@ -1,4 +1,6 @@
 //! Runs [`lanternpost_fuzz::frames`] under libFuzzer.
 #![no_main]
 
-libfuzzer_sys::fuzz_target!(|input: &[u8]| _ = lanternpost_fuzz::frames::check(input));
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    lanternpost_fuzz::frames::check(input);
+});
