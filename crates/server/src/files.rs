@@ -68,7 +68,7 @@ pub(crate) fn copy_dir(from: &Path, to: &Path) -> Result<()> {
 }
 
 /// The blocks in use under a folder. Files that vanish meanwhile count as empty.
-pub(crate) fn bytes_under(dir: &Path) -> u64 {
+pub fn bytes_under(dir: &Path) -> u64 {
     WalkDir::new(dir)
         .into_iter()
         .flatten()

@@ -16,8 +16,9 @@ mod token;
 
 pub use commands::{ClusterArgs, DevArgs, NodeArgs};
 pub use control::Report;
+pub use files::bytes_under;
 pub use lanternpost_replica::Tuning;
-pub use local::{LocalCluster, LocalNode, LocalOptions, Usage};
+pub use local::{LocalCluster, LocalNode, LocalOptions, Usage, measure};
 pub use mimalloc::MiMalloc as Allocator;
 pub use operator::{ClusterStatus, NodeStatus, Operator, Plan, Site};
 pub use runtime::raise_open_file_limit;

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use self::process::Process;
 pub use self::process::Usage;
-pub(crate) use self::process::measure;
+pub use self::process::measure;
 use crate::operator::{ClusterStatus, Operator, Plan, Site};
 use crate::settings::{Limits, Settings};
 use crate::token::Token;

@@ -124,7 +124,7 @@ impl Drop for Process {
 }
 
 /// Reads a live process's usage from `/proc`.
-pub(crate) fn measure(pid: u32) -> Option<Usage> {
+pub fn measure(pid: u32) -> Option<Usage> {
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     // User and system time are the 12th and 13th fields after the name, which may hold spaces.
     let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);

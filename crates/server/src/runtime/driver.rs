@@ -93,7 +93,10 @@ impl Driver {
                 tend_at = now + TEND_EVERY;
                 self.links.tend(&mut self.node, now);
                 if self.has_stopped(now) {
-                    tracing::info!("stopped");
+                    match self.node.host().leading() {
+                        0 => tracing::info!("stopped, having handed over all it led"),
+                        left => tracing::info!("stopped, with no one to take over {left} shards"),
+                    }
                     return Ok(());
                 }
             }
