@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 pub use admit::{Admitted, Audience, MAX_HEADS};
 pub use query::{DeviceInfo, DeviceState};
@@ -29,6 +30,10 @@ const MAX_WAITING: usize = 4096;
 /// journals, so it never reaches an output.
 pub(crate) type Position = u32;
 
+// These lists are nearly always short, and allocating them would dominate the time to load.
+type Positions = SmallVec<[Position; 4]>;
+type Seats = SmallVec<[Seat; 2]>;
+
 /// An account's state as a function of the facts seen so far.
 #[derive(Clone, Debug)]
 pub struct Journal {
@@ -36,7 +41,7 @@ pub struct Journal {
     records: Vec<Record>,
     positions: HashMap<FactId, Position>,
     /// The grants of every key that ever joined.
-    grants: HashMap<DeviceId, Vec<Seat>>,
+    grants: HashMap<DeviceId, Seats>,
     summary: Summary,
     /// By a parent that is missing, then by id.
     waiting: BTreeMap<(FactId, FactId), Fact>,
@@ -61,7 +66,7 @@ struct Summary {
 struct Record {
     id: FactId,
     depth: u32,
-    parents: Vec<Position>,
+    parents: Positions,
     author: Seat,
     /// `None` for a rotation.
     effect: Option<Box<Effect>>,
@@ -195,7 +200,7 @@ impl Journal {
         &self.record(at).parents
     }
 
-    pub(crate) fn positions_of(&self, ids: &[FactId]) -> Result<Vec<Position>, Invalid> {
+    pub(crate) fn positions_of(&self, ids: &[FactId]) -> Result<Positions, Invalid> {
         ids.iter().map(|id| self.position(*id).ok_or(Invalid::MissingParent)).collect()
     }
 

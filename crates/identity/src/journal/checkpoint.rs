@@ -34,6 +34,10 @@ impl Journal {
         let checkpoint =
             postcard::from_bytes::<Checkpoint>(&bytes).ok().filter(|c| c.format == FORMAT);
         let Checkpoint { segments, summary, tail, .. } = checkpoint.ok_or(Corrupt)?;
+        // The count is bounded, so that a damaged one fails below and not for want of memory.
+        let expected = (segments as usize).min(1 << 14) * SEGMENT_RECORDS + tail.len() + 1;
+        journal.records.reserve(expected);
+        journal.positions.reserve(expected);
         for number in 0..segments {
             let segment: Vec<Record> =
                 Table::Segment.get(kv, account, &number.to_be_bytes()).ok_or(Corrupt)?;

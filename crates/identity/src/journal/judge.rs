@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::view::{Effect, Role, Seat, View};
-use super::{Journal, Position, Record};
+use super::{Journal, Positions, Record, Seats};
 use crate::{Change, DeviceId, Fact, FactId, Invalid, MAX_MEMBERS, Proposal};
 
 impl Journal {
@@ -39,7 +39,7 @@ impl Journal {
     pub fn would_void(&self, removal: &Proposal) -> Vec<DeviceId> {
         let Ok(parents) = self.positions_of(&removal.parents) else { return Vec::new() };
         let (past, targets) = (self.view_of(&parents), removal.change.removed());
-        let revokes: Vec<_> = targets.iter().filter_map(|id| self.seat_in(&past, *id)).collect();
+        let revokes: Seats = targets.iter().filter_map(|id| self.seat_in(&past, *id)).collect();
         let Some(&author) = revokes.first() else { return Vec::new() };
         let effect = Effect { after: past.tips.clone(), revokes, ..Effect::default() };
         let mut trial = self.clone();
@@ -96,7 +96,7 @@ impl Journal {
     fn judge_change(
         &self,
         id: FactId,
-        parents: Vec<Position>,
+        parents: Positions,
         change: &Change,
         signers: &[DeviceId],
     ) -> Result<Record, Invalid> {
@@ -128,7 +128,7 @@ impl Journal {
     fn next_record(
         &self,
         id: FactId,
-        parents: Vec<Position>,
+        parents: Positions,
         author: Seat,
         past: Arc<View>,
         effect: Option<Effect>,
@@ -140,8 +140,8 @@ impl Journal {
     }
 
     /// The seats of `signers`, who must all be holders. The recovery key signs alone.
-    fn seats(&self, view: &View, signers: &[DeviceId]) -> Result<Vec<Seat>, Invalid> {
-        let seats: Option<Vec<_>> = signers.iter().map(|id| self.seat_in(view, *id)).collect();
+    fn seats(&self, view: &View, signers: &[DeviceId]) -> Result<Seats, Invalid> {
+        let seats: Option<Seats> = signers.iter().map(|id| self.seat_in(view, *id)).collect();
         let seats = seats.ok_or(Invalid::NotAHolder)?;
         if seats.len() > 1 && seats.iter().any(|seat| seat.role == Role::Recovery) {
             return Err(Invalid::Malformed);
@@ -150,8 +150,8 @@ impl Journal {
     }
 
     /// The seats of those of `signers` who are still holders, of whom there must be one.
-    pub(super) fn seats_today(&self, signers: &[DeviceId]) -> Result<Vec<Seat>, Invalid> {
-        let seats: Vec<_> =
+    pub(super) fn seats_today(&self, signers: &[DeviceId]) -> Result<Seats, Invalid> {
+        let seats: Seats =
             signers.iter().filter_map(|id| self.seat_in(&self.summary.today, *id)).collect();
         if seats.is_empty() { Err(Invalid::NotAHolder) } else { Ok(seats) }
     }
@@ -187,7 +187,7 @@ impl Journal {
     }
 
     /// The seats of the devices that `change` removes, which must all be members.
-    fn check_targets(&self, view: &View, change: &Change) -> Result<Vec<Seat>, Invalid> {
+    fn check_targets(&self, view: &View, change: &Change) -> Result<Seats, Invalid> {
         let member =
             |id: &DeviceId| self.seat_in(view, *id).filter(|seat| seat.role == Role::Device);
         change.removed().iter().map(|id| member(id).ok_or(Invalid::NotAMember)).collect()

@@ -204,7 +204,7 @@ impl Journal {
                 *first = std::cmp::min_by_key(*first, at, |at| self.rank(*at));
             }
         }
-        let describe = |(&id, seats): (&DeviceId, &Vec<super::Seat>)| {
+        let describe = |(&id, seats): (&DeviceId, &super::Seats)| {
             let held = self.seat_in(&self.summary.today, id);
             let seat =
                 held.or_else(|| seats.iter().copied().max_by_key(|seat| self.rank(seat.grant)))?;

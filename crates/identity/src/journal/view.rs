@@ -11,7 +11,7 @@ use std::sync::Arc;
 use lanternpost_crypto::Hash;
 use serde::{Deserialize, Serialize};
 
-use super::{Journal, Position};
+use super::{Journal, Position, Positions, Seats};
 use crate::sabotage::{Rule, broken};
 use crate::{DeviceId, Enrolment, Policy};
 
@@ -46,14 +46,14 @@ impl From<&Enrolment> for Grant {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Effect {
     /// The latest facts with effects in its past.
-    pub after: Vec<Position>,
-    pub signers: Vec<Seat>,
+    pub after: Positions,
+    pub signers: Seats,
     /// The threshold that it had on its own past.
     pub need: u8,
     pub device: Option<Grant>,
     pub recovery: Option<Grant>,
     pub policy: Option<Policy>,
-    pub revokes: Vec<Seat>,
+    pub revokes: Seats,
 }
 
 impl Effect {
@@ -68,7 +68,7 @@ impl Effect {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct View {
     /// The latest facts with effects, ascending. They determine all the rest.
-    pub tips: Vec<Position>,
+    pub tips: Positions,
     /// In ascending order of key.
     pub holders: Vec<Seat>,
     pub policy: Policy,
@@ -104,7 +104,7 @@ impl Journal {
             }
         }
         let Some(cut) = frontier.pop_last() else { return Arc::default() };
-        let tips = Vec::from_iter(tips);
+        let tips = Positions::from_iter(tips);
         if let Some(whole) = views().find(|view| view.tips == tips) {
             return whole.clone();
         }
@@ -118,7 +118,7 @@ impl Journal {
         let holders = stays.map(|seat| (*seat, self.grant(*seat))).chain(effect.grants(self.end()));
         let revocations = past.revocations + u32::from(!effect.revokes.is_empty());
         assemble(
-            vec![self.end()],
+            smallvec::smallvec![self.end()],
             holders.collect(),
             effect.policy.unwrap_or(past.policy),
             revocations,
@@ -126,7 +126,7 @@ impl Journal {
     }
 
     /// Reduces `window` (parents first), all of which descends from the facts behind `base`.
-    fn replay(&self, base: &View, window: &[Position], tips: Vec<Position>) -> View {
+    fn replay(&self, base: &View, window: &[Position], tips: Positions) -> View {
         let mut revoking: Vec<_> =
             window.iter().copied().filter(|at| !self.effect(*at).revokes.is_empty()).collect();
         if broken(Rule::J3)
@@ -232,7 +232,7 @@ impl Replay<'_> {
 }
 
 fn assemble(
-    tips: Vec<Position>,
+    tips: Positions,
     mut holders: Vec<(Seat, &Grant)>,
     policy: Policy,
     revocations: u32,
