@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use lanternpost_replica::{Admin, NodeId, NodeInfo};
+use lanternpost_replica::{Admin, NodeId, NodeInfo, NodeState};
 use lanternpost_wire::{CLUSTER_FILE_VERSION, ClusterFile, NodeAddress};
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use serde::{Deserialize, Serialize};
@@ -284,14 +284,16 @@ impl Operator {
     ) -> Result<()> {
         let status = self.status()?;
         let nodes = names.iter().map(|name| status.node(name)).collect::<Result<Vec<_>>>()?;
-        for node in nodes.iter().filter(|node| node.is_in_cluster()) {
-            self.change(&status, Admin::Remove(node.info.id))?;
-        }
         let ids: Vec<NodeId> = nodes.iter().map(|node| node.info.id).collect();
+        let joined = || nodes.iter().filter(|node| node.is_in_cluster()).map(|node| node.info.id);
+        // A removed node's certificate stops counting, so it must hold nothing by then.
+        joined().try_for_each(|id| self.change(&status, Admin::Drain(id)))?;
         self.wait(timeout, |status| {
             progress(status);
             status.unsettled(&ids)
         })?;
+        let status = self.status()?;
+        joined().try_for_each(|id| self.change(&status, Admin::Remove(id)))?;
         let mut roster = self.roster()?;
         roster.removed.extend(ids);
         self.save(&roster)
@@ -330,8 +332,11 @@ impl Operator {
 
     fn change(&self, status: &ClusterStatus, change: Admin) -> Result<()> {
         let via = status.nodes.iter().filter_map(|node| Some((node, node.report.as_ref()?)));
-        let (node, _) =
-            via.min_by_key(|(_, report)| report.unready.len()).context("no node answers")?;
+        let (node, _) = via
+            .min_by_key(|(node, report)| {
+                (report.unready.len(), node.state != Some(NodeState::Active))
+            })
+            .context("no node answers")?;
         self.ask(&node.info.addr, &Order::Change(change), ORDER_TIMEOUT).map(drop)
     }
 

@@ -175,11 +175,8 @@ impl ClusterStatus {
         for node in &self.nodes {
             let name = &node.info.name;
             if leaving.contains(&node.info.id) {
-                if node.is_in_cluster() || node.replicas > 0 {
-                    return Some(format!(
-                        "{name} has not left, and holds {} replicas",
-                        node.replicas
-                    ));
+                if node.replicas > 0 {
+                    return Some(format!("{name} still holds {} replicas", node.replicas));
                 }
             } else if node.report.is_some() && node.state.is_none() {
                 return Some(format!("{name} has not joined"));

@@ -28,6 +28,8 @@ const SILENCE: Duration = Duration::from_secs(5);
 const REDIAL: Duration = Duration::from_millis(100);
 /// The other node dials too, in case it is unknown to the first, but late, so that they seldom cross.
 const LATE_REDIAL: Duration = Duration::from_secs(2);
+/// How long a removed node keeps its links, to finish its devices' calls.
+const FAREWELL: Duration = Duration::from_secs(10);
 
 struct Link {
     stream: Stream,
@@ -45,8 +47,8 @@ pub(super) struct Links {
     me: NodeId,
     links: BTreeMap<NodeId, Link>,
     wanted: BTreeMap<NodeId, Wanted>,
-    /// Nodes that have left for good, whose certificates no longer count.
-    banned: BTreeSet<NodeId>,
+    /// Nodes that have left for good, whose certificates no longer count, and since when.
+    banned: BTreeMap<NodeId, Instant>,
     pub deaf_to: BTreeSet<NodeId>,
     max_unsent_bytes: usize,
     dialler: Dialler,
@@ -59,7 +61,7 @@ impl Links {
             me,
             links: BTreeMap::new(),
             wanted: BTreeMap::new(),
-            banned: BTreeSet::new(),
+            banned: BTreeMap::new(),
             deaf_to: BTreeSet::new(),
             max_unsent_bytes,
             dialler,
@@ -78,9 +80,10 @@ impl Links {
             self.wanted.insert(id, Wanted { addr, dial_at });
         }
         let members = node.host().map().into_iter().flat_map(|map| &map.nodes);
-        let removed =
-            members.filter(|(_, member)| member.state == NodeState::Removed).map(|(&id, _)| id);
-        self.banned = removed.filter(|id| !self.wanted.contains_key(id)).collect();
+        for (&id, _) in members.filter(|(_, member)| member.state == NodeState::Removed) {
+            self.banned.entry(id).or_insert_with(Instant::now);
+            self.wanted.remove(&id);
+        }
     }
 
     /// Takes on a new connection, in place of any older one: the peer has given that up.
@@ -91,7 +94,8 @@ impl Links {
         peer: NodeId,
         mut stream: Stream,
     ) {
-        if self.banned.contains(&peer) || stream.register(registry, Token(peer.into())).is_err() {
+        if self.banned.contains_key(&peer) || stream.register(registry, Token(peer.into())).is_err()
+        {
             return;
         }
         self.drop_link(node, peer, "it was replaced");
@@ -175,9 +179,11 @@ impl Links {
     /// Closes links that have gone silent or whose node has left, and dials where a link is missing.
     pub fn tend(&mut self, node: &mut Node, now: Instant) {
         let ended: Vec<(NodeId, &str)> = (self.links.iter())
-            .filter_map(|(peer, link)| match self.banned.contains(peer) {
-                true => Some((*peer, "it has left the cluster")),
-                false => (now - link.heard > SILENCE).then_some((*peer, "it went silent")),
+            .filter_map(|(peer, link)| {
+                match self.banned.get(peer).is_some_and(|&since| now - since > FAREWELL) {
+                    true => Some((*peer, "it has left the cluster")),
+                    false => (now - link.heard > SILENCE).then_some((*peer, "it went silent")),
+                }
             })
             .collect();
         ended.into_iter().for_each(|(peer, why)| self.drop_link(node, peer, why));

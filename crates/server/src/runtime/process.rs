@@ -39,7 +39,7 @@ impl StopSignals {
     }
 }
 
-/// Sets up logging, the CPUs that later threads inherit, and what a panic does.
+/// Sets up logging, and the CPUs that later threads inherit.
 pub(super) fn prepare(cpus: &[usize]) -> anyhow::Result<()> {
     let filter = EnvFilter::try_from_env("LANTERNPOST_LOG")
         .unwrap_or_else(|_| "warn,lanternpost=info".into());
@@ -49,13 +49,6 @@ pub(super) fn prepare(cpus: &[usize]) -> anyhow::Result<()> {
         .log_internal_errors(false);
     // The program that embeds the node may have set up its own.
     let _ = log.with_ansi(io::stderr().is_terminal()).with_writer(io::stderr).try_init();
-
-    // A node that has lost a thread must not go on looking alive to its peers.
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
-        std::process::exit(101);
-    }));
 
     #[cfg(target_os = "linux")]
     if !cpus.is_empty() {
@@ -68,12 +61,19 @@ pub(super) fn prepare(cpus: &[usize]) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Starts a thread that the node can't do without.
+/// Starts a thread whose failure ends the process, which would otherwise look alive to its peers.
 pub(super) fn spawn(
     name: &'static str,
     work: impl FnOnce() -> io::Result<()> + Send + 'static,
 ) -> io::Result<()> {
-    let body = move || work().unwrap_or_else(|error| panic!("the {name} thread failed: {error}"));
+    let body = move || {
+        match std::panic::catch_unwind(std::panic::AssertUnwindSafe(work)) {
+            Ok(Ok(())) => return,
+            Ok(Err(error)) => tracing::error!("the {name} thread failed: {error}"),
+            Err(_) => tracing::error!("the {name} thread panicked"),
+        }
+        std::process::exit(1);
+    };
     std::thread::Builder::new().name(name.into()).spawn(body).map(drop)
 }
 
