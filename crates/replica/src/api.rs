@@ -122,7 +122,8 @@ pub enum Event<O> {
         /// Who leads it now, if anyone within reach does.
         leader: Option<NodeId>,
     },
-    /// The local replica was created, replaced by a copy or dropped, with no `Applied` for the jump.
+    /// The local replica was created, replaced by a copy or dropped, with no `Applied` for the jump;
+    /// or it began or ceased to answer [`Host::read`](crate::Host::read).
     Reset {
         /// The shard.
         shard: ShardId,

@@ -29,6 +29,8 @@ pub struct Tuning {
     pub heartbeat_ms: u64,
     /// How long a peer may stay quiet before its shards fail over.
     pub silence_ms: u64,
+    /// The least time between two writes to the log. Under load, more commands then share an fsync.
+    pub write_gap_ms: u64,
     /// How long a proposal or barrier may stay open before it fails.
     pub request_timeout_ms: u64,
     /// How long a node may stay out of reach before its replicas are rebuilt on others.
@@ -52,6 +54,7 @@ impl Default for Tuning {
         Self {
             heartbeat_ms: 50,
             silence_ms: 300,
+            write_gap_ms: 1,
             request_timeout_ms: 3_000,
             replace_after_ms: 300_000,
             flush_every_ms: 5_000,

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
 
-use crate::disk::{Keys, Records, Slot, StateStore};
+use crate::disk::{Keys, Piece, Records, Slot, StateStore, View};
 use crate::{DiskError, MemoryDisk};
 
 /// A shard's ordered keys and write-once history.
@@ -129,12 +129,44 @@ impl Kv {
         self.history.0.lost.load(Ordering::Acquire)
     }
 
+    pub(crate) fn mark_lost(&self) {
+        self.history.0.lost.store(true, Ordering::Release);
+    }
+
     /// Freezes the recent writes for a flush. They stay readable until [`Kv::release`].
     pub(crate) fn seal(&mut self) -> (Arc<Keys>, Arc<Records>) {
         self.sealed = Arc::new(std::mem::take(&mut self.fresh));
         let mut tail = self.history.0.tail();
         tail.sealed = Arc::new(std::mem::take(&mut tail.fresh));
         (self.sealed.clone(), tail.sealed.clone())
+    }
+
+    /// Everything, flushed or not, as it is now.
+    pub(crate) fn view(&self) -> View {
+        if self.is_lost() {
+            return Box::new(std::iter::once(Err(DiskError::Damaged(
+                "an earlier read failed".into(),
+            ))));
+        }
+        let shared = &self.history.0;
+        let mut keys = Keys::clone(&self.sealed);
+        keys.append(&mut self.fresh.clone());
+        let (mut fresh, sealed) = {
+            let tail = shared.tail();
+            (tail.fresh.clone(), tail.sealed.clone())
+        };
+        fresh.append(&mut Records::clone(&sealed));
+        let live =
+            keys.iter().filter_map(|(key, value)| Some(Piece::Key(key.clone(), value.clone()?)));
+        let records = fresh.into_iter().map(|((log, pos), record)| Piece::Record(log, pos, record));
+        let recent: Vec<_> = live.chain(records).map(Ok).collect();
+        // A flush under way may or may not have put the sealed writes in the store.
+        let flushed = shared.store.view(shared.slot).filter(move |piece| match piece {
+            Ok(Piece::Key(key, _)) => !keys.contains_key(key),
+            Ok(Piece::Record(log, pos, _)) => !sealed.contains_key(&(*log, *pos)),
+            Err(_) => true,
+        });
+        Box::new(flushed.chain(recent))
     }
 
     /// Forgets the sealed writes, which the store now has.
@@ -146,7 +178,7 @@ impl Kv {
 
 impl Drop for Kv {
     fn drop(&mut self) {
-        self.history.0.lost.store(true, Ordering::Release);
+        self.mark_lost();
     }
 }
 

@@ -5,15 +5,23 @@
 //! the shards hold is up to a [`Machine`].
 
 mod api;
+mod backup;
 mod config;
+mod context;
 mod disk;
+mod frame;
+mod group;
 mod host;
 mod job;
 mod kv;
+mod links;
 mod map;
+mod placement;
 mod status;
+mod stored;
 
 pub use api::{Event, Fate, Liveness, Machine, NodeId, Refusal, ShardId, Token};
+pub use backup::{Chunks, Export};
 pub use config::{Config, Tuning};
 pub use disk::{Disk, DiskError, MemoryDisk};
 pub use host::Host;

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
+use crate::stored::MAP_GROUP;
+use crate::{NodeId, ShardId, placement};
 
 /// How to reach a node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +55,72 @@ pub struct ClusterMap {
     pub nodes: BTreeMap<NodeId, Member>,
     /// For each shard, the nodes that should hold it, with the one that should lead it first.
     pub placement: Vec<Vec<NodeId>>,
+    /// The nodes that should hold the map group itself.
+    pub keepers: Vec<NodeId>,
+}
+
+impl ClusterMap {
+    /// The first map. It depends on nothing but the arguments, and not on the founders' order.
+    pub(crate) fn found(founders: &[NodeInfo], shards: u16, replicas: u8, era: u64) -> Self {
+        let member =
+            |info: &NodeInfo| (info.id, Member { info: info.clone(), state: NodeState::Active });
+        let nodes = founders.iter().map(member).collect();
+        let placement = vec![Vec::new(); shards.into()];
+        Self { version: 0, era, replicas, nodes, placement, keepers: Vec::new() }.rebalanced()
+    }
+
+    pub(crate) fn homes(&self, shard: ShardId) -> &[NodeId] {
+        if shard == MAP_GROUP {
+            &self.keepers
+        } else {
+            self.placement.get(usize::from(shard)).map_or(&[], Vec::as_slice)
+        }
+    }
+
+    /// The next map, or `None` if this one already records the request.
+    pub(crate) fn after(&self, request: &Admin) -> Result<Option<Self>, AdminError> {
+        let (id, state) = match request {
+            Admin::Join(info) => {
+                let state =
+                    self.nodes.get(&info.id).map_or(NodeState::Active, |member| member.state);
+                return self.with(Member { info: info.clone(), state });
+            }
+            Admin::Drain(id) => (id, NodeState::Draining),
+            Admin::Resume(id) => (id, NodeState::Active),
+            Admin::Remove(id) => (id, NodeState::Removed),
+        };
+        self.with(Member { state, ..self.nodes.get(id).ok_or(AdminError::NoSuchNode)?.clone() })
+    }
+
+    /// The next map, with this member in it, or `None` if it is already there.
+    pub(crate) fn with(&self, member: Member) -> Result<Option<Self>, AdminError> {
+        let before = self.nodes.get(&member.info.id);
+        if before == Some(&member) {
+            return Ok(None);
+        }
+        let active = self.nodes.values().filter(|member| member.state == NodeState::Active).count();
+        match before.map(|before| before.state) {
+            Some(NodeState::Removed) => return Err(AdminError::NoSuchNode),
+            Some(NodeState::Active)
+                if member.state != NodeState::Active && active <= self.replicas.into() =>
+            {
+                return Err(AdminError::TooFewNodes);
+            }
+            _ => {}
+        }
+        let mut next = self.clone();
+        next.nodes.insert(member.info.id, member);
+        Ok(Some(next.rebalanced()))
+    }
+
+    fn rebalanced(mut self) -> Self {
+        let active = self.nodes.values().filter(|member| member.state == NodeState::Active);
+        let zones = active.map(|member| (member.info.id, member.info.zone.as_str())).collect();
+        placement::rebalance(&mut self.placement, &zones, self.replicas.into());
+        placement::rebalance(std::slice::from_mut(&mut self.keepers), &zones, self.replicas.into());
+        self.version += 1;
+        self
+    }
 }
 
 /// A change to the list of nodes. Asking twice does no harm.
@@ -70,7 +137,7 @@ pub enum Admin {
 }
 
 /// Why an [`Admin`] request failed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum AdminError {
     /// The node never joined, or was removed.
     #[error("the cluster has no such node")]

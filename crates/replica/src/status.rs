@@ -15,6 +15,10 @@ pub struct Status {
     pub shards: Vec<ShardStatus>,
     /// How many of the cluster's shards have no leader within reach.
     pub leaderless: usize,
+    /// The nodes that should keep the map, as far as this node knows.
+    pub map_voters: Vec<NodeId>,
+    /// Whether this node has just the part in the map group that it should, among whole fellows.
+    pub map_is_whole: bool,
     /// Whether the disk is full.
     pub disk_full: bool,
     /// Why the node is not fully serving, in words for an operator. Empty when all is well.

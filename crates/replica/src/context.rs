@@ -1,0 +1,79 @@
+//! The parts of a host that all its groups share.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::AtomicI64;
+
+use rand_chacha::ChaCha8Rng;
+
+use crate::disk::LogOp;
+use crate::frame::Claim;
+use crate::links::Links;
+use crate::stored::{Charter, MAP_GROUP};
+use crate::{ClusterMap, Config, Disk, Event, Machine, NodeId, ShardId};
+
+pub(crate) struct Context<M: Machine> {
+    pub config: Config,
+    pub machines: M::Config,
+    pub disk: Disk,
+    pub rng: ChaCha8Rng,
+    /// The time that this node has been awake. Its own stalls are not blamed on its peers.
+    pub now_ms: u64,
+    pub events: VecDeque<Event<M::Output>>,
+    pub links: Links,
+    pub cluster: Option<(Charter, ClusterMap)>,
+    /// A map that the map group has just applied.
+    pub applied_map: Option<ClusterMap>,
+    /// The newest claim to each shard among the nodes that are up.
+    pub directory: BTreeMap<ShardId, (NodeId, Claim)>,
+    /// The next write to the log, and its number.
+    pub ops: Vec<LogOp>,
+    pub next_write: u64,
+    /// How much old log may still be read on this thread in this tick.
+    pub read_budget_bytes: Arc<AtomicI64>,
+    pub unflushed_bytes: u64,
+    /// Bytes that were proposed here and are not yet applied.
+    pub proposed_bytes: u64,
+    pub disk_full: bool,
+    /// This node should not lead: it is stopping, or its disk is full or stalled.
+    pub unfit: bool,
+    /// A group's claim or doubt has changed, so peers must be told.
+    pub news: bool,
+    pub elections_won: u64,
+}
+
+impl<M: Machine> Context<M> {
+    pub(crate) fn me(&self) -> NodeId {
+        self.config.me.id
+    }
+
+    pub(crate) fn map(&self) -> Option<&ClusterMap> {
+        self.cluster.as_ref().map(|(_, map)| map)
+    }
+
+    /// The nodes that should hold a group, best leader first.
+    pub(crate) fn homes(&self, shard: ShardId) -> &[NodeId] {
+        self.map().map_or(&[], |map| map.homes(shard))
+    }
+
+    pub(crate) fn is_up(&self, node: NodeId) -> bool {
+        node == self.me() || self.links.up(node).is_some()
+    }
+
+    /// The gap between two rounds of timer work.
+    pub(crate) fn tick_ms(&self) -> u64 {
+        (self.config.tuning.heartbeat_ms / 2).max(1)
+    }
+
+    /// Whether flushes have fallen so far behind that memory would grow without bound.
+    pub(crate) fn is_backed_up(&self, flushes: u64) -> bool {
+        self.unflushed_bytes > self.config.tuning.flush_after_bytes.max(1 << 20) * flushes
+    }
+
+    /// Tells the driver about a shard. The map group is not its concern.
+    pub(crate) fn report(&mut self, shard: ShardId, event: Event<M::Output>) {
+        if shard != MAP_GROUP {
+            self.events.push_back(event);
+        }
+    }
+}

@@ -1,0 +1,253 @@
+//! A disk in memory, for simulators.
+
+use std::collections::BTreeMap;
+use std::ops::{Bound, Range};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use bytes::Bytes;
+use raft::eraftpb::Entry;
+
+use super::{
+    Disk, DiskError, LogOp, LogStore, Piece, Records, Slot, Space, StateStore, StateWrite, View,
+};
+
+/// A disk in memory. Clones share it, and it outlives hosts.
+///
+/// A [`Job`](crate::Job) syncs what it writes, so the unsynced writes at a crash are the jobs that
+/// are still out. Drop one to lose it; run it and drop its result to keep it.
+#[derive(Clone, Default)]
+pub struct MemoryDisk(Arc<Mutex<Inner>>);
+
+#[derive(Default)]
+struct Inner {
+    contents: Contents,
+    last_synced: Option<Contents>,
+    fault: Option<DiskError>,
+}
+
+#[derive(Clone, Default)]
+struct Contents {
+    logs: BTreeMap<Slot, Log>,
+    states: BTreeMap<Slot, State>,
+}
+
+#[derive(Clone, Default)]
+struct Log {
+    entries: BTreeMap<u64, Entry>,
+    values: BTreeMap<u8, Vec<u8>>,
+}
+
+#[derive(Clone, Default)]
+struct State {
+    checkpoint: Option<Bytes>,
+    keys: BTreeMap<Bytes, Bytes>,
+    records: Records,
+    damaged: bool,
+}
+
+impl MemoryDisk {
+    /// An empty disk.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// The handle that a host opens.
+    pub fn disk(&self) -> Disk {
+        Disk { log: Arc::new(self.clone()), state: Arc::new(self.clone()) }
+    }
+
+    /// An independent copy, to roll back to.
+    pub fn copy(&self) -> Self {
+        let contents = self.lock().contents.clone();
+        Self(Arc::new(Mutex::new(Inner { contents, ..Inner::default() })))
+    }
+
+    /// From now on the disk only pretends to sync, so that a checker can be shown to notice.
+    pub fn ignore_syncs(&self) {
+        let mut inner = self.lock();
+        inner.last_synced = Some(inner.contents.clone());
+    }
+
+    /// Loses all that was written since [`MemoryDisk::ignore_syncs`].
+    pub fn power_loss(&self) {
+        let mut inner = self.lock();
+        if let Some(synced) = inner.last_synced.clone() {
+            inner.contents = synced;
+        }
+    }
+
+    /// Makes every write fail this way from now on, or work again.
+    pub fn set_fault(&self, fault: Option<DiskError>) {
+        self.lock().fault = fault;
+    }
+
+    /// Makes the flushed state of one replica, chosen by `pick`, fail its checksums.
+    pub fn damage(&self, pick: usize) {
+        let states = &mut self.lock().contents.states;
+        let chosen = pick % states.len().max(1);
+        states.values_mut().skip(chosen).take(1).for_each(|state| state.damaged = true);
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Inner> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Contents)) -> Result<(), DiskError> {
+        let mut inner = self.lock();
+        inner.fault.clone().map_or(Ok(()), Err)?;
+        change(&mut inner.contents);
+        Ok(())
+    }
+
+    fn state<T: Default>(
+        &self,
+        slot: Slot,
+        read: impl FnOnce(&State) -> T,
+    ) -> Result<T, DiskError> {
+        match self.lock().contents.states.get(&slot) {
+            Some(state) if state.damaged => Err(DiskError::Damaged("a simulated bit flip".into())),
+            state => Ok(state.map(read).unwrap_or_default()),
+        }
+    }
+}
+
+impl LogStore for MemoryDisk {
+    fn write(&self, ops: &[LogOp]) -> Result<(), DiskError> {
+        self.change(|Contents { logs, .. }| {
+            for op in ops {
+                match op {
+                    LogOp::Append(slot, entries) => {
+                        let log = logs.entry(*slot).or_default();
+                        log.entries.split_off(&entries[0].index);
+                        log.entries
+                            .extend(entries.iter().map(|entry| (entry.index, entry.clone())));
+                    }
+                    LogOp::Put(slot, key, value) => {
+                        drop(logs.entry(*slot).or_default().values.insert(*key, value.clone()))
+                    }
+                    LogOp::Trim(slot, index) => {
+                        logs.entry(*slot).or_default().entries.retain(|at, _| at > index)
+                    }
+                    LogOp::Remove(slot) => drop(logs.remove(slot)),
+                }
+            }
+        })
+    }
+
+    fn slots(&self) -> Vec<Slot> {
+        self.lock().contents.logs.keys().copied().collect()
+    }
+
+    fn get(&self, slot: Slot, key: u8) -> Option<Vec<u8>> {
+        self.lock().contents.logs.get(&slot)?.values.get(&key).cloned()
+    }
+
+    fn span(&self, slot: Slot) -> Option<Range<u64>> {
+        let inner = self.lock();
+        let entries = &inner.contents.logs.get(&slot)?.entries;
+        Some(*entries.first_key_value()?.0..entries.last_key_value()?.0 + 1)
+    }
+
+    fn entries(
+        &self,
+        slot: Slot,
+        indexes: Range<u64>,
+        max_bytes: usize,
+    ) -> Result<Vec<Entry>, DiskError> {
+        let inner = self.lock();
+        let log =
+            inner.contents.logs.get(&slot).filter(|log| log.entries.contains_key(&indexes.start));
+        let log = log.ok_or_else(|| DiskError::Damaged("a log entry is missing".into()))?;
+        let mut entries = log.entries.range(indexes).map(|(_, entry)| entry.clone()).collect();
+        raft::util::limit_size(&mut entries, Some(max_bytes as u64));
+        Ok(entries)
+    }
+
+    fn purge(&self) -> Result<(), DiskError> {
+        Ok(())
+    }
+
+    fn space(&self) -> Result<Space, DiskError> {
+        let inner = self.lock();
+        let entries = inner.contents.logs.values().flat_map(|log| log.entries.values());
+        Ok(Space {
+            free_bytes: if inner.fault == Some(DiskError::Full) { 0 } else { u64::MAX },
+            log_bytes: entries.map(|entry| entry.data.len() as u64).sum(),
+        })
+    }
+}
+
+impl StateStore for MemoryDisk {
+    fn write(&self, writes: &[StateWrite]) -> Result<(), DiskError> {
+        self.change(|contents| {
+            for write in writes {
+                let state = contents.states.entry(write.slot).or_default();
+                state.checkpoint = write.checkpoint.clone().or(state.checkpoint.take());
+                for (key, value) in write.keys.iter() {
+                    match value {
+                        Some(value) => state.keys.insert(key.clone(), value.clone()),
+                        None => state.keys.remove(key),
+                    };
+                }
+                state
+                    .records
+                    .extend(write.records.iter().map(|(at, record)| (*at, record.clone())));
+            }
+        })
+    }
+
+    fn slots(&self) -> Result<Vec<Slot>, DiskError> {
+        Ok(self.lock().contents.states.keys().copied().collect())
+    }
+
+    fn checkpoint(&self, slot: Slot) -> Result<Option<Bytes>, DiskError> {
+        self.state(slot, |state| state.checkpoint.clone())
+    }
+
+    fn get(&self, slot: Slot, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        self.state(slot, |state| state.keys.get(key).cloned())
+    }
+
+    fn scan(
+        &self,
+        slot: Slot,
+        from: Bound<&[u8]>,
+        visit: &mut dyn FnMut(Bytes, Bytes) -> bool,
+    ) -> Result<(), DiskError> {
+        self.state(slot, |state| {
+            state
+                .keys
+                .range::<[u8], _>((from, Bound::Unbounded))
+                .all(|(key, value)| visit(key.clone(), value.clone()));
+        })
+    }
+
+    fn records(
+        &self,
+        slot: Slot,
+        log: u64,
+        positions: Range<u64>,
+        visit: &mut dyn FnMut(u64, Bytes) -> bool,
+    ) -> Result<(), DiskError> {
+        self.state(slot, |state| {
+            let keys = (log, positions.start)..(log, positions.end);
+            state.records.range(keys).all(|(&(_, pos), record)| visit(pos, record.clone()));
+        })
+    }
+
+    fn view(&self, slot: Slot) -> View {
+        match self.state(slot, State::clone) {
+            Ok(State { keys, records, .. }) => {
+                let keys = keys.into_iter().map(|(key, value)| Piece::Key(key, value));
+                let records =
+                    records.into_iter().map(|((log, pos), record)| Piece::Record(log, pos, record));
+                Box::new(keys.chain(records).map(Ok))
+            }
+            Err(error) => Box::new(std::iter::once(Err(error))),
+        }
+    }
+
+    fn erase(&self, slot: Slot, _from: Bytes) -> Result<Option<Bytes>, DiskError> {
+        self.change(|contents| drop(contents.states.remove(&slot))).map(|()| None)
+    }
+}

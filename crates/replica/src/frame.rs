@@ -1,0 +1,173 @@
+//! What hosts send each other. A frame is a [`Header`] and then [`Item`]s to its end.
+
+use bytes::Bytes;
+use raft::eraftpb::{Entry, EntryType, Message, MessageType};
+use serde::{Deserialize, Serialize};
+
+use crate::stored::{Charter, Checkpoint, Mark, Members, Position, ReplicaId};
+use crate::{Admin, AdminError, ClusterMap, ShardId};
+
+pub(crate) const VERSION: u8 = 1;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Header {
+    pub version: u8,
+    pub cluster: Option<u32>,
+    pub mark: Mark,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Item {
+    Beat(Beat),
+    Raft(ShardId, RaftMessage),
+    /// The sender has no such replica.
+    Missing(ShardId, ReplicaId),
+    /// Where does your replica stand? Asked by the named run.
+    Ask(ShardId, u32),
+    Answer(ShardId, u32, Option<Standing>),
+    Cluster(Box<(Charter, ClusterMap)>),
+    Admin(u64, Admin),
+    AdminAnswer(u64, Result<(), AdminError>),
+    Chunk(Box<Chunk>),
+    /// Whether a chunk of the numbered copy is on the receiver's disk.
+    ChunkAnswer(u64, bool),
+}
+
+/// One node's heartbeat to another, for all groups at once.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Beat {
+    /// The receiver's run, if the sender hears it.
+    pub hears: Option<u32>,
+    /// What the sender saw of the receiver's run before that.
+    pub saw: Option<Sighting>,
+    pub map_version: u64,
+    /// Before founding: the backup that the disk was restored from.
+    pub restored: Option<Restored>,
+    pub disk_full: bool,
+    /// The sender should not be handed leadership.
+    pub unfit: bool,
+    pub claims: Vec<Claim>,
+    /// The shards whose replicas on the sender take no part yet, in order.
+    pub waiting: Vec<ShardId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Restored {
+    pub era: u64,
+    pub shards: u16,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Sighting {
+    pub mark: Mark,
+    /// The link closed while all was well, and the witness has been awake and in touch since.
+    pub watched_stop: bool,
+}
+
+/// A leader that hears a majority. It holds off elections.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    pub shard: ShardId,
+    pub term: u64,
+    /// It has applied all earlier terms, and is not handing over.
+    pub serving: bool,
+}
+
+/// Where a replica stands.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    pub id: ReplicaId,
+    pub term: u64,
+    pub last: Position,
+    pub members: Members,
+    pub trusted: bool,
+}
+
+/// Part of a copy of a shard.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Chunk {
+    pub shard: ShardId,
+    pub to: ReplicaId,
+    pub copy: u64,
+    pub number: u64,
+    pub pieces: Bytes,
+    /// Set on the last chunk.
+    pub checkpoint: Option<Checkpoint>,
+}
+
+/// The fields of a Raft message that this host uses.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RaftMessage {
+    kind: u8,
+    pub to: ReplicaId,
+    pub from: ReplicaId,
+    term: u64,
+    log_term: u64,
+    index: u64,
+    commit: u64,
+    commit_term: u64,
+    rejected_at: Option<u64>,
+    context: Bytes,
+    /// From a leader: every replica has the log up to here.
+    pub shared: u64,
+    /// Term, whether it changes the members, and data. Their indexes follow `index`.
+    entries: Vec<(u64, bool, Bytes)>,
+}
+
+const KINDS: [MessageType; 9] = [
+    MessageType::MsgAppend,
+    MessageType::MsgAppendResponse,
+    MessageType::MsgHeartbeat,
+    MessageType::MsgHeartbeatResponse,
+    MessageType::MsgRequestPreVote,
+    MessageType::MsgRequestPreVoteResponse,
+    MessageType::MsgRequestVote,
+    MessageType::MsgRequestVoteResponse,
+    MessageType::MsgTimeoutNow,
+];
+
+impl RaftMessage {
+    pub(crate) fn pack(message: Message, shared: u64) -> Option<Self> {
+        let entries = message.entries.into_iter();
+        Some(Self {
+            kind: KINDS.iter().position(|kind| *kind == message.msg_type)? as u8,
+            to: message.to,
+            from: message.from,
+            term: message.term,
+            log_term: message.log_term,
+            index: message.index,
+            commit: message.commit,
+            commit_term: message.commit_term,
+            rejected_at: message.reject.then_some(message.reject_hint),
+            context: message.context,
+            shared,
+            entries: entries
+                .map(|entry| (entry.term, entry.entry_type != EntryType::EntryNormal, entry.data))
+                .collect(),
+        })
+    }
+
+    pub(crate) fn unpack(self) -> Option<Message> {
+        let entries =
+            self.entries.into_iter().zip(self.index + 1..).map(|((term, members, data), index)| {
+                let entry_type =
+                    if members { EntryType::EntryConfChange } else { EntryType::EntryNormal };
+                Entry { entry_type, term, index, data, ..Entry::default() }
+            });
+        Some(Message {
+            msg_type: *KINDS.get(usize::from(self.kind))?,
+            to: self.to,
+            from: self.from,
+            term: self.term,
+            log_term: self.log_term,
+            index: self.index,
+            commit: self.commit,
+            commit_term: self.commit_term,
+            reject: self.rejected_at.is_some(),
+            reject_hint: self.rejected_at.unwrap_or(0),
+            context: self.context,
+            entries: entries.collect(),
+            ..Message::default()
+        })
+    }
+}

@@ -1,0 +1,268 @@
+//! Who leads: claims, elections, hand-overs, and the heartbeats that repair lost messages.
+
+use raft::eraftpb::{Message, MessageType};
+use raft::{ProgressState, StateRole};
+use rand::RngExt;
+
+use super::Group;
+use crate::context::Context;
+use crate::frame::Claim;
+use crate::links::Peer;
+use crate::stored::{Position, ReplicaId, node_of};
+use crate::{Machine, NodeId, Refusal};
+
+/// How long a node must have been up before leadership returns to it.
+const SETTLE_MS: u64 = 1_000;
+
+#[derive(Default)]
+pub(crate) struct Election {
+    pub claim: Option<Claim>,
+    /// Too few voters have room on their disks.
+    disks_full: bool,
+    campaign_at_ms: Option<u64>,
+    /// The term last seen, and how many terms have begun since there was a leader.
+    term: u64,
+    fruitless_terms: u32,
+    won_term: u64,
+    /// When the hand-over under way is given up, or the next one may start.
+    hand_over_ms: u64,
+    /// The last index at the last tick.
+    ticked_at: u64,
+}
+
+impl Election {
+    pub(crate) fn is_handing_over(&self, now_ms: u64) -> bool {
+        now_ms < self.hand_over_ms
+    }
+
+    /// Takes a term as given, rather than as the sign of an election under way.
+    pub(super) fn note_term(&mut self, term: u64) {
+        self.term = term;
+    }
+}
+
+impl<M: Machine> Group<M> {
+    pub(crate) fn is_serving(&self) -> bool {
+        self.is_leader()
+            && self.election.claim.is_some_and(|claim| claim.serving && claim.term == self.term())
+    }
+
+    /// Why a serving leader can't take a write now, if it can't.
+    pub(crate) fn write_refusal(&self, cx: &Context<M>) -> Option<Refusal> {
+        if cx.disk_full || self.election.disks_full {
+            return Some(Refusal::DiskFull);
+        }
+        (cx.is_backed_up(4) || cx.proposed_bytes > 32 << 20).then_some(Refusal::Busy)
+    }
+
+    /// Another member's node, if that member can be expected to answer.
+    pub(super) fn fellow<'a>(&self, cx: &'a Context<M>, id: ReplicaId) -> Option<&'a Peer> {
+        let peer = cx.links.up(node_of(id)).filter(|_| !self.missing.contains(&id))?;
+        (peer.beat.map_version > 0 && peer.beat.waiting.binary_search(&self.shard()).is_err())
+            .then_some(peer)
+    }
+
+    /// How many voters are this replica, or answer and pass `test`.
+    pub(crate) fn voters_heard(&self, cx: &Context<M>, test: impl Fn(&Peer) -> bool) -> usize {
+        let voters = self.applied.members.voters.iter();
+        voters
+            .filter(|id| **id == self.record.id || self.fellow(cx, **id).is_some_and(&test))
+            .count()
+    }
+
+    /// The node that claims to lead in this replica's term or a later one.
+    fn claimant(&self, cx: &Context<M>) -> Option<NodeId> {
+        let other = cx
+            .directory
+            .get(&self.shard())
+            .filter(|(node, claim)| *node != cx.me() && claim.term >= self.term());
+        self.election.claim.map(|_| cx.me()).or(other.map(|(node, _)| *node))
+    }
+
+    /// Brings its claim up to date, and stands for election if that is due.
+    pub(crate) fn review(&mut self, cx: &mut Context<M>) {
+        let majority = self.applied.members.majority();
+        let has_majority = self.voters_heard(cx, |_| true) >= majority;
+        let term = self.term();
+        let claim = (self.is_leader() && has_majority).then(|| Claim {
+            shard: self.shard(),
+            term,
+            serving: self.applied.at.term == term && self.raft.raft.lead_transferee.is_none(),
+        });
+        cx.news |= std::mem::replace(&mut self.election.claim, claim) != claim;
+        if self.is_leader() {
+            cx.elections_won +=
+                u64::from(std::mem::replace(&mut self.election.won_term, term) != term);
+            self.election.disks_full =
+                self.voters_heard(cx, |peer| !peer.beat.disk_full) < majority;
+            if !has_majority {
+                self.abandon(cx);
+            }
+        }
+        let term_is_new = std::mem::replace(&mut self.election.term, term) < term;
+        if self.claimant(cx).is_some() {
+            self.election.fruitless_terms = 0;
+            self.election.campaign_at_ms = None;
+        } else if self.is_leader()
+            || !has_majority
+            || !self.doubt.is_cleared()
+            || !self.raft.raft.promotable()
+        {
+            self.election.campaign_at_ms = None;
+        } else if term_is_new {
+            // Someone is standing. Votes wait for disks, so give each new term longer than the last.
+            let wait_ms =
+                (2 * cx.config.tuning.heartbeat_ms) << self.election.fruitless_terms.min(4);
+            self.election.fruitless_terms += 1;
+            self.election.campaign_at_ms =
+                Some(cx.now_ms + cx.rng.random_range(wait_ms..=2 * wait_ms));
+        } else {
+            self.campaign_if_due(cx);
+        }
+    }
+
+    fn campaign_if_due(&mut self, cx: &mut Context<M>) {
+        let turn_ms = cx.config.tuning.heartbeat_ms;
+        let due_ms = self.election.campaign_at_ms.unwrap_or_else(|| {
+            // Voters stand in the map's order, so that they don't split the vote.
+            let is_ahead = |node: &&NodeId| {
+                let mut voters = self.applied.members.voters.iter();
+                voters.any(|id| {
+                    node_of(*id) == **node
+                        && self.fellow(cx, *id).is_some_and(|peer| !peer.beat.unfit)
+                })
+            };
+            let ahead = cx
+                .homes(self.shard())
+                .iter()
+                .take_while(|node| **node != cx.me())
+                .filter(is_ahead)
+                .count();
+            cx.now_ms + turn_ms * (ahead as u64 + if cx.unfit { 3 } else { 0 })
+        });
+        self.election.campaign_at_ms = Some(due_ms);
+        if due_ms <= cx.now_ms
+            && self.is_synced()
+            && self.raft.raft.raft_log.persisted == self.last().index
+        {
+            self.election.campaign_at_ms =
+                Some(cx.now_ms + cx.rng.random_range(1..=turn_ms.max(1)));
+            self.raft.campaign().ok();
+        }
+    }
+
+    /// Whether Raft may see a message, if it is about an election.
+    pub(super) fn admits_vote(&mut self, cx: &Context<M>, message: &Message) -> bool {
+        let candidate = Position { term: message.log_term, index: message.index };
+        match message.msg_type {
+            MessageType::MsgRequestPreVote => {
+                if self.claimant(cx).is_some_and(|leader| leader != node_of(message.from)) {
+                    return false;
+                }
+                if candidate < self.last()
+                    && self.raft.raft.state == StateRole::Follower
+                    && self.election.fruitless_terms == 0
+                {
+                    // It can't win this vote, so don't wait for its turn to end.
+                    self.election.campaign_at_ms = Some(cx.now_ms);
+                }
+                self.doubt.admits(candidate)
+            }
+            MessageType::MsgRequestVote => self.doubt.admits(candidate),
+            MessageType::MsgTimeoutNow => self.doubt.is_cleared(),
+            _ => true,
+        }
+    }
+
+    /// Timer work.
+    pub(crate) fn tick(&mut self, cx: &mut Context<M>) {
+        self.expire(cx, cx.now_ms);
+        if self.raft.raft.lead_transferee.is_some() && cx.now_ms >= self.election.hand_over_ms {
+            self.raft.raft.abort_leader_transfer();
+            self.election.hand_over_ms = cx.now_ms + SETTLE_MS;
+        }
+        let last = self.last().index;
+        let was_idle = std::mem::replace(&mut self.election.ticked_at, last) == last;
+        if !self.is_leader() {
+            return;
+        }
+        // Appends carry the commit index and reveal losses, so a busy group needs no heartbeats.
+        let committed = self.raft.raft.raft_log.committed;
+        let needs_heartbeat = self.raft.raft.prs().iter().any(|(id, progress)| {
+            let stuck = progress.state != ProgressState::Replicate
+                || progress.is_paused()
+                || progress.next_idx <= last;
+            let behind = progress.matched < last || progress.committed_index < committed;
+            (stuck || was_idle && behind)
+                && self.fellow(cx, *id).is_some_and(|peer| {
+                    !peer.beat.disk_full
+                        || progress.committed_index < progress.matched.min(committed)
+                })
+        });
+        if needs_heartbeat || self.requests.awaits_heartbeats() {
+            self.raft.ping();
+        }
+    }
+
+    /// Starts passing leadership to a better node, if there is one.
+    pub(crate) fn hand_over(&mut self, cx: &mut Context<M>) -> bool {
+        let homes = cx.homes(self.shard());
+        if !self.is_serving()
+            || cx.now_ms < self.election.hand_over_ms
+            || homes.first() == Some(&cx.me()) && !cx.unfit
+        {
+            return false;
+        }
+        // An election needs a majority that can write down its votes.
+        if self.voters_heard(cx, |peer| !peer.beat.disk_full) - usize::from(cx.disk_full)
+            < self.applied.members.majority()
+        {
+            return false;
+        }
+        let rank = |node| homes.iter().position(|home| *home == node).unwrap_or(homes.len());
+        let is_better = |id: &ReplicaId| {
+            let keeps_up = self.raft.raft.prs().get(*id).is_some_and(|progress| {
+                progress.state == ProgressState::Replicate
+                    && progress.next_idx > self.applied.at.index
+                    && !progress.is_paused()
+            });
+            let Some(peer) = self.fellow(cx, *id).filter(|peer| keeps_up && !peer.beat.unfit)
+            else {
+                return false;
+            };
+            cx.unfit || rank(node_of(*id)) < rank(cx.me()) && cx.now_ms >= peer.since_ms + SETTLE_MS
+        };
+        let voters = self.applied.members.voters.iter().copied();
+        let Some(heir) = voters.filter(is_better).min_by_key(|id| rank(node_of(*id))) else {
+            return false;
+        };
+        self.submit_batch(cx);
+        self.raft.transfer_leader(heir);
+        self.election.hand_over_ms = cx.now_ms + cx.config.tuning.silence_ms;
+        self.review(cx);
+        true
+    }
+
+    /// Messages to or from a node may have been lost. If it `restarted`, so may its promises.
+    pub(crate) fn reprobe(&mut self, node: NodeId, restarted: bool) {
+        let Some(id) =
+            self.applied.members.all().find(|id| node_of(*id) == node && self.is_leader())
+        else {
+            return;
+        };
+        if restarted {
+            self.missing.remove(&id);
+            self.restart_progress(id, self.last().index);
+        } else {
+            self.raft.report_unreachable(id);
+        }
+    }
+
+    /// Forgets what a follower had, and probes its log at `index`.
+    pub(crate) fn restart_progress(&mut self, id: ReplicaId, index: u64) {
+        if let Some(progress) = self.raft.raft.mut_prs().get_mut(id) {
+            progress.become_probe();
+            (progress.matched, progress.committed_index, progress.next_idx) = (0, 0, index + 1);
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! A leader moves its group's members toward the map, one change at a time.
+
+use protobuf::Message as _;
+use raft::ProgressState;
+use raft::eraftpb::{ConfChange, ConfChangeType, Entry};
+
+use super::Group;
+use crate::Machine;
+use crate::context::Context;
+use crate::stored::{Members, ReplicaId, node_of, replica_id};
+
+impl<M: Machine> Group<M> {
+    pub(crate) fn note_missing(&mut self, id: ReplicaId) {
+        if self.applied.members.all().any(|member| member == id) {
+            self.missing.insert(id);
+        }
+    }
+
+    /// A member that can't catch up from the log.
+    pub(crate) fn needs_copy(&self) -> Option<ReplicaId> {
+        let new = self.applied.members.learners.iter().find(|id| self.missing.contains(id));
+        new.copied().or(self.raft.store().stranded.take()).filter(|_| self.is_serving())
+    }
+
+    /// A member now has the state up to `index`.
+    pub(crate) fn copied(&mut self, id: ReplicaId, index: u64) {
+        self.missing.remove(&id);
+        self.raft.store().stranded.take();
+        self.restart_progress(id, index);
+    }
+
+    /// Whether the voters are just the nodes that the map names.
+    pub(crate) fn is_in_place(&self, cx: &Context<M>) -> bool {
+        let (homes, members) = (cx.homes(self.shard()), &self.applied.members);
+        self.missing.is_empty()
+            && members.learners.is_empty()
+            && members.voters.len() == homes.len()
+            && members.voters.iter().all(|id| homes.contains(&node_of(*id)))
+    }
+
+    pub(crate) fn reconcile(&mut self, cx: &mut Context<M>) {
+        if !self.is_serving()
+            || self.is_in_place(cx)
+            || self.raft.raft.has_pending_conf()
+            || cx.disk_full
+        {
+            return;
+        }
+        if let Some((change_type, node_id)) = self.next_change(cx) {
+            tracing::debug!(
+                shard = self.shard(),
+                node = node_of(node_id),
+                ?change_type,
+                "changing members"
+            );
+            let change = ConfChange { change_type, node_id, ..ConfChange::default() };
+            self.raft.propose_conf_change(Vec::new(), change).ok();
+        }
+    }
+
+    fn next_change(&self, cx: &Context<M>) -> Option<(ConfChangeType, ReplicaId)> {
+        let (homes, members) = (cx.homes(self.shard()), &self.applied.members);
+        let is_home = |id: &ReplicaId| homes.contains(&node_of(*id));
+        // A voter that has lost its replica has lost its votes. It comes back under a new id.
+        let lost = members.voters.iter().find(|id| self.missing.contains(id));
+        if let Some(id) = lost.or(members.learners.iter().find(|id| !is_home(id))) {
+            return Some((ConfChangeType::RemoveNode, *id));
+        }
+        let keeps_up = |id: &ReplicaId| {
+            let progress = self.raft.raft.prs().get(*id).filter(|_| self.fellow(cx, *id).is_some());
+            *id == self.record.id
+                || progress.is_some_and(|progress| {
+                    progress.state == ProgressState::Replicate
+                        && progress.matched + 64 >= self.applied.at.index
+                        && progress.matched >= members.index
+                })
+        };
+        if let Some(id) = members.learners.iter().find(|id| keeps_up(id)) {
+            return Some((ConfChangeType::AddNode, *id));
+        }
+        if members.voters.len() > homes.len() {
+            // A leader that must go hands over first. A working voter stays while another is down.
+            let all_keep_up = members.voters.iter().all(keeps_up);
+            let mut extra =
+                members.voters.iter().filter(|id| !is_home(id) && **id != self.record.id);
+            if let Some(id) = extra.find(|id| all_keep_up || self.fellow(cx, **id).is_none()) {
+                return Some((ConfChangeType::RemoveNode, *id));
+            }
+        }
+        let has_room = |node| cx.links.up(node).is_some_and(|peer| !peer.beat.disk_full);
+        let node = homes
+            .iter()
+            .find(|node| has_room(**node) && !members.all().any(|id| node_of(id) == **node))?;
+        Some((ConfChangeType::AddLearnerNode, replica_id(*node, self.last().index + 1)))
+    }
+
+    pub(super) fn change_members(&mut self, entry: &Entry) {
+        let Ok(change) = ConfChange::parse_from_bytes(&entry.data) else {
+            return self.kv.mark_lost();
+        };
+        let Ok(state) = self.raft.apply_conf_change(&change) else { return };
+        self.applied.members =
+            Members { index: entry.index, voters: state.voters, learners: state.learners };
+        self.applied.members.voters.sort_unstable();
+        self.applied.members.learners.sort_unstable();
+        self.missing.remove(&change.node_id);
+        self.removed |=
+            change.change_type == ConfChangeType::RemoveNode && change.node_id == self.record.id;
+    }
+}

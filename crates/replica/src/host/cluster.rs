@@ -1,0 +1,210 @@
+//! Founding a cluster, spreading its map, and changing it.
+
+use std::collections::BTreeMap;
+
+use rand::RngExt;
+
+use super::Host;
+use crate::backup::restored_slot;
+use crate::disk::LogOp;
+use crate::frame::Item;
+use crate::stored::{
+    self, CLUSTER_KEY, Charter, Checkpoint, MAP_GROUP, Members, NODE_SLOT, ORIGIN, ReplicaRecord,
+    replica_id,
+};
+use crate::{
+    Admin, AdminError, ClusterMap, Event, Machine, Member, NodeId, NodeInfo, NodeState, ShardId,
+    Token,
+};
+
+const ADMIN_TIMEOUT_MS: u64 = 10_000;
+/// How long a node that was given up for dead must stay up before it takes shards again.
+const PROBATION_MS: u64 = 5_000;
+
+/// Operators' requests that are still open, by token, with their deadlines.
+pub(super) type Wishes = BTreeMap<u64, (Admin, u64)>;
+
+impl<M: Machine> Host<M> {
+    /// The nodes to keep links to. Links from others, such as joining nodes, are welcome too.
+    pub fn peers(&self) -> Vec<NodeInfo> {
+        let mut nodes = match self.cx.map() {
+            // A removed node may still be handing over its replicas, for as long as it stays up.
+            Some(map) => map
+                .nodes
+                .values()
+                .filter(|member| {
+                    member.state != NodeState::Removed || self.cx.is_up(member.info.id)
+                })
+                .map(|member| member.info.clone())
+                .collect(),
+            None => self.cx.config.founders.clone(),
+        };
+        nodes.retain(|node| node.id != self.cx.me());
+        nodes
+    }
+
+    /// Asks, from any node, for a change to the list of nodes. It ends in [`Event::AdminDone`].
+    pub fn admin(&mut self, request: Admin) -> Token {
+        let token = self.token();
+        self.wishes.insert(token.0, (request, self.cx.now_ms + ADMIN_TIMEOUT_MS));
+        token
+    }
+
+    pub(super) fn cluster_id(&self) -> Option<u32> {
+        self.cx.cluster.as_ref().map(|(charter, _)| charter.id)
+    }
+
+    pub(super) fn tick_cluster(&mut self) {
+        let Some(map) = self.cx.map() else { return self.try_founding() };
+        if !self.ticks.is_multiple_of(2) {
+            return;
+        }
+        let me = &self.cx.config.me;
+        let is_listed = map.nodes.get(&me.id).is_some_and(|member| member.info == *me);
+        // No token is 0, so the answer to a node's own request to join goes nowhere.
+        let join = (!is_listed).then(|| (0, (Admin::Join(me.clone()), u64::MAX)));
+        for (token, (request, deadline_ms)) in self.wishes.clone().into_iter().chain(join) {
+            match self.leader(MAP_GROUP) {
+                _ if self.cx.now_ms >= deadline_ms => {
+                    self.end_wish(token, Err(AdminError::TimedOut))
+                }
+                Some(node) if node == self.cx.me() => self.take_admin(node, token, &request),
+                Some(node) => self.cx.links.send(node, &Item::Admin(token, request)),
+                None => {}
+            }
+        }
+        self.watch_nodes();
+    }
+
+    /// The first founder founds the cluster, once all founders are there and none knows of one.
+    fn try_founding(&mut self) {
+        let config = &self.cx.config;
+        if config.founders.iter().map(|node| node.id).min() != Some(config.me.id) {
+            return;
+        }
+        let disk_of = |node: NodeId| {
+            let is_blank = |peer: &&crate::links::Peer| {
+                peer.beat.map_version == 0 && peer.beat.restored == self.restored
+            };
+            let mark = if node == config.me.id {
+                self.mark
+            } else {
+                self.cx.links.up(node).filter(is_blank)?.latest?.mark
+            };
+            Some((node, mark.disk))
+        };
+        let Some(disks) = config.founders.iter().map(|node| disk_of(node.id)).collect() else {
+            return;
+        };
+        let (shards, era) =
+            self.restored.map_or((config.shards, 0), |restored| (restored.shards, restored.era));
+        let map = ClusterMap::found(&config.founders, shards, config.replicas, era);
+        let charter = Charter { id: self.cx.rng.random(), disks, map: map.clone() };
+        self.adopt_cluster(charter, map);
+    }
+
+    pub(super) fn adopt_cluster(&mut self, charter: Charter, map: ClusterMap) {
+        if self.cx.cluster.is_some() {
+            return self.adopt_map(map);
+        }
+        if charter.disks.get(&self.cx.me()) == Some(&self.mark.disk) {
+            for shard in (0..charter.map.placement.len() as ShardId).chain([MAP_GROUP]) {
+                self.found_group(shard, charter.map.homes(shard));
+            }
+        }
+        self.cx.cluster = Some((charter, ClusterMap { version: 0, ..map.clone() }));
+        self.storage.speak_after_write = self.cx.next_write;
+        self.adopt_map(map);
+    }
+
+    fn found_group(&mut self, shard: ShardId, homes: &[NodeId]) {
+        if !homes.contains(&self.cx.me()) {
+            return;
+        }
+        let mut voters: Vec<_> = homes.iter().map(|node| replica_id(*node, ORIGIN.index)).collect();
+        voters.sort_unstable();
+        let members = Members { index: ORIGIN.index, voters, learners: Vec::new() };
+        let (slot, commands) = if self.restored.is_some() && shard != MAP_GROUP {
+            let checkpoint = self.cx.disk.state.checkpoint(restored_slot(shard)).ok().flatten();
+            // Without its restored state it stays missing, and gets a copy.
+            let Some(restored) =
+                checkpoint.and_then(|bytes| stored::decode::<Checkpoint>(&bytes).ok())
+            else {
+                return;
+            };
+            (restored_slot(shard), restored.commands)
+        } else {
+            (self.storage.new_slot(), 0)
+        };
+        let base = Checkpoint { at: ORIGIN, commands, members };
+        self.open_group(
+            slot,
+            ReplicaRecord::new(shard, replica_id(self.cx.me(), ORIGIN.index), base),
+        );
+    }
+
+    /// Only committed maps are ever passed on, so the newest is right whoever it comes from.
+    pub(super) fn adopt_map(&mut self, map: ClusterMap) {
+        let Some(cluster) =
+            self.cx.cluster.as_mut().filter(|(_, known)| known.version < map.version)
+        else {
+            return;
+        };
+        cluster.1 = map;
+        self.map_changed_ms = self.cx.now_ms;
+        self.cx.ops.push(LogOp::Put(NODE_SLOT, CLUSTER_KEY, stored::encode(cluster)));
+        self.cx.events.push_back(Event::MapChanged);
+        self.cx.news = true;
+    }
+
+    /// The map, if this node leads its group and no change to it is under way.
+    fn map_to_change(&self) -> Option<&ClusterMap> {
+        let group = self.groups.get(&MAP_GROUP)?;
+        let is_quiet = group.is_serving() && !group.has_batch() && group.last() == group.applied.at;
+        self.cx.map().filter(|_| is_quiet && self.cx.applied_map.is_none())
+    }
+
+    /// Proposes a change, or answers once there is none left to make. The asker repeats itself.
+    pub(super) fn take_admin(&mut self, from: NodeId, token: u64, request: &Admin) {
+        let result = match self.map_to_change().map(|map| map.after(request)) {
+            None => return,
+            Some(Ok(Some(next))) => return self.propose_map(&next),
+            Some(outcome) => outcome.map(|_| ()),
+        };
+        if from == self.cx.me() {
+            self.end_wish(token, result);
+        } else {
+            self.cx.links.send(from, &Item::AdminAnswer(token, result));
+        }
+    }
+
+    pub(super) fn end_wish(&mut self, token: u64, result: Result<(), AdminError>) {
+        if self.wishes.remove(&token).is_some() {
+            self.cx.events.push_back(Event::AdminDone { token: Token(token), result });
+        }
+    }
+
+    fn propose_map(&mut self, map: &ClusterMap) {
+        // If it is refused or lost, whatever asked for it will ask again.
+        self.propose(MAP_GROUP, stored::encode(map).into()).ok();
+    }
+
+    /// Gives up nodes that stay out of reach, and takes back those that return.
+    fn watch_nodes(&mut self) {
+        let Some(map) = self.map_to_change() else { return };
+        let next = map.nodes.values().find_map(|member| {
+            let id = member.info.id;
+            let since_ms =
+                self.cx.links.peers.get(&id).map_or(self.map_changed_ms, |peer| peer.since_ms);
+            let state = match (member.state, self.cx.is_up(id), self.cx.now_ms - since_ms) {
+                (NodeState::Active, false, ms) if ms >= self.cx.config.tuning.replace_after_ms => {
+                    NodeState::Dead
+                }
+                (NodeState::Dead, true, ms) if ms >= PROBATION_MS => NodeState::Active,
+                _ => return None,
+            };
+            map.with(Member { state, ..member.clone() }).ok().flatten()
+        });
+        next.iter().for_each(|map| self.propose_map(map));
+    }
+}

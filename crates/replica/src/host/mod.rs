@@ -1,0 +1,371 @@
+//! The host: its interface, and the order of one round of work.
+
+mod cluster;
+mod copies;
+mod peers;
+mod report;
+mod storage;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use self::cluster::Wishes;
+use self::copies::Copies;
+use self::storage::Storage;
+use crate::context::Context;
+use crate::disk::Slot;
+use crate::frame::{Beat, Restored};
+use crate::group::{Evidence, Group};
+use crate::stored::{self, CLUSTER_KEY, MAP_GROUP, MARK_KEY, Mark, NODE_SLOT, RESTORED_KEY};
+use crate::{
+    ClusterMap, Config, Disk, DiskError, Event, Export, Kv, Machine, NodeId, Refusal, ShardId,
+    Token,
+};
+
+/// How much old log may be read per tick for followers that are behind.
+const READ_BUDGET_BYTES: i64 = 4 << 20;
+
+/// All of one node's replicas. Times are milliseconds on any clock that never goes back.
+///
+/// After any batch of inputs, call [`Host::advance`] once and then drain [`Host::next_event`].
+pub struct Host<M: Machine> {
+    cx: Context<M>,
+    groups: BTreeMap<ShardId, Box<Group<M>>>,
+    /// Groups with something to do, with commands for the next write, and waiting for a write.
+    queue: Vec<ShardId>,
+    batching: Vec<ShardId>,
+    unsynced: BTreeSet<ShardId>,
+    /// Damaged replicas. Their data is kept until the shard is known to be safe elsewhere.
+    retired: BTreeMap<ShardId, Slot>,
+    storage: Storage,
+    copies: Copies,
+    wishes: Wishes,
+    /// The log's durable mark, and the one that the disk had at this start.
+    mark: Mark,
+    found: Mark,
+    evidence: Evidence,
+    /// When a witness first vouched for the disk.
+    vouched_ms: Option<u64>,
+    restored: Option<Restored>,
+    /// What heartbeats say to every peer.
+    beat: Beat,
+    /// The driver's time at the start, and at the last advance.
+    started_ms: u64,
+    clock_ms: u64,
+    next_tick_ms: u64,
+    map_changed_ms: u64,
+    ticks: u64,
+    last_token: u64,
+    /// Liveness or a claim has changed, so every group must look again.
+    must_review: bool,
+    must_ask: bool,
+    stepping_aside: bool,
+}
+
+impl<M: Machine> Host<M> {
+    /// Loads what the disk holds. The time that takes doesn't grow with the shards' size.
+    pub fn open(
+        config: Config,
+        machines: M::Config,
+        disk: Disk,
+        now_ms: u64,
+    ) -> Result<Self, DiskError> {
+        let mut rng = ChaCha8Rng::seed_from_u64(config.seed ^ u64::from(config.me.id) << 48);
+        let stored = |key| disk.log.get(NODE_SLOT, key);
+        let found = stored(MARK_KEY).map(|bytes| stored::decode(&bytes)).transpose()?;
+        let found = found.unwrap_or_else(|| Mark { disk: rng.random(), ..Mark::default() });
+        let cluster = stored(CLUSTER_KEY).map(|bytes| stored::decode(&bytes)).transpose()?;
+        let restored = stored(RESTORED_KEY).map(|bytes| stored::decode(&bytes)).transpose()?;
+        let mut host = Self {
+            mark: Mark { run: rng.random(), ..found },
+            cx: Context {
+                config,
+                machines,
+                disk,
+                rng,
+                now_ms: 0,
+                events: VecDeque::new(),
+                links: Default::default(),
+                cluster,
+                applied_map: None,
+                directory: BTreeMap::new(),
+                ops: Vec::new(),
+                next_write: found.writes + 1,
+                read_budget_bytes: Arc::default(),
+                unflushed_bytes: 0,
+                proposed_bytes: 0,
+                disk_full: false,
+                unfit: false,
+                news: true,
+                elections_won: 0,
+            },
+            groups: BTreeMap::new(),
+            queue: Vec::new(),
+            batching: Vec::new(),
+            unsynced: BTreeSet::new(),
+            retired: BTreeMap::new(),
+            storage: Storage::default(),
+            copies: Copies::default(),
+            wishes: Wishes::default(),
+            found,
+            evidence: Evidence::None,
+            vouched_ms: None,
+            restored,
+            beat: Beat::default(),
+            started_ms: now_ms,
+            clock_ms: now_ms,
+            next_tick_ms: 0,
+            map_changed_ms: 0,
+            ticks: 0,
+            last_token: 0,
+            must_review: true,
+            must_ask: false,
+            stepping_aside: false,
+        };
+        host.load()?;
+        Ok(host)
+    }
+
+    /// Proposes a command. Its token ends in [`Event::Applied`] or [`Event::Failed`].
+    ///
+    /// Commands proposed here to one shard are applied in that order, if at all.
+    pub fn propose(&mut self, shard: ShardId, command: Bytes) -> Result<Token, Refusal> {
+        if command.len() > self.cx.config.tuning.max_command_bytes {
+            return Err(Refusal::TooLarge);
+        }
+        let token = self.token();
+        let Some(group) = self.groups.get_mut(&shard).filter(|group| group.is_serving()) else {
+            return Err(self.why_not(shard));
+        };
+        group.write_refusal(&self.cx).map_or(Ok(()), Err)?;
+        if !group.has_batch() {
+            self.batching.push(shard);
+        }
+        group.propose(&mut self.cx, &command, token);
+        Ok(token)
+    }
+
+    /// Asks, on the leader, for a linearizable read. Its token ends in [`Event::Readable`] or
+    /// [`Event::Failed`].
+    pub fn read_barrier(&mut self, shard: ShardId) -> Result<Token, Refusal> {
+        let token = self.token();
+        match self.groups.get_mut(&shard).filter(|group| group.is_serving()) {
+            Some(group) => group.read_barrier(token),
+            None => return Err(self.why_not(shard)),
+        }
+        self.enqueue(shard);
+        Ok(token)
+    }
+
+    /// Looks at the local replica, which may be behind. `None` if there is none, or it is damaged,
+    /// or its disk may be an old one. [`Event::Reset`] says when that changes.
+    pub fn read<R>(&mut self, shard: ShardId, look: impl FnOnce(&mut M, &Kv) -> R) -> Option<R> {
+        let group = self.groups.get_mut(&shard).filter(|group| group.may_answer())?;
+        let seen = look(group.machine.as_mut()?, &group.kv);
+        (!group.kv.is_lost()).then_some(seen)
+    }
+
+    /// How many commands the local replica has applied, if [`Host::read`] would answer.
+    pub fn applied(&self, shard: ShardId) -> Option<u64> {
+        self.groups
+            .get(&shard)
+            .filter(|group| group.may_answer())
+            .map(|group| group.applied.commands)
+    }
+
+    /// Pins the local replica as it is now, for a backup, if [`Host::read`] would answer.
+    pub fn export(&mut self, shard: ShardId) -> Option<Export> {
+        let (checkpoint, view) =
+            self.groups.get_mut(&shard).filter(|group| group.may_answer())?.pin();
+        Some(Export::new(checkpoint.commands, view))
+    }
+
+    /// Who leads a shard, if that node is within reach. This is known on nodes with no replica too.
+    pub fn leader(&self, shard: ShardId) -> Option<NodeId> {
+        self.cx.directory.get(&shard).filter(|(_, claim)| claim.serving).map(|(node, _)| *node)
+    }
+
+    /// The map, once the cluster is founded and this node has heard of it.
+    pub fn map(&self) -> Option<&ClusterMap> {
+        self.cx.map()
+    }
+
+    /// Starts handing over all leadership, before a stop. It is done when [`Host::leading`] is 0.
+    pub fn step_aside(&mut self) {
+        self.stepping_aside = true;
+        self.next_tick_ms = 0;
+    }
+
+    /// How many groups this node leads, or has yet to hear a successor for.
+    pub fn leading(&self) -> usize {
+        let is_led_elsewhere = |shard| self.leader(shard).is_some_and(|node| node != self.cx.me());
+        self.groups
+            .values()
+            .filter(|group| {
+                group.is_leader()
+                    || group.election.is_handing_over(self.cx.now_ms)
+                        && !is_led_elsewhere(group.shard())
+            })
+            .count()
+    }
+
+    /// An operator's word that this disk is not an old one. If it is, saved commands may be lost.
+    pub fn trust_disk(&mut self) {
+        self.groups.values_mut().for_each(|group| group.trust(&mut self.cx));
+    }
+
+    /// The next event.
+    pub fn next_event(&mut self) -> Option<Event<M::Output>> {
+        self.cx.events.pop_front()
+    }
+
+    /// When [`Host::advance`] is due if nothing else happens. It may be due already.
+    pub fn wake_at_ms(&self) -> u64 {
+        let is_busy =
+            !self.queue.is_empty() || self.must_review || self.cx.news || self.storage.is_sealing();
+        let write_ms =
+            self.next_write_ms().filter(|_| !self.cx.ops.is_empty() || !self.batching.is_empty());
+        let due_ms = if is_busy { 0 } else { write_ms.unwrap_or(u64::MAX).min(self.next_tick_ms) };
+        self.clock_ms + due_ms.saturating_sub(self.cx.now_ms)
+    }
+
+    /// Acts on all input since the last call, and on timers.
+    pub fn advance(&mut self, now_ms: u64) {
+        let passed_ms = now_ms.saturating_sub(self.clock_ms);
+        self.clock_ms += passed_ms;
+        self.cx.now_ms += passed_ms.min(2 * self.cx.tick_ms());
+        if passed_ms >= self.cx.config.tuning.silence_ms {
+            self.cx.links.forget_stops();
+        }
+        if self.storage.has_failed() {
+            return;
+        }
+        let is_tick = self.cx.now_ms >= self.next_tick_ms;
+        if is_tick {
+            self.next_tick_ms = self.cx.now_ms + self.cx.tick_ms();
+            self.tick();
+        }
+        if is_tick || self.must_review {
+            self.review();
+        }
+        if self.next_write_ms().is_some_and(|due_ms| due_ms <= self.cx.now_ms) {
+            for shard in std::mem::take(&mut self.batching) {
+                self.with_group(shard, |group, cx| group.submit_batch(cx));
+            }
+        }
+        for shard in std::mem::take(&mut self.queue) {
+            self.advance_group(shard);
+        }
+        if let Some(map) = self.cx.applied_map.take() {
+            self.adopt_map(map);
+        }
+        if self.cx.news {
+            self.publish();
+        }
+        self.advance_copies();
+        self.start_jobs();
+        self.send_frames();
+    }
+
+    fn advance_group(&mut self, shard: ShardId) {
+        let Some(group) = self.groups.get_mut(&shard) else { return };
+        group.queued = false;
+        group.advance(&mut self.cx);
+        group.weigh_doubt(&mut self.cx, self.evidence);
+        if !group.is_synced() {
+            self.unsynced.insert(shard);
+        }
+        if group.kv.is_lost() || group.removed {
+            self.close_group(shard);
+        } else if group.has_work() {
+            self.enqueue(shard);
+        }
+    }
+
+    fn tick(&mut self) {
+        self.ticks += 1;
+        self.cx.read_budget_bytes.store(READ_BUDGET_BYTES, Ordering::Relaxed);
+        self.judge_peers();
+        if self.ticks.is_multiple_of(2) {
+            self.cx.links.beat_soon();
+        }
+        self.must_ask |= self.ticks.is_multiple_of(8);
+        self.tick_storage();
+        let unfit =
+            self.stepping_aside || self.cx.disk_full || self.storage.is_stalled(self.cx.now_ms);
+        self.cx.news |= std::mem::replace(&mut self.cx.unfit, unfit) != unfit;
+        // Each hand-over pauses its shard for a moment, so those that aren't urgent take turns.
+        let mut hand_overs = if unfit { usize::MAX } else { 2 };
+        for group in self.groups.values_mut() {
+            group.tick(&mut self.cx);
+            group.reconcile(&mut self.cx);
+            if hand_overs > 0
+                && (unfit || !self.copies.is_sending(group.shard()))
+                && group.hand_over(&mut self.cx)
+            {
+                hand_overs -= 1;
+            }
+        }
+        self.tick_cluster();
+        self.tick_copies();
+    }
+
+    /// Has every group look at liveness and the directory again.
+    fn review(&mut self) {
+        if std::mem::take(&mut self.must_review) {
+            self.rebuild_directory();
+        }
+        let must_ask = std::mem::take(&mut self.must_ask);
+        for (shard, group) in &mut self.groups {
+            if must_ask {
+                group.ask(&mut self.cx, self.mark.run);
+            }
+            group.weigh_doubt(&mut self.cx, self.evidence);
+            group.review(&mut self.cx);
+            if (group.has_work() || group.kv.is_lost())
+                && !std::mem::replace(&mut group.queued, true)
+            {
+                self.queue.push(*shard);
+            }
+        }
+    }
+
+    /// Acts on a group if there is one, and has it advanced.
+    fn with_group(&mut self, shard: ShardId, act: impl FnOnce(&mut Group<M>, &mut Context<M>)) {
+        if let Some(group) = self.groups.get_mut(&shard) {
+            act(group, &mut self.cx);
+            if !std::mem::replace(&mut group.queued, true) {
+                self.queue.push(shard);
+            }
+        }
+    }
+
+    fn enqueue(&mut self, shard: ShardId) {
+        self.with_group(shard, |_, _| {});
+    }
+
+    fn token(&mut self) -> Token {
+        self.last_token += 1;
+        Token(self.last_token)
+    }
+
+    fn why_not(&self, shard: ShardId) -> Refusal {
+        let homes = self.cx.homes(shard);
+        let reachable = homes.iter().filter(|node| self.cx.is_up(**node)).count();
+        let is_alone = self
+            .groups
+            .get(&shard)
+            .is_some_and(|group| group.is_leader() && group.election.claim.is_none());
+        match self.leader(shard).filter(|node| *node != self.cx.me()) {
+            None if shard != MAP_GROUP && (is_alone || reachable <= homes.len() / 2) => {
+                Refusal::NoMajority
+            }
+            leader => Refusal::NotLeader(leader),
+        }
+    }
+}

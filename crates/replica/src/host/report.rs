@@ -1,0 +1,91 @@
+//! The host's account of itself.
+
+use std::collections::BTreeSet;
+
+use super::Host;
+use crate::group::{Evidence, Group};
+use crate::stored::{MAP_GROUP, node_of};
+use crate::{Machine, Role, ShardId, ShardStatus, Status};
+
+impl<M: Machine> Host<M> {
+    /// Metrics and health.
+    pub fn status(&self) -> Status {
+        let shards =
+            self.cx.map().map_or(self.cx.config.shards, |map| map.placement.len() as ShardId);
+        Status {
+            node: self.cx.me(),
+            peers: self.peers().iter().map(|peer| (peer.id, self.liveness(peer.id))).collect(),
+            shards: self
+                .groups
+                .range(..MAP_GROUP)
+                .map(|(_, group)| self.shard_status(group))
+                .collect(),
+            leaderless: (0..shards).filter(|shard| self.leader(*shard).is_none()).count(),
+            map_voters: self.cx.homes(MAP_GROUP).to_vec(),
+            map_is_whole: self
+                .groups
+                .get(&MAP_GROUP)
+                .map_or(!self.cx.homes(MAP_GROUP).contains(&self.cx.me()), |group| {
+                    group.is_in_place(&self.cx)
+                }),
+            disk_full: self.cx.disk_full,
+            waiting: self.troubles(),
+            elections_won: self.cx.elections_won,
+            log_writes: self.mark.writes - self.found.writes,
+            log_bytes: self.storage.log_bytes,
+            copied_bytes: self.copies.sent_bytes,
+        }
+    }
+
+    fn shard_status(&self, group: &Group<M>) -> ShardStatus {
+        let voters = &group.applied.members.voters;
+        let role = match () {
+            () if !group.doubt.is_cleared() => Role::Waiting,
+            () if group.is_leader() => Role::Leader,
+            () if voters.contains(&group.record.id) => Role::Follower,
+            () => Role::Learner,
+        };
+        ShardStatus {
+            shard: group.shard(),
+            role,
+            term: group.term(),
+            applied: group.applied.commands,
+            voters: voters.iter().map(|id| node_of(*id)).collect(),
+            healthy_voters: group.voters_heard(&self.cx, |_| true),
+            in_place: group.is_in_place(&self.cx),
+        }
+    }
+
+    fn troubles(&self) -> Vec<String> {
+        let mut troubles = Vec::new();
+        if self.cx.cluster.is_none() {
+            troubles.push("it has not met its cluster yet; a new cluster needs all its founders up at once, with empty disks or the same backup".into());
+        }
+        let doubted = self.groups.values().filter(|group| !group.doubt.is_cleared()).count();
+        if doubted > 0 {
+            let disk = if self.evidence == Evidence::RolledBack { "is" } else { "may be" };
+            let silent: BTreeSet<_> =
+                self.groups.values().flat_map(|group| group.unanswered()).collect();
+            let until = if silent.is_empty() {
+                "they have caught up".into()
+            } else {
+                format!("nodes {silent:?} answer")
+            };
+            troubles.push(format!(
+                "its disk {disk} an old one, so {doubted} replicas don't vote until {until}"
+            ));
+        }
+        if !self.retired.is_empty() {
+            troubles
+                .push(format!("{} replicas are damaged, and wait for a copy", self.retired.len()));
+        }
+        if self.cx.disk_full {
+            troubles.push("its disk is full, so it takes no writes".into());
+        }
+        for (node, _) in self.cx.links.peers.iter().filter(|(_, peer)| peer.foreign) {
+            troubles
+                .push(format!("node {node} belongs to another cluster, or speaks another version"));
+        }
+        troubles
+    }
+}

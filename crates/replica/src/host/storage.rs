@@ -1,0 +1,329 @@
+//! The host's side of disk work: loading, log writes, flushes, and replicas' coming and going.
+
+use std::collections::VecDeque;
+use std::mem::take;
+
+use bytes::Bytes;
+
+use super::Host;
+use crate::disk::{LogOp, Slot, Space, StateWrite};
+use crate::group::Group;
+use crate::job::{Outcome, Work};
+use crate::stored::{self, MARK_KEY, Mark, NODE_SLOT, REPLICA_KEY, ReplicaRecord};
+use crate::{DiskError, Done, Event, Job, Machine, ShardId};
+
+/// How often free space is looked at, and a write to a full disk is tried again.
+const SURVEY_MS: u64 = 250;
+/// A node whose log takes longer than this over one write gives up leadership.
+const STALL_MS: u64 = 1_000;
+
+#[derive(Default)]
+pub(super) struct Storage {
+    /// Peers hear nothing before this write, which holds something that they will rely on.
+    pub speak_after_write: u64,
+    /// The write to the log that is out: its number, and when it began.
+    writing: Option<(u64, u64)>,
+    write_at_ms: u64,
+    /// The last write to the log, or the last flush, found no space.
+    log_is_stuck: bool,
+    flush_is_stuck: bool,
+    pub log_bytes: u64,
+    low_on_space: bool,
+    flush: Flush,
+    flush_at_ms: u64,
+    /// How many of the unflushed bytes the flush under way covers.
+    flushing_bytes: u64,
+    /// Work for the state lane, and whether some is out.
+    pub chores: VecDeque<Work>,
+    state_is_busy: bool,
+    survey_at_ms: u64,
+    /// Slots to erase, each once a write to the log is durable.
+    doomed: VecDeque<(u64, Slot)>,
+    last_slot: Slot,
+    failed: bool,
+}
+
+#[derive(Default)]
+enum Flush {
+    #[default]
+    Idle,
+    /// One shard is frozen per round, so that no round is long.
+    Sealing(Vec<ShardId>, Vec<StateWrite>),
+    Sealed(Vec<StateWrite>),
+    Writing,
+}
+
+impl Storage {
+    pub(super) fn is_sealing(&self) -> bool {
+        matches!(self.flush, Flush::Sealing(..))
+    }
+
+    pub(super) fn is_stalled(&self, now_ms: u64) -> bool {
+        self.writing.is_some_and(|(_, since_ms)| now_ms >= since_ms + STALL_MS)
+    }
+
+    pub(super) fn has_failed(&self) -> bool {
+        self.failed
+    }
+
+    pub(super) fn new_slot(&mut self) -> Slot {
+        self.last_slot += 1;
+        self.last_slot
+    }
+
+    /// Erases a slot that the log doesn't name.
+    pub(super) fn erase(&mut self, slot: Slot) {
+        self.chores.push_back(Work::Erase(slot, Bytes::new()));
+    }
+}
+
+impl<M: Machine> Host<M> {
+    pub(super) fn load(&mut self) -> Result<(), DiskError> {
+        let logged = self.cx.disk.log.slots();
+        let stored = self.cx.disk.state.slots()?;
+        self.storage.last_slot = logged.iter().chain(&stored).copied().max().unwrap_or(NODE_SLOT);
+        self.storage.flush_at_ms = self.cx.config.tuning.flush_every_ms;
+        for &slot in &logged {
+            if let Some(record) = self.cx.disk.log.get(slot, REPLICA_KEY) {
+                self.open_group(slot, stored::decode(&record)?);
+            }
+        }
+        // Before founding, state without a log is a restored backup. After, it is a leftover.
+        if self.cx.cluster.is_some() || self.restored.is_none() {
+            stored
+                .into_iter()
+                .filter(|slot| !logged.contains(slot))
+                .for_each(|slot| self.storage.erase(slot));
+        }
+        self.cx.ops.push(LogOp::Put(NODE_SLOT, MARK_KEY, stored::encode(&self.mark)));
+        self.storage.speak_after_write = self.cx.next_write;
+        Ok(())
+    }
+
+    /// Opens a replica in place of whatever the node had of its shard.
+    pub(super) fn open_group(&mut self, slot: Slot, record: ReplicaRecord) {
+        let shard = record.shard;
+        self.groups.get_mut(&shard).into_iter().for_each(|group| group.removed = true);
+        self.close_group(shard);
+        self.retired.remove(&shard).into_iter().for_each(|slot| self.discard(slot));
+        match Group::open(&mut self.cx, slot, record) {
+            Ok(group) => {
+                self.groups.insert(shard, Box::new(group));
+                self.enqueue(shard);
+                self.must_ask = true;
+            }
+            Err(error) => {
+                tracing::error!(shard, %error, "a replica can't be opened; it will be rebuilt");
+                self.retired.insert(shard, slot);
+            }
+        }
+        self.cx.news = true;
+        self.cx.report(shard, Event::Reset { shard });
+    }
+
+    /// Ends a replica that was removed, or is damaged.
+    pub(super) fn close_group(&mut self, shard: ShardId) {
+        let Some(mut group) = self.groups.remove(&shard) else { return };
+        group.abandon(&mut self.cx);
+        if group.removed {
+            self.discard(group.kv.slot());
+        } else {
+            tracing::error!(shard, "a replica is damaged; it will be rebuilt");
+            self.retired.insert(shard, group.kv.slot());
+            for node in group.applied.members.all().map(stored::node_of) {
+                self.cx.links.send(node, &crate::frame::Item::Missing(shard, group.record.id));
+            }
+        }
+        self.cx.news = true;
+        self.cx.report(shard, Event::Reset { shard });
+    }
+
+    fn discard(&mut self, slot: Slot) {
+        self.cx.ops.push(LogOp::Remove(slot));
+        self.storage.doomed.push_back((self.cx.next_write, slot));
+    }
+
+    /// When the next write to the log may start, unless one is out.
+    pub(super) fn next_write_ms(&self) -> Option<u64> {
+        self.storage.writing.is_none().then_some(self.storage.write_at_ms)
+    }
+
+    pub(super) fn tick_storage(&mut self) {
+        let has_moved = |shard: &ShardId| {
+            self.leader(*shard).is_some() && !self.cx.homes(*shard).contains(&self.cx.me())
+        };
+        if let Some(slot) = self
+            .retired
+            .keys()
+            .copied()
+            .find(has_moved)
+            .and_then(|shard| self.retired.remove(&shard))
+        {
+            self.discard(slot);
+        }
+    }
+
+    pub(super) fn start_jobs(&mut self) {
+        let now_ms = self.cx.now_ms;
+        if !self.cx.ops.is_empty() && self.next_write_ms().is_some_and(|due_ms| due_ms <= now_ms) {
+            let mark = Mark {
+                writes: self.cx.next_write,
+                uptime_ms: self.clock_ms - self.started_ms,
+                ..self.mark
+            };
+            self.cx.ops.push(LogOp::Put(NODE_SLOT, MARK_KEY, stored::encode(&mark)));
+            self.cx.next_write += 1;
+            self.storage.writing = Some((mark.writes, now_ms));
+            self.storage.write_at_ms = now_ms + self.cx.config.tuning.write_gap_ms;
+            let ops = take(&mut self.cx.ops);
+            self.start(Work::Log(ops));
+        }
+        self.advance_flush();
+        if !self.storage.state_is_busy
+            && let Some(work) = self.next_state_work()
+        {
+            self.storage.state_is_busy = true;
+            self.start(work);
+        }
+    }
+
+    pub(super) fn start(&mut self, work: Work) {
+        self.cx.events.push_back(Event::Job(Job { disk: self.cx.disk.clone(), work }));
+    }
+
+    fn advance_flush(&mut self) {
+        let (storage, tuning) = (&mut self.storage, &self.cx.config.tuning);
+        match &mut storage.flush {
+            Flush::Idle
+                if self.cx.now_ms >= storage.flush_at_ms
+                    || self.cx.unflushed_bytes >= tuning.flush_after_bytes =>
+            {
+                storage.flush_at_ms = self.cx.now_ms + tuning.flush_every_ms;
+                storage.flushing_bytes = self.cx.unflushed_bytes;
+                storage.flush = Flush::Sealing(self.groups.keys().copied().collect(), Vec::new());
+            }
+            Flush::Sealing(shards, writes) => {
+                let mut rest = std::iter::from_fn(|| shards.pop());
+                match rest.find_map(|shard| self.groups.get_mut(&shard)?.seal()) {
+                    Some(write) => writes.push(write),
+                    None => storage.flush = Flush::Sealed(take(writes)),
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn next_state_work(&mut self) -> Option<Work> {
+        let storage = &mut self.storage;
+        if self.cx.now_ms >= storage.survey_at_ms {
+            storage.survey_at_ms = self.cx.now_ms + SURVEY_MS;
+            return Some(Work::Survey);
+        }
+        if !storage.flush_is_stuck
+            && let Flush::Sealed(writes) = &mut storage.flush
+        {
+            let mut writes = take(writes);
+            let slots: Vec<_> = self.groups.values().map(|group| group.kv.slot()).collect();
+            writes.retain(|write| slots.contains(&write.slot));
+            writes.sort_by_key(|write| write.slot);
+            storage.flush = Flush::Writing;
+            return Some(Work::Flush(writes));
+        }
+        storage.chores.pop_front()
+    }
+
+    /// Takes a job's result.
+    pub fn job_done(&mut self, done: Done) {
+        self.storage.state_is_busy &= matches!(done.0, Outcome::Log(_) | Outcome::Read(..));
+        let outcome = match done.0 {
+            Outcome::Log(result) => self.log_written(result),
+            Outcome::Flush(writes, result) => self.flushed(writes, result),
+            Outcome::Space(result) => result.map(|space| self.surveyed(space)),
+            Outcome::Erase(slot, result) => result
+                .map(|rest| self.storage.chores.extend(rest.map(|from| Work::Erase(slot, from)))),
+            Outcome::Receive(slot, result) => {
+                self.chunk_stored(slot, result.is_ok());
+                result
+            }
+            Outcome::Read(copy, result) => {
+                self.chunk_read(copy, result);
+                Ok(())
+            }
+        };
+        match outcome {
+            Ok(()) | Err(DiskError::Full) => {}
+            Err(error @ DiskError::Damaged(_)) => {
+                tracing::error!(%error, "tidying the disk failed")
+            }
+            Err(error) => {
+                self.storage.failed = true;
+                self.cx.events.push_back(Event::Fatal(error));
+            }
+        }
+        let storage = &self.storage;
+        let is_full = storage.low_on_space || storage.log_is_stuck || storage.flush_is_stuck;
+        if std::mem::replace(&mut self.cx.disk_full, is_full) != is_full {
+            tracing::warn!(is_full, "the disk's state has changed");
+            self.cx.news = true;
+        }
+    }
+
+    fn log_written(
+        &mut self,
+        result: Result<(), (DiskError, Vec<LogOp>)>,
+    ) -> Result<(), DiskError> {
+        let Some((write, _)) = self.storage.writing.take() else { return Ok(()) };
+        self.storage.log_is_stuck = result.is_err();
+        if let Err((error, mut ops)) = result {
+            ops.pop();
+            self.cx.ops.splice(..0, ops);
+            self.storage.write_at_ms = self.cx.now_ms + SURVEY_MS;
+            return Err(only_full_is_survivable(error));
+        }
+        self.mark.writes = write;
+        for shard in take(&mut self.unsynced) {
+            self.with_group(shard, |group, cx| group.synced(cx, write));
+        }
+        while let Some((_, slot)) = self.storage.doomed.pop_front_if(|(after, _)| *after <= write) {
+            self.storage.erase(slot);
+        }
+        Ok(())
+    }
+
+    fn flushed(
+        &mut self,
+        writes: Vec<StateWrite>,
+        result: Result<(), DiskError>,
+    ) -> Result<(), DiskError> {
+        if let Err(error) = result {
+            self.storage.flush = Flush::Sealed(writes);
+            self.storage.flush_is_stuck = true;
+            return Err(only_full_is_survivable(error));
+        }
+        self.storage.flush = Flush::Idle;
+        self.cx.unflushed_bytes -= self.storage.flushing_bytes;
+        let is_over = self.storage.log_bytes > self.cx.config.tuning.retain_log_bytes
+            || self.storage.low_on_space;
+        for group in self.groups.values_mut() {
+            group.flush_done();
+            group.trim(&mut self.cx, is_over && !self.copies.is_sending(group.shard()));
+        }
+        self.storage.chores.push_back(Work::Tidy(writes));
+        Ok(())
+    }
+
+    fn surveyed(&mut self, space: Space) {
+        self.storage.log_bytes = space.log_bytes;
+        self.storage.low_on_space = space.free_bytes < self.cx.config.tuning.reserve_bytes;
+        // A flush that found no space waits until it would fit.
+        self.storage.flush_is_stuck &=
+            space.free_bytes < self.cx.config.tuning.reserve_bytes + self.storage.flushing_bytes;
+    }
+}
+
+fn only_full_is_survivable(error: DiskError) -> DiskError {
+    match error {
+        DiskError::Damaged(cause) => DiskError::Failed(cause),
+        other => other,
+    }
+}

@@ -1,0 +1,146 @@
+//! The host's own records on disk.
+
+use std::collections::BTreeMap;
+
+use raft::eraftpb::ConfState;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::disk::Slot;
+use crate::{ClusterMap, DiskError, NodeId, ShardId};
+
+const FORMAT: u8 = 1;
+
+/// The log slot for what concerns the whole node, and its keys.
+pub(crate) const NODE_SLOT: Slot = 0;
+pub(crate) const MARK_KEY: u8 = b'm';
+pub(crate) const CLUSTER_KEY: u8 = b'c';
+pub(crate) const RESTORED_KEY: u8 = b'b';
+/// The key of a [`ReplicaRecord`] in its own slot.
+pub(crate) const REPLICA_KEY: u8 = b'r';
+
+/// The group that keeps the map.
+pub(crate) const MAP_GROUP: ShardId = ShardId::MAX;
+
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(value, vec![FORMAT]).expect("the host's types always serialise")
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DiskError> {
+    match bytes.split_first() {
+        Some((&FORMAT, body)) => {
+            postcard::from_bytes(body).map_err(|error| DiskError::Damaged(error.to_string()))
+        }
+        _ => Err(DiskError::Failed(
+            "the data was written by a newer version; upgrade this node".into(),
+        )),
+    }
+}
+
+/// A Raft id: the node, and the index of the entry that added the replica. So none is ever reused.
+pub(crate) type ReplicaId = u64;
+
+pub(crate) fn replica_id(node: NodeId, added_at: u64) -> ReplicaId {
+    added_at << NodeId::BITS | u64::from(node)
+}
+
+pub(crate) fn node_of(id: ReplicaId) -> NodeId {
+    id as NodeId
+}
+
+pub(crate) fn added_at(id: ReplicaId) -> u64 {
+    id >> NodeId::BITS
+}
+
+/// How far a node's log has come. It is in every write to the log and every frame to a peer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Mark {
+    /// Drawn when the disk was empty.
+    pub disk: u32,
+    /// Drawn when the process started.
+    pub run: u32,
+    /// How many writes the disk's log has had.
+    pub writes: u64,
+    pub uptime_ms: u64,
+}
+
+/// How a cluster began.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Charter {
+    pub id: u32,
+    /// Only these disks may create the first replicas.
+    pub disks: BTreeMap<NodeId, u32>,
+    pub map: ClusterMap,
+}
+
+/// A place in a group's log, ordered as Raft compares logs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Position {
+    pub term: u64,
+    pub index: u64,
+}
+
+/// Where every group's log starts.
+pub(crate) const ORIGIN: Position = Position { term: 1, index: 1 };
+
+/// A group's replicas, as of the entry at `index`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Members {
+    pub index: u64,
+    pub voters: Vec<ReplicaId>,
+    pub learners: Vec<ReplicaId>,
+}
+
+impl Members {
+    pub(crate) fn all(&self) -> impl Iterator<Item = ReplicaId> + '_ {
+        self.voters.iter().chain(&self.learners).copied()
+    }
+
+    pub(crate) fn majority(&self) -> usize {
+        self.voters.len() / 2 + 1
+    }
+
+    pub(crate) fn conf_state(&self) -> ConfState {
+        (self.voters.clone(), self.learners.clone()).into()
+    }
+}
+
+/// What a replica's applied state reflects. It is flushed with that state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Checkpoint {
+    pub at: Position,
+    pub commands: u64,
+    pub members: Members,
+}
+
+/// A replica's identity and promises, in the log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ReplicaRecord {
+    pub shard: ShardId,
+    pub id: ReplicaId,
+    pub term: u64,
+    pub vote: ReplicaId,
+    pub commit: u64,
+    /// Set from a start until the replica is known to have forgotten nothing.
+    pub doubted: bool,
+    /// The last entry that the log no longer holds.
+    pub trimmed: Position,
+    /// The state that the replica was created with.
+    pub base: Checkpoint,
+}
+
+impl ReplicaRecord {
+    /// A replica that starts from `base`. Nothing is known of what its id may have promised before.
+    pub(crate) fn new(shard: ShardId, id: ReplicaId, base: Checkpoint) -> Self {
+        Self {
+            shard,
+            id,
+            term: base.at.term,
+            vote: id,
+            commit: base.at.index,
+            doubted: true,
+            trimmed: base.at,
+            base,
+        }
+    }
+}

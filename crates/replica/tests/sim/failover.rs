@@ -1,0 +1,197 @@
+//! Particular failures, with the outcome that each must have.
+
+use lanternpost_replica::{Admin, DiskError, MemoryDisk, NodeId, Refusal, Role};
+
+use crate::world::World;
+
+fn is_served_without(world: &mut World, gone: NodeId) -> bool {
+    let others: Vec<_> = world.running().into_iter().filter(|id| *id != gone).collect();
+    let shards = world.config.shards;
+    others.into_iter().all(|id| {
+        (0..shards).all(|shard| world.host(id).leader(shard).is_some_and(|leader| leader != gone))
+    })
+}
+
+fn elections(world: &mut World) -> u64 {
+    world.running().into_iter().map(|id| world.host(id).status().elections_won).sum()
+}
+
+#[test]
+fn failover_is_quick() {
+    for seed in 0..10 {
+        let mut world = World::serving(seed, 3 + seed as NodeId % 3, 16, 3);
+        world.kill(1);
+        world.run_until(120, |world| is_served_without(world, 1));
+        world.start(1);
+        world.settle();
+        world.node(2).paused = true;
+        world.run_until(440, |world| is_served_without(world, 2));
+    }
+}
+
+#[test]
+fn slow_disks_and_shared_stalls_cause_no_election() {
+    let mut world = World::serving(1, 3, 8, 3);
+    let before = elections(&mut world);
+    world.disk_ms = 400;
+    world.run(5_000);
+    world.now_ms += 2_000;
+    world.run(5_000);
+    assert_eq!(elections(&mut world), before);
+}
+
+#[test]
+fn an_idle_cluster_writes_nothing() {
+    let mut world = World::serving(1, 3, 8, 3);
+    world.load = 0.0;
+    world.run(3_000);
+    let before = world.host(1).status().log_writes;
+    world.run(3_000);
+    assert_eq!(world.host(1).status().log_writes, before);
+}
+
+#[test]
+fn with_two_killed_it_refuses_and_with_one_back_it_resumes() {
+    let mut world = World::serving(1, 3, 6, 3);
+    world.kill(2);
+    world.kill(3);
+    world.run(10);
+    (0..6).for_each(|shard| assert_eq!(world.propose(1, shard), Err(Refusal::NoMajority)));
+    world.run(2_000);
+    world.start(2);
+    world.run_until(1_000, |world| is_served_without(world, 3));
+}
+
+/// Node 2's disk goes back to before commands that only it and node 1 have. Then node 1 is cut off.
+fn roll_back(stop_to_copy: bool) -> World {
+    let mut world = World::serving(1, 3, 6, 3);
+    if stop_to_copy {
+        world.kill(2);
+        world.run(100);
+    }
+    let old = world.node(2).disk.copy();
+    world.isolate(3);
+    if stop_to_copy {
+        world.start(2);
+        world.host(2).trust_disk();
+    }
+    let saved = world.checker.saved;
+    world.run(2_000);
+    assert!(world.checker.saved > saved + 100);
+    world.kill(2);
+    world.node(2).disk = old;
+    world.cuts.clear();
+    world.isolate(1);
+    world.start(2);
+    world
+}
+
+#[test]
+fn two_stale_replicas_are_no_majority() {
+    for stop_to_copy in [false, true] {
+        let mut world = roll_back(stop_to_copy);
+        world.run(3_000);
+        assert_eq!(world.host(3).status().leaderless, 6);
+        assert!(world.host(2).status().waiting[0].contains("nodes {1} answer"));
+        assert_eq!(world.host(2).applied(0), None);
+        world.cuts.clear();
+        world.settle();
+    }
+}
+
+#[test]
+#[should_panic(expected = "replicas differ")]
+fn trusting_an_old_disk_loses_commands() {
+    let mut world = roll_back(false);
+    world.host(2).trust_disk();
+    world.run(3_000);
+}
+
+#[test]
+fn two_old_disks_recover_from_the_third() {
+    let mut world = World::serving(1, 3, 6, 3);
+    let old = [world.node(1).disk.copy(), world.node(2).disk.copy()];
+    world.run(2_000);
+    (1..=3).for_each(|id| world.kill(id));
+    [world.node(1).disk, world.node(2).disk] = old;
+    (1..=3).for_each(|id| world.start(id));
+    world.settle();
+}
+
+#[test]
+fn an_empty_disk_is_rebuilt_under_the_rate_limit() {
+    let mut world = World::new(1, 3, 2, 3);
+    (world.command_bytes, world.config.tuning.copy_bytes_per_s) = (20_000, 2 << 20);
+    (1..=3).for_each(|id| world.start(id));
+    world.run_until(10_000, |world| world.checker.saved >= 500);
+    world.load = 0.0;
+    world.kill(1);
+    world.node(1).disk = MemoryDisk::new();
+    world.start(1);
+    assert!(world.run_until(10_000, World::is_whole) > 1_500);
+    world.settle();
+}
+
+#[test]
+fn full_disks_refuse_writes_and_serve_reads() {
+    let mut world = World::serving(1, 3, 6, 3);
+    world.node(1).disk.set_fault(Some(DiskError::Full));
+    world.run(2_000);
+    assert!(is_served_without(&mut world, 1));
+    world.node(2).disk.set_fault(Some(DiskError::Full));
+    world.load = 0.0;
+    world.run(4_000);
+    for shard in 0..6 {
+        let leader = world.host(1).leader(shard).unwrap();
+        assert_eq!(world.propose(leader, shard), Err(Refusal::DiskFull));
+        world.barrier(leader, shard).unwrap();
+    }
+    world.run_until(50, |world| world.checker.open.is_empty());
+    (1..=2).for_each(|id| world.node(id).disk.set_fault(None));
+    world.settle();
+}
+
+#[test]
+fn a_failed_fsync_stops_the_node() {
+    let mut world = World::serving(1, 3, 6, 3);
+    world.node(1).disk.set_fault(Some(DiskError::Failed("fsync".into())));
+    world.run_until(100, |world| world.node(1).host.is_none());
+}
+
+#[test]
+fn a_rolling_restart_leaves_no_proposal_in_doubt() {
+    let mut world = World::serving(1, 3, 12, 3);
+    for id in 1..=3 {
+        world.host(id).step_aside();
+        world.run_until(200, |world| world.host(id).leading() == 0);
+        assert!(world.checker.open.keys().all(|(node, _)| *node != id));
+        world.kill(id);
+        world.run(200);
+        world.start(id);
+        world.settle();
+    }
+}
+
+#[test]
+fn a_cluster_grows_shrinks_and_replaces_the_dead() {
+    let mut world = World::serving(1, 1, 24, 3);
+    (2..=8).for_each(|id| world.start(id));
+    world.run(3_000);
+    world.settle();
+    world.run(2_000);
+    for id in 1..=8 {
+        let shards = world.host(id).status().shards;
+        assert_eq!(
+            (shards.len(), shards.iter().filter(|shard| shard.role == Role::Leader).count()),
+            (9, 3)
+        );
+    }
+    for id in 1..=4 {
+        world.host(8).admin(Admin::Drain(id));
+    }
+    world.run_until(20_000, |world| (1..=4).all(|id| world.host(id).status().shards.is_empty()));
+    world.settle();
+    (1..=5).for_each(|id| world.kill(id));
+    world.run(5_000);
+    world.settle();
+}

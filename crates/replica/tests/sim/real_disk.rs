@@ -1,0 +1,101 @@
+//! The same hosts on real data folders.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use lanternpost_replica::{Config, Disk, NodeId};
+use rand::RngExt;
+use tempfile::TempDir;
+
+use crate::world::{World, info};
+
+fn folder(root: &TempDir, id: NodeId) -> PathBuf {
+    root.path().join(id.to_string())
+}
+
+fn start(world: &mut World, root: &TempDir, id: NodeId) {
+    world.start_on(id, Disk::open(&folder(root, id)).unwrap());
+}
+
+fn serving(seed: u64, root: &TempDir) -> World {
+    let mut world = World::new(seed, 3, 3, 3);
+    (world.command_bytes, world.load) = (300, 0.05);
+    (1..=3).for_each(|id| start(&mut world, root, id));
+    world.run(2_500);
+    world.settle();
+    world
+}
+
+fn files(dir: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(dir)
+        .unwrap()
+        .map(|entry| entry.unwrap().path())
+        .filter(|path| !path.ends_with("damaged"));
+    let mut files: Vec<_> =
+        paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect();
+    files.sort();
+    files
+}
+
+#[test]
+fn restarts_and_a_wipe_lose_nothing() {
+    let root = TempDir::new().unwrap();
+    let mut world = serving(1, &root);
+    world.run(300);
+    (1..=3).for_each(|id| world.kill(id));
+    (1..=3).for_each(|id| start(&mut world, &root, id));
+    world.settle();
+    world.kill(2);
+    fs::remove_dir_all(folder(&root, 2)).unwrap();
+    start(&mut world, &root, 2);
+    world.settle();
+    world.kill(3);
+    world.run(3_000);
+    start(&mut world, &root, 3);
+    world.settle();
+    assert!(world.checker.saved > 150);
+}
+
+#[test]
+fn flipped_bits_in_any_file_give_no_wrong_answer() {
+    let root = TempDir::new().unwrap();
+    let mut world = serving(2, &root);
+    for _ in 0..std::env::var("FLIPS").map_or(12, |rounds| rounds.parse().unwrap()) {
+        world.kill(1);
+        let mut files = files(&folder(&root, 1));
+        files.retain(|path| (1..8 << 20).contains(&path.metadata().unwrap().len()));
+        let path = &files[world.rng.random_range(0..files.len())];
+        let mut bytes = fs::read(path).unwrap();
+        let at = world.rng.random_range(0..bytes.len());
+        bytes[at] ^= 1 << world.rng.random_range(0..8);
+        println!("flipping a bit at {at} of {} in {}", bytes.len(), path.display());
+        fs::write(path, bytes).unwrap();
+        start(&mut world, &root, 1);
+        world.run(1_000);
+        world.settle();
+    }
+}
+
+#[test]
+fn a_backup_founds_a_cluster_of_another_size() {
+    let (root, new_root) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let mut old = serving(3, &root);
+    let exports: Vec<_> = (0..3).map(|shard| old.host(1).export(shard).unwrap()).collect();
+    let mut world = World::new(4, 4, 3, 3);
+    world.checker.outputs = old.checker.outputs.clone();
+    old.run(1_500);
+    let backup: Vec<Vec<_>> = exports.into_iter().map(Iterator::collect).collect();
+    for id in 1..=4 {
+        let config = Config { me: info(id), ..world.config.clone() };
+        let disk = Disk::open(&folder(&new_root, id)).unwrap();
+        disk.restore(&config, 1, &mut |shard| {
+            Box::new(backup[usize::from(shard)].clone().into_iter())
+        })
+        .unwrap();
+        world.start_on(id, disk);
+    }
+    world.run(500);
+    world.settle();
+    assert_eq!(world.host(4).map().unwrap().era, 1);
+    assert!(world.checker.saved > 0);
+}

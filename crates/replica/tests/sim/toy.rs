@@ -1,0 +1,47 @@
+//! A machine that uses every part of the store, and whose outputs betray any lost state.
+
+use bytes::Bytes;
+use lanternpost_replica::{Kv, Machine, ShardId};
+
+pub const LOGS: u64 = 4;
+
+/// Keeps a hash of all commands in memory, and writes it back only on a flush.
+pub struct Toy {
+    chain: u64,
+}
+
+pub fn number(bytes: &[u8]) -> u64 {
+    u64::from_be_bytes(*bytes.first_chunk().expect("a number"))
+}
+
+impl Machine for Toy {
+    type Config = ();
+    /// The command's number, and the hash after it.
+    type Output = (u64, u64);
+
+    fn open((): &(), _: ShardId, _: u64, kv: &Kv) -> Self {
+        Self { chain: kv.get(b"chain").map_or(0, |bytes| number(&bytes)) }
+    }
+
+    fn apply(&mut self, index: u64, command: &Bytes, kv: &mut Kv) -> (u64, u64) {
+        let id = number(command);
+        let key = [b'k', (id % 23) as u8];
+        let scanned = kv.scan(b"k", Some(&key), 3).into_iter().map(|(_, value)| value);
+        let read = scanned.chain(kv.get(&key)).chain(kv.record(index / 2 % LOGS, index / 2));
+        self.chain = read
+            .map(|bytes| number(&bytes))
+            .chain([id])
+            .fold(self.chain, |chain, n| chain.rotate_left(7).wrapping_mul(31) ^ n);
+        if id.is_multiple_of(3) {
+            kv.delete(&key);
+        } else {
+            kv.put(&key, command.slice(..8));
+        }
+        kv.append(index % LOGS, index, command.clone());
+        (id, self.chain)
+    }
+
+    fn flush(&mut self, kv: &mut Kv) {
+        kv.put(b"chain", self.chain.to_be_bytes().to_vec());
+    }
+}
