@@ -1,0 +1,258 @@
+//! Changes that a member device makes: proposing, signing and completing them.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use lanternpost_identity::{Change, DeviceId, MAX_NOTE_BYTES, Policy, Proposal, ProposalId};
+use lanternpost_wire::{Answer, ChatId, Denial, Request};
+
+use super::code::{LinkCode, Note};
+use super::describe;
+use super::flow::{Env, Flow, call, done, sleep, synced, unexpected};
+use super::submit::{confirm_removals, submit};
+use crate::{ChangeStatus, Error, RemovalPreview, Reply};
+
+/// How often a change is made afresh because the account moved under it.
+const MAX_REMAKES: u32 = 3;
+/// How many calls a new device's grant may spend on finding where conversations stand.
+const MAX_HEAD_CALLS: u32 = 24;
+/// Room in a note for everything but the heads.
+const NOTE_MARGIN_BYTES: usize = 128;
+
+pub(super) fn approve(code: &str) -> Flow {
+    let code = LinkCode::parse(code)?;
+    call(Request::GetOffer(code.offer_id()), move |env, answer| {
+        let Answer::Offer(ciphertext) = answer else { return Err(unexpected()) };
+        let offer = code.open(&ciphertext).ok_or_else(|| env.denied(Denial::NoSuchOffer))?;
+        if offer.account != env.cx.me().account {
+            return Err(Error::refused(
+                "that device asked to join another account; link it again with this account's name",
+            ));
+        }
+        synced(move |env| make(env, Change::DeviceAdded(offer.enrolment), offer.label, 0))
+    })
+}
+
+pub(super) fn remove(devices: Vec<DeviceId>) -> Flow {
+    synced(move |env| {
+        check_targets(env, &devices)?;
+        make(env, Change::remove(devices), String::new(), 0)
+    })
+}
+
+pub(super) fn rotate() -> Flow {
+    synced(|env| make(env, Change::EpochRotated, String::new(), 0))
+}
+
+pub(super) fn set_policy(grant: Option<u8>, revoke: Option<u8>) -> Flow {
+    synced(move |env| {
+        let old = env.journal()?.policy();
+        let policy =
+            Policy { grant: grant.unwrap_or(old.grant), revoke: revoke.unwrap_or(old.revoke) };
+        policy.check()?;
+        if policy == old {
+            return changed(ChangeStatus::Done);
+        }
+        make(env, Change::PolicyChanged { policy, recovery: None }, String::new(), 0)
+    })
+}
+
+pub(super) fn sign(id: ProposalId) -> Flow {
+    live_proposals(move |env, proposals| {
+        match proposals.into_iter().find(|proposal| proposal.id() == id) {
+            Some(proposal) => advance(env, proposal, None),
+            None => {
+                let journal = env.journal()?;
+                let latest =
+                    journal.ids().rev().take(256).filter_map(|fact| journal.fact(&env.cx.db, fact));
+                let missing = || {
+                    Error::NotFound(format!(
+                        "no proposal {id} is waiting; list the proposals to see which are"
+                    ))
+                };
+                let fact =
+                    { latest }.find(|fact| fact.proposal_id() == Some(id)).ok_or_else(missing)?;
+                conclude(env, fact.change().is_some_and(|change| !change.removed().is_empty()))
+            }
+        }
+    })
+}
+
+pub(super) fn list_proposals() -> Flow {
+    live_proposals(|env, proposals| {
+        let journal = env.journal()?;
+        let described =
+            proposals.iter().filter_map(|proposal| describe::proposal(env.cx, journal, proposal));
+        done(Reply::Proposals(described.collect()))
+    })
+}
+
+pub(super) fn preview_removal(devices: Vec<DeviceId>) -> Flow {
+    live_proposals(move |env, proposals| {
+        check_targets(env, &devices)?;
+        let journal = env.journal()?;
+        let by_target = |approvers: &[DeviceId]| approvers.iter().any(|by| devices.contains(by));
+        let others = journal.devices().into_iter().filter(|device| !devices.contains(&device.id));
+        let approved =
+            others.filter(|device| journal.is_member(device.id) && by_target(&device.approved_by));
+        // A removal made now descends from every grant, so only an older proposal can void one.
+        let change =
+            Change::remove(devices.iter().copied().filter(|device| journal.is_member(*device)));
+        let waiting = proposals.iter().find(|proposal| proposal.change == change);
+        done(Reply::RemovalPreview(RemovalPreview {
+            approved: approved.map(|device| device.id).collect(),
+            voided: waiting.map(|proposal| journal.would_void(proposal)).unwrap_or_default(),
+        }))
+    })
+}
+
+/// Fetches the proposals that can still succeed, with the facts that they build on.
+pub(super) fn live_proposals(
+    then: impl FnOnce(&mut Env<'_>, Vec<Proposal>) -> Flow + Send + 'static,
+) -> Flow {
+    call(Request::Proposals, |_, answer| {
+        let Answer::Proposals(mut proposals) = answer else { return Err(unexpected()) };
+        synced(move |env| {
+            let journal = env.journal()?;
+            proposals.retain(|proposal| journal.signatures_missing(proposal, None).is_ok());
+            then(env, proposals)
+        })
+    })
+}
+
+fn check_targets(env: &Env<'_>, devices: &[DeviceId]) -> Result<(), Error> {
+    let journal = env.journal()?;
+    match devices.iter().find(|device| !journal.is_member(**device) && !journal.is_out(**device)) {
+        Some(stranger) => Err(Error::NotFound(format!(
+            "{stranger} is not a device of this account; list the devices to see which are"
+        ))),
+        None if devices.is_empty() => Err(Error::invalid("name at least one device to remove")),
+        None => Ok(()),
+    }
+}
+
+/// Makes `change` on today's heads: alone if the policy allows, or else by signing the waiting
+/// proposal for it, or by leaving one. What has already happened is not done again.
+fn make(env: &mut Env<'_>, mut change: Change, label: String, remakes: u32) -> Flow {
+    if env.cx.standing.out {
+        return Err(env.denied(Denial::Removed));
+    }
+    let cx = &mut *env.cx;
+    let me = cx.standing.me.as_ref().ok_or(Error::NoAccount)?;
+    let journal = cx.contacts.journal(&me.account).ok_or(Error::NotCurrent)?;
+    if journal.needs_upgrade() {
+        return Err(Error::Upgrade);
+    }
+    match &mut change {
+        Change::DeviceAdded(new) if journal.is_member(new.id) => return conclude(env, false),
+        Change::DevicesRemoved(devices) => {
+            devices.retain(|device| journal.is_member(*device));
+            if devices.is_empty() {
+                return conclude(env, true);
+            }
+        }
+        _ => {}
+    }
+    let note = Note { label, heads: None }.encode();
+    let fresh = me.keyring.propose(&cx.db, journal, change, &note, &mut cx.rng);
+    if journal.signatures_missing(&fresh, Some(me.device))? == 0 {
+        return advance(env, fresh, Some(remakes));
+    }
+    live_proposals(|env, proposals| {
+        let waiting = proposals.into_iter().filter(|proposal| proposal.change == fresh.change);
+        advance(
+            env,
+            waiting.max_by_key(|proposal| proposal.attestations.len()).unwrap_or(fresh),
+            None,
+        )
+    })
+}
+
+/// Adds this device's signature, and completes the proposal if that is the last one needed.
+/// `remakes` is set if no one else has signed, so that the change can be made afresh.
+fn advance(env: &mut Env<'_>, mut proposal: Proposal, remakes: Option<u32>) -> Flow {
+    let me = env.cx.me().device;
+    if env.journal()?.signatures_missing(&proposal, Some(me))? == 0 {
+        return complete(env, proposal, remakes);
+    }
+    proposal.attest(env.cx.keyring().keys());
+    call(Request::Propose(Box::new(proposal.clone())), move |env, answer| {
+        let Answer::Proposals(stored) = answer else { return Err(unexpected()) };
+        // Others may have signed meanwhile, each as short of the threshold as this device was.
+        stored.iter().filter(|other| other.check().is_ok()).for_each(|other| proposal.merge(other));
+        match env.journal()?.signatures_missing(&proposal, Some(me))? {
+            0 => complete(env, proposal, None),
+            _ => changed(ChangeStatus::Pending(proposal.id())),
+        }
+    })
+}
+
+fn complete(env: &mut Env<'_>, proposal: Proposal, remakes: Option<u32>) -> Flow {
+    let label = Note::decode(env.cx.keyring().proposal_note(&env.cx.db, &proposal)).label;
+    if proposal.change.device().is_none() {
+        return author(env, proposal, Note::default(), remakes);
+    }
+    find_heads(BTreeMap::new(), Bytes::new(), 0, move |env, heads| {
+        author(env, proposal, Note { label, heads }, remakes)
+    })
+}
+
+fn author(env: &mut Env<'_>, proposal: Proposal, mut note: Note, remakes: Option<u32>) -> Flow {
+    if note.encode().len() + NOTE_MARGIN_BYTES > MAX_NOTE_BYTES {
+        note.heads = None;
+    }
+    let cx = &mut *env.cx;
+    let me = cx.standing.me.as_ref().ok_or(Error::NoAccount)?;
+    let journal = cx.contacts.journal(&me.account).ok_or(Error::NotCurrent)?;
+    let bytes = proposal.change.device().map(|_| note.encode()).unwrap_or_default();
+    let full = me.keyring.author(&cx.db, journal, &proposal, &bytes, &mut cx.rng)?;
+    let removes = !proposal.change.removed().is_empty();
+    let stored = if removes { ChangeStatus::Removing } else { ChangeStatus::Done };
+    submit(env, full, Ok(Reply::Change(stored)), move |env, verdict| {
+        let journal = env.journal()?;
+        let moved = journal.heads() != proposal.parents;
+        let added = proposal.change.device().is_some_and(|new| journal.is_member(new.id));
+        match (verdict, remakes) {
+            (Ok(()), _) => conclude(env, removes),
+            (Err(_), _) if added => conclude(env, false),
+            (Err(_), Some(remakes)) if moved && remakes < MAX_REMAKES => {
+                make(env, proposal.change, note.label, remakes + 1)
+            }
+            (Err(_), _) if env.cx.standing.out => Err(env.denied(Denial::Removed)),
+            (Err(denial), _) => Err(env.denied(denial)),
+        }
+    })
+}
+
+/// Finds where each of the account's conversations stands. If some shard stays out of reach the
+/// grant goes ahead without, and the new device draws the line at its first catch-up instead.
+fn find_heads(
+    mut heads: BTreeMap<ChatId, u64>,
+    cursor: Bytes,
+    calls: u32,
+    then: impl FnOnce(&mut Env<'_>, Option<Vec<(ChatId, u64)>>) -> Flow + Send + 'static,
+) -> Flow {
+    call(Request::Moved { cursor }, move |env, answer| {
+        let Answer::Moved(moved) = answer else { return Err(unexpected()) };
+        let pause_ms = if moved.heads.is_empty() { 100 } else { 0 };
+        heads.extend(moved.heads.iter().map(|head| (head.chat, head.seq)));
+        match moved.complete {
+            true => then(env, Some(heads.into_iter().collect())),
+            false if calls >= MAX_HEAD_CALLS => then(env, None),
+            false => sleep(pause_ms, move |_| find_heads(heads, moved.cursor, calls + 1, then)),
+        }
+    })
+}
+
+/// Answers for a change that is in the journal.
+fn conclude(env: &mut Env<'_>, removes: bool) -> Flow {
+    if !removes {
+        return changed(ChangeStatus::Done);
+    }
+    *env.at_deadline = Ok(Reply::Change(ChangeStatus::Removing));
+    confirm_removals(|_, status| changed(status))
+}
+
+fn changed(status: ChangeStatus) -> Flow {
+    done(Reply::Change(status))
+}

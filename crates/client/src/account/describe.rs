@@ -1,0 +1,93 @@
+//! Puts the account's facts in the user's terms.
+
+use lanternpost_identity::{Change, DeviceId, EpochId, Fact, Journal, Proposal};
+
+use super::code::Note;
+use super::flow::Env;
+use crate::{ChangeInfo, Ctx, DeviceInfo, Error, Notice, ProposalInfo, Signer, Status};
+
+const MAX_NOTICES: usize = 200;
+
+pub(super) fn status(env: &Env<'_>) -> Result<Status, Error> {
+    let (cx, journal) = (&*env.cx, env.journal()?);
+    let (me, policy) = (cx.me(), journal.policy());
+    Ok(Status {
+        account: me.account,
+        device: me.device,
+        name: me.name.clone(),
+        epoch: journal.epoch_number(),
+        root: journal.root(),
+        members: journal.members(),
+        key_check: me.keyring.key_check(&cx.db, journal),
+        grant: policy.grant,
+        revoke: policy.revoke,
+        // Being out is final, so there is nothing left to catch up with.
+        current: env.own.is_current(cx) || cx.standing.out,
+        removed: cx.standing.out,
+        removed_by: env.own.removed_by(cx),
+        removing: env.own.removing && !cx.standing.out,
+    })
+}
+
+pub(super) fn devices(cx: &Ctx, journal: &Journal) -> Vec<DeviceInfo> {
+    let members = journal.devices().into_iter().filter(|device| journal.is_member(device.id));
+    members
+        .filter_map(|device| {
+            let approved_by = signers(journal, &journal.fact(&cx.db, device.added_in)?);
+            Some(DeviceInfo { device: device.id, label: label(cx, device.added_in), approved_by })
+        })
+        .collect()
+}
+
+pub(super) fn notices(cx: &Ctx, journal: &Journal) -> Vec<Notice> {
+    let latest = journal.ids().skip(journal.len().saturating_sub(MAX_NOTICES));
+    latest.filter_map(|id| notice(cx, id)).collect()
+}
+
+pub(super) fn notice(cx: &Ctx, id: EpochId) -> Option<Notice> {
+    let journal = cx.journal(&cx.member()?.account)?;
+    let fact = journal.fact(&cx.db, id)?;
+    let change = change(fact.change()?, || label(cx, id));
+    Some(Notice {
+        fact: id,
+        epoch: journal.depth_at(id)?,
+        change,
+        approved_by: signers(journal, &fact),
+    })
+}
+
+/// `None` for a proposal that can no longer succeed.
+pub(super) fn proposal(cx: &Ctx, journal: &Journal, proposal: &Proposal) -> Option<ProposalInfo> {
+    let needs = journal.signatures_missing(proposal, None).ok()?;
+    let label = || Note::decode(cx.keyring().proposal_note(&cx.db, proposal)).label;
+    let (change, signed_by) = (change(&proposal.change, label), proposal.signers().collect());
+    Some(ProposalInfo { proposal: proposal.id(), change, signed_by, needs })
+}
+
+pub(super) fn signers(journal: &Journal, fact: &Fact) -> Vec<Signer> {
+    let was_device = |key: DeviceId| {
+        let at = |parent: &EpochId| journal.is_member_at(key, *parent) == Some(true);
+        fact.parents().is_empty() || fact.parents().iter().any(at)
+    };
+    fact.signers()
+        .map(|key| if was_device(key) { Signer::Device(key) } else { Signer::Recovery })
+        .collect()
+}
+
+fn label(cx: &Ctx, grant: EpochId) -> String {
+    Note::decode(cx.keyring().note(&cx.db, grant)).label
+}
+
+fn change(change: &Change, label: impl FnOnce() -> String) -> ChangeInfo {
+    match change {
+        Change::Created { device, .. } => ChangeInfo::Created(device.id),
+        Change::DeviceAdded(device) => ChangeInfo::Add { device: device.id, label: label() },
+        Change::DevicesRemoved(devices) => ChangeInfo::Remove(devices.clone()),
+        Change::PolicyChanged { policy, recovery } => ChangeInfo::Policy {
+            grant: policy.grant,
+            revoke: policy.revoke,
+            new_shares: recovery.is_some(),
+        },
+        Change::EpochRotated => ChangeInfo::Rotate,
+    }
+}

@@ -1,0 +1,306 @@
+//! Runs the account's many-step operations.
+//!
+//! A flow is a chain of closures. Each returns a [`Step`]: what to wait for, and what to do then.
+//! Every call that a flow makes is safe to repeat, so the runner retries it across outages and
+//! reconnections, and a flow sees only an answer or a final denial. No flow keeps state on disk:
+//! after a crash, what is left to do is found again from the facts.
+
+use lanternpost_identity::{AccountId, Journal};
+use lanternpost_wire::{Answer, Denial, Failure, Request};
+
+use super::own::Own;
+use super::{ChatsState, Tag};
+use crate::ctx::{self, backoff_ms};
+use crate::{CommandId, Ctx, Error, Lost, Reply};
+
+/// How long a flow that can do without a sync waits for a cluster that looks unreachable.
+const GIVE_UP_MS: u64 = 1_500;
+
+pub(super) type Flow = Result<Step, Error>;
+type Then<T> = Box<dyn FnOnce(&mut Env<'_>, T) -> Flow + Send>;
+type Condition = Box<dyn Fn(&Env<'_>) -> bool + Send>;
+
+pub(super) enum Step {
+    Done(Reply),
+    Call(Box<Request>, Then<Result<Answer, Denial>>),
+    Sleep(u64, Then<()>),
+    Sync { must: bool, then: Then<()> },
+    When(Condition, Then<()>),
+    Resolve(String, Then<AccountId>),
+}
+
+/// What a flow works with.
+pub(super) struct Env<'a> {
+    pub(super) cx: &'a mut Ctx,
+    pub(super) own: &'a mut Own,
+    pub(super) chats: ChatsState,
+    /// What to answer if the deadline passes before the next step.
+    pub(super) at_deadline: &'a mut Result<Reply, Error>,
+}
+
+/// Why a flow runs. Background work of one kind runs once at a time.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Purpose {
+    Command(CommandId),
+    /// A command during which the device may sign in with the recovery key.
+    Recovery(CommandId),
+    Settle,
+    FinishRemoval,
+    Proposals,
+    Resubmit,
+}
+
+pub(super) struct Running {
+    pub(super) purpose: Purpose,
+    deadline_ms: u64,
+    at_deadline: Result<Reply, Error>,
+    wait: Option<Wait>,
+}
+
+enum Wait {
+    Call(Call),
+    Until(u64, Then<()>),
+    /// For this round of syncing to end current, or to give up on it from the given time on.
+    Round(u64, Option<u64>, Then<()>),
+    When(Condition, Then<()>),
+    Name(String, Then<AccountId>),
+}
+
+struct Call {
+    request: Box<Request>,
+    then: Then<Result<Answer, Denial>>,
+    /// When to send it. `None` while it is in flight.
+    send_ms: Option<u64>,
+    failures: u32,
+    /// Whether an earlier copy may have taken effect.
+    uncertain: bool,
+}
+
+pub(super) fn done(reply: Reply) -> Flow {
+    Ok(Step::Done(reply))
+}
+
+/// Makes a call, and hands on its answer or its denial.
+pub(super) fn try_call(
+    request: Request,
+    then: impl FnOnce(&mut Env<'_>, Result<Answer, Denial>) -> Flow + Send + 'static,
+) -> Flow {
+    Ok(Step::Call(Box::new(request), Box::new(then)))
+}
+
+/// Makes a call whose denial ends the flow.
+pub(super) fn call(
+    request: Request,
+    then: impl FnOnce(&mut Env<'_>, Answer) -> Flow + Send + 'static,
+) -> Flow {
+    try_call(request, |env, answer| match answer {
+        Ok(answer) => then(env, answer),
+        Err(denial) => Err(env.denied(denial)),
+    })
+}
+
+pub(super) fn sleep(
+    pause_ms: u64,
+    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
+) -> Flow {
+    Ok(Step::Sleep(pause_ms, plain(then)))
+}
+
+/// Goes on once the device holds every fact that the account had when this was called.
+pub(super) fn synced(then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static) -> Flow {
+    Ok(Step::Sync { must: true, then: plain(then) })
+}
+
+/// As [`synced`], but goes on without if the cluster is out of reach.
+pub(super) fn synced_if_possible(then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static) -> Flow {
+    Ok(Step::Sync { must: false, then: plain(then) })
+}
+
+pub(super) fn when(
+    condition: impl Fn(&Env<'_>) -> bool + Send + 'static,
+    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
+) -> Flow {
+    Ok(Step::When(Box::new(condition), plain(then)))
+}
+
+pub(super) fn resolve(
+    name: String,
+    then: impl FnOnce(&mut Env<'_>, AccountId) -> Flow + Send + 'static,
+) -> Flow {
+    Ok(Step::Resolve(name, Box::new(then)))
+}
+
+/// The error for an answer of the wrong kind.
+pub(super) fn unexpected() -> Error {
+    Error::refused("the cluster's answer makes no sense here; check that both sides are up to date")
+}
+
+fn plain(then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static) -> Then<()> {
+    Box::new(|env, ()| then(env))
+}
+
+impl Env<'_> {
+    /// This account's journal.
+    pub(super) fn journal(&self) -> Result<&Journal, Error> {
+        self.own.journal(self.cx).ok_or(Error::NotCurrent)
+    }
+
+    pub(super) fn denied(&self, denial: Denial) -> Error {
+        match denial {
+            Denial::Version(_) => Error::Upgrade,
+            Denial::Removed => Error::Removed { by: self.own.removed_by(self.cx) },
+            Denial::NoSuchOffer => {
+                Error::NotFound(format!("{denial}; check it, or run link again"))
+            }
+            _ => Error::refused(denial),
+        }
+    }
+}
+
+/// What resumes a flow.
+pub(super) enum Wake {
+    Start(Then<()>),
+    /// Nothing in particular: see whether what it waits for has come.
+    Check,
+    Answer(Result<Answer, Lost>),
+    Name(Result<AccountId, Error>),
+}
+
+impl Running {
+    pub(super) fn new(purpose: Purpose, deadline_ms: u64) -> Self {
+        Self { purpose, deadline_ms, at_deadline: Err(Error::Unreachable), wait: None }
+    }
+
+    pub(super) fn awaits_name(&self, name: &str) -> bool {
+        matches!(&self.wait, Some(Wait::Name(awaited, _)) if awaited == name)
+    }
+
+    pub(super) fn next_wake_ms(&self, now_ms: u64) -> Option<u64> {
+        let wait_ms = match &self.wait {
+            Some(Wait::Call(call)) => call.send_ms,
+            Some(Wait::Until(at_ms, _)) => Some(*at_ms),
+            Some(Wait::Round(_, give_up_ms, _)) => *give_up_ms,
+            _ => None,
+        };
+        let times = wait_ms.into_iter().chain([self.deadline_ms]);
+        times.filter(|at_ms| (now_ms + 1..u64::MAX).contains(at_ms)).min()
+    }
+
+    /// Runs the flow until it has to wait. Returns its result if it has ended.
+    pub(super) fn run(
+        &mut self,
+        id: u64,
+        (cx, own, chats): (&mut Ctx, &mut Own, ChatsState),
+        wake: Wake,
+    ) -> Option<Result<Reply, Error>> {
+        let env = &mut Env { cx, own, chats, at_deadline: &mut self.at_deadline };
+        let expired = env.cx.now_ms >= self.deadline_ms;
+        let mut next = match (wake, self.wait.take()) {
+            (Wake::Start(first), _) => Next::Run(first(env, ())),
+            (Wake::Answer(answer), Some(Wait::Call(call))) => call.answered(env, answer),
+            (Wake::Name(found), Some(Wait::Name(_, then))) => {
+                Next::Run(found.and_then(|account| then(env, account)))
+            }
+            (_, wait) => wait?.check(env, id, expired),
+        };
+        let wait = loop {
+            next = match next {
+                Next::Run(Err(error)) => return Some(Err(error)),
+                Next::Run(Ok(step)) => match Wait::begin(env, step) {
+                    Ok(wait) => wait.check(env, id, expired),
+                    Err(reply) => return Some(Ok(*reply)),
+                },
+                Next::Wait(wait) => break wait,
+            };
+        };
+        if !expired {
+            self.wait = Some(wait);
+            return None;
+        }
+        Some(match (&wait, &self.at_deadline) {
+            (Wait::Call(call), Err(Error::Unreachable)) if call.may_have_acted() => {
+                Err(Error::Unconfirmed)
+            }
+            _ => self.at_deadline.clone(),
+        })
+    }
+}
+
+enum Next {
+    Run(Flow),
+    Wait(Wait),
+}
+
+impl Wait {
+    /// What `step` waits for, or else the flow's reply.
+    fn begin(env: &mut Env<'_>, step: Step) -> Result<Self, Box<Reply>> {
+        let now_ms = env.cx.now_ms;
+        Ok(match step {
+            Step::Done(reply) => return Err(Box::new(reply)),
+            Step::Call(request, then) => {
+                Self::Call(Call { request, then, send_ms: Some(0), failures: 0, uncertain: false })
+            }
+            Step::Sleep(pause_ms, then) => Self::Until(now_ms + pause_ms, then),
+            Step::Sync { must, then } => {
+                Self::Round(env.own.want_round(), (!must).then_some(now_ms + GIVE_UP_MS), then)
+            }
+            Step::When(condition, then) => Self::When(condition, then),
+            Step::Resolve(name, then) => match env.cx.resolve(&name) {
+                Some(account) => Self::Until(0, Box::new(move |env, ()| then(env, account))),
+                None => Self::Name(name, then),
+            },
+        })
+    }
+
+    fn check(self, env: &mut Env<'_>, id: u64, expired: bool) -> Next {
+        let now_ms = env.cx.now_ms;
+        let gives_up =
+            |give_up_ms| expired || (now_ms >= give_up_ms && env.own.looks_unreachable(env.cx));
+        match self {
+            Self::Until(at_ms, then) if at_ms <= now_ms => Next::Run(then(env, ())),
+            Self::Round(round, give_up_ms, then)
+                if env.own.has_synced(round)
+                    || env.cx.standing.out
+                    || give_up_ms.is_some_and(gives_up) =>
+            {
+                Next::Run(then(env, ()))
+            }
+            Self::When(condition, then) if env.cx.signals.is_empty() && condition(env) => {
+                Next::Run(then(env, ()))
+            }
+            Self::Call(mut call) => {
+                let due = call.send_ms.is_some_and(|send_ms| send_ms <= now_ms) && !expired;
+                if due && env.own.can_ask(env.cx, &call.request) {
+                    call.send_ms = None;
+                    env.cx.session.call(ctx::Tag::Account(Tag::Flow(id)), (*call.request).clone());
+                }
+                Next::Wait(Self::Call(call))
+            }
+            wait => Next::Wait(wait),
+        }
+    }
+}
+
+impl Call {
+    fn answered(mut self, env: &mut Env<'_>, answer: Result<Answer, Lost>) -> Next {
+        match answer {
+            Ok(answer) => Next::Run((self.then)(env, Ok(answer))),
+            Err(Lost::Failed(Failure::Denied(denial))) => Next::Run((self.then)(env, Err(denial))),
+            Err(lost) => {
+                // Someone is waiting, and the flow's deadline bounds the retries.
+                let pause_ms =
+                    backoff_ms(self.failures.min(4), &mut env.cx.rng).max(lost.retry_ms());
+                self.send_ms = Some(env.cx.now_ms + pause_ms);
+                self.failures += 1;
+                self.uncertain |= lost.is_uncertain();
+                Next::Wait(Wait::Call(self))
+            }
+        }
+    }
+
+    fn may_have_acted(&self) -> bool {
+        let changes =
+            matches!(*self.request, Request::Submit(_) | Request::Propose(_) | Request::SignUp(_));
+        changes && (self.uncertain || self.send_ms.is_none())
+    }
+}

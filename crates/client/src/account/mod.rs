@@ -1,0 +1,324 @@
+//! The device's own account: joining it, staying in step with it, and changing it.
+
+mod change;
+mod code;
+mod describe;
+mod enrol;
+mod flow;
+mod own;
+mod people;
+mod profile;
+mod recover;
+mod submit;
+mod upkeep;
+
+use std::collections::BTreeMap;
+use std::mem;
+
+use lanternpost_identity::AccountId;
+use lanternpost_wire::{Answer, ClusterFile, Denial, Failure, Notice};
+
+use self::flow::{Env, Flow, Purpose, Running, Wake, done, synced, synced_if_possible, when};
+use self::own::Own;
+use self::profile::Stage;
+use crate::ctx::Signal;
+use crate::storage::Table;
+use crate::{Command, CommandId, Ctx, Error, Event, Lost, Membership, Reply, Warning};
+
+/// Background work that failed is not begun again for this long.
+const UPKEEP_REST_MS: u64 = 1_000;
+
+/// What a call about the account was for.
+pub(crate) enum Tag {
+    Sync(u64),
+    Flow(u64),
+}
+
+/// What the account's flows need to know of the conversations.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ChatsState {
+    /// They have caught up.
+    pub(crate) current: bool,
+    /// They know where history ends.
+    pub(crate) bounded: bool,
+}
+
+/// A command that waits to hear whether the device has been approved.
+struct Parked {
+    id: CommandId,
+    deadline_ms: u64,
+    round: u64,
+    command: Command,
+}
+
+pub(crate) struct Account {
+    own: Own,
+    flows: BTreeMap<u64, Running>,
+    last_flow: u64,
+    parked: Vec<Parked>,
+    rest_until_ms: u64,
+    wake_ms: Option<u64>,
+}
+
+impl Account {
+    pub(crate) fn open(cx: &mut Ctx) -> Result<Self, Error> {
+        let (own, flows, parked) = (Own::open(cx)?, BTreeMap::new(), Vec::new());
+        Ok(Self { own, flows, last_flow: 0, parked, rest_until_ms: 0, wake_ms: None })
+    }
+
+    pub(crate) fn cluster(&self) -> Option<&ClusterFile> {
+        self.own.profile.cluster.as_ref()
+    }
+
+    pub(crate) fn use_cluster(&mut self, cx: &mut Ctx, cluster: ClusterFile) -> Result<(), Error> {
+        self.own.profile.use_cluster(cx, cluster)
+    }
+
+    pub(crate) fn is_current(&self, cx: &Ctx) -> bool {
+        self.own.is_current(cx)
+    }
+
+    pub(crate) fn needs_network(&self, cx: &Ctx) -> bool {
+        !self.flows.is_empty() || (self.own.profile.account().is_some() && !cx.removed())
+    }
+
+    pub(crate) fn next_wake_ms(&self) -> Option<u64> {
+        self.wake_ms
+    }
+
+    /// Erases shares whose reply has left the device. Returns whether there were any.
+    pub(crate) fn forget_shown_shares(&mut self, cx: &mut Ctx) -> bool {
+        let shown = mem::take(&mut self.own.shares_shown);
+        if shown {
+            cx.db.erase(Table::Unshown.key());
+        }
+        shown
+    }
+
+    pub(crate) fn on_command(
+        &mut self,
+        cx: &mut Ctx,
+        id: CommandId,
+        deadline_ms: u64,
+        command: Command,
+    ) {
+        let enrols =
+            matches!(command, Command::SignUp(_) | Command::Link { .. } | Command::Recover { .. });
+        let joining = matches!(self.own.profile.stage, Stage::Joining { .. });
+        match command {
+            Command::UseCluster(cluster) => {
+                let result = self.use_cluster(cx, cluster);
+                cx.reply(id, result.map(|()| Reply::Done));
+            }
+            _ if enrols && self.cluster().is_none() => {
+                cx.reply(id, Err(Error::invalid("no cluster was given; pass its cluster file")));
+            }
+            command if enrols || cx.member().is_some() => {
+                let recovers = matches!(command, Command::Recover { .. });
+                let purpose = if recovers { Purpose::Recovery(id) } else { Purpose::Command(id) };
+                self.start(cx, purpose, deadline_ms, move |env| begin(env, command));
+            }
+            command if joining && !matches!(command, Command::LocalStatus) => {
+                self.parked.push(Parked { id, deadline_ms, round: self.own.want_round(), command });
+                self.own.hurry();
+            }
+            _ => cx.reply(id, Err(Error::NoAccount)),
+        }
+    }
+
+    pub(crate) fn on_link_changed(&mut self, cx: &mut Ctx) {
+        self.own.sign_out(cx);
+    }
+
+    pub(crate) fn on_answer(&mut self, cx: &mut Ctx, tag: Tag, answer: Result<Answer, Lost>) {
+        match tag {
+            Tag::Sync(turn) => self.own.on_answer(cx, turn, answer),
+            Tag::Flow(id) => self.run(cx, id, ChatsState::default(), Wake::Answer(answer)),
+        }
+    }
+
+    pub(crate) fn on_notice(&mut self, cx: &mut Ctx, notice: Notice) {
+        match notice {
+            Notice::Account { facts } => {
+                let held = self.own.profile.account().map_or(0, |account| cx.fact_cursor(account));
+                if facts > held {
+                    self.want_facts();
+                } else {
+                    self.own.due.proposals = true;
+                }
+            }
+            Notice::Out => self.want_facts(),
+            Notice::Resync => {
+                self.want_facts();
+                cx.signals.extend(cx.online().then_some(Signal::Refresh));
+            }
+            Notice::Closing(Failure::Denied(Denial::Version(_))) => {
+                cx.emit(Event::Warning(Warning::Failed(Error::Upgrade)));
+            }
+            Notice::Entry(_) | Notice::Silent(_) | Notice::GoAway | Notice::Closing(_) => {}
+        }
+    }
+
+    pub(crate) fn on_name(&mut self, cx: &mut Ctx, name: &str, found: &Result<AccountId, Error>) {
+        let waiting = self.flows.iter().filter(|(_, flow)| flow.awaits_name(name));
+        for id in waiting.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.run(cx, id, ChatsState::default(), Wake::Name(found.clone()));
+        }
+    }
+
+    pub(crate) fn on_store_behind(&mut self, cx: &mut Ctx) {
+        self.own.on_store_behind(cx);
+    }
+
+    pub(crate) fn want_facts(&mut self) {
+        self.own.want_round();
+    }
+
+    /// Does whatever has become possible.
+    pub(crate) fn step(&mut self, cx: &mut Ctx, chats: ChatsState) {
+        self.release_parked(cx);
+        for id in self.flows.keys().copied().collect::<Vec<_>>() {
+            self.run(cx, id, chats, Wake::Check);
+        }
+        self.start_upkeep(cx);
+        self.own.step(cx);
+        let flows = self.flows.values().filter_map(|flow| flow.next_wake_ms(cx.now_ms));
+        let parked = self.parked.iter().map(|parked| parked.deadline_ms);
+        let rest = Some(self.rest_until_ms).filter(|until_ms| *until_ms > cx.now_ms);
+        self.wake_ms =
+            flows.chain(parked).chain(rest).chain(self.own.next_wake_ms(cx.now_ms)).min();
+    }
+
+    fn release_parked(&mut self, cx: &mut Ctx) {
+        for parked in mem::take(&mut self.parked) {
+            let Parked { id, deadline_ms, round, .. } = parked;
+            let (unapproved, expired) =
+                (self.own.unapproved_round >= round, cx.now_ms >= deadline_ms);
+            if cx.member().is_some() {
+                cx.signals.push_back(Signal::Resume(id, deadline_ms, Box::new(parked.command)));
+            } else if expired || (unapproved && !matches!(parked.command, Command::Joined)) {
+                cx.reply(id, Err(if unapproved { Error::NotApproved } else { Error::Unreachable }));
+            } else {
+                self.parked.push(parked);
+            }
+        }
+    }
+
+    fn start_upkeep(&mut self, cx: &mut Ctx) {
+        if cx.standing.out {
+            return self.flows.retain(|_, flow| {
+                matches!(flow.purpose, Purpose::Command(_) | Purpose::Recovery(_))
+            });
+        }
+        if !cx.online() || cx.now_ms < self.rest_until_ms {
+            return;
+        }
+        type Begin = fn(&mut Env<'_>) -> Flow;
+        let chores: [(Purpose, Begin); 4] = [
+            (Purpose::Settle, upkeep::settle),
+            (Purpose::FinishRemoval, upkeep::finish_removal),
+            (Purpose::Proposals, upkeep::announce_proposals),
+            (Purpose::Resubmit, upkeep::resubmit),
+        ];
+        for (purpose, begin) in chores {
+            if self.flows.values().all(|flow| flow.purpose != purpose) && self.own.take_due(purpose)
+            {
+                self.start(cx, purpose, u64::MAX, begin);
+            }
+        }
+    }
+
+    fn start(
+        &mut self,
+        cx: &mut Ctx,
+        purpose: Purpose,
+        deadline_ms: u64,
+        first: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
+    ) {
+        self.last_flow += 1;
+        self.flows.insert(self.last_flow, Running::new(purpose, deadline_ms));
+        self.run(
+            cx,
+            self.last_flow,
+            ChatsState::default(),
+            Wake::Start(Box::new(|env, ()| first(env))),
+        );
+    }
+
+    fn run(&mut self, cx: &mut Ctx, id: u64, chats: ChatsState, wake: Wake) {
+        let Some(flow) = self.flows.get_mut(&id) else { return };
+        let Some(result) = flow.run(id, (cx, &mut self.own, chats), wake) else { return };
+        match flow.purpose {
+            Purpose::Command(command) => cx.reply(command, result),
+            Purpose::Recovery(command) => {
+                self.own.end_recovery(cx);
+                cx.reply(command, result);
+            }
+            _ if result.is_err() => self.rest_until_ms = cx.now_ms + UPKEEP_REST_MS,
+            _ => {}
+        }
+        self.flows.remove(&id);
+    }
+}
+
+/// The first step of a command.
+fn begin(env: &mut Env<'_>, command: Command) -> Flow {
+    let status = |env: &mut Env<'_>| done(Reply::Status(describe::status(env)?));
+    match command {
+        Command::SignUp(request) => enrol::sign_up(env, request),
+        Command::Link { name, label } => enrol::link(env, &name, &label),
+        Command::Recover { shares, label } => recover::recover(env, &shares, &label),
+        Command::LocalStatus => status(env),
+        Command::Status => synced_if_possible(status),
+        Command::Devices => synced_if_possible(|env| {
+            done(Reply::Devices(describe::devices(env.cx, env.journal()?)))
+        }),
+        Command::Notices => synced_if_possible(|env| {
+            done(Reply::Notices(describe::notices(env.cx, env.journal()?)))
+        }),
+        Command::Unseal(sealed) => people::unseal(&sealed),
+        _ if env.cx.standing.out => Err(env.denied(Denial::Removed)),
+        Command::Joined => {
+            let me = env.cx.me();
+            done(Reply::Joined(Membership {
+                account: me.account,
+                device: me.device,
+                name: me.name.clone(),
+            }))
+        }
+        Command::Approve { code } => change::approve(&code),
+        Command::PreviewRemoval(devices) => change::preview_removal(devices),
+        Command::Remove(devices) => change::remove(devices),
+        Command::Rotate => change::rotate(),
+        Command::SetPolicy { grant, revoke } => change::set_policy(grant, revoke),
+        Command::ReplaceShares { shares, quorum } => recover::replace_shares(&shares, quorum),
+        Command::Proposals => change::list_proposals(),
+        Command::Sign(proposal) => change::sign(proposal),
+        Command::Sync => sync(env),
+        Command::Contact { name } => people::contact(name),
+        Command::SealFor { name, plaintext } => people::seal_for(name, plaintext),
+        Command::UseCluster(_)
+        | Command::AppRead { .. }
+        | Command::AppWrite { .. }
+        | Command::Chat(_) => {
+            unreachable!("the device handles these before they become flows")
+        }
+    }
+}
+
+fn sync(env: &mut Env<'_>) -> Flow {
+    *env.at_deadline = Err(Error::NotCurrent);
+    env.cx.signals.extend(env.cx.online().then_some(Signal::Refresh));
+    synced(|_| {
+        when(
+            |env| env.cx.standing.out || (env.cx.online() && env.chats.current),
+            |env| {
+                if env.cx.standing.out {
+                    Err(env.denied(Denial::Removed))
+                } else {
+                    done(Reply::Done)
+                }
+            },
+        )
+    })
+}

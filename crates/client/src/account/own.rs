@@ -1,0 +1,471 @@
+//! Keeps the device signed in, and its own account's facts and secrets up to date.
+//!
+//! Syncing goes in numbered *rounds*: fetch the new facts, then their secrets. A round is
+//! *current* if a majority vouched for it. Whoever needs fresh facts asks for the next round and
+//! waits until that one or a later one has ended current.
+
+use lanternpost_identity::{
+    AccountId, DeviceState, EpochId, Journal, Keyring, OwnSecrets, ProposalId,
+};
+use lanternpost_wire::{Answer, Denial, Facts, Failure, NodeId, Request, Role, SignIn, Welcome};
+use serde::{Deserialize, Serialize};
+
+use super::code::{LinkCode, Note};
+use super::flow::Purpose;
+use super::profile::{Profile, Stage};
+use super::{Tag, describe};
+use crate::ctx::{self, Me, Signal, backoff_ms};
+use crate::storage::Table;
+use crate::{Ctx, Error, Event, Lost, Membership, Signer, Warning};
+
+const SECRETS_PER_CALL: usize = 256;
+/// After this many failed sign-ins in a row, another node is tried.
+const SIGN_INS_PER_NODE: u32 = 4;
+
+/// What the last sign-in said.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+struct LastSession {
+    era: u64,
+    home: Option<NodeId>,
+}
+
+/// Present in the cache once it has been told where history ends.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Progress {
+    /// How many of the journal's facts have had their secrets fetched.
+    secrets: usize,
+    /// Whether the journal has been whole once, so that further facts are news.
+    announces: bool,
+}
+
+/// Background work that syncing has found to be due.
+#[derive(Default)]
+pub(super) struct Due {
+    pub(super) settle: bool,
+    pub(super) proposals: bool,
+    pub(super) resubmit: bool,
+}
+
+pub(super) struct Own {
+    pub(super) profile: Profile,
+    /// While a recovery adds this device, it signs in with this instead of its own keys.
+    pub(super) recovery: Option<Keyring>,
+    /// Whether a removal may be unconfirmed.
+    pub(super) removing: bool,
+    pub(super) due: Due,
+    /// Whether recovery shares have just been handed out, and are to be erased.
+    pub(super) shares_shown: bool,
+    /// The latest round at whose start the cluster said that this device had not been added.
+    pub(super) unapproved_round: u64,
+    /// The proposals that the user has been told of.
+    pub(super) announced: Vec<ProposalId>,
+    role: Option<Role>,
+    /// Answers to calls made under another number are out of date.
+    turn: u64,
+    asking: bool,
+    retry_ms: u64,
+    failures: u32,
+    wanted: u64,
+    begun: u64,
+    synced: u64,
+    /// Whether the last round ended current, on the present connection.
+    current: bool,
+    /// Whether the round under way is current so far.
+    vouched: bool,
+    progress: Progress,
+}
+
+impl Own {
+    pub(super) fn open(cx: &mut Ctx) -> Result<Self, Error> {
+        let profile = Profile::open(cx)?;
+        let last: LastSession = cx.db.get(&Table::Session.key()).unwrap_or_default();
+        cx.standing.era = last.era;
+        cx.session.set_home(last.home);
+        cx.session
+            .set_nodes(profile.cluster.iter().flat_map(|cluster| cluster.nodes.clone()).collect());
+        let progress = cx.db.get(&Table::Progress.key());
+        let mut own = Self {
+            profile,
+            recovery: None,
+            removing: false,
+            due: Due::default(),
+            shares_shown: false,
+            unapproved_round: 0,
+            announced: Vec::new(),
+            role: None,
+            turn: 0,
+            asking: false,
+            retry_ms: 0,
+            failures: 0,
+            wanted: 0,
+            begun: 0,
+            synced: 0,
+            current: false,
+            vouched: false,
+            progress: progress.unwrap_or(Progress { secrets: 0, announces: false }),
+        };
+        own.profile.account().inspect(|account| cx.load_journal(account));
+        if own.take_seat(cx).is_some() && progress.is_none() {
+            own.bound_history(cx, None);
+        }
+        Ok(own)
+    }
+
+    pub(super) fn journal<'a>(&self, cx: &'a Ctx) -> Option<&'a Journal> {
+        cx.journal(&self.profile.account()?)
+    }
+
+    /// The keys that the device acts with.
+    pub(super) fn keyring(&self, account: AccountId) -> Keyring {
+        self.recovery.clone().unwrap_or_else(|| Keyring::new(account, self.profile.keys.clone()))
+    }
+
+    pub(super) fn removed_by(&self, cx: &Ctx) -> Vec<Signer> {
+        let Some(journal) = self.journal(cx).filter(|_| cx.standing.out) else { return Vec::new() };
+        match journal.device(self.profile.keys.id()).map(|device| device.state) {
+            Some(DeviceState::Removed { fact, .. }) => journal
+                .fact(&cx.db, fact)
+                .map(|fact| describe::signers(journal, &fact))
+                .unwrap_or_default(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// Asks for a round that begins after now, and returns its number.
+    pub(super) fn want_round(&mut self) -> u64 {
+        self.wanted = self.begun + 1;
+        self.wanted
+    }
+
+    pub(super) fn has_synced(&self, round: u64) -> bool {
+        self.synced >= round
+    }
+
+    pub(super) fn is_current(&self, cx: &Ctx) -> bool {
+        self.current && cx.online() && cx.session.is_fresh(cx.now_ms)
+    }
+
+    pub(super) fn looks_unreachable(&self, cx: &Ctx) -> bool {
+        cx.session.link().is_none() || self.failures > 0
+    }
+
+    pub(super) fn can_ask(&self, cx: &Ctx, request: &Request) -> bool {
+        use Request::{FindName, FindRecovery, GetOffer, PutOffer, SignUp};
+        let open_to_guests = matches!(
+            request,
+            SignUp(_) | FindName(_) | FindRecovery(_) | PutOffer { .. } | GetOffer(_)
+        );
+        self.role.is_some() || (open_to_guests && cx.session.link().is_some())
+    }
+
+    /// Starts over with a sign-in, because the link or the keys to use have changed.
+    pub(super) fn sign_out(&mut self, cx: &mut Ctx) {
+        self.turn += 1;
+        (self.role, self.asking, self.current, self.retry_ms) = (None, false, false, 0);
+        if std::mem::take(&mut cx.standing.online) {
+            cx.signals.push_back(Signal::Offline);
+            cx.emit(Event::Offline);
+        }
+    }
+
+    /// Starts to sign in to `account` until it is a member there.
+    pub(super) fn begin_joining(
+        &mut self,
+        cx: &mut Ctx,
+        account: AccountId,
+        code: Option<LinkCode>,
+    ) {
+        self.profile.set_stage(cx, Stage::Joining { account, code });
+        self.progress.secrets = 0;
+        cx.load_journal(&account);
+        self.sign_out(cx);
+    }
+
+    /// Forgets the recovery key, and goes back to the device's own.
+    pub(super) fn end_recovery(&mut self, cx: &mut Ctx) {
+        if self.recovery.take().is_some() {
+            self.sign_out(cx);
+        }
+    }
+
+    /// Whether background work of this kind is due. The caller is to start it.
+    pub(super) fn take_due(&mut self, purpose: Purpose) -> bool {
+        match purpose {
+            Purpose::Settle => std::mem::take(&mut self.due.settle),
+            Purpose::Proposals => std::mem::take(&mut self.due.proposals),
+            Purpose::Resubmit => std::mem::take(&mut self.due.resubmit),
+            Purpose::FinishRemoval => self.removing,
+            Purpose::Command(_) | Purpose::Recovery(_) => false,
+        }
+    }
+
+    /// Someone is waiting, so don't sit out a long pause.
+    pub(super) fn hurry(&mut self) {
+        self.retry_ms = 0;
+    }
+
+    pub(super) fn next_wake_ms(&self, now_ms: u64) -> Option<u64> {
+        Some(self.retry_ms).filter(|retry_ms| *retry_ms > now_ms)
+    }
+
+    /// Signs in, or begins a round, if either is due.
+    pub(super) fn step(&mut self, cx: &mut Ctx) {
+        let Some((account, (binding, _))) = self.profile.account().zip(cx.session.link()) else {
+            return;
+        };
+        if self.asking
+            || cx.now_ms < self.retry_ms
+            || (self.role.is_some() && self.has_synced(self.wanted))
+        {
+            return;
+        }
+        self.begun += 1;
+        self.wanted = self.begun;
+        if self.role.is_some() {
+            return self.ask_facts(cx, account);
+        }
+        let keys = self.recovery.as_ref().map_or(&self.profile.keys, Keyring::keys);
+        let nodes_version = self.profile.nodes_version;
+        self.ask(
+            cx,
+            Request::SignIn(SignIn {
+                nodes_version,
+                ..SignIn::new(account, keys.signing(), &binding)
+            }),
+        );
+    }
+
+    pub(super) fn on_answer(&mut self, cx: &mut Ctx, turn: u64, answer: Result<Answer, Lost>) {
+        let Some(account) = self.profile.account().filter(|_| turn == self.turn) else { return };
+        self.asking = false;
+        match answer {
+            Ok(Answer::Welcome(welcome)) => self.on_welcome(cx, account, welcome),
+            Ok(Answer::Facts(page)) => self.on_facts(cx, account, page),
+            Ok(Answer::Secrets(secrets)) => self.on_secrets(cx, account, secrets),
+            Err(Lost::Failed(Failure::Denied(Denial::NotAMember))) if cx.member().is_none() => {
+                self.unapproved_round = self.begun;
+                self.retry_ms = cx.now_ms + (100 + 20 * self.begun).min(1_000);
+            }
+            Err(Lost::Failed(Failure::Denied(Denial::Removed))) if self.role.is_some() => {
+                self.role = Some(Role::Out);
+                self.fail(cx, 0);
+            }
+            Err(Lost::Failed(Failure::Denied(denial))) => {
+                if self.failures == SIGN_INS_PER_NODE {
+                    cx.emit(Event::Warning(Warning::Failed(Error::refused(denial))));
+                }
+                self.fail(cx, 0);
+            }
+            Err(lost) => self.fail(cx, lost.retry_ms()),
+            Ok(_) => self.fail(cx, 0),
+        }
+    }
+
+    /// The cluster has lost data. Facts are never forgotten here, so that an old store can't undo
+    /// a removal; the cluster's are fetched afresh, and those that it lacks are offered again.
+    pub(super) fn on_store_behind(&mut self, cx: &mut Ctx) {
+        let Some(account) = self.profile.account() else { return };
+        cx.set_fact_cursor(account, 0);
+        self.want_round();
+        cx.emit(Event::Warning(Warning::StoreRestored));
+    }
+
+    /// Becomes a member of the account whose journal now holds this device.
+    pub(super) fn join(
+        &mut self,
+        cx: &mut Ctx,
+        account: AccountId,
+        heads: Option<Vec<(crate::ChatId, u64)>>,
+    ) {
+        let name = cx.journal(&account).map(Journal::name).unwrap_or_default().to_owned();
+        self.profile.set_stage(cx, Stage::Member { account, name });
+        if let Some(membership) = self.take_seat(cx) {
+            cx.emit(Event::Joined(membership));
+        }
+        self.bound_history(cx, heads);
+    }
+
+    fn take_seat(&mut self, cx: &mut Ctx) -> Option<Membership> {
+        let Stage::Member { account, name } = &self.profile.stage else { return None };
+        let (account, keys) = (*account, &self.profile.keys);
+        let (device, signing, keyring) =
+            (keys.id(), keys.signing().clone(), Keyring::new(account, keys.clone()));
+        cx.standing.me = Some(Me { account, device, name: name.clone(), signing, keyring });
+        cx.standing.out = cx.journal(&account).is_some_and(|journal| journal.is_out(device));
+        Some(Membership { account, device, name: name.clone() })
+    }
+
+    fn bound_history(&mut self, cx: &mut Ctx, heads: Option<Vec<(crate::ChatId, u64)>>) {
+        cx.signals.push_back(Signal::Boundary(heads));
+        self.save_progress(cx);
+    }
+
+    fn save_progress(&self, cx: &mut Ctx) {
+        if cx.member().is_some() {
+            cx.db.put(Table::Progress.key(), &self.progress);
+        }
+    }
+
+    fn on_welcome(&mut self, cx: &mut Ctx, account: AccountId, welcome: Welcome) {
+        self.role = Some(welcome.role);
+        self.removing |= welcome.removing;
+        self.due.proposals |= welcome.proposals > 0;
+        if let Some(cluster) = self.profile.cluster.as_mut().filter(|_| !welcome.nodes.is_empty()) {
+            cx.session.set_nodes(welcome.nodes.clone());
+            (cluster.nodes, self.profile.nodes_version) = (welcome.nodes, welcome.nodes_version);
+            self.profile.save(cx);
+        }
+        let last = cx.db.get::<LastSession>(&Table::Session.key());
+        let this = LastSession {
+            era: welcome.era,
+            home: welcome.home.or(last.and_then(|last| last.home)),
+        };
+        if last != Some(this) {
+            cx.db.put(Table::Session.key(), &this);
+        }
+        cx.standing.era = welcome.era;
+        let behind = welcome.current && welcome.facts < cx.fact_cursor(account);
+        if behind || last.is_some_and(|last| last.era != welcome.era) {
+            self.on_store_behind(cx);
+        }
+        if welcome.role == Role::Member {
+            cx.session.signed_in(
+                cx.now_ms,
+                account,
+                self.profile.keys.signing().clone(),
+                welcome.home,
+            );
+        }
+        self.vouched = welcome.current;
+        if welcome.facts > cx.fact_cursor(account) {
+            self.ask_facts(cx, account);
+        } else {
+            self.ask_secrets(cx, account);
+        }
+    }
+
+    fn ask_facts(&mut self, cx: &mut Ctx, account: AccountId) {
+        self.ask(cx, Request::Facts { account, after: cx.fact_cursor(account) });
+    }
+
+    fn on_facts(&mut self, cx: &mut Ctx, account: AccountId, page: Facts) {
+        let (more, current) = (page.more && !page.facts.is_empty(), page.current);
+        let before = cx.journal(&account).map(Journal::members).unwrap_or_default();
+        let taken = cx.take_facts(account, page);
+        let Some(journal) = cx.journal(&account) else { return self.fail(cx, 0) };
+        self.removing |= before.iter().any(|device| !journal.is_member(*device));
+        self.vouched = current && (taken.whole || journal.needs_upgrade());
+        if more && taken.whole {
+            self.ask_facts(cx, account);
+        } else {
+            self.ask_secrets(cx, account);
+        }
+    }
+
+    /// The next epochs whose secrets have not been fetched.
+    fn lacking(&self, cx: &Ctx) -> Vec<EpochId> {
+        let ids = self.journal(cx).into_iter().flat_map(Journal::ids);
+        ids.skip(self.progress.secrets).take(SECRETS_PER_CALL).collect()
+    }
+
+    fn ask_secrets(&mut self, cx: &mut Ctx, account: AccountId) {
+        let out =
+            self.journal(cx).is_some_and(|journal| journal.is_out(self.keyring(account).id()));
+        match self.lacking(cx) {
+            lacking if lacking.is_empty() || out || self.role == Some(Role::Out) => {
+                self.end_round(cx, account)
+            }
+            lacking => self.ask(cx, Request::Secrets(lacking)),
+        }
+    }
+
+    fn on_secrets(
+        &mut self,
+        cx: &mut Ctx,
+        account: AccountId,
+        secrets: Vec<(EpochId, OwnSecrets)>,
+    ) {
+        let (keyring, mut asked) = (self.keyring(account), self.lacking(cx));
+        let Some(journal) = cx.contacts.journal(&account) else { return self.fail(cx, 0) };
+        let came = |id: &EpochId| secrets.iter().any(|(epoch, _)| epoch == id);
+        let settled =
+            asked.iter().take_while(|id| came(id) || keyring.secret(&cx.db, **id).is_some());
+        asked.truncate(settled.count());
+        keyring.learn(&mut cx.db, journal, secrets);
+        if asked.is_empty() {
+            return self.fail(cx, 0);
+        }
+        self.progress.secrets += asked.len();
+        self.save_progress(cx);
+        if self.progress.announces {
+            let notices: Vec<_> =
+                asked.into_iter().filter_map(|id| describe::notice(cx, id)).collect();
+            notices.into_iter().for_each(|notice| cx.emit(Event::Notice(notice)));
+        }
+        self.ask_secrets(cx, account);
+    }
+
+    fn end_round(&mut self, cx: &mut Ctx, account: AccountId) {
+        let Some(journal) = cx.journal(&account) else { return self.fail(cx, 0) };
+        let (device, keyring) = (self.profile.keys.id(), self.keyring(account));
+        let (member, out) = (journal.is_member(device), journal.is_out(device));
+        self.due.settle |= self.vouched && member && keyring.must_rotate(&cx.db, journal);
+        self.due.resubmit |= self.vouched
+            && member
+            && journal.len() as u64 > cx.fact_cursor(account)
+            && !journal.needs_upgrade();
+        let mut was_out = cx.standing.out;
+        if let Stage::Joining { code, .. } = &self.profile.stage
+            && self.recovery.is_none()
+            && (member || out)
+        {
+            let grant = journal.device(device).filter(|_| code.is_some());
+            let note = Note::decode(grant.and_then(|grant| keyring.note(&cx.db, grant.added_in)));
+            self.join(cx, account, note.heads);
+            was_out = false;
+        }
+        self.current = self.vouched;
+        if self.vouched {
+            (self.synced, self.failures) = (self.begun, 0);
+        } else {
+            self.fail(cx, 0);
+        }
+        if cx.member().is_none() {
+            return;
+        }
+        cx.standing.out = out;
+        if out && !was_out {
+            cx.emit(Event::Removed { by: self.removed_by(cx) });
+        }
+        if !self.progress.announces {
+            self.progress.announces = true;
+            self.save_progress(cx);
+        }
+        cx.signals.push_back(Signal::Journal(account));
+        let admitted = self.role == Some(Role::Member) || cx.config.ignore_removal;
+        if let Some((_, node)) =
+            cx.session.link().filter(|_| admitted && !cx.online() && !cx.removed())
+        {
+            cx.emit(Event::Online { node: node.to_owned() });
+            cx.standing.online = true;
+            cx.signals.push_back(Signal::Online);
+        }
+    }
+
+    fn ask(&mut self, cx: &mut Ctx, request: Request) {
+        self.asking = true;
+        cx.session.call(ctx::Tag::Account(Tag::Sync(self.turn)), request);
+    }
+
+    /// The round is to be tried again after a pause.
+    fn fail(&mut self, cx: &mut Ctx, at_least_ms: u64) {
+        let failures =
+            if cx.open_commands.is_empty() { self.failures } else { self.failures.min(3) };
+        self.retry_ms = cx.now_ms + backoff_ms(failures, &mut cx.rng).max(at_least_ms);
+        self.failures += 1;
+        self.current = false;
+        if self.role.is_none() && self.failures.is_multiple_of(SIGN_INS_PER_NODE) {
+            cx.session.reject_node(cx.now_ms);
+        }
+    }
+}

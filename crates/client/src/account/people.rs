@@ -1,0 +1,75 @@
+//! Commands about other accounts.
+
+use bytes::Bytes;
+use lanternpost_crypto::{Seal, Secret};
+use lanternpost_identity::{AccountId, EpochId};
+use serde::{Deserialize, Serialize};
+
+use super::flow::{Env, Flow, done, resolve, synced_if_possible, when};
+use crate::contacts::safety_number;
+use crate::{Contact, Error, Reply};
+
+const SEAL: &str = "lanternpost 1 sealed for an account";
+
+/// Bytes that only one account can read.
+#[derive(Serialize, Deserialize)]
+struct Sealed {
+    epoch: EpochId,
+    key: Seal,
+    ciphertext: Bytes,
+}
+
+pub(super) fn contact(name: String) -> Flow {
+    with_facts(name, false, |env, account| {
+        let journal = env.cx.journal(&account).ok_or(Error::NotCurrent)?;
+        done(Reply::Contact(Contact {
+            name: journal.name().to_owned(),
+            account,
+            safety_number: safety_number(env.cx.me().account, account),
+            devices: journal.members().len(),
+        }))
+    })
+}
+
+pub(super) fn seal_for(name: String, plaintext: Bytes) -> Flow {
+    with_facts(name, true, move |env, account| {
+        let cx = &mut *env.cx;
+        let journal = cx.contacts.journal(&account).ok_or(Error::NotCurrent)?;
+        let epoch = journal.sending_epoch().filter(|epoch| journal.is_safe_epoch(*epoch));
+        let usable = epoch.and_then(|epoch| Some((epoch, journal.epoch_key(&cx.db, epoch)?)));
+        let (epoch, public) = usable
+            .ok_or_else(|| Error::refused("that account's keys are changing; try again shortly"))?;
+        let secret = Secret::generate(&mut cx.rng);
+        let key = public.seal(SEAL, &epoch.0, &secret, &mut cx.rng);
+        let ciphertext = secret.encrypt(&[], &plaintext, &mut cx.rng).into();
+        done(Reply::Bytes(lanternpost_wire::encode(&Sealed { epoch, key, ciphertext })))
+    })
+}
+
+pub(super) fn unseal(sealed: &[u8]) -> Flow {
+    let unreadable = || Error::invalid("this was not sealed for this account, or is damaged");
+    let Sealed { epoch, key, ciphertext } =
+        lanternpost_wire::decode(sealed).map_err(|_| unreadable())?;
+    synced_if_possible(move |env| {
+        let secret =
+            env.cx.keyring().kem(&env.cx.db, epoch).and_then(|kem| kem.open(SEAL, &epoch.0, &key));
+        let plaintext = secret.and_then(|secret| secret.decrypt(&[], &ciphertext));
+        done(Reply::Bytes(plaintext.ok_or_else(unreadable)?.into()))
+    })
+}
+
+/// Resolves `name` and refreshes that account's facts, if it `must` or the device is online.
+fn with_facts(
+    name: String,
+    must: bool,
+    then: impl FnOnce(&mut Env<'_>, AccountId) -> Flow + Send + 'static,
+) -> Flow {
+    resolve(name, move |env, account| {
+        env.cx.load_journal(&account);
+        env.cx.want_facts(account);
+        when(
+            move |env| !env.cx.contacts.is_fetching(account) || !(must || env.cx.online()),
+            move |env| then(env, account),
+        )
+    })
+}

@@ -1,0 +1,95 @@
+//! What the vault says of this device: its keys, its cluster, and how far it has come in joining.
+
+use lanternpost_identity::{AccountId, FullFact, HolderKeys};
+use lanternpost_wire::ClusterFile;
+use serde::{Deserialize, Serialize};
+
+use super::code::LinkCode;
+use crate::storage::Table;
+use crate::{Ctx, Error};
+
+/// The version of everything that a device stores.
+const FORMAT: u8 = 1;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Profile {
+    format: u8,
+    pub(super) keys: HolderKeys,
+    pub(super) cluster: Option<ClusterFile>,
+    /// The version of the node list in `cluster`, or 0 if that came from a file.
+    pub(super) nodes_version: u64,
+    pub(super) stage: Stage,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Stage {
+    Fresh,
+    /// This first fact may have reached the cluster, so a second attempt must send the same one.
+    SigningUp(Box<FullFact>),
+    /// Waiting to be added: by another device if there is a code, or else by the recovery key.
+    Joining {
+        account: AccountId,
+        code: Option<LinkCode>,
+    },
+    Member {
+        account: AccountId,
+        name: String,
+    },
+}
+
+impl Profile {
+    /// Loads the profile, or draws the keys of a new device.
+    pub(super) fn open(cx: &mut Ctx) -> Result<Self, Error> {
+        let key = Table::Profile.key();
+        if cx.db.get::<u8>(&key).is_some_and(|format| format > FORMAT) {
+            return Err(Error::Upgrade);
+        }
+        Ok(cx.db.get(&key).unwrap_or_else(|| {
+            let keys = HolderKeys::generate(&mut cx.rng);
+            Self { format: FORMAT, keys, cluster: None, nodes_version: 0, stage: Stage::Fresh }
+        }))
+    }
+
+    pub(super) fn save(&self, cx: &mut Ctx) {
+        cx.db.put(Table::Profile.key(), self);
+    }
+
+    pub(super) fn set_stage(&mut self, cx: &mut Ctx, stage: Stage) {
+        self.stage = stage;
+        self.save(cx);
+    }
+
+    /// The account that this device signs in to.
+    pub(super) fn account(&self) -> Option<AccountId> {
+        match self.stage {
+            Stage::Joining { account, .. } | Stage::Member { account, .. } => Some(account),
+            Stage::Fresh | Stage::SigningUp(_) => None,
+        }
+    }
+
+    /// Adopts `cluster`. A member can't change clusters, but learns any new addresses.
+    pub(super) fn use_cluster(
+        &mut self,
+        cx: &mut Ctx,
+        mut cluster: ClusterFile,
+    ) -> Result<(), Error> {
+        match &self.cluster {
+            Some(held) if held.ca == cluster.ca => {
+                if cluster.nodes.iter().all(|node| held.nodes.contains(node)) {
+                    return Ok(());
+                }
+                let unlisted = held
+                    .nodes
+                    .iter()
+                    .filter(|old| cluster.nodes.iter().all(|new| new.id != old.id));
+                cluster.nodes.extend(unlisted.cloned().collect::<Vec<_>>());
+            }
+            Some(_) if matches!(self.stage, Stage::Member { .. }) => return Err(Error::HasAccount),
+            _ => cx.session.hang_up(),
+        }
+        cx.session.set_nodes(cluster.nodes.clone());
+        (self.cluster, self.nodes_version) = (Some(cluster), 0);
+        self.save(cx);
+        Ok(())
+    }
+}

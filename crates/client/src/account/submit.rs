@@ -1,0 +1,116 @@
+//! Gets a fact into the store, and a removal from there to its confirmation.
+
+use lanternpost_identity::{FullFact, Invalid, Keyring};
+use lanternpost_wire::{Answer, Denial, Request};
+
+use super::flow::{Env, Flow, call, sleep, synced, try_call, unexpected};
+use crate::ctx::Signal;
+use crate::storage::{Key, Table};
+use crate::{ChangeStatus, Error};
+
+/// How often a submission may lose a race with other facts before it is given up.
+const MAX_ATTEMPTS: u32 = 16;
+const FIRST_POLL_MS: u64 = 5;
+const LAST_POLL_MS: u64 = 1_000;
+
+type Then = Box<dyn FnOnce(&mut Env<'_>, Result<(), Denial>) -> Flow + Send>;
+
+impl From<Invalid> for Error {
+    fn from(invalid: Invalid) -> Self {
+        match invalid {
+            Invalid::UnknownVersion => Self::Upgrade,
+            Invalid::BadPolicy => Self::invalid(invalid),
+            _ => Self::refused(invalid),
+        }
+    }
+}
+
+/// Where a fact is kept whole, if this device wrote it.
+pub(super) fn authored_key(fact: lanternpost_identity::FactId) -> Key {
+    Table::Authored.key().bytes(&fact.0)
+}
+
+/// Submits `full`. `then` gets the verdict once the device has synced past it. If the deadline
+/// passes in between, the flow answers `stored`.
+pub(super) fn submit(
+    env: &mut Env<'_>,
+    full: FullFact,
+    stored: Result<crate::Reply, Error>,
+    then: impl FnOnce(&mut Env<'_>, Result<(), Denial>) -> Flow + Send + 'static,
+) -> Flow {
+    attempt(env, Submission { full, stored, then: Box::new(then), attempts: 0 })
+}
+
+struct Submission {
+    full: FullFact,
+    stored: Result<crate::Reply, Error>,
+    then: Then,
+    attempts: u32,
+}
+
+fn attempt(env: &mut Env<'_>, mut submission: Submission) -> Flow {
+    let full = &submission.full;
+    let account = full.fact.account();
+    let journal = env.cx.contacts.journal(&account).ok_or(Error::NotCurrent)?;
+    let mut batch = vec![full.clone()];
+    // S2: a fact that brings in a holder must leave one head, so that the holder can open it all.
+    let brings_in =
+        full.fact.change().is_some_and(|change| change.device().or(change.recovery()).is_some());
+    if (brings_in || submission.attempts > 0) && full.fact.parents() != journal.heads() {
+        let merger: Keyring = env.own.keyring(account);
+        batch.push(merger.merge_after(&env.cx.db, journal, full, &mut env.cx.rng)?);
+    }
+    batch.iter().for_each(|full| env.cx.db.put(authored_key(full.fact.id()), full));
+    let batch = batch.into_iter().map(|full| (full.fact, full.secrets)).collect();
+    submission.attempts += 1;
+    try_call(Request::Submit(batch), |env, answer| {
+        if answer == Ok(Answer::Done) {
+            *env.at_deadline = submission.stored.clone();
+        }
+        synced(move |env| match answer {
+            _ if env.journal()?.contains(submission.full.fact.id()) => {
+                *env.at_deadline = submission.stored;
+                (submission.then)(env, Ok(()))
+            }
+            Ok(Answer::Missed(_)) if submission.attempts < MAX_ATTEMPTS => attempt(env, submission),
+            Ok(Answer::Missed(_)) => Err(Error::refused(
+                "another device keeps changing the account; remove that device, then try again",
+            )),
+            Ok(_) if env.cx.standing.out => Err(env.denied(Denial::Removed)),
+            Ok(_) => Err(Error::Unconfirmed),
+            Err(denial) => (submission.then)(env, Err(denial)),
+        })
+    })
+}
+
+/// S6: waits until every removal among the facts held is confirmed, writing the cuts that are
+/// missing. `then` gets `Removing` only if this device is itself out, and so can't find out.
+pub(super) fn confirm_removals(
+    then: impl FnOnce(&mut Env<'_>, ChangeStatus) -> Flow + Send + 'static,
+) -> Flow {
+    sleep(0, |env| poll_removal(env, FIRST_POLL_MS, Box::new(then)))
+}
+
+type Confirmed = Box<dyn FnOnce(&mut Env<'_>, ChangeStatus) -> Flow + Send>;
+
+fn poll_removal(env: &mut Env<'_>, pause_ms: u64, then: Confirmed) -> Flow {
+    if env.cx.standing.out {
+        return then(env, ChangeStatus::Removing);
+    }
+    call(Request::Removal, move |env, answer| {
+        let Answer::Removal(removal) = answer else { return Err(unexpected()) };
+        let held = env.journal()?.len() as u64;
+        if removal.is_confirmed() && removal.facts >= held {
+            env.own.removing = false;
+            return then(env, ChangeStatus::Confirmed);
+        }
+        if removal.unsettled || removal.facts > held {
+            env.own.want_round();
+        }
+        // A cut names an epoch that follows the removal, so it waits for the facts.
+        if !removal.cuts.is_empty() && removal.facts <= held {
+            env.cx.signals.push_back(Signal::Cuts(removal.cuts));
+        }
+        sleep(pause_ms, move |env| poll_removal(env, (pause_ms * 3 / 2).min(LAST_POLL_MS), then))
+    })
+}

@@ -1,0 +1,94 @@
+//! What any member device does for its account unasked.
+
+use lanternpost_identity::FullFact;
+use lanternpost_wire::Request;
+use rand::RngExt;
+
+use super::change::live_proposals;
+use super::describe;
+use super::flow::{Env, Flow, done, sleep, synced, try_call};
+use super::submit::{authored_key, confirm_removals, submit};
+use crate::{Error, Event, Reply, Signer, Warning};
+
+/// Devices that all see the same crossed changes wait up to this long, so that one usually
+/// settles them for all.
+const SETTLE_SPREAD_MS: u64 = 150;
+/// How long the device that made a removal has to finish it before the others help.
+const HELP_AFTER_MS: u64 = 1_000;
+const RESUBMIT_PAUSE_MS: u64 = 2_000;
+
+/// K2: rotates if the account is unsettled, or if its sending epoch does not open.
+pub(super) fn settle(env: &mut Env<'_>) -> Flow {
+    sleep(env.cx.rng.random_range(0..=SETTLE_SPREAD_MS), |_| {
+        synced(|env| {
+            let cx = &mut *env.cx;
+            let me = cx.standing.me.as_ref().ok_or(Error::NoAccount)?;
+            let journal = cx.contacts.journal(&me.account).ok_or(Error::NotCurrent)?;
+            if !me.keyring.must_rotate(&cx.db, journal) {
+                return done(Reply::Done);
+            }
+            let full = me.keyring.rotate(&cx.db, journal, &mut cx.rng)?;
+            let spoiled = journal.sending_epoch().and_then(|epoch| journal.fact(&cx.db, epoch));
+            let authors: Option<Vec<Signer>> =
+                spoiled.map(|fact| describe::signers(journal, &fact));
+            if let Some(&[author, ..]) = authors.as_deref() {
+                cx.emit(Event::Warning(Warning::SpoiledEpoch { author }));
+            }
+            submit(env, full, Ok(Reply::Done), |_, verdict| match verdict {
+                Ok(()) => done(Reply::Done),
+                Err(_) => sleep(RESUBMIT_PAUSE_MS, |_| done(Reply::Done)),
+            })
+        })
+    })
+}
+
+/// S6: sees a removal through, in case the device that made it has gone.
+pub(super) fn finish_removal(env: &mut Env<'_>) -> Flow {
+    // A command may be the only reason that this process lives, so it does not wait for others.
+    let pause_ms = if env.cx.open_commands.is_empty() {
+        env.cx.rng.random_range(HELP_AFTER_MS / 2..=HELP_AFTER_MS)
+    } else {
+        0
+    };
+    sleep(pause_ms, |env| match env.own.removing {
+        true => confirm_removals(|_, _| done(Reply::Done)),
+        false => done(Reply::Done),
+    })
+}
+
+/// Tells the user of proposals that this device could sign.
+pub(super) fn announce_proposals(_: &mut Env<'_>) -> Flow {
+    live_proposals(|env, proposals| {
+        let (journal, me) = (env.journal()?, env.cx.me().device);
+        let unsigned =
+            proposals.iter().filter(|proposal| proposal.signers().all(|signer| signer != me));
+        let news = unsigned.filter(|proposal| !env.own.announced.contains(&proposal.id()));
+        let news: Vec<_> =
+            news.filter_map(|proposal| describe::proposal(env.cx, journal, proposal)).collect();
+        env.own.announced = proposals.iter().map(|proposal| proposal.id()).collect();
+        news.into_iter().for_each(|proposal| env.cx.emit(Event::Proposal(proposal)));
+        done(Reply::Done)
+    })
+}
+
+/// Gives a cluster that was restored from a backup the facts of this device's that it lost. Each
+/// device does so for its own, and tries again until the facts before them are back too.
+pub(super) fn resubmit(env: &mut Env<'_>) -> Flow {
+    let journal = env.journal()?;
+    let lost = journal.len().saturating_sub(env.cx.fact_cursor(journal.account()) as usize);
+    let recent = journal.ids().rev().take(if lost == 0 { 0 } else { lost + 64 });
+    let authored = recent.filter_map(|id| env.cx.db.get(&authored_key(id))).collect();
+    resubmit_each(authored)
+}
+
+/// `authored` is newest first.
+fn resubmit_each(mut authored: Vec<FullFact>) -> Flow {
+    let Some(FullFact { fact, secrets }) = authored.pop() else {
+        return sleep(RESUBMIT_PAUSE_MS, |_| synced(|_| done(Reply::Done)));
+    };
+    // A grant and the rotation that merged it were admitted together, and must be again.
+    let merge = authored
+        .pop_if(|next| next.fact.parents().len() > 1 && next.fact.parents().contains(&fact.id()));
+    let batch = [(fact, secrets)].into_iter().chain(merge.map(|full| (full.fact, full.secrets)));
+    try_call(Request::Submit(batch.collect()), |_, _| resubmit_each(authored))
+}

@@ -1,0 +1,381 @@
+//! What a device is asked, what it answers, and what it reports unprompted.
+
+use std::fmt;
+
+use bytes::Bytes;
+use lanternpost_crypto::Hash;
+use lanternpost_identity::{AccountId, DeviceId, FactId, ProposalId};
+use lanternpost_wire::ClusterFile;
+use serde::{Deserialize, Serialize};
+
+use crate::{ChatCommand, ChatEvent, ChatReply};
+
+/// Pairs a [`Command`] with its [`Reply`]. The caller chooses it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CommandId(pub u64);
+
+/// Something for a device to do. The methods of [`Client`](crate::Client) describe each.
+#[derive(Clone, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Command {
+    UseCluster(ClusterFile),
+    SignUp(SignUp),
+    Link { name: String, label: String },
+    Joined,
+    Recover { shares: Vec<String>, label: String },
+    Approve { code: String },
+    PreviewRemoval(Vec<DeviceId>),
+    Remove(Vec<DeviceId>),
+    Rotate,
+    SetPolicy { grant: Option<u8>, revoke: Option<u8> },
+    ReplaceShares { shares: Vec<String>, quorum: Quorum },
+    Proposals,
+    Sign(ProposalId),
+    Devices,
+    Notices,
+    Status,
+    LocalStatus,
+    Sync,
+    Contact { name: String },
+    SealFor { name: String, plaintext: Bytes },
+    Unseal(Bytes),
+    AppRead { from: Bytes, to: Bytes, backward: bool, limit: usize },
+    AppWrite { expect: Option<AppRow>, batch: Vec<AppRow> },
+    Chat(ChatCommand),
+}
+
+/// The answer to a [`Command`].
+#[derive(Clone, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Reply {
+    Done,
+    SignedUp(SignedUp),
+    Linking(Linking),
+    Joined(Membership),
+    Recovered(Recovered),
+    Change(ChangeStatus),
+    RemovalPreview(RemovalPreview),
+    Shares(Vec<String>),
+    Proposals(Vec<ProposalInfo>),
+    Devices(Vec<DeviceInfo>),
+    Notices(Vec<Notice>),
+    Status(Status),
+    Contact(Contact),
+    Bytes(Bytes),
+    AppRows(Vec<(Bytes, Bytes)>),
+    AppWritten(bool),
+    Chat(ChatReply),
+}
+
+/// A key in the application's own table, with its value or `None` for no value.
+pub type AppRow = (Bytes, Option<Bytes>);
+
+/// Something that happened, reported once what it depends on is on disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Event {
+    /// Signed in.
+    Online {
+        /// The address of the node.
+        node: String,
+    },
+    /// The connection ended. The device reconnects by itself.
+    Offline,
+    /// Caught up with the account and all its conversations.
+    Current,
+    /// The device became a member of an account.
+    Joined(Membership),
+    /// The account changed.
+    Notice(Notice),
+    /// A change waits for this device's signature.
+    Proposal(ProposalInfo),
+    /// This device is out of its account.
+    Removed {
+        /// Who signed the removal.
+        by: Vec<Signer>,
+    },
+    /// Something that the user should know.
+    Warning(Warning),
+    /// Something happened in a conversation.
+    Chat(ChatEvent),
+}
+
+/// A problem that no command was waiting to hear of.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Warning {
+    /// Another device opened an epoch that this one cannot read, so this one rotated.
+    #[error(
+        "a device gave this one a key that does not work, so the keys were rotated; remove it if you do not trust it"
+    )]
+    SpoiledEpoch {
+        /// Who wrote that epoch.
+        author: Signer,
+    },
+    /// The cluster has lost data that this device saw.
+    #[error(
+        "the cluster has lost recent data, as after a restore from backup; this device is catching up afresh"
+    )]
+    StoreRestored,
+    /// Background work failed.
+    #[error("{0}")]
+    Failed(crate::Error),
+}
+
+/// A request for a new account.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SignUp {
+    /// The account's unique name.
+    pub name: String,
+    /// What to call this device.
+    pub label: String,
+    /// How to split the recovery secret.
+    pub recovery: Quorum,
+    /// Needed by clusters that admit people by invitation only.
+    pub invitation: Option<String>,
+}
+
+impl SignUp {
+    /// A request with the default recovery quorum and no invitation.
+    pub fn new(name: impl Into<String>, label: impl Into<String>) -> Self {
+        Self {
+            name: name.into(),
+            label: label.into(),
+            recovery: Quorum::default(),
+            invitation: None,
+        }
+    }
+}
+
+/// How many recovery shares there are, and how many recover the account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quorum {
+    /// Shares needed.
+    pub need: u8,
+    /// Shares made.
+    pub of: u8,
+}
+
+impl Default for Quorum {
+    fn default() -> Self {
+        Self { need: 2, of: 3 }
+    }
+}
+
+/// A new account.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SignedUp {
+    /// Its id.
+    pub account: AccountId,
+    /// This device.
+    pub device: DeviceId,
+    /// The recovery shares, as words. The device keeps no copy.
+    pub shares: Vec<String>,
+}
+
+/// A device that waits to be approved.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Linking {
+    /// This device.
+    pub device: DeviceId,
+    /// To be entered on a device of the account.
+    pub code: String,
+}
+
+/// A device's place in an account.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    /// The account's id.
+    pub account: AccountId,
+    /// This device.
+    pub device: DeviceId,
+    /// The account's name.
+    pub name: String,
+}
+
+/// A recovered account.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recovered {
+    /// The account's id.
+    pub account: AccountId,
+    /// This device.
+    pub device: DeviceId,
+    /// How far the removal of every other device has come.
+    pub status: ChangeStatus,
+}
+
+/// How far a change to the account has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ChangeStatus {
+    /// Stored.
+    Done,
+    /// A removal holds in every conversation.
+    Confirmed,
+    /// A removal is stored, and has not yet reached every conversation.
+    Removing,
+    /// Another device must sign this proposal.
+    Pending(ProposalId),
+}
+
+/// What else a removal would touch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RemovalPreview {
+    /// Members that the targets helped to approve. They stay unless they are also `voided`.
+    pub approved: Vec<DeviceId>,
+    /// Members that would be out as well.
+    pub voided: Vec<DeviceId>,
+}
+
+/// Who signed a change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Signer {
+    /// A device.
+    Device(DeviceId),
+    /// The recovery shares.
+    Recovery,
+}
+
+/// A change to an account.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ChangeInfo {
+    /// The account was created on this device.
+    Created(DeviceId),
+    /// A device joins.
+    Add {
+        /// The device.
+        device: DeviceId,
+        /// What it calls itself. Empty if unknown.
+        label: String,
+    },
+    /// Devices leave.
+    Remove(Vec<DeviceId>),
+    /// The thresholds are set.
+    Policy {
+        /// Signatures needed to add a device or change the policy.
+        grant: u8,
+        /// Signatures needed to remove a device.
+        revoke: u8,
+        /// Whether the recovery shares are replaced too.
+        new_shares: bool,
+    },
+    /// The keys are replaced.
+    Rotate,
+}
+
+/// A change that waits for signatures.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProposalInfo {
+    /// Its id.
+    pub proposal: ProposalId,
+    /// What it would do.
+    pub change: ChangeInfo,
+    /// Who has signed so far.
+    pub signed_by: Vec<DeviceId>,
+    /// Signatures still missing.
+    pub needs: u8,
+}
+
+/// A change that was made.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notice {
+    /// The fact that made it.
+    pub fact: FactId,
+    /// The number of the epoch that it opened.
+    pub epoch: u64,
+    /// What it did.
+    pub change: ChangeInfo,
+    /// Who signed it.
+    pub approved_by: Vec<Signer>,
+}
+
+/// A member of the account.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeviceInfo {
+    /// Its id.
+    pub device: DeviceId,
+    /// What it calls itself.
+    pub label: String,
+    /// Who let it in. The first device approved itself.
+    pub approved_by: Vec<Signer>,
+}
+
+/// The account as this device sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// The account's id.
+    pub account: AccountId,
+    /// This device.
+    pub device: DeviceId,
+    /// The account's name.
+    pub name: String,
+    /// The epoch number.
+    pub epoch: u64,
+    /// Commits to the members, the policy, the epoch number and the heads.
+    pub root: Hash,
+    /// The member devices, in order.
+    pub members: Vec<DeviceId>,
+    /// A one-way digest of the sending epoch's secret. `None` while the account is unsettled.
+    pub key_check: Option<Hash>,
+    /// Signatures needed to add a device or change the policy.
+    pub grant: u8,
+    /// Signatures needed to remove a device.
+    pub revoke: u8,
+    /// Whether a majority of the account's replicas vouched for this view on a live connection.
+    pub current: bool,
+    /// Whether this device is out.
+    pub removed: bool,
+    /// Who removed it.
+    pub removed_by: Vec<Signer>,
+    /// Whether a removal has yet to reach every conversation.
+    pub removing: bool,
+}
+
+/// Another account.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contact {
+    /// Its name, pinned to `account` on first use.
+    pub name: String,
+    /// Its id.
+    pub account: AccountId,
+    /// The same on both sides unless the cluster lied about a name. It never changes.
+    pub safety_number: String,
+    /// How many devices it has.
+    pub devices: usize,
+}
+
+impl fmt::Display for Signer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Device(device) => device.fmt(f),
+            Self::Recovery => f.write_str("recovery"),
+        }
+    }
+}
+
+impl fmt::Display for ChangeInfo {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Created(device) => write!(f, "create the account on {device}"),
+            Self::Add { device, label } if label.is_empty() => write!(f, "add {device}"),
+            Self::Add { device, label } => write!(f, "add {device} ({label})"),
+            Self::Remove(devices) => {
+                f.write_str("remove")?;
+                devices.iter().try_for_each(|device| write!(f, " {device}"))
+            }
+            Self::Policy { new_shares: true, .. } => f.write_str("replace the recovery shares"),
+            Self::Policy { grant, revoke, .. } => write!(f, "set grant {grant}, revoke {revoke}"),
+            Self::Rotate => f.write_str("rotate the keys"),
+        }
+    }
+}
+
+/// Gives types that can hold shares, codes or text a `Debug` that shows none of it.
+macro_rules! opaque_debug {
+    ($($name:ident),*) => {$(
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.debug_struct(stringify!($name)).finish_non_exhaustive()
+            }
+        }
+    )*};
+}
+
+opaque_debug!(Command, Reply, SignUp, SignedUp, Linking);

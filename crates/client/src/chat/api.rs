@@ -1,0 +1,212 @@
+//! What a device is asked about conversations, what it answers, and what it reports unprompted.
+
+use std::convert::Infallible;
+use std::str::FromStr;
+
+use lanternpost_identity::{AccountId, DeviceId};
+pub use lanternpost_wire::{ChatId, MessageId};
+use serde::{Deserialize, Serialize};
+
+pub use super::content::Content;
+
+/// A way to name a conversation.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ChatRef {
+    /// The one with the account of this name.
+    Name(String),
+    /// The one with this account. One's own account names the conversation among one's devices.
+    Account(AccountId),
+    /// The one with this id.
+    Id(ChatId),
+    /// The group with this title.
+    Title(String),
+}
+
+/// A way to name an account.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Person {
+    /// By name, without the `@`.
+    Name(String),
+    /// By id.
+    Account(AccountId),
+}
+
+/// Something to do in conversations. The methods of [`Client`](crate::Client) describe each.
+#[derive(Clone, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum ChatCommand {
+    Send { chat: ChatRef, content: Content, key: Option<String> },
+    Open(ChatRef),
+    List,
+    Info(ChatRef),
+    History { chat: ChatRef, after: u64, limit: usize },
+    HistoryBefore { chat: ChatRef, before: u64, limit: usize },
+    CreateGroup { title: String, people: Vec<Person> },
+    AddToGroup { chat: ChatRef, people: Vec<Person> },
+    RemoveFromGroup { chat: ChatRef, people: Vec<Person> },
+    LeaveGroup(ChatRef),
+    Inbox { after: u64, limit: usize },
+    Unread { reader: String, limit: usize, take: bool },
+    MarkRead { reader: String, position: u64 },
+    Unsettled,
+}
+
+/// The answer to a [`ChatCommand`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum ChatReply {
+    Done,
+    Sent(Sent),
+    Chat(ChatId),
+    Info(ChatInfo),
+    Chats(Vec<ChatInfo>),
+    Messages(Vec<Message>),
+    Unsettled(Vec<Sent>),
+}
+
+/// Something that happened in a conversation. It is on disk by the time it is reported.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ChatEvent {
+    /// A new message from another device, this account's included. Each is reported once.
+    Message(Message),
+    /// A message that this device sent has taken its place in history.
+    Own(Message),
+    /// A message from before this device was linked, recovered or rebuilt has been loaded. Reported
+    /// only if [`Config::report_history`](crate::Config::report_history) is set.
+    History(Message),
+    /// A placeholder has become readable, since a member repaired its key.
+    Repaired(Message),
+    /// An unconfirmed send has ended, as saved or as refused.
+    Settled {
+        /// The message.
+        id: MessageId,
+        /// Its conversation.
+        chat: ChatId,
+        /// How it ended.
+        status: SendStatus,
+    },
+    /// A conversation appeared, or its members changed.
+    Changed(ChatId),
+}
+
+/// How a send ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sent {
+    /// The message.
+    pub id: MessageId,
+    /// Its conversation. All zeros if the send was refused before its name could be looked up.
+    pub chat: ChatId,
+    /// What became of it.
+    pub status: SendStatus,
+}
+
+/// What became of a send.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SendStatus {
+    /// It is on the disks of a majority.
+    Saved,
+    /// It will never appear. The text names the cause.
+    Refused(String),
+    /// It may or may not have been saved. [`ChatEvent::Settled`] will say which.
+    Unconfirmed,
+}
+
+/// A message in a conversation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Message {
+    /// Chosen by the sender, and unique among that device's messages.
+    pub id: MessageId,
+    /// Its conversation.
+    pub chat: ChatId,
+    /// Its place in the conversation, the same on every device. Not every place holds a message.
+    pub seq: u64,
+    /// Who sent it.
+    pub account: AccountId,
+    /// That account's name.
+    pub from: String,
+    /// The device that sent it.
+    pub device: DeviceId,
+    /// Its place among that device's entries in the conversation.
+    pub n: u64,
+    /// When the cluster saved it, by the cluster's word, in Unix milliseconds.
+    pub at_ms: u64,
+    /// What it says.
+    pub content: Content,
+    /// Its place in this device's inbox, which only grows. Zero for history and for this device's
+    /// own messages.
+    pub position: u64,
+}
+
+/// A member of a conversation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChatMember {
+    /// The account.
+    pub account: AccountId,
+    /// Its name. Empty until this device has fetched the account's facts.
+    pub name: String,
+    /// Whether it may add and remove members.
+    pub admin: bool,
+}
+
+/// A conversation as this device knows it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChatInfo {
+    /// Its id.
+    pub chat: ChatId,
+    /// A group's title, or `@name` of the other account.
+    pub title: String,
+    /// Whether it is a group.
+    pub group: bool,
+    /// Its members, this account included unless it has left.
+    pub members: Vec<ChatMember>,
+    /// Whether this account has left or been removed. Its history stays readable.
+    pub left: bool,
+    /// Whether any device of this account has sent a message there.
+    pub answered: bool,
+    /// The [`Message::seq`] of its latest message, or zero.
+    pub last_seq: u64,
+    /// The [`Message::at_ms`] of its latest entry.
+    pub last_at_ms: u64,
+}
+
+impl FromStr for ChatRef {
+    type Err = Infallible;
+
+    /// Reads `@name`, a conversation's id, or else a group's title.
+    fn from_str(text: &str) -> Result<Self, Infallible> {
+        let text = text.trim();
+        Ok(match (text.strip_prefix('@'), text.parse()) {
+            (Some(name), _) => Self::Name(name.to_owned()),
+            (None, Ok(id)) => Self::Id(id),
+            (None, Err(_)) => Self::Title(text.to_owned()),
+        })
+    }
+}
+
+impl FromStr for Person {
+    type Err = Infallible;
+
+    /// Reads a name, with or without its `@`.
+    fn from_str(text: &str) -> Result<Self, Infallible> {
+        let text = text.trim();
+        Ok(Self::Name(text.strip_prefix('@').unwrap_or(text).to_owned()))
+    }
+}
+
+impl From<ChatId> for ChatRef {
+    fn from(chat: ChatId) -> Self {
+        Self::Id(chat)
+    }
+}
+
+impl From<AccountId> for ChatRef {
+    fn from(account: AccountId) -> Self {
+        Self::Account(account)
+    }
+}
+
+impl From<AccountId> for Person {
+    fn from(account: AccountId) -> Self {
+        Self::Account(account)
+    }
+}

@@ -1,0 +1,115 @@
+//! The envelope around a message's bytes: a version, a kind, and the rest.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+const VERSION: u8 = 1;
+const TEXT: u8 = 0;
+const BYTES: u8 = 1;
+
+/// What a message says.
+///
+/// History keeps the envelope as it was sent and parses it when asked, so a later version can read
+/// what this one could not.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Content {
+    /// Plain text.
+    Text(String),
+    /// Bytes with no stated meaning.
+    Bytes(Vec<u8>),
+    /// A kind that an app defines. An app shows a placeholder for kinds that it does not know.
+    App {
+        /// At least [`Content::FIRST_APP_KIND`].
+        kind: u8,
+        /// The app's own encoding.
+        bytes: Vec<u8>,
+    },
+    /// A signed message that this device cannot read: it is garbled, of a newer version, or under
+    /// a key that no member has repaired. It cannot be sent.
+    Unreadable,
+}
+
+impl Content {
+    /// Lower kinds are reserved for this library.
+    pub const FIRST_APP_KIND: u8 = 16;
+
+    /// The bytes that the envelope adds.
+    pub(crate) const OVERHEAD_BYTES: usize = 2;
+
+    /// The text, if that is what this is.
+    pub fn text(&self) -> Option<&str> {
+        match self {
+            Self::Text(text) => Some(text),
+            _ => None,
+        }
+    }
+
+    /// `None` for content that cannot be sent.
+    pub(crate) fn encode(&self) -> Option<Vec<u8>> {
+        let (kind, bytes) = match self {
+            Self::Text(text) => (TEXT, text.as_bytes()),
+            Self::Bytes(bytes) => (BYTES, &bytes[..]),
+            Self::App { kind, bytes } if *kind >= Self::FIRST_APP_KIND => (*kind, &bytes[..]),
+            Self::App { .. } | Self::Unreadable => return None,
+        };
+        Some([&[VERSION, kind], bytes].concat())
+    }
+
+    pub(crate) fn decode(envelope: &[u8]) -> Self {
+        match envelope {
+            [VERSION, TEXT, rest @ ..] => {
+                str::from_utf8(rest).map_or(Self::Unreadable, |text| Self::Text(text.to_owned()))
+            }
+            [VERSION, BYTES, rest @ ..] => Self::Bytes(rest.to_vec()),
+            [VERSION, kind @ Self::FIRST_APP_KIND..=u8::MAX, rest @ ..] => {
+                Self::App { kind: *kind, bytes: rest.to_vec() }
+            }
+            _ => Self::Unreadable,
+        }
+    }
+}
+
+impl From<String> for Content {
+    fn from(text: String) -> Self {
+        Self::Text(text)
+    }
+}
+
+impl From<&str> for Content {
+    fn from(text: &str) -> Self {
+        Self::Text(text.to_owned())
+    }
+}
+
+impl fmt::Debug for Content {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Text(text) => write!(f, "Text({} bytes)", text.len()),
+            Self::Bytes(bytes) => write!(f, "Bytes({} bytes)", bytes.len()),
+            Self::App { kind, bytes } => write!(f, "App({kind}, {} bytes)", bytes.len()),
+            Self::Unreadable => f.write_str("Unreadable"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_sendable_kind_round_trips() {
+        let app = Content::App { kind: 200, bytes: vec![1, 2] };
+        for content in ["héllo".into(), "".into(), Content::Bytes(vec![0xff]), app] {
+            assert_eq!(Content::decode(&content.encode().expect("sendable")), content);
+        }
+    }
+
+    #[test]
+    fn anything_else_is_a_placeholder() {
+        for envelope in [&[][..], &[1], &[2, 0, b'a'], &[1, 0, 0xff], &[1, 7, 1]] {
+            assert_eq!(Content::decode(envelope), Content::Unreadable);
+        }
+        assert_eq!(Content::App { kind: 0, bytes: vec![] }.encode(), None);
+    }
+}

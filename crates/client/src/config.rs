@@ -1,0 +1,27 @@
+//! How a device behaves.
+
+/// A device's settings. The defaults suit a person's device.
+#[derive(Clone, Debug, Default)]
+pub struct Config {
+    /// The most message bodies kept for each conversation. `None` keeps all.
+    pub keep_messages: Option<usize>,
+    /// Whether messages that load as history are reported as events too.
+    pub report_history: bool,
+    /// How the device learns that its node has fallen silent.
+    pub failover: Failover,
+    /// Plays a thief: once removed, the device keeps listening and really attempts its sends.
+    pub ignore_removal: bool,
+}
+
+/// How a device learns that its node has fallen silent. A node that closes the connection is
+/// replaced at once in any case.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Failover {
+    /// A second node, to which the device holds an idle connection, tells it.
+    #[default]
+    Standby,
+    /// The device pings four times a second.
+    KeepAlive,
+    /// For devices that no one is looking at: about 2 s if a call is open, and up to 22 s if not.
+    Background,
+}

@@ -1,0 +1,265 @@
+//! The journals that a device holds, fetched as they are needed, and the names that lead to them.
+//!
+//! A name is pinned to the first account seen with it. If the cluster later offers another account
+//! under that name, the name still leads to the first, and the second is shown with its id.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+
+use lanternpost_crypto::Hash;
+use lanternpost_identity::{AccountId, Journal};
+use lanternpost_wire::{Answer, Facts, Failure, Request};
+
+use crate::ctx::{Signal, Tag, backoff_ms};
+use crate::storage::{Key, Table};
+use crate::{Ctx, Error, Lost};
+
+const MAX_NAME_CHARS: usize = 64;
+
+/// Something to ask the cluster about another account.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Lookup {
+    Facts(AccountId),
+    /// A name as it was typed.
+    Name(String),
+}
+
+#[derive(Default)]
+pub(crate) struct Contacts {
+    known: BTreeMap<AccountId, Known>,
+    /// Lookups that are queued or in flight, each with its failures so far.
+    open: BTreeMap<Lookup, u32>,
+    /// Lookups to send, by when.
+    queue: BTreeSet<(u64, Lookup)>,
+    /// Names that the cluster says belong to an account whose first fact has yet to prove it.
+    unproven: BTreeMap<AccountId, Vec<String>>,
+    wake_ms: Option<u64>,
+}
+
+struct Known {
+    journal: Journal,
+    /// What to call the account, if its name is pinned to another.
+    alias: Option<String>,
+    /// Fetches in a row that brought nothing, and when the next may leave.
+    fruitless: u32,
+    rest_until_ms: u64,
+}
+
+/// What a page of facts did.
+pub(crate) struct Taken {
+    pub(crate) grew: bool,
+    /// False if the page left out facts that it claimed to cover. They will be asked for again.
+    pub(crate) whole: bool,
+}
+
+impl Contacts {
+    pub(crate) fn next_wake_ms(&self) -> Option<u64> {
+        self.wake_ms
+    }
+
+    /// An account's journal, if it is loaded and has its first fact.
+    pub(crate) fn journal(&self, account: &AccountId) -> Option<&Journal> {
+        self.known.get(account).map(|known| &known.journal).filter(|journal| !journal.is_empty())
+    }
+
+    pub(crate) fn is_fetching(&self, account: AccountId) -> bool {
+        self.open.contains_key(&Lookup::Facts(account))
+    }
+
+    fn ask(&mut self, at_ms: u64, lookup: Lookup) {
+        if let Entry::Vacant(open) = self.open.entry(lookup.clone()) {
+            open.insert(0);
+            self.queue.insert((at_ms, lookup));
+        }
+    }
+}
+
+impl Ctx {
+    /// An account's journal, if it is [loaded](Self::load_journal) and has its first fact.
+    pub(crate) fn journal(&self, account: &AccountId) -> Option<&Journal> {
+        self.contacts.journal(account)
+    }
+
+    /// Opens an account's journal from its checkpoint in the cache.
+    pub(crate) fn load_journal(&mut self, account: &AccountId) {
+        if self.contacts.known.contains_key(account) {
+            return;
+        }
+        let journal = Journal::load(&self.db, *account).unwrap_or_else(|cause| {
+            self.db.fail(self.db.damaged(cause));
+            Journal::new(*account)
+        });
+        let known = Known { journal, alias: None, fruitless: 0, rest_until_ms: 0 };
+        self.contacts.known.insert(*account, known);
+        self.pin(*account);
+    }
+
+    /// What to call an account whose journal is loaded.
+    pub(crate) fn name_of(&self, account: &AccountId) -> Option<&str> {
+        let alias = self.contacts.known.get(account)?.alias.as_deref();
+        alias.or(self.journal(account).map(Journal::name))
+    }
+
+    /// Fetches an account's new facts, and then signals [`Signal::Journal`].
+    pub(crate) fn want_facts(&mut self, account: AccountId) {
+        if self.member().is_some_and(|me| me.account == account) {
+            return self.signals.push_back(Signal::WantOwnFacts);
+        }
+        let at_ms = self.contacts.known.get(&account).map_or(0, |known| known.rest_until_ms);
+        self.contacts.ask(at_ms, Lookup::Facts(account));
+    }
+
+    /// The account that `name` is pinned to. If there is none yet, [`Signal::Name`] follows.
+    pub(crate) fn resolve(&mut self, name: &str) -> Option<AccountId> {
+        match canonical_name(name) {
+            Ok(canonical) if canonical == self.me().name => return Some(self.me().account),
+            Ok(canonical) => match self.db.get(&pin_key(&canonical)) {
+                Some(account) => return Some(account),
+                None => self.contacts.ask(0, Lookup::Name(name.to_owned())),
+            },
+            Err(error) => self.signals.push_back(Signal::Name(name.to_owned(), Err(error))),
+        }
+        None
+    }
+
+    /// How many of an account's facts have been fetched in this era.
+    pub(crate) fn fact_cursor(&self, account: AccountId) -> u64 {
+        let cursor = self.db.get::<(u64, u64)>(&cursor_key(account));
+        cursor.filter(|(era, _)| *era == self.era()).map_or(0, |(_, next)| next)
+    }
+
+    pub(crate) fn set_fact_cursor(&mut self, account: AccountId, next: u64) {
+        if next != self.fact_cursor(account) {
+            self.db.put(cursor_key(account), &(self.era(), next));
+        }
+    }
+
+    /// Verifies and keeps a page of an account's facts.
+    pub(crate) fn take_facts(&mut self, account: AccountId, page: Facts) -> Taken {
+        self.load_journal(&account);
+        let journal = &mut self.contacts.known.get_mut(&account).expect("just loaded").journal;
+        let was_empty = journal.is_empty();
+        let grew = !journal.insert(&mut self.db, page.facts).added.is_empty();
+        let whole = journal.len() as u64 >= page.next && !journal.is_waiting();
+        if whole && page.next > self.fact_cursor(account) {
+            self.set_fact_cursor(account, page.next);
+        }
+        if was_empty {
+            self.pin(account);
+        }
+        Taken { grew, whole }
+    }
+
+    /// Sends the lookups that are due.
+    pub(crate) fn send_lookups(&mut self) {
+        self.contacts.wake_ms = None;
+        while let Some(&(at_ms, _)) = self.contacts.queue.first().filter(|_| self.online()) {
+            if at_ms > self.now_ms {
+                self.contacts.wake_ms = Some(at_ms);
+                return;
+            }
+            let Some((_, lookup)) = self.contacts.queue.pop_first() else { return };
+            let request = match &lookup {
+                Lookup::Facts(account) => {
+                    Request::Facts { account: *account, after: self.fact_cursor(*account) }
+                }
+                Lookup::Name(name) => Request::FindName(canonical_name(name).unwrap_or_default()),
+            };
+            self.session.call(Tag::Contact(lookup), request);
+        }
+    }
+
+    pub(crate) fn on_lookup(&mut self, lookup: Lookup, answer: Result<Answer, Lost>) {
+        let failures = self.contacts.open.remove(&lookup).unwrap_or(0);
+        match (lookup, answer) {
+            (Lookup::Facts(account), Ok(Answer::Facts(page))) => self.on_facts(account, page),
+            (Lookup::Name(name), Ok(Answer::Account(account))) => {
+                self.contacts.unproven.entry(account).or_default().push(name);
+                self.contacts.ask(0, Lookup::Facts(account));
+            }
+            (Lookup::Facts(account), Ok(_) | Err(Lost::Failed(Failure::Denied(_)))) => {
+                self.end_fetch(account, false);
+            }
+            (Lookup::Name(name), Ok(_) | Err(Lost::Failed(Failure::Denied(_)))) => {
+                self.signals.push_back(Signal::Name(name.clone(), Err(Error::NoSuchName(name))));
+            }
+            (lookup, Err(lost)) => {
+                let pause_ms = backoff_ms(failures, &mut self.rng).max(lost.retry_ms());
+                self.contacts.open.insert(lookup.clone(), failures + 1);
+                self.contacts.queue.insert((self.now_ms + pause_ms, lookup));
+            }
+        }
+    }
+
+    fn on_facts(&mut self, account: AccountId, page: Facts) {
+        let more = page.more && !page.facts.is_empty();
+        let Taken { grew, whole } = self.take_facts(account, page);
+        if more && whole {
+            self.contacts.ask(0, Lookup::Facts(account));
+        } else {
+            self.end_fetch(account, grew);
+        }
+    }
+
+    fn end_fetch(&mut self, account: AccountId, grew: bool) {
+        self.load_journal(&account);
+        if let Some(known) = self.contacts.known.get_mut(&account) {
+            let pause_ms = if grew { 0 } else { backoff_ms(known.fruitless, &mut self.rng) };
+            known.fruitless = if grew { 0 } else { known.fruitless + 1 };
+            known.rest_until_ms = self.now_ms + pause_ms;
+        }
+        for name in self.contacts.unproven.remove(&account).unwrap_or_default() {
+            let pinned = canonical_name(&name).map(|canonical| self.db.get(&pin_key(&canonical)));
+            let found =
+                pinned.and_then(|pinned| pinned.ok_or_else(|| Error::NoSuchName(name.clone())));
+            self.signals.push_back(Signal::Name(name, found));
+        }
+        self.signals.push_back(Signal::Journal(account));
+    }
+
+    fn pin(&mut self, account: AccountId) {
+        let Some(name) = self.journal(&account).map(|journal| journal.name().to_owned()) else {
+            return;
+        };
+        match self.db.get::<AccountId>(&pin_key(&name)) {
+            None => self.db.put(pin_key(&name), &account),
+            Some(pinned) if pinned == account => {}
+            Some(_) => {
+                let alias = format!("{name}#{account:.16}");
+                self.contacts.known.entry(account).and_modify(|known| known.alias = Some(alias));
+            }
+        }
+    }
+}
+
+/// A name as the cluster knows it: without its `@`, spaces around it, or capitals. Names are ASCII
+/// so that no two look alike.
+pub(crate) fn canonical_name(typed: &str) -> Result<String, Error> {
+    let name = typed.trim().trim_start_matches('@').to_ascii_lowercase();
+    let allowed = |c: char| c.is_ascii_alphanumeric() || "._-".contains(c);
+    if name.starts_with(|c: char| c.is_ascii_alphanumeric())
+        && name.len() <= MAX_NAME_CHARS
+        && name.chars().all(allowed)
+    {
+        return Ok(name);
+    }
+    Err(Error::invalid(format!(
+        "a name is 1 to {MAX_NAME_CHARS} of a-z, 0-9, '.', '_' and '-', and starts with a letter or digit"
+    )))
+}
+
+/// Sixty digits, thirty from each account's id, in an order that both sides share.
+pub(crate) fn safety_number(a: AccountId, b: AccountId) -> String {
+    let ids = [a.min(b).0, a.max(b).0];
+    let chunks = ids.iter().flat_map(|id| id.chunks_exact(5));
+    let number = |chunk: &[u8]| chunk.iter().fold(0, |sum, byte| sum << 8 | u64::from(*byte));
+    chunks.map(|chunk| format!("{:05}", number(chunk) % 100_000)).collect::<Vec<_>>().join(" ")
+}
+
+fn pin_key(name: &str) -> Key {
+    Table::Pins.key().bytes(&Hash::of("lanternpost pinned name", &[name.as_bytes()]).0)
+}
+
+fn cursor_key(account: AccountId) -> Key {
+    Table::FactCursor.key().bytes(&account.0)
+}

@@ -1,0 +1,159 @@
+//! What the parts of a device share: time, randomness, storage, the connection and the journals.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use lanternpost_crypto::SigningKey;
+use lanternpost_identity::{AccountId, DeviceId, Keyring};
+use lanternpost_wire::{ChatId, MissingCut, Request};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+
+use crate::contacts::{Contacts, Lookup};
+use crate::session::Session;
+use crate::storage::Db;
+use crate::{Command, CommandId, Config, Error, Event, Output, Reply, Storage, account, chat};
+
+/// Which part of the device made a call, and why.
+pub(crate) enum Tag {
+    Account(account::Tag),
+    Contact(Lookup),
+    Chat(chat::Tag),
+}
+
+/// A word from one part of the device to another, delivered once the speaker has returned.
+pub(crate) enum Signal {
+    /// Signed in as a member, with the account's facts fetched.
+    Online,
+    Offline,
+    /// Conversations should catch up now.
+    Refresh,
+    /// This account's facts or keys grew, or a fetch of them ended.
+    Journal(AccountId),
+    /// A name was looked up.
+    Name(String, Result<AccountId, Error>),
+    /// A removal waits for these cuts.
+    Cuts(Vec<MissingCut>),
+    /// Where history ends in each conversation. `None`: wherever they stand at the next catch-up.
+    Boundary(Option<Vec<(ChatId, u64)>>),
+    WantOwnFacts,
+    /// The cluster holds less than this device has seen.
+    StoreBehind,
+    /// A command, with its deadline, that had to wait until the device had joined.
+    Resume(CommandId, u64, Box<Command>),
+}
+
+/// This device, once it has joined an account.
+pub(crate) struct Me {
+    pub(crate) account: AccountId,
+    pub(crate) device: DeviceId,
+    pub(crate) name: String,
+    pub(crate) signing: SigningKey,
+    pub(crate) keyring: Keyring,
+}
+
+pub(crate) struct Ctx {
+    pub(crate) now_ms: u64,
+    pub(crate) rng: ChaCha20Rng,
+    pub(crate) config: Config,
+    pub(crate) db: Db,
+    pub(crate) session: Session<Tag>,
+    pub(crate) contacts: Contacts,
+    pub(crate) signals: VecDeque<Signal>,
+    pub(crate) open_commands: BTreeSet<CommandId>,
+    pub(crate) standing: Standing,
+}
+
+/// What the account's part of the device has found out, for the other parts to read.
+#[derive(Default)]
+pub(crate) struct Standing {
+    pub(crate) me: Option<Me>,
+    pub(crate) online: bool,
+    /// By the facts, this device is out.
+    pub(crate) out: bool,
+    pub(crate) era: u64,
+}
+
+impl Ctx {
+    pub(crate) fn new(
+        storage: Box<dyn Storage>,
+        config: Config,
+        seed: [u8; 32],
+        now_ms: u64,
+    ) -> Self {
+        let mut rng = ChaCha20Rng::from_seed(seed);
+        Self {
+            now_ms,
+            session: Session::new(config.failover, rng.next_u64()),
+            rng,
+            config,
+            db: Db::new(storage),
+            contacts: Contacts::default(),
+            signals: VecDeque::new(),
+            open_commands: BTreeSet::new(),
+            standing: Standing::default(),
+        }
+    }
+
+    /// Drops all that was derived from storage, after a failed commit.
+    pub(crate) fn forget(&mut self) {
+        (self.contacts, self.signals, self.standing) = Default::default();
+        self.session.happenings.clear();
+    }
+
+    pub(crate) fn member(&self) -> Option<&Me> {
+        self.standing.me.as_ref()
+    }
+
+    pub(crate) fn me(&self) -> &Me {
+        self.member().expect("only a device that has joined gets this far")
+    }
+
+    pub(crate) fn keyring(&self) -> &Keyring {
+        &self.me().keyring
+    }
+
+    pub(crate) fn online(&self) -> bool {
+        self.standing.online
+    }
+
+    /// Whether this device is out, and honest enough to act on it.
+    pub(crate) fn removed(&self) -> bool {
+        self.standing.out && !self.config.ignore_removal
+    }
+
+    /// Rises when the cluster is restored from a backup.
+    pub(crate) fn era(&self) -> u64 {
+        self.standing.era
+    }
+
+    /// Reports that the cluster holds less than this device has seen.
+    pub(crate) fn store_behind(&mut self) {
+        self.signals.push_back(Signal::StoreBehind);
+    }
+
+    /// Makes a call for a conversation. Like every output, it leaves only after the commit.
+    pub(crate) fn request(&mut self, tag: chat::Tag, request: Request) {
+        if self.online() {
+            self.session.call(Tag::Chat(tag), request);
+        } else {
+            self.session.refuse(Tag::Chat(tag));
+        }
+    }
+
+    pub(crate) fn emit(&mut self, event: Event) {
+        self.session.outputs.push_back(Output::Event(event));
+    }
+
+    /// Ends a command. Only the first reply counts.
+    pub(crate) fn reply(&mut self, id: CommandId, reply: Result<Reply, Error>) {
+        if self.open_commands.remove(&id) {
+            self.session.outputs.push_back(Output::Reply(id, reply));
+        }
+    }
+}
+
+/// A pause that doubles with each failure in a row.
+pub(crate) fn backoff_ms(failures: u32, rng: &mut ChaCha20Rng) -> u64 {
+    let ceiling_ms: u64 = 25 << failures.min(7);
+    ceiling_ms / 2 + rng.next_u64() % (ceiling_ms / 2)
+}

@@ -1,0 +1,340 @@
+//! A whole device, with no sockets and no clock.
+
+use std::collections::VecDeque;
+
+use lanternpost_crypto::Secret;
+use lanternpost_identity::{AccountId, DeviceId, EpochId, Journal, Keyring};
+use lanternpost_wire::{Binding, Call, ClusterFile, FromNode, NodeAddress, Notice};
+
+use crate::account::{Account, ChatsState};
+use crate::chat::Chats;
+use crate::ctx::{Ctx, Signal, Tag};
+use crate::session::Happening;
+use crate::{Command, CommandId, Config, Error, Event, Reply, Storage, Warning, app_table};
+
+/// After a failed commit the device stays off the network this long, so a full disk is no busy loop.
+const DISK_RETRY_MS: u64 = 1_000;
+/// Queues that have grown past this are given back once empty.
+const KEPT_QUEUE_SLOTS: usize = 16;
+
+/// Names one connection. The device never reuses one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub u64);
+
+/// What the network tells a device.
+#[derive(Clone, Debug)]
+#[allow(clippy::large_enum_variant, reason = "nearly every input is a frame")]
+pub enum Input {
+    /// A dial succeeded, and the connection has this binding.
+    Connected(LinkId, Binding),
+    /// A frame arrived.
+    Frame(LinkId, FromNode),
+    /// A dial failed, or a connection ended.
+    Closed(LinkId),
+}
+
+/// What a device asks of its surroundings.
+#[derive(Debug)]
+pub enum Output {
+    /// Connect to a node, and report with [`Input::Connected`] or [`Input::Closed`].
+    Dial {
+        /// The new connection.
+        link: LinkId,
+        /// Where to.
+        node: NodeAddress,
+    },
+    /// Send a frame.
+    Send {
+        /// The connection.
+        link: LinkId,
+        /// The frame.
+        frame: Call,
+    },
+    /// Close a connection or give up its dial. No report is needed.
+    Close(LinkId),
+    /// A command has ended.
+    Reply(CommandId, Result<Reply, Error>),
+    /// Something happened.
+    Event(Event),
+}
+
+/// Everything secret on a device, for tests that play a thief.
+#[derive(Clone, Debug)]
+pub struct Secrets {
+    /// Its account.
+    pub account: AccountId,
+    /// The device.
+    pub device: DeviceId,
+    /// Its own two private keys.
+    pub keyring: Keyring,
+    /// Every epoch secret that it has opened.
+    pub epochs: Vec<(EpochId, Secret)>,
+    /// Every channel key that it holds.
+    pub channel_keys: Vec<Secret>,
+}
+
+/// A device as a deterministic state machine: the same storage, seed and calls give the same
+/// outputs.
+///
+/// Feed it any number of commands and inputs, then [`poll`](Self::poll) until it is empty. No
+/// output is released before all that led to it is committed to storage. Times are Unix
+/// milliseconds, and must not run backwards.
+pub struct Device {
+    cx: Ctx,
+    account: Account,
+    chats: Chats,
+    /// Outputs whose commit has succeeded.
+    ready: VecDeque<Output>,
+    dirty: bool,
+    wanted: bool,
+    paused_until_ms: Option<u64>,
+    was_current: bool,
+}
+
+impl Input {
+    /// The connection that this is about.
+    pub fn link(&self) -> LinkId {
+        let (Self::Connected(link, _) | Self::Frame(link, _) | Self::Closed(link)) = self;
+        *link
+    }
+}
+
+impl Device {
+    /// Loads the device in `storage`, or begins a new one there. `seed` must be secret and fresh
+    /// each time, since keys and nonces are drawn from it.
+    pub fn open(
+        storage: Box<dyn Storage>,
+        config: Config,
+        cluster: Option<ClusterFile>,
+        seed: [u8; 32],
+        now_ms: u64,
+    ) -> Result<Self, Error> {
+        let mut cx = Ctx::new(storage, config, seed, now_ms);
+        let mut account = Account::open(&mut cx)?;
+        if let Some(cluster) = cluster {
+            account.use_cluster(&mut cx, cluster)?;
+        }
+        let chats = Chats::open(&mut cx);
+        cx.db.commit()?;
+        let ready = VecDeque::new();
+        Ok(Self {
+            cx,
+            account,
+            chats,
+            ready,
+            dirty: true,
+            wanted: true,
+            paused_until_ms: None,
+            was_current: false,
+        })
+    }
+
+    /// The cluster that this device uses.
+    pub fn cluster(&self) -> Option<&ClusterFile> {
+        self.account.cluster()
+    }
+
+    /// Starts a command, which ends in one [`Output::Reply`] within `timeout_ms`.
+    pub fn command(&mut self, now_ms: u64, id: CommandId, command: Command, timeout_ms: u64) {
+        self.advance(now_ms);
+        self.cx.open_commands.insert(id);
+        self.start(id, self.cx.now_ms.saturating_add(timeout_ms), command);
+    }
+
+    /// Takes news from the network.
+    pub fn handle(&mut self, now_ms: u64, input: Input) {
+        self.advance(now_ms);
+        self.cx.session.handle(self.cx.now_ms, input);
+        self.dispatch();
+    }
+
+    /// Lets time pass. Call it at [`next_wake_ms`](Self::next_wake_ms); earlier does no harm.
+    pub fn tick(&mut self, now_ms: u64) {
+        self.advance(now_ms);
+    }
+
+    /// Closes the device's connections and keeps them closed, or lets it connect again.
+    pub fn set_online(&mut self, now_ms: u64, online: bool) {
+        self.wanted = online;
+        if online { self.advance(now_ms) } else { self.network_changed(now_ms) }
+    }
+
+    /// Tells the device that its connections are dead, and that it is worth dialling at once.
+    pub fn network_changed(&mut self, now_ms: u64) {
+        self.advance(now_ms);
+        self.cx.session.hang_up();
+        self.dispatch();
+    }
+
+    /// When to call [`tick`](Self::tick). Ask after `poll` has returned `None`.
+    pub fn next_wake_ms(&self) -> Option<u64> {
+        let parts = [
+            self.cx.session.next_wake_ms(),
+            self.cx.contacts.next_wake_ms(),
+            self.account.next_wake_ms(),
+            self.chats.next_wake_ms(),
+            self.paused_until_ms,
+        ];
+        parts.into_iter().flatten().min()
+    }
+
+    /// The next thing to do. It first finishes and commits the work of all inputs so far.
+    pub fn poll(&mut self) -> Option<Output> {
+        if self.ready.is_empty() {
+            self.ready.shrink_to(KEPT_QUEUE_SLOTS);
+            // With nothing left to commit or hand out, any reply that held shares has left.
+            self.dirty = self.dirty || self.account.forget_shown_shares(&mut self.cx);
+            if std::mem::take(&mut self.dirty) {
+                self.finish_batch();
+            }
+        }
+        self.ready.pop_front()
+    }
+
+    /// Everything secret that a thief would find here.
+    pub fn secrets(&mut self) -> Result<Secrets, Error> {
+        let keyring = self.cx.member().ok_or(Error::NoAccount)?.keyring.clone();
+        let epochs = self.cx.journal(&keyring.account()).into_iter().flat_map(Journal::ids);
+        let epochs = epochs.filter_map(|id| Some((id, keyring.secret(&self.cx.db, id)?))).collect();
+        let channel_keys = self.chats.secrets(&mut self.cx);
+        Ok(Secrets {
+            account: keyring.account(),
+            device: keyring.id(),
+            keyring,
+            epochs,
+            channel_keys,
+        })
+    }
+
+    fn advance(&mut self, now_ms: u64) {
+        self.cx.now_ms = self.cx.now_ms.max(now_ms);
+        self.dirty = true;
+    }
+
+    fn start(&mut self, id: CommandId, deadline_ms: u64, command: Command) {
+        let cx = &mut self.cx;
+        match command {
+            Command::Chat(command) if cx.member().is_some() => {
+                self.chats.on_command(cx, id, deadline_ms, command);
+            }
+            Command::AppRead { from, to, backward, limit } => {
+                cx.reply(
+                    id,
+                    Ok(Reply::AppRows(app_table::read(&cx.db, &from, &to, backward, limit))),
+                );
+            }
+            Command::AppWrite { expect, batch } => {
+                let written = app_table::write(&mut cx.db, expect, batch);
+                cx.reply(id, Ok(Reply::AppWritten(written)));
+            }
+            command => self.account.on_command(cx, id, deadline_ms, command),
+        }
+        self.dispatch();
+    }
+
+    /// Hands what each part has to say to the part that it concerns, until all are quiet.
+    fn dispatch(&mut self) {
+        loop {
+            if let Some(signal) = self.cx.signals.pop_front() {
+                self.route_signal(signal);
+            } else if let Some(happening) = self.cx.session.happenings.pop_front() {
+                self.route_happening(happening);
+            } else {
+                return;
+            }
+        }
+    }
+
+    fn route_happening(&mut self, happening: Happening<Tag>) {
+        let Self { cx, account, chats, .. } = self;
+        match happening {
+            Happening::Up | Happening::Down => account.on_link_changed(cx),
+            Happening::Answer(Tag::Chat(tag), answer) => chats.on_answer(cx, tag, answer),
+            Happening::Answer(Tag::Account(tag), answer) => account.on_answer(cx, tag, answer),
+            Happening::Answer(Tag::Contact(lookup), answer) => cx.on_lookup(lookup, answer),
+            Happening::Notice(Notice::Entry(stored)) if cx.member().is_some() => {
+                chats.on_push(cx, stored)
+            }
+            Happening::Notice(notice) => account.on_notice(cx, notice),
+        }
+    }
+
+    fn route_signal(&mut self, signal: Signal) {
+        let Self { cx, account, chats, .. } = self;
+        match signal {
+            Signal::StoreBehind => account.on_store_behind(cx),
+            Signal::WantOwnFacts => account.want_facts(),
+            Signal::Resume(id, deadline_ms, command) => self.start(id, deadline_ms, *command),
+            _ if cx.member().is_none() => {}
+            Signal::Name(name, found) => {
+                account.on_name(cx, &name, &found);
+                chats.on_name(cx, &name, found);
+            }
+            Signal::Online => chats.on_online(cx),
+            Signal::Offline => chats.on_offline(cx),
+            Signal::Refresh => chats.refresh(cx),
+            Signal::Journal(of) => chats.on_journal(cx, of),
+            Signal::Cuts(cuts) => chats.write_cuts(cx, cuts),
+            Signal::Boundary(heads) => chats.set_history_boundary(cx, heads),
+        }
+    }
+
+    fn finish_batch(&mut self) {
+        self.paused_until_ms.take_if(|until_ms| *until_ms <= self.cx.now_ms);
+        if self.chats.next_wake_ms().is_some_and(|wake_ms| wake_ms <= self.cx.now_ms) {
+            self.chats.tick(&mut self.cx);
+        }
+        loop {
+            self.dispatch();
+            let Self { cx, account, chats, .. } = self;
+            if cx.member().is_some() {
+                chats.flush(cx);
+            }
+            account.step(
+                cx,
+                ChatsState { current: chats.is_current(), bounded: chats.has_boundary() },
+            );
+            cx.send_lookups();
+            cx.session.hurried = !cx.open_commands.is_empty();
+            cx.session.wanted =
+                self.wanted && self.paused_until_ms.is_none() && account.needs_network(cx);
+            cx.session.step(cx.now_ms);
+            if cx.signals.is_empty() && cx.session.happenings.is_empty() {
+                break;
+            }
+        }
+        let current = self.account.is_current(&self.cx) && self.chats.is_current();
+        if current && !self.was_current {
+            self.cx.emit(Event::Current);
+        }
+        self.was_current = current;
+        match self.cx.db.commit() {
+            Ok(()) => std::mem::swap(&mut self.ready, &mut self.cx.session.outputs),
+            Err(error) => self.roll_back(&error),
+        }
+    }
+
+    /// Forgets everything since the last commit, as a crash would, and fails the open commands.
+    fn roll_back(&mut self, error: &Error) {
+        self.cx.session.hang_up();
+        let mut failed = std::mem::take(&mut self.cx.open_commands);
+        for output in self.cx.session.outputs.drain(..) {
+            match output {
+                Output::Close(_) => self.ready.push_back(output),
+                Output::Reply(id, _) => drop(failed.insert(id)),
+                _ => {}
+            }
+        }
+        self.ready.extend(failed.into_iter().map(|id| Output::Reply(id, Err(error.clone()))));
+        let events = [Event::Offline, Event::Warning(Warning::Failed(error.clone()))];
+        self.ready.extend(events.map(Output::Event));
+        self.cx.forget();
+        match Account::open(&mut self.cx) {
+            Ok(account) => self.account = account,
+            Err(error) => self.cx.db.fail(error),
+        }
+        self.chats = Chats::open(&mut self.cx);
+        self.paused_until_ms = Some(self.cx.now_ms + DISK_RETRY_MS);
+        self.was_current = false;
+    }
+}

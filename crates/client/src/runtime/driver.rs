@@ -1,0 +1,272 @@
+//! The loop that feeds a device its inputs and carries out its outputs.
+//!
+//! Inputs that are already waiting are taken together, so that they share one commit.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use lanternpost_crypto::Hash;
+use lanternpost_wire::Call;
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::AbortHandle;
+use tokio::time::Instant;
+
+use super::link;
+use super::shaper::{Shaper, Traffic};
+use crate::{
+    Command, CommandId, Device, Error, Event, Filter, HomeStorage, Input, LinkId, Options, Output,
+    Reply, Secrets, Shaping, Storage, StorageOptions,
+};
+
+/// Frames read ahead of the device. Beyond this, TCP pushes back on the node.
+const INBOUND_FRAMES: usize = 64;
+/// The most inputs of each kind that share a commit.
+const BATCH_INPUTS: usize = 256;
+/// How long one batch may hold back the outputs of its first input.
+const BATCH_TIME: Duration = Duration::from_millis(20);
+const IDLE: Duration = Duration::from_secs(3600);
+
+type Answer<T> = oneshot::Sender<Result<T, Error>>;
+type OnEvent = Box<dyn FnMut(Event) + Send>;
+
+pub(super) enum Control {
+    Command(Box<Command>, Duration, Answer<Reply>),
+    Online(bool),
+    Shape(Shaping),
+    CutOff(bool),
+    Withhold(Option<Filter>),
+    Secrets(Answer<Secrets>),
+    Close,
+}
+
+struct Driver {
+    device: Device,
+    clock: Clock,
+    on_event: OnEvent,
+    answers: HashMap<CommandId, Answer<Reply>>,
+    next_command: u64,
+    links: HashMap<LinkId, Link>,
+    inbound: mpsc::Sender<Box<Input>>,
+    tls: Option<Arc<rustls::ClientConfig>>,
+    shaper: Shaper,
+    /// While the network is cut off: the sockets that must not be seen to close.
+    stranded: Option<Vec<Link>>,
+}
+
+/// A connection's task, which ends when this is dropped.
+struct Link {
+    frames: mpsc::UnboundedSender<Bytes>,
+    task: AbortHandle,
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+/// Opens the device and starts its loop: as a task, or on a thread if its storage can block.
+pub(super) fn start(
+    options: Options,
+    on_event: OnEvent,
+) -> Result<mpsc::UnboundedSender<Control>, Error> {
+    let (storage, blocks): (Box<dyn Storage>, _) = match options.storage {
+        StorageOptions::Memory(memory) => (Box::new(memory), false),
+        StorageOptions::Home { dir, key } => (Box::new(HomeStorage::open(&dir, &key)?), true),
+    };
+    let expand = |seed: u64| Hash::of("lanternpost test seed", &[&seed.to_le_bytes()]).0;
+    let seed = options.seed.map_or_else(rand::random, expand);
+    options.cluster.as_ref().map(link::trust).transpose()?;
+    let mut clock = Clock::new();
+    let mut device = Device::open(storage, options.config, options.cluster, seed, clock.now_ms())?;
+    device.set_online(clock.now_ms(), options.online);
+
+    let (controls, control_queue) = mpsc::unbounded_channel();
+    let (inbound, input_queue) = mpsc::channel(INBOUND_FRAMES);
+    let driver = Driver {
+        device,
+        clock,
+        on_event,
+        answers: HashMap::new(),
+        next_command: 0,
+        links: HashMap::new(),
+        inbound,
+        tls: None,
+        shaper: Shaper::new(options.shaping, options.seed.unwrap_or_else(rand::random)),
+        stranded: None,
+    };
+    let run = async move {
+        let mut control_queue = control_queue;
+        // The queue outlives the device, so whoever waits for it to close finds the home unlocked.
+        Box::new(driver).run(&mut control_queue, input_queue).await;
+    };
+    let runtime = Handle::current();
+    if blocks {
+        thread::spawn(move || runtime.block_on(run));
+    } else {
+        runtime.spawn(run);
+    }
+    Ok(controls)
+}
+
+impl Driver {
+    async fn run(
+        mut self: Box<Self>,
+        controls: &mut mpsc::UnboundedReceiver<Control>,
+        mut inputs: mpsc::Receiver<Box<Input>>,
+    ) {
+        let mut timer = std::pin::pin!(tokio::time::sleep(IDLE));
+        let mut open = true;
+        while open {
+            self.carry_out();
+            // A timer that fires early is harmless, and cheaper than moving it on every turn.
+            let wake = self.next_wake();
+            if wake < timer.deadline() || timer.is_elapsed() {
+                timer.as_mut().reset(wake);
+            }
+            tokio::select! {
+                biased;
+                control = controls.recv() => open = self.control(control.unwrap_or(Control::Close)),
+                Some(input) = inputs.recv() => self.arrive(input),
+                () = &mut timer => {}
+            }
+            let started = Instant::now();
+            for _ in 0..BATCH_INPUTS {
+                let (control, input) = (controls.try_recv().ok(), inputs.try_recv().ok());
+                let drained = control.is_none() && input.is_none();
+                open &= control.is_none_or(|control| self.control(control));
+                input.into_iter().for_each(|input| self.arrive(input));
+                if drained || !open || started.elapsed() > BATCH_TIME {
+                    break;
+                }
+            }
+            while let Some(traffic) = self.shaper.pop_due() {
+                self.pass(traffic);
+            }
+            self.device.tick(self.clock.now_ms());
+        }
+        self.carry_out();
+    }
+
+    fn next_wake(&mut self) -> Instant {
+        let (now, now_ms) = (Instant::now(), self.clock.now_ms());
+        let wait = |wake_ms: u64| Duration::from_millis(wake_ms.saturating_sub(now_ms)).min(IDLE);
+        let device = now + self.device.next_wake_ms().map_or(IDLE, wait);
+        self.shaper.next_due().map_or(device, |due| due.min(device))
+    }
+
+    /// Returns whether to keep running.
+    fn control(&mut self, control: Control) -> bool {
+        let now_ms = self.clock.now_ms();
+        match control {
+            Control::Command(command, timeout, answer) => {
+                if let Command::UseCluster(cluster) = &*command {
+                    self.tls = None;
+                    if let Err(error) = link::trust(cluster) {
+                        drop(answer.send(Err(error)));
+                        return true;
+                    }
+                }
+                self.next_command += 1;
+                let id = CommandId(self.next_command);
+                self.answers.insert(id, answer);
+                let timeout_ms = timeout.as_millis().try_into().unwrap_or(u64::MAX);
+                self.device.command(now_ms, id, *command, timeout_ms);
+            }
+            Control::Online(online) => self.device.set_online(now_ms, online),
+            Control::Shape(shaping) => self.shaper.shaping = shaping,
+            Control::CutOff(true) => {
+                let links = self.links.drain().map(|(_, link)| link);
+                self.stranded.get_or_insert_default().extend(links);
+            }
+            Control::CutOff(false) => {
+                if self.stranded.take().is_some() {
+                    self.device.network_changed(now_ms);
+                }
+            }
+            Control::Withhold(filter) => self.shaper.filter = filter,
+            Control::Secrets(answer) => drop(answer.send(self.device.secrets())),
+            Control::Close => return false,
+        }
+        true
+    }
+
+    fn arrive(&mut self, input: Box<Input>) {
+        if let Some(traffic) = self.shaper.admit(Traffic::In(input)) {
+            self.pass(traffic);
+        }
+    }
+
+    fn pass(&mut self, traffic: Traffic) {
+        match traffic {
+            Traffic::In(input) if self.links.contains_key(&input.link()) => {
+                self.device.handle(self.clock.now_ms(), *input);
+            }
+            Traffic::In(_) => {}
+            Traffic::Out(link, frame) => self.write(link, &frame),
+        }
+    }
+
+    fn write(&self, link: LinkId, frame: &Call) {
+        if let Some(link) = self.links.get(&link) {
+            // If the task has ended, its report of that is already on the way to the device.
+            link.frames.send(lanternpost_wire::encode(frame)).ok();
+        }
+    }
+
+    fn carry_out(&mut self) {
+        while let Some(output) = self.device.poll() {
+            match output {
+                Output::Dial { link, node } => self.dial(link, node.addr),
+                Output::Send { link, frame } => {
+                    if let Some(traffic) = self.shaper.admit(Traffic::Out(link, Box::new(frame))) {
+                        self.pass(traffic);
+                    }
+                }
+                Output::Close(link) => drop(self.links.remove(&link)),
+                Output::Reply(id, reply) => {
+                    if let Some(answer) = self.answers.remove(&id) {
+                        drop(answer.send(reply));
+                    }
+                }
+                Output::Event(event) => (self.on_event)(event),
+            }
+        }
+    }
+
+    fn dial(&mut self, id: LinkId, node: String) {
+        if self.stranded.is_some() {
+            return;
+        }
+        if self.tls.is_none() {
+            self.tls = self.device.cluster().and_then(|cluster| link::trust(cluster).ok());
+        }
+        let (frames, outbound) = mpsc::unbounded_channel();
+        let task =
+            tokio::spawn(link::run(id, node, self.tls.clone(), outbound, self.inbound.clone()));
+        self.links.insert(id, Link { frames, task: task.abort_handle() });
+    }
+}
+
+/// Unix time that never runs backwards, and that counts the time spent suspended.
+struct Clock {
+    started: Instant,
+    start_ms: u64,
+}
+
+impl Clock {
+    fn new() -> Self {
+        Self { started: Instant::now(), start_ms: 0 }
+    }
+
+    fn now_ms(&mut self) -> u64 {
+        let wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let elapsed_ms = self.started.elapsed().as_millis() as u64;
+        self.start_ms = self.start_ms.max(wall_ms.saturating_sub(elapsed_ms));
+        self.start_ms + elapsed_ms
+    }
+}

@@ -1,0 +1,253 @@
+//! The asynchronous face of a device.
+
+use std::future::Future;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use lanternpost_identity::{DeviceId, ProposalId};
+use lanternpost_wire::ClusterFile;
+use tokio::sync::{mpsc, oneshot};
+
+use super::driver::{self, Control};
+use crate::{
+    AppRow, ChangeStatus, Command, Contact, DeviceInfo, Error, Event, Filter, Linking, Membership,
+    Notice, Options, ProposalInfo, Quorum, Recovered, RemovalPreview, Reply, Secrets, Shaping,
+    SignUp, SignedUp, Status,
+};
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A running device. Clones drive the same device, which stops when the last is dropped.
+///
+/// Every method submits its command before it returns, so commands start in the order of the
+/// calls, whether or not their results are awaited.
+#[derive(Clone, Debug)]
+pub struct Client {
+    controls: mpsc::UnboundedSender<Control>,
+    timeout: Duration,
+}
+
+/// The result of a command that is already under way. Dropping it does not cancel the command.
+#[derive(Debug)]
+pub struct Pending<T> {
+    reply: oneshot::Receiver<Result<Reply, Error>>,
+    pick: fn(Reply) -> Option<T>,
+}
+
+impl<T> Future for Pending<T> {
+    type Output = Result<T, Error>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let pick = self.pick;
+        Pin::new(&mut self.reply).poll(context).map(|reply| {
+            let reply = reply.unwrap_or(Err(Error::Closed))?;
+            Ok(pick(reply).expect("each command has one kind of reply"))
+        })
+    }
+}
+
+/// Submits a command and unwraps the named variant of its reply.
+macro_rules! ask {
+    ($client:ident, $command:expr => $variant:ident) => {
+        $client.ask($command, |reply| match reply {
+            Reply::$variant(value) => Some(value),
+            _ => None,
+        })
+    };
+}
+
+impl Client {
+    /// Starts the device without waiting for the network. It must be called inside a Tokio
+    /// runtime. `on_event` runs on the device's own task, so it must not block.
+    pub fn open(
+        options: Options,
+        on_event: impl FnMut(Event) + Send + 'static,
+    ) -> Result<Self, Error> {
+        Ok(Self { controls: driver::start(options, Box::new(on_event))?, timeout: DEFAULT_TIMEOUT })
+    }
+
+    /// The same device, with another limit on how long each command may take. The default is 10 s.
+    #[must_use]
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { controls: self.controls.clone(), timeout }
+    }
+
+    /// Submits any command.
+    pub fn call(&self, command: Command) -> Pending<Reply> {
+        self.ask(command, Some)
+    }
+
+    /// Sets the cluster, as [`Options::cluster`] does.
+    pub fn use_cluster(&self, cluster: ClusterFile) -> Pending<()> {
+        self.ask(Command::UseCluster(cluster), |_| Some(()))
+    }
+
+    /// Creates an account with this as its first device. Repeating it after a failure resumes.
+    pub fn sign_up(&self, request: SignUp) -> Pending<SignedUp> {
+        ask!(self, Command::SignUp(request) => SignedUp)
+    }
+
+    /// Offers this device to the account `name`, and returns the code to [approve](Self::approve).
+    /// The device then joins by itself once approved, even after a restart.
+    pub fn link(&self, name: impl Into<String>, label: impl Into<String>) -> Pending<Linking> {
+        ask!(self, Command::Link { name: name.into(), label: label.into() } => Linking)
+    }
+
+    /// Waits until this device is a member of an account.
+    pub fn joined(&self) -> Pending<Membership> {
+        ask!(self, Command::Joined => Joined)
+    }
+
+    /// Takes over the account that `shares` belong to, removing all its other devices.
+    pub fn recover(&self, shares: Vec<String>, label: impl Into<String>) -> Pending<Recovered> {
+        ask!(self, Command::Recover { shares, label: label.into() } => Recovered)
+    }
+
+    /// Signs for adding the device that shows `code`.
+    pub fn approve(&self, code: impl Into<String>) -> Pending<ChangeStatus> {
+        ask!(self, Command::Approve { code: code.into() } => Change)
+    }
+
+    /// Tells what else removing `devices` would touch.
+    pub fn preview_removal(&self, devices: Vec<DeviceId>) -> Pending<RemovalPreview> {
+        ask!(self, Command::PreviewRemoval(devices) => RemovalPreview)
+    }
+
+    /// Removes `devices` and waits for that to be confirmed. Repeating it, on any device, resumes.
+    pub fn remove(&self, devices: Vec<DeviceId>) -> Pending<ChangeStatus> {
+        ask!(self, Command::Remove(devices) => Change)
+    }
+
+    /// Starts a new epoch.
+    pub fn rotate(&self) -> Pending<ChangeStatus> {
+        ask!(self, Command::Rotate => Change)
+    }
+
+    /// Sets how many devices must sign a grant or a removal. `None` keeps a number as it is.
+    pub fn set_policy(&self, grant: Option<u8>, revoke: Option<u8>) -> Pending<ChangeStatus> {
+        ask!(self, Command::SetPolicy { grant, revoke } => Change)
+    }
+
+    /// Retires the recovery `shares` and returns new ones.
+    pub fn replace_shares(&self, shares: Vec<String>, quorum: Quorum) -> Pending<Vec<String>> {
+        ask!(self, Command::ReplaceShares { shares, quorum } => Shares)
+    }
+
+    /// Lists the changes that wait for signatures.
+    pub fn proposals(&self) -> Pending<Vec<ProposalInfo>> {
+        ask!(self, Command::Proposals => Proposals)
+    }
+
+    /// Signs a proposal, and answers as the command that made it would have.
+    pub fn sign(&self, proposal: ProposalId) -> Pending<ChangeStatus> {
+        ask!(self, Command::Sign(proposal) => Change)
+    }
+
+    /// Lists the account's devices, syncing first if it can.
+    pub fn devices(&self) -> Pending<Vec<DeviceInfo>> {
+        ask!(self, Command::Devices => Devices)
+    }
+
+    /// Lists the latest changes to the account, oldest first, syncing first if it can.
+    pub fn notices(&self) -> Pending<Vec<Notice>> {
+        ask!(self, Command::Notices => Notices)
+    }
+
+    /// Describes the account, syncing first if it can.
+    pub fn status(&self) -> Pending<Status> {
+        ask!(self, Command::Status => Status)
+    }
+
+    /// Describes the account from what this device already holds.
+    pub fn local_status(&self) -> Pending<Status> {
+        ask!(self, Command::LocalStatus => Status)
+    }
+
+    /// Catches up with everything that was saved before the call.
+    pub fn sync(&self) -> Pending<()> {
+        self.ask(Command::Sync, |_| Some(()))
+    }
+
+    /// Looks up another account, and pins its name on first use.
+    pub fn contact(&self, name: impl Into<String>) -> Pending<Contact> {
+        ask!(self, Command::Contact { name: name.into() } => Contact)
+    }
+
+    /// Encrypts `plaintext` so that only the account `name` can read it, and this one cannot.
+    pub fn seal_for(&self, name: impl Into<String>, plaintext: Bytes) -> Pending<Bytes> {
+        ask!(self, Command::SealFor { name: name.into(), plaintext } => Bytes)
+    }
+
+    /// Opens what was [sealed](Self::seal_for) for this account, on any of its devices.
+    pub fn unseal(&self, sealed: Bytes) -> Pending<Bytes> {
+        ask!(self, Command::Unseal(sealed) => Bytes)
+    }
+
+    /// Reads keys in `from..to` of the application's own table, which lives in the cache. Its
+    /// values are encrypted at rest; its keys are not.
+    pub fn app_read(
+        &self,
+        from: Bytes,
+        to: Bytes,
+        backward: bool,
+        limit: usize,
+    ) -> Pending<Vec<(Bytes, Bytes)>> {
+        ask!(self, Command::AppRead { from, to, backward, limit } => AppRows)
+    }
+
+    /// Writes `batch` to the application's table atomically, unless `expect` does not hold.
+    pub fn app_write(&self, expect: Option<AppRow>, batch: Vec<AppRow>) -> Pending<bool> {
+        ask!(self, Command::AppWrite { expect, batch } => AppWritten)
+    }
+
+    /// Closes the device's connections and keeps them closed, or lets it connect again.
+    pub fn set_online(&self, online: bool) {
+        self.control(Control::Online(online));
+    }
+
+    /// Stops the device and waits until its storage is released. Open commands end as
+    /// [`Error::Closed`].
+    pub async fn close(&self) {
+        self.control(Control::Close);
+        self.controls.closed().await;
+    }
+
+    pub(crate) fn ask<T>(&self, command: Command, pick: fn(Reply) -> Option<T>) -> Pending<T> {
+        let (answer, reply) = oneshot::channel();
+        self.control(Control::Command(Box::new(command), self.timeout, answer));
+        Pending { reply, pick }
+    }
+
+    fn control(&self, control: Control) {
+        // A stopped device drops the control, and with it any reply channel, which reads as closed.
+        self.controls.send(control).ok();
+    }
+}
+
+/// Fault injection, for tests and load generators.
+impl Client {
+    /// Replaces the faults on this device's traffic.
+    pub fn shape(&self, shaping: Shaping) {
+        self.control(Control::Shape(shaping));
+    }
+
+    /// Makes the network vanish without telling either end, or brings it back. The device hears
+    /// of its return, as a phone does from its operating system.
+    pub fn cut_off(&self, cut: bool) {
+        self.control(Control::CutOff(cut));
+    }
+
+    /// Hides what `filter` picks from this device, or with `None` stops hiding it.
+    pub fn withhold(&self, filter: Option<Filter>) {
+        self.control(Control::Withhold(filter));
+    }
+
+    /// Everything secret that a thief would find on this device.
+    pub async fn secrets(&self) -> Result<Secrets, Error> {
+        let (answer, reply) = oneshot::channel();
+        self.control(Control::Secrets(answer));
+        reply.await.unwrap_or(Err(Error::Closed))
+    }
+}

@@ -1,0 +1,119 @@
+//! One connection to a node: a WebSocket on TLS on TCP.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::{SinkExt, StreamExt};
+use lanternpost_wire::limits::MAX_FRAME_BYTES;
+use lanternpost_wire::{BINDING_LABEL, ClusterFile, SOCKET_PATH, TLS_SERVER_NAME};
+use rustls::client::Resumption;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::{ClientConfig, RootCertStore};
+use tokio::net::TcpStream;
+use tokio::sync::mpsc::{Sender, UnboundedReceiver};
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+use tokio_tungstenite::WebSocketStream;
+use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+
+use crate::{Error, Input, LinkId};
+
+type Failure = Box<dyn std::error::Error + Send + Sync>;
+type Socket = WebSocketStream<TlsStream<TcpStream>>;
+
+/// Small, because a load generator holds tens of thousands of connections.
+const READ_BUFFER_BYTES: usize = 4096;
+/// Frames that are waiting together leave in one write, up to about this size.
+const WRITE_BUFFER_BYTES: usize = 16 * 1024;
+
+/// TLS settings that trust the cluster's own authority and no other.
+pub(super) fn trust(cluster: &ClusterFile) -> Result<Arc<ClientConfig>, Error> {
+    let build = || -> Result<_, Failure> {
+        let mut roots = RootCertStore::empty();
+        roots.add(CertificateDer::from_pem_slice(cluster.ca.as_bytes())?)?;
+        #[allow(deprecated, reason = "the other provider needs more than a C compiler to build")]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let mut config = ClientConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        config.resumption = Resumption::disabled();
+        Ok(Arc::new(config))
+    };
+    build().map_err(|cause| {
+        Error::invalid(format!(
+            "the cluster file's certificate is unusable ({cause}); get a fresh copy"
+        ))
+    })
+}
+
+/// Connects, then carries frames both ways until either side fails.
+pub(super) async fn run(
+    link: LinkId,
+    addr: String,
+    tls: Option<Arc<ClientConfig>>,
+    outbound: UnboundedReceiver<Bytes>,
+    inbound: Sender<Box<Input>>,
+) {
+    let carry = async {
+        // Boxed, so that the handshake's state is freed once it is over.
+        let socket = Box::pin(connect(&addr, tls.ok_or("no certificate to trust")?)).await?;
+        let binding =
+            socket.get_ref().get_ref().1.export_keying_material([0; 32], BINDING_LABEL, None)?;
+        inbound.send(Box::new(Input::Connected(link, binding))).await?;
+        exchange(link, socket, outbound, &inbound).await
+    };
+    if let Err(cause) = carry.await {
+        tracing::debug!(addr, %cause, "connection ended");
+    }
+    inbound.send(Box::new(Input::Closed(link))).await.ok();
+}
+
+async fn connect(addr: &str, tls: Arc<ClientConfig>) -> Result<Socket, Failure> {
+    let tcp = TcpStream::connect(addr).await?;
+    tcp.set_nodelay(true)?;
+    let stream =
+        TlsConnector::from(tls).connect(ServerName::try_from(TLS_SERVER_NAME)?, tcp).await?;
+    let config = WebSocketConfig::default()
+        .read_buffer_size(READ_BUFFER_BYTES)
+        .write_buffer_size(WRITE_BUFFER_BYTES)
+        .max_frame_size(Some(MAX_FRAME_BYTES))
+        .max_message_size(Some(MAX_FRAME_BYTES));
+    let url = format!("wss://{TLS_SERVER_NAME}{SOCKET_PATH}");
+    Ok(tokio_tungstenite::client_async_with_config(url, stream, Some(config)).await?.0)
+}
+
+async fn exchange(
+    link: LinkId,
+    socket: Socket,
+    mut outbound: UnboundedReceiver<Bytes>,
+    inbound: &Sender<Box<Input>>,
+) -> Result<(), Failure> {
+    let (mut sink, mut stream) = socket.split();
+    let write = async {
+        while let Some(frame) = outbound.recv().await {
+            sink.feed(Message::Binary(frame)).await?;
+            if outbound.is_empty() {
+                sink.flush().await?;
+            }
+        }
+        Ok(())
+    };
+    let read = async {
+        while let Some(message) = stream.next().await {
+            if let Message::Binary(frame) = message? {
+                inbound
+                    .send(Box::new(Input::Frame(link, lanternpost_wire::decode(&frame)?)))
+                    .await?;
+            }
+        }
+        Ok(())
+    };
+    tokio::select! {
+        biased;
+        ended = write => ended,
+        ended = read => ended,
+    }
+}

@@ -1,0 +1,11 @@
+//! Runs a [`Device`](crate::Device) on Tokio, with real sockets and a real clock.
+
+mod driver;
+mod handle;
+mod link;
+mod options;
+mod shaper;
+
+pub use handle::{Client, Pending};
+pub use options::{Options, StorageOptions};
+pub use shaper::{Filter, Shaping};

@@ -1,0 +1,240 @@
+//! Typed access to storage, inside the transaction that is always open.
+//!
+//! No call here can fail. The first error is kept and fails the next commit instead, and since
+//! nothing leaves a device before its commit, whatever was computed from a failed read is dropped.
+
+use std::borrow::Cow;
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::mem;
+use std::ops::Bound;
+
+use lanternpost_identity::Kv;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::{Batch, Direction, Space, Storage, take};
+use crate::Error;
+
+/// A place in storage. Keys are not encrypted, so they hold ids and numbers only.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Key {
+    space: Space,
+    bytes: Vec<u8>,
+}
+
+impl Key {
+    /// Tables below 32 belong to the account and the session, the rest to conversations.
+    pub(crate) fn new(space: Space, table: u8) -> Self {
+        let mut bytes = Vec::with_capacity(64);
+        bytes.push(table);
+        Self { space, bytes }
+    }
+
+    pub(crate) fn bytes(mut self, part: &[u8]) -> Self {
+        self.bytes.extend_from_slice(part);
+        self
+    }
+
+    /// Appends a number so that keys sort by it.
+    pub(crate) fn u64(self, number: u64) -> Self {
+        self.bytes(&number.to_be_bytes())
+    }
+
+    /// The lowest key that is above every key with this prefix.
+    fn successor(&self) -> Option<Vec<u8>> {
+        let last = self.bytes.iter().rposition(|&byte| byte != u8::MAX)?;
+        let mut next = self.bytes[..=last].to_vec();
+        next[last] += 1;
+        Some(next)
+    }
+}
+
+/// The tables of everything but conversations.
+#[derive(Clone, Copy)]
+pub(crate) enum Table {
+    /// The device's keys, cluster and account.
+    Profile = 0,
+    /// Recovery shares that the user has not been handed yet.
+    Unshown = 1,
+    /// What the last sign-in said.
+    Session = 2,
+    /// Journals and opened epochs, in the identity crate's own layout.
+    Journals = 3,
+    /// How far each account's facts have been fetched.
+    FactCursor = 4,
+    /// How far this account's secrets have been fetched.
+    Progress = 5,
+    /// The account that each name was first seen with.
+    Pins = 6,
+    /// The application's own.
+    App = 7,
+    /// Whole facts that this device wrote, in case the cluster loses them.
+    Authored = 8,
+}
+
+impl Table {
+    pub(crate) fn key(self) -> Key {
+        let in_vault = matches!(self, Self::Profile | Self::Unshown);
+        Key::new(if in_vault { Space::Vault } else { Space::Cache }, self as u8)
+    }
+}
+
+pub(crate) struct Db {
+    storage: Box<dyn Storage>,
+    writes: [Batch; 2],
+    failure: RefCell<Option<Error>>,
+    scrub: bool,
+}
+
+impl Kv for Db {
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.read(&Table::Journals.key().bytes(key)).map(Cow::into_owned)
+    }
+
+    fn put(&mut self, key: &[u8], value: Vec<u8>) {
+        let key = Table::Journals.key().bytes(key);
+        self.writes[key.space as usize].insert(key.bytes, Some(value));
+    }
+}
+
+impl Db {
+    pub(crate) fn new(storage: Box<dyn Storage>) -> Self {
+        Self { storage, writes: Default::default(), failure: RefCell::new(None), scrub: false }
+    }
+
+    pub(crate) fn get<T: DeserializeOwned>(&self, key: &Key) -> Option<T> {
+        self.decode(&self.read(key)?)
+    }
+
+    pub(crate) fn put<T: Serialize + ?Sized>(&mut self, key: Key, value: &T) {
+        let encoded = postcard::to_stdvec(value).map_err(|cause| self.damaged(cause));
+        if let Some(bytes) = self.latch(encoded) {
+            self.writes[key.space as usize].insert(key.bytes, Some(bytes));
+        }
+    }
+
+    pub(crate) fn delete(&mut self, key: Key) {
+        self.writes[key.space as usize].insert(key.bytes, None);
+    }
+
+    /// Deletes a secret from the vault, leaving no old copy in its files.
+    pub(crate) fn erase(&mut self, key: Key) {
+        self.scrub = true;
+        self.delete(key);
+    }
+
+    /// Fails the next commit.
+    pub(crate) fn fail(&self, error: Error) {
+        self.failure.borrow_mut().get_or_insert(error);
+    }
+
+    /// The error for a stored record that makes no sense.
+    pub(crate) fn damaged(&self, cause: impl Display) -> Error {
+        Error::disk(self.storage.location(), format!("a record is damaged ({cause})"))
+    }
+
+    /// Rows under `prefix` whose suffix is at least `from`, lowest first, each with its suffix.
+    pub(crate) fn scan<T: DeserializeOwned>(
+        &self,
+        prefix: &Key,
+        from: &[u8],
+        limit: usize,
+    ) -> Vec<(Vec<u8>, T)> {
+        let start = [&prefix.bytes, from].concat();
+        self.rows(prefix, &start, prefix.successor(), Direction::Forward, limit)
+    }
+
+    /// Rows under `prefix` whose suffix is below `before`, highest first, each with its suffix.
+    pub(crate) fn scan_back<T: DeserializeOwned>(
+        &self,
+        prefix: &Key,
+        before: Option<&[u8]>,
+        limit: usize,
+    ) -> Vec<(Vec<u8>, T)> {
+        let end = before.map(|end| [&prefix.bytes, end].concat()).or_else(|| prefix.successor());
+        self.rows(prefix, &prefix.bytes, end, Direction::Backward, limit)
+    }
+
+    /// Rows under `prefix` whose suffix is in `from..to`, each with its suffix.
+    pub(crate) fn range<T: DeserializeOwned>(
+        &self,
+        prefix: &Key,
+        (from, to): (&[u8], &[u8]),
+        direction: Direction,
+        limit: usize,
+    ) -> Vec<(Vec<u8>, T)> {
+        let [start, end] = [from, to.max(from)].map(|suffix| [&prefix.bytes, suffix].concat());
+        self.rows(prefix, &start, Some(end), direction, limit)
+    }
+
+    /// Makes the open transaction durable. The vault goes first, since the cache may lag behind it.
+    pub(crate) fn commit(&mut self) -> Result<(), Error> {
+        let writes = mem::take(&mut self.writes);
+        if let Some(error) = self.failure.take() {
+            return Err(error);
+        }
+        for (space, batch) in [Space::Vault, Space::Cache].into_iter().zip(writes) {
+            if !batch.is_empty() {
+                self.storage.commit(space, batch)?;
+            }
+        }
+        if mem::take(&mut self.scrub) { self.storage.scrub() } else { Ok(()) }
+    }
+
+    fn read(&self, key: &Key) -> Option<Cow<'_, [u8]>> {
+        match self.writes[key.space as usize].get(&key.bytes) {
+            Some(written) => written.as_deref().map(Cow::Borrowed),
+            None => self.latch(self.storage.get(key.space, &key.bytes))?.map(Cow::Owned),
+        }
+    }
+
+    fn rows<T: DeserializeOwned>(
+        &self,
+        prefix: &Key,
+        start: &[u8],
+        end: Option<Vec<u8>>,
+        direction: Direction,
+        limit: usize,
+    ) -> Vec<(Vec<u8>, T)> {
+        let range =
+            (Bound::Included(start), end.as_deref().map_or(Bound::Unbounded, Bound::Excluded));
+        // Writes past the `limit`th put cannot affect the answer; deletions before it each may hide
+        // one stored row.
+        let mut overlay = self.writes[prefix.space as usize].range::<[u8], _>(range);
+        let (mut written, mut puts) = (Vec::new(), 0);
+        while puts < limit {
+            let next = match direction {
+                Direction::Forward => overlay.next(),
+                Direction::Backward => overlay.next_back(),
+            };
+            let Some((key, value)) = next else { break };
+            puts += usize::from(value.is_some());
+            written.push((key, value));
+        }
+        let wanted = limit.saturating_add(written.len() - puts);
+        let stored = self.storage.scan(prefix.space, range, direction, wanted);
+        let stored = self.latch(stored).unwrap_or_default();
+        let mut merged: BTreeMap<_, _> = stored.iter().map(|(key, value)| (key, value)).collect();
+        for (key, value) in written {
+            match value {
+                Some(value) => merged.insert(key, value),
+                None => merged.remove(key),
+            };
+        }
+        let rows = take(merged.into_iter(), direction, limit).into_iter();
+        rows.filter_map(|(key, value)| {
+            Some((key[prefix.bytes.len()..].to_vec(), self.decode(value)?))
+        })
+        .collect()
+    }
+
+    fn decode<T: DeserializeOwned>(&self, bytes: &[u8]) -> Option<T> {
+        self.latch(postcard::from_bytes(bytes).map_err(|cause| self.damaged(cause)))
+    }
+
+    fn latch<T>(&self, result: Result<T, Error>) -> Option<T> {
+        result.map_err(|error| self.fail(error)).ok()
+    }
+}

@@ -1,0 +1,75 @@
+//! Where a device keeps its state: two ordered key-value spaces, written a batch at a time.
+
+mod db;
+mod memory;
+mod sqlite;
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+pub(crate) use db::{Db, Key, Table};
+pub use memory::MemoryStorage;
+pub use sqlite::HomeStorage;
+
+use crate::Error;
+
+/// The two halves of a device's state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Space {
+    /// What cannot be fetched again: the device's keys, its account, the cluster, unsettled sends.
+    Vault = 0,
+    /// What the store can rebuild. It may vanish whenever the device is closed.
+    Cache = 1,
+}
+
+/// The end of a range that a scan starts from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    /// Lowest key first.
+    Forward,
+    /// Highest key first.
+    Backward,
+}
+
+/// A range of keys.
+pub type Range<'a> = (Bound<&'a [u8]>, Bound<&'a [u8]>);
+
+/// Keys with their values, in the order of a scan.
+pub type Rows = Vec<(Vec<u8>, Vec<u8>)>;
+
+/// Writes to one space. `None` deletes the key.
+pub type Batch = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
+
+/// An ordered key-value store with atomic, durable batches.
+pub trait Storage: Send {
+    /// The value under `key`.
+    fn get(&self, space: Space, key: &[u8]) -> Result<Option<Vec<u8>>, Error>;
+
+    /// Up to `limit` rows of `range`, which is never inverted.
+    fn scan(
+        &self,
+        space: Space,
+        range: Range<'_>,
+        direction: Direction,
+        limit: usize,
+    ) -> Result<Rows, Error>;
+
+    /// Applies all of `batch` durably, or none of it.
+    fn commit(&mut self, space: Space, batch: Batch) -> Result<(), Error>;
+
+    /// Overwrites whatever is left of values that were deleted from the vault.
+    fn scrub(&mut self) -> Result<(), Error> {
+        Ok(())
+    }
+
+    /// What to call this storage in an error message.
+    fn location(&self) -> String;
+}
+
+/// Takes `limit` items from one end of an ordered iterator.
+fn take<I: DoubleEndedIterator>(items: I, direction: Direction, limit: usize) -> Vec<I::Item> {
+    match direction {
+        Direction::Forward => items.take(limit).collect(),
+        Direction::Backward => items.rev().take(limit).collect(),
+    }
+}

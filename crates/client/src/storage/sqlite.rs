@@ -1,0 +1,198 @@
+//! A device's home folder: `vault.db`, and `cache/cache.db`, which may be deleted.
+//!
+//! Every value is encrypted and bound to its key. Keys are in the clear; they hold the ids and
+//! positions that the cluster sees anyway.
+
+use std::fmt::Display;
+use std::fs::{DirBuilder, File, TryLockError};
+use std::ops::Bound;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use lanternpost_crypto::Secret;
+use rusqlite::{Connection, OptionalExtension, params};
+
+use super::{Batch, Direction, Range, Rows, Space, Storage};
+use crate::Error;
+
+const FORMAT: i64 = 1;
+
+/// Sorts below every key that a device uses. Its value ties a cache to its vault.
+const STAMP: &[u8] = b"";
+
+/// One process owns the files, so SQLite needs no shared memory, and every commit is synced.
+const SETUP: &str = "PRAGMA locking_mode = EXCLUSIVE;
+    PRAGMA journal_mode = WAL;
+    PRAGMA synchronous = FULL;
+    PRAGMA cache_size = -16384;";
+
+const SCHEMA: &str = "BEGIN;
+    CREATE TABLE kv (key BLOB NOT NULL UNIQUE, value BLOB NOT NULL);
+    PRAGMA user_version = 1;
+    COMMIT;";
+
+/// Durable, encrypted storage in a folder, locked for as long as this value lives.
+pub struct HomeStorage {
+    dir: PathBuf,
+    files: [Database; 2],
+    _lock: File,
+}
+
+struct Database {
+    path: PathBuf,
+    connection: Connection,
+    key: Secret,
+}
+
+impl HomeStorage {
+    /// Opens or creates the home in `dir`, encrypted under `key`.
+    pub fn open(dir: &Path, key: &Secret) -> Result<Self, Error> {
+        let failed = |cause| Error::disk(dir.display(), cause);
+        DirBuilder::new().recursive(true).mode(0o700).create(dir.join("cache")).map_err(failed)?;
+        let lock = File::create(dir.join("vault.lock")).map_err(failed)?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => Error::HomeInUse(dir.display().to_string()),
+            TryLockError::Error(cause) => failed(cause),
+        })?;
+
+        let mut vault = Database::open(dir.join("vault.db"), key.derive("lanternpost vault", &[]))?;
+        let stamp = vault.stamp(|| {
+            Error::invalid(format!("the key or passphrase does not open {}", dir.display()))
+        })?;
+        let cache_key = key.derive("lanternpost cache", &[&stamp]);
+        let mut cache = Database::open(dir.join("cache/cache.db"), cache_key)?;
+        cache.stamp(|| {
+            Error::invalid(format!("{}/cache belongs to another device; delete it", dir.display()))
+        })?;
+        Ok(Self { dir: dir.to_owned(), files: [vault, cache], _lock: lock })
+    }
+}
+
+impl Storage for HomeStorage {
+    fn get(&self, space: Space, key: &[u8]) -> Result<Option<Vec<u8>>, Error> {
+        let file = &self.files[space as usize];
+        file.read(key)?.map(|sealed| file.decrypt(key, &sealed)).transpose()
+    }
+
+    fn scan(
+        &self,
+        space: Space,
+        range: Range<'_>,
+        direction: Direction,
+        limit: usize,
+    ) -> Result<Rows, Error> {
+        let file = &self.files[space as usize];
+        let rows = file.select(range, direction, limit).map_err(|cause| file.failed(cause))?;
+        rows.into_iter()
+            .map(|(key, sealed)| file.decrypt(&key, &sealed).map(|value| (key, value)))
+            .collect()
+    }
+
+    fn commit(&mut self, space: Space, batch: Batch) -> Result<(), Error> {
+        let file = &mut self.files[space as usize];
+        file.write(batch).map_err(|cause| file.failed(cause))
+    }
+
+    fn scrub(&mut self) -> Result<(), Error> {
+        let vault = &self.files[Space::Vault as usize];
+        let rewrite = "VACUUM; PRAGMA wal_checkpoint(TRUNCATE);";
+        vault.connection.execute_batch(rewrite).map_err(|cause| vault.failed(cause))
+    }
+
+    fn location(&self) -> String {
+        self.dir.display().to_string()
+    }
+}
+
+impl Database {
+    fn open(path: PathBuf, key: Secret) -> Result<Self, Error> {
+        let prepare = || {
+            let connection = Connection::open(&path)?;
+            connection.execute_batch(SETUP)?;
+            let format: i64 =
+                connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
+            if format == 0 {
+                connection.execute_batch(SCHEMA)?;
+            }
+            Ok::<_, rusqlite::Error>((connection, format))
+        };
+        let (connection, format) = prepare().map_err(|cause| Error::disk(path.display(), cause))?;
+        if format > FORMAT {
+            return Err(Error::Upgrade);
+        }
+        Ok(Self { path, connection, key })
+    }
+
+    /// The file's random stamp, written on first use. Reading it proves the key.
+    fn stamp(&mut self, wrong_key: impl FnOnce() -> Error) -> Result<Vec<u8>, Error> {
+        if let Some(sealed) = self.read(STAMP)? {
+            return self.key.decrypt(STAMP, &sealed).ok_or_else(wrong_key);
+        }
+        let stamp = rand::random::<[u8; 16]>().to_vec();
+        let batch = Batch::from([(STAMP.to_vec(), Some(stamp.clone()))]);
+        self.write(batch).map_err(|cause| self.failed(cause))?;
+        Ok(stamp)
+    }
+
+    fn read(&self, key: &[u8]) -> Result<Option<Vec<u8>>, Error> {
+        self.connection
+            .prepare_cached("SELECT value FROM kv WHERE key = ?1")
+            .and_then(|mut select| select.query_row([key], |row| row.get(0)).optional())
+            .map_err(|cause| self.failed(cause))
+    }
+
+    fn select(
+        &self,
+        range: Range<'_>,
+        direction: Direction,
+        limit: usize,
+    ) -> rusqlite::Result<Rows> {
+        let (above, start) = match range.0 {
+            Bound::Included(start) => (">=", start),
+            Bound::Excluded(start) => (">", start),
+            Bound::Unbounded => (">", STAMP),
+        };
+        let (below, end) = match range.1 {
+            Bound::Included(end) => ("key <= ?2", Some(end)),
+            Bound::Excluded(end) => ("key < ?2", Some(end)),
+            Bound::Unbounded => ("?2 IS NULL", None),
+        };
+        let order = if direction == Direction::Forward { "ASC" } else { "DESC" };
+        let sql = format!(
+            "SELECT key, value FROM kv WHERE key {above} ?1 AND {below} ORDER BY key {order} LIMIT ?3"
+        );
+        let limit = i64::try_from(limit).unwrap_or(i64::MAX);
+        let mut select = self.connection.prepare_cached(&sql)?;
+        select
+            .query_map(params![start, end, limit], |row| Ok((row.get(0)?, row.get(1)?)))?
+            .collect()
+    }
+
+    fn write(&mut self, batch: Batch) -> rusqlite::Result<()> {
+        let transaction = self.connection.transaction()?;
+        {
+            let mut put = transaction.prepare_cached(
+                "INSERT INTO kv VALUES (?1, ?2) ON CONFLICT (key) DO UPDATE SET value = ?2",
+            )?;
+            let mut delete = transaction.prepare_cached("DELETE FROM kv WHERE key = ?1")?;
+            let mut rng = rand::rng();
+            for (key, value) in batch {
+                match value {
+                    Some(value) => {
+                        put.execute([&key, &self.key.encrypt(&key, &value, &mut rng)])?
+                    }
+                    None => delete.execute([&key])?,
+                };
+            }
+        }
+        transaction.commit()
+    }
+
+    fn decrypt(&self, key: &[u8], sealed: &[u8]) -> Result<Vec<u8>, Error> {
+        self.key.decrypt(key, sealed).ok_or_else(|| self.failed("a record is damaged"))
+    }
+
+    fn failed(&self, cause: impl Display) -> Error {
+        Error::disk(self.path.display(), cause)
+    }
+}
