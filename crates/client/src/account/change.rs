@@ -61,7 +61,7 @@ pub(super) fn sign(id: ProposalId) -> Flow {
     live_proposals(move |env, proposals| {
         match proposals.into_iter().find(|proposal| proposal.id() == id) {
             Some(proposal) => advance(env, proposal, None),
-            None => {
+            None => synced(move |env| {
                 let journal = env.journal()?;
                 let latest =
                     journal.ids().rev().take(256).filter_map(|fact| journal.fact(&env.cx.db, fact));
@@ -73,7 +73,7 @@ pub(super) fn sign(id: ProposalId) -> Flow {
                 let fact =
                     { latest }.find(|fact| fact.proposal_id() == Some(id)).ok_or_else(missing)?;
                 conclude(env, fact.change().is_some_and(|change| !change.removed().is_empty()))
-            }
+            }),
         }
     })
 }
@@ -88,6 +88,10 @@ pub(super) fn list_proposals() -> Flow {
 }
 
 pub(super) fn preview_removal(devices: Vec<DeviceId>) -> Flow {
+    synced(|_| preview(devices))
+}
+
+fn preview(devices: Vec<DeviceId>) -> Flow {
     live_proposals(move |env, proposals| {
         check_targets(env, &devices)?;
         let journal = env.journal()?;
@@ -110,8 +114,11 @@ pub(super) fn preview_removal(devices: Vec<DeviceId>) -> Flow {
 pub(super) fn live_proposals(
     then: impl FnOnce(&mut Env<'_>, Vec<Proposal>) -> Flow + Send + 'static,
 ) -> Flow {
-    call(Request::Proposals, |_, answer| {
+    call(Request::Proposals, |env, answer| {
         let Answer::Proposals(mut proposals) = answer else { return Err(unexpected()) };
+        if proposals.is_empty() {
+            return then(env, proposals);
+        }
         synced(move |env| {
             let journal = env.journal()?;
             proposals.retain(|proposal| journal.signatures_missing(proposal, None).is_ok());

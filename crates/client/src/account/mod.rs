@@ -143,9 +143,8 @@ impl Account {
                 let held = self.own.profile.account().map_or(0, |account| cx.fact_cursor(account));
                 if facts > held {
                     self.want_facts();
-                } else {
-                    self.own.due.proposals = true;
                 }
+                self.own.due.proposals = true;
             }
             Notice::Out => self.want_facts(),
             Notice::Resync => {
