@@ -16,10 +16,10 @@ impl<M: Machine> Group<M> {
         }
     }
 
-    /// A member that can't catch up from the log.
+    /// A member that can't catch up from the log. A new leader may need it to commit anything.
     pub(crate) fn needs_copy(&self) -> Option<ReplicaId> {
         let new = self.applied.members.learners.iter().find(|id| self.missing.contains(id));
-        new.copied().or(self.raft.store().stranded.take()).filter(|_| self.is_serving())
+        new.copied().or(self.raft.store().stranded.take()).filter(|_| self.election.claim.is_some())
     }
 
     /// A member now has the state up to `index`.
