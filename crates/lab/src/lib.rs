@@ -3,10 +3,19 @@
 //! A [`workload::Workload`] fixes a [`schedule::Schedule`]. Playing it yields a [`record::Record`], which
 //! [`check`] judges and [`report`] summarises.
 
+pub mod bench;
+pub mod chaos;
 pub mod check;
+pub mod clock;
+pub mod commands;
+pub mod driver;
+pub mod fleet;
+pub mod nodes;
 pub mod record;
+pub mod remote;
 pub mod report;
 pub mod schedule;
+pub mod versus;
 pub mod workload;
 
 /// Microseconds from the start of the first phase. Setup happens at negative times.

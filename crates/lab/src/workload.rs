@@ -17,7 +17,7 @@ const MAX_SECS: f64 = 7.0 * 86_400.0;
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct Dist(pub Vec<(u32, u32, f64)>);
 
-/// A parsed workload file. `docs/workloads.md` defines each key.
+/// A parsed workload file. `workloads/FORMAT.md` defines each key.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
 #[expect(missing_docs, reason = "the fields are the file's keys")]
@@ -403,6 +403,7 @@ mod tests {
         let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
         let files = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
         let loaded = files.filter(|path| path.extension().is_some_and(|ext| ext == "toml"));
-        assert!(loaded.map(|path| Workload::load(&path, None).unwrap()).count() >= 2);
+        let loaded: Vec<_> = loaded.map(|path| Workload::load(&path, None).unwrap()).collect();
+        assert!(loaded.len() >= 2);
     }
 }

@@ -52,8 +52,10 @@ impl SmallDisk {
         let aside = dir.with_extension("aside");
         fs::rename(dir, &aside)?;
         fs::create_dir(dir)?;
-        run(Command::new("mount").args(["-t", "tmpfs", "-o", &format!("size={size}"), "tmpfs"]).arg(dir))
-            .context("a full disk needs the right to mount: run this under `unshare -rm`")?;
+        run(Command::new("mount")
+            .args(["-t", "tmpfs", "-o", &format!("size={size}"), "tmpfs"])
+            .arg(dir))
+        .context("a full disk needs the right to mount: run this under `unshare -rm`")?;
         let disk = Self(dir.into());
         run(Command::new("cp").arg("-aT").args([&aside, dir]))?;
         fs::remove_dir_all(aside)?;

@@ -95,7 +95,8 @@ impl Nemesis {
             Fault::Partition | Fault::Split | Fault::CutLink | Fault::OneWay => self.cut(fault)?,
             Fault::IsolateLeader => {
                 let status = self.cluster.status()?;
-                let leader = status.nodes.iter().max_by_key(|node| node.leads).context("no node")?;
+                let leader =
+                    status.nodes.iter().max_by_key(|node| node.leads).context("no node")?;
                 let leader = self.note(usize::from(leader.info.id) - 1);
                 self.cluster.cut(&[leader], &self.all_but(&[leader]))?;
                 self.hold(1.0)?;

@@ -94,12 +94,16 @@ impl ChaosArgs {
         let file = read_cluster_file(&cluster.cluster_file())?;
         let mut nemesis = Nemesis::new(cluster, seed, Duration::from_secs(self.hold_secs));
         let fleet = &mut Fleet::solo();
-        let crowd = Crowd::new(schedule, shaping(&workload), fleet, |_| device_options(&file)).await?;
+        let crowd = Crowd::new(schedule, shaping(&workload), fleet, |_| {
+            device_options(&file, Default::default())
+        })
+        .await?;
         crowd.set_up(fleet).await?;
         crowd.start(fleet, None).await?;
 
         let (playing, mut episodes) = (crowd.play(), Vec::new());
-        let tormented = tokio::task::block_in_place(|| self.torment(&mut nemesis, &crowd, &mut episodes));
+        let tormented =
+            tokio::task::block_in_place(|| self.torment(&mut nemesis, &crowd, &mut episodes));
         let failure = tormented.err().map(|error| format!("{error:#}"));
         if let Some(failure) = &failure {
             tracing::error!("{failure}");
@@ -168,7 +172,9 @@ impl ChaosArgs {
             let fault = deck.pop().context("no fault is chosen")?;
             tracing::info!("{fault:?} at {:.1} s", seconds(clock.now_us()));
             let episode = suffer(nemesis, crowd, fault);
-            episodes.push(episode.with_context(|| format!("in fault {}, {fault:?}", episodes.len() + 1))?);
+            episodes.push(
+                episode.with_context(|| format!("in fault {}, {fault:?}", episodes.len() + 1))?,
+            );
             nemesis.wait(CALM)?;
         }
         let done: BTreeSet<_> = episodes.iter().map(|episode| episode.fault).collect();
@@ -208,18 +214,22 @@ async fn agreement(crowd: Arc<Crowd>, deadline_us: Micros) -> Micros {
     let agreed = async {
         while !differing.is_empty() {
             let since_us = clock.now_us() - SETTLE_US;
-            let settled = |device| crowd.puppet(device).online_since_us().is_some_and(|us| us <= since_us);
+            let settled =
+                |device| crowd.puppet(device).online_since_us().is_some_and(|us| us <= since_us);
             let all = differing.iter().map(|user| crowd.compare(*user, settled));
             let all = futures_util::future::join_all(all).await;
             differing = all.iter().filter(|one| !one.agrees()).map(|one| one.user).collect();
-            tokio::time::sleep(Duration::from_millis(if differing.is_empty() { 0 } else { 100 })).await;
+            tokio::time::sleep(Duration::from_millis(if differing.is_empty() { 0 } else { 100 }))
+                .await;
         }
         for (puppet, count) in &owed {
             puppet.finished(*count).await;
         }
     };
     if tokio::time::timeout(clock.until(deadline_us), agreed).await.is_err() {
-        tracing::error!("no agreement: sends are stuck, or the devices of users {differing:?} differ");
+        tracing::error!(
+            "no agreement: sends are stuck, or the devices of users {differing:?} differ"
+        );
     }
     clock.now_us()
 }

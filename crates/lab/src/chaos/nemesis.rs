@@ -151,7 +151,9 @@ impl Nemesis {
                 })
             });
             let serving: Vec<_> = serving.map(|node| usize::from(node.info.id) - 1).collect();
-            status.is_healthy() && status.moving == 0 && expected.iter().all(|n| serving.contains(n))
+            status.is_healthy()
+                && status.moving == 0
+                && expected.iter().all(|n| serving.contains(n))
         };
         self.poll(PATIENCE, healthy)?.map_err(|last| {
             anyhow!("the cluster is not whole {} s after a heal:\n{last}", PATIENCE.as_secs())

@@ -58,7 +58,8 @@ impl Episode {
     /// Takes in what only the finished record shows: when messages were shown and operations ended.
     pub(super) fn complete(&mut self, deliveries: &[Delivery], record: &Record) {
         let shown = deliveries.iter().map(|d| (d.due_us, d.due_us.saturating_add(d.took_us)));
-        let confirmed = record.operations.iter().map(|o| (o.due_us, o.confirmed_us.unwrap_or(NEVER)));
+        let confirmed =
+            record.operations.iter().map(|o| (o.due_us, o.confirmed_us.unwrap_or(NEVER)));
         let owed = shown.chain(confirmed).filter(|(due_us, _)| *due_us <= self.healed_us);
         let last_us = owed.map(|(_, done_us)| done_us).max().unwrap_or(0);
         self.agreed_after_us = self.agreed_after_us.max(last_us - self.healed_us);
@@ -80,14 +81,21 @@ impl fmt::Display for Outcome {
         }
         writeln!(f, "{}\n\nfault            times  agreed within  whole within", self.report)?;
         for (fault, (count, agreed_us, whole_us)) in worst {
-            let (name, agreed_s, whole_s) = (format!("{fault:?}"), seconds(agreed_us), seconds(whole_us));
+            let (name, agreed_s, whole_s) =
+                (format!("{fault:?}"), seconds(agreed_us), seconds(whole_us));
             writeln!(f, "{name:16} {count:5} {agreed_s:12.1} s {whole_s:11.1} s")?;
         }
         self.failure.iter().try_for_each(|failure| writeln!(f, "{failure}"))?;
         let Self { seed, worst_agreement_s, supervised_restarts, moves_disturbed, .. } = self;
-        writeln!(f, "{moves_disturbed} faults during moves; {supervised_restarts} supervised restarts")?;
+        writeln!(
+            f,
+            "{moves_disturbed} faults during moves; {supervised_restarts} supervised restarts"
+        )?;
         let verdict = if self.passed { "passed" } else { "FAILED" };
-        write!(f, "seed {seed} {verdict}; devices agreed within {worst_agreement_s:.1} s of every heal")
+        write!(
+            f,
+            "seed {seed} {verdict}; devices agreed within {worst_agreement_s:.1} s of every heal"
+        )
     }
 }
 
@@ -100,8 +108,14 @@ mod tests {
         let agreed_after_us = |deliveries: &[(Micros, Micros)]| {
             let delivery = |&(due_us, took_us)| Delivery { due_us, took_us, hot: false };
             let (fault, nodes, from_us, whole_after_us) = (Fault::Kill, Vec::new(), 0, 0);
-            let mut episode =
-                Episode { fault, nodes, from_us, healed_us: 100, whole_after_us, agreed_after_us: 5 };
+            let mut episode = Episode {
+                fault,
+                nodes,
+                from_us,
+                healed_us: 100,
+                whole_after_us,
+                agreed_after_us: 5,
+            };
             episode.complete(&Vec::from_iter(deliveries.iter().map(delivery)), &Record::default());
             episode.agreed_after_us
         };

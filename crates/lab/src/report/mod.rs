@@ -1,5 +1,6 @@
 //! The report of a run: its timings, costs and violations.
 
+pub mod plot;
 #[cfg(test)]
 mod tests;
 pub mod timing;

@@ -1,7 +1,8 @@
 //! The schedule: who does what, when. It follows from the workload alone, and never waits for the product.
 
+mod build;
 mod churn;
-mod draw;
+pub mod draw;
 mod population;
 #[cfg(test)]
 mod tests;
@@ -9,9 +10,9 @@ mod timeline;
 
 use rand::SeedableRng;
 
-use crate::record::{Arrival, Send};
+use crate::record::{Arrival, Membership, Send, Span};
 use crate::workload::{Churn, EventKind, Target, Workload};
-use crate::{ChatNo, DeviceNo, MessageNo, Micros, User};
+use crate::{ChatNo, DeviceNo, MessageNo, Micros, NEVER, User};
 
 /// Everything that a run will do.
 #[derive(Debug, Default, PartialEq)]
@@ -256,6 +257,13 @@ impl Schedule {
             refusals: 0,
             saved_us: None,
         }
+    }
+
+    /// The record of a conversation's first members.
+    pub fn founders(&self, chat: ChatNo) -> impl Iterator<Item = Membership> {
+        let joins =
+            move |&user| Membership { chat, user, joins: true, due_us: -NEVER, span: Span::SETUP };
+        self.chats[chat as usize].users.iter().map(joins)
     }
 
     /// The user who carries out an action.

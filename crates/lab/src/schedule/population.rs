@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use rand::seq::{SliceRandom, index};
 
 use super::draw::{self, Pool, Rng, Zipf};
-use super::{Backlog, Chat, ChatKind, Device, Message, Schedule, Start};
+use super::{Backlog, ChatKind, Device, Schedule, Start};
 use crate::workload::{MAX_DEVICES, Workload};
 use crate::{ChatNo, DeviceNo, MessageNo, Micros, User};
 
@@ -113,13 +113,14 @@ impl<'a> World<'a> {
             let size = draw::dist(&mut self.rng, &self.workload.group_size).min(users);
             let drawn = index::sample(&mut self.rng, users as usize, size as usize);
             let members: Vec<User> = drawn.into_iter().map(|user| user as User).collect();
-            let chat = self.add_chat(ChatKind::Group, members.clone());
+            let chat = self.schedule.add_chat(ChatKind::Group, members.clone());
             members.iter().for_each(|&user| self.people[user as usize].groups.push(chat));
             self.rosters.insert(chat, members);
         }
         if self.workload.hot_size > 0 {
             self.hot_group = Some(
-                self.add_chat(ChatKind::HotGroup, (0..self.workload.hot_size.min(users)).collect()),
+                self.schedule
+                    .add_chat(ChatKind::HotGroup, (0..self.workload.hot_size.min(users)).collect()),
             );
         }
         for person in &mut self.people {
@@ -207,18 +208,13 @@ impl<'a> World<'a> {
             .collect();
     }
 
-    fn add_chat(&mut self, kind: ChatKind, users: Vec<User>) -> ChatNo {
-        self.schedule.chats.push(Chat { kind, users });
-        self.schedule.chats.len() as ChatNo - 1
-    }
-
     /// The one-to-one conversation of two users, made as `kind` if they have none.
     pub fn pair(&mut self, user: User, other: User, kind: ChatKind) -> ChatNo {
         let key = (user.min(other), user.max(other));
         if let Some(&chat) = self.pairs.get(&key) {
             return chat;
         }
-        let chat = self.add_chat(kind, vec![user, other]);
+        let chat = self.schedule.add_chat(kind, vec![user, other]);
         self.pairs.insert(key, chat);
         if kind == ChatKind::Contacts {
             [user, other]
@@ -230,15 +226,6 @@ impl<'a> World<'a> {
 
     pub fn add_message(&mut self, device: DeviceNo, chat: ChatNo) -> MessageNo {
         let bytes = draw::dist(&mut self.rng, &self.workload.message_bytes);
-        let Chat { kind, users } = &self.schedule.chats[chat as usize];
-        let hot = match kind {
-            ChatKind::HotGroup => true,
-            ChatKind::Group => false,
-            ChatKind::Contacts | ChatKind::Strangers => {
-                users.contains(&0) && self.schedule.devices[device as usize].user != 0
-            }
-        };
-        self.schedule.messages.push(Message { device, chat, bytes, hot });
-        self.schedule.messages.len() as MessageNo - 1
+        self.schedule.add_message(device, chat, bytes)
     }
 }

@@ -6,7 +6,7 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 
 use super::population::{State, World};
-use super::{Action, ChatKind, Fault, Step, draw};
+use super::{Action, ChatKind, Fault, draw};
 use crate::record::Arrival;
 use crate::workload::{Event, EventKind, Phase};
 use crate::{ChatNo, DeviceNo, Micros, micros};
@@ -128,7 +128,7 @@ impl<'a> World<'a> {
     }
 
     pub fn push(&mut self, action: Action) {
-        self.schedule.steps.push(Step { at_us: self.now_us, action });
+        self.schedule.add_step(self.now_us, action);
     }
 
     fn send(&mut self, phase: &Phase) -> Option<()> {
@@ -145,7 +145,7 @@ impl<'a> World<'a> {
             State::CutOff { until_us, .. } => until_us + 1,
             _ => self.now_us,
         };
-        self.schedule.steps.push(Step { at_us, action });
+        self.schedule.add_step(at_us, action);
         self.hold(device, at_us);
         Some(())
     }

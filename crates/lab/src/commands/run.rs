@@ -1,0 +1,153 @@
+//! `run` and `check`.
+
+use std::fs::File;
+use std::io::{BufReader, BufWriter, Write};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use lanternpost_client::Failover;
+use lanternpost_wire::ClusterFile;
+
+use super::{FailoverArg, Output, generate};
+use crate::driver::{self, Crowd};
+use crate::fleet::Fleet;
+use crate::nodes::{Local, Servers, read_cluster_file};
+use crate::record::Record;
+use crate::remote::Remote;
+use crate::report::{Report, plot};
+use crate::schedule::{Schedule, Start};
+use crate::workload::Workload;
+
+/// Open files that a generator needs besides those of its online devices.
+const SPARE_FILES: usize = 700;
+
+#[derive(clap::Args)]
+pub struct RunArgs {
+    /// The workload file.
+    workload: PathBuf,
+    /// Multiplies the users, groups, sleepers and rates, in place of the file's own scale.
+    #[arg(long)]
+    scale: Option<f64>,
+    /// Starts this many nodes, and injects the file's faults into them.
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..=256), conflicts_with = "cluster")]
+    nodes: u16,
+    /// Keeps those nodes' data and logs in this folder.
+    #[arg(long, conflicts_with = "cluster")]
+    dir: Option<PathBuf>,
+    /// Uses a running cluster that allows open sign-up. Faults are then left to be injected from outside.
+    #[arg(long, value_name = "FILE")]
+    cluster: Option<PathBuf>,
+    /// That cluster's operator folder, to read the nodes' CPU time, memory and stored bytes.
+    #[arg(long, value_name = "DIR", requires = "cluster")]
+    operator: Option<PathBuf>,
+    /// How many generators share the users.
+    #[arg(long, requires_all = ["cluster", "generator", "meet"])]
+    generators: Option<usize>,
+    /// This generator's number, from 0. Generator 0 checks and reports for all.
+    #[arg(long, requires = "generators")]
+    generator: Option<usize>,
+    /// Where generator 0 listens for the others.
+    #[arg(long, value_name = "HOST:PORT", requires = "generators")]
+    meet: Option<String>,
+    /// Begins the phases at this Unix time, rather than as soon as setup ends.
+    #[arg(long, value_name = "SECS")]
+    start_at: Option<u32>,
+    /// How devices notice a silent node.
+    #[arg(long, value_enum, default_value = "standby")]
+    failover: FailoverArg,
+    /// Writes what each device sent, was told and showed, as JSON lines.
+    #[arg(long, value_name = "FILE")]
+    record: Option<PathBuf>,
+    /// Writes an SVG plot of delivery time.
+    #[arg(long, value_name = "FILE")]
+    plot: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub struct CheckArgs {
+    /// The record.
+    record: PathBuf,
+    /// Writes an SVG plot of delivery time.
+    #[arg(long, value_name = "FILE")]
+    plot: Option<PathBuf>,
+}
+
+/// Creates an output file now, so that a bad path costs no run.
+pub(super) fn create(path: Option<&Path>) -> Result<Option<File>> {
+    path.map(|path| File::create(path).with_context(|| format!("cannot write {}", path.display())))
+        .transpose()
+}
+
+fn conclude(record: &Record, plot_file: Option<File>, out: Output) -> Result<bool> {
+    let report = Report::of(record);
+    out.print(&report)?;
+    if let Some(mut file) = plot_file {
+        let until_us = record.run.phase_ends_us.last().copied().unwrap_or(0);
+        let series = [("from due until the last device shows it", &report.deliveries[..])];
+        file.write_all(plot::svg(&series, &record.faults, until_us).as_bytes())?;
+    }
+    Ok(report.is_clean())
+}
+
+impl RunArgs {
+    pub fn run(self, out: Output) -> Result<bool> {
+        let workload = Workload::load(&self.workload, self.scale)?;
+        let first = self.generator.unwrap_or(0) == 0;
+        let record_file = create(self.record.as_deref().filter(|_| first))?;
+        let plot_file = create(self.plot.as_deref().filter(|_| first))?;
+        let record = generate(self.play(&workload))?;
+        if let Some(file) = record_file {
+            record.write_lines(BufWriter::new(file)).context("cannot write the record")?;
+        }
+        if first { conclude(&record, plot_file, out) } else { Ok(true) }
+    }
+
+    async fn play(&self, workload: &Workload) -> Result<Record> {
+        let schedule = Schedule::of(workload);
+        let failover = self.failover.into();
+        let online = schedule.devices.iter().filter(|device| device.start == Start::Online).count();
+        let sockets = online * if failover == Failover::Standby { 2 } else { 1 }
+            / self.generators.unwrap_or(1).max(1);
+        let limit = lanternpost_server::raise_open_file_limit();
+        ensure!(
+            (sockets + SPARE_FILES) as u64 <= limit,
+            "this generator would hold {sockets} connections, but may open only {limit} files; \
+             raise `ulimit -n`, lower --scale, add generators, or use --failover background"
+        );
+        let (cluster, mut nodes) = self.nodes()?;
+        let mut fleet = match (&self.meet, self.generator, self.generators) {
+            (Some(addr), Some(index), Some(count)) => Fleet::meet(addr, index, count).await?,
+            _ => Fleet::solo(),
+        };
+        let options = |_| driver::device_options(&cluster, failover);
+        let crowd = Crowd::new(schedule, driver::shaping(workload), &mut fleet, options).await?;
+        let start =
+            self.start_at.map(|secs| SystemTime::UNIX_EPOCH + Duration::from_secs(secs.into()));
+        driver::run(&crowd, &mut fleet, &mut *nodes, start).await
+    }
+
+    fn nodes(&self) -> Result<(ClusterFile, Box<dyn Servers>)> {
+        let Some(path) = &self.cluster else {
+            let local = Local::start(
+                &std::env::current_exe()?,
+                self.dir.as_deref(),
+                self.nodes.into(),
+                |_| {},
+            )?;
+            return Ok((local.file.clone(), Box::new(local)));
+        };
+        let cluster = read_cluster_file(path)?;
+        let operator = self.operator.as_ref().filter(|_| self.generator.unwrap_or(0) == 0);
+        let remote = operator.map(|dir| Remote::meter(&cluster, dir)).transpose()?;
+        Ok((cluster, Box::new(remote.unwrap_or_default())))
+    }
+}
+
+impl CheckArgs {
+    pub fn run(self, out: Output) -> Result<bool> {
+        let read = || Record::read_lines(BufReader::new(File::open(&self.record)?));
+        let record = read().with_context(|| format!("cannot read {}", self.record.display()))?;
+        conclude(&record, create(self.plot.as_deref())?, out)
+    }
+}

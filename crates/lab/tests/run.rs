@@ -1,0 +1,67 @@
+//! The lab's program, on real node processes.
+
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use lanternpost_lab::nodes::Local;
+use serde_json::Value;
+
+const LAB: &str = env!("CARGO_BIN_EXE_lanternpost-lab");
+const SMOKE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/smoke.toml");
+
+fn start(args: &[&str]) -> Child {
+    let mut command = Command::new(LAB);
+    command.arg("--json").args(args).env("TOKIO_WORKER_THREADS", "4").stdout(Stdio::piped());
+    command.spawn().expect("the lab starts")
+}
+
+/// Whether it succeeded, and its report.
+fn finish(lab: Child) -> (bool, Value) {
+    let output = lab.wait_with_output().expect("the lab ends");
+    (output.status.success(), serde_json::from_slice(&output.stdout).unwrap_or_default())
+}
+
+#[test]
+fn every_operation_survives_a_kill_and_a_loss_planted_in_the_record_is_caught() {
+    let dir = tempfile::tempdir().unwrap();
+    let record = dir.path().join("record.jsonl");
+    let (clean, report) = finish(start(&["run", SMOKE, "--record", record.to_str().unwrap()]));
+    assert!(clean, "{report:#}");
+    assert_eq!(report["operations"].as_object().unwrap().len(), 6, "{report:#}");
+    assert_eq!(report["faults"][0]["nodes"].as_array().unwrap().len(), 1);
+    assert!(
+        report["shows"].as_u64().unwrap() > 10_000
+            && report["server_cpu_us_per_message"].as_f64().unwrap() > 0.0
+    );
+
+    let text = std::fs::read_to_string(&record).unwrap();
+    let mut lines: Vec<&str> = text.lines().collect();
+    let member = |line: &str| line.contains(r#""removal":null"#);
+    let first_show =
+        lines.windows(2).position(|pair| member(pair[0]) && pair[1].contains(r#""type":"show""#));
+    lines.remove(first_show.unwrap() + 1);
+    std::fs::write(&record, lines.join("\n")).unwrap();
+    let (clean, report) = finish(start(&["check", record.to_str().unwrap()]));
+    assert!(!clean && report["violation_kinds"]["missing"]["count"] == 1, "{report:#}");
+}
+
+#[test]
+fn two_generators_share_a_run() {
+    let nodes = Local::start(Path::new(LAB), None, 3, |_| {}).unwrap();
+    let (cluster, operator) = (nodes.cluster.cluster_file(), nodes.cluster.dir().join("operator"));
+    let meet =
+        std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let generator = |index| {
+        let place = ["--generators", "2", "--generator", index, "--meet", &meet];
+        let target =
+            ["--cluster", cluster.to_str().unwrap(), "--operator", operator.to_str().unwrap()];
+        start(&[&["run", SMOKE], &place[..], &target[..]].concat())
+    };
+    let [(second_clean, _), (clean, report)] = [generator("1"), generator("0")].map(finish);
+    assert!(clean && second_clean, "{report:#}");
+    assert!(
+        report["shows"].as_u64().unwrap() > 10_000
+            && report["clock_error_ms"].as_f64().unwrap() > 0.0
+    );
+    assert!(report["stored_bytes"].as_u64().unwrap() > 0);
+}
