@@ -1,6 +1,6 @@
-//! What an operator and a node say to each other: one line of JSON each way.
+//! What an operator and a node say to each other: a line of JSON each way, in turn.
 
-use lanternpost_replica::{Admin, ClusterMap, Status};
+use lanternpost_replica::{Admin, ClusterMap, ShardId, ShardStatus, Status};
 use serde::{Deserialize, Serialize};
 
 /// The longest line.
@@ -11,12 +11,19 @@ pub(crate) enum Order {
     Report,
     Change(Admin),
     TrustDisk,
+    /// Stops the core until `Pin`, or for a moment at most.
+    Freeze,
+    /// Pins the shards that the node leads for as long as the connection lasts, and lets the core go on.
+    Pin,
+    /// A pinned shard's chunks follow the reply.
+    Export(ShardId),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Reply {
     Report(Box<Report>),
     Done,
+    Pinned(Vec<ShardStatus>),
     Failed(String),
 }
 

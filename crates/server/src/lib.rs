@@ -3,6 +3,7 @@
 //! A binary embeds the node by mounting [`NodeArgs`] as its `node` command, and should make
 //! [`Allocator`] its global allocator.
 
+mod archive;
 mod commands;
 mod control;
 mod faults;

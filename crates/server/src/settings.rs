@@ -112,6 +112,7 @@ impl Settings {
         let mut settings = parse(&files::read_text(&path)?)
             .with_context(|| format!("can't use {}", path.display()))?;
         settings.data = dir.join(&settings.data);
+        settings.faults = settings.faults.map(|faults| dir.join(faults));
         Ok(settings)
     }
 

@@ -31,6 +31,15 @@ pub struct Token {
     pub(crate) seeds: Vec<NodeInfo>,
     pub(crate) credentials: Credentials,
     pub(crate) invitation_key: InvitationKey,
+    pub(crate) restore: Option<Restore>,
+}
+
+/// What the founders of a restored cluster start from.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Restore {
+    /// The id of the backup.
+    pub backup: String,
+    pub era: u64,
 }
 
 impl Token {

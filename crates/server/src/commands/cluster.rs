@@ -78,6 +78,19 @@ enum Command {
         #[command(flatten)]
         patience: Patience,
     },
+    /// Copy all that is saved to a new folder, while the cluster serves
+    Backup {
+        /// The folder
+        dir: PathBuf,
+    },
+    /// Replace a cluster that is lost: make tokens for new nodes that start from a backup
+    Restore {
+        /// The backup's folder
+        backup: PathBuf,
+        /// The new nodes. Give at least one an old node's address, where devices will look
+        #[arg(required = true, value_name = "NAME=HOST[:PORT][/ZONE]")]
+        nodes: Vec<Site>,
+    },
     /// Let a waiting node vote with the disk it has. If that disk is an old one, saved messages are lost
     TrustDisk {
         /// The node's name
@@ -157,6 +170,22 @@ impl ClusterArgs {
                 open()?.remove(nodes, patience.timeout(), &mut progress)?;
                 done(format!("Removed, and safe to switch off: {}.", nodes.join(", ")))?;
             }
+            Command::Backup { dir } => {
+                let bytes = open()?.back_up(dir, &|done, all| {
+                    if !json && done * 10 / all > (done - 1) * 10 / all {
+                        eprintln!("{done} of {all} shards");
+                    }
+                })?;
+                let text =
+                    format!("Backed up {} MiB to {}.", bytes.div_ceil(1 << 20), dir.display());
+                say(json, json!({"status": "done", "bytes": bytes}), text)?;
+            }
+            Command::Restore { backup, nodes } => {
+                open()?
+                    .restore(backup, nodes)?
+                    .iter()
+                    .try_for_each(|token| self.hand_out(token, json))?;
+            }
             Command::TrustDisk { node } => {
                 open()?.trust_disk(node)?;
                 done(format!("{node} votes with the disk it has."))?;
@@ -167,10 +196,11 @@ impl ClusterArgs {
 
     fn hand_out(&self, token: &Token, json: bool) -> Result<()> {
         let name = &token.node.name;
+        let option = if token.restore.is_some() { " --backup DIR" } else { "" };
         let path = self.operator.join(format!("{name}.token"));
         files::write(&path, &format!("{token}\n"))?;
         let text = format!(
-            "Copy {} to {name}, and there run: lanternpost node join {name}.token",
+            "Copy {} to {name}, and there run: lanternpost node join {name}.token{option}",
             path.display()
         );
         say(json, json!({"node": name, "token_file": path}), text)

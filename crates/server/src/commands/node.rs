@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::{Args, Subcommand};
 use serde_json::json;
 
@@ -33,6 +33,9 @@ enum Command {
         /// The memory for caches, buffers and queues
         #[arg(long, value_parser = clap::value_parser!(u64).range(64..))]
         memory_mib: Option<u64>,
+        /// The backup to load, with a token from `cluster restore`
+        #[arg(long, value_name = "DIR")]
+        backup: Option<PathBuf>,
         /// Only write the node's folder
         #[arg(long)]
         no_run: bool,
@@ -53,7 +56,7 @@ impl NodeArgs {
         let dir = std::path::absolute(&self.dir)?;
         match self.command {
             Command::Run => runtime::run(&dir)?,
-            Command::Join { token, data, memory_mib, no_run } => {
+            Command::Join { token, data, memory_mib, backup, no_run } => {
                 let token = read_token(&token)?;
                 if Settings::exist_in(&dir) {
                     let node = Settings::load(&dir)?.node;
@@ -69,6 +72,18 @@ impl NodeArgs {
                     let mut settings =
                         token.settings(data.map_or(Ok("data".into()), std::path::absolute)?);
                     settings.limits.memory_mib = memory_mib.unwrap_or(settings.limits.memory_mib);
+                    match (&token.restore, backup) {
+                        (Some(restore), Some(backup)) => {
+                            runtime::restore(&dir, &settings, restore, &backup)?
+                        }
+                        (Some(_), None) => {
+                            bail!("this token restores a cluster; name its backup with --backup")
+                        }
+                        (None, Some(_)) => {
+                            bail!("--backup needs a token from `lanternpost cluster restore`")
+                        }
+                        (None, None) => {}
+                    }
                     token.install(&dir, &settings)?;
                 }
                 let name = &token.node.name;

@@ -140,7 +140,10 @@ impl LocalCluster {
         let processes = nodes.iter().map(|_| Process::default()).collect();
         let mut cluster = Self { options, operator, nodes, processes };
         for index in 0..cluster.nodes.len() {
-            cluster.nodes[index].argv = cluster.argv(index);
+            // The folder or the program may have moved.
+            let (dir, argv) = (cluster.node_dir(index), cluster.argv(index));
+            let node = &mut cluster.nodes[index];
+            (node.data, node.log, node.argv) = (dir.join("data"), dir.join("node.log"), argv);
         }
         cluster.heal()?;
         Ok(cluster)
@@ -150,13 +153,13 @@ impl LocalCluster {
         let index = self.nodes.len();
         let dir = self.node_dir(index);
         let http = free_addr()?;
-        let mut settings = token.settings(dir.join("data"));
+        let mut settings = token.settings("data".into());
         settings.listen = token.node.addr.parse()?;
         settings.http = Some(http.parse()?);
         settings.cpus.clone_from(&self.options.cpus);
         settings.limits = self.options.limits.clone();
         settings.tuning = self.options.tuning.clone();
-        settings.faults = Some(dir.join("faults.json"));
+        settings.faults = Some("faults.json".into());
         token.install(&dir, &settings)?;
         self.nodes.push(LocalNode {
             name: token.node.name.clone(),
@@ -164,7 +167,7 @@ impl LocalCluster {
             addr: token.node.addr.clone(),
             http,
             pid: 0,
-            data: settings.data,
+            data: dir.join(settings.data),
             log: dir.join("node.log"),
             argv: self.argv(index),
             removed: false,
@@ -295,9 +298,9 @@ impl LocalCluster {
         self.processes[index].wait_for_exit()
     }
 
-    /// Stops all nodes at once with SIGTERM, and waits for them.
+    /// Stops all nodes at once, with no hand-over, and waits for them.
     pub fn stop_all(&mut self) -> Result<()> {
-        self.processes.iter_mut().try_for_each(Process::terminate)?;
+        self.processes.iter_mut().try_for_each(Process::terminate_at_once)?;
         self.processes.iter_mut().try_for_each(Process::wait_for_exit)
     }
 

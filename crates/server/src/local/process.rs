@@ -80,6 +80,13 @@ impl Process {
         self.set_paused(false)
     }
 
+    pub fn terminate_at_once(&mut self) -> Result<()> {
+        self.terminate()?;
+        // A node takes the end of its input as a second request.
+        self.child.as_mut().map(|child| child.stdin.take());
+        Ok(())
+    }
+
     /// Tells the node to read its faults again. A pipe keeps the news for one that is still starting.
     pub fn poke(&mut self) {
         use std::io::Write;

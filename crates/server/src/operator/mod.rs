@@ -1,25 +1,27 @@
 //! The operator's folder, and what can be done to a cluster with it. Every method blocks.
 
+mod backup;
+mod line;
 mod status;
 
-use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{TcpStream, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use lanternpost_replica::{Admin, NodeId, NodeInfo, NodeState};
 use lanternpost_wire::{CLUSTER_FILE_VERSION, ClusterFile, NodeAddress};
-use rustls::{ClientConfig, ClientConnection, StreamOwned};
+use rustls::ClientConfig;
 use serde::{Deserialize, Serialize};
 
+use self::line::Line;
 pub use self::status::{ClusterStatus, NodeStatus};
-use crate::control::{MAX_LINE_BYTES, Order, Reply, Report};
+use crate::archive::Manifest;
+use crate::control::{Order, Reply, Report};
 use crate::files;
 use crate::pki::{Authority, CONTROL_PROTOCOL, Credentials, Holder};
-use crate::token::{InvitationKey, Token};
+use crate::token::{InvitationKey, Restore, Token};
 
 const ROSTER: &str = "roster.json";
 const ROSTER_VERSION: u32 = 1;
@@ -97,8 +99,10 @@ impl FromStr for Site {
 struct Roster {
     version: u32,
     plan: Plan,
-    /// The first this many nodes founded the cluster.
-    founders: usize,
+    /// The nodes that founded the cluster, or founded it anew from a backup.
+    founders: Vec<NodeInfo>,
+    /// Raised by each restore.
+    era: u64,
     nodes: Vec<NodeInfo>,
     removed: Vec<NodeId>,
 }
@@ -108,7 +112,17 @@ impl Roster {
         self.nodes.iter().filter(|node| !self.removed.contains(&node.id))
     }
 
-    fn add(&mut self, site: &Site, id: NodeId) -> Result<NodeInfo> {
+    /// Replaces all nodes. The new ones get new numbers, so that no old node takes one for its peer.
+    fn found(&mut self, sites: &[Site]) -> Result<()> {
+        ensure!(!sites.is_empty(), "a cluster needs at least one node");
+        self.removed = self.nodes.iter().map(|node| node.id).collect();
+        self.founders = sites.iter().map(|site| self.add(site)).collect::<Result<_>>()?;
+        Ok(())
+    }
+
+    fn add(&mut self, site: &Site) -> Result<NodeInfo> {
+        let last = self.nodes.iter().map(|node| node.id).max().unwrap_or(0);
+        let id = last.checked_add(1).context("the cluster has used up its node numbers")?;
         if let Some(other) =
             self.current().find(|node| node.name == site.name || node.addr == site.addr)
         {
@@ -140,7 +154,7 @@ impl Operator {
             "{} already holds a cluster; choose another folder",
             dir.display()
         );
-        ensure!(!sites.is_empty(), "a cluster needs at least one node");
+
         ensure!(
             (1..=MAX_SHARDS).contains(&plan.shards),
             "a cluster has from 1 to {MAX_SHARDS} shards"
@@ -149,13 +163,12 @@ impl Operator {
         let mut roster = Roster {
             version: ROSTER_VERSION,
             plan,
-            founders: sites.len(),
+            founders: Vec::new(),
+            era: 0,
             nodes: Vec::new(),
             removed: Vec::new(),
         };
-        for (site, id) in sites.iter().zip(1..) {
-            roster.add(site, id)?;
-        }
+        roster.found(sites)?;
         Authority::create(dir)?.issue(Holder::Operator)?.save(dir)?;
         InvitationKey(rand::random()).save(dir)?;
         files::write_json(&dir.join(ROSTER), &roster)?;
@@ -222,21 +235,47 @@ impl Operator {
                     .filter(|node| roster.nodes.iter().all(|own| own.id != node.id))
                     .collect();
                 roster.nodes.extend(strangers);
-                let last = roster.nodes.iter().map(|node| node.id).max().unwrap_or(0);
-                roster.add(
-                    site,
-                    last.checked_add(1).context("the cluster has used up its node numbers")?,
-                )?
+                roster.add(site)?
             }
         };
         self.save(&roster)?;
         self.issue(&roster, &node)
     }
 
+    /// Gives up all present nodes, and returns tokens for nodes that found the cluster anew from `backup`.
+    pub fn restore(&self, backup: &Path, sites: &[Site]) -> Result<Vec<Token>> {
+        let manifest = Manifest::load(backup)?;
+        ensure!(
+            manifest.authority == self.credentials.authority,
+            "that is a backup of another cluster"
+        );
+        if let Ok(status) = self.status() {
+            let running: Vec<_> = status
+                .nodes
+                .into_iter()
+                .filter(|node| node.report.is_some())
+                .map(|node| node.info.name)
+                .collect();
+            bail!("a restore replaces the whole cluster, so first stop {}", running.join(", "));
+        }
+        let mut roster = self.roster()?;
+        (0..roster.plan.shards).try_for_each(|shard| manifest.verify(backup, shard))?;
+        roster.found(sites)?;
+        // The time keeps it rising even if this folder has come from a backup too.
+        let now_s = std::time::UNIX_EPOCH.elapsed()?.as_secs();
+        roster.era = now_s.max(roster.era.max(manifest.era) + 1);
+        self.save(&roster)?;
+        let restore = Some(Restore { backup: manifest.id(), era: roster.era });
+        roster
+            .founders
+            .iter()
+            .map(|node| Ok(Token { restore: restore.clone(), ..self.issue(&roster, node)? }))
+            .collect()
+    }
+
     fn issue(&self, roster: &Roster, node: &NodeInfo) -> Result<Token> {
-        let founders = &roster.nodes[..roster.founders];
-        let seeds = if founders.contains(node) {
-            founders.to_vec()
+        let seeds = if roster.founders.contains(node) {
+            roster.founders.clone()
         } else {
             roster.current().filter(|other| other.id < node.id).cloned().collect()
         };
@@ -246,6 +285,7 @@ impl Operator {
             seeds,
             credentials: Authority::load(&self.dir)?.issue(Holder::Node(node.id))?,
             invitation_key: InvitationKey::load(&self.dir)?,
+            restore: None,
         })
     }
 
@@ -257,7 +297,7 @@ impl Operator {
 
     /// Asks the node at `addr` about itself.
     pub fn report(&self, addr: &str) -> Result<Report> {
-        match self.ask(addr, &Order::Report, REPORT_TIMEOUT)?.0 {
+        match self.call(addr, REPORT_TIMEOUT)?.ask(&Order::Report)? {
             Reply::Report(report) => Ok(*report),
             other => bail!("unexpected answer: {other:?}"),
         }
@@ -301,7 +341,9 @@ impl Operator {
 
     /// Tells a node that is waiting to rule out an old disk that its disk is the newest there is.
     pub fn trust_disk(&self, name: &str) -> Result<()> {
-        self.ask(&self.status()?.node(name)?.info.addr, &Order::TrustDisk, ORDER_TIMEOUT).map(drop)
+        self.call(&self.status()?.node(name)?.info.addr, ORDER_TIMEOUT)?
+            .ask(&Order::TrustDisk)
+            .map(drop)
     }
 
     /// Waits until every shard is where the map wants it, with all its replicas voting.
@@ -337,39 +379,11 @@ impl Operator {
                 (report.unready.len(), node.state != Some(NodeState::Active))
             })
             .context("no node answers")?;
-        self.ask(&node.info.addr, &Order::Change(change), ORDER_TIMEOUT).map(drop)
+        self.call(&node.info.addr, ORDER_TIMEOUT)?.ask(&Order::Change(change)).map(drop)
     }
 
-    /// Returns the reply, and the connection for whatever follows it.
-    fn ask(
-        &self,
-        addr: &str,
-        order: &Order,
-        timeout: Duration,
-    ) -> Result<(Reply, impl BufRead + use<>)> {
-        let mut socket = Err(anyhow!("{addr} has no address"));
-        for ip in addr.to_socket_addrs().with_context(|| format!("can't look up {addr}"))? {
-            socket = socket
-                .or_else(|_| TcpStream::connect_timeout(&ip, REPORT_TIMEOUT).map_err(Into::into));
-        }
-        let socket = socket?;
-        socket.set_nodelay(true)?;
-        socket.set_read_timeout(Some(timeout))?;
-        socket.set_write_timeout(Some(timeout))?;
-        let tls = ClientConnection::new(self.tls.clone(), Holder::AnyNode.name())?;
-        let mut stream = BufReader::new(StreamOwned::new(tls, socket));
-        let mut line = serde_json::to_string(order)? + "\n";
-        let sent = stream.get_mut().write_all(std::mem::take(&mut line).as_bytes());
-        match sent.and_then(|()| stream.by_ref().take(MAX_LINE_BYTES).read_line(&mut line)) {
-            Err(error) if error.kind() == std::io::ErrorKind::WouldBlock => {
-                bail!("no answer in {} s", timeout.as_secs())
-            }
-            other => other?,
-        };
-        match serde_json::from_str(&line).context("the node's answer makes no sense")? {
-            Reply::Failed(why) => bail!(why),
-            reply => Ok((reply, stream)),
-        }
+    fn call(&self, addr: &str, timeout: Duration) -> Result<Line> {
+        Line::open(self.tls.clone(), addr, timeout)
     }
 }
 

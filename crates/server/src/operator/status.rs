@@ -181,6 +181,10 @@ impl ClusterStatus {
             } else if node.report.is_some() && node.state.is_none() {
                 return Some(format!("{name} has not joined"));
             }
+            let moves_map = node.report.as_ref().is_some_and(|report| !report.status.map_is_whole);
+            if moves_map && node.is_in_cluster() {
+                return Some(format!("the map is moving to or from {name}"));
+            }
         }
         let busy =
             self.unavailable + self.moving + if leaving.is_empty() { self.degraded } else { 0 };

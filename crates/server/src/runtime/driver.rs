@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, bail};
 use lanternpost_node::{Checked, ConnId, Node, Output, ReadDone, Time};
-use lanternpost_replica::{Admin, AdminError, Done, NodeId, Token};
+use lanternpost_replica::{Admin, AdminError, Done, Liveness, NodeId, Token};
 use mio::{Events, Poll};
 use tokio::sync::oneshot;
 
@@ -151,6 +151,8 @@ impl Driver {
                     tracing::info!("handing over, to stop");
                     self.stop_at = Some(Instant::now() + HAND_OVER);
                     self.node.step_aside();
+                } else {
+                    self.stop_at = Some(Instant::now());
                 }
             }
         }
@@ -195,7 +197,9 @@ impl Driver {
     fn has_stopped(&mut self, now: Instant) -> bool {
         let Some(stop_at) = &mut self.stop_at else { return false };
         let stats = self.node.stats();
-        if self.node.host().leading() == 0 && stats.open_calls == 0 && stats.connections == 0 {
+        let host = self.node.host();
+        let is_alone = host.peers().iter().all(|peer| host.liveness(peer.id) != Liveness::Up);
+        if is_alone || host.leading() == 0 && stats.open_calls == 0 && stats.connections == 0 {
             *stop_at = (now + LINGER).min(*stop_at);
         }
         now >= *stop_at

@@ -9,6 +9,7 @@
 //!
 //! Threads pass each other whole batches, and wake each other only when asleep.
 
+mod backup;
 mod devices;
 mod driver;
 mod front;
@@ -16,6 +17,7 @@ mod http;
 mod links;
 mod mailbox;
 mod metrics;
+mod open;
 mod orders;
 mod process;
 mod stream;
@@ -27,21 +29,18 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
-use anyhow::{Context, Result};
-use lanternpost_crypto::Secret;
-use lanternpost_node::Node;
-use lanternpost_replica::{Config, Disk, Host};
+use anyhow::Result;
 use tokio::sync::{Semaphore, watch};
 
 use self::driver::{Driver, Input};
 use self::mailbox::Mailbox;
 use self::metrics::Counters;
+pub(crate) use self::open::restore;
 pub use self::process::raise_open_file_limit;
 pub(crate) use self::process::{STOP_WITH_STDIN, StopSignals};
 use crate::faults::Faults;
 use crate::pki::Credentials;
 use crate::settings::Settings;
-use crate::token::InvitationKey;
 
 /// Open files that devices can't take: the disk's, the peers' and the operators'.
 const RESERVED_FILES: u64 = 1024;
@@ -76,7 +75,7 @@ pub(crate) fn run(dir: &Path) -> Result<()> {
         .build()?;
     let _entered = front.enter();
     let signals = StopSignals::listen()?;
-    let node = open_node(dir, &settings)?;
+    let node = open::node(dir, &settings)?;
 
     let socket_threads = match settings.limits.socket_threads {
         0 => (cpus / 3).clamp(1, 8),
@@ -110,35 +109,4 @@ pub(crate) fn run(dir: &Path) -> Result<()> {
     drop(_entered);
     front.shutdown_background();
     result
-}
-
-fn open_node(dir: &Path, settings: &Settings) -> Result<Node> {
-    let invitation_key =
-        settings.cluster.invitations.then(|| InvitationKey::load(dir)).transpose()?;
-    let data = &settings.data;
-    let unusable = || format!("can't use the data in {}", data.display());
-    std::fs::create_dir_all(data).with_context(unusable)?;
-    let share = |parts| settings.limits.memory_share(parts);
-    let (mut tuning, mut load) = (settings.tuning.clone(), settings.load);
-    tuning.flush_after_bytes = tuning.flush_after_bytes.min(share(32) as u64);
-    load.open_bytes = load.open_bytes.min(share(8));
-    load.ring_bytes = load.ring_bytes.min(share(32));
-    let config = Config {
-        me: settings.node.clone(),
-        founders: settings.seeds.clone(),
-        shards: settings.cluster.shards,
-        replicas: settings.cluster.replicas,
-        seed: rand::random(),
-        tuning,
-    };
-    let disk = Disk::open(data).with_context(unusable)?;
-    let shard =
-        lanternpost_store::Config { cache_bytes: share(4) / usize::from(settings.cluster.shards) };
-    let host = Host::open(config, shard, disk, 0).with_context(unusable)?;
-    let config = lanternpost_node::Config {
-        me: settings.node.id,
-        invitation_key: invitation_key.map(|key| Secret::from_bytes(key.0)),
-        limits: load,
-    };
-    Ok(Node::new(config, host))
 }

@@ -3,30 +3,40 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use lanternpost_node::Node;
 use lanternpost_replica::NodeState;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
+use tokio::time::timeout;
 use tokio_rustls::server::TlsStream;
 
+use super::backup::Backup;
 use super::{Input, Shared};
 use crate::control::{MAX_LINE_BYTES, Order, Reply, Report};
 
+/// An operator who says nothing for this long is gone, and what is pinned for them is let go.
+const PATIENCE: Duration = Duration::from_secs(600);
+
 /// Serves a connection that has proved to be an operator's.
-pub(super) async fn serve(shared: Arc<Shared>, mut tls: TlsStream<TcpStream>) -> Result<()> {
-    let mut line = String::new();
-    BufReader::new(&mut tls).take(MAX_LINE_BYTES).read_line(&mut line).await?;
-    let reply = match serde_json::from_str(&line) {
-        Ok(order) => {
-            obey(&shared, order).await.unwrap_or_else(|error| Reply::Failed(format!("{error:#}")))
+pub(super) async fn serve(shared: Arc<Shared>, tls: TlsStream<TcpStream>) -> Result<()> {
+    let mut tls = BufReader::new(tls);
+    let mut backup = Backup::default();
+    loop {
+        let mut line = String::new();
+        if timeout(PATIENCE, (&mut tls).take(MAX_LINE_BYTES).read_line(&mut line)).await?? == 0 {
+            return Ok(());
         }
-        Err(_) => Reply::Failed("the node doesn't know that order; upgrade it".into()),
-    };
-    send(&mut tls, &reply).await?;
-    Ok(tls.shutdown().await?)
+        let reply = match serde_json::from_str(&line) {
+            Ok(order) => obey(&shared, order, &mut backup).await,
+            Err(_) => Err(anyhow!("the node doesn't know that order; upgrade it")),
+        };
+        send(&mut tls, &reply.unwrap_or_else(|error| Reply::Failed(format!("{error:#}")))).await?;
+        backup.stream(&shared, &mut tls, PATIENCE).await?;
+    }
 }
 
 pub(super) async fn refuse(tls: &mut TlsStream<TcpStream>) -> io::Result<()> {
@@ -40,7 +50,7 @@ async fn send(stream: &mut (impl AsyncWrite + Unpin), reply: &Reply) -> io::Resu
     stream.flush().await
 }
 
-async fn obey(shared: &Shared, order: Order) -> Result<Reply> {
+async fn obey(shared: &Shared, order: Order, backup: &mut Backup) -> Result<Reply> {
     match order {
         Order::Report => return Ok(Reply::Report(Box::new(report(shared).await?))),
         Order::Change(change) => {
@@ -48,6 +58,9 @@ async fn obey(shared: &Shared, order: Order) -> Result<Reply> {
             shared.core.send(Input::Change(change, answer));
             answered.await??;
         }
+        Order::Freeze => backup.freeze(shared).await?,
+        Order::Pin => return Ok(Reply::Pinned(backup.pin().await?)),
+        Order::Export(shard) => backup.choose(shard)?,
         Order::TrustDisk => {
             tracing::warn!("an operator vouches for this node's disk");
             visit(shared, |node| node.host_mut().trust_disk()).await?;

@@ -77,12 +77,14 @@ pub(super) fn spawn(
     std::thread::Builder::new().name(name.into()).spawn(body).map(drop)
 }
 
-/// Tells the core to stop at a signal, and see [`STOP_WITH_STDIN`].
+/// Tells the core to hand over at one signal, and to stop at once at a second. See also [`STOP_WITH_STDIN`].
 pub(super) fn watch_for_stop(shared: &Arc<Shared>, mut signals: StopSignals) -> io::Result<()> {
     let signalled = shared.clone();
     tokio::spawn(async move {
-        signals.next().await;
-        signalled.core.send(Input::Stop);
+        loop {
+            signals.next().await;
+            signalled.core.send(Input::Stop);
+        }
     });
     if std::env::var_os(STOP_WITH_STDIN).is_none() {
         return Ok(());

@@ -1,0 +1,216 @@
+//! The commands, as an operator and a script use them.
+
+use std::io::{BufRead, BufReader};
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output, Stdio};
+
+use lanternpost_client::{Client, Options, SignUp};
+use lanternpost_server::LocalNode;
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+
+use crate::raw::{get, metric, tcp, tls};
+use crate::world::{Cluster, PROGRAM, People, read_cluster_file, wait_until};
+
+/// A process that ends with the test.
+pub struct Running(Child);
+
+impl Running {
+    fn interrupt(mut self) {
+        kill_process(Pid::from_child(&self.0), Signal::INT).unwrap();
+        assert!(self.0.wait().unwrap().success());
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).ok();
+    }
+}
+
+/// A folder in which commands are typed.
+pub struct Shell(pub TempDir);
+
+impl Shell {
+    pub fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    pub fn path(&self, path: &str) -> PathBuf {
+        self.0.path().join(path)
+    }
+
+    fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(PROGRAM);
+        command.current_dir(self.0.path()).args(line.split_whitespace());
+        command
+    }
+
+    fn output(&self, line: &str) -> Output {
+        self.command(line).output().unwrap()
+    }
+
+    pub fn run(&self, line: &str) -> String {
+        let output = self.output(line);
+        assert!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    pub fn fails(&self, line: &str, cause: &str) {
+        let output = self.output(line);
+        let error = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && error.contains(cause), "{line}: {error}");
+    }
+
+    pub fn start(&self, line: &str) -> Running {
+        Running(
+            self.command(line)
+                .env("LANTERNPOST_LOG", "warn")
+                .stdout(Stdio::piped())
+                .spawn()
+                .unwrap(),
+        )
+    }
+
+    /// Runs the node in `dir` with no port for metrics, which may be another test's.
+    pub fn start_without_http(&self, dir: &str) -> Running {
+        let mut settings = lanternpost_server::Settings::load(&self.path(dir)).unwrap();
+        settings.http = None;
+        settings.save(&self.path(dir)).unwrap();
+        self.start(&format!("node run --dir {dir}"))
+    }
+
+    /// Returns once `dev` is ready.
+    fn dev(&self) -> Running {
+        let mut dev = self.start("dev --dir dev --shards 6");
+        let line = BufReader::new(dev.0.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+        assert!(line.starts_with("ready"), "{line}");
+        dev
+    }
+}
+
+/// An address whose port, and the next, are free, and below those of local clusters.
+pub fn free_addr() -> String {
+    static NEXT: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(0);
+    let next = || {
+        5_000
+            + 2 * ((std::process::id() * 20
+                + NEXT.fetch_add(1, std::sync::atomic::Ordering::Relaxed))
+                % 2_400)
+    };
+    let is_free = |port: u32| TcpListener::bind(format!("127.0.0.1:{port}")).is_ok();
+    format!(
+        "127.0.0.1:{}",
+        std::iter::repeat_with(next).find(|&port| is_free(port) && is_free(port + 1)).unwrap()
+    )
+}
+
+#[test]
+fn an_operator_founds_grows_and_shrinks_a_cluster() {
+    let shell = Shell::new();
+    shell.fails("cluster status", "cluster init");
+    let [a, b, c, d] = [(); 4].map(|()| free_addr());
+    shell.run(&format!("cluster init --shards 6 a={a}/east b={b}/west c={c}/north"));
+    shell.fails(&format!("cluster init a={a}"), "already holds a cluster");
+    shell.fails("cluster status", "no node answers");
+    let join = |name: &str| shell.start(&format!("node join operator/{name}.token --dir {name}"));
+    let [first, _second, _third] = ["a", "b", "c"].map(join);
+    shell.run("cluster wait --within 60");
+    shell.fails("node join operator/b.token --dir a", "belongs to another node");
+    shell.fails("cluster remove a", "too few nodes");
+    assert!(
+        shell.run("node unit --dir a").contains(&format!("node run --dir {:?}", shell.path("a")))
+    );
+
+    let file = shell.path("operator/cluster.json");
+    let invitations: Vec<_> = shell
+        .run("cluster invite --count 3")
+        .lines()
+        .map(|line| Some(line.to_uppercase()))
+        .collect();
+    let used = invitations[0].clone();
+    let mut people = People::invited(&file, invitations);
+    for invitation in [None, used, Some("0".repeat(48))] {
+        let refused = people.runtime.block_on(async {
+            let client = Client::open(Options::memory(read_cluster_file(&file)), drop).unwrap();
+            client.sign_up(SignUp { invitation, ..SignUp::new("uninvited", "phone") }).await
+        });
+        assert!(refused.is_err_and(|error| error.to_string().contains("invitation")));
+    }
+
+    people.start_chatting();
+    shell.run(&format!("cluster token d={d}/east"));
+    let _fourth = join("d");
+    wait_until("it has joined", || {
+        !shell.output("cluster status").stdout.windows(10).any(|text| text == b"not joined")
+    });
+    shell.run("cluster drain a");
+    shell.run("cluster wait --within 60");
+    assert!(shell.run("cluster status").contains("drained"));
+    shell.run("cluster remove a --within 60");
+    first.interrupt();
+    assert!(!shell.run("cluster status").contains(&a));
+    assert!(read_cluster_file(&file).nodes.iter().map(|node| &node.addr).eq([&b, &c, &d]));
+    people.wait_for_saves(8);
+    people.assert_no_send_failed();
+    people.check(&file);
+}
+
+#[test]
+fn dev_outlives_a_node_and_resumes_its_cluster() {
+    let shell = Shell::new();
+    let dev = shell.dev();
+    let file = shell.path("dev/cluster.json");
+    let people = People::sign_up(&file, 3);
+    let nodes = |path: &Path| -> Vec<LocalNode> {
+        serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap()
+    };
+    let node = nodes(&shell.path("dev/nodes.json")).remove(0);
+    let pid = Pid::from_raw(node.pid as i32).unwrap();
+    kill_process(pid, Signal::KILL).unwrap();
+    wait_until("dev has reaped it", || rustix::process::test_kill_process(pid).is_err());
+    people.all_send();
+    assert_eq!(shell.output("cluster status --operator dev/operator").status.code(), Some(4));
+
+    std::fs::remove_dir_all(&node.data).unwrap();
+    let restarted = Running(
+        Command::new(&node.argv[0]).args(&node.argv[1..]).stderr(Stdio::null()).spawn().unwrap(),
+    );
+    shell.run("cluster wait --within 60 --operator dev/operator");
+    restarted.interrupt();
+    dev.interrupt();
+
+    let _dev = shell.dev();
+    assert_eq!(nodes(&shell.path("dev/nodes.json"))[0].addr, node.addr);
+    people.all_send();
+    people.check(&file);
+}
+
+#[test]
+fn a_node_on_a_real_address_takes_no_faults() {
+    let shell = Shell::new();
+    shell.run("cluster init a=node.invalid");
+    shell.run("node join operator/a.token --dir a --no-run");
+    let settings = std::fs::read_to_string(shell.path("a/node.toml")).unwrap();
+    assert!(!settings.contains("faults"));
+    std::fs::write(shell.path("a/node.toml"), format!("faults = \"faults.json\"\n{settings}"))
+        .unwrap();
+    shell.fails("node unit --dir a", "only for nodes that listen on loopback");
+}
+
+#[test]
+fn health_tells_alive_from_in_reach_of_a_majority() {
+    let mut cluster = Cluster::new(3);
+    let is_ok = |cluster: &Cluster, path| {
+        get(tcp(&cluster.nodes()[0].http), path).starts_with("HTTP/1.1 200")
+    };
+    assert!(is_ok(&cluster, "/health/ready"));
+    assert!(get(tls(&cluster, "http/1.1", None), "/health/ready").ends_with("ready\n"));
+    assert_eq!(metric(&cluster, "lanternpost_peers_up"), 2.0);
+    cluster.cut(&[0], &[1, 2]).unwrap();
+    wait_until("it is not ready", || !is_ok(&cluster, "/health/ready"));
+    assert!(is_ok(&cluster, "/health/alive"));
+    cluster.heal().unwrap();
+    wait_until("it is ready again", || is_ok(&cluster, "/health/ready"));
+}

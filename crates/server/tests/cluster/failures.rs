@@ -1,0 +1,104 @@
+//! Nodes die, stop and lose their disks while people send.
+
+use std::time::Duration;
+
+use lanternpost_client::SendStatus;
+
+use crate::world::{Cluster, PATIENCE, People, wait_until};
+
+/// Does `fault` to each of three nodes in turn under load, and starts that node again.
+fn to_each_node(fault: impl Fn(&mut Cluster, usize)) {
+    let mut cluster = Cluster::new(3);
+    let mut people = People::sign_up(&cluster.cluster_file(), 8);
+    people.start_chatting();
+    for node in 0..3 {
+        people.wait_for_saves(20);
+        fault(&mut cluster, node);
+        people.wait_for_saves(20);
+        cluster.revive(node);
+    }
+    people.stop();
+    people.assert_no_send_failed();
+    people.check(&cluster.cluster_file());
+}
+
+#[test]
+fn killing_any_node_under_load_loses_nothing() {
+    to_each_node(|cluster, node| cluster.kill(node).unwrap());
+}
+
+#[test]
+fn wiping_every_disk_in_turn_loses_nothing() {
+    to_each_node(|cluster, node| cluster.wipe(node).unwrap());
+}
+
+#[test]
+fn a_rolling_restart_fails_no_send() {
+    to_each_node(|cluster, node| {
+        cluster.stop(node).unwrap();
+        assert!(cluster.log_tail(node).ends_with("stopped, having handed over all it led"));
+    });
+}
+
+#[test]
+fn without_a_majority_a_send_is_refused_and_never_appears() {
+    let mut cluster = Cluster::new(3);
+    let people = People::sign_up(&cluster.cluster_file(), 4);
+    cluster.kill_together(&[0, 1]).unwrap();
+    wait_until("the last node knows that it is alone", || {
+        cluster.status().unwrap().unavailable == 12
+    });
+    for person in 0..4 {
+        let status = people.send(person, Duration::from_secs(1));
+        assert!(matches!(status, SendStatus::Refused(_)), "{status:?}");
+    }
+    cluster.restart(0).unwrap();
+    people.all_send();
+    people.check(&cluster.cluster_file());
+}
+
+#[test]
+fn killing_all_nodes_at_once_loses_nothing() {
+    let mut cluster = Cluster::new(3);
+    let mut people = People::sign_up(&cluster.cluster_file(), 8);
+    people.start_chatting();
+    for _ in 0..3 {
+        people.wait_for_saves(40);
+        cluster.kill_together(&[0, 1, 2]).unwrap();
+        cluster.restart_all().unwrap();
+        cluster.wait_ready(PATIENCE).unwrap();
+    }
+    people.wait_for_saves(20);
+    people.check(&cluster.cluster_file());
+}
+
+#[test]
+fn an_old_disk_and_a_stale_one_make_no_majority() {
+    let mut cluster = Cluster::new(3);
+    let people = People::sign_up(&cluster.cluster_file(), 4);
+    cluster.snapshot_disk(1).unwrap();
+    cluster.kill(2).unwrap();
+    people.all_send();
+    cluster.isolate(&[0]).unwrap();
+    cluster.roll_back_disk(1).unwrap();
+    cluster.restart_all().unwrap();
+    for person in 0..4 {
+        assert_ne!(people.send(person, Duration::from_secs(1)), SendStatus::Saved);
+    }
+    cluster.heal().unwrap();
+    people.all_send();
+    people.check(&cluster.cluster_file());
+}
+
+#[test]
+#[should_panic(expected = "are stored")]
+fn the_check_notices_when_every_disk_goes_back() {
+    let mut cluster = Cluster::new(1);
+    let people = People::sign_up(&cluster.cluster_file(), 3);
+    cluster.snapshot_disk(0).unwrap();
+    people.all_send();
+    people.clients.iter().for_each(|client| people.runtime.block_on(client.sync()).unwrap());
+    cluster.roll_back_disk(0).unwrap();
+    cluster.revive(0);
+    people.check(&cluster.cluster_file());
+}

@@ -1,0 +1,10 @@
+//! Clusters of real node processes, with real devices.
+#![allow(clippy::unwrap_used)]
+
+mod backup;
+mod commands;
+mod failures;
+mod growth;
+mod input;
+mod raw;
+mod world;
