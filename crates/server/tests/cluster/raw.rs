@@ -29,6 +29,7 @@ pub fn tls(cluster: &Cluster, protocol: &str, credentials: Option<&Path>) -> Tls
     let mut roots = RootCertStore::empty();
     let authority = read_cluster_file(&cluster.cluster_file()).ca;
     roots.add(CertificateDer::from_pem_slice(authority.as_bytes()).unwrap()).unwrap();
+    #[allow(deprecated)]
     let builder = ClientConfig::builder().with_root_certificates(roots);
     let mut config = match credentials {
         None => builder.with_no_client_auth(),
