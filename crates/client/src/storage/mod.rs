@@ -3,6 +3,8 @@
 mod db;
 mod memory;
 mod sqlite;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::ops::Bound;

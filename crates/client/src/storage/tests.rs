@@ -1,0 +1,64 @@
+//! Both backends, seen through an open transaction, against a plain map.
+
+use std::collections::BTreeMap;
+
+use lanternpost_crypto::Secret;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::{Db, HomeStorage, Key, MemoryStorage, Space, Storage};
+
+fn behaves_like_a_map(storage: impl Storage + 'static) {
+    let (mut db, mut rng) = (Db::new(Box::new(storage)), ChaCha8Rng::seed_from_u64(1));
+    let mut model = BTreeMap::<Vec<u8>, u32>::new();
+    // The last table has no successor, and its neighbour must never show through.
+    let (table, neighbour) = (Key::new(Space::Cache, u8::MAX), Key::new(Space::Cache, u8::MAX - 1));
+    for step in 0..5_000 {
+        let key: Vec<u8> =
+            (0..rng.random_range(0..3)).map(|_| [0, 1, 254, 255][rng.random_range(0..4)]).collect();
+        let (place, limit) = (table.clone().bytes(&key), rng.random_range(0..8));
+        match rng.random_range(0..10) {
+            0..4 => {
+                db.put(place.clone(), &step);
+                db.put(neighbour.clone().bytes(&key), &0_u32);
+                model.insert(key.clone(), step);
+            }
+            4..8 => {
+                db.delete(place.clone());
+                model.remove(&key);
+            }
+            _ => db.commit().unwrap(),
+        }
+        let rows = || model.iter().map(|(key, value)| (key.clone(), *value));
+        assert_eq!(db.get(&place), model.get(&key).copied());
+        let onward: Vec<_> = rows().filter(|(at, _)| *at >= key).take(limit).collect();
+        assert_eq!(db.scan(&table, &key, limit), onward);
+        let back: Vec<_> = rows().rev().filter(|(at, _)| *at < key).take(limit).collect();
+        assert_eq!(db.scan_back(&table, Some(&key), limit), back);
+        let under = rows()
+            .rev()
+            .filter_map(|(at, value)| Some((at.strip_prefix(&key[..])?.to_vec(), value)));
+        assert_eq!(db.scan_back(&place, None, usize::MAX), under.collect::<Vec<_>>());
+    }
+}
+
+#[test]
+fn memory_behaves_like_a_map() {
+    behaves_like_a_map(MemoryStorage::default());
+}
+
+#[test]
+fn a_home_behaves_like_a_map() {
+    let dir = tempfile::tempdir().unwrap();
+    behaves_like_a_map(HomeStorage::open(dir.path(), &Secret::from_bytes([1; 32])).unwrap());
+}
+
+#[test]
+fn an_unreadable_record_fails_the_commit() {
+    let mut db = Db::new(Box::new(MemoryStorage::default()));
+    let key = Key::new(Space::Vault, 0);
+    db.put(key.clone(), &200_u8);
+    assert_eq!(db.get::<String>(&key), None);
+    assert!(db.commit().is_err());
+    assert_eq!(db.get::<u8>(&key), None);
+}
