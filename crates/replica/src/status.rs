@@ -19,6 +19,8 @@ pub struct Status {
     pub map_voters: Vec<NodeId>,
     /// Whether this node has just the part in the map group that it should, among whole fellows.
     pub map_is_whole: bool,
+    /// Whether this node still has a replica of the map group.
+    pub keeps_map: bool,
     /// Whether the disk is full.
     pub disk_full: bool,
     /// Why the node is not fully serving, in words for an operator. Empty when all is well.

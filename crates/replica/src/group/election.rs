@@ -245,13 +245,13 @@ impl<M: Machine> Group<M> {
 
     /// Messages to or from a node may have been lost. If it `restarted`, so may its promises.
     pub(crate) fn reprobe(&mut self, node: NodeId, restarted: bool) {
+        self.missing.retain(|id| !restarted || node_of(*id) != node);
         let Some(id) =
             self.applied.members.all().find(|id| node_of(*id) == node && self.is_leader())
         else {
             return;
         };
         if restarted {
-            self.missing.remove(&id);
             self.restart_progress(id, self.last().index);
         } else {
             self.raft.report_unreachable(id);

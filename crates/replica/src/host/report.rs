@@ -28,6 +28,7 @@ impl<M: Machine> Host<M> {
                 .map_or(!self.cx.homes(MAP_GROUP).contains(&self.cx.me()), |group| {
                     group.is_in_place(&self.cx)
                 }),
+            keeps_map: self.groups.contains_key(&MAP_GROUP),
             disk_full: self.cx.disk_full,
             waiting: self.troubles(),
             elections_won: self.cx.elections_won,

@@ -103,6 +103,7 @@ fn two_stale_replicas_are_no_majority() {
 #[should_panic(expected = "replicas differ")]
 fn trusting_an_old_disk_loses_commands() {
     let mut world = roll_back(false);
+    world.run(1_000);
     world.host(2).trust_disk();
     world.run(3_000);
 }
