@@ -1,0 +1,205 @@
+//! One seeded story: people chat and change their devices while things go wrong; then all is
+//! mended, and every promise is checked against what the store really holds.
+
+mod agreement;
+mod audit;
+mod faults;
+mod ledger;
+mod liar;
+mod people;
+mod safety;
+mod thief;
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use lanternpost_identity::{DeviceId, EpochId};
+use lanternpost_wire::ChatId;
+use ledger::{Actor, Intent, Person, Send, Wire};
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use crate::{Setup, Ticket, Who, World};
+
+/// What goes wrong in a story.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Mode {
+    /// Late, repeated, reordered and lost traffic; devices that crash, fill up or are rewound; a
+    /// thief.
+    Devices,
+    /// The same, and the store lies. While it does, only safety is checked.
+    Liar,
+    /// The same as `devices`, on three to five nodes that crash, freeze, lose power or disks, are
+    /// cut off, join and drain.
+    Cluster,
+}
+
+/// How often each notable thing happened, to show that the stories reach them.
+pub type Marks = BTreeMap<&'static str, u64>;
+
+/// A story in which every promise held.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Passed {
+    /// See [`World::digest`].
+    pub digest: u64,
+    /// What happened in it.
+    pub marks: Marks,
+    /// How long after everything was mended all devices were seen to agree.
+    pub agreed_ms: u64,
+}
+
+/// `Err` names the promise that was broken, and how.
+type Checked<T = ()> = Result<T, String>;
+
+/// Plays the story of `seed`. An error names the broken promise, or holds a panic's message.
+pub fn run(mode: Mode, seed: u64) -> Result<Passed, String> {
+    std::panic::catch_unwind(|| Run::new(mode, seed).play()).unwrap_or_else(|panic| {
+        let text =
+            panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+        Err(format!("panic: {}", text.unwrap_or("no message")))
+    })
+}
+
+struct Run {
+    mode: Mode,
+    world: World,
+    people: Vec<Person>,
+    actors: BTreeMap<Who, Actor>,
+    groups: Vec<ChatId>,
+    sends: Vec<Send>,
+    pending: Vec<(Ticket, Who, Intent)>,
+    /// The devices whose removal someone was told is confirmed.
+    confirmed: BTreeSet<DeviceId>,
+    /// The epochs that the thief sealed junk for.
+    spoiled: BTreeSet<EpochId>,
+    wire: Rc<RefCell<Wire>>,
+    /// Rises with each thing that a user does or is told, to say which came first.
+    moment: u64,
+    /// The node whose disk may be lost or rolled back, until it has been.
+    fragile: Option<(u16, lanternpost_replica::MemoryDisk)>,
+    marks: Marks,
+}
+
+impl Run {
+    fn new(mode: Mode, seed: u64) -> Self {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(seed ^ (mode as u64) << 60);
+        let nodes = if mode == Mode::Cluster {
+            rng.random_range(3..=5)
+        } else {
+            [1, 1, 1, 3][rng.random_range(0..4)]
+        };
+        let mut setup = Setup { nodes, shards: rng.random_range(1..=4), ..Setup::default() };
+        if rng.random() {
+            setup.store.cache_bytes = 0;
+            setup.tuning.flush_every_ms = 200;
+        }
+        if mode == Mode::Cluster && rng.random() {
+            setup.tuning.retain_log_bytes = 4096;
+            setup.tuning.replace_after_ms = 1_500;
+            setup.limits.ring_bytes = 4096;
+        }
+        Self {
+            mode,
+            world: World::with(rng.random(), setup),
+            people: Vec::new(),
+            actors: BTreeMap::new(),
+            groups: Vec::new(),
+            sends: Vec::new(),
+            pending: Vec::new(),
+            confirmed: BTreeSet::new(),
+            spoiled: BTreeSet::new(),
+            wire: Rc::default(),
+            moment: 0,
+            fragile: None,
+            marks: Marks::new(),
+        }
+    }
+
+    fn play(mut self) -> Checked<Passed> {
+        self.watch_wire();
+        self.introduce_people();
+        let lies_throughout = self.mode == Mode::Liar && self.world.chance(0.5);
+        if lies_throughout {
+            self.start_lying();
+        }
+        self.start_faults();
+        let (steps, gap_ms) =
+            (self.world.rng.random_range(15..60), self.pick_of(&[5, 30, 30, 200, 600]));
+        for _ in 0..steps {
+            match self.world.rng.random_range(0..20) {
+                0..=13 => self.act(),
+                14..=15 => self.thief_acts(),
+                16..=19 if self.mode == Mode::Cluster && self.world.chance(0.8) => {
+                    self.node_fault()
+                }
+                _ => self.device_fault(),
+            }
+            let pause_ms = self.world.rng.random_range(0..=gap_ms);
+            self.wait(pause_ms);
+        }
+        let mended_ms = self.mend();
+        let mut agreed_ms = 0;
+        if lies_throughout {
+            self.wait(3_000);
+            self.check_what_devices_did()?;
+            let journals = self.audit_journals()?;
+            self.check_secrecy(&journals, &audit::Logs::new())?;
+        } else {
+            self.take_accounts_back()?;
+            self.await_agreement(mended_ms)?;
+            agreed_ms = self.world.now_ms() - mended_ms;
+            self.start_afresh()?;
+            let truth = self.await_agreement(self.world.now_ms())?;
+            self.check_what_devices_did()?;
+            self.check_answers(&truth)?;
+            self.check_secrecy(&truth.journals, &truth.logs)?;
+            if self.mode == Mode::Liar {
+                self.offer_forgeries(&truth)?;
+            }
+        }
+        Ok(Passed { digest: self.world.digest(), marks: self.marks, agreed_ms })
+    }
+
+    /// Lets time pass, while users react to what they are told.
+    fn wait(&mut self, ms: u64) {
+        let end_ms = self.world.now_ms() + ms;
+        loop {
+            let slice_ms = if self.pending.is_empty() { ms } else { 10 };
+            self.world.run_for(slice_ms.min(end_ms.saturating_sub(self.world.now_ms())));
+            self.collect_replies();
+            if self.world.now_ms() >= end_ms {
+                return;
+            }
+        }
+    }
+
+    fn next_moment(&mut self) -> u64 {
+        self.moment += 1;
+        self.moment
+    }
+
+    fn mark(&mut self, what: &'static str) {
+        self.world.note(format_args!("* {what}"));
+        *self.marks.entry(what).or_default() += 1;
+    }
+
+    fn pick<T: Clone>(&mut self, items: &[T]) -> Option<T> {
+        items.choose(&mut self.world.rng).cloned()
+    }
+
+    fn pick_of<T: Copy, const N: usize>(&mut self, items: &[T; N]) -> T {
+        items[self.world.rng.random_range(0..N)]
+    }
+
+    /// One of the devices that `fit`.
+    fn pick_actor(&mut self, fit: impl Fn(&Actor) -> bool) -> Option<Who> {
+        let fitting: Vec<_> =
+            self.actors.iter().filter(|(_, actor)| fit(actor)).map(|(who, _)| *who).collect();
+        self.pick(&fitting)
+    }
+
+    fn actor(&mut self, who: Who) -> &mut Actor {
+        self.actors.get_mut(&who).expect("every device of a story is an actor")
+    }
+}

@@ -1,0 +1,200 @@
+//! Once all is mended, every device must come to hold just what the store does, unprompted
+//! (P3, P4, P5, P9, P10, P11).
+
+use lanternpost_client::{
+    ChangeStatus, ChatCommand, ChatEvent, ChatRef, ChatReply, Command, Error, Event, Reply,
+};
+use lanternpost_identity::Journal;
+use lanternpost_wire::Body;
+
+use super::audit::{Truth, while_member};
+use super::ledger::{Actor, Hands};
+use super::safety::send_number;
+use super::{Checked, Run};
+use crate::Who;
+
+/// P4.
+const AGREE_WITHIN_MS: u64 = 30_000;
+
+impl Run {
+    /// Recovers each account that has a thief in it, or no device left (P10).
+    pub(super) fn take_accounts_back(&mut self) -> Checked {
+        self.retry_until(self.world.now_ms() + AGREE_WITHIN_MS, |run| {
+            if run
+                .pending
+                .iter()
+                .any(|(_, who, _)| run.actors[who].keys.is_some() || run.actors[who].id.is_none())
+            {
+                return Err("P4: a command is still open".into());
+            }
+            for (person, journal) in run.audit_journals()?.iter().enumerate() {
+                let has = |hands| {
+                    run.actors
+                        .values()
+                        .any(|actor| actor.hands == hands && is_member(actor, journal))
+                };
+                if has(Hands::Thief) || !has(Hands::Owner) {
+                    run.recover(person)?;
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// Someone deletes a cache, or loses every device (P5, P10, P11).
+    pub(super) fn start_afresh(&mut self) -> Checked {
+        let journals = self.audit_journals()?;
+        let who = self.pick_actor(|actor| {
+            actor.hands == Hands::Owner && is_member(actor, &journals[actor.person])
+        });
+        match who {
+            Some(who) if self.world.chance(0.3) => self.recover(self.actors[&who].person)?,
+            Some(who) => self.rebuild(who),
+            None => return Err("P10: no one has a device".into()),
+        }
+        Ok(())
+    }
+
+    pub(super) fn await_agreement(&mut self, since_ms: u64) -> Checked<Truth> {
+        self.retry_until(since_ms + AGREE_WITHIN_MS, |run| {
+            let truth = run.audit()?;
+            let owned = run.actors.iter().filter(|(_, actor)| actor.hands == Hands::Owner);
+            for who in owned.map(|(who, _)| *who).collect::<Vec<_>>() {
+                run.agrees(who, &truth).map_err(|why| format!("{why} (d{})", who.0))?;
+            }
+            Ok(truth)
+        })
+    }
+
+    fn retry_until<T>(
+        &mut self,
+        end_ms: u64,
+        mut attempt: impl FnMut(&mut Self) -> Checked<T>,
+    ) -> Checked<T> {
+        let mut pause_ms = 150;
+        loop {
+            self.wait(pause_ms.min(end_ms.saturating_sub(self.world.now_ms())));
+            let last = self.world.now_ms() >= end_ms;
+            match attempt(self) {
+                Err(why) if !last => self.world.note(format_args!("* not yet: {why}")),
+                outcome => return outcome,
+            }
+            pause_ms = (2 * pause_ms).min(4_000);
+        }
+    }
+
+    fn recover(&mut self, person: usize) -> Checked {
+        self.mark("an account was recovered");
+        let others: Vec<_> = self
+            .actors
+            .values()
+            .filter(|actor| actor.person == person && actor.keys.is_some())
+            .filter_map(|actor| actor.id)
+            .collect();
+        let (who, recover) = self.recovering(person);
+        match self.world.call(who, recover) {
+            Ok(Reply::Recovered(recovered)) if recovered.status == ChangeStatus::Confirmed => {
+                self.confirmed.extend(others);
+                self.collect_replies();
+                self.send_some(who);
+                Ok(())
+            }
+            Ok(Reply::Recovered(recovered)) => {
+                Err(format!("P10: recovery ended as {:?}", recovered.status))
+            }
+            other => Err(format!("P10: recovery ended as {other:?}")),
+        }
+    }
+
+    fn agrees(&mut self, who: Who, truth: &Truth) -> Checked {
+        let (person, id) = (self.actors[&who].person, self.actors[&who].id);
+        let journal = &truth.journals[person];
+        let status = match self.world.call(who, Command::LocalStatus) {
+            Ok(Reply::Status(status)) => status,
+            Err(Error::NoAccount) if !id.is_some_and(|id| journal.is_member(id)) => return Ok(()),
+            Err(Error::NoAccount) => {
+                self.begin(who, Command::Joined, super::ledger::Intent::Other);
+                return Err("P4: a device that was approved has not joined".into());
+            }
+            other => return Err(format!("P4: no status: {other:?}")),
+        };
+        if !journal.is_member(status.device) {
+            let told = status.removed || !journal.is_out(status.device);
+            return if told { Ok(()) } else { Err("P4: an out device has not noticed".into()) };
+        }
+        if self.actors[&who].keys.is_none() {
+            self.learn_keys(who);
+        }
+        if (status.root, &status.members, status.removed)
+            != (journal.root(), &journal.members(), false)
+        {
+            return Err("P3: a device's state is not the reduction of the store's facts".into());
+        }
+        let recovery = self.view(person, &self.people[person].recovery, |id| journal.contains(id));
+        if status.key_check.is_none()
+            || status.key_check != recovery.ring.key_check(&recovery.kv, journal)
+        {
+            return Err(
+                "P3: the account is unsettled, or a device's key is not the recovery key's".into(),
+            );
+        }
+        if !matches!(self.world.chat(who, ChatCommand::Unsettled), ChatReply::Unsettled(sends) if sends.is_empty())
+        {
+            return Err("P2: a send is never settled".into());
+        }
+        if self.pending.iter().any(|(_, owner, _)| *owner == who) {
+            return Err("P4: a command is still open".into());
+        }
+        self.holds_every_message(who, truth)
+    }
+
+    fn holds_every_message(&mut self, who: Who, truth: &Truth) -> Checked {
+        let account = self.people[self.actors[&who].person].account;
+        for (&chat, log) in &truth.logs {
+            let messages = while_member(log, account)
+                .filter(|stored| matches!(stored.entry.body, Body::Message { .. }));
+            let expected: Vec<_> = messages.map(|stored| (stored.seq, stored.entry.id)).collect();
+            let history = match self.world.call(
+                who,
+                Command::Chat(ChatCommand::History {
+                    chat: ChatRef::Id(chat),
+                    after: 0,
+                    limit: 10_000,
+                }),
+            ) {
+                Ok(Reply::Chat(ChatReply::Messages(history))) => history,
+                _ => Vec::new(),
+            };
+            if !history.iter().map(|message| (message.seq, message.id)).eq(expected.iter().copied())
+            {
+                let (held, saved): (Vec<_>, Vec<_>) = (
+                    history.iter().map(|message| message.seq).collect(),
+                    expected.iter().map(|(seq, _)| *seq).collect(),
+                );
+                return Err(format!("P5: history differs: {chat:?} holds {held:?}, not {saved:?}"));
+            }
+            for message in &history {
+                let Some(n) = send_number(message) else {
+                    return Err(format!("P5: a message is unreadable: {chat:?} {}", message.seq));
+                };
+                let send = &mut self.sends[n];
+                if *send.id.get_or_insert(message.id) != message.id || send.chat != chat {
+                    return Err(format!(
+                        "P8: a send was saved twice, or in another conversation: m{n}"
+                    ));
+                }
+                let due = send.who != who
+                    && self.actors[&who].live_since.is_some_and(|since| since < send.begun);
+                let reports = |event: &Event| matches!(event, Event::Chat(ChatEvent::Message(shown)) if shown.id == message.id);
+                if due && !self.world.events(who).iter().any(reports) {
+                    return Err(format!("P9: a message is in history but was never shown: m{n}"));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn is_member(actor: &Actor, journal: &Journal) -> bool {
+    actor.keys.as_ref().is_some_and(|keys| journal.is_member(keys.id()))
+}

@@ -1,0 +1,192 @@
+//! What goes wrong, and the mending of it.
+
+use lanternpost_client::Command;
+use lanternpost_replica::{Admin, DiskError, MemoryDisk};
+use rand::RngExt;
+
+use super::ledger::{Hands, Intent};
+use super::{Mode, Run};
+use crate::{Weather, Who, World};
+
+impl Run {
+    /// Each story turns on a few kinds of bad weather, so that no kind hides another.
+    pub(super) fn start_faults(&mut self) {
+        let [late, late_inside, overtaken, repeated, lost, broken] =
+            [0.1, 0.02, 0.2, 0.1, 0.2, 0.02].map(|most| most * self.pick_of(&[0.0, 0.2, 1.0]));
+        let late_ms = self.pick_of(&[20, 100, 700]);
+        self.world.weather =
+            Weather { late, late_inside, late_ms, overtaken, repeated, lost, broken };
+        self.world.timeout_ms = self.pick_of(&[150, 1_000, 3_000, 10_000]);
+        if self.mode == Mode::Cluster {
+            let id = self.pick_of(&[1, 2, 3]);
+            self.fragile = Some((id, self.world.disk(id).copy()));
+        }
+    }
+
+    pub(super) fn device_fault(&mut self) {
+        let Some(who) = self.pick_actor(|actor| actor.hands != Hands::Lost) else { return };
+        let (joined, lasts_ms) = (self.actors[&who].keys.is_some(), self.duration_ms());
+        // A moment later, so that the fault can fall in the middle of what was just begun.
+        if joined && self.world.chance(0.5) {
+            self.send_some(who);
+            let pause_ms = self.world.rng.random_range(0..12);
+            self.wait(pause_ms);
+        }
+        match self.world.rng.random_range(0..16) {
+            0..=3 => {
+                self.mark("a device crashed");
+                self.world.restart(who);
+            }
+            4..=5 => self.world.disconnect(who),
+            6 => self.world.drop_silently(who),
+            7..=9 => {
+                self.mark("a device slept");
+                self.world.set_online(who, false);
+                self.world.after(lasts_ms, move |world| world.set_online(who, true));
+            }
+            10 => {
+                self.mark("a device's disk filled");
+                let (commits, storage) =
+                    (self.world.rng.random_range(0..4), self.world.storage(who).clone());
+                storage.fill_after(Some(commits));
+                self.world.after(lasts_ms, move |_| storage.fill_after(None));
+            }
+            11 if joined => self.rebuild(who),
+            12..=14 if joined => match self.actor(who).backup.take() {
+                None => self.actor(who).backup = Some(self.world.storage(who).snapshot()),
+                Some(backup) => {
+                    self.mark("a device was rewound");
+                    self.world.crash(who);
+                    backup.fill_after(None);
+                    *self.world.storage(who) = backup;
+                    let seen = self.world.events(who).len();
+                    self.actor(who).rewinds.push(seen);
+                    self.new_life(who);
+                }
+            },
+            15 if self.world.chance(0.5) => {
+                self.mark("a device was lost");
+                self.world.crash(who);
+                self.actor(who).hands = Hands::Lost;
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn rebuild(&mut self, who: Who) {
+        self.mark("a device lost its cache");
+        self.world.crash(who);
+        self.world.storage(who).clear_cache();
+        self.new_life(who);
+    }
+
+    fn new_life(&mut self, who: Who) {
+        self.world.restart(who);
+        let seen = self.world.events(who).len();
+        let actor = self.actor(who);
+        (actor.life, actor.life_began, actor.live_since) = (actor.life + 1, seen, None);
+        let life = actor.life;
+        self.begin(who, Command::Sync, Intent::Sync(life));
+    }
+
+    pub(super) fn node_fault(&mut self) {
+        let (ids, lasts_ms) = (self.world.node_ids(), self.duration_ms());
+        let [id, other] = [(); 2].map(|()| ids[self.world.rng.random_range(0..ids.len())]);
+        let start = move |world: &mut World| world.start_node(id);
+        match self.world.rng.random_range(0..20) {
+            0..=2 => {
+                self.mark("a node was killed");
+                self.world.kill_node(id);
+                self.world.after(lasts_ms, start);
+            }
+            3..=5 => {
+                self.mark("a node lost power");
+                self.world.cut_power(id);
+                self.world.after(lasts_ms, start);
+            }
+            6 => {
+                self.mark("every node lost power");
+                for id in ids {
+                    self.world.cut_power(id);
+                    let down_ms = self.duration_ms();
+                    self.world.after(down_ms, move |world| world.start_node(id));
+                }
+            }
+            7..=8 => {
+                self.mark("a node froze");
+                self.world.set_frozen(id, true);
+                self.world.after(lasts_ms, move |world| world.set_frozen(id, false));
+            }
+            9..=11 => {
+                self.mark("the nodes were partitioned");
+                self.world.partition(&[id, other]);
+                self.world.after(lasts_ms, World::heal);
+            }
+            12 if id != other => {
+                self.mark("a link went one way");
+                self.world.set_blocked(id, other, true);
+                self.world.after(lasts_ms, World::heal);
+            }
+            13 => self.world.reset_link(id, other),
+            14 => {
+                self.mark("a node's disk filled");
+                let disk = self.world.disk(id).clone();
+                disk.set_fault(Some(DiskError::Full));
+                self.world.after(lasts_ms, move |_| disk.set_fault(None));
+            }
+            15..=16 => self.lose_a_disk(lasts_ms),
+            17 if ids.len() < 6 => {
+                self.mark("a node joined");
+                self.world.add_node();
+            }
+            18 => {
+                self.mark("a node was drained");
+                self.world.admin(other, Admin::Drain(id));
+                self.world.after(4 * lasts_ms, move |world| world.admin(other, Admin::Resume(id)));
+            }
+            _ => {
+                let skew_ms = self.world.rng.random_range(-60_000..60_000);
+                self.world.skew_clock(id, skew_ms);
+            }
+        }
+    }
+
+    /// Once in a story, since three replicas promise to survive the loss of one.
+    fn lose_a_disk(&mut self, down_ms: u64) {
+        let Some((id, old)) = self.fragile.take() else { return };
+        self.world.kill_node(id);
+        let wiped = self.world.chance(0.5);
+        self.mark(if wiped { "a node's disk was wiped" } else { "a node's disk was rolled back" });
+        *self.world.disk(id) = if wiped { MemoryDisk::new() } else { old };
+        self.world.after(down_ms, move |world| world.start_node(id));
+    }
+
+    fn duration_ms(&mut self) -> u64 {
+        let most_ms = self.pick_of(&[50, 500, 500, 2_000, 6_000]);
+        self.world.rng.random_range(1..most_ms)
+    }
+
+    /// Ends every fault, and switches off the thief's device. Returns the time.
+    pub(super) fn mend(&mut self) -> u64 {
+        self.world.note(format_args!("* all is mended"));
+        (self.world.weather, self.world.timeout_ms) = (Weather::default(), 10_000);
+        self.world.heal();
+        for id in self.world.node_ids() {
+            self.world.disk(id).set_fault(None);
+            self.world.set_frozen(id, false);
+            self.world.start_node(id);
+        }
+        for (who, hands) in
+            self.actors.iter().map(|(who, actor)| (*who, actor.hands)).collect::<Vec<_>>()
+        {
+            self.world.storage(who).fill_after(None);
+            match hands {
+                Hands::Owner if self.world.is_up(who) => self.world.set_online(who, true),
+                Hands::Owner => self.world.restart(who),
+                Hands::Thief | Hands::Lost => self.world.crash(who),
+            }
+        }
+        self.world.admit_lost_pushes();
+        self.world.now_ms()
+    }
+}

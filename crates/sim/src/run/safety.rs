@@ -1,0 +1,218 @@
+//! What must never happen, whatever the timing (P1, P2, P6, P7, P8).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lanternpost_client::{ChatEvent, Event, Message, SendStatus};
+use lanternpost_identity::Journal;
+use lanternpost_wire::{Body, KeyRecord};
+
+use super::audit::{Logs, Truth, key_record};
+use super::{Checked, Run};
+use crate::Who;
+
+/// Which send a message is, by its text.
+pub(super) fn send_number(message: &Message) -> Option<usize> {
+    message.content.text()?.strip_prefix('m')?.parse().ok()
+}
+
+impl Run {
+    /// P8, and that nothing was shown that its sender did not send.
+    pub(super) fn check_what_devices_did(&self) -> Checked {
+        for (&who, actor) in &self.actors {
+            let events = self.world.events(who);
+            let bounds: Vec<_> = [0]
+                .into_iter()
+                .chain(actor.rewinds.iter().copied())
+                .chain([events.len()])
+                .collect();
+            for span in bounds.windows(2) {
+                self.check_shown(&events[span[0]..span[1]])
+                    .map_err(|why| format!("{why} (d{})", who.0))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn check_shown(&self, events: &[Event]) -> Checked {
+        let (mut ids, mut shown) = (BTreeSet::new(), Vec::<usize>::new());
+        let honest_store = self.wire.borrow().liar.is_none();
+        for event in events {
+            let Event::Chat(ChatEvent::Message(message)) = event else { continue };
+            if !ids.insert(message.id) {
+                return Err(format!(
+                    "P8: a message was shown twice: {:?} {}",
+                    message.chat, message.seq
+                ));
+            }
+            if !self.wire.borrow().entries.iter().any(|(_, entry)| {
+                (entry.id, entry.n, entry.device) == (message.id, message.n, message.device)
+            }) {
+                return Err(format!(
+                    "P7: a message was shown that no device signed: {:?}",
+                    message.id
+                ));
+            }
+            let Some(n) = send_number(message) else { continue };
+            let send = &self.sends[n];
+            if self.actors[&send.who].id.is_some_and(|id| id != message.device)
+                || send.chat != message.chat
+            {
+                return Err(format!("P7: a message was shown as another's, or elsewhere: m{n}"));
+            }
+            let overtook = |&other: &usize| {
+                let later = &self.sends[other];
+                let ordered = send.chat == later.chat
+                    || honest_store && send.life == later.life && send.saved_before(later.begun);
+                later.who == send.who && other >= n && ordered
+            };
+            if let Some(other) = shown.iter().copied().find(overtook) {
+                let within = if self.sends[other].chat == send.chat { "within" } else { "across" };
+                return Err(format!(
+                    "P8: out of order {within} conversations: m{other} before m{n}"
+                ));
+            }
+            shown.push(n);
+        }
+        Ok(())
+    }
+
+    /// P1, P2 and P7: what users were told is what the store holds.
+    pub(super) fn check_answers(&self, truth: &Truth) -> Checked {
+        let mut saved = BTreeSet::new();
+        for (chat, log) in &truth.logs {
+            if !log.keys().copied().eq(1..=log.len() as u64) && self.everyone_can_read(log) {
+                return Err(format!("P1: a log has a gap: {chat:?}"));
+            }
+            let messages =
+                log.values().filter(|stored| matches!(stored.entry.body, Body::Message { .. }));
+            if let Some(again) = messages.into_iter().find(|stored| !saved.insert(stored.entry.id))
+            {
+                return Err(format!("P8: a message was saved twice: {chat:?} {}", again.seq));
+            }
+        }
+        for (n, send) in self.sends.iter().enumerate() {
+            let held = send.id.is_some_and(|id| saved.contains(&id));
+            let settled = self.world.events(send.who).iter().filter_map(|event| match event {
+                Event::Chat(ChatEvent::Settled { id, status, .. }) if Some(*id) == send.id => {
+                    Some(status)
+                }
+                _ => None,
+            });
+            for status in send.answer.iter().map(|(_, status)| status).chain(settled) {
+                match status {
+                    SendStatus::Saved if !held => {
+                        return Err(format!("P1: a saved message is lost: m{n}"));
+                    }
+                    SendStatus::Refused(why) if held => {
+                        return Err(format!("P2: a refused message was saved: m{n}, {why}"));
+                    }
+                    _ => {}
+                }
+            }
+            if held && self.actors[&send.who].id.is_some_and(|id| send.barred.contains(&id)) {
+                return Err(format!("P7: a removed device's message was saved: m{n}"));
+            }
+        }
+        for (person, journal) in truth.journals.iter().enumerate() {
+            if journal.members().iter().any(|id| self.confirmed.contains(id)) {
+                return Err(format!("P6: a removed device is a member of {}", journal.name()));
+            }
+            self.check_members_open(person, truth)?;
+        }
+        Ok(())
+    }
+
+    /// Entries written when a group had no members left, such as cuts, are given to no reader.
+    fn everyone_can_read(&self, log: &BTreeMap<u64, lanternpost_wire::Stored>) -> bool {
+        !log.values().any(|stored| stored.entry.body == Body::Leave)
+    }
+
+    /// P5, P11: from the stored facts alone, each member opens every epoch that a key was sealed to.
+    fn check_members_open(&self, person: usize, truth: &Truth) -> Checked {
+        let journal = &truth.journals[person];
+        let records = truth
+            .logs
+            .values()
+            .flat_map(|log| log.values())
+            .filter_map(|stored| key_record(&stored.entry));
+        let seats = records
+            .flat_map(|record| &record.roster)
+            .filter(|seat| seat.account == journal.account());
+        let used: BTreeSet<_> =
+            seats.map(|seat| seat.epoch).filter(|epoch| !self.spoiled.contains(epoch)).collect();
+        for (who, actor) in &self.actors {
+            if let Some(keys) = actor.keys.as_ref().filter(|keys| journal.is_member(keys.id())) {
+                let view = self.view(person, keys, |id| journal.contains(id));
+                if let Some(epoch) = used.iter().find(|epoch| !view.opens(**epoch)) {
+                    return Err(format!(
+                        "P5: a member can't open a used epoch: {epoch:?} (d{})",
+                        who.0
+                    ));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// P6: given every fact that was ever sent, a removed device opens no epoch in the roster of a
+    /// message that was begun after its removal was confirmed, or known to the sender.
+    pub(super) fn check_secrecy(&mut self, journals: &[Journal], logs: &Logs) -> Checked {
+        let mut checked = 0;
+        for (thief, actor) in &self.actors {
+            let Some(keys) =
+                actor.keys.as_ref().filter(|keys| journals[actor.person].is_out(keys.id()))
+            else {
+                continue;
+            };
+            let view = self.view(actor.person, keys, |_| true);
+            let opens =
+                |record: &KeyRecord| record.roster.iter().any(|seat| view.opens(seat.epoch));
+            let wire = self.wire.borrow();
+            for (n, send) in self
+                .sends
+                .iter()
+                .enumerate()
+                .filter(|(_, send)| send.barred.contains(&keys.id()) && send.who != *thief)
+            {
+                let copies = wire
+                    .entries
+                    .iter()
+                    .map(|(_, entry)| entry)
+                    .filter(|entry| Some(entry.id) == send.id);
+                for copy in copies {
+                    let Body::Message { generation, .. } = copy.body else { continue };
+                    let log = logs
+                        .get(&copy.chat)
+                        .into_iter()
+                        .flat_map(|log| log.values())
+                        .map(|stored| &stored.entry);
+                    // With a lying store, any record of that generation may be the one that was used.
+                    let candidates: Vec<_> = match &wire.liar {
+                        Some(_) => wire
+                            .entries
+                            .iter()
+                            .map(|(_, entry)| entry)
+                            .filter(|entry| entry.chat == copy.chat)
+                            .collect(),
+                        None if log.clone().any(|entry| entry == copy) => log.collect(),
+                        None => continue,
+                    };
+                    let mut records = candidates
+                        .iter()
+                        .filter_map(|entry| key_record(entry))
+                        .filter(|record| record.generation == generation)
+                        .peekable();
+                    if records.peek().is_some() && records.all(opens) {
+                        let Who(thief) = thief;
+                        return Err(format!(
+                            "P6: a removed device can read a later message: m{n} (d{thief})"
+                        ));
+                    }
+                    checked += 1;
+                }
+            }
+        }
+        *self.marks.entry("a message was closed to a removed device").or_default() += checked;
+        Ok(())
+    }
+}

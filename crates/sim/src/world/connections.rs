@@ -1,0 +1,356 @@
+//! The connections between devices and nodes. Every frame is really encoded, checked and decoded.
+
+use std::collections::BTreeMap;
+
+use lanternpost_client::{Input, LinkId};
+use lanternpost_identity::{AccountId, HolderKeys};
+use lanternpost_node::{ConnId, Gate};
+use lanternpost_wire::{
+    Answer, Call, Failure, FromNode, NodeId, Notice, Request, SignIn, decode, encode,
+};
+use rand::RngExt;
+
+use super::{Who, World};
+
+/// A frame on its way, which a filter may change.
+#[derive(Debug)]
+pub enum Frame<'a> {
+    /// From the device.
+    Up(&'a mut Call),
+    /// To the device. An answer comes with the request that it answers.
+    Down(&'a mut FromNode, Option<&'a Request>),
+}
+
+/// What a filter does with a frame. Later frames are not held up in any case.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// It goes on.
+    Pass,
+    /// It is lost.
+    Drop,
+    /// It waits for [`World::release`].
+    Hold,
+    /// It goes on, and a copy waits for [`World::release`].
+    Copy,
+}
+
+type Filter = Box<dyn FnMut(Who, Frame<'_>) -> Verdict>;
+
+#[derive(Default)]
+pub(super) struct Connections {
+    all: BTreeMap<ConnId, Connection>,
+    by_link: BTreeMap<(Who, LinkId), ConnId>,
+    filter: Option<Filter>,
+    held: Vec<super::Step>,
+}
+
+struct Connection {
+    /// The device, its run and its name for the connection. `None` for [`World::ask`].
+    device: Option<(Who, u64, LinkId)>,
+    /// The node and its run, while the node has the connection.
+    node: Option<(NodeId, u64)>,
+    gate: Gate,
+    /// When the last frame arrives, each way.
+    last_ms: [u64; 2],
+    /// Nothing more gets onto it, and neither end is told.
+    dead: bool,
+    lost_a_push: bool,
+    requests: BTreeMap<u64, Request>,
+    answers: Vec<Result<Answer, Failure>>,
+}
+
+const UP: usize = 0;
+const DOWN: usize = 1;
+
+impl World {
+    /// Shows every device's frames to `filter` from now on, in place of any earlier one.
+    pub fn filter(&mut self, filter: impl FnMut(Who, Frame<'_>) -> Verdict + 'static) {
+        self.connections.filter = Some(Box::new(filter));
+    }
+
+    /// Removes the filter, and sends on the frames that it held. A held call reaches its node even
+    /// if the device has hung up since.
+    pub fn release(&mut self) {
+        self.connections.filter = None;
+        std::mem::take(&mut self.connections.held).into_iter().for_each(|step| step(self));
+    }
+
+    /// Hands a device a frame that no node sent, on each of its connections.
+    pub fn inject(&mut self, who: Who, frame: &FromNode) {
+        for conn in self.connections_of(who) {
+            self.in_order(conn, DOWN, arrival(conn, frame.clone()));
+        }
+    }
+
+    /// The nodes that a device has connections to, oldest connection first.
+    pub fn nodes_of(&self, who: Who) -> Vec<NodeId> {
+        self.connections_of(who)
+            .iter()
+            .filter_map(|conn| Some(self.connections.all.get(conn)?.node?.0))
+            .collect()
+    }
+
+    /// Breaks a device's connections, and tells both ends.
+    pub fn disconnect(&mut self, who: Who) {
+        self.note(format_args!("d{} is disconnected", who.0));
+        self.connections_of(who).into_iter().for_each(|conn| self.reset(conn));
+    }
+
+    /// Breaks a device's connections, and tells neither end.
+    pub fn drop_silently(&mut self, who: Who) {
+        self.note(format_args!("d{} loses its connections silently", who.0));
+        for conn in self.connections_of(who) {
+            self.connection(conn).dead = true;
+        }
+    }
+
+    /// Says that pushes may have been missed on each connection where the weather lost one, as a
+    /// node does that loses one.
+    pub fn admit_lost_pushes(&mut self) {
+        let all = self.connections.all.iter_mut();
+        let lossy: Vec<_> = all
+            .filter_map(|(conn, c)| std::mem::take(&mut c.lost_a_push).then_some(*conn))
+            .collect();
+        for conn in lossy {
+            self.in_order(conn, DOWN, arrival(conn, FromNode::Notice(Notice::Resync)));
+        }
+    }
+
+    /// Signs in at `node` with `keys` and makes one call, with no device and no filter: for playing
+    /// a thief, or for reading what the store really holds.
+    pub fn ask(
+        &mut self,
+        node: NodeId,
+        account: AccountId,
+        keys: &HolderKeys,
+        request: Request,
+    ) -> Result<Answer, Failure> {
+        let Some((conn, binding)) = self.open(None, node) else { return Err(Failure::Unknown) };
+        let sign_in = Request::SignIn(SignIn::new(account, keys.signing(), &binding));
+        for (id, request) in (1..).zip([sign_in, request]) {
+            self.in_order(conn, UP, move |world| {
+                world.reach_node(conn, &encode(&Call { id, request }))
+            });
+        }
+        self.run_until(5_000, |world| world.connection(conn).answers.len() == 2);
+        self.leave_node(conn);
+        let answers = std::mem::take(&mut self.connection(conn).answers);
+        match <[_; 2]>::try_from(answers) {
+            Ok([welcome, answer]) => welcome.and(answer),
+            Err(_) => Err(Failure::Unknown),
+        }
+    }
+
+    pub(super) fn dial(&mut self, who: Who, run: u64, link: LinkId, node: NodeId) {
+        let Some((conn, binding)) = self.open(Some((who, run, link)), node) else {
+            let delay_ms = self.latency_ms(self.weather.late);
+            return self
+                .after(delay_ms, move |world| world.feed_device(who, run, Input::Closed(link)));
+        };
+        self.note(format_args!("d{} dials node {node} on c{conn}", who.0));
+        self.connections.by_link.insert((who, link), conn);
+        self.in_order(conn, DOWN, move |world| {
+            world.reach_device(conn, |link| Input::Connected(link, binding))
+        });
+    }
+
+    pub(super) fn send_up(&mut self, who: Who, link: LinkId, mut call: Call) {
+        let Some(&conn) = self.connections.by_link.get(&(who, link)) else { return };
+        let verdict = self
+            .connections
+            .filter
+            .as_mut()
+            .map_or(Verdict::Pass, |filter| filter(who, Frame::Up(&mut call)));
+        self.note(format_args!("d{} c{conn} -> {call:?}", who.0));
+        let bytes = encode(&call);
+        self.witness(&bytes);
+        let may_overtake = matches!(call.request, Request::Append(_) | Request::Fence { .. });
+        self.connection(conn).requests.insert(call.id, call.request);
+        let step = move |world: &mut World| world.reach_node(conn, &bytes);
+        if self.chance(self.weather.repeated) {
+            let delay_ms = self.connection(conn).last_ms[UP].saturating_sub(self.now_ms);
+            let again = step.clone();
+            self.after(delay_ms + self.weather.late_ms + 3, again);
+        }
+        self.transmit(conn, UP, verdict, may_overtake, step);
+    }
+
+    pub(super) fn send_down(&mut self, conn: ConnId, bytes: &[u8]) {
+        self.witness(bytes);
+        let mut frame: FromNode = decode(bytes).expect("a node's frame parses");
+        let Connections { all, filter, .. } = &mut self.connections;
+        let connection = all.get_mut(&conn).expect("the node was given this connection");
+        let Some((who, ..)) = connection.device else {
+            if let FromNode::Answer { id, result } = frame {
+                connection.answers.insert(connection.answers.len().min(id as usize - 1), result);
+            }
+            return;
+        };
+        let request = if let FromNode::Answer { id, .. } = &frame {
+            connection.requests.remove(id)
+        } else {
+            None
+        };
+        let mut verdict = filter
+            .as_mut()
+            .map_or(Verdict::Pass, |filter| filter(who, Frame::Down(&mut frame, request.as_ref())));
+        let push = matches!(frame, FromNode::Notice(Notice::Entry(_)));
+        if push && self.chance(self.weather.lost) {
+            (self.connection(conn).lost_a_push, verdict) = (true, Verdict::Drop);
+        } else if push && self.chance(self.weather.repeated) {
+            let delay_ms = self.latency_ms(1.0);
+            self.after(delay_ms, arrival(conn, frame.clone()));
+        }
+        self.transmit(conn, DOWN, verdict, push, arrival(conn, frame));
+    }
+
+    pub(super) fn close_from_device(&mut self, who: Who, link: LinkId) {
+        if let Some(conn) = self.connections.by_link.remove(&(who, link)) {
+            self.note(format_args!("d{} closes c{conn}", who.0));
+            // The node may go on taking this connection's late calls for a while.
+            let linger = self
+                .connections
+                .held
+                .is_empty()
+                .then(|| self.latency_ms(self.weather.overtaken.ceil()) * 2);
+            let leave = move |world: &mut World| world.leave_node(conn);
+            match linger {
+                Some(delay_ms) => {
+                    self.in_order(conn, UP, move |world| world.after(delay_ms, leave))
+                }
+                None => self
+                    .connections
+                    .held
+                    .push(Box::new(move |world| world.in_order(conn, UP, leave))),
+            }
+        }
+    }
+
+    pub(super) fn close_all_of(&mut self, who: Who) {
+        let links: Vec<_> =
+            self.connections.by_link.keys().filter(|(owner, _)| *owner == who).copied().collect();
+        links.into_iter().for_each(|(who, link)| self.close_from_device(who, link));
+    }
+
+    pub(super) fn close_from_node(&mut self, conn: ConnId) {
+        self.connection(conn).node = None;
+        self.in_order(conn, DOWN, move |world| world.reach_device(conn, Input::Closed));
+    }
+
+    pub(super) fn reset_connections_to(&mut self, node: NodeId) {
+        let all = self.connections.all.iter();
+        let open: Vec<_> = all
+            .filter(|(_, c)| c.node.is_some_and(|(id, _)| id == node))
+            .map(|(conn, _)| *conn)
+            .collect();
+        open.into_iter().for_each(|conn| self.close_from_node(conn));
+    }
+
+    fn open(
+        &mut self,
+        device: Option<(Who, u64, LinkId)>,
+        node: NodeId,
+    ) -> Option<(ConnId, [u8; 32])> {
+        let (run, conn, binding) = (self.process(node)?.run, self.next_number(), self.rng.random());
+        let connection = Connection {
+            device,
+            node: Some((node, run)),
+            gate: Gate::new(binding),
+            last_ms: [0; 2],
+            dead: false,
+            lost_a_push: false,
+            requests: BTreeMap::new(),
+            answers: Vec::new(),
+        };
+        self.connections.all.insert(conn, connection);
+        self.feed_node(node, run, move |node| node.connected(conn));
+        Some((conn, binding))
+    }
+
+    fn transmit(
+        &mut self,
+        conn: ConnId,
+        way: usize,
+        verdict: Verdict,
+        may_overtake: bool,
+        step: impl FnOnce(&mut World) + Clone + 'static,
+    ) {
+        if matches!(verdict, Verdict::Hold | Verdict::Copy) {
+            let step = step.clone();
+            self.connections.held.push(Box::new(move |world| world.in_order(conn, way, step)));
+        }
+        let breaks = self.chance(self.weather.broken);
+        if matches!(verdict, Verdict::Drop | Verdict::Hold) || breaks && self.chance(0.5) {
+        } else if may_overtake && self.chance(self.weather.overtaken) {
+            let delay_ms = self.latency_ms(1.0);
+            self.in_order(conn, way, move |world| world.after(delay_ms, step));
+        } else {
+            self.in_order(conn, way, step);
+        }
+        if breaks {
+            self.reset(conn);
+        }
+    }
+
+    fn reset(&mut self, conn: ConnId) {
+        self.in_order(conn, DOWN, move |world| world.reach_device(conn, Input::Closed));
+        self.in_order(conn, UP, move |world| world.leave_node(conn));
+        self.connection(conn).dead = true;
+    }
+
+    /// Does `step` once all that went the same way before it has arrived.
+    fn in_order(&mut self, conn: ConnId, way: usize, step: impl FnOnce(&mut World) + 'static) {
+        let (now_ms, latency_ms) = (self.now_ms, self.latency_ms(self.weather.late));
+        let connection = self.connection(conn);
+        if !connection.dead {
+            connection.last_ms[way] = connection.last_ms[way].max(now_ms + latency_ms);
+            let delay_ms = connection.last_ms[way] - now_ms;
+            self.after(delay_ms, step);
+        }
+    }
+
+    fn reach_node(&mut self, conn: ConnId, bytes: &[u8]) {
+        let Some((id, run)) = self.connection(conn).node else { return };
+        match self.process(id).map(|process| process.run) {
+            None => {}
+            Some(new) if new != run => self.close_from_node(conn),
+            Some(_) => match self.connection(conn).gate.check(bytes) {
+                Ok(Some(call)) => self.feed_node(id, run, move |node| node.call(conn, call)),
+                Ok(None) => {}
+                Err(_) => self.reset(conn),
+            },
+        }
+    }
+
+    fn leave_node(&mut self, conn: ConnId) {
+        if let Some((id, run)) = self.connection(conn).node.take() {
+            self.feed_node(id, run, move |node| node.disconnected(conn));
+        }
+    }
+
+    fn reach_device(&mut self, conn: ConnId, input: impl FnOnce(LinkId) -> Input) {
+        let Some((who, run, link)) = self.connection(conn).device else { return };
+        if self.connections.by_link.get(&(who, link)) != Some(&conn) {
+            return;
+        }
+        let input = input(link);
+        self.note(format_args!("d{} c{conn} <- {input:?}", who.0));
+        if matches!(input, Input::Closed(_)) {
+            self.connections.by_link.remove(&(who, link));
+        }
+        self.feed_device(who, run, input);
+    }
+
+    fn connection(&mut self, conn: ConnId) -> &mut Connection {
+        self.connections.all.get_mut(&conn).expect("connections are kept for the whole run")
+    }
+
+    fn connections_of(&self, who: Who) -> Vec<ConnId> {
+        let all = self.connections.by_link.range((who, LinkId(0))..=(who, LinkId(u64::MAX)));
+        all.map(|(_, conn)| *conn).collect()
+    }
+}
+
+fn arrival(conn: ConnId, frame: FromNode) -> impl FnOnce(&mut World) + Clone {
+    move |world| world.reach_device(conn, |link| Input::Frame(link, frame))
+}
