@@ -1,5 +1,7 @@
 //! How a device behaves.
 
+use crate::JournalPool;
+
 /// A device's settings. The defaults suit a person's device.
 #[derive(Clone, Debug, Default)]
 pub struct Config {
@@ -9,6 +11,8 @@ pub struct Config {
     pub report_history: bool,
     /// How the device learns that its node has fallen silent.
     pub failover: Failover,
+    /// Shares contacts' journals with the process's other devices.
+    pub journal_pool: Option<JournalPool>,
     /// Plays a thief: once removed, the device keeps listening and really attempts its sends.
     pub ignore_removal: bool,
 }

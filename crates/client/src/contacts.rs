@@ -5,6 +5,7 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, Journal};
@@ -12,7 +13,7 @@ use lanternpost_wire::{Answer, Facts, Failure, Request};
 
 use crate::ctx::{Signal, Tag, backoff_ms};
 use crate::storage::{Key, Table};
-use crate::{Ctx, Error, Lost};
+use crate::{Ctx, Error, JournalPool, Lost};
 
 const MAX_NAME_CHARS: usize = 64;
 
@@ -37,7 +38,9 @@ pub(crate) struct Contacts {
 }
 
 struct Known {
-    journal: Journal,
+    journal: Arc<Journal>,
+    /// The era in which its facts were last fetched, and how many were.
+    cursor: (u64, u64),
     /// What to call the account, if its name is pinned to another.
     alias: Option<String>,
     /// Fetches in a row that brought nothing, and when the next may leave.
@@ -59,7 +62,7 @@ impl Contacts {
 
     /// An account's journal, if it is loaded and has its first fact.
     pub(crate) fn journal(&self, account: &AccountId) -> Option<&Journal> {
-        self.known.get(account).map(|known| &known.journal).filter(|journal| !journal.is_empty())
+        self.known.get(account).map(|known| &*known.journal).filter(|journal| !journal.is_empty())
     }
 
     pub(crate) fn is_fetching(&self, account: AccountId) -> bool {
@@ -89,7 +92,14 @@ impl Ctx {
             self.db.fail(self.db.damaged(cause));
             Journal::new(*account)
         });
-        let known = Known { journal, alias: None, fruitless: 0, rest_until_ms: 0 };
+        let cursor = self.db.get(&cursor_key(*account)).unwrap_or_default();
+        let known = Known {
+            journal: Arc::new(journal),
+            cursor,
+            alias: None,
+            fruitless: 0,
+            rest_until_ms: 0,
+        };
         self.contacts.known.insert(*account, known);
         self.pin(*account);
     }
@@ -122,29 +132,43 @@ impl Ctx {
         None
     }
 
-    /// How many of an account's facts have been fetched in this era.
+    /// How many of a loaded account's facts have been fetched in this era.
     pub(crate) fn fact_cursor(&self, account: AccountId) -> u64 {
-        let cursor = self.db.get::<(u64, u64)>(&cursor_key(account));
+        let cursor = self.contacts.known.get(&account).map(|known| known.cursor);
         cursor.filter(|(era, _)| *era == self.era()).map_or(0, |(_, next)| next)
     }
 
-    pub(crate) fn set_fact_cursor(&mut self, account: AccountId, next: u64) {
-        if next != self.fact_cursor(account) {
-            self.db.put(cursor_key(account), &(self.era(), next));
-        }
+    /// Makes the next fetch of an account's facts start from the first.
+    pub(crate) fn rewind_facts(&mut self, account: AccountId) {
+        self.db.delete(cursor_key(account));
+        self.contacts.known.entry(account).and_modify(|known| known.cursor = (0, 0));
     }
 
-    /// Verifies and keeps a page of an account's facts.
-    pub(crate) fn take_facts(&mut self, account: AccountId, page: Facts) -> Taken {
+    /// Verifies and keeps a page of an account's facts, in `pool` if one is given.
+    pub(crate) fn take_facts(
+        &mut self,
+        account: AccountId,
+        page: Facts,
+        pool: Option<JournalPool>,
+    ) -> Taken {
         self.load_journal(&account);
-        let journal = &mut self.contacts.known.get_mut(&account).expect("just loaded").journal;
-        let was_empty = journal.is_empty();
-        let grew = !journal.insert(&mut self.db, page.facts).added.is_empty();
-        let whole = journal.len() as u64 >= page.next && !journal.is_waiting();
-        if whole && page.next > self.fact_cursor(account) {
-            self.set_fact_cursor(account, page.next);
+        let (era, fetched) = (self.era(), self.fact_cursor(account));
+        let known = self.contacts.known.get_mut(&account).expect("just loaded");
+        let held = known.journal.len();
+        match &pool {
+            _ if page.facts.is_empty() => {}
+            Some(pool) => known.journal = pool.insert(&known.journal, page.facts),
+            None => drop(Arc::make_mut(&mut known.journal).insert(&mut self.db, page.facts)),
         }
-        if was_empty {
+        let grew = known.journal.len() > held;
+        let whole = known.journal.len() as u64 >= page.next && !known.journal.is_waiting();
+        if whole && page.next > fetched {
+            known.cursor = (era, page.next);
+            if pool.is_none() {
+                self.db.put(cursor_key(account), &known.cursor);
+            }
+        }
+        if held == 0 {
             self.pin(account);
         }
         Taken { grew, whole }
@@ -161,6 +185,7 @@ impl Ctx {
             let Some((_, lookup)) = self.contacts.queue.pop_first() else { return };
             let request = match &lookup {
                 Lookup::Facts(account) => {
+                    self.load_journal(account);
                     Request::Facts { account: *account, after: self.fact_cursor(*account) }
                 }
                 Lookup::Name(name) => Request::FindName(canonical_name(name).unwrap_or_default()),
@@ -193,7 +218,8 @@ impl Ctx {
 
     fn on_facts(&mut self, account: AccountId, page: Facts) {
         let more = page.more && !page.facts.is_empty();
-        let Taken { grew, whole } = self.take_facts(account, page);
+        let Taken { grew, whole } =
+            self.take_facts(account, page, self.config.journal_pool.clone());
         if more && whole {
             self.contacts.ask(0, Lookup::Facts(account));
         } else {

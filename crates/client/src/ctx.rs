@@ -81,12 +81,14 @@ impl Ctx {
         now_ms: u64,
     ) -> Self {
         let mut rng = ChaCha20Rng::from_seed(seed);
+        let mut db = Db::new(storage);
+        db.pool.clone_from(&config.journal_pool);
         Self {
             now_ms,
             session: Session::new(config.failover, rng.next_u64()),
             rng,
             config,
-            db: Db::new(storage),
+            db,
             contacts: Contacts::default(),
             signals: VecDeque::new(),
             open_commands: BTreeSet::new(),

@@ -40,6 +40,7 @@ pub(super) fn sign_up(env: &mut Env<'_>, request: SignUp) -> Flow {
         env.cx.take_facts(
             account,
             Facts { facts: vec![full.fact], next: 1, more: false, current: true },
+            None,
         );
         let journal = env.cx.contacts.journal(&account).ok_or(Error::NotCurrent)?;
         keyring.learn(&mut env.cx.db, journal, [own_secrets]);

@@ -265,7 +265,7 @@ impl Own {
     /// a removal; the cluster's are fetched afresh, and those that it lacks are offered again.
     pub(super) fn on_store_behind(&mut self, cx: &mut Ctx) {
         let Some(account) = self.profile.account() else { return };
-        cx.set_fact_cursor(account, 0);
+        cx.rewind_facts(account);
         self.want_round();
         cx.emit(Event::Warning(Warning::StoreRestored));
     }
@@ -351,7 +351,7 @@ impl Own {
     fn on_facts(&mut self, cx: &mut Ctx, account: AccountId, page: Facts) {
         let (more, current) = (page.more && !page.facts.is_empty(), page.current);
         let before = cx.journal(&account).map(Journal::members).unwrap_or_default();
-        let taken = cx.take_facts(account, page);
+        let taken = cx.take_facts(account, page, None);
         let Some(journal) = cx.journal(&account) else { return self.fail(cx, 0) };
         self.removing |= before.iter().any(|device| !journal.is_member(*device));
         self.vouched = current && (taken.whole || journal.needs_upgrade());

@@ -15,7 +15,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::{Batch, Direction, Space, Storage, take};
-use crate::Error;
+use crate::{Error, JournalPool};
 
 /// A place in storage. Keys are not encrypted, so they hold ids and numbers only.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -86,11 +86,14 @@ pub(crate) struct Db {
     writes: [Batch; 2],
     failure: RefCell<Option<Error>>,
     scrub: bool,
+    /// Holds the facts that were not written here.
+    pub(crate) pool: Option<JournalPool>,
 }
 
 impl Kv for Db {
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
-        self.read(&Table::Journals.key().bytes(key)).map(Cow::into_owned)
+        let own = self.read(&Table::Journals.key().bytes(key)).map(Cow::into_owned);
+        own.or_else(|| self.pool.as_ref()?.fact(key))
     }
 
     fn put(&mut self, key: &[u8], value: Vec<u8>) {
@@ -101,7 +104,13 @@ impl Kv for Db {
 
 impl Db {
     pub(crate) fn new(storage: Box<dyn Storage>) -> Self {
-        Self { storage, writes: Default::default(), failure: RefCell::new(None), scrub: false }
+        Self {
+            storage,
+            writes: Default::default(),
+            failure: RefCell::new(None),
+            scrub: false,
+            pool: None,
+        }
     }
 
     pub(crate) fn get<T: DeserializeOwned>(&self, key: &Key) -> Option<T> {
