@@ -115,6 +115,11 @@ pub enum Warning {
         "the cluster has lost recent data, as after a restore from backup; this device is catching up afresh"
     )]
     StoreRestored,
+    /// A sign-up or a replacement of shares was interrupted before it could hand them out.
+    #[error(
+        "new recovery shares are still on this device and may not have been shown; repeat the sign-up or replacement that made them"
+    )]
+    SharesNotShown,
     /// Background work failed.
     #[error("{0}")]
     Failed(crate::Error),

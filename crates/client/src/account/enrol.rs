@@ -5,7 +5,7 @@ use lanternpost_identity::{FullFact, HolderKeys, Policy, create_account};
 use lanternpost_wire::{self as wire, Answer, Denial, Facts, Request};
 
 use super::code::{LinkCode, Note, Offer, checked_label};
-use super::flow::{Env, Flow, call, done, try_call, unexpected};
+use super::flow::{Env, Flow, call, done, synced, try_call, unexpected};
 use super::profile::Stage;
 use crate::contacts::canonical_name;
 use crate::storage::Table;
@@ -16,7 +16,7 @@ use crate::{Error, Linking, Reply, SignUp, SignedUp};
 pub(super) fn sign_up(env: &mut Env<'_>, request: SignUp) -> Flow {
     let name = canonical_name(&request.name)?;
     let full = match &env.own.profile.stage {
-        Stage::Member { name: own, .. } if *own == name => return hand_out_shares(env),
+        Stage::Member { name: own, .. } if *own == name => return synced(hand_out_shares),
         Stage::Member { .. } => return Err(Error::HasAccount),
         Stage::SigningUp(full) if full.fact.name() == Some(&name) => (**full).clone(),
         _ => first_fact(env, &name, &request)?,
@@ -68,7 +68,6 @@ fn hand_out_shares(env: &mut Env<'_>) -> Flow {
     if Some(super::recover::recovery_keys(&shares)?.id()) != env.journal()?.recovery_key() {
         return Err(Error::HasAccount);
     }
-    env.own.shares_shown = true;
     done(Reply::SignedUp(SignedUp {
         account: env.cx.me().account,
         device: env.cx.me().device,

@@ -56,6 +56,8 @@ pub(crate) struct Account {
     flows: BTreeMap<u64, Running>,
     last_flow: u64,
     parked: Vec<Parked>,
+    /// Whether recovery shares have just been handed out, and are to be erased.
+    shares_shown: bool,
     rest_until_ms: u64,
     wake_ms: Option<u64>,
 }
@@ -63,7 +65,18 @@ pub(crate) struct Account {
 impl Account {
     pub(crate) fn open(cx: &mut Ctx) -> Result<Self, Error> {
         let (own, flows, parked) = (Own::open(cx)?, BTreeMap::new(), Vec::new());
-        Ok(Self { own, flows, last_flow: 0, parked, rest_until_ms: 0, wake_ms: None })
+        if cx.member().is_some() && cx.db.get::<Vec<String>>(&Table::Unshown.key()).is_some() {
+            cx.emit(Event::Warning(Warning::SharesNotShown));
+        }
+        Ok(Self {
+            own,
+            flows,
+            last_flow: 0,
+            parked,
+            shares_shown: false,
+            rest_until_ms: 0,
+            wake_ms: None,
+        })
     }
 
     pub(crate) fn cluster(&self) -> Option<&ClusterFile> {
@@ -88,7 +101,7 @@ impl Account {
 
     /// Erases shares whose reply has left the device. Returns whether there were any.
     pub(crate) fn forget_shown_shares(&mut self, cx: &mut Ctx) -> bool {
-        let shown = mem::take(&mut self.own.shares_shown);
+        let shown = mem::take(&mut self.shares_shown);
         if shown {
             cx.db.erase(Table::Unshown.key());
         }
@@ -247,6 +260,7 @@ impl Account {
     fn run(&mut self, cx: &mut Ctx, id: u64, chats: ChatsState, wake: Wake) {
         let Some(flow) = self.flows.get_mut(&id) else { return };
         let Some(result) = flow.run(id, (cx, &mut self.own, chats), wake) else { return };
+        self.shares_shown |= matches!(result, Ok(Reply::SignedUp(_) | Reply::Shares(_)));
         match flow.purpose {
             Purpose::Command(command) => cx.reply(command, result),
             Purpose::Recovery(command) => {

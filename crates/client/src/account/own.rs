@@ -53,8 +53,6 @@ pub(super) struct Own {
     /// Whether a removal may be unconfirmed.
     pub(super) removing: bool,
     pub(super) due: Due,
-    /// Whether recovery shares have just been handed out, and are to be erased.
-    pub(super) shares_shown: bool,
     /// The latest round at whose start the cluster said that this device had not been added.
     pub(super) unapproved_round: u64,
     /// The proposals that the user has been told of.
@@ -89,7 +87,6 @@ impl Own {
             recovery: None,
             removing: false,
             due: Due::default(),
-            shares_shown: false,
             unapproved_round: 0,
             announced: Vec::new(),
             role: None,

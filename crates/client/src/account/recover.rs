@@ -103,19 +103,13 @@ pub(super) fn replace_shares(shares: &[String], quorum: Quorum) -> Flow {
         let secret = if spent { RecoverySecret::generate(&mut env.cx.rng) } else { secret };
         let shares =
             secret.split(quorum.need, quorum.of, &mut env.cx.rng).map_err(Error::invalid)?;
-        let hand_out = {
-            let shares = shares.clone();
-            |env: &mut Env<'_>| {
-                env.own.shares_shown = true;
-                done(Reply::Shares(shares))
-            }
-        };
         if in_force {
-            return hand_out(env);
+            return done(Reply::Shares(shares));
         }
         let keyring = Keyring::new(account, old);
         check_holder(env, &keyring)?;
-        let recovery = Some(HolderKeys::recovery(&secret).enrol(account));
+        let new = HolderKeys::recovery(&secret);
+        let recovery = Some(new.enrol(account));
         let full = author(
             env,
             &keyring,
@@ -123,9 +117,12 @@ pub(super) fn replace_shares(shares: &[String], quorum: Quorum) -> Flow {
             &[],
         )?;
         env.cx.db.put(Table::Unshown.key(), &shares);
-        submit(env, full, Ok(Reply::Shares(shares)), |env, verdict| match verdict {
-            Ok(()) => hand_out(env),
-            Err(denial) => Err(env.denied(denial)),
+        submit(env, full, Ok(Reply::Shares(shares.clone())), move |env, verdict| match verdict {
+            // The fact of an earlier attempt may have arrived first, with the same new key.
+            Err(denial) if env.journal()?.recovery_key() != Some(new.id()) => {
+                Err(env.denied(denial))
+            }
+            _ => done(Reply::Shares(shares)),
         })
     })
 }
