@@ -38,6 +38,6 @@ pub use lanternpost_crypto::Secret;
 pub use lanternpost_identity::{AccountId, DeviceId, ProposalId};
 pub use lanternpost_wire::ClusterFile;
 pub use pool::JournalPool;
-pub use runtime::{Client, Filter, Options, Pending, Shaping, StorageOptions};
+pub use runtime::{Client, Filter, Options, Pending, Probe, Shaping, StorageOptions};
 pub(crate) use session::Lost;
 pub use storage::{Batch, Direction, HomeStorage, MemoryStorage, Range, Rows, Space, Storage};

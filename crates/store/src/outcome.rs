@@ -52,6 +52,8 @@ pub struct Session {
     pub facts: u64,
     /// The account's sending epoch, if it has one and the key is a member device.
     pub epoch: Option<EpochId>,
+    /// The root commitment of their reduction.
+    pub root: lanternpost_crypto::Hash,
     /// How many proposals wait.
     pub proposals: u32,
     /// Whether a removal is not yet confirmed.

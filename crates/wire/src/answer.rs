@@ -112,6 +112,8 @@ pub struct Welcome {
     pub nodes: Vec<NodeAddress>,
     /// How many facts the account has.
     pub facts: u64,
+    /// The root commitment of the store's own reduction of those facts. No device relies on it.
+    pub root: Hash,
     /// How many proposals wait.
     pub proposals: u32,
     /// Whether a removal is not yet confirmed.

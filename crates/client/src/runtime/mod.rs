@@ -4,8 +4,10 @@ mod driver;
 mod handle;
 mod link;
 mod options;
+mod probe;
 mod shaper;
 
 pub use handle::{Client, Pending};
 pub use options::{Options, StorageOptions};
+pub use probe::Probe;
 pub use shaper::{Filter, Shaping};

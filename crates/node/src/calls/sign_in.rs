@@ -105,6 +105,7 @@ impl Node {
                 .map(|node| NodeAddress { id: node.info.id, addr: node.info.addr.clone() })
                 .collect(),
             facts: session.facts,
+            root: session.root,
             proposals: session.proposals,
             removing: session.removing,
         })

@@ -29,7 +29,8 @@ impl Accounts {
         let (facts, removing) = (journal.len() as u64, account.is_removing());
         let Account { index, proposals, shards, .. } = account;
         let epoch = journal.sending_epoch().filter(|_| role == Role::Member);
-        Ok(Session { role, index, facts, epoch, proposals, removing, shards })
+        let root = journal.root();
+        Ok(Session { role, index, facts, root, epoch, proposals, removing, shards })
     }
 
     pub(crate) fn member_at(
