@@ -50,7 +50,8 @@ fn main() {
         let (inserted, reduce_ms) = ms(|| journal.insert(&mut kv, facts));
         assert_eq!((inserted.added.len(), journal.members().len()), (length, 3));
         let open = || ms(|| Journal::load(&kv, account).expect("it was just saved"));
-        let mut open_ms: Vec<_> = (0..9).map(|_| open().1).collect();
+        // All are kept, so that each gets fresh memory and none pays for freeing another.
+        let (_kept, mut open_ms): (Vec<_>, Vec<_>) = (0..9).map(|_| open()).unzip();
         open_ms.sort_by(f64::total_cmp);
         let mut opened = open().0;
         assert_eq!(opened.root(), journal.root());

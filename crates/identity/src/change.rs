@@ -7,7 +7,16 @@ use crate::{AccountId, DeviceId, Enrolment, Invalid};
 /// A device can be added only while the account has fewer members than this.
 pub const MAX_MEMBERS: usize = 12;
 /// The longest account name.
-pub const MAX_NAME_BYTES: usize = 128;
+pub const MAX_NAME_BYTES: usize = 64;
+
+/// Whether an account may have this name: `[a-z0-9][a-z0-9._-]{0,63}`. With one alphabet and one
+/// case, no name can pass for another in a different script.
+pub fn is_valid_name(name: &str) -> bool {
+    let plain = |c: char| c.is_ascii_lowercase() || c.is_ascii_digit();
+    name.len() <= MAX_NAME_BYTES
+        && name.starts_with(plain)
+        && name.chars().all(|c| plain(c) || "._-".contains(c))
+}
 
 /// How many members must sign a change. Each number is capped at one less than the number of
 /// members, so that one lost device never blocks the account (J1).
@@ -110,9 +119,10 @@ impl Change {
     /// Everything that can be checked without the account's other facts.
     pub(crate) fn check(&self, mut account: AccountId) -> Result<(), Invalid> {
         let well_formed = match self {
-            Self::Created { name, device, recovery, .. } => {
+            Self::Created { name, .. } if !is_valid_name(name) => return Err(Invalid::BadName),
+            Self::Created { device, recovery, .. } => {
                 account = AccountId(device.id.0);
-                (1..=MAX_NAME_BYTES).contains(&name.len()) && device.id != recovery.id
+                device.id != recovery.id
             }
             Self::DevicesRemoved(devices) => {
                 !devices.is_empty() && crate::ascending(devices, |id| *id)

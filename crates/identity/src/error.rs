@@ -38,6 +38,8 @@ pub enum Invalid {
     Void,
     #[error("the seals, links or note do not match the change, or are too large")]
     BadSecrets,
+    #[error("a name is 1 to 64 of a-z, 0-9, '.', '_' and '-', and starts with a letter or digit")]
+    BadName,
 }
 
 /// Why the store did not admit a batch of facts. None of the batch was admitted.

@@ -25,7 +25,7 @@ pub mod sabotage;
 mod secrets;
 
 pub use author::create_account;
-pub use change::{Change, MAX_MEMBERS, MAX_NAME_BYTES, Policy};
+pub use change::{Change, MAX_MEMBERS, MAX_NAME_BYTES, Policy, is_valid_name};
 pub use error::{Corrupt, Invalid, Refusal};
 pub use fact::{AccountId, EpochId, FACT_VERSION, Fact, FactId};
 pub use holder::{DeviceId, Enrolment, HolderKeys};

@@ -134,3 +134,16 @@ fn damaged_facts_never_panic_and_a_refusal_changes_nothing() {
     }
     assert!(parsed > 100);
 }
+
+#[test]
+fn a_name_that_could_pass_for_another_is_invalid() {
+    let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(0);
+    let mut create = |name: &str| {
+        create_account(name, Policy::default(), &forge::keys(0), &forge::keys(1), b"", &mut rng)
+            .err()
+    };
+    for name in ["", "Ada", "\u{430}da", "ada ", "-ada", "a\u{200b}da", &"a".repeat(65)] {
+        assert_eq!(create(name), Some(Invalid::BadName));
+    }
+    assert_eq!([create("7ada.l_b-c"), create(&"a".repeat(64))], [None, None]);
+}
