@@ -22,6 +22,10 @@ use lanternpost_wire::{
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+/// As in a node.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const SHARDS: u16 = 48;
 const PLAINTEXT_BYTES: usize = 100;
 /// A nonce, a tag and the content's envelope.
@@ -179,7 +183,10 @@ impl Bench {
             let work = self.host.read(query.shard(SHARDS), |shard, kv| shard.0.query(&query, kv));
             let asked = Instant::now();
             match work.context("no replica")?.finish()?? {
-                Outcome::Moved { heads, .. } => ensure!(!heads.is_empty(), "nothing moved"),
+                Outcome::Moved { heads, .. } => {
+                    let all = matches!(query, Query::Moved { since: 0, .. });
+                    ensure!(!all || !heads.is_empty(), "nothing moved");
+                }
                 Outcome::Answer(Answer::Page(page)) => ensure!(page.until == page.head, "too few"),
                 other => bail!("not asked for: {other:?}"),
             }
@@ -227,8 +234,14 @@ fn main() -> Result<()> {
     println!("a message: apply {apply:.2} µs, write-back {flush:.2} µs, to disk {write:.2} µs");
     println!("stored: {} B beyond the plaintext", stored.saturating_sub(PLAINTEXT_BYTES));
 
-    let moved = |chat: &Chat| Query::Moved { shard: chat.id.shard(SHARDS), account: chat.accounts[0], since: 0 };
-    println!("what moved at one shard: {:.1} µs", bench.ask(&chats, moved)?[0]);
+    let applied = Vec::from_iter((0..SHARDS).filter_map(|shard| bench.host.applied(shard)));
+    for (missed, gap) in [("everything", u64::MAX), ("the shard's last 20 entries", 20)] {
+        let moved = |chat: &Chat| {
+            let (shard, account) = (chat.id.shard(SHARDS), chat.accounts[0]);
+            Query::Moved { shard, account, since: applied[usize::from(shard)].saturating_sub(gap) }
+        };
+        println!("what moved at one shard, of {missed}: {:.1} µs", bench.ask(&chats, moved)?[0]);
+    }
     let latest = |chat: &Chat| {
         let (from, filter) = (End::Newest, Filter::All);
         let read = Read { chat: chat.id, after: 0, until: u64::MAX, from, filter, limit: 3 };

@@ -41,6 +41,8 @@ pub(crate) enum Space {
     Unbarred = 13,
     /// Account, device, conversation: nothing. The writer is barred and has no cut.
     Uncut = 14,
+    /// Account: how many conversations it has here, and which if they are few.
+    Listing = 15,
 }
 
 /// A key, or a prefix of keys.

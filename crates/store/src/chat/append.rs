@@ -13,8 +13,8 @@ use super::Chats;
 use super::admit::{Objection, Scene};
 use super::reader::Reader;
 use super::record::{self, Shelf};
-use super::standing::{enrol, listing, newcomer, seats};
-use super::state::{Access, Circle, KeyState, Log, Status, Writer, sorted};
+use super::standing::{enrol, newcomer, seats, writer_key};
+use super::state::{Access, Circle, KeyState, Listing, Log, Status, Writer, sorted};
 use crate::keys::Space;
 use crate::{Caller, Change, SavedEntry};
 
@@ -148,7 +148,10 @@ impl Chats {
             let (was, is) = (before.binary_search(account).is_ok(), after.holds(account));
             if was != is {
                 let key = Access::key(account, chat);
-                let mut access: Access = key.get(kv).unwrap_or_default();
+                let mut access = key.get(kv).unwrap_or_else(|| {
+                    Listing::add(account, *chat, kv);
+                    Access::default()
+                });
                 if is {
                     access.join(log)
                 } else {
@@ -162,7 +165,7 @@ impl Chats {
     }
 
     fn cut(&mut self, out: &Caller, chat: &ChatId, seq: u64, kv: &mut Kv) {
-        listing(Space::Uncut, out, chat).delete(kv);
+        writer_key(Space::Uncut, out, chat).delete(kv);
         if let Some(writer) = self.writers.load(&(*chat, out.device), kv) {
             writer.edit().status = Status::Cut { seq };
         }

@@ -10,8 +10,8 @@ use lanternpost_wire::{Answer, ChatId, ChatState, Denial, MissingCut, Proof, Rea
 use super::Chats;
 use super::reader::Reader;
 use super::standing::seats;
-use super::state::{Access, KeyState, Log, Status, Writer};
-use crate::keys::{Space, decode};
+use super::state::{Access, KeyState, Listing, Log, Status, Writer};
+use crate::keys::Space;
 use crate::{Caller, Outcome, ReadJob};
 
 /// The most heads in one shard's answer.
@@ -20,8 +20,6 @@ const MAX_HEADS: usize = 2048;
 const MAX_CUTS: usize = 128;
 /// The most digests in a proof. They fit a frame, beside the cut.
 const MAX_PROOF_DIGESTS: usize = 120_000;
-/// With up to this many conversations here, looking at each is as quick as anything.
-const FEW_CHATS: usize = 32;
 
 impl Chats {
     pub(crate) fn read(&self, account: &AccountId, read: Read, kv: &Kv) -> Result<ReadJob, Denial> {
@@ -101,28 +99,17 @@ impl Chats {
 
     /// Looks at the account's conversations or at those that grew, whichever is the shorter list.
     pub(crate) fn moved(&self, account: &AccountId, since: u64, applied: u64, kv: &Kv) -> Outcome {
-        let list = Space::Access.of(account);
-        let parse = |(mut rest, access): (crate::keys::Suffix, bytes::Bytes)| {
-            (ChatId(rest.take()), decode::<Access>(&access))
+        let listing = Listing::load(account, kv);
+        let chats = match self.growth.since(since).filter(|grown| grown.len() < listing.count) {
+            Some(grown) => Vec::from_iter(BTreeSet::from_iter(grown)),
+            None => listing.into_chats(account, kv),
         };
-        let chats: Vec<_> = match self.growth.since(since) {
-            Some(grown) if grown.len() == 0 => Vec::new(),
-            Some(grown) => {
-                let enough = grown.len().max(FEW_CHATS);
-                let own = list.page(kv, None, enough);
-                if own.len() < enough {
-                    own.into_iter().map(parse).collect()
-                } else {
-                    let access = |chat| Some((chat, Access::key(account, &chat).get(kv)?));
-                    grown.collect::<BTreeSet<_>>().into_iter().filter_map(access).collect()
-                }
-            }
-            None => list.all(kv).map(parse).collect(),
+        let head = |chat| {
+            let log = self.logs.peek(&chat, kv).filter(|log| log.index > since)?;
+            Some(Access::key(account, &chat).get::<Access>(kv)?.head(chat, &log))
         };
-        let mut heads: Vec<_> = (chats.into_iter())
-            .filter_map(|(chat, access)| Some(access.head(chat, &*self.logs.peek(&chat, kv)?)))
-            .filter(|(index, _)| *index > since)
-            .collect();
+        let mut heads: Vec<_> = chats.into_iter().filter_map(head).collect();
+        heads.retain(|(index, _)| *index > since);
         heads.sort_unstable_by_key(|(index, _)| *index);
         let more = heads.len() > MAX_HEADS;
         heads.truncate(MAX_HEADS);

@@ -5,7 +5,7 @@ use lanternpost_replica::Kv;
 use lanternpost_wire::{Answer, ChatId, Members, Seat};
 
 use super::Chats;
-use super::state::{Access, KeyState, Status, Writer};
+use super::state::{Access, KeyState, Listing, Status, Writer};
 use crate::cache::{Cache, Slot};
 use crate::keys::{Key, Space, decode};
 use crate::{Caller, Outcome, Standing};
@@ -34,12 +34,11 @@ impl Chats {
     }
 
     fn outdate_keys(&mut self, account: &AccountId, kv: &mut Kv) {
-        let chats: Vec<_> = (Space::Access.of(account).all(kv))
-            .filter(|(_, access)| decode::<Access>(access).is_member())
-            .map(|(mut rest, _)| ChatId(rest.take()))
-            .collect();
-        for chat in chats {
-            if let Some(log) = self.logs.load(&chat, kv).filter(|log| log.key != KeyState::Stale) {
+        for chat in Listing::load(account, kv).into_chats(account, kv) {
+            if Access::key(account, &chat).get(kv).is_some_and(|access: Access| access.is_member())
+                && let Some(log) = self.logs.load(&chat, kv)
+                && log.key != KeyState::Stale
+            {
                 log.edit().key = KeyState::Stale;
             }
             self.logs.trim(kv);
@@ -69,18 +68,18 @@ impl Chats {
     }
 
     fn bar(&mut self, who: &Caller, chat: &ChatId, kv: &mut Kv) {
-        listing(Space::Unbarred, who, chat).delete(kv);
+        writer_key(Space::Unbarred, who, chat).delete(kv);
         if let Some(writer) = self.writers.load(&(*chat, who.device), kv) {
             writer.edit().status = Status::Barred;
             if writer.tip.n > 0 {
-                listing(Space::Uncut, who, chat).put(kv, &());
+                writer_key(Space::Uncut, who, chat).put(kv, &());
             }
         }
     }
 }
 
 /// A writer's key in one of its account's lists.
-pub(super) fn listing(space: Space, who: &Caller, chat: &ChatId) -> Key {
+pub(super) fn writer_key(space: Space, who: &Caller, chat: &ChatId) -> Key {
     space.of(who.account).and(who.device).and(chat)
 }
 
@@ -100,7 +99,7 @@ pub(super) fn enrol<'a>(
 ) -> &'a mut Slot<Writer> {
     if writer.status == Status::Unbarred {
         let who = Caller { account: writer.account, device };
-        listing(Space::Unbarred, &who, &chat).put(kv, &voucher);
+        writer_key(Space::Unbarred, &who, &chat).put(kv, &voucher);
     }
     writers.insert((chat, device), writer)
 }

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use lanternpost_identity::{AccountId, DeviceId, EpochId};
+use lanternpost_replica::Kv;
 use lanternpost_wire::limits::PIPELINE_WINDOW;
 use lanternpost_wire::{ChatId, Head, Member, Members, MessageId, Tip};
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,9 @@ use serde::{Deserialize, Serialize};
 use super::record::Shelf;
 use crate::cache::Cached;
 use crate::keys::{Key, Space};
+
+/// The most conversations that a [`Listing`] names.
+const FEW_CHATS: usize = 32;
 
 /// The end of a conversation's log. It changes with every entry, so it is small.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -220,5 +224,34 @@ impl Access {
     pub fn ranges(&self, log: &Log) -> Vec<RangeInclusive<u64>> {
         let past = self.past.iter().map(|stay| stay.joined..=stay.left);
         past.chain(self.joined.map(|joined| joined..=log.seq)).collect()
+    }
+}
+
+/// An account's conversations at this shard. Most have a few, which one read then finds: a scan of
+/// the ordered store costs several times as much.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Listing {
+    pub count: usize,
+    first: Vec<ChatId>,
+}
+
+impl Listing {
+    pub fn load(account: &AccountId, kv: &Kv) -> Self {
+        Space::Listing.of(account).get(kv).unwrap_or_default()
+    }
+
+    pub fn add(account: &AccountId, chat: ChatId, kv: &mut Kv) {
+        let mut listing = Self::load(account, kv);
+        listing.count += 1;
+        listing.first.extend((listing.count <= FEW_CHATS).then_some(chat));
+        Space::Listing.of(account).put(kv, &listing);
+    }
+
+    /// Every conversation that the account is in or has left.
+    pub fn into_chats(self, account: &AccountId, kv: &Kv) -> Vec<ChatId> {
+        if self.count <= FEW_CHATS {
+            return self.first;
+        }
+        Space::Access.of(account).all(kv).map(|(mut rest, _)| ChatId(rest.take())).collect()
     }
 }
