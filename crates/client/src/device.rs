@@ -196,7 +196,7 @@ impl Device {
         let keyring = self.cx.member().ok_or(Error::NoAccount)?.keyring.clone();
         let epochs = self.cx.journal(&keyring.account()).into_iter().flat_map(Journal::ids);
         let epochs = epochs.filter_map(|id| Some((id, keyring.secret(&self.cx.db, id)?))).collect();
-        let channel_keys = self.chats.secrets(&mut self.cx);
+        let channel_keys = self.chats.secrets(&self.cx);
         Ok(Secrets {
             account: keyring.account(),
             device: keyring.id(),
@@ -281,9 +281,6 @@ impl Device {
 
     fn finish_batch(&mut self) {
         self.paused_until_ms.take_if(|until_ms| *until_ms <= self.cx.now_ms);
-        if self.chats.next_wake_ms().is_some_and(|wake_ms| wake_ms <= self.cx.now_ms) {
-            self.chats.tick(&mut self.cx);
-        }
         loop {
             self.dispatch();
             let Self { cx, account, chats, .. } = self;

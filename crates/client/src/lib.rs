@@ -30,6 +30,7 @@ mod storage;
 
 pub use api::*;
 pub use chat::api::*;
+pub use chat::cipher;
 pub use config::{Config, Failover};
 pub(crate) use ctx::Ctx;
 pub use device::{Device, Input, LinkId, Output, Secrets};

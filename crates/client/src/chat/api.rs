@@ -36,6 +36,7 @@ pub enum Person {
 #[allow(missing_docs)]
 pub enum ChatCommand {
     Send { chat: ChatRef, content: Content, key: Option<String> },
+    SendWithId { chat: ChatRef, id: MessageId, content: Content },
     Open(ChatRef),
     List,
     Info(ChatRef),
@@ -48,7 +49,9 @@ pub enum ChatCommand {
     Inbox { after: u64, limit: usize },
     Unread { reader: String, limit: usize, take: bool },
     MarkRead { reader: String, position: u64 },
+    Recorded { after: u64, limit: usize },
     Unsettled,
+    TakeSettled,
 }
 
 /// The answer to a [`ChatCommand`].
@@ -61,6 +64,7 @@ pub enum ChatReply {
     Info(ChatInfo),
     Chats(Vec<ChatInfo>),
     Messages(Vec<Message>),
+    Recorded(Vec<(u64, Message)>),
     Unsettled(Vec<Sent>),
 }
 
@@ -74,8 +78,6 @@ pub enum ChatEvent {
     /// A message from before this device was linked, recovered or rebuilt has been loaded. Reported
     /// only if [`Config::report_history`](crate::Config::report_history) is set.
     History(Message),
-    /// A placeholder has become readable, since a member repaired its key.
-    Repaired(Message),
     /// An unconfirmed send has ended, as saved or as refused.
     Settled {
         /// The message.

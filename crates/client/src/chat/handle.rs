@@ -1,7 +1,7 @@
 //! The conversation half of [`Client`].
 
 use super::api::{
-    ChatCommand, ChatId, ChatInfo, ChatRef, ChatReply, Content, Message, Person, Sent,
+    ChatCommand, ChatId, ChatInfo, ChatRef, ChatReply, Content, Message, MessageId, Person, Sent,
 };
 use crate::{Client, Command, Pending, Reply};
 
@@ -28,6 +28,23 @@ impl Client {
     pub fn send_once(&self, chat: ChatRef, key: String, content: Content) -> Pending<Sent> {
         let command = ChatCommand::Send { chat, content, key: Some(key) };
         ask!(self, command, ChatReply::Sent(sent) => sent)
+    }
+
+    /// As [`send_once`](Self::send_once), with the id itself as the key. Rising ids are cheapest
+    /// for recipients to index.
+    pub fn send_with_id(&self, chat: ChatRef, id: MessageId, content: Content) -> Pending<Sent> {
+        ask!(self, ChatCommand::SendWithId { chat, id, content }, ChatReply::Sent(sent) => sent)
+    }
+
+    /// How unconfirmed sends ended, each handed out once, even across restarts.
+    pub fn take_settled(&self) -> Pending<Vec<Sent>> {
+        ask!(self, ChatCommand::TakeSettled, ChatReply::Unsettled(sends) => sends)
+    }
+
+    /// Every message that this device has stored, history and its own included, numbered in the
+    /// order of storing: the first `limit` above `after`. For building an index.
+    pub fn recorded(&self, after: u64, limit: usize) -> Pending<Vec<(u64, Message)>> {
+        ask!(self, ChatCommand::Recorded { after, limit }, ChatReply::Recorded(list) => list)
     }
 
     /// The sends that are still unconfirmed.

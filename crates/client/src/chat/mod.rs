@@ -1,47 +1,229 @@
-//! Conversations. Only their interface exists so far: every command is refused.
+//! Everything that a device does in conversations.
+//!
+//! An entry comes in through `fetch` (or a push), has its signature checked in `intake`, and is
+//! judged in `accept`. Key records go to `verify`. What must wait is parked by `held` and fetched
+//! by `probe`. What is shown goes to `history`.
+//!
+//! A command goes through `commands` to a conversation's `outbox`, is signed in `compose` or
+//! `rekey`, and ends in `answer`, or in `settle` if no answer came.
 
+mod accept;
+mod answer;
 pub(crate) mod api;
+mod chain;
+pub mod cipher;
+mod commands;
+mod compose;
 mod content;
+mod cut;
+mod facts;
+mod fetch;
+mod generation;
 mod handle;
+mod held;
+mod history;
+mod ids;
+mod intake;
+mod job;
+mod log;
+mod moved;
+mod order;
+mod outbox;
+mod probe;
+mod rekey;
+mod repair;
+mod roster;
+mod settle;
+mod tables;
+mod timing;
+mod verify;
 
+use std::collections::{BTreeMap, VecDeque};
+
+pub use api::*;
 use lanternpost_crypto::Secret;
-use lanternpost_identity::AccountId;
-use lanternpost_wire::{Answer, ChatId, MissingCut, Stored};
+use lanternpost_identity::{AccountId, DeviceId};
+use lanternpost_wire::{Answer, Denial, Failure, Position, Read};
 
-use crate::{ChatCommand, CommandId, Ctx, Error, Lost};
+use crate::{Ctx, Error, Lost};
 
-pub(crate) enum Tag {}
+/// The most entries of a backlog that one commit takes, so that live traffic gets its turn.
+const BATCH_ENTRIES: usize = 4096;
 
-pub(crate) struct Chats;
+/// What a request was for. `restores` tells an answer from before the device started over.
+#[derive(Debug)]
+pub(crate) enum Tag {
+    Moved { restores: u64 },
+    Page { chat: ChatId, lane: log::Lane, after: u64, restores: u64 },
+    Control { chat: ChatId, after: u64, restores: u64 },
+    Probe(held::Waiter, Box<Read>),
+    HintHead(held::Waiter, Position),
+    Proof(Box<cut::ProofStep>),
+    Open { chat: ChatId, head: u64, restores: u64, for_outbox: bool },
+    Register(ChatId),
+    Append(answer::Sending),
+    Fence(ChatId),
+}
+
+/// A device's conversations.
+pub(crate) struct Chats {
+    sync: moved::Sync,
+    logs: log::Logs,
+    fetches: BTreeMap<ChatId, fetch::Fetch>,
+    rosters: roster::Rosters,
+    keys: generation::Keys,
+    chains: chain::Chains,
+    cuts: cut::Cuts,
+    held: held::Held,
+    void_hints: VecDeque<(DeviceId, Position)>,
+    history: history::History,
+    repairs: repair::Repairs,
+
+    calls: Vec<commands::Call>,
+    calls_due: bool,
+    failed_name: Option<(String, Error)>,
+    outboxes: BTreeMap<ChatId, Box<outbox::Outbox>>,
+    settling: BTreeMap<ChatId, settle::Settling>,
+    marks: order::Marks,
+    serial: u64,
+    last_id: u128,
+
+    alarm: timing::Alarm,
+}
 
 impl Chats {
-    pub(crate) fn open(_: &mut Ctx) -> Self {
-        Self
+    pub(crate) fn open(cx: &mut Ctx) -> Self {
+        let sync = moved::Sync::load(&cx.db);
+        let mut chats = Self {
+            logs: log::Logs::load(&cx.db, sync.knows_boundary.then_some(0)),
+            fetches: BTreeMap::new(),
+            rosters: Default::default(),
+            keys: Default::default(),
+            chains: Default::default(),
+            cuts: Default::default(),
+            held: held::Held::load(&cx.db),
+            void_hints: VecDeque::new(),
+            history: history::History::load(cx, sync.restores),
+            repairs: repair::Repairs::load(&cx.db),
+            calls: Vec::new(),
+            calls_due: false,
+            failed_name: None,
+            outboxes: BTreeMap::new(),
+            settling: settle::load(&cx.db),
+            marks: Default::default(),
+            serial: 0,
+            last_id: 0,
+            alarm: Default::default(),
+            sync,
+        };
+        chats.logs.chats().into_iter().for_each(|chat| chats.note_backlog(chat, 0));
+        chats
     }
-    pub(crate) fn on_command(&mut self, cx: &mut Ctx, id: CommandId, _: u64, _: ChatCommand) {
-        cx.reply(id, Err(Error::refused("this build has no conversations")));
+
+    pub(crate) fn on_online(&mut self, cx: &mut Ctx) {
+        self.check_era(cx);
+        self.refresh(cx);
+        for outbox in self.outboxes.values_mut() {
+            outbox.retry.due_ms = 0;
+        }
     }
-    pub(crate) fn on_online(&mut self, _: &mut Ctx) {}
-    pub(crate) fn on_offline(&mut self, _: &mut Ctx) {}
-    pub(crate) fn on_answer(&mut self, _: &mut Ctx, _: Tag, _: Result<Answer, Lost>) {}
-    pub(crate) fn on_push(&mut self, _: &mut Ctx, _: Stored) {}
-    pub(crate) fn on_journal(&mut self, _: &mut Ctx, _: AccountId) {}
-    pub(crate) fn on_name(&mut self, _: &mut Ctx, _: &str, _: Result<AccountId, Error>) {}
-    pub(crate) fn write_cuts(&mut self, _: &mut Ctx, _: Vec<MissingCut>) {}
-    pub(crate) fn set_history_boundary(&mut self, _: &mut Ctx, _: Option<Vec<(ChatId, u64)>>) {}
-    pub(crate) fn has_boundary(&self) -> bool {
-        true
+
+    pub(crate) fn on_offline(&mut self, _: &mut Ctx) {
+        self.sync.begin_round();
     }
-    pub(crate) fn refresh(&mut self, _: &mut Ctx) {}
+
+    /// Begins a round of catching up.
+    pub(crate) fn refresh(&mut self, cx: &mut Ctx) {
+        self.sync.begin_round();
+        self.held.renew(cx.now_ms);
+    }
+
+    /// Whether all that the store had, and would hand over, has been taken in.
     pub(crate) fn is_current(&self) -> bool {
-        true
+        self.sync.is_done()
+            && self.fetches.is_empty()
+            && self.held.is_quiet()
+            && self.settling.is_empty()
+            && !self.outboxes.values().any(|outbox| outbox.is_repairing())
     }
-    pub(crate) fn tick(&mut self, _: &mut Ctx) {}
+
+    /// Whether it is known where history ends and new messages begin.
+    pub(crate) fn has_boundary(&self) -> bool {
+        self.sync.knows_boundary
+    }
+
+    pub(crate) fn on_journal(&mut self, cx: &mut Ctx, account: AccountId) {
+        self.held.on_journal(account, account == cx.me().account);
+        self.rosters.doubt(&account);
+        for outbox in self.outboxes.values_mut() {
+            outbox.awaited.remove(&account);
+        }
+    }
+
+    pub(crate) fn on_answer(&mut self, cx: &mut Ctx, tag: Tag, answer: Result<Answer, Lost>) {
+        let now = self.sync.restores;
+        match tag {
+            Tag::Moved { restores } => self.on_moved(cx, restores, answer),
+            Tag::Page { restores, .. } | Tag::Control { restores, .. } if restores != now => {}
+            Tag::Page { chat, lane, after, .. } => self.on_page(cx, chat, lane, after, answer),
+            Tag::Control { chat, after, .. } => self.on_control(cx, chat, after, answer),
+            Tag::Probe(waiter, read) => self.on_probe(cx, waiter, *read, answer),
+            Tag::HintHead(waiter, target) => self.on_hint_head(cx, waiter, target, answer),
+            Tag::Proof(step) => self.on_proof(cx, *step, answer),
+            Tag::Open { chat, head, restores, for_outbox } => {
+                self.on_open(cx, chat, if restores == now { head } else { 0 }, for_outbox, answer);
+            }
+            Tag::Register(chat) => self.on_register(chat, answer),
+            Tag::Append(sending) => self.on_append(cx, sending, answer),
+            Tag::Fence(chat) => self.on_fence(cx, chat, answer),
+        }
+    }
+
+    /// Does all the work that is due, and writes what the batch has changed.
+    pub(crate) fn flush(&mut self, cx: &mut Ctx) {
+        self.alarm = Default::default();
+        let mut budget = BATCH_ENTRIES;
+        self.release_ready(cx, &mut budget);
+        self.digest_pages(cx, &mut budget);
+        self.watch_calls(cx);
+        self.pump_all(cx);
+        if cx.online() {
+            self.settle_all(cx);
+            self.ask_moved(cx);
+            self.probe(cx);
+            self.answer_requests(cx);
+            self.ask_pages(cx);
+        }
+        // A title that no group has is certain only now.
+        if self.is_current() && !self.calls.is_empty() {
+            self.watch_calls(cx);
+        }
+        self.save(cx);
+    }
+
     pub(crate) fn next_wake_ms(&self) -> Option<u64> {
-        None
+        self.alarm.0
     }
-    pub(crate) fn flush(&mut self, _: &mut Ctx) {}
-    pub(crate) fn secrets(&mut self, _: &mut Ctx) -> Vec<Secret> {
-        Vec::new()
+
+    /// Every channel key that has been opened.
+    pub(crate) fn secrets(&self, cx: &Ctx) -> Vec<Secret> {
+        generation::all_keys(&cx.db)
+    }
+
+    fn save(&mut self, cx: &mut Ctx) {
+        self.logs.save(&mut cx.db);
+        self.rosters.save(&mut cx.db);
+        self.chains.save(&mut cx.db);
+        self.history.save(&mut cx.db);
+        self.keys.clear();
+        self.cuts.clear();
+    }
+}
+
+/// Why the store will never do what was asked, if that is what it said.
+fn denial(answer: &Result<Answer, Lost>) -> Option<&Denial> {
+    match answer {
+        Err(Lost::Failed(Failure::Denied(denial))) => Some(denial),
+        _ => None,
     }
 }

@@ -1,0 +1,217 @@
+//! An out device's entries count only on the chain that ends at its cut (D2).
+
+use std::collections::BTreeMap;
+
+use lanternpost_identity::sabotage::{Rule, broken};
+use lanternpost_identity::{AccountId, DeviceId};
+use lanternpost_wire::{Answer, Body, ChatId, Proof, Request, Tip, chain_hash};
+use serde::{Deserialize, Serialize};
+
+use super::chain::{ChainId, Signed};
+use super::facts::{Author, Standing};
+use super::held::{Wait, Waiter};
+use super::intake::vouched;
+use super::log::Lane;
+use super::tables::Table;
+use super::{Chats, Tag};
+use crate::storage::Db;
+use crate::{Ctx, Lost};
+
+/// How many waiting entries are read at a time while following a chain to its cut.
+const LINK_ROWS: usize = 256;
+/// How many cuts, each by a device that is itself out, are followed for one proof.
+const MAX_PROOF_DEPTH: u32 = 4096;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Cut {
+    pub tip: Tip,
+    pub seq: u64,
+    by: Author,
+    /// Whether its author's own chain has accepted it.
+    chained: bool,
+}
+
+/// The cuts looked up in this batch.
+#[derive(Default)]
+pub(super) struct Cuts(BTreeMap<(ChatId, AccountId, DeviceId), Option<Cut>>);
+
+impl Cuts {
+    fn get(&mut self, db: &Db, chat: ChatId, account: AccountId, device: DeviceId) -> Option<Cut> {
+        let load = || db.get(&Table::Cuts.of(chat).bytes(&account.0).bytes(&device.0));
+        *self.0.entry((chat, account, device)).or_insert_with(load)
+    }
+
+    fn put(&mut self, db: &mut Db, chat: ChatId, device: DeviceId, cut: Cut) {
+        db.put(Table::Cuts.of(chat).bytes(&cut.by.account.0).bytes(&device.0), &cut);
+        self.0.insert((chat, cut.by.account, device), Some(cut));
+    }
+
+    pub fn clear(&mut self) {
+        self.0.clear();
+    }
+}
+
+impl Cut {
+    fn counts(&self, cx: &mut Ctx) -> bool {
+        self.chained || self.by.standing(cx) == Standing::Member
+    }
+}
+
+/// One step of proving a chain to an account that can't read its end.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ProofStep {
+    /// The chain that waits, and the last entry of it that is held.
+    chain: ChainId,
+    held: Tip,
+    account: AccountId,
+    /// The entry to be shown to lead to its device's cut: `held`, or a cut by an out device.
+    device: DeviceId,
+    from: Tip,
+    depth: u32,
+}
+
+impl Chats {
+    pub(super) fn note_cut(&mut self, cx: &mut Ctx, signed: &Signed, chained: bool) {
+        let entry = &signed.stored.entry;
+        let Body::Cut { device, tip } = entry.body else { return };
+        let known = self.cuts.get(&cx.db, entry.chat, entry.account, device);
+        let stays = known.is_some_and(|known| known.chained || !chained && known.counts(cx));
+        if device != entry.device && !stays {
+            let cut = Cut { tip, seq: signed.stored.seq, by: Author::of(entry), chained };
+            self.cuts.put(&mut cx.db, entry.chat, device, cut);
+            self.held.wake_chains(entry.chat);
+        }
+    }
+
+    pub(super) fn counting_cut(&mut self, cx: &mut Ctx, chat: ChatId, of: &Author) -> Option<Cut> {
+        self.cuts.get(&cx.db, chat, of.account, of.device).filter(|cut| cut.counts(cx))
+    }
+
+    /// Whether an out device signed its entry `n` after its cut.
+    pub(super) fn is_past_cut(&mut self, cx: &mut Ctx, chat: ChatId, of: &Author, n: u64) -> bool {
+        !broken(Rule::D2) && self.counting_cut(cx, chat, of).is_some_and(|cut| n > cut.tip.n)
+    }
+
+    /// Whether an out device's chain has been accepted up to exactly its cut.
+    pub(super) fn has_reached_cut(&mut self, cx: &mut Ctx, chat: ChatId, of: &Author) -> bool {
+        let id = ChainId::live(chat, of.device);
+        self.counting_cut(cx, chat, of).is_some_and(|cut| {
+            let mut lanes = [Lane::Live, Lane::Backfill].into_iter();
+            lanes.any(|lane| self.chains.get(&cx.db, id.in_lane(lane)).tip == cut.tip)
+        })
+    }
+
+    /// Holds back the next entry of a chain unless D2 lets it count.
+    pub(super) fn check_cut(
+        &mut self,
+        cx: &mut Ctx,
+        id: ChainId,
+        signed: &Signed,
+        standing: Standing,
+    ) -> Result<(), Wait> {
+        let author = Author::of(&signed.stored.entry);
+        let here = signed.tip();
+        if broken(Rule::D2)
+            || self.held.get(Waiter::Chain(id)).is_some_and(|it| it.proved >= here.n)
+        {
+            return Ok(());
+        }
+        let cut = self.cuts.get(&cx.db, id.chat, author.account, author.device);
+        if standing == Standing::Member {
+            // A cut for a member means that facts are missing.
+            let is_cut = |cut: Cut| here.n > cut.tip.n && cut.by.standing(cx) != Standing::Stranger;
+            return if cut.is_some_and(is_cut) { Err(Wait::Facts(author.account)) } else { Ok(()) };
+        }
+        // What the live lane accepted vouches for the history before it.
+        let anchor = match id.lane {
+            Lane::Live => None,
+            Lane::Backfill => self.chains.get(&cx.db, id.in_lane(Lane::Live)).anchor,
+        };
+        let ends = [anchor, cut.filter(|cut| cut.counts(cx)).map(|cut| cut.tip)];
+        if ends.contains(&Some(here)) || ends != [None; 2] && self.link(cx, id, here, &ends) {
+            return Ok(());
+        }
+        match cut.map(|cut| cut.by.standing(cx)) {
+            Some(Standing::Unknown) => Err(Wait::Facts(author.account)),
+            _ => Err(Wait::Cut(author)),
+        }
+    }
+
+    /// Follows the waiting entries from `first` for as long as each hashes to the next, and says
+    /// whether they reach one of `ends`.
+    fn link(&mut self, cx: &Ctx, id: ChainId, first: Tip, ends: &[Option<Tip>]) -> bool {
+        let Some(held) = self.held.get(Waiter::Chain(id)) else { return false };
+        let is_short = |linked: &Tip| ends.iter().flatten().all(|end| linked.n <= end.n);
+        let mut linked = held.linked.filter(|it| it.n >= first.n && is_short(it)).unwrap_or(first);
+        let mut rows = Vec::new().into_iter();
+        while !ends.contains(&Some(linked)) {
+            if rows.len() == 0 {
+                rows = id.parked(&cx.db, linked.n.saturating_add(1), LINK_ROWS).into_iter();
+            }
+            match rows.next().filter(|next| next.follows(&linked)) {
+                Some(next) => linked = next.tip(),
+                None => break,
+            }
+        }
+        held.linked = Some(linked);
+        if ends.contains(&Some(linked)) {
+            held.proved = linked.n;
+        }
+        held.proved >= first.n
+    }
+
+    /// Asks for the part of a chain that was written while this account was no member.
+    pub(super) fn ask_proof(&mut self, cx: &mut Ctx, chain: ChainId, author: &Author, from_n: u64) {
+        let Some(first) = chain.parked(&cx.db, from_n, 1).pop() else { return };
+        self.link(cx, chain, first.tip(), &[]);
+        let held =
+            self.held.get(Waiter::Chain(chain)).and_then(|it| it.linked).unwrap_or(first.tip());
+        let (account, device) = (author.account, author.device);
+        ProofStep { chain, held, account, device, from: held, depth: 0 }.ask(cx);
+    }
+
+    pub(super) fn on_proof(&mut self, cx: &mut Ctx, step: ProofStep, answer: Result<Answer, Lost>) {
+        let waiter = Waiter::Chain(step.chain);
+        let answered = answer.is_ok();
+        let cut = match answer {
+            Ok(Answer::Proof(proof)) => step.check(*proof),
+            _ => None,
+        };
+        if let Some(cut) = cut {
+            let by = Author::of(&cut.stored.entry);
+            match by.standing(cx) {
+                Standing::Out if step.depth < MAX_PROOF_DEPTH => {
+                    let depth = step.depth + 1;
+                    return ProofStep { device: by.device, from: cut.tip(), depth, ..step }.ask(cx);
+                }
+                Standing::Member => {
+                    let still = self.held.get(waiter).filter(|held| held.linked == Some(step.held));
+                    still.into_iter().for_each(|held| held.proved = step.held.n);
+                }
+                Standing::Unknown => cx.want_facts(by.account),
+                Standing::Out | Standing::Stranger => {}
+            }
+        }
+        self.held.probed(cx, waiter, answered);
+    }
+}
+
+impl ProofStep {
+    fn ask(self, cx: &mut Ctx) {
+        let (chat, device, after_n) = (self.chain.chat, self.device, self.from.n);
+        cx.request(Tag::Proof(Box::new(self)), Request::Proof { chat, device, after_n });
+    }
+
+    /// The cut in `proof`, if it is signed and the digests lead to it.
+    fn check(&self, proof: Proof) -> Option<Signed> {
+        let hash =
+            proof.digests.iter().fold(self.from.hash, |hash, digest| chain_hash(&hash, digest));
+        let tip = Tip { n: self.from.n.checked_add(proof.digests.len() as u64)?, hash };
+        let cut = vouched(self.chain.chat, vec![proof.cut?]).pop()?;
+        let entry = &cut.stored.entry;
+        let fits = entry.account == self.account
+            && entry.device != self.device
+            && entry.body == Body::Cut { device: self.device, tip };
+        fits.then_some(cut)
+    }
+}

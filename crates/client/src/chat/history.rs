@@ -1,0 +1,207 @@
+//! The messages that a device holds, and the order in which they came.
+
+use bytes::Bytes;
+use lanternpost_crypto::Hash;
+use lanternpost_identity::{AccountId, DeviceId};
+use lanternpost_wire::{ChatId, MessageId, Position, Stored};
+use serde::{Deserialize, Serialize};
+
+use super::ids::Ids;
+use super::log::Log;
+use super::tables::Table;
+use super::{ChatEvent, Content, Message, facts};
+use crate::storage::{Db, Key};
+use crate::{Ctx, Event};
+
+/// Places of a store that was restored are numbered above all earlier ones.
+const RESTORE_SHIFT: u32 = 40;
+const FEED_BLOCK: usize = 512;
+
+/// What a message said.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Text {
+    Envelope(Bytes),
+    /// A ciphertext that its key does not open.
+    Garbled(Bytes),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Row {
+    id: MessageId,
+    account: AccountId,
+    device: DeviceId,
+    n: u64,
+    at_ms: u64,
+    position: u64,
+    text: Text,
+}
+
+impl Row {
+    fn key(at: Position) -> Key {
+        Table::Messages.of(at.chat).u64(at.seq)
+    }
+
+    fn message(&self, cx: &mut Ctx, Position { chat, seq }: Position) -> Message {
+        let Self { id, account, device, n, at_ms, position, .. } = *self;
+        let content = match &self.text {
+            Text::Envelope(envelope) => Content::decode(envelope),
+            Text::Garbled(_) => Content::Unreadable,
+        };
+        let from = facts::name(cx, account);
+        Message { id, chat, seq, account, from, device, n, at_ms, content, position }
+    }
+}
+
+/// A growing list of messages. Each block is filed under its last position.
+pub(super) struct Feed {
+    table: Table,
+    last: u64,
+    fresh: Vec<Position>,
+}
+
+impl Feed {
+    /// An empty feed starts above `floor`.
+    fn load(db: &Db, table: Table, floor: u64) -> Self {
+        let last = db.scan_back::<(u64, Vec<Position>)>(&table.key(), None, 1).pop();
+        Self { table, last: last.map_or(floor, |(_, (last, _))| last), fresh: Vec::new() }
+    }
+
+    fn push(&mut self, db: &mut Db, at: Position) -> u64 {
+        if self.fresh.len() == FEED_BLOCK {
+            self.save(db);
+        }
+        self.fresh.push(at);
+        self.last += 1;
+        self.last
+    }
+
+    fn save(&mut self, db: &mut Db) {
+        if !self.fresh.is_empty() {
+            db.put(self.table.key().u64(self.last), &(self.last, std::mem::take(&mut self.fresh)));
+        }
+    }
+
+    /// The first `limit` messages above the position `after`, each with its position.
+    pub fn read(&mut self, cx: &mut Ctx, mut after: u64, limit: usize) -> Vec<(u64, Message)> {
+        self.save(&mut cx.db);
+        let mut found = Vec::new();
+        while found.len() < limit && after < self.last {
+            let from = (after + 1).to_be_bytes();
+            let block = cx.db.scan::<(u64, Vec<Position>)>(&self.table.key(), &from, 1).pop();
+            let Some((_, (last, block))) = block else { break };
+            let numbered = (last + 1 - block.len() as u64..).zip(block);
+            let kept =
+                numbered.filter(|&(position, _)| position > after).filter_map(|(position, at)| {
+                    Some((position, cx.db.get::<Row>(&Row::key(at))?.message(cx, at)))
+                });
+            let room = limit - found.len();
+            found.extend(kept.take(room));
+            after = last;
+        }
+        found
+    }
+}
+
+pub(super) struct History {
+    pub ids: Ids,
+    /// New messages from other devices.
+    pub inbox: Feed,
+    /// All messages.
+    pub recorded: Feed,
+    /// How often the store has been seen to lose data.
+    pub restores: u64,
+}
+
+impl History {
+    pub fn load(cx: &Ctx, restores: u64) -> Self {
+        // The inbox of a rebuilt cache starts above the old one, whose positions readers may hold.
+        let inbox = Feed::load(&cx.db, Table::Inbox, cx.now_ms.saturating_mul(1000));
+        Self {
+            ids: Ids::default(),
+            inbox,
+            recorded: Feed::load(&cx.db, Table::Recorded, 0),
+            restores,
+        }
+    }
+
+    /// Stores and reports a message, unless its id has been shown before.
+    pub fn record(&mut self, cx: &mut Ctx, log: &mut Log, stored: &Stored, text: Text) {
+        let entry = &stored.entry;
+        let (is_own, keep) = (entry.device == cx.me().device, cx.config.keep_messages);
+        let indexed = is_own || keep.is_none();
+        if indexed && !self.ids.insert(&mut cx.db, entry.chat, entry.device, entry.id) {
+            return;
+        }
+        let at = Position { chat: entry.chat, seq: self.restores << RESTORE_SHIFT | stored.seq };
+        let is_history = log.boundary >= Some(stored.seq);
+        log.last_message = log.last_message.max(at.seq);
+        log.at_ms = log.at_ms.max(stored.at_ms);
+        log.answered |= entry.account == cx.me().account;
+        let (id, account, device, n) = (entry.id, entry.account, entry.device, entry.n);
+        let mut row = Row { id, account, device, n, at_ms: stored.at_ms, position: 0, text };
+        if keep != Some(0) {
+            if !is_own && !is_history {
+                row.position = self.inbox.push(&mut cx.db, at);
+            }
+            self.recorded.push(&mut cx.db, at);
+            cx.db.put(Row::key(at), &row);
+            if let Some(oldest) = keep.and_then(|keep| log.last_message.checked_sub(keep as u64)) {
+                forget_up_to(&mut cx.db, at.chat, oldest);
+            }
+        }
+        let event = match (is_history, is_own) {
+            (true, _) if !cx.config.report_history => return,
+            (true, _) => ChatEvent::History,
+            (false, true) => ChatEvent::Own,
+            (false, false) => ChatEvent::Message,
+        };
+        let message = row.message(cx, at);
+        cx.emit(Event::Chat(event(message)));
+    }
+
+    pub fn save(&mut self, db: &mut Db) {
+        self.ids.save(db);
+        self.inbox.save(db);
+        self.recorded.save(db);
+    }
+}
+
+/// Deletes the latest two messages up to `seq`, which keeps pace with those that are added.
+fn forget_up_to(db: &mut Db, chat: ChatId, seq: u64) {
+    let prefix = Table::Messages.of(chat);
+    for (suffix, ()) in db.scan_back(&prefix, Some(&seq.saturating_add(1).to_be_bytes()), 2) {
+        db.delete(prefix.clone().bytes(&suffix));
+    }
+}
+
+pub(super) fn after(cx: &mut Ctx, chat: ChatId, after: u64, limit: usize) -> Vec<Message> {
+    let rows = cx.db.scan(&Table::Messages.of(chat), &after.saturating_add(1).to_be_bytes(), limit);
+    messages(cx, chat, rows)
+}
+
+pub(super) fn before(cx: &mut Ctx, chat: ChatId, before: u64, limit: usize) -> Vec<Message> {
+    let mut rows = cx.db.scan_back(&Table::Messages.of(chat), Some(&before.to_be_bytes()), limit);
+    rows.reverse();
+    messages(cx, chat, rows)
+}
+
+fn messages(cx: &mut Ctx, chat: ChatId, rows: Vec<(Vec<u8>, Row)>) -> Vec<Message> {
+    let message = |(suffix, row): (Vec<u8>, Row)| {
+        Some(row.message(cx, Position { chat, seq: u64::from_be_bytes(suffix.try_into().ok()?) }))
+    };
+    rows.into_iter().filter_map(message).collect()
+}
+
+pub(super) fn reader_position(db: &Db, reader: &str) -> u64 {
+    db.get(&reader_key(reader)).unwrap_or(0)
+}
+
+pub(super) fn mark_read(db: &mut Db, reader: &str, position: u64) {
+    if position > reader_position(db, reader) {
+        db.put(reader_key(reader), &position);
+    }
+}
+
+fn reader_key(reader: &str) -> Key {
+    Table::Readers.key().bytes(&Hash::of("lanternpost 1 reader", &[reader.as_bytes()]).0)
+}

@@ -1,0 +1,113 @@
+//! One entry that a device wants saved, and every copy of it that it has signed.
+
+use bytes::Bytes;
+use lanternpost_identity::{AccountId, DeviceId, EpochId};
+use lanternpost_wire::{Append, MessageId, Tip};
+
+use crate::{CommandId, Error};
+
+#[derive(Clone, PartialEq, Eq)]
+pub(super) enum Task {
+    /// `keyed` if the caller chose the id, so that it may have been saved long ago.
+    Message {
+        envelope: Bytes,
+        keyed: bool,
+    },
+    /// Starts the generation after `over`, unless someone else has. After 0, founds the conversation.
+    Rekey {
+        over: u64,
+    },
+    Change {
+        added: Vec<AccountId>,
+        removed: Vec<AccountId>,
+    },
+    Leave,
+    Cut {
+        device: DeviceId,
+        tip: Tip,
+    },
+    Request {
+        generation: u64,
+    },
+    Repair {
+        generation: u64,
+        account: AccountId,
+        epoch: EpochId,
+    },
+}
+
+/// A signed copy. Resealing makes another, under the same id.
+#[derive(Clone)]
+pub(super) struct Draft {
+    pub append: Append,
+    pub tip: Tip,
+    /// The generation that was current when it was made.
+    pub generation: u64,
+    /// For D5: who can read it, and which earlier messages its hints cover.
+    pub cohort: u64,
+    pub begun: u64,
+}
+
+pub(super) struct Job {
+    /// Unlike the id, never used again.
+    pub serial: u64,
+    pub id: MessageId,
+    pub task: Task,
+    pub commands: Vec<CommandId>,
+    pub deadline_ms: u64,
+    pub drafts: Vec<Draft>,
+    /// The draft that the store's chain is known to hold, though no answer has said where.
+    pub landed: Option<usize>,
+    /// The round in which it was last sent.
+    pub round: u64,
+    /// How many copies await an answer.
+    pub flying: u32,
+    /// Whether a copy was lost track of, and so may be saved at any time.
+    pub maybe: bool,
+    /// Why it will not be sent again.
+    pub denied: Option<Error>,
+    /// The attempt number that the vault holds for it.
+    pub noted: Option<u32>,
+}
+
+/// How a job ends.
+pub(super) enum Outcome {
+    Done,
+    /// No copy can be admitted any more.
+    Refused(Error),
+    Unconfirmed,
+}
+
+impl Job {
+    pub fn new(
+        serial: u64,
+        id: MessageId,
+        task: Task,
+        command: Option<CommandId>,
+        deadline_ms: u64,
+    ) -> Self {
+        Self {
+            serial,
+            id,
+            task,
+            commands: command.into_iter().collect(),
+            deadline_ms,
+            drafts: Vec::new(),
+            landed: None,
+            round: 0,
+            flying: 0,
+            maybe: false,
+            denied: None,
+            noted: None,
+        }
+    }
+
+    pub fn is_message(&self) -> bool {
+        matches!(self.task, Task::Message { .. })
+    }
+
+    /// How it ends if it is given up now (D6).
+    pub fn given_up(&self, why: impl FnOnce() -> Error) -> Outcome {
+        if self.maybe || self.flying > 0 { Outcome::Unconfirmed } else { Outcome::Refused(why()) }
+    }
+}

@@ -1,0 +1,158 @@
+//! Finding out which conversations have grown, and where history ends.
+
+use bytes::Bytes;
+use lanternpost_wire::{Answer, ChatId, Moved, Request};
+use serde::{Deserialize, Serialize};
+
+use super::tables::Table;
+use super::timing::Retry;
+use super::{Chats, Tag};
+use crate::storage::Db;
+use crate::{Ctx, Lost};
+
+const MAX_RETRY_MS: u64 = 2_000;
+
+/// A device's place in the store as a whole.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Sync {
+    cursor: Bytes,
+    era: Option<u64>,
+    pub restores: u64,
+    /// False in a new or rebuilt cache, where all that the first round finds is history.
+    pub knows_boundary: bool,
+    #[serde(skip)]
+    round: Round,
+    #[serde(skip)]
+    retry: Retry,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Round {
+    #[default]
+    Due,
+    Asked,
+    /// Asked, but too early for someone who has since wanted a fresh answer.
+    Outdated,
+    Done,
+}
+
+impl Sync {
+    pub fn load(db: &Db) -> Self {
+        db.get(&Table::Sync.key()).unwrap_or_default()
+    }
+
+    fn save(&self, db: &mut Db) {
+        db.put(Table::Sync.key(), self);
+    }
+
+    /// Whether the head of every conversation is known, and kept up by pushes.
+    pub fn is_done(&self) -> bool {
+        self.round == Round::Done
+    }
+
+    pub fn begin_round(&mut self) {
+        self.retry = Retry::default();
+        self.round = match self.round {
+            Round::Asked | Round::Outdated => Round::Outdated,
+            Round::Due | Round::Done => Round::Due,
+        };
+    }
+}
+
+impl Chats {
+    /// Places up to `heads` are history. With `None`, all that is stored at the first catch-up is.
+    pub(crate) fn set_history_boundary(&mut self, cx: &mut Ctx, heads: Option<Vec<(ChatId, u64)>>) {
+        let Some(heads) = heads.filter(|_| !self.sync.knows_boundary) else { return };
+        for (chat, seq) in heads {
+            self.bound(chat, seq);
+        }
+        self.close_history(cx);
+    }
+
+    fn bound(&mut self, chat: ChatId, seq: u64) {
+        let log = self.logs.edit(chat);
+        if log.boundary.is_none() {
+            log.set_boundary(seq);
+        }
+    }
+
+    /// From here on, whatever else is found is new.
+    fn close_history(&mut self, cx: &mut Ctx) {
+        for chat in self.logs.chats() {
+            self.bound(chat, 0);
+            self.note_backlog(chat, cx.now_ms);
+        }
+        self.logs.default_boundary = Some(0);
+        self.sync.knows_boundary = true;
+        self.sync.save(&mut cx.db);
+    }
+
+    pub(super) fn check_era(&mut self, cx: &mut Ctx) {
+        let era = Some(cx.era());
+        if self.sync.era != era {
+            if self.sync.era.is_some() {
+                self.start_over(cx);
+            }
+            self.sync.era = era;
+            self.sync.save(&mut cx.db);
+        }
+    }
+
+    /// The store has lost data, so its places and this device's chain mean something else now.
+    /// Everything is read again. Messages that are held stay, and their ids keep them from showing
+    /// twice.
+    pub(super) fn start_over(&mut self, cx: &mut Ctx) {
+        use Table::{Chains, Cuts, Generations, Held, Marks, Parked, Repairs, Requests, Rosters};
+        self.save(cx);
+        for table in [Chains, Cuts, Generations, Held, Marks, Parked, Repairs, Requests, Rosters] {
+            table.clear(&mut cx.db);
+        }
+        self.logs.start_over();
+        self.rosters = Default::default();
+        self.held = Default::default();
+        self.marks = Default::default();
+        self.repairs = Default::default();
+        self.fetches.clear();
+        self.void_hints.clear();
+        self.outboxes.values_mut().for_each(|outbox| outbox.start_over());
+        self.settling.values_mut().for_each(|settling| settling.start_over());
+        self.sync.restores += 1;
+        self.history.restores = self.sync.restores;
+        self.sync.cursor = Bytes::new();
+        self.sync.begin_round();
+        self.sync.save(&mut cx.db);
+    }
+
+    pub(super) fn ask_moved(&mut self, cx: &mut Ctx) {
+        if self.sync.round == Round::Due && self.alarm.is_due(cx, self.sync.retry.due_ms) {
+            self.sync.round = Round::Asked;
+            let request = Request::Moved { cursor: self.sync.cursor.clone() };
+            cx.request(Tag::Moved { restores: self.sync.restores }, request);
+        }
+    }
+
+    pub(super) fn on_moved(&mut self, cx: &mut Ctx, restores: u64, answer: Result<Answer, Lost>) {
+        let is_fresh = std::mem::take(&mut self.sync.round) == Round::Asked;
+        let Moved { heads, cursor, complete } = match answer {
+            Ok(Answer::Moved(moved)) if restores == self.sync.restores => moved,
+            _ => return self.sync.retry.back_off(cx, 1, MAX_RETRY_MS),
+        };
+        if heads.is_empty() && !complete {
+            self.sync.retry.back_off(cx, 1, MAX_RETRY_MS);
+        }
+        for head in heads {
+            self.bound(head.chat, head.seq);
+            self.raise_head(cx, head.chat, head.seq, head.at_ms);
+        }
+        if complete && !self.sync.knows_boundary {
+            self.close_history(cx);
+        }
+        if complete && is_fresh {
+            self.sync.round = Round::Done;
+        }
+        if cursor != self.sync.cursor {
+            self.sync.cursor = cursor;
+            self.sync.save(&mut cx.db);
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! Writing key records: founding a conversation, replacing its key, changing its members (K3, S5).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lanternpost_identity::AccountId;
+use lanternpost_wire::{Body, Denial, KeyRecord, Members, Seat};
+
+use super::Chats;
+use super::cipher::{self, Channel};
+use super::compose::{Parts, Question, Stop, bid};
+use super::facts::{self, Safety};
+use super::outbox::{Outbox, Turn};
+use crate::{Ctx, Error};
+
+/// In a larger group a key record is costly enough to ask the store whose turn it is.
+const SMALL_GROUP_ACCOUNTS: usize = 16;
+
+/// A key record's effect on the members.
+struct Plan {
+    members: Members,
+    added: Vec<AccountId>,
+    removed: Vec<AccountId>,
+}
+
+impl Chats {
+    pub(super) fn rekey(&mut self, cx: &mut Ctx, outbox: &mut Outbox) -> Result<Parts, Stop> {
+        match (self.check_members(cx, outbox), &outbox.founding) {
+            (Err(Stop::Rekey), Some(founding)) => {
+                let added = founding.accounts.clone();
+                let members = Members::founded(founding.origin, &cx.me().account, &added)?;
+                return self.record(cx, outbox, Plan { members, added, removed: Vec::new() });
+            }
+            (checked, _) => checked?,
+        }
+        let roster = self.rosters.get(&cx.db, outbox.chat);
+        if roster.seats.len() > SMALL_GROUP_ACCOUNTS && outbox.hearsay.turn != Turn::Ours {
+            if outbox.hearsay.turn == Turn::Stale || !roster.leavings.is_empty() {
+                return Ok(bid(roster.generation));
+            }
+            if !outbox.hearsay.opened {
+                return Err(self.ask(cx, outbox, Question::State));
+            }
+        }
+        let members = roster.members(u64::MAX).ok_or(Denial::NoSuchChat)?;
+        self.record(cx, outbox, Plan { members, added: Vec::new(), removed: Vec::new() })
+    }
+
+    /// A record for whatever part of the change has not happened yet.
+    pub(super) fn change(
+        &mut self,
+        cx: &mut Ctx,
+        outbox: &mut Outbox,
+        mut added: Vec<AccountId>,
+        mut removed: Vec<AccountId>,
+    ) -> Result<Parts, Stop> {
+        self.check_members(cx, outbox)?;
+        let roster = self.rosters.get(&cx.db, outbox.chat);
+        let before = roster.members(u64::MAX).ok_or(Denial::NoSuchChat)?;
+        let present: BTreeSet<_> = before.list.iter().map(|member| member.account).collect();
+        added.retain(|account| !present.contains(account));
+        removed.retain(|account| present.contains(account));
+        let after = before.changed(&cx.me().account, &added, &removed);
+        let verdict = match after {
+            Ok(members) if members != before => {
+                return self.record(cx, outbox, Plan { members, added, removed });
+            }
+            Ok(_) => Stop::Needless,
+            Err(denial) => denial.into(),
+        };
+        // Neither answer is given on an old view of the members.
+        if !outbox.hearsay.opened {
+            return Err(self.ask(cx, outbox, Question::State));
+        }
+        let is_current = self.logs.get(outbox.chat).is_some_and(|log| log.has_control(log.head));
+        Err(if is_current { verdict } else { self.ask(cx, outbox, Question::Records) })
+    }
+
+    fn record(&mut self, cx: &mut Ctx, outbox: &mut Outbox, plan: Plan) -> Result<Parts, Stop> {
+        let (chat, me) = (outbox.chat, cx.me().account);
+        if self.members_await_cut(cx, chat) {
+            outbox.obstacle = Error::refused(
+                "a removed device changed this group, and its removal has not finished",
+            );
+            return Err(Stop::Wait);
+        }
+        let roster = self.seats(cx, outbox, &plan)?;
+        let previous = Channel { chat, generation: self.rosters.get(&cx.db, chat).generation };
+        let channel = Channel { chat, generation: previous.generation + 1 };
+        let epoch = roster.iter().find(|seat| seat.account == me).ok_or(Denial::NotInChat)?.epoch;
+        let root = facts::root_at(cx, me, epoch).ok_or(Stop::Wait)?;
+        let Some(secret) = cx.keyring().secret(&cx.db, epoch) else {
+            // It is on its way, or spoiled, and then a rotation will publish another.
+            return Err(self.ask(cx, outbox, Question::State));
+        };
+        let key = channel.derive(&secret, &root, &cipher::roster_digest(&roster));
+        let mut seals = Vec::with_capacity(roster.len());
+        for seat in roster.iter().filter(|seat| seat.account != me) {
+            let to = facts::epoch_key(cx, seat.account, seat.epoch).ok_or(Stop::Wait)?;
+            seals.push((seat.account, channel.seal(&key, &to, &mut cx.rng)));
+        }
+        let earlier = plan.added.is_empty().then(|| self.keys.get(cx, previous).ok()).flatten();
+        self.read_title(cx, chat);
+        let title = self.rosters.get(&cx.db, chat).title.as_ref();
+        let title = title.or(outbox.founding.as_ref().map(|founding| &founding.title));
+        let record = KeyRecord {
+            generation: channel.generation,
+            origin: plan.members.origin,
+            roster,
+            added: plan.added,
+            removed: plan.removed,
+            commitment: cipher::commitment(&key),
+            previous: earlier.map(|earlier| channel.link(&key, &earlier, &mut cx.rng)),
+            info: channel.encrypt_title(&key, title.map_or("", String::as_str), &mut cx.rng),
+        };
+        Ok((Body::Key(Box::new(record)), seals))
+    }
+
+    /// Seats every member at its published epoch, which must be safe by the facts held (D3).
+    fn seats(&mut self, cx: &mut Ctx, outbox: &mut Outbox, plan: &Plan) -> Result<Vec<Seat>, Stop> {
+        if !outbox.awaited.is_empty() || outbox.asking || self.is_reading_control(outbox.chat) {
+            return Err(Stop::Wait);
+        }
+        let hearsay = &outbox.hearsay;
+        let mut unregistered = hearsay.unregistered.clone();
+        unregistered
+            .extend(plan.added.iter().filter(|account| !hearsay.epochs.contains_key(account)));
+        if !unregistered.is_empty() {
+            unregistered.sort_unstable();
+            unregistered.dedup();
+            return Err(self.ask(cx, outbox, Question::Register(unregistered)));
+        }
+        let seated = &self.rosters.get(&cx.db, outbox.chat).seats;
+        let mut epochs: BTreeMap<_, _> =
+            seated.iter().map(|seat| (seat.account, seat.epoch)).collect();
+        epochs.extend(&hearsay.epochs);
+        let (mut seats, mut outdated) = (Vec::with_capacity(plan.members.list.len()), Vec::new());
+        for member in &plan.members.list {
+            let (account, admin) = (member.account, member.admin);
+            let epoch = *epochs.get(&account).ok_or(Denial::BadRoster)?;
+            match facts::safety(cx, account, epoch) {
+                Safety::Safe => {}
+                Safety::Unsafe if facts::plays_thief(cx) => {}
+                Safety::Unsafe => outdated.push(account),
+                Safety::NoFacts | Safety::Unknown => outbox.await_facts(cx, account),
+                Safety::Upgrade => return Err(Stop::Denied(Error::Upgrade)),
+            }
+            seats.push(Seat { account, epoch, admin });
+        }
+        if outdated.iter().any(|account| plan.added.contains(account)) {
+            outbox.hearsay.epochs.retain(|account, _| !outdated.contains(account));
+            return Err(self.ask(cx, outbox, Question::Register(outdated)));
+        }
+        if !outdated.is_empty() {
+            outbox.obstacle = Error::refused(
+                "a member removed a device, and the store has not published its new key",
+            );
+            return Err(self.ask(cx, outbox, Question::State));
+        }
+        if outbox.awaited.is_empty() { Ok(seats) } else { Err(Stop::Wait) }
+    }
+}

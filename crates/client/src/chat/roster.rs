@@ -1,0 +1,202 @@
+//! Who has been in a conversation, as far as its signed changes have been verified (D1, S5).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use lanternpost_identity::{AccountId, DeviceId};
+use lanternpost_wire::{ChatId, KeyRecord, Member, Members, Origin, Seat};
+use serde::{Deserialize, Serialize};
+
+use super::facts::Author;
+use super::tables::Table;
+use crate::storage::Db;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Roster {
+    /// The latest verified generation, or 0.
+    pub generation: u64,
+    /// The place of its key record.
+    pub seq: u64,
+    /// `None` until a record has been verified.
+    pub origin: Option<Origin>,
+    pub seats: Vec<Seat>,
+    pub title: Option<String>,
+    /// The generation at which the seated accounts last changed.
+    pub cohort: u64,
+    /// Leavings since that record, by place.
+    pub leavings: BTreeMap<u64, Leaving>,
+    /// Changes of members that no other device has built on yet.
+    pub unratified: Vec<Change>,
+    /// The places at which this account joined and left, or `u64::MAX` if no record says so yet.
+    spans: Vec<(u64, u64)>,
+    /// The first generation that this account saw.
+    first: u64,
+    /// The generation from which a seated account has been seated, if later than `first`.
+    since: BTreeMap<AccountId, u64>,
+    /// Past stays, as first and last generations.
+    former: BTreeMap<AccountId, Vec<(u64, u64)>>,
+    /// The seated accounts, in order.
+    #[serde(skip)]
+    pub accounts: Arc<[AccountId]>,
+    /// Whether the latest generation has passed D3 on the facts now held.
+    #[serde(skip)]
+    pub cleared: bool,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Leaving {
+    pub author: Author,
+    pub n: u64,
+    /// Whether its author has passed D1.
+    pub checked: bool,
+}
+
+/// One device's latest change of members.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Change {
+    pub generation: u64,
+    pub device: DeviceId,
+    /// Those whom it brought in, who therefore can't vouch for it.
+    pub added: BTreeSet<AccountId>,
+}
+
+impl Roster {
+    pub fn is_group(&self) -> bool {
+        matches!(self.origin, Some(Origin::Group { .. }))
+    }
+
+    pub fn is_seated(&self, account: &AccountId) -> bool {
+        self.accounts.binary_search(account).is_ok()
+    }
+
+    /// Whether `account` is in the roster of `generation`, which has been verified.
+    pub fn held(&self, account: &AccountId, generation: u64) -> bool {
+        let since = self.since.get(account).unwrap_or(&self.first);
+        let mut stays = self.former.get(account).into_iter().flatten();
+        self.is_seated(account) && generation >= *since
+            || stays.any(|&(first, last)| (first..=last).contains(&generation))
+    }
+
+    /// The accounts in the roster of `generation`, in order.
+    pub fn readers(&self, generation: u64) -> Arc<[AccountId]> {
+        if generation >= self.cohort {
+            return self.accounts.clone();
+        }
+        let ever: BTreeSet<_> = self.accounts.iter().chain(self.former.keys()).collect();
+        ever.into_iter().filter(|account| self.held(account, generation)).copied().collect()
+    }
+
+    /// The members just before the place `before`: the seats, less those who had left by then.
+    pub fn members(&self, before: u64) -> Option<Members> {
+        let member = |seat: &Seat| Member { account: seat.account, admin: seat.admin };
+        let seated =
+            Members { origin: self.origin?, list: self.seats.iter().map(member).collect() };
+        let left = self.leavings.range(..before).filter(|(_, leaving)| leaving.checked);
+        Some(left.fold(seated, |members, (_, leaving)| {
+            members.after_leave(&leaving.author.account).unwrap_or(members)
+        }))
+    }
+
+    /// The place at which `account` first left, since the latest record.
+    pub fn left_at(&self, account: &AccountId) -> Option<u64> {
+        let mut leavings = self.leavings.iter();
+        let (&seq, _) = leavings.find(|(_, it)| it.checked && it.author.account == *account)?;
+        Some(seq)
+    }
+
+    pub fn is_member(&self, account: &AccountId) -> bool {
+        self.is_seated(account) && self.left_at(account).is_none()
+    }
+
+    /// Whether this account, `me`, was a member at the place `seq`.
+    pub fn could_read(&self, me: &AccountId, seq: u64) -> bool {
+        let open_end = self.left_at(me).unwrap_or(u64::MAX);
+        let end = |left| if left == u64::MAX { open_end } else { left };
+        self.spans.iter().any(|&(joined, left)| (joined..=end(left)).contains(&seq))
+    }
+
+    /// The place of this account's last joining at or before `seq`.
+    pub fn joined_by(&self, seq: u64) -> Option<u64> {
+        self.spans.iter().rev().map(|span| span.0).find(|&joined| joined <= seq)
+    }
+
+    /// Whether some entries after this account's first joining are hidden from it.
+    pub fn has_ever_left(&self, me: &AccountId) -> bool {
+        self.spans.len() > 1 || self.generation > 0 && !self.is_member(me)
+    }
+
+    /// Moves on to `record`, at the place `seq`, which has been verified.
+    pub fn advance(&mut self, me: &AccountId, seq: u64, record: &KeyRecord) {
+        let generation = record.generation;
+        let left_at = self.left_at(me).filter(|&left_at| left_at < seq);
+        let accounts = sorted_accounts(&record.roster);
+        let stays = accounts.binary_search(me).is_ok();
+        if let Some((_, left @ u64::MAX)) = self.spans.last_mut() {
+            *left = left_at.unwrap_or(if stays { u64::MAX } else { seq });
+        }
+        if stays && self.spans.last().is_none_or(|span| span.1 != u64::MAX) {
+            self.spans.push((seq, u64::MAX));
+        }
+        if self.generation == 0 {
+            self.first = generation;
+        }
+        if accounts != self.accounts {
+            for gone in self.accounts.iter().filter(|old| accounts.binary_search(old).is_err()) {
+                let since = self.since.remove(gone).unwrap_or(self.first);
+                self.former.entry(*gone).or_default().push((since, self.generation));
+            }
+            if self.generation > 0 {
+                let new = accounts.iter().filter(|new| self.accounts.binary_search(new).is_err());
+                self.since.extend(new.map(|&account| (account, generation)));
+            }
+            (self.accounts, self.cohort) = (accounts, generation);
+        }
+        self.leavings.retain(|&left_at, _| left_at > seq);
+        (self.generation, self.seq, self.origin) = (generation, seq, Some(record.origin));
+        self.seats.clone_from(&record.roster);
+        self.cleared = false;
+    }
+}
+
+fn sorted_accounts(seats: &[Seat]) -> Arc<[AccountId]> {
+    let mut accounts: Vec<_> = seats.iter().map(|seat| seat.account).collect();
+    accounts.sort_unstable();
+    accounts.into()
+}
+
+/// The rosters that have been needed since the device was opened.
+#[derive(Default)]
+pub(super) struct Rosters {
+    loaded: BTreeMap<ChatId, Box<Roster>>,
+    dirty: BTreeSet<ChatId>,
+}
+
+impl Rosters {
+    /// Changes made through this are not saved.
+    pub fn get(&mut self, db: &Db, chat: ChatId) -> &mut Roster {
+        self.loaded.entry(chat).or_insert_with(|| {
+            let mut roster: Roster = db.get(&Table::Rosters.of(chat)).unwrap_or_default();
+            roster.accounts = sorted_accounts(&roster.seats);
+            Box::new(roster)
+        })
+    }
+
+    /// The roster, which will be saved with this batch.
+    pub fn edit(&mut self, db: &Db, chat: ChatId) -> &mut Roster {
+        self.dirty.insert(chat);
+        self.get(db, chat)
+    }
+
+    /// New facts of `account` may have made a generation unsafe.
+    pub fn doubt(&mut self, account: &AccountId) {
+        for roster in self.loaded.values_mut().filter(|roster| roster.cleared) {
+            roster.cleared = !roster.is_seated(account);
+        }
+    }
+
+    pub fn save(&mut self, db: &mut Db) {
+        while let Some(chat) = self.dirty.pop_first() {
+            db.put(Table::Rosters.of(chat), &self.loaded[&chat]);
+        }
+    }
+}

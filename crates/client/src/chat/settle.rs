@@ -1,0 +1,180 @@
+//! Finding out how an unconfirmed send ended, even after a crash (D6).
+//!
+//! Before a message first leaves, the vault notes its id. The note goes once the outcome is
+//! certain. To settle, the device fences, after which no copy can be admitted, and then looks for
+//! the id in its own chain.
+
+use std::collections::BTreeMap;
+
+use lanternpost_wire::{Answer, ChatId, ChatState, MessageId, Position, Request, Saved};
+use serde::{Deserialize, Serialize};
+
+use super::log::Log;
+use super::tables::Table;
+use super::timing::Retry;
+use super::{ChatEvent, Chats, SendStatus, Sent, Tag};
+use crate::storage::{Db, Key};
+use crate::{Ctx, Event, Lost};
+
+const MAX_RETRY_MS: u64 = 2_000;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Note {
+    chat: ChatId,
+    id: MessageId,
+    /// No copy has a higher attempt number.
+    attempt: u32,
+    /// Every copy has a higher `n`.
+    after_n: u64,
+}
+
+/// One conversation's unconfirmed sends.
+#[derive(Default)]
+pub(super) struct Settling {
+    unfenced: BTreeMap<MessageId, Note>,
+    /// Fenced, and older than the ids that the store remembers: the chain itself will tell.
+    fenced: Vec<MessageId>,
+    asking: bool,
+    retry: Retry,
+}
+
+impl Settling {
+    pub fn start_over(&mut self) {
+        self.unfenced.values_mut().for_each(|note| note.after_n = 0);
+    }
+}
+
+fn key(chat: ChatId, id: MessageId) -> Key {
+    Table::Unsettled.of(chat).bytes(&id.0)
+}
+
+/// Notes that a copy of `id` is about to leave.
+pub(super) fn note(db: &mut Db, log: &Log, id: MessageId, is_noted: bool) {
+    let earlier = is_noted.then(|| db.get::<Note>(&key(log.chat, id))).flatten();
+    let after_n = earlier.map_or(log.tip.n, |note| note.after_n.min(log.tip.n));
+    db.put(key(log.chat, id), &Note { chat: log.chat, id, attempt: log.attempt, after_n });
+}
+
+/// The sends that a crash left open.
+pub(super) fn load(db: &Db) -> BTreeMap<ChatId, Settling> {
+    let mut all = BTreeMap::<_, Settling>::new();
+    for note in Table::Unsettled.all::<Note>(db) {
+        all.entry(note.chat).or_default().unfenced.insert(note.id, note);
+    }
+    all
+}
+
+pub(super) fn take_settled(db: &mut Db) -> Vec<Sent> {
+    let settled = Table::Settled.all(db);
+    Table::Settled.clear(db);
+    settled
+}
+
+impl Chats {
+    /// A noted message has left its outbox.
+    pub(super) fn close_note(
+        &mut self,
+        cx: &mut Ctx,
+        chat: ChatId,
+        id: MessageId,
+        unconfirmed: bool,
+    ) {
+        if !unconfirmed {
+            cx.db.delete(key(chat, id));
+        } else if let Some(note) = cx.db.get(&key(chat, id)) {
+            self.settling.entry(chat).or_default().unfenced.insert(id, note);
+        }
+    }
+
+    /// Nothing more is sent in a conversation until its fence is in place, so that an unconfirmed
+    /// message can only come before later ones.
+    pub(super) fn is_fencing(&self, chat: ChatId) -> bool {
+        self.settling.get(&chat).is_some_and(|it| it.asking || !it.unfenced.is_empty())
+    }
+
+    pub(super) fn is_settling(&self, chat: ChatId, id: MessageId) -> bool {
+        self.settling
+            .get(&chat)
+            .is_some_and(|it| it.unfenced.contains_key(&id) || it.fenced.contains(&id))
+    }
+
+    pub(super) fn unsettled(&self) -> Vec<Sent> {
+        let of_chat = self.settling.iter().flat_map(|(&chat, settling)| {
+            let ids = settling.unfenced.keys().chain(&settling.fenced);
+            ids.map(move |&id| Sent { id, chat, status: SendStatus::Unconfirmed })
+        });
+        of_chat.collect()
+    }
+
+    pub(super) fn settle_all(&mut self, cx: &mut Ctx) {
+        for chat in self.settling.keys().copied().collect::<Vec<_>>() {
+            let has_read = self.has_read_own_chain(cx, chat);
+            let Some(settling) = self.settling.get_mut(&chat).filter(|it| !it.asking) else {
+                continue;
+            };
+            let fenced = if has_read { std::mem::take(&mut settling.fenced) } else { Vec::new() };
+            if let Some(noted) = settling.unfenced.values().map(|note| note.attempt).max() {
+                if self.alarm.is_due(cx, settling.retry.due_ms) {
+                    settling.asking = true;
+                    let attempt = noted.max(self.logs.edit(chat).attempt).saturating_add(1);
+                    cx.request(Tag::Fence(chat), Request::Fence { chat, attempt });
+                }
+            } else if settling.fenced.is_empty() {
+                self.settling.remove(&chat);
+            }
+            for id in fenced {
+                let saved = self.history.ids.contains(&cx.db, chat, cx.me().device, id);
+                settled(cx, chat, id, saved);
+            }
+        }
+    }
+
+    pub(super) fn on_fence(&mut self, cx: &mut Ctx, chat: ChatId, answer: Result<Answer, Lost>) {
+        let Some(settling) = self.settling.get_mut(&chat) else { return };
+        settling.asking = false;
+        settling.retry.back_off(cx, 1, MAX_RETRY_MS);
+        let Ok(Answer::Chat(state)) = answer else { return };
+        let ChatState { tip, attempt, recent, .. } = &*state;
+        let ended: Vec<_> =
+            settling.unfenced.extract_if(.., |_, note| note.attempt < *attempt).collect();
+        let forgotten_n = tip.n.saturating_sub(recent.len() as u64);
+        for (id, note) in ended {
+            match recent.iter().find(|(other, _)| *other == id) {
+                Some((_, saved)) => self.settle_saved(cx, chat, id, saved),
+                None if forgotten_n <= note.after_n => settled(cx, chat, id, false),
+                None => self.settling.entry(chat).or_default().fenced.push(id),
+            }
+        }
+        self.take_state(cx, chat, &state);
+        self.outboxes.get_mut(&chat).into_iter().for_each(|outbox| outbox.new_round());
+    }
+
+    /// The store saved an entry whose job has ended.
+    pub(super) fn on_late_save(&mut self, cx: &mut Ctx, chat: ChatId, id: MessageId, saved: Saved) {
+        let log = self.logs.edit(chat);
+        log.learn_tip(saved.tip);
+        let is_read = log.has_read(saved.seq) && log.head >= saved.seq;
+        if self.settling.get_mut(&chat).is_some_and(|it| it.unfenced.remove(&id).is_some()) {
+            self.settle_saved(cx, chat, id, &saved);
+        }
+        if !is_read && cx.online() {
+            self.ask_head(cx, chat);
+        }
+    }
+
+    fn settle_saved(&mut self, cx: &mut Ctx, chat: ChatId, id: MessageId, saved: &Saved) {
+        let cohort = self.rosters.get(&cx.db, chat).cohort;
+        self.marks.saved(&mut cx.db, Position { chat, seq: saved.seq }, cohort, 0);
+        settled(cx, chat, id, true);
+    }
+}
+
+fn settled(cx: &mut Ctx, chat: ChatId, id: MessageId, saved: bool) {
+    let status = match saved {
+        true => SendStatus::Saved,
+        false => SendStatus::Refused("it was not saved before its deadline".to_owned()),
+    };
+    cx.db.delete(key(chat, id));
+    cx.db.put(Table::Settled.of(chat).bytes(&id.0), &Sent { id, chat, status: status.clone() });
+    cx.emit(Event::Chat(ChatEvent::Settled { id, chat, status }));
+}

@@ -1,0 +1,71 @@
+//! Where conversations keep their rows.
+
+use lanternpost_wire::ChatId;
+
+use crate::storage::{Db, Key, Space};
+
+/// A table. The numbers are part of the stored format.
+#[derive(Clone, Copy)]
+pub(super) enum Table {
+    /// One row: the catch-up cursor and the store's era.
+    Sync = 32,
+    /// By chat: how far its log has been read.
+    Logs = 33,
+    /// By chat: its verified members.
+    Rosters = 34,
+    /// By chat and generation.
+    Generations = 35,
+    /// By chat, device and lane: the last entry accepted.
+    Chains = 36,
+    /// By chat, device, lane and `n`: entries that wait.
+    Parked = 37,
+    /// By chat, device and lane: what has something waiting.
+    Held = 38,
+    /// By chat, account and device.
+    Cuts = 39,
+    /// By chat, generation and place: seals that answer this account's key requests.
+    Repairs = 40,
+    /// By chat, generation and account: key requests that no one has answered.
+    Requests = 41,
+    /// By chat and cohort: this device's latest saved messages.
+    Marks = 42,
+    /// By chat and place.
+    Messages = 43,
+    /// By chat, device and highest id: blocks of the ids that have been shown.
+    Ids = 44,
+    /// By last position: blocks of new messages.
+    Inbox = 45,
+    /// By last position: blocks of all messages.
+    Recorded = 46,
+    /// By the hash of a reader's name: its position in the inbox.
+    Readers = 47,
+    /// In the vault, by chat and id: sends that may have reached the store.
+    Unsettled = 48,
+    /// In the vault, by chat and id: how unconfirmed sends ended.
+    Settled = 49,
+}
+
+impl Table {
+    pub(super) fn key(self) -> Key {
+        let space = match self {
+            Self::Unsettled | Self::Settled => Space::Vault,
+            _ => Space::Cache,
+        };
+        Key::new(space, self as u8)
+    }
+
+    pub(super) fn of(self, chat: ChatId) -> Key {
+        self.key().bytes(&chat.0)
+    }
+
+    /// The value of every row. For small tables.
+    pub(super) fn all<T: serde::de::DeserializeOwned>(self, db: &Db) -> Vec<T> {
+        db.scan(&self.key(), &[], usize::MAX).into_iter().map(|(_, value)| value).collect()
+    }
+
+    pub(super) fn clear(self, db: &mut Db) {
+        for (suffix, ()) in db.scan(&self.key(), &[], usize::MAX) {
+            db.delete(self.key().bytes(&suffix));
+        }
+    }
+}

@@ -1,0 +1,186 @@
+//! Follows a conversation's key records and leavings in order, checking each (D1, D2).
+//!
+//! This runs apart from the senders' chains, so that a gap in the chain of a record's author holds
+//! back no one else.
+
+use lanternpost_identity::sabotage::{Rule, broken};
+use lanternpost_wire::{Body, ChatId, KeyRecord, Members, Origin};
+
+use super::cipher::Channel;
+use super::facts::{Author, Standing};
+use super::generation::Generation;
+use super::held::{Wait, Waiter};
+use super::roster::{Change, Roster};
+use super::{ChatEvent, Chats};
+use crate::{Ctx, Event};
+
+impl Chats {
+    /// Verifies as many of the records at hand as it can, and arranges to fetch what stops it.
+    pub(super) fn verify(&mut self, cx: &mut Ctx, chat: ChatId) {
+        let roster = self.rosters.get(&cx.db, chat);
+        let checked = |roster: &Roster| roster.leavings.values().filter(|it| it.checked).count();
+        let before = (roster.generation, roster.cohort, checked(roster));
+        let waiter = Waiter::Roster(chat);
+        match self.verify_all(cx, chat) {
+            Ok(()) => self.held.release(&mut cx.db, waiter),
+            Err(wait) => self.held.hold(cx, waiter, wait, 0, 0),
+        }
+        self.read_title(cx, chat);
+        let roster = self.rosters.get(&cx.db, chat);
+        let after = (roster.generation, roster.cohort, checked(roster));
+        if after.1 != before.1 || after.2 > before.2 {
+            cx.emit(Event::Chat(ChatEvent::Changed(chat)));
+        }
+        if after != before {
+            self.held.wake_chains(chat);
+        }
+    }
+
+    fn verify_all(&mut self, cx: &mut Ctx, chat: ChatId) -> Result<(), Wait> {
+        loop {
+            let generation = self.rosters.get(&cx.db, chat).generation;
+            let next = Generation::after(&cx.db, chat, generation);
+            self.check_leavings(cx, chat, next.as_ref().map_or(u64::MAX, |(_, row)| row.seq))?;
+            let Some((generation, mut row)) = next else { return Ok(()) };
+            let channel = Channel { chat, generation };
+            match row.unverified.take().as_ref().map(|entry| &entry.body) {
+                Some(Body::Key(record)) if self.is_authentic(cx, channel, &row)? => {
+                    self.apply(cx, chat, &row, record)?;
+                    row.save(&mut cx.db, channel);
+                }
+                _ => {
+                    cx.db.delete(Generation::key(channel));
+                    self.keys.clear();
+                }
+            }
+        }
+    }
+
+    fn check_leavings(&mut self, cx: &mut Ctx, chat: ChatId, before: u64) -> Result<(), Wait> {
+        let leavings = self.rosters.get(&cx.db, chat).leavings.range(..before);
+        let due: Vec<_> =
+            leavings.filter(|(_, it)| !it.checked).map(|(&seq, &it)| (seq, it)).collect();
+        for (seq, mut leaving) in due {
+            let standing = leaving.author.standing(cx);
+            if standing == Standing::Unknown {
+                return Err(Wait::Facts(leaving.author.account));
+            }
+            leaving.checked = true;
+            let counts = match standing {
+                Standing::Out => !self.is_past_cut(cx, chat, &leaving.author, leaving.n),
+                standing => standing == Standing::Member,
+            };
+            let leavings = &mut self.rosters.edit(&cx.db, chat).leavings;
+            leavings.remove(&seq);
+            leavings.extend(counts.then_some((seq, leaving)));
+        }
+        Ok(())
+    }
+
+    /// Whether a member device wrote the record. One that it signed after its cut stands only if
+    /// another device has built on it.
+    fn is_authentic(
+        &mut self,
+        cx: &mut Ctx,
+        channel: Channel,
+        row: &Generation,
+    ) -> Result<bool, Wait> {
+        Ok(match row.author.standing(cx) {
+            Standing::Unknown => return Err(Wait::Facts(row.author.account)),
+            Standing::Stranger => false,
+            Standing::Member => true,
+            Standing::Out => {
+                !self.is_past_cut(cx, channel.chat, &row.author, row.n)
+                    || Generation::after(&cx.db, channel.chat, channel.generation)
+                        .is_some_and(|(_, next)| next.author.device != row.author.device)
+            }
+        })
+    }
+
+    /// Moves the roster on to `record`, if it follows. If it does not, something before it is
+    /// missing.
+    fn apply(
+        &mut self,
+        cx: &mut Ctx,
+        chat: ChatId,
+        row: &Generation,
+        record: &KeyRecord,
+    ) -> Result<(), Wait> {
+        let (me, author) = (cx.me().account, row.author.account);
+        let roster = self.rosters.get(&cx.db, chat);
+        let before = roster.members(row.seq).filter(|members| members.get(&me).is_some());
+        let joins = before.is_none();
+        let follows = if !joins || record.generation == 1 {
+            record.generation == roster.generation + 1
+                && Members::after_key(before.as_ref(), &chat, &author, record).is_ok()
+        } else {
+            // A joiner sees nothing earlier, so it takes the admin's word for the members.
+            let is_first = self.logs.get(chat).is_some_and(|log| log.has_control(row.seq - 1));
+            let by_admin = |members: Members| members.get(&author).is_some_and(|by| by.admin);
+            is_first
+                && record.added.contains(&me)
+                && Members::stated(&chat, record).is_ok_and(by_admin)
+        };
+        if !follows || row.seq <= roster.seq {
+            return Err(Wait::Record);
+        }
+        let in_good_standing = row.author.standing(cx) == Standing::Member;
+        let roster = self.rosters.edit(&cx.db, chat);
+        // This device builds on a change only after it has seen that the change counts.
+        if joins || row.author.device == cx.me().device {
+            roster.unratified.clear();
+        }
+        ratify(roster, &row.author, in_good_standing, record);
+        roster.advance(&me, row.seq, record);
+        Ok(())
+    }
+
+    /// Opens a group's title, which every record repeats and none changes.
+    pub(super) fn read_title(&mut self, cx: &mut Ctx, chat: ChatId) {
+        let roster = self.rosters.get(&cx.db, chat);
+        if !roster.is_group() || roster.title.is_some() {
+            return;
+        }
+        // The latest record may be the one that removed this account.
+        for generation in [roster.generation, roster.generation - 1] {
+            let channel = Channel { chat, generation };
+            if let Ok(key) = self.keys.get(cx, channel)
+                && let Some(row) = Generation::load(&cx.db, channel)
+                && let Some(title) =
+                    channel.decrypt_title(&key, &row.info).filter(|it| !it.is_empty())
+            {
+                self.rosters.edit(&cx.db, chat).title = Some(title);
+                return;
+            }
+        }
+    }
+
+    /// Whether the members rest on a change by an out device that no cut vouches for yet. Nothing
+    /// is sealed to them until one does, or a thief could seat an accomplice.
+    pub(super) fn members_await_cut(&mut self, cx: &mut Ctx, chat: ChatId) -> bool {
+        let changes = &self.rosters.get(&cx.db, chat).unratified;
+        let generations: Vec<_> = changes.iter().map(|change| change.generation).collect();
+        let awaits = |generation| {
+            Generation::load(&cx.db, Channel { chat, generation }).is_some_and(|row| {
+                row.author.standing(cx) == Standing::Out
+                    && !(row.chained && self.has_reached_cut(cx, chat, &row.author))
+            })
+        };
+        !broken(Rule::D2) && generations.into_iter().any(awaits)
+    }
+}
+
+/// Drops the changes that `record` vouches for by building on them, and notes its own.
+fn ratify(roster: &mut Roster, author: &Author, sound: bool, record: &KeyRecord) {
+    let changes = &mut roster.unratified;
+    if sound && !changes.iter().any(|change| change.added.contains(&author.account)) {
+        changes.retain(|change| change.device == author.device);
+    }
+    if record.origin == Origin::Direct || record.added.is_empty() && record.removed.is_empty() {
+        return;
+    }
+    let earlier = roster.unratified.iter().position(|change| change.device == author.device);
+    let mut added = earlier.map(|at| roster.unratified.remove(at).added).unwrap_or_default();
+    added.extend(record.added.iter().filter(|account| **account != author.account));
+    roster.unratified.push(Change { generation: record.generation, device: author.device, added });
+}
