@@ -63,7 +63,7 @@ impl Puppet {
         let on_event = {
             let (stage, log, jobs) = (stage.clone(), log.clone(), jobs.clone());
             move |event| match event {
-                Event::Chat(ChatEvent::Message(message) | ChatEvent::Repaired(message)) => {
+                Event::Chat(ChatEvent::Message(message)) => {
                     log.lock().shows.push(stage.witness(&message, false));
                 }
                 Event::Chat(ChatEvent::History(message)) => {
