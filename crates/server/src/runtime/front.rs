@@ -60,6 +60,7 @@ pub(super) fn start(shared: &Arc<Shared>, credentials: &Credentials) -> Result<D
     Ok(Dialler {
         shared: shared.clone(),
         connector: credentials.client_config(PEER_PROTOCOL)?.into(),
+        front: tokio::runtime::Handle::current(),
     })
 }
 
@@ -173,13 +174,14 @@ fn keep_alive(socket: &TcpStream) -> io::Result<()> {
 pub(super) struct Dialler {
     shared: Arc<Shared>,
     connector: TlsConnector,
+    front: tokio::runtime::Handle,
 }
 
 impl Dialler {
     /// Returns at once. The core gets the link, if one opens, and then [`Input::DialEnded`].
     pub fn dial(&self, peer: NodeId, addr: String) {
         let dialler = self.clone();
-        tokio::spawn(async move {
+        self.front.spawn(async move {
             let core = &dialler.shared.core;
             match timeout(DIAL_TIMEOUT, dialler.open(peer, &addr))
                 .await

@@ -105,7 +105,9 @@ pub(crate) fn run(dir: &Path) -> Result<()> {
     let Settings { node: me, listen, .. } = &shared.settings;
     tracing::info!("node {} listens on {listen}, with room for {seats} devices", me.name);
 
-    let result = Driver::new(shared.clone(), node, core_poll, workers, dialler).run();
+    let driver = Driver::new(shared.clone(), node, core_poll, workers, dialler);
+    let core = std::thread::Builder::new().name("core".into()).spawn(|| driver.run())?;
+    let result = core.join().unwrap_or_else(|_| Err(anyhow::anyhow!("the core thread panicked")));
     drop(_entered);
     front.shutdown_background();
     result
