@@ -201,7 +201,11 @@ impl Row {
             }
             let key = lanternpost_crypto::Secret::generate(&mut rand::rng());
             let storage = Options::home(homes.path().join(device.to_string()), key).storage;
-            Options { storage, config: Config { keep_messages: None, ..usual.config }, ..usual }
+            Options {
+                storage,
+                config: Config { keep_messages: None, journal_pool: None, ..usual.config },
+                ..usual
+            }
         };
         let mut fleet = Fleet::solo();
         let crowd = Crowd::new(schedule, Default::default(), &mut fleet, options).await?;

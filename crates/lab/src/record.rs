@@ -121,7 +121,7 @@ pub struct Device {
     pub stays: Vec<Stay>,
     /// Its removal.
     pub removal: Option<Span>,
-    /// What it showed, in order.
+    /// What it showed, in order: first its history, then new messages.
     pub shows: Vec<Show>,
 }
 

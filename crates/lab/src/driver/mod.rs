@@ -11,11 +11,11 @@ mod setup;
 mod stage;
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use lanternpost_client::{Config, Failover, Options, Shaping};
+use lanternpost_client::{Config, Failover, JournalPool, Options, Shaping};
 use lanternpost_wire::ClusterFile;
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
@@ -33,6 +33,9 @@ use crate::{DeviceNo, Micros, SECOND_US, User};
 
 /// The pause between the end of setup and the first phase, unless a start time is given.
 const LEAD_US: Micros = SECOND_US;
+
+/// Contacts' journals, which each device fetches for itself, are verified and held once for the whole process.
+static JOURNALS: LazyLock<JournalPool> = LazyLock::new(JournalPool::default);
 
 /// One generator's users and devices.
 pub struct Crowd {
@@ -59,6 +62,7 @@ struct Person {
 pub fn device_options(cluster: &ClusterFile, failover: Failover) -> Options {
     let mut config = Config { failover, ..Config::default() };
     (config.keep_messages, config.report_history, config.ignore_removal) = (Some(0), true, true);
+    config.journal_pool = Some(JOURNALS.clone());
     Options { config, ..Options::memory(cluster.clone()) }
 }
 
@@ -172,7 +176,7 @@ impl Crowd {
         let mut record = std::mem::take(&mut *self.record.lock());
         futures_util::future::join_all(self.puppets.values().map(|puppet| puppet.close())).await;
         for puppet in self.puppets.values().filter(|puppet| puppet.progress.borrow().member) {
-            record.devices.push(std::mem::take(&mut *puppet.log.lock()));
+            record.devices.push(puppet.take_log());
         }
         self.puppets.values().for_each(|puppet| record.sends.append(&mut puppet.sends.lock()));
 

@@ -109,8 +109,11 @@ impl Outbox {
             let id = self.stage.message_id(send.message, send.refusals);
             self.last_begun_us = self.stage.clock.now_us().max(self.last_begun_us + 1);
             self.puppet.sends.lock()[place].begun_us = self.last_begun_us;
-            let answer =
-                self.puppet.client.send(self.stage.address(send.message), Content::Bytes(content));
+            let answer = self.puppet.client.send_with_id(
+                self.stage.address(send.message),
+                id,
+                Content::Bytes(content),
+            );
             self.answers.push(Box::pin(async move {
                 (
                     id,

@@ -20,6 +20,8 @@ pub struct Puppet {
     /// Its id, once it has asked to join an account.
     pub id: OnceLock<DeviceId>,
     pub(super) log: Arc<Mutex<record::Device>>,
+    /// The place in its conversation of each message that the log has as history.
+    history_seqs: Arc<Mutex<Vec<u64>>>,
     pub(super) sends: Mutex<Vec<record::Send>>,
     pub(super) progress: watch::Sender<Progress>,
     jobs: mpsc::UnboundedSender<Job>,
@@ -60,14 +62,17 @@ impl Puppet {
         let user = stage.schedule.devices[device as usize].user;
         let log = Arc::new(Mutex::new(record::Device { device, user, ..Default::default() }));
         let (jobs, inbox) = mpsc::unbounded_channel();
+        let history_seqs = Arc::<Mutex<Vec<u64>>>::default();
         let on_event = {
+            let history_seqs = history_seqs.clone();
             let (stage, log, jobs) = (stage.clone(), log.clone(), jobs.clone());
             move |event| match event {
                 Event::Chat(ChatEvent::Message(message)) => {
                     log.lock().shows.push(stage.witness(&message, false));
                 }
                 Event::Chat(ChatEvent::History(message)) => {
-                    log.lock().shows.push(stage.witness(&message, true))
+                    history_seqs.lock().push(message.seq);
+                    log.lock().shows.push(stage.witness(&message, true));
                 }
                 Event::Chat(ChatEvent::Settled { id, status, .. }) => {
                     drop(jobs.send(Job::Settled(id, status)))
@@ -80,6 +85,7 @@ impl Puppet {
             client: Client::open(Options { online: false, ..options }, on_event)?,
             id: OnceLock::new(),
             log,
+            history_seqs,
             sends: Mutex::default(),
             progress: watch::Sender::default(),
             jobs,
@@ -156,6 +162,17 @@ impl Puppet {
     pub async fn close(&self) {
         self.jobs.send(Job::Stop).ok();
         self.client.close().await;
+    }
+
+    /// Takes the log of a stopped device. History loads in any order, so it is listed as the device would display it.
+    pub(super) fn take_log(&self) -> record::Device {
+        let mut log = std::mem::take(&mut *self.log.lock());
+        let loaded = log.shows.extract_if(.., |show| show.history);
+        let mut history: Vec<_> =
+            std::mem::take(&mut *self.history_seqs.lock()).into_iter().zip(loaded).collect();
+        history.sort_by_key(|&(seq, _)| seq);
+        log.shows.splice(..0, history.into_iter().map(|(_, show)| show));
+        log
     }
 
     pub(super) fn admit(&self) {
