@@ -223,7 +223,8 @@ fn fits(secret: &Secret, key: &KemPublic) -> bool {
     epoch_kem(secret).public() == key
 }
 
-pub(crate) fn epoch_kem(secret: &Secret) -> KemSecret {
+/// The KEM key that an epoch's secret determines.
+pub fn epoch_kem(secret: &Secret) -> KemSecret {
     KemSecret::from_seed(&secret.derive("lanternpost epoch kem key", &[]))
 }
 

@@ -30,7 +30,7 @@ pub use error::{Corrupt, Invalid, Refusal};
 pub use fact::{AccountId, EpochId, FACT_VERSION, Fact, FactId};
 pub use holder::{DeviceId, Enrolment, HolderKeys};
 pub use journal::{Admitted, Audience, DeviceInfo, DeviceState, Inserted, Journal, MAX_HEADS};
-pub use keyring::Keyring;
+pub use keyring::{Keyring, epoch_kem};
 pub use kv::{Kv, MemoryKv};
 pub use proposal::{Attestation, Proposal, ProposalId};
 pub use secrets::{FactSecrets, FullFact, Link, MAX_LINKS, MAX_NOTE_BYTES, OwnSecrets};

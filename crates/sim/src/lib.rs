@@ -17,6 +17,7 @@
 //! [`run`] plays a random story in one, and checks every promise.
 
 mod run;
+pub mod thief;
 mod world;
 
 pub use run::{Marks, Mode, Passed, run};

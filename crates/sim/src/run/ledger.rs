@@ -1,13 +1,13 @@
 //! The record of a story: what users did, and what they were told.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use lanternpost_client::{
     ChangeInfo, ChangeStatus, ChatReply, Command, Error, Event, MemoryStorage, Reply, SendStatus,
 };
 use lanternpost_identity::{AccountId, DeviceId, FullFact, HolderKeys};
-use lanternpost_wire::{ChatId, Entry, MessageId, Request};
+use lanternpost_store::SavedEntry;
+use lanternpost_wire::{Append, ChatId, MessageId, Request};
 
 use super::Run;
 use super::liar::Liar;
@@ -60,8 +60,10 @@ pub(super) struct Send {
     /// When it was answered, and how. `None` for good if the device died first.
     pub answer: Option<(u64, SendStatus)>,
     pub id: Option<MessageId>,
-    /// The devices that must not be able to read it.
-    pub barred: BTreeSet<DeviceId>,
+    /// The devices whose removal was confirmed by then.
+    pub confirmed_out: BTreeSet<DeviceId>,
+    /// The devices whose removal the sender had reported by then.
+    pub known_out: BTreeSet<DeviceId>,
 }
 
 impl Send {
@@ -83,14 +85,14 @@ pub(super) enum Intent {
 #[derive(Default)]
 pub(super) struct Wire {
     pub facts: Vec<FullFact>,
-    pub entries: Vec<(Who, Arc<Entry>)>,
+    pub entries: Vec<SavedEntry>,
     pub liar: Option<Liar>,
 }
 
 impl Run {
     pub(super) fn watch_wire(&mut self) {
         let wire = self.wire.clone();
-        self.world.filter(move |who, frame| {
+        self.world.filter(move |_, frame| {
             let mut wire = wire.borrow_mut();
             match frame {
                 Frame::Up(call) => match &call.request {
@@ -100,7 +102,17 @@ impl Run {
                     Request::Submit(batch) => wire.facts.extend(
                         batch.iter().cloned().map(|(fact, secrets)| FullFact { fact, secrets }),
                     ),
-                    Request::Append(append) => wire.entries.push((who, append.entry.clone())),
+                    Request::Append(append) => {
+                        let Append { entry, seals, hints, .. } = append.clone();
+                        wire.entries.push(SavedEntry {
+                            seq: 0,
+                            prev_seq: 0,
+                            at_ms: 0,
+                            entry,
+                            hints,
+                            seals,
+                        });
+                    }
                     _ => {}
                 },
                 Frame::Down(frame, request) => {

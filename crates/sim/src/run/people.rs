@@ -92,8 +92,8 @@ impl Run {
         };
         for _ in 0..self.pick_of(&[1, 1, 1, 2, 5]) {
             let (n, begun) = (self.sends.len(), self.next_moment());
-            let barred =
-                self.confirmed.iter().copied().chain(self.removals_known_to(who)).collect();
+            let (confirmed_out, known_out) =
+                (self.confirmed.clone(), self.removals_known_to(who).collect());
             self.sends.push(Send {
                 who,
                 life: self.actors[&who].life,
@@ -101,7 +101,8 @@ impl Run {
                 begun,
                 answer: None,
                 id: None,
-                barred,
+                confirmed_out,
+                known_out,
             });
             self.world.note(format_args!("d{} sends m{n} to {chat:?}", who.0));
             let send =

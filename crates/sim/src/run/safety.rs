@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternpost_client::{ChatEvent, Event, Message, SendStatus};
-use lanternpost_identity::Journal;
-use lanternpost_wire::{Body, KeyRecord};
+use lanternpost_client::{ChatEvent, Event, Message, Secrets, SendStatus};
+use lanternpost_identity::{Journal, Keyring};
+use lanternpost_store::SavedEntry;
+use lanternpost_wire::Body;
 
 use super::audit::{Logs, Truth, key_record};
+use super::ledger::Actor;
 use super::{Checked, Run};
-use crate::Who;
 
 /// Which send a message is, by its text.
 pub(super) fn send_number(message: &Message) -> Option<usize> {
@@ -44,7 +45,7 @@ impl Run {
                     message.chat, message.seq
                 ));
             }
-            if !self.wire.borrow().entries.iter().any(|(_, entry)| {
+            if !self.wire.borrow().entries.iter().any(|SavedEntry { entry, .. }| {
                 (entry.id, entry.n, entry.device) == (message.id, message.n, message.device)
             }) {
                 return Err(format!(
@@ -109,7 +110,8 @@ impl Run {
                     _ => {}
                 }
             }
-            if held && self.actors[&send.who].id.is_some_and(|id| send.barred.contains(&id)) {
+            if held && self.actors[&send.who].id.is_some_and(|id| send.confirmed_out.contains(&id))
+            {
                 return Err(format!("P7: a removed device's message was saved: m{n}"));
             }
         }
@@ -154,65 +156,58 @@ impl Run {
         Ok(())
     }
 
-    /// P6: given every fact that was ever sent, a removed device opens no epoch in the roster of a
-    /// message that was begun after its removal was confirmed, or known to the sender.
+    /// P6. With every byte that was ever sent, a removed device reads nothing from a sender that
+    /// knew of the removal. With every byte that was saved, it reads nothing that was begun after
+    /// the removal was confirmed.
     pub(super) fn check_secrecy(&mut self, journals: &[Journal], logs: &Logs) -> Checked {
-        let mut checked = 0;
-        for (thief, actor) in &self.actors {
-            let Some(keys) =
-                actor.keys.as_ref().filter(|keys| journals[actor.person].is_out(keys.id()))
-            else {
+        let (facts, sent) = (self.wire.borrow().facts.clone(), self.wire.borrow().entries.clone());
+        let stored: BTreeSet<_> = logs
+            .values()
+            .flat_map(|log| log.values())
+            .map(|stored| stored.entry.signature)
+            .collect();
+        let saved: Vec<_> =
+            sent.iter().filter(|copy| stored.contains(&copy.entry.signature)).cloned().collect();
+        for thief in self.actors.keys().copied().collect::<Vec<_>>() {
+            let Actor { person, keys: Some(keys), .. } = &self.actors[&thief] else { continue };
+            let (account, device) = (journals[*person].account(), keys.id());
+            if !journals[*person].is_out(device) {
                 continue;
+            }
+            let bare = Secrets {
+                account,
+                device,
+                keyring: Keyring::new(account, keys.clone()),
+                epochs: Vec::new(),
+                channel_keys: Vec::new(),
             };
-            let view = self.view(actor.person, keys, |_| true);
-            let opens =
-                |record: &KeyRecord| record.roster.iter().any(|seat| view.opens(seat.epoch));
-            let wire = self.wire.borrow();
-            for (n, send) in self
-                .sends
-                .iter()
-                .enumerate()
-                .filter(|(_, send)| send.barred.contains(&keys.id()) && send.who != *thief)
-            {
-                let copies = wire
-                    .entries
-                    .iter()
-                    .map(|(_, entry)| entry)
-                    .filter(|entry| Some(entry.id) == send.id);
-                for copy in copies {
-                    let Body::Message { generation, .. } = copy.body else { continue };
-                    let log = logs
-                        .get(&copy.chat)
-                        .into_iter()
-                        .flat_map(|log| log.values())
-                        .map(|stored| &stored.entry);
-                    // With a lying store, any record of that generation may be the one that was used.
-                    let candidates: Vec<_> = match &wire.liar {
-                        Some(_) => wire
-                            .entries
-                            .iter()
-                            .map(|(_, entry)| entry)
-                            .filter(|entry| entry.chat == copy.chat)
-                            .collect(),
-                        None if log.clone().any(|entry| entry == copy) => log.collect(),
-                        None => continue,
-                    };
-                    let mut records = candidates
-                        .iter()
-                        .filter_map(|entry| key_record(entry))
-                        .filter(|record| record.generation == generation)
-                        .peekable();
-                    if records.peek().is_some() && records.all(opens) {
-                        let Who(thief) = thief;
+            let secrets = self
+                .world
+                .with_device(thief, |device, _| device.secrets().ok())
+                .flatten()
+                .unwrap_or(bare);
+            let [of_sent, of_saved] =
+                [&sent, &saved].map(|entries| crate::thief::opens(&secrets, &facts, entries));
+            let mut closed = 0;
+            for (n, send) in self.sends.iter().enumerate().filter(|(_, send)| send.who != thief) {
+                for (barred, read, whose) in [
+                    (&send.known_out, &of_sent, "the sender knew of"),
+                    (&send.confirmed_out, &of_saved, "was confirmed"),
+                ] {
+                    if barred.contains(&device) && send.id.is_some_and(|id| read.contains(&id)) {
                         return Err(format!(
-                            "P6: a removed device can read a later message: m{n} (d{thief})"
+                            "P6: a device reads a message after a removal that {whose}: m{n} (d{})",
+                            thief.0
                         ));
                     }
-                    checked += 1;
+                    closed += u64::from(barred.contains(&device));
                 }
             }
+            *self.marks.entry("a removed device failed to read a later message").or_default() +=
+                closed;
+            *self.marks.entry("a removed device read an earlier message").or_default() +=
+                of_saved.len() as u64;
         }
-        *self.marks.entry("a message was closed to a removed device").or_default() += checked;
         Ok(())
     }
 }
