@@ -92,8 +92,10 @@ impl Run {
         };
         for _ in 0..self.pick_of(&[1, 1, 1, 2, 5]) {
             let (n, begun) = (self.sends.len(), self.next_moment());
+            // A thief's device sends under whatever key it has.
+            let honest = self.actors[&who].hands == Hands::Owner;
             let (confirmed_out, known_out) =
-                (self.confirmed.clone(), self.removals_known_to(who).collect());
+                (self.confirmed.clone(), self.removals_known_to(who).filter(|_| honest).collect());
             self.sends.push(Send {
                 who,
                 life: self.actors[&who].life,
