@@ -8,14 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use lanternpost_crypto::Hash;
-use lanternpost_identity::{AccountId, Journal};
+use lanternpost_identity::{AccountId, Invalid, Journal, is_valid_name};
 use lanternpost_wire::{Answer, Facts, Failure, Request};
 
 use crate::ctx::{Signal, Tag, backoff_ms};
 use crate::storage::{Key, Table};
 use crate::{Ctx, Error, JournalPool, Lost};
-
-const MAX_NAME_CHARS: usize = 64;
 
 /// Something to ask the cluster about another account.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -168,6 +166,12 @@ impl Ctx {
                 self.db.put(cursor_key(account), &known.cursor);
             }
         }
+        // A gap, or a count that has shrunk, may mean that the store's order is another now.
+        if (known.journal.is_waiting() || (page.current && page.next < fetched))
+            && !known.journal.needs_upgrade()
+        {
+            self.rewind_facts(account);
+        }
         if held == 0 {
             self.pin(account);
         }
@@ -258,20 +262,10 @@ impl Ctx {
     }
 }
 
-/// A name as the cluster knows it: without its `@`, spaces around it, or capitals. Names are ASCII
-/// so that no two look alike.
+/// A name as the cluster knows it: without its `@`, spaces around it, or capitals.
 pub(crate) fn canonical_name(typed: &str) -> Result<String, Error> {
     let name = typed.trim().trim_start_matches('@').to_ascii_lowercase();
-    let allowed = |c: char| c.is_ascii_alphanumeric() || "._-".contains(c);
-    if name.starts_with(|c: char| c.is_ascii_alphanumeric())
-        && name.len() <= MAX_NAME_CHARS
-        && name.chars().all(allowed)
-    {
-        return Ok(name);
-    }
-    Err(Error::invalid(format!(
-        "a name is 1 to {MAX_NAME_CHARS} of a-z, 0-9, '.', '_' and '-', and starts with a letter or digit"
-    )))
+    if is_valid_name(&name) { Ok(name) } else { Err(Error::invalid(Invalid::BadName)) }
 }
 
 /// Sixty digits, thirty from each account's id, in an order that both sides share.

@@ -123,7 +123,7 @@ impl Ctx {
         self.standing.out && !self.config.ignore_removal
     }
 
-    /// Rises when the cluster is restored from a backup.
+    /// Rises when the cluster is restored from a backup, or is found to have lost facts.
     pub(crate) fn era(&self) -> u64 {
         self.standing.era
     }

@@ -3,16 +3,7 @@
 //! [`Client`] runs a device on Tokio. It is a thin shell around [`Device`], which has no sockets,
 //! clock or randomness of its own, so that a simulator can drive the same code.
 //!
-//! ```no_run
-//! # async fn example(cluster: lanternpost_client::ClusterFile) -> Result<(), lanternpost_client::Error> {
-//! use lanternpost_client::{ChatRef, Client, Content, Options, SignUp};
-//!
-//! let client = Client::open(Options::memory(cluster), |event| println!("{event:?}"))?;
-//! client.sign_up(SignUp::new("weather", "server")).await?;
-//! client.send(ChatRef::Name("alice".into()), Content::Text("Rain at noon".into())).await?;
-//! # Ok(())
-//! # }
-//! ```
+#![doc = include_str!("../../../docs/client.md")]
 
 mod account;
 mod api;

@@ -27,6 +27,8 @@ const SIGN_INS_PER_NODE: u32 = 4;
 struct LastSession {
     era: u64,
     home: Option<NodeId>,
+    /// How often the cluster was found to have lost facts with no new era to say so.
+    relapses: u64,
 }
 
 /// Present in the cache once it has been told where history ends.
@@ -77,7 +79,7 @@ impl Own {
     pub(super) fn open(cx: &mut Ctx) -> Result<Self, Error> {
         let profile = Profile::open(cx)?;
         let last: LastSession = cx.db.get(&Table::Session.key()).unwrap_or_default();
-        cx.standing.era = last.era;
+        cx.standing.era = last.era + last.relapses;
         cx.session.set_home(last.home);
         cx.session
             .set_nodes(profile.cluster.iter().flat_map(|cluster| cluster.nodes.clone()).collect());
@@ -313,16 +315,15 @@ impl Own {
             self.profile.save(cx);
         }
         let last = cx.db.get::<LastSession>(&Table::Session.key());
-        let this = LastSession {
-            era: welcome.era,
-            home: welcome.home.or(last.and_then(|last| last.home)),
-        };
+        let was = last.unwrap_or(LastSession { era: welcome.era, ..LastSession::default() });
+        let behind = welcome.current && welcome.facts < cx.fact_cursor(account);
+        let relapses = was.relapses + u64::from(behind);
+        let this = LastSession { era: welcome.era, home: welcome.home.or(was.home), relapses };
         if last != Some(this) {
             cx.db.put(Table::Session.key(), &this);
         }
-        cx.standing.era = welcome.era;
-        let behind = welcome.current && welcome.facts < cx.fact_cursor(account);
-        if behind || last.is_some_and(|last| last.era != welcome.era) {
+        cx.standing.era = this.era + this.relapses;
+        if behind || was.era != this.era {
             self.on_store_behind(cx);
         }
         if welcome.role == Role::Member {

@@ -1,0 +1,159 @@
+//! Removals, policies and rotations.
+
+use lanternpost_client::{ChangeStatus, Command, Error, Event, Reply, Signer, Warning};
+use lanternpost_crypto::Seal;
+use lanternpost_sim::{Frame, Verdict};
+use lanternpost_wire::{Answer, FromNode};
+
+use crate::{ada_with, assert_agree, at_every_step, change_status, count_events, id, removal};
+
+#[test]
+fn a_removed_device_says_who_removed_it_even_with_its_cache_gone() {
+    let (mut world, [ada, stolen], _) = ada_with(1);
+    let by = vec![Signer::Device(id(&mut world, ada))];
+    world.remove(&[ada], stolen);
+    world.run_for(500);
+    assert_eq!(count_events(&world, stolen, |event| matches!(event, Event::Removed { .. })), 1);
+    assert!(world.nodes_of(stolen).is_empty());
+    for _ in 0..2 {
+        let status = world.status(stolen);
+        assert_eq!((status.removed, &status.removed_by), (true, &by));
+        assert_eq!(
+            world.call(stolen, Command::Rotate).unwrap_err(),
+            Error::Removed { by: by.clone() }
+        );
+        assert_eq!(
+            world.call(stolen, Command::Sync).unwrap_err(),
+            Error::Removed { by: by.clone() }
+        );
+        world.rebuild(stolen);
+    }
+}
+
+#[test]
+fn a_removal_whose_author_dies_at_any_step_is_finished_by_another_device() {
+    at_every_step(|die| {
+        let (mut world, [a, b, stolen], _) = ada_with(2);
+        let (bob, _) = world.sign_up("bob");
+        world.set_online(bob, false);
+        world.say(stolen, "@bob", "before");
+        world.sync(a);
+        let remove = removal(&mut world, stolen);
+        let finished = die(&mut world, a, remove.clone()).is_ok();
+        world.run_for(3_000);
+        let status = world.status(b);
+        if status.members.len() == 3 {
+            assert_eq!(change_status(world.call(b, remove)), Ok(ChangeStatus::Confirmed));
+        }
+        assert!(!status.removing);
+        // Bob hears of the removal first, so only a cut can make the message count.
+        world.set_online(bob, true);
+        assert_eq!(world.texts(bob, "@ada"), ["before"]);
+        world.restart(a);
+        assert_agree(&mut world, &[a, b]);
+        finished
+    });
+}
+
+#[test]
+fn a_removal_is_not_confirmed_while_its_cuts_are_missing() {
+    let (mut world, [ada, stolen], _) = ada_with(3);
+    world.sign_up("bob");
+    world.say(stolen, "@bob", "before");
+    world.filter(|_, frame| match frame {
+        Frame::Up(call) if matches!(call.request, lanternpost_wire::Request::Append(_)) => {
+            Verdict::Hold
+        }
+        _ => Verdict::Pass,
+    });
+    let remove = removal(&mut world, stolen);
+    assert_eq!(change_status(world.call(ada, remove.clone())), Ok(ChangeStatus::Removing));
+    assert!(world.status(ada).removing);
+    world.release();
+    assert_eq!(change_status(world.call(ada, remove)), Ok(ChangeStatus::Confirmed));
+}
+
+#[test]
+fn a_stricter_policy_makes_removals_wait_and_shows_what_they_would_void() {
+    let (mut world, [a, b, stolen], _) = ada_with(4);
+    let policy = |revoke| Command::SetPolicy { grant: None, revoke: Some(revoke) };
+    assert!(matches!(world.call(a, policy(0)), Err(Error::Invalid(_))));
+    assert!(matches!(world.call(a, policy(3)), Err(Error::Invalid(_))));
+    assert_eq!(world.change(&[a, b], policy(2)), ChangeStatus::Done);
+    let remove = removal(&mut world, stolen);
+    let ChangeStatus::Pending(proposal) = world.change(&[a], remove) else { panic!("revoke is 2") };
+
+    let late = world.link(&[stolen, b]);
+    let preview = Command::PreviewRemoval(vec![id(&mut world, stolen)]);
+    let Ok(Reply::RemovalPreview(preview)) = world.call(b, preview) else { panic!() };
+    let late_id = id(&mut world, late);
+    assert_eq!((preview.approved, preview.voided), (vec![late_id], vec![late_id]));
+    assert_eq!(world.change(&[b], Command::Sign(proposal)), ChangeStatus::Confirmed);
+    assert_agree(&mut world, &[a, b]);
+    assert!(world.status(late).removed);
+}
+
+#[test]
+fn a_device_can_remove_itself_and_the_others_settle() {
+    let (mut world, [a, b], _) = ada_with(5);
+    world.sign_up("bob");
+    world.say(b, "@bob", "goodbye");
+    let remove = removal(&mut world, b);
+    assert_eq!(change_status(world.call(b, remove)), Ok(ChangeStatus::Removing));
+    assert_agree(&mut world, &[a]);
+    assert_eq!(world.texts(a, "@bob"), ["goodbye"]);
+}
+
+#[test]
+fn a_device_that_cannot_open_the_sending_epoch_rotates_and_warns() {
+    let (mut world, [a, b], _) = ada_with(6);
+    let mut junk = Some(Seal::junk(&mut world.rng));
+    world.filter(move |who, frame| {
+        if let Frame::Down(FromNode::Answer { result: Ok(Answer::Secrets(secrets)), .. }, _) = frame
+            && who == b
+            && junk.is_some()
+        {
+            secrets[0].1.seal = junk.take();
+        }
+        Verdict::Pass
+    });
+    world.change(&[a], Command::Rotate);
+    assert_eq!(assert_agree(&mut world, &[a, b]).epoch, 3);
+    assert_eq!(
+        count_events(&world, b, |event| matches!(
+            event,
+            Event::Warning(Warning::SpoiledEpoch { .. })
+        )),
+        1
+    );
+}
+
+#[test]
+fn a_full_disk_is_named_and_resets_nothing() {
+    let (mut world, [a, b], _) = ada_with(7);
+    let before = assert_agree(&mut world, &[a, b]);
+    world.storage(a).fill_after(Some(0));
+    let error = world.call(a, Command::Rotate).unwrap_err();
+    assert!(error.to_string().contains("the disk is full"), "{error}");
+    assert_eq!(world.status(b).root, before.root, "nothing may leave before it is committed");
+    world.change(&[b], Command::Rotate);
+    world.run_for(10_000);
+    world.storage(a).fill_after(None);
+    assert_eq!(assert_agree(&mut world, &[a, b]).epoch, before.epoch + 1);
+}
+
+#[test]
+fn with_no_majority_a_change_fails_and_status_is_not_current() {
+    let (mut world, [ada], _) = ada_with(8);
+    let before = world.status(ada);
+    [1, 2].into_iter().for_each(|node| world.kill_node(node));
+    world.run_for(1_000);
+    assert_eq!(world.call(ada, Command::Rotate).unwrap_err(), Error::Unreachable);
+    assert_eq!(world.call(ada, Command::Sync).unwrap_err(), Error::NotCurrent);
+    let started_ms = world.now_ms();
+    assert!(!world.status(ada).current);
+    assert!(world.now_ms() - started_ms < 3_000);
+    [1, 2].into_iter().for_each(|node| world.start_node(node));
+    world.sync(ada);
+    assert_eq!(world.status(ada), before);
+}

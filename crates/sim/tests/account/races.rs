@@ -1,0 +1,256 @@
+//! Changes that cross, and a thief who signs on old views.
+
+use lanternpost_client::{ChangeStatus, Command, Error, Quorum, Reply, Secrets};
+use lanternpost_identity::{Change, FullFact, HolderKeys, Journal, Keyring, MemoryKv};
+use lanternpost_sim::{Frame, Verdict, Who, World};
+use lanternpost_wire::{Answer, FromNode, Notice, Request};
+
+use crate::{ada_with, assert_agree, change_status, hold_submissions, id, removal};
+
+/// Starts every command on the same heads, lets them all reach the store, and returns their ends.
+fn cross<const N: usize>(
+    world: &mut World,
+    commands: [(Who, Command); N],
+) -> [Result<Reply, Error>; N] {
+    hold_submissions(world);
+    let tickets = commands.map(|(who, command)| world.start(who, command));
+    world.run_for(200);
+    world.release();
+    tickets.map(|ticket| world.finish(ticket))
+}
+
+fn pending(world: &mut World, who: Who, command: Command) -> Command {
+    let ChangeStatus::Pending(proposal) = world.change(&[who], command) else {
+        panic!("not pending")
+    };
+    Command::Sign(proposal)
+}
+
+fn secrets(world: &mut World, who: Who) -> Secrets {
+    world.with_device(who, |device, _| device.secrets()).unwrap().unwrap()
+}
+
+/// What a thief can build from one device's keys and all that the store gives that device.
+struct Loot {
+    keyring: Keyring,
+    journal: Journal,
+    kv: MemoryKv,
+}
+
+impl Loot {
+    fn take(world: &mut World, who: Who) -> Self {
+        let keyring = secrets(world, who).keyring;
+        let mut loot =
+            Self { journal: Journal::new(keyring.account()), keyring, kv: MemoryKv::new() };
+        loot.learn_through(world, who);
+        loot
+    }
+
+    /// Takes in every fact and link that the store gives `who`.
+    fn learn_through(&mut self, world: &mut World, who: Who) {
+        let (account, keys) = world.keys(who);
+        let Ok(Answer::Facts(page)) =
+            world.ask(1, account, &keys, Request::Facts { account, after: 0 })
+        else {
+            panic!()
+        };
+        self.journal.insert(&mut self.kv, page.facts);
+        let wanted = Request::Secrets(self.journal.ids().collect());
+        let Ok(Answer::Secrets(own)) = world.ask(1, account, &keys, wanted) else { panic!() };
+        self.keyring.learn(&mut self.kv, &self.journal, own);
+    }
+
+    fn sign(&mut self, world: &mut World, keyring: &Keyring, change: Change) -> FullFact {
+        let full =
+            keyring.author_alone(&self.kv, &self.journal, change, &[], &mut world.rng).unwrap();
+        keyring.accept(&mut self.kv, &mut self.journal, &full);
+        full
+    }
+}
+
+#[test]
+fn a_removal_and_an_add_that_cross_both_stand() {
+    for seed in 0..8 {
+        let (mut world, [a, b, c, stolen], _) = ada_with(seed);
+        let (bob, _) = world.sign_up("bob");
+        world.say(stolen, "@bob", "before");
+        let (new, code) = world.offer("ada");
+        let (sign, remove) =
+            (pending(&mut world, c, Command::Approve { code }), removal(&mut world, stolen));
+        let ends = cross(&mut world, [(a, remove), (b, sign)]).map(change_status);
+        assert_eq!(ends, [Ok(ChangeStatus::Confirmed), Ok(ChangeStatus::Done)]);
+        world.say(bob, "@ada", "after");
+        let epochs = assert_agree(&mut world, &[a, b, c, new]).epoch;
+        assert!(
+            secrets(&mut world, new).epochs.len() as u64 > epochs + 1,
+            "the two really crossed"
+        );
+        assert_eq!(world.texts(new, "@bob"), ["before", "after"]);
+    }
+}
+
+#[test]
+fn an_add_completed_after_a_removal_leaks_nothing_through_its_links() {
+    let (mut world, [a, b, stolen], _) = ada_with(9);
+    let mut loot = Loot::take(&mut world, stolen);
+    let old_epoch = loot.journal.sending_epoch().unwrap();
+    let (new, code) = world.offer("ada");
+    let sign = pending(&mut world, a, Command::Approve { code });
+    world.remove(&[a], stolen);
+    assert_eq!(world.change(&[b], sign), ChangeStatus::Done);
+    assert_agree(&mut world, &[a, b, new]);
+
+    // The add was signed on the old parents, so its secret is sealed to the stolen device too.
+    let add = *secrets(&mut world, b).epochs.iter().map(|(epoch, _)| epoch).nth_back(1).unwrap();
+    loot.learn_through(&mut world, b);
+    let fact = loot.journal.fact(&loot.kv, add).unwrap();
+    assert_eq!(fact.parents(), [old_epoch]);
+    let (account, keys) = world.keys(b);
+    let Ok(Answer::Secrets(own)) = world.ask(1, account, &keys, Request::Secrets(vec![add])) else {
+        panic!()
+    };
+    assert_eq!(own[0].1.links.iter().map(|link| link.epoch).collect::<Vec<_>>(), [old_epoch]);
+    let opens = |epoch| loot.keyring.secret(&loot.kv, epoch).is_some();
+    assert!(opens(old_epoch) && !opens(loot.journal.sending_epoch().unwrap()));
+}
+
+#[test]
+fn back_dated_grants_are_void_even_if_the_store_offers_them() {
+    let (mut world, [ada, stolen], _) = ada_with(10);
+    let mut loot = Loot::take(&mut world, stolen);
+    world.remove(&[ada], stolen);
+    let (account, thief) = (loot.keyring.account(), loot.keyring.clone());
+    let [x, y] = [(); 2].map(|()| HolderKeys::generate(&mut world.rng));
+    let mut forged = vec![loot.sign(&mut world, &thief, Change::DeviceAdded(x.enrol(account)))];
+    let mut add_y = thief.propose(
+        &loot.kv,
+        &loot.journal,
+        Change::DeviceAdded(y.enrol(account)),
+        &[],
+        &mut world.rng,
+    );
+    add_y.attest(&x);
+    forged.push(thief.author(&loot.kv, &loot.journal, &add_y, &[], &mut world.rng).unwrap());
+
+    let batch = forged.iter().map(|full| (full.fact.clone(), full.secrets.clone())).collect();
+    let keys = world.keys(ada).1;
+    assert!(world.ask(1, account, &keys, Request::Submit(batch)).is_err());
+
+    let offered = forged.clone();
+    world.filter(move |_, frame| {
+        match frame {
+            Frame::Down(FromNode::Answer { result: Ok(Answer::Facts(page)), .. }, _) => {
+                page.facts.extend(offered.iter().map(|full| full.fact.clone()));
+            }
+            Frame::Down(FromNode::Answer { result: Ok(Answer::Secrets(own)), .. }, _) => {
+                own.extend(
+                    offered.iter().map(|full| (full.fact.id(), full.secrets.for_holder(keys.id()))),
+                );
+            }
+            _ => {}
+        }
+        Verdict::Pass
+    });
+    world.inject(ada, &FromNode::Notice(Notice::Resync));
+    let status = world.status(ada);
+    assert_eq!(status.epoch, 3, "the device took the forged facts in");
+    assert_eq!(status.members, [id(&mut world, ada)]);
+}
+
+#[test]
+fn of_two_adds_that_cross_at_eleven_one_is_refused_and_told_so() {
+    let (mut world, devices, _) = ada_with::<11>(11);
+    let [first, second] = [0, 1].map(|at| {
+        let (_, code) = world.offer("ada");
+        (devices[at + 2], pending(&mut world, devices[at], Command::Approve { code }))
+    });
+    let mut ends = cross(&mut world, [first, second]).map(change_status);
+    ends.sort_by_key(Result::is_err);
+    assert_eq!(ends[0], Ok(ChangeStatus::Done));
+    assert!(matches!(&ends[1], Err(Error::Refused(why)) if why.contains("12 devices")), "{ends:?}");
+    assert_eq!(world.status(devices[0]).members.len(), 12);
+}
+
+#[test]
+fn a_removed_key_cannot_be_added_again() {
+    let (mut world, [ada], _) = ada_with(12);
+    let (phone, code) = world.offer("ada");
+    world.change(&[ada], Command::Approve { code: code.clone() });
+    world.sync(phone);
+    world.remove(&[ada], phone);
+    assert!(
+        matches!(world.call(ada, Command::Approve { code }), Err(Error::Refused(why)) if why.contains("new keys"))
+    );
+}
+
+#[test]
+fn two_devices_that_remove_each_other_never_both_stay() {
+    let (mut world, [a, b, c], _) = ada_with(13);
+    let commands = [(a, removal(&mut world, b)), (b, removal(&mut world, a))];
+    let ends = cross(&mut world, commands);
+    let winner = if ends[0].is_ok() { a } else { b };
+    assert_eq!(ends.iter().filter(|end| matches!(end, Err(Error::Removed { .. }))).count(), 1);
+    assert_agree(&mut world, &[winner, c]);
+}
+
+#[test]
+fn members_that_settle_at_once_stop_after_one_round() {
+    let (mut world, devices @ [a, b, c, d, _], _) = ada_with(14);
+    let commands = [(a, removal(&mut world, devices[4])), (b, Command::Rotate)];
+    let before = world.status(a).epoch;
+    let leave = removal(&mut world, d);
+    cross(&mut world, commands).into_iter().for_each(|end| drop(end.unwrap()));
+
+    // A self-removal unsettles the account for everyone at the same moment.
+    let ticket = world.start(d, leave);
+    world.finish(ticket).unwrap();
+    hold_submissions(&mut world);
+    world.run_for(1_000);
+    world.release();
+    let settled = assert_agree(&mut world, &[a, b, c]);
+    assert_eq!(settled.epoch, before + 3);
+    world.run_for(60_000);
+    assert_eq!(world.status(c).root, settled.root);
+}
+
+#[test]
+fn new_shares_stand_against_a_policy_change_that_crosses_them() {
+    for seed in 20..24 {
+        let (mut world, [a, b], old) = ada_with(seed);
+        let replace =
+            Command::ReplaceShares { shares: old.clone(), quorum: Quorum { need: 3, of: 5 } };
+        let policy = Command::SetPolicy { grant: Some(3), revoke: None };
+        let [Ok(Reply::Shares(new)), Ok(_)] = cross(&mut world, [(a, replace), (b, policy)]) else {
+            panic!()
+        };
+        let loser = world.add_device();
+        let stale = world.call(loser, Command::Recover { shares: old, label: String::new() });
+        assert!(
+            matches!(&stale, Err(Error::Refused(why)) if why.contains("replaced")),
+            "{stale:?}"
+        );
+        let heir = world.recover(&new[2..]);
+        assert_agree(&mut world, &[heir]);
+    }
+}
+
+#[test]
+fn a_thief_who_writes_flat_out_cannot_hold_off_a_recovery() {
+    let (mut world, [ada, stolen], shares) = ada_with(15);
+    world.crash(ada);
+    let heir = world.add_device();
+    let recovery = world.start(heir, Command::Recover { shares, label: String::new() });
+    let started_ms = world.now_ms();
+    let outcome = loop {
+        world.start(stolen, Command::Rotate);
+        world.run_for(1);
+        if let Some(outcome) = world.reply(recovery) {
+            break outcome;
+        }
+    };
+    assert!(
+        matches!(outcome, Ok(Reply::Recovered(done)) if done.status == ChangeStatus::Confirmed)
+    );
+    assert!(world.now_ms() - started_ms < 1_000);
+    assert!(assert_agree(&mut world, &[heir]).epoch > 3, "the thief did write");
+}

@@ -1,0 +1,131 @@
+//! Recovery from shares, and replacing them.
+
+use lanternpost_client::{ChangeStatus, Command, Error, Quorum, Reply, Signer};
+
+use crate::{ada_with, assert_agree, at_every_step};
+
+fn recover(shares: &[String]) -> Command {
+    Command::Recover { shares: shares.to_vec(), label: "new".into() }
+}
+
+#[test]
+fn mail_that_came_while_no_device_existed_is_read_after_recovery() {
+    let (mut world, [a, b], shares) = ada_with(1);
+    let (bob, _) = world.sign_up("bob");
+    world.say(a, "@bob", "hello");
+    [a, b].into_iter().for_each(|who| world.crash(who));
+    world.say(bob, "@ada", "one");
+    world.change(&[bob], Command::Rotate);
+    world.say(bob, "@ada", "two");
+    world.set_online(bob, false);
+
+    let hopeful = world.add_device();
+    assert!(
+        matches!(world.call(hopeful, recover(&shares[..1])), Err(Error::Invalid(why)) if why.contains("2 are needed"))
+    );
+    assert_eq!(world.call(hopeful, Command::Status).unwrap_err(), Error::NoAccount);
+
+    let typed = shares[1..]
+        .iter()
+        .map(|share| format!("  {}\r\n", share.to_uppercase().replace(' ', "\t ")));
+    let heir = world.recover(&typed.collect::<Vec<_>>());
+    assert_eq!(world.texts(heir, "@bob"), ["hello", "one", "two"]);
+    assert!(world.shown(heir).is_empty());
+    world.set_online(bob, true);
+    world.say(heir, "@bob", "back");
+    assert_eq!(world.texts(bob, "@ada"), ["hello", "one", "two", "back"]);
+    world.restart(a);
+    assert_eq!(world.status(a).removed_by, [Signer::Recovery]);
+}
+
+#[test]
+fn what_comes_after_a_recovery_is_new_even_if_the_device_stops_at_once() {
+    let (mut world, [ada], shares) = ada_with(2);
+    let (bob, _) = world.sign_up("bob");
+    world.say(bob, "@ada", "old");
+    world.crash(ada);
+    let heir = world.add_device();
+    world.call(heir, recover(&shares)).unwrap();
+    world.crash(heir);
+    world.say(bob, "@ada", "new");
+    world.restart(heir);
+    world.sync(heir);
+    assert_eq!(world.shown(heir), ["new"]);
+}
+
+#[test]
+fn a_recovery_that_dies_at_any_step_is_finished_by_repeating_it() {
+    at_every_step(|die| {
+        let (mut world, [ada], shares) = ada_with(3);
+        world.sign_up("bob");
+        world.say(ada, "@bob", "hello");
+        let heir = world.add_device();
+        let finished = die(&mut world, heir, recover(&shares)).is_ok();
+        world.restart(heir);
+        let again = world.call(heir, recover(&shares));
+        assert!(
+            matches!(&again, Ok(Reply::Recovered(done)) if done.status == ChangeStatus::Confirmed),
+            "{again:?}"
+        );
+        assert_eq!(world.texts(heir, "@bob"), ["hello"]);
+        assert_agree(&mut world, &[heir]);
+        finished
+    });
+}
+
+#[test]
+fn a_replacement_that_dies_at_any_step_never_loses_the_shares() {
+    at_every_step(|die| {
+        let (mut world, [ada], old) = ada_with(4);
+        world.sync(ada);
+        let replace = Command::ReplaceShares { shares: old, quorum: Quorum::default() };
+        let first = die(&mut world, ada, replace.clone());
+        let finished = first.is_ok();
+        world.restart(ada);
+        let Ok(Reply::Shares(new)) = first.or_else(|_| world.call(ada, replace)) else {
+            panic!("no shares")
+        };
+        let heir = world.recover(&new);
+        assert_agree(&mut world, &[heir]);
+        finished
+    });
+}
+
+#[test]
+fn another_accounts_shares_change_nothing() {
+    let (mut world, [ada], _) = ada_with(5);
+    let (_, shares) = world.sign_up("bob");
+    assert_eq!(world.call(ada, recover(&shares)).unwrap_err(), Error::HasAccount);
+    let replace = Command::ReplaceShares { shares, quorum: Quorum::default() };
+    assert!(matches!(world.call(ada, replace), Err(Error::Refused(_))));
+    assert_eq!(world.status(ada).epoch, 0);
+}
+
+#[test]
+fn recovery_works_after_a_thousand_devices_and_with_all_twelve_lost() {
+    let (mut world, [ada], shares) = ada_with(6);
+    world.sign_up("bob");
+    world.say(ada, "@bob", "hello");
+    for _ in 0..1_000 {
+        let passing = world.add_device();
+        let link = Command::Link { name: "ada".into(), label: String::new() };
+        let Ok(Reply::Linking(linking)) = world.call(passing, link) else { panic!() };
+        world.crash(passing);
+        world.change(&[ada], Command::Approve { code: linking.code });
+        assert_eq!(
+            world.change(&[ada], Command::Remove(vec![linking.device])),
+            ChangeStatus::Confirmed
+        );
+    }
+    let second = world.link(&[ada]);
+    for _ in 2..12 {
+        let (passing, code) = world.offer("ada");
+        world.crash(passing);
+        assert_eq!(world.change(&[ada, second], Command::Approve { code }), ChangeStatus::Done);
+    }
+    assert_eq!(world.status(ada).members.len(), 12);
+    [ada, second].into_iter().for_each(|who| world.crash(who));
+    let heir = world.recover(&shares);
+    assert_eq!(world.texts(heir, "@bob"), ["hello"]);
+    assert_agree(&mut world, &[heir]);
+}

@@ -1,0 +1,128 @@
+//! Staying connected.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use lanternpost_client::{Command, Event, Reply, Warning};
+use lanternpost_sim::{Frame, Verdict, Who, World};
+use lanternpost_wire::Request;
+
+use crate::{ada_with, assert_agree, count_events, id};
+
+/// Counts the calls of one kind that devices make from now on.
+fn count_calls(world: &mut World, kind: fn(&Request) -> bool) -> Rc<RefCell<usize>> {
+    let count = Rc::new(RefCell::new(0));
+    let counted = count.clone();
+    world.filter(move |_, frame| {
+        *counted.borrow_mut() +=
+            usize::from(matches!(frame, Frame::Up(call) if kind(&call.request)));
+        Verdict::Pass
+    });
+    count
+}
+
+fn is_current(world: &mut World, who: Who) -> bool {
+    matches!(world.call(who, Command::LocalStatus), Ok(Reply::Status(status)) if status.current)
+}
+
+#[test]
+fn a_link_that_died_silently_is_replaced_within_30_s() {
+    let (mut world, [ada], _) = ada_with(1);
+    let (bob, _) = world.sign_up("bob");
+    world.run_for(10_000);
+    world.drop_silently(ada);
+    world.say(bob, "@ada", "while asleep");
+    assert!(world.run_until(30_000, |world| world.shown(ada) == ["while asleep"]));
+}
+
+#[test]
+fn a_device_that_slept_does_not_claim_to_be_current() {
+    let (mut world, [ada], _) = ada_with(2);
+    world.run_for(10_000);
+    assert!(is_current(&mut world, ada));
+    world.drop_silently(ada);
+    world.with_device(ada, |device, now_ms| device.tick(now_ms + 3_600_000));
+    assert!(!is_current(&mut world, ada));
+}
+
+#[test]
+fn a_device_moves_off_a_frozen_node_within_700_ms() {
+    for seed in 0..6 {
+        let (mut world, [ada], _) = ada_with(seed);
+        let (bob, _) = world.sign_up("bob");
+        world.say(bob, "@ada", "first");
+        world.run_for(10_000);
+        world.set_frozen(world.nodes_of(ada)[0], true);
+        world.start_send(bob, "@ada", "second");
+        assert!(world.run_until(700, |world| world.shown(ada).len() == 2), "seed {seed}");
+    }
+}
+
+#[test]
+fn an_idle_device_makes_a_few_calls_a_minute() {
+    let (mut world, [ada], _) = ada_with(3);
+    world.run_for(10_000);
+    let calls = count_calls(&mut world, |_| true);
+    world.run_for(600_000);
+    assert!((30..=50).contains(&*calls.borrow()), "{calls:?}");
+    assert!(is_current(&mut world, ada));
+}
+
+#[test]
+fn a_device_learns_of_new_nodes() {
+    let (mut world, [ada], _) = ada_with(4);
+    let new = world.add_node();
+    world.run_for(20_000);
+    world.disconnect(ada);
+    world.sync(ada);
+    let known = world.with_device(ada, |device, _| device.cluster().cloned()).flatten().unwrap();
+    assert!(known.nodes.iter().any(|node| node.id == new));
+}
+
+#[test]
+fn after_two_minutes_of_refusals_devices_come_back_spread_out() {
+    let mut world = World::new(5, 3);
+    let devices: Vec<_> =
+        (0..100).map(|number| world.sign_up(&format!("user{number}")).0).collect();
+    world.node_ids().into_iter().for_each(|node| world.kill_node(node));
+    world.run_for(120_000);
+    let sign_ins = count_calls(&mut world, |request| matches!(request, Request::SignIn(_)));
+    world.node_ids().into_iter().for_each(|node| world.start_node(node));
+    world.run_for(1_000);
+    assert!(*sign_ins.borrow() < devices.len() / 2, "{sign_ins:?} in the first second");
+    world.run_for(14_000);
+    assert!(devices.iter().all(|who| is_current(&mut world, *who)));
+}
+
+#[test]
+fn a_store_that_lost_a_removal_gets_it_back_from_its_author() {
+    let (mut world, [a, b, stolen], _) = ada_with(6);
+    let (bob, _) = world.sign_up("bob");
+    world.say(a, "@bob", "kept");
+    world.run_for(1_000);
+    let nodes = world.node_ids();
+    let backups: Vec<_> = nodes.iter().map(|node| world.disk(*node).copy()).collect();
+    let stolen_id = id(&mut world, stolen);
+    world.crash(stolen);
+    world.change(&[b], Command::Rotate);
+    world.change(&[a], Command::Remove(vec![stolen_id]));
+    world.say(bob, "@ada", "lost by the store");
+    let before = assert_agree(&mut world, &[a, b]);
+
+    nodes.iter().for_each(|node| world.kill_node(*node));
+    for (node, backup) in nodes.into_iter().zip(backups) {
+        *world.disk(node) = backup;
+        world.start_node(node);
+    }
+    world.run_for(20_000);
+    assert!(
+        count_events(&world, a, |event| matches!(event, Event::Warning(Warning::StoreRestored)))
+            > 0
+    );
+    assert_eq!(assert_agree(&mut world, &[a, b]).root, before.root);
+    world.restart(stolen);
+    assert!(world.status(stolen).removed);
+    world.say(bob, "@ada", "after");
+    world.sync(b);
+    assert_eq!(world.shown(b).last().map(String::as_str), Some("after"));
+}
