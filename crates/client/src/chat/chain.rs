@@ -55,12 +55,12 @@ impl ChainId {
         Self { lane, ..self }
     }
 
-    pub fn key(&self, table: Table) -> Key {
+    pub(super) fn key(&self, table: Table) -> Key {
         table.of(self.chat).bytes(&self.device.0).bytes(&[self.lane as u8])
     }
 
     /// The first `limit` waiting entries whose `n` is at least `from`.
-    pub fn parked(&self, db: &Db, from: u64, limit: usize) -> Vec<Signed> {
+    pub(super) fn parked(&self, db: &Db, from: u64, limit: usize) -> Vec<Signed> {
         let rows = db.scan(&self.key(Table::Parked), &from.to_be_bytes(), limit);
         rows.into_iter().map(|(_, signed)| signed).collect()
     }

@@ -288,6 +288,9 @@ impl Chats {
             // An earlier send under this id may still turn out to be saved.
             outcome = Outcome::Unconfirmed;
         }
+        if matches!(job.task, Task::Message { keyed: true, .. }) {
+            super::settle::supersede(&mut cx.db, chat, job.id);
+        }
         let sent = |status| Ok(ChatReply::Sent(Sent { id: job.id, chat, status }));
         let reply = match (outcome, job.is_message()) {
             (Outcome::Done, true) => sent(SendStatus::Saved),

@@ -64,6 +64,14 @@ pub(super) fn load(db: &Db) -> BTreeMap<ChatId, Settling> {
     all
 }
 
+/// Forgets how an earlier send under `id` ended, since a later one has its own answer.
+pub(super) fn supersede(db: &mut Db, chat: ChatId, id: MessageId) {
+    let key = Table::Settled.of(chat).bytes(&id.0);
+    if db.get::<()>(&key).is_some() {
+        db.delete(key);
+    }
+}
+
 pub(super) fn take_settled(db: &mut Db) -> Vec<Sent> {
     let settled = Table::Settled.all(db);
     Table::Settled.clear(db);
