@@ -69,6 +69,7 @@ impl Disk {
             };
             for pieces in chunks {
                 self.state.write(&[unpack_chunk(slot, &pieces?, None)?])?;
+                while self.state.compact()? {}
             }
             self.state.write(&[unpack_chunk(
                 slot,

@@ -35,7 +35,7 @@ pub(crate) struct Context<M: Machine> {
     /// Bytes that were proposed here and are not yet applied.
     pub proposed_bytes: u64,
     pub disk_full: bool,
-    /// This node should not lead: it is stopping, or its disk is full or stalled.
+    /// This node should not lead: it is stopping, or its disk is full, stalled or damaged.
     pub unfit: bool,
     /// A group's claim or doubt has changed, so peers must be told.
     pub news: bool,

@@ -22,8 +22,8 @@ pub(crate) enum Item {
     Raft(ShardId, RaftMessage),
     /// The sender has no such replica.
     Missing(ShardId, ReplicaId),
-    /// Where does your replica stand? Asked by the named run.
-    Ask(ShardId, u32),
+    /// Where does your replica stand? Asked by the named run, which has applied this much.
+    Ask(ShardId, u32, Position),
     Answer(ShardId, u32, Option<Standing>),
     Cluster(Box<(Charter, ClusterMap)>),
     Admin(u64, Admin),

@@ -18,7 +18,7 @@ pub enum Lane {
     Log,
     /// Flushes, received copies and tidying.
     State,
-    /// Reading shards for copies.
+    /// Compaction, and reading whole shards to copy or check them.
     Bulk,
 }
 
@@ -37,6 +37,7 @@ pub(crate) enum Work {
     /// Purges the log. It also frees what was flushed, which takes too long for the core thread.
     Tidy(Vec<StateWrite>),
     Survey,
+    Compact,
     Erase(Slot, Bytes),
     Receive {
         slot: Slot,
@@ -54,6 +55,7 @@ pub(crate) enum Outcome {
     Log(Result<(), (DiskError, Vec<LogOp>)>),
     Flush(Vec<StateWrite>, Result<(), DiskError>),
     Space(Result<Space, DiskError>),
+    Compact(Result<bool, DiskError>),
     Erase(Slot, Result<Option<Bytes>, DiskError>),
     Receive(Slot, Result<(), DiskError>),
     /// The view comes back unless it is used up.
@@ -65,7 +67,7 @@ impl Job {
     pub fn lane(&self) -> Lane {
         match self.work {
             Work::Log(_) => Lane::Log,
-            Work::Read { .. } => Lane::Bulk,
+            Work::Read { .. } | Work::Compact => Lane::Bulk,
             _ => Lane::State,
         }
     }
@@ -80,6 +82,7 @@ impl Job {
                 Outcome::Flush(writes, result)
             }
             Work::Tidy(_flushed) => Outcome::Space(log.purge().and_then(|()| log.space())),
+            Work::Compact => Outcome::Compact(state.compact()),
             Work::Survey => Outcome::Space(log.space()),
             Work::Erase(slot, from) => Outcome::Erase(slot, state.erase(slot, from)),
             Work::Receive { slot, pieces, checkpoint } => Outcome::Receive(

@@ -70,6 +70,9 @@ impl Kv {
     pub fn scan(&self, prefix: &[u8], after: Option<&[u8]>, limit: usize) -> Vec<(Bytes, Bytes)> {
         let from =
             after.filter(|key| *key >= prefix).map_or(Bound::Included(prefix), Bound::Excluded);
+        if after.is_some_and(|key| key > prefix && !key.starts_with(prefix)) {
+            return Vec::new();
+        }
         let mut found = Keys::new();
         for layer in [&self.fresh, &*self.sealed] {
             let mut live = 0;
@@ -84,12 +87,9 @@ impl Kv {
         }
         let shared = &self.history.0;
         let mut live = 0;
-        let outcome = shared.store.scan(shared.slot, from, &mut |key, value| {
-            let wanted = live < limit && key.starts_with(prefix);
-            if wanted {
-                live += usize::from(found.entry(key).or_insert(Some(value)).is_some());
-            }
-            wanted
+        let outcome = shared.store.scan(shared.slot, prefix, from, &mut |key, value| {
+            live += usize::from(found.entry(key).or_insert(Some(value)).is_some());
+            live < limit
         });
         shared.checked(outcome).ok();
         found.into_iter().filter_map(|(key, value)| Some((key, value?))).take(limit).collect()
@@ -107,7 +107,10 @@ impl Kv {
 
     /// As [`History::records`].
     pub fn records(&self, log: u64, positions: Range<u64>, max_bytes: usize) -> Vec<(u64, Bytes)> {
-        self.history.records(log, positions, max_bytes).unwrap_or_default()
+        self.history
+            .records(log, positions, max_bytes)
+            .inspect_err(|_| self.mark_lost())
+            .unwrap_or_default()
     }
 
     /// A handle that reads this replica's history from other threads.
@@ -207,7 +210,11 @@ impl History {
         let mut page = Page::new(max_bytes);
         if !flushed.is_empty() {
             let push = &mut |pos, record| page.push(pos, record);
-            self.0.checked(self.0.store.records(self.0.slot, log, flushed, push))?;
+            match self.0.store.records(self.0.slot, log, flushed, push) {
+                // Running out of open files, say, is no reason to rebuild the replica.
+                Err(DiskError::Failed(_)) => return Err(HistoryError),
+                outcome => self.0.checked(outcome)?,
+            }
         }
         recent.records.into_iter().all(|(pos, record)| page.push(pos, record));
         if self.0.lost.load(Ordering::Acquire) { Err(HistoryError) } else { Ok(page.records) }

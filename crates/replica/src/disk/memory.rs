@@ -196,6 +196,10 @@ impl StateStore for MemoryDisk {
         })
     }
 
+    fn compact(&self) -> Result<bool, DiskError> {
+        Ok(false)
+    }
+
     fn slots(&self) -> Result<Vec<Slot>, DiskError> {
         Ok(self.lock().contents.states.keys().copied().collect())
     }
@@ -211,6 +215,7 @@ impl StateStore for MemoryDisk {
     fn scan(
         &self,
         slot: Slot,
+        prefix: &[u8],
         from: Bound<&[u8]>,
         visit: &mut dyn FnMut(Bytes, Bytes) -> bool,
     ) -> Result<(), DiskError> {
@@ -218,7 +223,7 @@ impl StateStore for MemoryDisk {
             state
                 .keys
                 .range::<[u8], _>((from, Bound::Unbounded))
-                .all(|(key, value)| visit(key.clone(), value.clone()));
+                .all(|(key, value)| key.starts_with(prefix) && visit(key.clone(), value.clone()));
         })
     }
 

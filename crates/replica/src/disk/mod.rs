@@ -1,6 +1,8 @@
 //! What a host needs of a disk: one shared log, and a store for applied state.
 
 mod memory;
+mod segments;
+mod state;
 mod tree;
 mod wal;
 
@@ -49,6 +51,9 @@ impl From<io::Error> for DiskError {
         match error.kind() {
             StorageFull | QuotaExceeded => Self::Full,
             InvalidData | UnexpectedEof | NotFound => Self::Damaged(error.to_string()),
+            _ if error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error()) => {
+                Self::Damaged(error.to_string())
+            }
             _ => Self::Failed(error.to_string()),
         }
     }
@@ -93,7 +98,7 @@ impl Disk {
     fn open_parts(dir: &Path, cache_bytes: u64) -> Result<Self, DiskError> {
         fs::create_dir_all(dir)?;
         let log = Arc::new(wal::Wal::open(&dir.join("log"))?);
-        let state = Arc::new(tree::Tree::open(&dir.join("state"), cache_bytes)?);
+        let state = Arc::new(state::State::open(&dir.join("state"), cache_bytes)?);
         state.slots()?;
         sync_folder(dir)?;
         dir.canonicalize()?.parent().map_or(Ok(()), sync_folder)?;
@@ -144,12 +149,16 @@ pub(crate) struct Space {
 pub(crate) trait StateStore: Send + Sync {
     /// Makes all of `writes`, which are in slot order, durable, or none.
     fn write(&self, writes: &[StateWrite]) -> Result<(), DiskError>;
+    /// Does one step of background merging, and says whether there was one to do.
+    fn compact(&self) -> Result<bool, DiskError>;
     fn slots(&self) -> Result<Vec<Slot>, DiskError>;
     fn checkpoint(&self, slot: Slot) -> Result<Option<Bytes>, DiskError>;
     fn get(&self, slot: Slot, key: &[u8]) -> Result<Option<Bytes>, DiskError>;
+    /// Visits the keys from `from` on that start with `prefix`.
     fn scan(
         &self,
         slot: Slot,
+        prefix: &[u8],
         from: Bound<&[u8]>,
         visit: &mut dyn FnMut(Bytes, Bytes) -> bool,
     ) -> Result<(), DiskError>;

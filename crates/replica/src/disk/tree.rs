@@ -1,190 +1,185 @@
-//! Applied state, in a `fjall` LSM tree.
+//! One sorted map on disk, in an LSM tree.
 //!
 //! The host's own recent writes are the memtable and its log is the journal, so a flush arrives
-//! sorted and becomes a table directly.
+//! sorted and becomes a table directly. Compaction runs only when asked, and returns its errors.
 
-use std::ops::{Bound, Range};
+use std::fs;
+use std::ops::Bound;
 use std::panic::catch_unwind;
 use std::path::Path;
-use std::time::Duration;
+use std::sync::{Arc, PoisonError, RwLock};
 
 use bytes::Bytes;
-use fjall::config::{CompressionPolicy, PartitioningPolicy, PinningPolicy};
-use fjall::{Database, Guard, Keyspace, KeyspaceCreateOptions, KvSeparationOptions};
+use lsm_tree::compaction::Leveled;
+use lsm_tree::config::{PartitioningPolicy, PinningPolicy};
+use lsm_tree::table::filter::standard_bloom;
+use lsm_tree::{AbstractTree, AnyTree, Cache, DescriptorTable, SeqNo, SequenceNumberCounter};
+use xxhash_rust::xxh3::xxh3_128;
 
-use super::{DiskError, Piece, Slot, StateStore, StateWrite, View};
+use super::DiskError;
 
-const ERASE_STEP_KEYS: usize = 200_000;
-/// Writers wait for compaction while the first level has more tables than this.
-const MAX_FRESH_TABLES: usize = 24;
+const OPEN_FILES: usize = 256;
+const TABLE_BYTES: u64 = 16 << 20;
+/// Compaction starts at the first number of fresh tables, and writers help at the second.
+const FRESH_TABLES: (u8, usize) = (6, 24);
+/// How much of the newest tables is checked at a start.
+const VERIFY_BYTES: u64 = 64 << 20;
 
-// A key is its slot, one of these, and then its own bytes.
-const CHECKPOINT: u8 = 0;
-const KEY: u8 = 1;
-const RECORD: u8 = 2;
-const PREFIX_BYTES: usize = 5;
+pub(super) type Keys = (Bound<Vec<u8>>, Bound<Vec<u8>>);
+pub(super) type Pairs = Box<dyn Iterator<Item = Result<(Bytes, Bytes), DiskError>> + Send>;
 
 pub(super) struct Tree {
-    keyspace: Keyspace,
-    _database: Database,
+    tree: AnyTree,
+    readers: RwLock<Arc<Readers>>,
 }
 
-impl From<fjall::Error> for DiskError {
-    fn from(error: fjall::Error) -> Self {
+/// Reads of one version of the tree. The tree's own reads wait while it syncs a new version, which
+/// would stall the core thread. These are closures because a version's type can't be named.
+struct Readers {
+    get: Box<GetFn>,
+    range: Box<dyn Fn(Keys) -> Pairs + Send + Sync>,
+}
+
+type GetFn = dyn Fn(&[u8]) -> lsm_tree::Result<Option<Bytes>> + Send + Sync;
+
+impl From<lsm_tree::Error> for DiskError {
+    fn from(error: lsm_tree::Error) -> Self {
         match error {
-            fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)) => {
-                error.into()
-            }
-            fjall::Error::Locked => Self::Failed("another process is using the data folder".into()),
-            fjall::Error::Poisoned => Self::Failed("an earlier write to the state failed".into()),
+            lsm_tree::Error::Io(error) => error.into(),
             other => Self::Damaged(other.to_string()),
         }
     }
 }
 
-fn key(slot: Slot, space: u8, rest: &[u8]) -> Vec<u8> {
-    [&slot.to_be_bytes()[..], &[space], rest].concat()
-}
-
-fn record_key(slot: Slot, log: u64, pos: u64) -> Vec<u8> {
-    key(slot, RECORD, &(u128::from(log) << 64 | u128::from(pos)).to_be_bytes())
-}
-
-fn piece(found: Guard) -> Result<Piece, DiskError> {
-    let (key, value) = found.into_inner()?;
-    let rest = Bytes::from(key.clone()).slice(PREFIX_BYTES..);
-    if key[PREFIX_BYTES - 1] == KEY {
-        return Ok(Piece::Key(rest, value.into()));
+impl Readers {
+    fn of(tree: &AnyTree) -> Arc<Self> {
+        let (tables, version) =
+            (tree.current_version(), tree.get_version_history_lock().latest_version());
+        let get = move |key: &[u8]| {
+            let hash = standard_bloom::Builder::get_hash(key);
+            let runs = tables.iter_levels().flat_map(|level| level.iter());
+            let found = runs
+                .filter_map(|run| run.get_for_key(key)?.get(key, SeqNo::MAX, hash).transpose())
+                .next();
+            // A copy, so that a value that a machine keeps doesn't hold its whole block in memory.
+            Ok(found
+                .transpose()?
+                .filter(|item| !item.is_tombstone())
+                .map(|item| Bytes::copy_from_slice(&item.value)))
+        };
+        let range =
+            move |keys: Keys| -> Pairs {
+                let items =
+                    lsm_tree::Tree::create_internal_range(version.clone(), &keys, SeqNo::MAX, None);
+                Box::new(items.map(|item| {
+                    Ok(item.map(|item| (item.key.user_key.into(), item.value.into()))?)
+                }))
+            };
+        Arc::new(Self { get: Box::new(get), range: Box::new(range) })
     }
-    let at = u128::from_be_bytes(
-        rest[..].try_into().map_err(|_| DiskError::Damaged("a bad key".into()))?,
-    );
-    Ok(Piece::Record((at >> 64) as u64, at as u64, value.into()))
 }
 
 impl Tree {
     pub(super) fn open(dir: &Path, cache_bytes: u64) -> Result<Self, DiskError> {
+        verify_manifest(dir)?;
+        let seqno = SequenceNumberCounter::default();
         let open = || {
-            let database = Database::builder(dir)
-                .cache_size(cache_bytes)
-                .max_cached_files(Some(256))
-                .worker_threads(2)
-                .open()?;
-            let keyspace = database.keyspace("shards", || {
-                KeyspaceCreateOptions::default()
-                    .with_kv_separation(Some(
-                        KvSeparationOptions::default().separation_threshold(128),
-                    ))
-                    .data_block_compression_policy(CompressionPolicy::disabled())
-                    // Below the first level, indexes and filters live in the cache, in pieces.
-                    .index_block_pinning_policy(PinningPolicy::new([true, false]))
-                    .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
-                    .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
-            })?;
-            Ok(Self { keyspace, _database: database })
+            lsm_tree::Config::new(dir, seqno.clone(), seqno.clone())
+                .use_cache(Arc::new(Cache::with_capacity_bytes(cache_bytes)))
+                .use_descriptor_table(Some(Arc::new(DescriptorTable::new(OPEN_FILES))))
+                // Indexes and filters live in the cache, in pieces, so memory doesn't grow with the data.
+                .index_block_pinning_policy(PinningPolicy::all(false))
+                .filter_block_pinning_policy(PinningPolicy::all(false))
+                .index_block_partitioning_policy(PartitioningPolicy::all(true))
+                .filter_block_partitioning_policy(PartitioningPolicy::all(true))
+                .open()
         };
-        catch_unwind(open).map_err(|_| DiskError::Damaged("the state can't be recovered".into()))?
+        let tree = catch_unwind(open)
+            .map_err(|_| DiskError::Damaged("the tree can't be recovered".into()))??;
+        seqno.set(tree.get_highest_persisted_seqno().map_or(1, |highest| highest + 1));
+        let mut checked_bytes = 0;
+        for table in tree.current_version().iter_tables() {
+            let path = dir.join(format!("tables/{}", table.id()));
+            checked_bytes += path.metadata()?.len();
+            if checked_bytes <= VERIFY_BYTES {
+                verify(&path, table.checksum().into_u128())?;
+            }
+        }
+        Ok(Self { readers: RwLock::new(Readers::of(&tree)), tree })
     }
 
-    fn wait_for_compaction(&self) {
-        for _ in (0..500).take_while(|_| self.keyspace.l0_table_count() > MAX_FRESH_TABLES) {
-            std::thread::sleep(Duration::from_millis(10));
+    pub(super) fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        Ok((self.readers().get)(key)?)
+    }
+
+    /// The pairs within `keys` as they are now, however long the iterator is kept.
+    pub(super) fn range(&self, keys: Keys) -> Pairs {
+        (self.readers().range)(keys)
+    }
+
+    /// Makes all of `sorted` durable, or none. `None` deletes.
+    pub(super) fn write(&self, sorted: Vec<(Vec<u8>, Option<Bytes>)>) -> Result<(), DiskError> {
+        if sorted.is_empty() {
+            return Ok(());
         }
+        if self.tree.l0_run_count() > FRESH_TABLES.1 {
+            self.compact()?;
+        }
+        let mut table = self.tree.ingestion()?;
+        for (key, value) in sorted {
+            match value {
+                Some(value) => table.write(&key[..], value)?,
+                None => table.write_tombstone(&key[..])?,
+            }
+        }
+        table.finish()?;
+        self.publish();
+        Ok(())
+    }
+
+    /// Does one step of compaction, and says whether there was one to do.
+    pub(super) fn compact(&self) -> Result<bool, DiskError> {
+        let before = self.tree.current_version().id();
+        let strategy = Leveled::default()
+            .with_table_target_size(TABLE_BYTES)
+            .with_l0_threshold(FRESH_TABLES.0);
+        self.tree.compact(Arc::new(strategy), SeqNo::MAX)?;
+        self.publish();
+        Ok(self.tree.current_version().id() != before)
+    }
+
+    fn readers(&self) -> Arc<Readers> {
+        self.readers.read().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    fn publish(&self) {
+        // One publisher at a time, so that an older version can't replace a newer one.
+        let _turn = self.tree.get_flush_lock();
+        let readers = Readers::of(&self.tree);
+        let _freed_outside_the_lock = std::mem::replace(
+            &mut *self.readers.write().unwrap_or_else(PoisonError::into_inner),
+            readers,
+        );
     }
 }
 
-impl StateStore for Tree {
-    fn write(&self, writes: &[StateWrite]) -> Result<(), DiskError> {
-        self.wait_for_compaction();
-        let mut table = self.keyspace.start_ingestion()?;
-        for StateWrite { slot, checkpoint, keys, records } in writes {
-            if let Some(checkpoint) = checkpoint {
-                table.write(key(*slot, CHECKPOINT, &[]), checkpoint.clone())?;
-            }
-            for (name, value) in keys.iter() {
-                match value {
-                    Some(value) => table.write(key(*slot, KEY, name), value.clone())?,
-                    None => table.write_tombstone(key(*slot, KEY, name))?,
-                }
-            }
-            for (&(log, pos), record) in records.iter() {
-                table.write(record_key(*slot, log, pos), record.clone())?;
-            }
-        }
-        Ok(table.finish()?)
+/// `lsm-tree` stores its manifest's checksum but never checks it, and a flipped bit there can bring
+/// old values back.
+fn verify_manifest(dir: &Path) -> Result<(), DiskError> {
+    if !dir.join("current").exists() {
+        return Ok(());
     }
+    let current = fs::read(dir.join("current"))?;
+    let fields =
+        current.split_first_chunk().and_then(|(id, rest)| Some((*id, *rest.first_chunk()?)));
+    let (id, checksum) =
+        fields.ok_or_else(|| DiskError::Damaged("the tree's manifest is cut short".into()))?;
+    verify(&dir.join(format!("v{}", u64::from_le_bytes(id))), u128::from_le_bytes(checksum))
+}
 
-    fn slots(&self) -> Result<Vec<Slot>, DiskError> {
-        let mut slots = Vec::new();
-        let mut from: Slot = 0;
-        while let Some(found) = self.keyspace.range(from.to_be_bytes()..).next() {
-            let slot = found.key()?.first_chunk().map(|slot| Slot::from_be_bytes(*slot));
-            let slot = slot.ok_or_else(|| DiskError::Damaged("a bad key".into()))?;
-            slots.push(slot);
-            from = slot + 1;
-        }
-        Ok(slots)
-    }
-
-    fn checkpoint(&self, slot: Slot) -> Result<Option<Bytes>, DiskError> {
-        Ok(self.keyspace.get(key(slot, CHECKPOINT, &[]))?.map(Bytes::from))
-    }
-
-    fn get(&self, slot: Slot, name: &[u8]) -> Result<Option<Bytes>, DiskError> {
-        // A copy, so that a value that a machine keeps doesn't hold its whole block in memory.
-        Ok(self.keyspace.get(key(slot, KEY, name))?.map(|value| Bytes::copy_from_slice(&value)))
-    }
-
-    fn scan(
-        &self,
-        slot: Slot,
-        from: Bound<&[u8]>,
-        visit: &mut dyn FnMut(Bytes, Bytes) -> bool,
-    ) -> Result<(), DiskError> {
-        let keys = (from.map(|name| key(slot, KEY, name)), Bound::Excluded(key(slot, RECORD, &[])));
-        for found in self.keyspace.range(keys) {
-            if let Piece::Key(name, value) = piece(found)?
-                && !visit(name, value)
-            {
-                break;
-            }
-        }
-        Ok(())
-    }
-
-    fn records(
-        &self,
-        slot: Slot,
-        log: u64,
-        positions: Range<u64>,
-        visit: &mut dyn FnMut(u64, Bytes) -> bool,
-    ) -> Result<(), DiskError> {
-        for found in self
-            .keyspace
-            .range(record_key(slot, log, positions.start)..record_key(slot, log, positions.end))
-        {
-            if let Piece::Record(_, pos, record) = piece(found)?
-                && !visit(pos, record)
-            {
-                break;
-            }
-        }
-        Ok(())
-    }
-
-    fn view(&self, slot: Slot) -> View {
-        Box::new(self.keyspace.range(key(slot, KEY, &[])..key(slot + 1, 0, &[])).map(piece))
-    }
-
-    fn erase(&self, slot: Slot, from: Bytes) -> Result<Option<Bytes>, DiskError> {
-        self.wait_for_compaction();
-        let from = from.to_vec().max(key(slot, 0, &[]));
-        let mut keys = self.keyspace.range(from..key(slot + 1, 0, &[])).map(Guard::key).peekable();
-        if keys.peek().is_some() {
-            let mut table = self.keyspace.start_ingestion()?;
-            keys.by_ref().take(ERASE_STEP_KEYS).try_for_each(|key| table.write_tombstone(key?))?;
-            table.finish()?;
-        }
-        Ok(keys.next().transpose()?.map(Bytes::from))
-    }
+fn verify(path: &Path, checksum: u128) -> Result<(), DiskError> {
+    let is_whole = xxh3_128(&fs::read(path)?) == checksum;
+    is_whole
+        .then_some(())
+        .ok_or_else(|| DiskError::Damaged(format!("{} fails its checksum", path.display())))
 }

@@ -3,11 +3,15 @@
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use raft::eraftpb::Entry;
 use raft_engine::{Command, Engine, LogBatch, MessageExt, ReadableSize};
 
 use super::{DiskError, FSYNC, LogOp, LogStore, Slot, Space};
+
+/// Space that is held back until the disk fills, so that votes and the writes under way still fit.
+const BALLAST_BYTES: u64 = 2 << 20;
 
 pub(super) struct Wal {
     engine: Engine,
@@ -43,6 +47,8 @@ impl From<raft_engine::Error> for DiskError {
 
 impl Wal {
     pub(super) fn open(dir: &Path) -> Result<Self, DiskError> {
+        fs::create_dir_all(dir)?;
+        free_bytes(dir)?;
         let config = raft_engine::Config {
             dir: dir
                 .to_str()
@@ -124,10 +130,21 @@ impl LogStore for Wal {
     }
 
     fn space(&self) -> Result<Space, DiskError> {
-        let stats = rustix::fs::statvfs(&self.dir).map_err(std::io::Error::from)?;
         Ok(Space {
-            free_bytes: stats.f_bavail * stats.f_frsize,
+            free_bytes: free_bytes(&self.dir)?,
             log_bytes: self.engine.get_used_size() as u64,
         })
     }
+}
+
+/// The disk's free space. It drops the ballast when that runs out, and takes it back when it can.
+fn free_bytes(dir: &Path) -> io::Result<u64> {
+    let stats = rustix::fs::statvfs(dir)?;
+    let (free_bytes, ballast) = (stats.f_bavail * stats.f_frsize, dir.join("ballast"));
+    if free_bytes < BALLAST_BYTES / 2 && ballast.exists() {
+        fs::remove_file(ballast)?;
+    } else if free_bytes > 4 * BALLAST_BYTES && !ballast.exists() {
+        fs::write(ballast, vec![0; BALLAST_BYTES as usize])?;
+    }
+    Ok(free_bytes)
 }

@@ -62,31 +62,43 @@ impl Doubt {
 
 impl<M: Machine> Group<M> {
     pub(crate) fn may_answer(&self) -> bool {
-        self.doubt.is_cleared() && !self.kv.is_lost()
+        self.doubt.is_cleared() && !self.kv.is_lost() && (!self.limping || self.is_leader())
     }
 
-    pub(crate) fn standing(&self) -> Standing {
-        Standing {
+    /// Where it stands, for a node that has applied up to `applied`. `None` until it knows.
+    pub(crate) fn standing(&mut self, asker: NodeId, applied: Position) -> Option<Standing> {
+        self.note_present(asker);
+        // With no leader, this may be the only way for it to learn that it has become a voter.
+        if !self.is_leader() {
+            self.raft.raft.raft_log.maybe_commit(applied.index, applied.term);
+        }
+        (self.applied.at.index >= self.record.commit).then(|| Standing {
             id: self.record.id,
             term: self.term(),
             last: self.last(),
             members: self.applied.members.clone(),
             trusted: self.doubt.is_cleared(),
-        }
+        })
     }
 
-    /// Asks every node that may hold the shard, if the replica is waiting or may have been removed.
+    /// Asks every node that may hold the shard, if the replica is in doubt or may have been removed.
     pub(crate) fn ask(&self, cx: &mut Context<M>, run: u32) {
         let homes = cx.homes(self.shard());
-        if !self.doubt.is_waiting() && homes.contains(&cx.me()) {
+        if self.doubt.is_cleared() && homes.contains(&cx.me()) {
             return;
         }
         let mut nodes: BTreeSet<_> = self.newest_voters().chain(homes.iter().copied()).collect();
         nodes.extend(cx.directory.get(&self.shard()).map(|(leader, _)| *leader));
-        nodes.into_iter().for_each(|node| cx.links.send(node, &Item::Ask(self.shard(), run)));
+        nodes
+            .into_iter()
+            .for_each(|node| cx.links.send(node, &Item::Ask(self.shard(), run, self.applied.at)));
     }
 
     pub(crate) fn take_answer(&mut self, from: NodeId, answer: Option<Standing>) {
+        if answer.is_none() {
+            self.missing
+                .extend(self.applied.members.voters.iter().filter(|id| node_of(**id) == from));
+        }
         if let Some(Standing { members, .. }) = &answer {
             let id = self.record.id;
             self.removed |=
@@ -111,6 +123,10 @@ impl<M: Machine> Group<M> {
         answers.into_iter().flat_map(|answers| answers.values().flatten())
     }
 
+    fn voters_answers(&self) -> impl Iterator<Item = &Standing> {
+        self.answers().filter(|answer| self.newest_members().voters.contains(&answer.id))
+    }
+
     /// An old disk has an old list of members too, so go by the newest that anyone knows.
     fn newest_members(&self) -> &crate::stored::Members {
         let lists = self.answers().map(|answer| &answer.members);
@@ -130,7 +146,8 @@ impl<M: Machine> Group<M> {
             return;
         }
         if self.doubt.is_waiting() && self.has_enough_answers(evidence) {
-            let floor = self.answers().map(|answer| answer.last).max().unwrap_or_default();
+            // A learner's entries count toward no majority, and it couldn't be elected to hand them out.
+            let floor = self.voters_answers().map(|answer| answer.last).max().unwrap_or_default();
             let term = self.answers().map(|answer| answer.term).fold(self.term(), u64::max);
             self.raft.raft.become_follower(term, raft::INVALID_ID);
             if self.raft.raft.vote == raft::INVALID_ID {
@@ -147,14 +164,14 @@ impl<M: Machine> Group<M> {
 
     fn has_enough_answers(&self, evidence: Evidence) -> bool {
         let members = self.newest_members();
-        let fellows = || self.answers().filter(|answer| members.voters.contains(&answer.id));
+
         // This many share a voter with every majority that the replica can have been part of.
         let enough = members.voters.len() - members.majority() + 1;
         let all_answered = self.unanswered().is_empty()
-            && (fellows().next().is_some() || members.voters == [self.record.id]);
+            && (self.voters_answers().next().is_some() || members.voters == [self.record.id]);
         all_answered
             || evidence != Evidence::RolledBack
-                && fellows().filter(|answer| answer.trusted).count() >= enough
+                && self.voters_answers().filter(|answer| answer.trusted).count() >= enough
     }
 
     pub(crate) fn trust(&mut self, cx: &mut Context<M>) {

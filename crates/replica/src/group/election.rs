@@ -186,6 +186,12 @@ impl<M: Machine> Group<M> {
         if !self.is_leader() {
             return;
         }
+        // Raft ends a probe only when it gains entries, which in an idle group it never does.
+        for (_, progress) in self.raft.raft.mut_prs().iter_mut() {
+            if progress.state == ProgressState::Probe && progress.matched == last {
+                progress.become_replicate();
+            }
+        }
         // Appends carry the commit index and reveal losses, so a busy group needs no heartbeats.
         let committed = self.raft.raft.raft_log.committed;
         let needs_heartbeat = self.raft.raft.prs().iter().any(|(id, progress)| {
@@ -245,7 +251,9 @@ impl<M: Machine> Group<M> {
 
     /// Messages to or from a node may have been lost. If it `restarted`, so may its promises.
     pub(crate) fn reprobe(&mut self, node: NodeId, restarted: bool) {
-        self.missing.retain(|id| !restarted || node_of(*id) != node);
+        if restarted {
+            self.note_present(node);
+        }
         let Some(id) =
             self.applied.members.all().find(|id| node_of(*id) == node && self.is_leader())
         else {

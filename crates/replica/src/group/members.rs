@@ -5,14 +5,64 @@ use raft::ProgressState;
 use raft::eraftpb::{ConfChange, ConfChangeType, Entry};
 
 use super::Group;
-use crate::Machine;
 use crate::context::Context;
 use crate::stored::{Members, ReplicaId, node_of, replica_id};
+use crate::{Machine, NodeId};
 
 impl<M: Machine> Group<M> {
     pub(crate) fn note_missing(&mut self, id: ReplicaId) {
         if self.applied.members.all().any(|member| member == id) {
             self.missing.insert(id);
+        }
+    }
+
+    /// A node has a replica, whichever it is.
+    pub(crate) fn note_present(&mut self, node: NodeId) {
+        self.missing.retain(|id| node_of(*id) != node);
+    }
+
+    /// Gives up a damaged replica, once all the others are there to rebuild it from.
+    pub(crate) fn stop_limping(&self, cx: &Context<M>) {
+        let voters = self.applied.members.voters.len();
+        let is_led = cx
+            .directory
+            .get(&self.shard())
+            .is_some_and(|(node, claim)| *node != cx.me() && claim.serving);
+        // If several are damaged, they go one at a time, in the order of their nodes.
+        let is_ahead = |id: &ReplicaId| {
+            node_of(*id) < cx.me() && self.fellow(cx, *id).is_some_and(|peer| peer.beat.unfit)
+        };
+        let is_next = || !self.applied.members.voters.iter().any(is_ahead);
+        if self.limping
+            && is_led
+            && voters > 2
+            && self.voters_heard(cx, |_| true) == voters
+            && is_next()
+        {
+            self.kv.mark_lost();
+        }
+    }
+
+    /// Whether so many voters have lost their replicas that no majority can ever form.
+    pub(crate) fn has_lost_majority(&self) -> bool {
+        let members = &self.applied.members;
+        members.voters.iter().filter(|id| !self.missing.contains(id)).count() < members.majority()
+    }
+
+    /// Strikes out the lost voters without a majority's consent, if there can never be one.
+    pub(crate) fn salvage(&mut self, cx: &Context<M>) {
+        if !self.has_lost_majority() {
+            return;
+        }
+        tracing::warn!(shard = self.shard(), node = cx.me(), "going on without a lost majority");
+        for node_id in self.missing.clone() {
+            let change = ConfChange {
+                change_type: ConfChangeType::RemoveNode,
+                node_id,
+                ..ConfChange::default()
+            };
+            self.apply_change(&change, self.applied.members.index);
+            self.struck_out.push(node_id);
         }
     }
 
@@ -33,6 +83,7 @@ impl<M: Machine> Group<M> {
     pub(crate) fn is_in_place(&self, cx: &Context<M>) -> bool {
         let (homes, members) = (cx.homes(self.shard()), &self.applied.members);
         self.missing.is_empty()
+            && self.struck_out.is_empty()
             && members.learners.is_empty()
             && members.voters.len() == homes.len()
             && members.voters.iter().all(|id| homes.contains(&node_of(*id)))
@@ -62,7 +113,8 @@ impl<M: Machine> Group<M> {
         let (homes, members) = (cx.homes(self.shard()), &self.applied.members);
         let is_home = |id: &ReplicaId| homes.contains(&node_of(*id));
         // A voter that has lost its replica has lost its votes. It comes back under a new id.
-        let lost = members.voters.iter().find(|id| self.missing.contains(id));
+        let lost =
+            members.voters.iter().find(|id| self.missing.contains(id)).or(self.struck_out.first());
         if let Some(id) = lost.or(members.learners.iter().find(|id| !is_home(id))) {
             return Some((ConfChangeType::RemoveNode, *id));
         }
@@ -98,9 +150,13 @@ impl<M: Machine> Group<M> {
         let Ok(change) = ConfChange::parse_from_bytes(&entry.data) else {
             return self.kv.mark_lost();
         };
-        let Ok(state) = self.raft.apply_conf_change(&change) else { return };
-        self.applied.members =
-            Members { index: entry.index, voters: state.voters, learners: state.learners };
+        self.struck_out.retain(|id| *id != change.node_id);
+        self.apply_change(&change, entry.index);
+    }
+
+    fn apply_change(&mut self, change: &ConfChange, index: u64) {
+        let Ok(state) = self.raft.apply_conf_change(change) else { return };
+        self.applied.members = Members { index, voters: state.voters, learners: state.learners };
         self.applied.members.voters.sort_unstable();
         self.applied.members.learners.sort_unstable();
         self.missing.remove(&change.node_id);

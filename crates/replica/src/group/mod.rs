@@ -50,6 +50,10 @@ pub(crate) struct Group<M> {
     shared: u64,
     /// Members whose nodes say that they have no such replica.
     missing: BTreeSet<ReplicaId>,
+    /// Lost voters that an operator has struck out here, and that the log has yet to remove.
+    struck_out: Vec<ReplicaId>,
+    /// It is known to be damaged somewhere, and is kept only for its vote.
+    pub limping: bool,
     /// It is no longer a member.
     pub removed: bool,
     /// It is on the host's list of groups to advance.
@@ -149,6 +153,8 @@ impl<M: Machine> Group<M> {
             }]),
             shared: 0,
             missing: BTreeSet::new(),
+            struck_out: Vec::new(),
+            limping: false,
             removed: false,
             queued: false,
         };
@@ -290,6 +296,8 @@ impl<M: Machine> Group<M> {
         cx.unflushed_bytes += entry.data.len() as u64;
         if entry.entry_type != EntryType::EntryNormal {
             self.change_members(&entry);
+            self.record.commit = self.record.commit.max(entry.index);
+            self.save_without_promises(cx);
         } else {
             let mut rest = &entry.data[..];
             while let Ok((command, after)) = postcard::take_from_bytes::<&[u8]>(rest) {
@@ -369,8 +377,8 @@ impl<M: Machine> Group<M> {
         }
     }
 
-    /// As [`Group::save`], outside a Raft round: the term, vote and commit index stay as they were,
-    /// since the entries that go with newer ones may not be queued yet.
+    /// As [`Group::save`], outside a Raft round: nothing newer is taken from Raft, since the
+    /// entries that go with newer ones may not be queued yet.
     fn save_without_promises(&mut self, cx: &mut Context<M>) {
         self.record.doubted = !self.doubt.is_cleared();
         cx.ops.push(LogOp::Put(self.kv.slot(), REPLICA_KEY, stored::encode(&self.record)));

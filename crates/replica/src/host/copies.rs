@@ -8,6 +8,7 @@ use bytes::Bytes;
 use rand::RngExt;
 
 use super::Host;
+use super::scrub::SCRUB;
 use crate::disk::{Slot, View};
 use crate::frame::{Chunk, Item};
 use crate::job::{CHUNK_BYTES, Work};
@@ -23,7 +24,6 @@ const PATIENCE_MS: u64 = 30_000;
 pub(super) struct Copies {
     sending: BTreeMap<u64, Sending>,
     receiving: BTreeMap<ShardId, Receiving>,
-    is_reading: bool,
     /// What may still be sent under the rate limit.
     allowance_bytes: i64,
     pub sent_bytes: u64,
@@ -99,22 +99,20 @@ impl<M: Machine> Host<M> {
                     awaits_answer: false,
                     active_ms: cx.now_ms,
                 };
-                copies.sending.insert(cx.rng.random(), copy);
+                copies.sending.insert(cx.rng.random_range(SCRUB + 1..=u64::MAX), copy);
             }
         }
     }
 
-    pub(super) fn advance_copies(&mut self) {
-        if self.copies.is_reading || self.copies.allowance_bytes <= 0 {
-            return;
-        }
-        let ready = self.copies.sending.iter_mut().filter(|(_, sending)| !sending.awaits_answer);
-        if let Some((&copy, sending)) = ready.min_by_key(|(_, sending)| sending.active_ms)
-            && let Some(view) = sending.view.take()
-        {
-            self.copies.is_reading = true;
-            self.start(Work::Read { copy, view });
-        }
+    /// The next chunk to read, for a copy or else for the scrub.
+    pub(super) fn next_read(&mut self) -> Option<Work> {
+        let is_ready =
+            |sending: &Sending| !sending.awaits_answer && self.copies.allowance_bytes > 0;
+        let ready = self.copies.sending.iter().filter(|(_, sending)| is_ready(sending));
+        let Some((&copy, _)) = ready.min_by_key(|(_, sending)| sending.active_ms) else {
+            return self.next_scrub();
+        };
+        Some(Work::Read { copy, view: self.copies.sending.get_mut(&copy)?.view.take()? })
     }
 
     pub(super) fn chunk_read(
@@ -122,12 +120,15 @@ impl<M: Machine> Host<M> {
         copy: u64,
         result: Result<(Bytes, Option<View>), DiskError>,
     ) {
-        self.copies.is_reading = false;
+        if copy == SCRUB {
+            return self.scrubbed(result.map(|(_, rest)| rest));
+        }
         let Some(mut sending) = self.copies.sending.remove(&copy) else { return };
         let (shard, to) = (sending.shard, sending.to);
         let pieces;
         (pieces, sending.view) = match result {
             Ok(read) => read,
+            Err(DiskError::Failed(_)) => return,
             Err(error) => {
                 tracing::error!(shard, %error, "a replica can't be read for a copy");
                 return self.with_group(shard, |group, _| group.kv.mark_lost());

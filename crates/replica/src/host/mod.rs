@@ -4,6 +4,7 @@ mod cluster;
 mod copies;
 mod peers;
 mod report;
+mod scrub;
 mod storage;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -40,10 +41,12 @@ pub struct Host<M: Machine> {
     queue: Vec<ShardId>,
     batching: Vec<ShardId>,
     unsynced: BTreeSet<ShardId>,
-    /// Damaged replicas. Their data is kept until the shard is known to be safe elsewhere.
-    retired: BTreeMap<ShardId, Slot>,
+    /// Damaged replicas, and when each one's shard last had a leader. Their data is kept until the
+    /// shard is known to be safe elsewhere.
+    retired: BTreeMap<ShardId, (Slot, u64)>,
     storage: Storage,
     copies: Copies,
+    scrub: scrub::Scrub,
     wishes: Wishes,
     /// The log's durable mark, and the one that the disk had at this start.
     mark: Mark,
@@ -111,6 +114,7 @@ impl<M: Machine> Host<M> {
             retired: BTreeMap::new(),
             storage: Storage::default(),
             copies: Copies::default(),
+            scrub: Default::default(),
             wishes: Wishes::default(),
             found,
             evidence: Evidence::None,
@@ -214,9 +218,15 @@ impl<M: Machine> Host<M> {
             .count()
     }
 
-    /// An operator's word that this disk is not an old one. If it is, saved commands may be lost.
+    /// An operator's word that this disk has all that matters. If not, saved commands are lost.
+    ///
+    /// Replicas that wait in case the disk is an old one go on. So do shards that lost their
+    /// majority because the other replicas' disks are gone: use it on one node only.
     pub fn trust_disk(&mut self) {
-        self.groups.values_mut().for_each(|group| group.trust(&mut self.cx));
+        for group in self.groups.values_mut() {
+            group.salvage(&self.cx);
+            group.trust(&mut self.cx);
+        }
     }
 
     /// The next event.
@@ -267,7 +277,6 @@ impl<M: Machine> Host<M> {
         if self.cx.news {
             self.publish();
         }
-        self.advance_copies();
         self.start_jobs();
         self.send_frames();
     }
@@ -295,15 +304,19 @@ impl<M: Machine> Host<M> {
             self.cx.links.beat_soon();
         }
         self.must_ask |= self.ticks.is_multiple_of(8);
-        self.tick_storage();
-        let unfit =
-            self.stepping_aside || self.cx.disk_full || self.storage.is_stalled(self.cx.now_ms);
+        self.tick_retired();
+        let is_limping = self.groups.values().any(|group| group.limping);
+        let unfit = self.stepping_aside
+            || is_limping
+            || self.cx.disk_full
+            || self.storage.is_stalled(self.cx.now_ms);
         self.cx.news |= std::mem::replace(&mut self.cx.unfit, unfit) != unfit;
         // Each hand-over pauses its shard for a moment, so those that aren't urgent take turns.
         let mut hand_overs = if unfit { usize::MAX } else { 2 };
         for group in self.groups.values_mut() {
             group.tick(&mut self.cx);
             group.reconcile(&mut self.cx);
+            group.stop_limping(&self.cx);
             if hand_overs > 0
                 && (unfit || !self.copies.is_sending(group.shard()))
                 && group.hand_over(&mut self.cx)

@@ -67,9 +67,14 @@ impl<M: Machine> Host<M> {
             }
             Item::Raft(..) => {}
             Item::Missing(shard, id) => self.with_group(shard, |group, _| group.note_missing(id)),
-            Item::Ask(shard, run) => {
-                let standing = self.groups.get(&shard).map(|group| group.standing());
-                self.cx.links.send(from, &Item::Answer(shard, run, standing));
+            Item::Ask(shard, run, applied) => {
+                match self.groups.get_mut(&shard).map(|group| group.standing(from, applied)) {
+                    Some(None) => {}
+                    standing => {
+                        self.cx.links.send(from, &Item::Answer(shard, run, standing.flatten()))
+                    }
+                }
+                self.enqueue(shard);
             }
             Item::Answer(shard, run, answer) if run == self.mark.run => {
                 self.with_group(shard, |group, _| group.take_answer(from, answer));

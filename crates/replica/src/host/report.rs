@@ -76,9 +76,14 @@ impl<M: Machine> Host<M> {
                 "its disk {disk} an old one, so {doubted} replicas don't vote until {until}"
             ));
         }
-        if !self.retired.is_empty() {
-            troubles
-                .push(format!("{} replicas are damaged, and wait for a copy", self.retired.len()));
+        let lost = self.groups.values().filter(|group| group.has_lost_majority()).count();
+        if lost > 0 {
+            troubles.push(format!("{lost} shards have lost most of their disks; restore a backup, or trust this disk to go on from it"));
+        }
+        let damaged =
+            self.retired.len() + self.groups.values().filter(|group| group.limping).count();
+        if damaged > 0 {
+            troubles.push(format!("{damaged} replicas are damaged, and wait for a copy"));
         }
         if self.cx.disk_full {
             troubles.push("its disk is full, so it takes no writes".into());

@@ -16,6 +16,8 @@ use crate::{DiskError, Done, Event, Job, Machine, ShardId};
 const SURVEY_MS: u64 = 250;
 /// A node whose log takes longer than this over one write gives up leadership.
 const STALL_MS: u64 = 1_000;
+/// A damaged replica is opened again once its shard has had no leader for this long.
+const LIMP_AFTER_MS: u64 = 3 * STALL_MS;
 
 #[derive(Default)]
 pub(super) struct Storage {
@@ -24,7 +26,7 @@ pub(super) struct Storage {
     /// The write to the log that is out: its number, and when it began.
     writing: Option<(u64, u64)>,
     write_at_ms: u64,
-    /// The last write to the log, or the last flush, found no space.
+    /// A write to the log, or a flush, waits for space.
     log_is_stuck: bool,
     flush_is_stuck: bool,
     pub log_bytes: u64,
@@ -36,6 +38,8 @@ pub(super) struct Storage {
     /// Work for the state lane, and whether some is out.
     pub chores: VecDeque<Work>,
     state_is_busy: bool,
+    bulk_is_busy: bool,
+    must_compact: bool,
     survey_at_ms: u64,
     /// Slots to erase, each once a write to the log is durable.
     doomed: VecDeque<(u64, Slot)>,
@@ -105,7 +109,7 @@ impl<M: Machine> Host<M> {
         let shard = record.shard;
         self.groups.get_mut(&shard).into_iter().for_each(|group| group.removed = true);
         self.close_group(shard);
-        self.retired.remove(&shard).into_iter().for_each(|slot| self.discard(slot));
+        self.retired.remove(&shard).into_iter().for_each(|(slot, _)| self.discard(slot));
         match Group::open(&mut self.cx, slot, record) {
             Ok(group) => {
                 self.groups.insert(shard, Box::new(group));
@@ -114,7 +118,7 @@ impl<M: Machine> Host<M> {
             }
             Err(error) => {
                 tracing::error!(shard, %error, "a replica can't be opened; it will be rebuilt");
-                self.retired.insert(shard, slot);
+                self.retired.insert(shard, (slot, self.cx.now_ms));
             }
         }
         self.cx.news = true;
@@ -129,7 +133,7 @@ impl<M: Machine> Host<M> {
             self.discard(group.kv.slot());
         } else {
             tracing::error!(shard, "a replica is damaged; it will be rebuilt");
-            self.retired.insert(shard, group.kv.slot());
+            self.retired.insert(shard, (group.kv.slot(), self.cx.now_ms));
             for node in group.applied.members.all().map(stored::node_of) {
                 self.cx.links.send(node, &crate::frame::Item::Missing(shard, group.record.id));
             }
@@ -148,19 +152,32 @@ impl<M: Machine> Host<M> {
         self.storage.writing.is_none().then_some(self.storage.write_at_ms)
     }
 
-    pub(super) fn tick_storage(&mut self) {
-        let has_moved = |shard: &ShardId| {
-            self.leader(*shard).is_some() && !self.cx.homes(*shard).contains(&self.cx.me())
-        };
-        if let Some(slot) = self
-            .retired
-            .keys()
-            .copied()
-            .find(has_moved)
-            .and_then(|shard| self.retired.remove(&shard))
-        {
-            self.discard(slot);
+    /// Looks after damaged replicas, which are still better than none.
+    pub(super) fn tick_retired(&mut self) {
+        for (shard, (slot, since_ms)) in take(&mut self.retired) {
+            let has_leader = self.cx.directory.contains_key(&shard);
+            if has_leader && !self.cx.homes(shard).contains(&self.cx.me()) {
+                self.discard(slot);
+            } else if has_leader || self.cx.now_ms < since_ms + LIMP_AFTER_MS {
+                self.retired
+                    .insert(shard, (slot, if has_leader { self.cx.now_ms } else { since_ms }));
+            } else if let Some(record) =
+                self.cx.disk.log.get(slot, REPLICA_KEY).filter(|_| self.is_log_settled())
+            {
+                // The shard needs its vote. It serves until the others can do without it.
+                stored::decode(&record)
+                    .into_iter()
+                    .for_each(|record| self.open_group(slot, record));
+                self.with_group(shard, |group, _| group.limping = true);
+            } else {
+                self.retired.insert(shard, (slot, since_ms));
+            }
         }
+    }
+
+    /// Whether all that was queued for the log a while ago is in it.
+    fn is_log_settled(&self) -> bool {
+        !self.storage.log_is_stuck && !self.storage.is_stalled(self.cx.now_ms)
     }
 
     pub(super) fn start_jobs(&mut self) {
@@ -178,6 +195,13 @@ impl<M: Machine> Host<M> {
             let ops = take(&mut self.cx.ops);
             self.start(Work::Log(ops));
         }
+        if !self.storage.bulk_is_busy {
+            let must_compact = !self.cx.disk_full && take(&mut self.storage.must_compact);
+            if let Some(work) = must_compact.then_some(Work::Compact).or_else(|| self.next_read()) {
+                self.storage.bulk_is_busy = true;
+                self.start(work);
+            }
+        }
         self.advance_flush();
         if !self.storage.state_is_busy
             && let Some(work) = self.next_state_work()
@@ -187,7 +211,7 @@ impl<M: Machine> Host<M> {
         }
     }
 
-    pub(super) fn start(&mut self, work: Work) {
+    fn start(&mut self, work: Work) {
         self.cx.events.push_back(Event::Job(Job { disk: self.cx.disk.clone(), work }));
     }
 
@@ -234,10 +258,18 @@ impl<M: Machine> Host<M> {
 
     /// Takes a job's result.
     pub fn job_done(&mut self, done: Done) {
-        self.storage.state_is_busy &= matches!(done.0, Outcome::Log(_) | Outcome::Read(..));
+        match done.0 {
+            Outcome::Log(_) => {}
+            Outcome::Read(..) | Outcome::Compact(_) => self.storage.bulk_is_busy = false,
+            Outcome::Space(_) => self.storage.state_is_busy = false,
+            _ => (self.storage.state_is_busy, self.storage.must_compact) = (false, true),
+        }
         let outcome = match done.0 {
             Outcome::Log(result) => self.log_written(result),
             Outcome::Flush(writes, result) => self.flushed(writes, result),
+            Outcome::Compact(result) => {
+                result.map(|has_more| self.storage.must_compact |= has_more)
+            }
             Outcome::Space(result) => result.map(|space| self.surveyed(space)),
             Outcome::Erase(slot, result) => result
                 .map(|rest| self.storage.chores.extend(rest.map(|from| Work::Erase(slot, from)))),
@@ -252,9 +284,7 @@ impl<M: Machine> Host<M> {
         };
         match outcome {
             Ok(()) | Err(DiskError::Full) => {}
-            Err(error @ DiskError::Damaged(_)) => {
-                tracing::error!(%error, "tidying the disk failed")
-            }
+
             Err(error) => {
                 self.storage.failed = true;
                 self.cx.events.push_back(Event::Fatal(error));
@@ -278,7 +308,7 @@ impl<M: Machine> Host<M> {
             ops.pop();
             self.cx.ops.splice(..0, ops);
             self.storage.write_at_ms = self.cx.now_ms + SURVEY_MS;
-            return Err(only_full_is_survivable(error));
+            return Err(error);
         }
         self.mark.writes = write;
         for shard in take(&mut self.unsynced) {
@@ -298,7 +328,7 @@ impl<M: Machine> Host<M> {
         if let Err(error) = result {
             self.storage.flush = Flush::Sealed(writes);
             self.storage.flush_is_stuck = true;
-            return Err(only_full_is_survivable(error));
+            return Err(error);
         }
         self.storage.flush = Flush::Idle;
         self.cx.unflushed_bytes -= self.storage.flushing_bytes;
@@ -315,15 +345,8 @@ impl<M: Machine> Host<M> {
     fn surveyed(&mut self, space: Space) {
         self.storage.log_bytes = space.log_bytes;
         self.storage.low_on_space = space.free_bytes < self.cx.config.tuning.reserve_bytes;
-        // A flush that found no space waits until it would fit.
-        self.storage.flush_is_stuck &=
-            space.free_bytes < self.cx.config.tuning.reserve_bytes + self.storage.flushing_bytes;
-    }
-}
-
-fn only_full_is_survivable(error: DiskError) -> DiskError {
-    match error {
-        DiskError::Damaged(cause) => DiskError::Failed(cause),
-        other => other,
+        // A flush waits until it would fit, and leave room for the log.
+        self.storage.flush_is_stuck =
+            space.free_bytes < self.cx.config.tuning.reserve_bytes / 2 + self.cx.unflushed_bytes;
     }
 }

@@ -153,6 +153,23 @@ fn full_disks_refuse_writes_and_serve_reads() {
 }
 
 #[test]
+fn a_lost_majority_waits_for_an_operator() {
+    let mut world = World::serving(1, 3, 6, 3);
+    world.load = 0.0;
+    world.settle();
+    for id in [1, 2] {
+        world.kill(id);
+        world.node(id).disk = MemoryDisk::new();
+    }
+    [1, 2].into_iter().for_each(|id| world.start(id));
+    world.run(3_000);
+    assert_eq!(world.host(3).status().leaderless, 6);
+    assert!(world.host(3).status().waiting[0].contains("7 shards have lost most of their disks"));
+    world.host(3).trust_disk();
+    world.settle();
+}
+
+#[test]
 fn a_failed_fsync_stops_the_node() {
     let mut world = World::serving(1, 3, 6, 3);
     world.node(1).disk.set_fault(Some(DiskError::Failed("fsync".into())));

@@ -77,6 +77,26 @@ fn flipped_bits_in_any_file_give_no_wrong_answer() {
 }
 
 #[test]
+fn two_damaged_histories_are_rebuilt_from_the_third() {
+    let root = TempDir::new().unwrap();
+    let mut world = serving(5, &root);
+    world.load = 0.0;
+    world.run(1_500);
+    (1..=3).for_each(|id| world.kill(id));
+    for path in [1, 2].into_iter().flat_map(|id| files(&folder(&root, id).join("state/history"))) {
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[100] ^= 1;
+        fs::write(path, bytes).unwrap();
+    }
+    (1..=3).for_each(|id| start(&mut world, &root, id));
+    world.run(3_000);
+    world.settle();
+    assert!((1..=3).all(|id| {
+        (0..3).all(|shard| world.host(id).export(shard).unwrap().all(|chunk| chunk.is_ok()))
+    }));
+}
+
+#[test]
 fn a_backup_founds_a_cluster_of_another_size() {
     let (root, new_root) = (TempDir::new().unwrap(), TempDir::new().unwrap());
     let mut old = serving(3, &root);
