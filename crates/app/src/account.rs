@@ -1,0 +1,198 @@
+//! Joining an account, and changing its devices.
+
+use lanternpost_client::{ChangeStatus, Command as Ask, DeviceInfo, Error, Reply, SignUp};
+use lanternpost_identity::{DeviceId, ProposalId};
+use lanternpost_wire::ClusterFile;
+
+use crate::device::ask;
+use crate::recovery::KitFile;
+use crate::{
+    App, DeviceCommand, Event, Joining, Line, Link, Named, Out, Outcome, Progress, ProposalCommand,
+    Protection, Signup, Status, by_prefix, signers,
+};
+
+impl App {
+    pub(crate) async fn sign_up(&self, signup: Signup, out: &Out) -> Result<Outcome, Error> {
+        let Signup { name, joining, shares, invitation } = signup;
+        let kit = KitFile::reserve(shares.kit.as_deref())?;
+        let label = self.use_cluster(joining).await?;
+        let request = SignUp { name: bare(&name), label, recovery: shares.recovery, invitation };
+        let made = ask!(self.device, Ask::SignUp(request), Reply::SignedUp(made) => made).await?;
+        self.show_shares(made.shares, shares.recovery.need, kit, out).await
+    }
+
+    pub(crate) async fn link(&self, link: Link, out: &Out) -> Result<Outcome, Error> {
+        let offer = Ask::Link { name: bare(&link.name), label: self.use_cluster(link.joining).await? };
+        let offer = ask!(self.device, offer, Reply::Linking(offer) => offer).await?;
+        out.emit(Line::Linking { device: offer.device, code: offer.code }).await?;
+        if link.no_wait {
+            return Ok(Outcome::Done);
+        }
+        let patient = self.device.with_timeout(std::time::Duration::from_millis(
+            lanternpost_wire::limits::OFFER_LIFETIME_MS,
+        ));
+        let me = tokio::select! {
+            me = ask!(patient, Ask::Joined, Reply::Joined(me) => me) => me?,
+            () = out.stopped() => return Ok(Outcome::Pending),
+        };
+        out.finish([Event::Linked { account: me.account, name: me.name }.into()]).await
+    }
+
+    pub(crate) async fn status(&self, out: &Out) -> Result<Outcome, Error> {
+        let query = if self.syncs { Ask::Status } else { Ask::LocalStatus };
+        let status = ask!(self.device, query, Reply::Status(status) => status).await?;
+        let protection = Protection::of(&self.home)?.unwrap_or(Protection::None);
+        let line = Status {
+            account: status.account,
+            device: status.device,
+            name: status.name,
+            epoch: status.epoch,
+            root: status.root,
+            members: status.members,
+            key_check: status.key_check,
+            grant: status.grant,
+            revoke: status.revoke,
+            current: status.current,
+            removed: status.removed,
+            removed_by: signers(&status.removed_by),
+            removing: status.removing,
+            encrypted: protection != Protection::None,
+            protection,
+        };
+        out.finish([Line::Status(Box::new(line))]).await
+    }
+
+    pub(crate) async fn manage_devices(
+        &self,
+        command: DeviceCommand,
+        out: &Out,
+    ) -> Result<Outcome, Error> {
+        match command {
+            DeviceCommand::Approve { code } => {
+                self.change(Ask::Approve { code: code.join(" ") }, out).await
+            }
+            DeviceCommand::Remove { devices, dry_run } => {
+                let devices = self.find_devices(&devices).await?;
+                match dry_run {
+                    true => self.preview_removal(devices, out).await,
+                    false => self.change(Ask::Remove(devices), out).await,
+                }
+            }
+            DeviceCommand::List => {
+                let me = self.me().await?.device;
+                let lines = self.devices().await?.into_iter().map(|info| Line::Device {
+                    device: info.device,
+                    label: info.label,
+                    approved_by: signers(&info.approved_by),
+                    this: info.device == me,
+                });
+                out.finish(lines).await
+            }
+            DeviceCommand::Log => {
+                let notices = ask!(self.device, Ask::Notices, Reply::Notices(all) => all).await?;
+                out.finish(notices.into_iter().map(|notice| Line::Event(notice.into()))).await
+            }
+        }
+    }
+
+    pub(crate) async fn manage_proposals(
+        &self,
+        command: ProposalCommand,
+        out: &Out,
+    ) -> Result<Outcome, Error> {
+        let list = || ask!(self.device, Ask::Proposals, Reply::Proposals(all) => all);
+        let ProposalCommand::Sign { id } = command else {
+            return out.finish(list().await?.into_iter().map(|it| Line::Proposal(it.into()))).await;
+        };
+        let id = match id.parse::<ProposalId>() {
+            Ok(id) => id,
+            Err(_) => by_prefix("proposal", &id, list().await?.iter().map(|it| it.proposal))?,
+        };
+        self.change(Ask::Sign(id), out).await
+    }
+
+    pub(crate) async fn change(&self, change: Ask, out: &Out) -> Result<Outcome, Error> {
+        let status = ask!(self.device, change, Reply::Change(status) => status).await?;
+        let (status, proposal, outcome) = progress(status);
+        out.emit(Line::Change { status, proposal }).await?;
+        Ok(outcome)
+    }
+
+    /// Points the device at the cluster, and returns the device's label.
+    pub(crate) async fn use_cluster(&self, joining: Joining) -> Result<String, Error> {
+        let cluster = match &joining.cluster_json {
+            Some(json) => ClusterFile::parse(json).map_err(|cause| Error::Invalid(cause.to_string())),
+            None => read_cluster_file(&joining.cluster),
+        };
+        self.device.call(Ask::UseCluster(cluster?)).await?;
+        Ok(joining.device)
+    }
+
+    async fn devices(&self) -> Result<Vec<DeviceInfo>, Error> {
+        ask!(self.device, Ask::Devices, Reply::Devices(devices) => devices).await
+    }
+
+    async fn find_devices(&self, typed: &[String]) -> Result<Vec<DeviceId>, Error> {
+        if let Ok(ids) = typed.iter().map(|text| text.parse()).collect() {
+            return Ok(ids);
+        }
+        let members = self.devices().await?;
+        // Removed devices count too, so that repeating a removal resumes it.
+        let notices = ask!(self.device, Ask::Notices, Reply::Notices(all) => all).await?;
+        let mut known: Vec<_> = members.into_iter().map(|it| (it.device, it.label)).collect();
+        let former = notices.into_iter().filter_map(|notice| match notice.change {
+            lanternpost_client::ChangeInfo::Remove(devices) => Some(devices),
+            _ => None,
+        });
+        known.extend(former.flatten().map(|device| (device, String::new())));
+        let find = |text: &String| {
+            let by_id = by_prefix("device", text, known.iter().map(|(id, _)| *id));
+            let mut named = known.iter().filter(|(_, label)| !label.is_empty() && label == text);
+            match (by_id, named.next(), named.next()) {
+                (Err(_), Some((id, _)), None) => Ok(*id),
+                (Err(_), Some(_), Some(_)) => {
+                    Err(Error::Invalid(format!("several devices are called {text}; give the id")))
+                }
+                (by_id, ..) => by_id,
+            }
+        };
+        typed.iter().map(find).collect()
+    }
+
+    async fn preview_removal(&self, ids: Vec<DeviceId>, out: &Out) -> Result<Outcome, Error> {
+        let preview = Ask::PreviewRemoval(ids.clone());
+        let preview = ask!(self.device, preview, Reply::RemovalPreview(preview) => preview);
+        let (preview, members) = tokio::try_join!(preview, self.devices())?;
+        let named = |device: DeviceId| {
+            let member = members.iter().find(|member| member.device == device);
+            Named { device, label: member.map_or("removed".into(), |member| member.label.clone()) }
+        };
+        let [removes, approved, voided] = [ids, preview.approved, preview.voided]
+            .map(|devices| devices.into_iter().map(named).collect());
+        out.finish([Line::RemovalPreview { removes, approved, voided }]).await
+    }
+}
+
+/// Reads a `cluster.json`.
+pub fn read_cluster_file(path: &std::path::Path) -> Result<ClusterFile, Error> {
+    let text = std::fs::read_to_string(path).map_err(|cause| cause.to_string());
+    text.and_then(|text| ClusterFile::parse(&text).map_err(|cause| cause.to_string())).map_err(|cause| {
+        let path = path.display();
+        Error::Invalid(format!("cannot use {path}: {cause}; get cluster.json from the operator"))
+    })
+}
+
+pub(crate) fn progress(status: ChangeStatus) -> (Progress, Option<ProposalId>, Outcome) {
+    match status {
+        ChangeStatus::Done => (Progress::Done, None, Outcome::Done),
+        ChangeStatus::Confirmed => (Progress::Confirmed, None, Outcome::Done),
+        ChangeStatus::Removing => (Progress::Removing, None, Outcome::Unconfirmed),
+        ChangeStatus::Pending(id) => (Progress::Pending, Some(id), Outcome::Pending),
+    }
+}
+
+/// A name, with or without its `@`.
+pub(crate) fn bare(name: &str) -> String {
+    let name = name.trim();
+    name.strip_prefix('@').unwrap_or(name).to_owned()
+}

@@ -1,0 +1,430 @@
+//! Every command, as both the command line's grammar and the page's JSON.
+//!
+//! Fields that name files exist on the command line only, and fields that carry secrets never come
+//! from arguments, which other users can see.
+
+#![allow(missing_docs, reason = "doc comments here are the command line's help")]
+
+use std::path::PathBuf;
+
+use clap::{Args, Subcommand};
+use lanternpost_client::Quorum;
+use serde::Deserialize;
+
+#[derive(Clone, Subcommand, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Command {
+    /// Create an account, with this device as its first
+    #[command(after_help = "Example:\n  lanternpost signup alice --cluster cluster.json --kit kit.txt")]
+    Signup(Signup),
+    /// Join this device to an account that you already have
+    #[command(after_help = "Example:\n  lanternpost link alice --cluster cluster.json --device laptop\n  \
+        lanternpost device approve CODE      # on a device that is already linked")]
+    Link(Link),
+    /// Take an account back with its recovery shares, and remove all its other devices
+    #[command(after_help = "Shares are typed at a prompt, or read from standard input.\n\n\
+        Example:\n  lanternpost recover --cluster cluster.json < kit.txt")]
+    Recover(Recover),
+    /// Show the account as this device sees it
+    Status,
+    /// Send a message
+    #[command(after_help = "Examples:\n  lanternpost send @bob 'Lunch?'\n  \
+        lanternpost send @bob --key order-1042 'Your order has shipped'\n  \
+        tail -f alerts.log | lanternpost send ops --lines")]
+    Send(Send),
+    /// Catch up, and print the messages that this device has not shown yet
+    Sync(Resume),
+    /// As sync, then keep printing messages as they arrive
+    #[command(after_help = "Example:\n  lanternpost --json watch --after start")]
+    Watch(Resume),
+    /// Print a conversation, oldest first
+    #[command(after_help = "Example:\n  lanternpost history @bob --last 20")]
+    History(History),
+    /// List conversations, with unread counts
+    Chats,
+    /// Reply to a message
+    #[command(after_help = "Example:\n  lanternpost reply @bob 3fa9c1d2 'Yes, at one'")]
+    Reply {
+        #[command(flatten)]
+        to: MessageRef,
+        /// What to say
+        text: String,
+    },
+    /// Set your reaction to a message
+    #[command(after_help = "Example:\n  lanternpost react @bob 3fa9c1d2 👍")]
+    React {
+        #[command(flatten)]
+        to: MessageRef,
+        /// Leave it out to take your reaction back
+        #[arg(default_value = "", hide_default_value = true)]
+        emoji: String,
+    },
+    /// Change the text of one of your messages
+    Edit {
+        #[command(flatten)]
+        to: MessageRef,
+        /// The new text
+        text: String,
+    },
+    /// Hide one of your messages for everyone. The encrypted original stays in the cluster
+    Delete {
+        #[command(flatten)]
+        to: MessageRef,
+    },
+    /// Find messages that contain all of some words, newest first
+    #[command(after_help = "Example:\n  lanternpost search train tickets --chat @bob")]
+    Search(Search),
+    /// Print one conversation or all of them, as text or with --json as JSON
+    #[command(after_help = "Example:\n  lanternpost export > chats.txt")]
+    Export {
+        /// @name, or a group's name or id
+        chat: Option<String>,
+    },
+    /// Mark a conversation as read, on all your devices
+    Read {
+        /// @name, or a group's name or id
+        chat: String,
+        /// Only up to this place
+        #[arg(long)]
+        seq: Option<u64>,
+    },
+    /// List this device's sends that are still unconfirmed
+    Unsettled,
+    /// Create, change or leave a group
+    #[command(subcommand, after_help = "Example:\n  lanternpost group create hikers @bob @carol")]
+    Group(GroupCommand),
+    /// List conversations that strangers have started
+    Requests,
+    /// Accept a stranger's conversation
+    Accept {
+        /// @name, or a group's name or id
+        chat: String,
+    },
+    /// List, add or forget contacts
+    #[command(subcommand)]
+    Contact(ContactCommand),
+    /// Hide everything that someone writes, on all your devices. They are not told
+    Block {
+        /// Their name
+        name: String,
+    },
+    /// Undo a block
+    Unblock {
+        /// Their name
+        name: String,
+    },
+    /// Show the number to compare with someone, to be sure that the name is theirs
+    Safety {
+        /// Their name
+        name: String,
+        /// Record that their device shows the same number
+        #[arg(long)]
+        #[serde(default)]
+        verify: bool,
+    },
+    /// Approve, remove or list the account's devices
+    #[command(subcommand, after_help = "Example:\n  lanternpost device remove 9b2e41c7")]
+    Device(DeviceCommand),
+    /// List or sign changes that wait for another device
+    #[command(subcommand)]
+    Proposal(ProposalCommand),
+    /// Replace the account's keys
+    Rotate,
+    /// Set how many devices must sign a change
+    #[command(subcommand, after_help = "Example:\n  lanternpost policy set --grant 2 --revoke 1")]
+    Policy(PolicyCommand),
+    /// Replace recovery shares, or leave one with a friend
+    #[command(subcommand)]
+    Shares(SharesCommand),
+    /// Tells a page when to look again. It takes no message from `sync` and `watch`.
+    #[command(skip)]
+    Follow,
+}
+
+#[derive(Clone, Args, Deserialize)]
+pub struct Joining {
+    /// The cluster's cluster.json
+    #[arg(long, value_name = "FILE")]
+    #[serde(skip)]
+    pub cluster: PathBuf,
+    #[arg(skip)]
+    #[serde(deserialize_with = "required")]
+    pub cluster_json: Option<String>,
+    /// What to call this device
+    #[arg(long, value_name = "LABEL", default_value = "device")]
+    pub device: String,
+}
+
+#[derive(Clone, Args, Deserialize)]
+pub struct NewShares {
+    /// Make N shares, of which any K recover the account
+    #[arg(long, value_name = "K/N", default_value = "2/3", value_parser = quorum)]
+    #[serde(default)]
+    pub recovery: Quorum,
+    /// Also write the shares to this new file, laid out for printing
+    #[arg(long, value_name = "FILE")]
+    #[serde(skip)]
+    pub kit: Option<PathBuf>,
+}
+
+#[derive(Clone, Args, Deserialize)]
+pub struct Signup {
+    /// The account's unique name
+    pub name: String,
+    #[command(flatten)]
+    #[serde(flatten)]
+    pub joining: Joining,
+    #[command(flatten)]
+    #[serde(flatten)]
+    pub shares: NewShares,
+    /// An invitation from the cluster's operator
+    #[arg(long, visible_alias = "invite", value_name = "CODE")]
+    pub invitation: Option<String>,
+}
+
+#[derive(Clone, Args, Deserialize)]
+pub struct Link {
+    /// The account's name
+    pub name: String,
+    #[command(flatten)]
+    #[serde(flatten)]
+    pub joining: Joining,
+    /// Exit after printing the code. The next command finishes joining
+    #[arg(long)]
+    #[serde(default)]
+    pub no_wait: bool,
+}
+
+#[derive(Clone, Args, Deserialize)]
+pub struct Recover {
+    #[command(flatten)]
+    #[serde(flatten)]
+    pub joining: Joining,
+    #[arg(skip)]
+    pub shares: String,
+}
+
+#[derive(Clone, Args, Deserialize)]
+pub struct Send {
+    /// @name, or a group's name or id
+    pub chat: String,
+    /// What to say. Put -- before text that starts with a dash
+    #[arg(required_unless_present = "lines", allow_negative_numbers = true)]
+    pub text: Option<String>,
+    /// Send each line of standard input
+    #[arg(long, conflicts_with = "text")]
+    #[serde(skip)]
+    pub lines: bool,
+    /// Makes the send safe to repeat: at most one message is saved under a key
+    #[arg(long)]
+    pub key: Option<String>,
+}
+
+#[derive(Clone, Args, Deserialize)]
+pub struct MessageRef {
+    /// @name, or a group's name or id
+    pub chat: String,
+    /// The message's id, or the start of it
+    pub id: String,
+}
+
+#[derive(Clone, Default, Args, Deserialize)]
+pub struct Resume {
+    /// Keep your own place: `start`, or the `position` of the last line that you handled
+    #[arg(long, value_name = "POSITION")]
+    pub after: Option<String>,
+}
+
+#[derive(Clone, Default, Args, Deserialize)]
+pub struct History {
+    /// @name, or a group's name or id
+    pub chat: String,
+    /// Only the newest N messages
+    #[arg(long, value_name = "N", conflicts_with = "first")]
+    pub last: Option<usize>,
+    /// Only the oldest N messages
+    #[arg(long, value_name = "N")]
+    pub first: Option<usize>,
+    /// Only messages whose seq is above this
+    #[arg(long, value_name = "SEQ")]
+    pub after: Option<u64>,
+    /// Only messages whose seq is below this
+    #[arg(long, value_name = "SEQ")]
+    pub before: Option<u64>,
+}
+
+#[derive(Clone, Args, Deserialize)]
+pub struct Search {
+    /// Letter case does not matter, and part of a word is enough
+    #[arg(required = true)]
+    pub words: Vec<String>,
+    /// Look in this conversation only
+    #[arg(long)]
+    pub chat: Option<String>,
+    /// The most messages to print
+    #[arg(long, default_value_t = 50)]
+    pub limit: usize,
+}
+
+#[derive(Clone, Subcommand, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum GroupCommand {
+    /// Start a group, as its admin
+    Create {
+        /// The group's name
+        name: String,
+        #[arg(value_name = "@NAME")]
+        people: Vec<String>,
+    },
+    /// Add people, who read from here on
+    Add(Members),
+    /// Remove people
+    Remove(Members),
+    /// Leave. You keep the history up to here
+    Leave {
+        /// The group's name or id
+        chat: String,
+    },
+}
+
+#[derive(Clone, Args, Deserialize)]
+pub struct Members {
+    /// The group's name or id
+    pub chat: String,
+    #[arg(value_name = "@NAME", required = true)]
+    pub people: Vec<String>,
+}
+
+#[derive(Clone, Subcommand, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ContactCommand {
+    /// List contacts and blocked accounts
+    List,
+    /// Add a contact, whose conversations are then not requests
+    Add { name: String },
+    /// Forget a contact
+    Remove { name: String },
+}
+
+#[derive(Clone, Subcommand, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DeviceCommand {
+    /// Let in the device that shows this code
+    Approve {
+        #[arg(required = true)]
+        code: Vec<String>,
+    },
+    /// Shut devices out. Repeating it resumes a removal that was cut short
+    Remove {
+        /// A device's id, the start of it, or its label
+        #[arg(required = true, value_name = "DEVICE")]
+        devices: Vec<String>,
+        /// Only show which other devices the removal would touch
+        #[arg(long)]
+        #[serde(default)]
+        dry_run: bool,
+    },
+    /// List the devices, and who approved each
+    List,
+    /// List the latest changes to the account
+    Log,
+}
+
+#[derive(Clone, Subcommand, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ProposalCommand {
+    /// List the changes that wait for a signature
+    List,
+    /// Sign one
+    Sign { id: String },
+}
+
+#[derive(Clone, Subcommand, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PolicyCommand {
+    /// Set either number or both. Each is capped at one less than the number of devices
+    #[group(required = true, multiple = true)]
+    Set {
+        /// Signatures needed to add a device or change the policy
+        #[arg(long, value_name = "N")]
+        grant: Option<u8>,
+        /// Signatures needed to remove a device
+        #[arg(long, value_name = "N")]
+        revoke: Option<u8>,
+    },
+}
+
+#[derive(Clone, Subcommand, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SharesCommand {
+    /// Retire the shares, given at a prompt or on standard input, and print new ones
+    Replace {
+        #[command(flatten)]
+        #[serde(flatten)]
+        new: NewShares,
+        #[arg(skip)]
+        shares: String,
+    },
+    /// Give one share, typed or on standard input, to someone to keep. Only they can read it
+    Entrust {
+        /// Their name
+        name: String,
+        #[arg(skip)]
+        share: String,
+    },
+    /// List the people whose shares you keep
+    Held,
+    /// Print the share that someone gave you. Hand it back in person, or by voice
+    Reveal {
+        /// Their name
+        name: String,
+    },
+    /// Lays shares out for printing.
+    #[command(skip)]
+    Kit { shares: Vec<String>, need: u8 },
+}
+
+/// How many shares a command takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SharesWanted {
+    One,
+    Quorum,
+}
+
+impl Command {
+    /// Where the caller must put the shares that this command takes, if it takes any.
+    pub fn shares_wanted(&mut self) -> Option<(&mut String, SharesWanted)> {
+        match self {
+            Self::Recover(Recover { shares, .. })
+            | Self::Shares(SharesCommand::Replace { shares, .. }) => {
+                Some((shares, SharesWanted::Quorum))
+            }
+            Self::Shares(SharesCommand::Entrust { share, .. }) => Some((share, SharesWanted::One)),
+            _ => None,
+        }
+    }
+
+    /// False for the commands that give a device its account.
+    pub fn needs_account(&self) -> bool {
+        !matches!(self, Self::Signup(_) | Self::Link(_) | Self::Recover(_) | Self::Follow)
+    }
+
+    /// Whether it goes on until its [`Out`](crate::Out) is stopped.
+    pub fn runs_until_stopped(&self) -> bool {
+        matches!(self, Self::Watch(_) | Self::Follow)
+    }
+}
+
+fn quorum(text: &str) -> Result<Quorum, String> {
+    let numbers = text.split_once('/').map(|(need, of)| (need.trim().parse(), of.trim().parse()));
+    match numbers {
+        Some((Ok(need @ 1..), Ok(of))) if need <= of && of <= lanternpost_crypto::MAX_SHARES => {
+            Ok(Quorum { need, of })
+        }
+        _ => Err(lanternpost_crypto::ShareError::BadSplit.to_string()),
+    }
+}
+
+fn required<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<String>, D::Error> {
+    String::deserialize(from).map(Some)
+}

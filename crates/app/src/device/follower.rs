@@ -1,0 +1,72 @@
+//! A process that reaches the device through its owner.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use lanternpost_client::Error;
+use lanternpost_crypto::Secret;
+use tokio::sync::mpsc;
+
+use super::protocol::{self, Hello, Reader, Repeat, Request, Response, VERSION, Writer};
+use super::{Call, Link, rendezvous};
+
+pub(super) struct Follower {
+    reader: Reader,
+    writer: Writer,
+}
+
+impl Follower {
+    /// Connects, and learns the home's key. `None` if no owner is listening.
+    pub(super) async fn join(home: &Path) -> Result<Option<(Self, Secret)>, Error> {
+        let Some(stream) = rendezvous::connect(home).await else { return Ok(None) };
+        let (mut reader, writer) = protocol::split(stream);
+        match reader.read::<Hello>().await {
+            Some(hello) if hello.version != VERSION => Err(Error::Invalid(format!(
+                "Lanternpost {} has this device open; stop it before using {VERSION}",
+                hello.version
+            ))),
+            hello => Ok(hello.map(|hello| (Self { reader, writer }, hello.key))),
+        }
+    }
+
+    /// Forwards calls until the owner is gone, and leaves the unanswered ones to the next.
+    pub(super) async fn run(self, link: &mut Link) {
+        let Self { mut reader, mut writer } = self;
+        // Writing has its own task, so that neither end can block the other by not reading.
+        let (requests, mut queue) = mpsc::unbounded_channel::<Request>();
+        let writing = tokio::spawn(async move {
+            while let Some(request) = queue.recv().await
+                && writer.write(request).await.is_ok()
+            {}
+        });
+        let mut waiting = BTreeMap::<u64, Call>::new();
+        let mut id = 0;
+        let orderly = loop {
+            tokio::select! {
+                call = link.next() => {
+                    let Some(call) = call else { break true };
+                    id += 1;
+                    let (timeout, command) = (call.timeout(), call.command.clone());
+                    requests.send(Request { id, timeout, command }).ok();
+                    waiting.insert(id, call);
+                }
+                response = reader.read() => match response {
+                    Some(Response::Reply(id, reply)) => {
+                        waiting.remove(&id).map(|call| call.answer.send(*reply));
+                    }
+                    Some(Response::Pulse(pulse)) => drop(link.pulse.send_replace(pulse)),
+                    Some(Response::Bye) => break true,
+                    None => break false,
+                },
+            }
+        };
+        writing.abort();
+        for call in waiting.into_values().rev().filter(|call| !call.answer.is_closed()) {
+            if orderly || Repeat::of(&call.command) != Repeat::Never {
+                link.orphans.push_front(call);
+            } else {
+                call.answer.send(Err(Error::Unconfirmed)).ok();
+            }
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! How the processes of one home find each other: a lock file that names the owner's socket.
+//!
+//! The socket is in a private temporary folder, because a home's path may be too long for one and
+//! because a socket would break tools that copy the home.
+
+use std::fs::{self, File, OpenOptions, Permissions, TryLockError};
+use std::io::{self, Write};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use lanternpost_client::Error;
+use tempfile::TempDir;
+use tokio::net::{UnixListener, UnixStream};
+
+use crate::disk_error;
+
+const LOCK_FILE: &str = "owner";
+const SOCKET: &str = "socket";
+
+/// The right to run a home's device. It ends with this value, or with the process.
+pub(super) struct Rendezvous {
+    folder: Option<TempDir>,
+    lock: File,
+}
+
+impl Rendezvous {
+    /// `None` if another process is the owner.
+    pub(super) fn claim(home: &Path) -> Result<Option<Self>, Error> {
+        let mut options = OpenOptions::new();
+        let lock = options.append(true).create(true).mode(0o600).open(home.join(LOCK_FILE));
+        let lock = lock.map_err(disk_error(home))?;
+        match lock.try_lock() {
+            Ok(()) => Ok(Some(Self { folder: None, lock })),
+            Err(TryLockError::WouldBlock) => Ok(None),
+            Err(TryLockError::Error(cause)) => Err(disk_error(home)(cause)),
+        }
+    }
+
+    /// Opens the socket and tells others where it is.
+    pub(super) fn listen(&mut self, home: &Path) -> io::Result<UnixListener> {
+        if let Some(abandoned) = advertised(home) {
+            fs::remove_file(abandoned.join(SOCKET)).and_then(|()| fs::remove_dir(abandoned)).ok();
+        }
+        let folder = tempfile::Builder::new()
+            .prefix(&prefix(home)?)
+            .permissions(Permissions::from_mode(0o700))
+            .tempdir_in("/tmp")?;
+        let listener = UnixListener::bind(folder.path().join(SOCKET))?;
+        self.lock.set_len(0)?;
+        self.lock.write_all(folder.path().as_os_str().as_encoded_bytes())?;
+        self.folder = Some(folder);
+        Ok(listener)
+    }
+}
+
+/// Connects to the home's owner, if one is listening.
+pub(super) async fn connect(home: &Path) -> Option<UnixStream> {
+    let stream = UnixStream::connect(advertised(home)?.join(SOCKET)).await.ok()?;
+    // Another user could have made a folder with the name that a former owner left behind.
+    let (peer, lock) = (stream.peer_cred().ok()?, fs::metadata(home.join(LOCK_FILE)).ok()?);
+    (peer.uid() == lock.uid() || peer.uid() == 0).then_some(stream)
+}
+
+/// The folder that the lock file names, unless the file was copied from another home.
+fn advertised(home: &Path) -> Option<PathBuf> {
+    let folder = PathBuf::from(fs::read_to_string(home.join(LOCK_FILE)).ok()?);
+    folder.file_name()?.to_str()?.starts_with(&prefix(home).ok()?).then_some(folder)
+}
+
+fn prefix(home: &Path) -> io::Result<String> {
+    let lock = fs::metadata(home.join(LOCK_FILE))?;
+    Ok(format!("lanternpost-{:x}-{:x}-", lock.dev(), lock.ino()))
+}

@@ -1,0 +1,267 @@
+//! Conversations as they now read, and the account's settings: a fold of every stored message.
+//!
+//! The fold is done when someone looks, so sending and receiving never pay for it. It is kept in
+//! pages of a few hundred messages, each one encrypted row, which makes a search a short scan and
+//! leaves no word index on the disk. The newest messages are folded in memory only.
+
+mod page;
+mod settings;
+mod table;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lanternpost_client::{ChatCommand, ChatId, Content, Error, Message};
+use lanternpost_identity::AccountId;
+use serde::{Deserialize, Serialize};
+
+use self::page::Said;
+pub(crate) use self::page::{Page, View};
+pub(crate) use self::settings::Settings;
+pub(crate) use self::table::Row;
+use crate::Shown;
+use crate::device::{Device, ask_chat};
+use crate::note::{Note, Target};
+
+/// Begins every key. A release that folds differently changes it, and so folds everything anew.
+const PREFIX: &[u8] = b"index1";
+const BATCH: usize = 1024;
+/// How many messages may be folded in memory only: at rest, and while more are coming.
+const UNSAVED_AT_REST: usize = 256;
+const UNSAVED_AT_WORK: usize = 16 * 1024;
+const MAX_PAGES_AT_ONCE: usize = 32;
+
+/// A clone is a cheap snapshot.
+#[derive(Clone)]
+pub(crate) struct Index {
+    device: Device,
+    me: AccountId,
+    row: Row,
+    head: Arc<Head>,
+    unsaved: BTreeMap<(ChatId, u64), Arc<Page>>,
+    /// Counts a long message as several.
+    unsaved_weight: usize,
+    recent: BTreeMap<(ChatId, u64), Arc<Page>>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Head {
+    cursor: u64,
+    settings: Settings,
+    shares: BTreeMap<AccountId, HeldShare>,
+}
+
+/// The latest share that someone entrusted to this account.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct HeldShare {
+    pub from: String,
+    pub at_ms: u64,
+    pub sealed: Vec<u8>,
+    seq: u64,
+}
+
+/// A walk over one conversation's pages.
+pub(crate) struct Walk {
+    chat: ChatId,
+    numbers: Range<u64>,
+    backward: bool,
+    stride: usize,
+    ready: VecDeque<Arc<Page>>,
+}
+
+impl Index {
+    pub(crate) async fn load(device: Device, me: AccountId) -> Result<Self, Error> {
+        let (row, head) = Row::read(&device, PREFIX).await?;
+        let (unsaved, recent) = Default::default();
+        Ok(Self { device, me, row, head: Arc::new(head), unsaved, unsaved_weight: 0, recent })
+    }
+
+    /// Folds in what the device has stored since the last time.
+    pub(crate) async fn refresh(&mut self) -> Result<(), Error> {
+        let read = |device: &Device, after| {
+            ask_chat!(device, ChatCommand::Recorded { after, limit: BATCH } => Recorded)
+        };
+        let mut reading = read(&self.device, self.cursor());
+        loop {
+            let batch = reading.await?;
+            let cursor = batch.last().map_or(self.cursor(), |(cursor, _)| *cursor);
+            // The device reads the next batch while this one is folded.
+            let next = (batch.len() == BATCH).then(|| read(&self.device, cursor));
+            for (_, message) in batch {
+                self.fold(message).await?;
+            }
+            if cursor != self.cursor() {
+                Arc::make_mut(&mut self.head).cursor = cursor;
+            }
+            let most = if next.is_some() { UNSAVED_AT_WORK } else { UNSAVED_AT_REST };
+            if self.unsaved_weight >= most && !self.save().await? {
+                *self = Self::load(self.device.clone(), self.me).await?;
+                reading = read(&self.device, self.cursor());
+                continue;
+            }
+            let Some(next) = next else { return Ok(()) };
+            reading = next;
+        }
+    }
+
+    /// How many messages have been folded.
+    pub(crate) fn cursor(&self) -> u64 {
+        self.head.cursor
+    }
+
+    pub(crate) fn settings(&self) -> &Settings {
+        &self.head.settings
+    }
+
+    pub(crate) fn shares(&self) -> &BTreeMap<AccountId, HeldShare> {
+        &self.head.shares
+    }
+
+    pub(crate) fn hides(&self, post: View<'_>) -> bool {
+        self.settings().blocks(&post.author().account)
+    }
+
+    /// The page that holds the place `seq`.
+    pub(crate) async fn page(&mut self, chat: ChatId, seq: u64) -> Result<Arc<Page>, Error> {
+        let place = (chat, Page::number(seq));
+        if let Some(page) = self.unsaved.get(&place).or(self.recent.get(&place)) {
+            return Ok(page.clone());
+        }
+        let page = self.stored(place).await?;
+        if self.recent.len() >= 8 * MAX_PAGES_AT_ONCE {
+            self.recent.clear();
+        }
+        self.recent.insert(place, page.clone());
+        Ok(page)
+    }
+
+    /// A message's line, with what it replies to.
+    pub(crate) async fn show(&mut self, chat: ChatId, post: View<'_>) -> Result<Shown, Error> {
+        let mut shown = post.show(chat, |account| self.settings().blocks(account));
+        if let Some(quote) = &mut shown.reply_to {
+            let page = self.page(chat, quote.seq).await?;
+            let quoted = page.post(Target { seq: quote.seq, id: quote.id });
+            if let Some(quoted) = quoted.filter(|quoted| !self.hides(*quoted)) {
+                *quote = quoted.quote();
+            }
+        }
+        Ok(shown)
+    }
+
+    async fn fold(&mut self, mut message: Message) -> Result<(), Error> {
+        let (chat, at) = (message.chat, Target { seq: message.seq, id: message.id });
+        let content = std::mem::replace(&mut message.content, Content::Unreadable);
+        self.unsaved_weight += 1 + match &content {
+            Content::Text(text) => text.len() / 1024,
+            Content::App { bytes, .. } => bytes.len() / 1024,
+            _ => 0,
+        };
+        let said = match (Note::parse(&content), content) {
+            (_, Content::Text(text)) => Some(Said::Text { text, reply_to: None }),
+            (Some(Note::Reply { to, text }), _) => Some(Said::Text { text, reply_to: Some(to) }),
+            (Some(Note::Mark { on, kind, value }), _) => {
+                self.edit(chat, on.seq).await?.add_mark(&message, on, kind, value);
+                None
+            }
+            (Some(Note::Setting(setting)), _) => {
+                if message.account == self.me {
+                    Arc::make_mut(&mut self.head).settings.apply(message.seq, setting);
+                }
+                None
+            }
+            (Some(Note::Share { keeper, sealed }), _) => {
+                if keeper == self.me {
+                    self.keep_share(&message, sealed);
+                }
+                Some(Said::Share)
+            }
+            (None, _) => Some(Said::Unreadable),
+        };
+        match said {
+            Some(said) => self.edit(chat, at.seq).await?.add_post(&message, said),
+            None if self.page(chat, at.seq).await?.post(at).is_some() => {
+                self.edit(chat, at.seq).await?.remove_post(at);
+            }
+            None => {}
+        }
+        Ok(())
+    }
+
+    fn keep_share(&mut self, message: &Message, sealed: Vec<u8>) {
+        let (from, at_ms, seq) = (message.from.clone(), message.at_ms, message.seq);
+        if self.shares().get(&message.account).is_none_or(|held| held.seq < seq) {
+            let shares = &mut Arc::make_mut(&mut self.head).shares;
+            shares.insert(message.account, HeldShare { from, at_ms, sealed, seq });
+        }
+    }
+
+    async fn edit(&mut self, chat: ChatId, seq: u64) -> Result<&mut Page, Error> {
+        let place = (chat, Page::number(seq));
+        if !self.unsaved.contains_key(&place) {
+            self.recent.remove(&place);
+            self.unsaved.insert(place, self.stored(place).await?);
+        }
+        Ok(Arc::make_mut(self.unsaved.entry(place).or_default()))
+    }
+
+    async fn stored(&self, (chat, number): (ChatId, u64)) -> Result<Arc<Page>, Error> {
+        let bytes = table::get(&self.device, &page_key(chat, number)).await?;
+        Ok(bytes.as_deref().map(table::decode).transpose()?.unwrap_or_default())
+    }
+
+    /// False if another process saved first. Then this copy must be dropped.
+    async fn save(&mut self) -> Result<bool, Error> {
+        let pages = std::mem::take(&mut self.unsaved).into_iter();
+        let rows = pages.map(|((chat, n), page)| (page_key(chat, n), Some(table::encode(&page))));
+        self.unsaved_weight = 0;
+        self.row.replace(&self.device, &self.head, rows.collect()).await
+    }
+}
+
+impl Walk {
+    /// Over the pages that hold the places `seqs`. The first and last may hold others too.
+    pub(crate) fn new(chat: ChatId, seqs: Range<u64>, backward: bool) -> Self {
+        let numbers = Page::number(seqs.start)..Page::number(seqs.end) + 1;
+        Self { chat, numbers, backward, stride: 1, ready: VecDeque::new() }
+    }
+
+    pub(crate) fn newest_first(chat: ChatId) -> Self {
+        Self::new(chat, 0..u64::MAX, true)
+    }
+
+    pub(crate) async fn next(&mut self, index: &Index) -> Result<Option<Arc<Page>>, Error> {
+        if self.ready.is_empty() && !self.numbers.is_empty() {
+            self.read(index).await?;
+        }
+        Ok(if self.backward { self.ready.pop_back() } else { self.ready.pop_front() })
+    }
+
+    async fn read(&mut self, index: &Index) -> Result<(), Error> {
+        let Range { start, end } = self.numbers;
+        let (from, to) = (page_key(self.chat, start), page_key(self.chat, end));
+        let rows = table::scan(&index.device, from, to, self.backward, self.stride).await?;
+        let number = |key: &Bytes| key.last_chunk().map_or(0, |bytes| u64::from_be_bytes(*bytes));
+        let reached = rows.get(self.stride - 1).map(|(key, _)| number(key));
+        let (covered, rest) = match reached {
+            Some(reached) if self.backward => (reached..end, start..reached),
+            Some(reached) => (start..reached + 1, reached + 1..end),
+            None => (start..end, 0..0),
+        };
+        let mut pages = BTreeMap::new();
+        for (key, value) in rows {
+            pages.insert(number(&key), table::decode(&value)?);
+        }
+        let unsaved = index.unsaved.range((self.chat, covered.start)..(self.chat, covered.end));
+        pages.extend(unsaved.map(|((_, number), page)| (*number, page.clone())));
+        self.ready = pages.into_values().collect();
+        self.numbers = rest;
+        self.stride = MAX_PAGES_AT_ONCE.min(2 * self.stride);
+        Ok(())
+    }
+}
+
+fn page_key(chat: ChatId, number: u64) -> Bytes {
+    [PREFIX, b"/", chat.as_ref(), &number.to_be_bytes()].concat().into()
+}

@@ -1,0 +1,239 @@
+//! A run of one conversation's messages, with the edits, reactions and deletions that name them.
+//!
+//! A page is a join of what was added to it: order and repetition make no difference.
+
+use std::collections::BTreeMap;
+
+use lanternpost_client::{ChatId, Message};
+use lanternpost_identity::{AccountId, DeviceId};
+use serde::{Deserialize, Serialize};
+
+use crate::note::{MAX_EMOJI_BYTES, MarkKind, Target};
+use crate::{Body, Placeholder, Quote, Reaction, Shown};
+
+const PLACES: u64 = 256;
+const EXCERPT_CHARS: usize = 120;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Page {
+    authors: Vec<Author>,
+    /// In order of [`Post::at`].
+    posts: Vec<Post>,
+    /// Each account's latest mark of each kind on each message, which need not have arrived.
+    marks: BTreeMap<(Target, MarkKind, AccountId), Mark>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Author {
+    pub account: AccountId,
+    pub device: DeviceId,
+    pub name: String,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Post {
+    at: Target,
+    author: usize,
+    at_ms: u64,
+    said: Said,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Said {
+    Text { text: String, reply_to: Option<Target> },
+    Share,
+    Unreadable,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Mark {
+    seq: u64,
+    from: String,
+    value: String,
+}
+
+/// A message within its page.
+#[derive(Clone, Copy)]
+pub(crate) struct View<'a> {
+    page: &'a Page,
+    post: &'a Post,
+}
+
+impl Page {
+    /// Which page of its conversation holds the place `seq`.
+    pub(crate) fn number(seq: u64) -> u64 {
+        seq / PLACES
+    }
+
+    pub(crate) fn add_post(&mut self, message: &Message, said: Said) {
+        let (account, device) = (message.account, message.device);
+        let known = self.authors.iter().position(|it| (it.account, it.device) == (account, device));
+        let author = known.unwrap_or_else(|| {
+            self.authors.push(Author { account, device, name: message.from.clone() });
+            self.authors.len() - 1
+        });
+        let at = Target { seq: message.seq, id: message.id };
+        let post = Post { at, author, at_ms: message.at_ms, said };
+        match self.posts.binary_search_by_key(&at, |post| post.at) {
+            Ok(_) if matches!(post.said, Said::Unreadable) => {}
+            Ok(place) => self.posts[place] = post,
+            Err(place) => self.posts.insert(place, post),
+        }
+    }
+
+    /// Drops the placeholder of a message that turned out not to be a post.
+    pub(crate) fn remove_post(&mut self, at: Target) {
+        self.posts.retain(|post| post.at != at);
+    }
+
+    pub(crate) fn add_mark(&mut self, message: &Message, on: Target, kind: MarkKind, value: String) {
+        let key = (on, kind, message.account);
+        let latest = self.marks.get(&key).is_none_or(|mark| mark.seq < message.seq);
+        let sane = on.seq < message.seq && (kind == MarkKind::Edit || value.len() <= MAX_EMOJI_BYTES);
+        if latest && sane {
+            self.marks.insert(key, Mark { seq: message.seq, from: message.from.clone(), value });
+        }
+    }
+
+    pub(crate) fn posts(&self) -> impl DoubleEndedIterator<Item = View<'_>> {
+        self.posts.iter().map(|post| View { page: self, post })
+    }
+
+    pub(crate) fn post(&self, at: Target) -> Option<View<'_>> {
+        let place = self.posts.binary_search_by_key(&at, |post| post.at).ok()?;
+        Some(View { page: self, post: &self.posts[place] })
+    }
+}
+
+impl<'a> View<'a> {
+    pub(crate) fn at(self) -> Target {
+        self.post.at
+    }
+
+    pub(crate) fn at_ms(self) -> u64 {
+        self.post.at_ms
+    }
+
+    pub(crate) fn author(self) -> &'a Author {
+        &self.page.authors[self.post.author]
+    }
+
+    /// The text as it now stands, or why there is none.
+    pub(crate) fn text(self) -> Result<&'a str, Placeholder> {
+        match &self.post.said {
+            _ if self.own_mark(MarkKind::Delete).is_some() => Err(Placeholder::Deleted),
+            Said::Text { text, .. } => Ok(self.own_mark(MarkKind::Edit).map_or(text, |it| &it.value)),
+            Said::Share => Err(Placeholder::Share),
+            Said::Unreadable => Err(Placeholder::Unreadable),
+        }
+    }
+
+    pub(crate) fn quote(self) -> Quote {
+        let start = |text: &str| text.chars().take(EXCERPT_CHARS).collect();
+        let excerpt = self.text().map_or_else(|placeholder| format!("({placeholder})"), start);
+        Quote { id: self.at().id, seq: self.at().seq, from: self.author().name.clone(), excerpt }
+    }
+
+    /// The message's line, without reactions from `hidden` accounts. Its quote is still blank.
+    pub(crate) fn show(self, chat: ChatId, hidden: impl Fn(&AccountId) -> bool) -> Shown {
+        let (at, text) = (self.at(), self.text());
+        let reply_to = match self.post.said {
+            Said::Text { reply_to, .. } if text.is_ok() => reply_to,
+            _ => None,
+        };
+        let marks = self.page.marks.range((at, MarkKind::Reaction, AccountId::default())..);
+        let reactions = marks
+            .take_while(|((on, kind, _), _)| (*on, *kind) == (at, MarkKind::Reaction))
+            .filter(|((.., account), mark)| text.is_ok() && !mark.value.is_empty() && !hidden(account))
+            .map(|(_, mark)| Reaction { from: mark.from.clone(), emoji: mark.value.clone() });
+        let blank = |to: Target| Quote { id: to.id, seq: to.seq, from: "".into(), excerpt: "".into() };
+        Shown {
+            id: at.id,
+            chat,
+            from: self.author().name.clone(),
+            device: self.author().device,
+            body: text.map_or_else(Body::Event, |text| Body::Text(text.to_owned())),
+            seq: at.seq,
+            at_ms: self.post.at_ms,
+            edited: text.is_ok() && self.own_mark(MarkKind::Edit).is_some(),
+            reply_to: reply_to.map(blank),
+            reactions: reactions.collect(),
+            position: None,
+            title: None,
+        }
+    }
+
+    /// Only its author's account may edit or delete a message.
+    fn own_mark(self, kind: MarkKind) -> Option<&'a Mark> {
+        self.page.marks.get(&(self.at(), kind, self.author().account))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternpost_client::{Content, MessageId};
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const ORIGINAL: Target = Target { seq: 1, id: MessageId([1; 16]) };
+    /// The place, the sender, and the mark. The first is the message itself, from account 1.
+    const STEPS: [(u8, u8, Option<MarkKind>, &str); 9] = [
+        (1, 1, None, "frist"),
+        (2, 1, Some(MarkKind::Edit), "fist"),
+        (3, 1, Some(MarkKind::Edit), "first"),
+        (4, 2, Some(MarkKind::Edit), "forged"),
+        (5, 2, Some(MarkKind::Delete), ""),
+        (6, 2, Some(MarkKind::Reaction), "👍"),
+        (7, 2, Some(MarkKind::Reaction), "🎉"),
+        (8, 3, Some(MarkKind::Reaction), "👎"),
+        (9, 3, Some(MarkKind::Reaction), ""),
+    ];
+
+    fn fold(steps: &[(u8, u8, Option<MarkKind>, &str)]) -> Shown {
+        let mut page = Page::default();
+        for &(seq, sender, kind, text) in steps {
+            let message = Message {
+                id: MessageId([seq; 16]),
+                chat: ChatId::default(),
+                seq: seq.into(),
+                account: AccountId([sender; 32]),
+                from: format!("user{sender}"),
+                device: DeviceId::default(),
+                n: 0,
+                at_ms: 0,
+                content: Content::Unreadable,
+                position: 0,
+            };
+            match kind {
+                Some(kind) => page.add_mark(&message, ORIGINAL, kind, text.into()),
+                None => page.add_post(&message, Said::Text { text: text.into(), reply_to: None }),
+            }
+        }
+        page.post(ORIGINAL).unwrap().show(ChatId::default(), |_| false)
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig {
+            rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+            ..ProptestConfig::default()
+        })]
+
+        #[test]
+        fn any_order_and_repetition_gives_one_result(steps in Just(STEPS.repeat(2)).prop_shuffle()) {
+            let shown = fold(&steps);
+            prop_assert_eq!(shown.body, Body::Text("first".into()));
+            prop_assert_eq!(shown.reactions, [Reaction { from: "user2".into(), emoji: "🎉".into() }]);
+        }
+
+        #[test]
+        fn a_deletion_wins_in_any_order(steps in Just([
+            &STEPS[..],
+            &[(10, 1, Some(MarkKind::Delete), ""), (11, 1, Some(MarkKind::Edit), "back")],
+        ].concat()).prop_shuffle()) {
+            let shown = fold(&steps);
+            prop_assert_eq!(shown.body, Body::Event(Placeholder::Deleted));
+            prop_assert!(shown.reactions.is_empty() && !shown.edited);
+        }
+    }
+}

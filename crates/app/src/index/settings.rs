@@ -1,0 +1,50 @@
+//! What an account's devices have told each other. Like a page, it is the same in any order.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lanternpost_client::ChatId;
+use lanternpost_identity::AccountId;
+use serde::{Deserialize, Serialize};
+
+use crate::Standing;
+use crate::note::Setting;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Settings {
+    pub read: BTreeMap<ChatId, u64>,
+    pub accepted: BTreeSet<ChatId>,
+    pub people: BTreeMap<AccountId, Person>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Person {
+    pub name: String,
+    pub standing: Standing,
+    seq: u64,
+}
+
+impl Settings {
+    /// `seq` is the setting's place in the account's conversation with itself. The later one wins.
+    pub(crate) fn apply(&mut self, seq: u64, setting: Setting) {
+        match setting {
+            Setting::Read { chat, seq } => {
+                let read = self.read.entry(chat).or_default();
+                *read = seq.max(*read);
+            }
+            Setting::Accept(chat) => drop(self.accepted.insert(chat)),
+            Setting::Person { account, name, standing } => {
+                if self.people.get(&account).is_none_or(|person| person.seq < seq) {
+                    self.people.insert(account, Person { name, standing, seq });
+                }
+            }
+        }
+    }
+
+    pub(crate) fn standing(&self, account: &AccountId) -> Standing {
+        self.people.get(account).map(|person| person.standing).unwrap_or_default()
+    }
+
+    pub(crate) fn blocks(&self, account: &AccountId) -> bool {
+        self.standing(account) == Standing::Blocked
+    }
+}

@@ -1,0 +1,244 @@
+//! What a person or a bot does with a device: one [`Command`] in, a stream of [`Line`]s out.
+//!
+//! The command line parses commands from arguments and the page sends them as JSON, so both do the
+//! same things in the same way. On top of the client library this crate adds replies, reactions,
+//! edits and deletions, search, settings that follow an account, the protection of a home's key,
+//! and the sharing of one home among processes.
+//!
+//! ```no_run
+//! use lanternpost_app::{App, Command, Credentials, Out};
+//!
+//! # async fn example() -> Result<(), lanternpost_app::Error> {
+//! let app = App::open("home".as_ref(), Credentials::from_env()?, App::TIMEOUT).await?;
+//! let (out, mut lines) = Out::channel();
+//! let print = async {
+//!     while let Some(line) = lines.recv().await {
+//!         println!("{}", line.to_json());
+//!     }
+//! };
+//! tokio::join!(app.run(Command::Chats, out), print).0?;
+//! app.close().await;
+//! # Ok(()) }
+//! ```
+
+mod account;
+mod command;
+mod device;
+mod index;
+mod key;
+mod line;
+mod note;
+mod people;
+mod reading;
+mod recovery;
+mod sending;
+mod stream;
+pub mod text;
+
+use std::fmt::Display;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use lanternpost_client::Error;
+use lanternpost_client::{Command as Ask, Membership, Reply};
+use tokio::sync::{Mutex, OnceCell, mpsc};
+use tokio_util::sync::CancellationToken;
+
+pub use crate::account::read_cluster_file;
+pub use crate::command::*;
+use crate::device::{Device, ask};
+use crate::index::Index;
+pub use crate::key::{Credentials, Prompt, Protection};
+pub use crate::line::*;
+pub use crate::sending::Input;
+
+/// An open home. Clones share it.
+#[derive(Clone)]
+pub struct App {
+    device: Device,
+    home: PathBuf,
+    me: Arc<OnceCell<Membership>>,
+    index: Arc<Mutex<Option<Index>>>,
+    syncs: bool,
+}
+
+/// How a command ended. The number is the command line's exit code.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Outcome {
+    /// Done, or saved.
+    Done = 0,
+    /// An error that is none of the below.
+    Failed = 1,
+    /// It did not happen and never will.
+    Refused = 3,
+    /// Unconfirmed, still removing, or unable to become current.
+    Unconfirmed = 4,
+    /// Another device must sign.
+    Pending = 5,
+}
+
+/// Where a command's lines go. A command waits for a slow reader.
+#[derive(Clone, Debug)]
+pub struct Out {
+    lines: mpsc::Sender<Line>,
+    stop: CancellationToken,
+}
+
+impl App {
+    /// The usual limit on how long a send or a change may take.
+    pub const TIMEOUT: Duration = Duration::from_secs(10);
+
+    /// Opens the device in `home`, creating the folder if need be. It does not wait for the network.
+    pub async fn open(home: &Path, keys: Credentials, timeout: Duration) -> Result<Self, Error> {
+        let folder = home.to_owned();
+        let unlock = async move || {
+            let unlocking = tokio::task::spawn_blocking(move || keys.unlock(&folder));
+            unlocking.await.unwrap_or(Err(Error::Closed))
+        };
+        let device = Device::open(home, unlock, timeout).await?;
+        let (me, index) = Default::default();
+        Ok(Self { device, home: home.to_owned(), me, index, syncs: true })
+    }
+
+    /// The same home, with commands that read showing what it holds without syncing first.
+    #[must_use]
+    pub fn without_sync(self) -> Self {
+        Self { syncs: false, ..self }
+    }
+
+    /// Runs one command. Its lines end when it does.
+    pub async fn run(&self, command: Command, out: Out) -> Result<Outcome, Error> {
+        let warned = self.device.pulse().borrow().warning.clone();
+        let streams = command.runs_until_stopped();
+        let outcome = self.dispatch(command, &out).await;
+        let warning = self.device.pulse().borrow().warning.clone();
+        if let Some((_, message)) = warning.filter(|now| !streams && Some(now) != warned.as_ref()) {
+            out.emit(Event::Warning { message }).await?;
+        }
+        outcome
+    }
+
+    /// Frees the home, handing the device to any other process that has it open.
+    pub async fn close(&self) {
+        self.device.close().await;
+    }
+
+    async fn dispatch(&self, command: Command, out: &Out) -> Result<Outcome, Error> {
+        if command.needs_account() {
+            self.me().await?;
+        }
+        match command {
+            Command::Signup(signup) => self.sign_up(signup, out).await,
+            Command::Link(link) => self.link(link, out).await,
+            Command::Recover(recover) => self.recover(recover, out).await,
+            Command::Status => self.status(out).await,
+            Command::Device(command) => self.manage_devices(command, out).await,
+            Command::Proposal(command) => self.manage_proposals(command, out).await,
+            Command::Rotate => self.change(Ask::Rotate, out).await,
+            Command::Policy(PolicyCommand::Set { grant, revoke }) => {
+                self.change(Ask::SetPolicy { grant, revoke }, out).await
+            }
+            Command::Shares(command) => self.manage_shares(command, out).await,
+            Command::Send(send) => self.send(send, out).await,
+            Command::Reply { to, text } => self.amend(to, sending::Amend::Reply(text), out).await,
+            Command::React { to, emoji } => self.amend(to, sending::Amend::React(emoji), out).await,
+            Command::Edit { to, text } => self.amend(to, sending::Amend::Edit(text), out).await,
+            Command::Delete { to } => self.amend(to, sending::Amend::Delete, out).await,
+            Command::Unsettled => self.unsettled(out).await,
+            Command::Sync(from) => self.sync(from, out).await,
+            Command::Watch(from) => self.watch(from, out).await,
+            Command::Follow => self.follow(out).await,
+            Command::History(history) => self.history(history, out).await,
+            Command::Search(search) => self.search(search, out).await,
+            Command::Export { chat } => self.export(chat, out).await,
+            Command::Chats => self.list_chats(false, out).await,
+            Command::Requests => self.list_chats(true, out).await,
+            Command::Read { chat, seq } => self.mark_read(&chat, seq, out).await,
+            Command::Accept { chat } => self.accept(&chat, out).await,
+            Command::Group(command) => self.manage_group(command, out).await,
+            Command::Contact(command) => self.manage_contacts(command, out).await,
+            Command::Block { name } => self.set_standing(&name, Standing::Blocked, out).await,
+            Command::Unblock { name } => self.unblock(&name, out).await,
+            Command::Safety { name, verify } => self.safety(&name, verify, out).await,
+        }
+    }
+
+    /// This device's place in its account. A link that was left waiting is finished here.
+    async fn me(&self) -> Result<&Membership, Error> {
+        self.me.get_or_try_init(|| ask!(self.device, Ask::Joined, Reply::Joined(me) => me)).await
+    }
+
+    /// The index, with everything that the device has stored so far.
+    async fn index(&self) -> Result<Index, Error> {
+        let mut shared = self.index.lock().await;
+        let mut index = match shared.take() {
+            Some(index) => index,
+            None => Index::load(self.device.clone(), self.me().await?.account).await?,
+        };
+        index.refresh().await?;
+        Ok(shared.insert(index).clone())
+    }
+}
+
+impl Out {
+    /// A sink, and the lines that reach it.
+    pub fn channel() -> (Self, mpsc::Receiver<Line>) {
+        let (lines, receiver) = mpsc::channel(256);
+        (Self { lines, stop: CancellationToken::new() }, receiver)
+    }
+
+    /// Cancelling this ends a `watch` at a point where it has shown all that it took.
+    pub fn stopper(&self) -> CancellationToken {
+        self.stop.clone()
+    }
+
+    async fn emit(&self, line: impl Into<Line>) -> Result<(), Error> {
+        self.lines.send(line.into()).await.map_err(|_| Error::Closed)
+    }
+
+    /// Emits a command's last lines.
+    async fn finish(&self, lines: impl IntoIterator<Item = Line>) -> Result<Outcome, Error> {
+        for line in lines {
+            self.emit(line).await?;
+        }
+        Ok(Outcome::Done)
+    }
+
+    async fn stopped(&self) {
+        self.stop.run_until_cancelled(self.lines.closed()).await;
+    }
+}
+
+impl From<&Error> for Outcome {
+    fn from(error: &Error) -> Self {
+        match error {
+            Error::Removed { .. } | Error::Refused(_) => Self::Refused,
+            Error::Unreachable | Error::NotCurrent | Error::Unconfirmed => Self::Unconfirmed,
+            _ => Self::Failed,
+        }
+    }
+}
+
+fn disk_error<E: Display>(path: &Path) -> impl Fn(E) -> Error {
+    move |cause| Error::Disk { path: path.display().to_string(), cause: cause.to_string() }
+}
+
+/// The one id that starts with `typed`.
+fn by_prefix<T: Display + PartialEq>(
+    what: &str,
+    typed: &str,
+    ids: impl IntoIterator<Item = T>,
+) -> Result<T, Error> {
+    let prefix = typed.trim().to_lowercase();
+    if prefix.len() < 4 {
+        return Err(Error::Invalid(format!("give at least 4 digits of the {what}'s id")));
+    }
+    let mut matches = ids.into_iter().filter(|id| id.to_string().starts_with(&prefix));
+    let first = matches.next();
+    let first = first.ok_or_else(|| Error::NotFound(format!("no {what} is {typed}; check its id")))?;
+    if matches.any(|other| other != first) {
+        return Err(Error::Invalid(format!("more than one {what} is {typed}; give more of the id")));
+    }
+    Ok(first)
+}

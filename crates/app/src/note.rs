@@ -1,0 +1,59 @@
+//! What this app says inside a message, beyond plain text.
+
+use lanternpost_client::{ChatId, Content, MessageId};
+use lanternpost_identity::AccountId;
+use serde::{Deserialize, Serialize};
+
+use crate::Standing;
+
+const KIND: u8 = Content::FIRST_APP_KIND;
+/// Room for the longest emoji sequences.
+pub(crate) const MAX_EMOJI_BYTES: usize = 64;
+
+/// Variants are encoded by position: add new ones at the end. An older version shows them as
+/// placeholders.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Note {
+    Reply { to: Target, text: String },
+    Mark { on: Target, kind: MarkKind, value: String },
+    Setting(Setting),
+    /// A recovery share, sealed so that the sender's own devices cannot open it.
+    Share { keeper: AccountId, sealed: Vec<u8> },
+}
+
+/// A message of the same conversation. Its place finds it, and its id confirms it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Target {
+    pub seq: u64,
+    pub id: MessageId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum MarkKind {
+    Edit,
+    Reaction,
+    Delete,
+}
+
+/// Sent to the account's conversation with itself, so every device, and any recovered one, has it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Setting {
+    Read { chat: ChatId, seq: u64 },
+    Accept(ChatId),
+    Person { account: AccountId, name: String, standing: Standing },
+}
+
+impl Note {
+    pub(crate) fn parse(content: &Content) -> Option<Self> {
+        match content {
+            Content::App { kind: KIND, bytes } => postcard::from_bytes(bytes).ok(),
+            _ => None,
+        }
+    }
+}
+
+impl From<Note> for Content {
+    fn from(note: Note) -> Self {
+        Self::App { kind: KIND, bytes: postcard::to_stdvec(&note).expect("a note fits in memory") }
+    }
+}

@@ -1,0 +1,148 @@
+//! Groups, contacts, blocks and read marks.
+
+use lanternpost_client::{ChatCommand, Command as Ask, Contact, Error, Person, Reply};
+
+use crate::account::bare;
+use crate::device::{ask, ask_chat};
+use crate::index::Index;
+use crate::note::{Note, Setting};
+use crate::{App, ContactCommand, GroupCommand, Line, Out, Outcome, Progress, SendStatus, Standing};
+
+impl App {
+    pub(crate) async fn manage_group(
+        &self,
+        command: GroupCommand,
+        out: &Out,
+    ) -> Result<Outcome, Error> {
+        let people = |names: &[String]| names.iter().map(|name| Person::Name(bare(name))).collect();
+        let command = match command {
+            GroupCommand::Create { name, people: names } => {
+                ChatCommand::CreateGroup { title: name, people: people(&names) }
+            }
+            GroupCommand::Add(it) => {
+                let chat = self.destination(&it.chat).await?;
+                ChatCommand::AddToGroup { chat, people: people(&it.people) }
+            }
+            GroupCommand::Remove(it) => {
+                let chat = self.destination(&it.chat).await?;
+                ChatCommand::RemoveFromGroup { chat, people: people(&it.people) }
+            }
+            GroupCommand::Leave { chat } => ChatCommand::LeaveGroup(self.destination(&chat).await?),
+        };
+        let chat = ask_chat!(self.device, command => Chat).await?;
+        out.finish([Line::Group { chat }]).await
+    }
+
+    pub(crate) async fn manage_contacts(
+        &self,
+        command: ContactCommand,
+        out: &Out,
+    ) -> Result<Outcome, Error> {
+        match command {
+            ContactCommand::Add { name } => self.set_standing(&name, Standing::Contact, out).await,
+            ContactCommand::Remove { name } => self.set_standing(&name, Standing::Stranger, out).await,
+            ContactCommand::List => {
+                let index = self.current_index(out).await?;
+                let mut people: Vec<_> = index.settings().people.clone().into_iter().collect();
+                people.retain(|(_, person)| person.standing != Standing::Stranger);
+                people.sort_by(|(_, a), (_, b)| a.name.cmp(&b.name));
+                let lines = people.into_iter().map(|(account, it)| Line::Person {
+                    name: it.name,
+                    account,
+                    standing: it.standing,
+                    safety_number: None,
+                });
+                out.finish(lines).await
+            }
+        }
+    }
+
+    pub(crate) async fn set_standing(
+        &self,
+        name: &str,
+        standing: Standing,
+        out: &Out,
+    ) -> Result<Outcome, Error> {
+        let verified = |now| now == Standing::Verified && standing == Standing::Contact;
+        self.restand(name, |now| if verified(now) { now } else { standing }, false, out).await
+    }
+
+    pub(crate) async fn unblock(&self, name: &str, out: &Out) -> Result<Outcome, Error> {
+        let change = |now| if now == Standing::Blocked { Standing::Stranger } else { now };
+        self.restand(name, change, false, out).await
+    }
+
+    pub(crate) async fn safety(&self, name: &str, verify: bool, out: &Out) -> Result<Outcome, Error> {
+        self.restand(name, |now| if verify { Standing::Verified } else { now }, true, out).await
+    }
+
+    pub(crate) async fn accept(&self, chat: &str, out: &Out) -> Result<Outcome, Error> {
+        self.current_index(out).await?;
+        let info = self.chat_info(chat).await?;
+        if !info.group {
+            return self.set_standing(&info.title, Standing::Contact, out).await;
+        }
+        self.store(Setting::Accept(info.chat)).await?;
+        out.finish([Line::Change { status: Progress::Done, proposal: None }]).await
+    }
+
+    pub(crate) async fn mark_read(
+        &self,
+        chat: &str,
+        seq: Option<u64>,
+        out: &Out,
+    ) -> Result<Outcome, Error> {
+        // No sync first: that would mark messages which no one has seen.
+        let (index, info) = (self.index().await?, self.chat_info(chat).await?);
+        let seq = info.last_seq.min(seq.unwrap_or(u64::MAX));
+        if index.settings().read.get(&info.chat).is_none_or(|read| *read < seq) {
+            self.store(Setting::Read { chat: info.chat, seq }).await?;
+        }
+        out.finish([Line::Change { status: Progress::Done, proposal: None }]).await
+    }
+
+    /// Looks a name up, and checks it against what the account's other devices know by that name.
+    pub(crate) async fn look_up(&self, name: &str, index: &Index) -> Result<Contact, Error> {
+        let query = Ask::Contact { name: bare(name) };
+        let found = ask!(self.device, query, Reply::Contact(found) => found).await?;
+        let mut people = index.settings().people.iter();
+        if people.any(|(account, it)| it.name == found.name && *account != found.account) {
+            return Err(Error::Refused(format!(
+                "the cluster gives a different account for @{} than the one you saved; do not trust it",
+                found.name
+            )));
+        }
+        Ok(found)
+    }
+
+    async fn restand(
+        &self,
+        name: &str,
+        change: impl FnOnce(Standing) -> Standing,
+        with_number: bool,
+        out: &Out,
+    ) -> Result<Outcome, Error> {
+        let index = self.current_index(out).await?;
+        let Contact { name, account, safety_number, .. } = self.look_up(name, &index).await?;
+        let now = index.settings().standing(&account);
+        let standing = change(now);
+        if standing != now {
+            if account == self.me().await?.account {
+                return Err(Error::Invalid("that is your own name".into()));
+            }
+            self.store(Setting::Person { account, name: name.clone(), standing }).await?;
+        }
+        let safety_number = with_number.then_some(safety_number);
+        out.finish([Line::Person { name, account, standing, safety_number }]).await
+    }
+
+    async fn store(&self, setting: Setting) -> Result<(), Error> {
+        let own = self.me().await?.account.into();
+        let sent = self.submit(own, Note::Setting(setting).into(), None).await?;
+        match sent.status {
+            SendStatus::Saved => Ok(()),
+            SendStatus::Refused => Err(Error::Refused(sent.reason.unwrap_or_default())),
+            SendStatus::Unconfirmed => Err(Error::Unconfirmed),
+        }
+    }
+}

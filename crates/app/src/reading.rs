@@ -1,0 +1,216 @@
+//! Looking at what the device holds: conversations, history, search and export.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use lanternpost_client::{ChatCommand, ChatId, ChatInfo, Command as Ask, Error};
+use lanternpost_identity::AccountId;
+
+use crate::device::ask_chat;
+use crate::index::{Index, Walk};
+use crate::{App, Chat, Event, History, Line, Out, Outcome, Search, Standing};
+
+/// Counting stops here.
+pub(crate) const MAX_UNREAD: usize = 1000;
+const PROGRESS_EVERY: Duration = Duration::from_millis(500);
+
+impl App {
+    /// Syncs, for as long as messages keep coming.
+    pub(crate) async fn catch_up(&self, out: &Out) -> Result<(), Error> {
+        let (mut seen, mut progressed) = (None, false);
+        let mut syncing = Box::pin(self.device.call(Ask::Sync));
+        loop {
+            match tokio::time::timeout(PROGRESS_EVERY, &mut syncing).await {
+                Ok(Err(Error::NotCurrent)) if std::mem::take(&mut progressed) => {
+                    syncing = Box::pin(self.device.call(Ask::Sync));
+                }
+                Ok(ended) => return ended.map(drop),
+                Err(_) => {
+                    let messages = self.index().await?.cursor();
+                    if seen.replace(messages).is_some_and(|before| before < messages) {
+                        progressed = true;
+                        out.emit(Event::Progress { messages }).await?;
+                    }
+                }
+            }
+        }
+    }
+
+    /// The index, after syncing if that can be done.
+    pub(crate) async fn current_index(&self, out: &Out) -> Result<Index, Error> {
+        if self.syncs
+            && let Err(error) = self.catch_up(out).await
+        {
+            let message = format!("using only what this device holds: {error}");
+            out.emit(Event::Warning { message }).await?;
+        }
+        self.index().await
+    }
+
+    pub(crate) async fn chat_info(&self, typed: &str) -> Result<ChatInfo, Error> {
+        let Ok(chat) = typed.parse();
+        ask_chat!(self.device, ChatCommand::Info(chat) => Info).await
+    }
+
+    pub(crate) async fn chat_infos(&self) -> Result<Vec<ChatInfo>, Error> {
+        ask_chat!(self.device, ChatCommand::List => Chats).await
+    }
+
+    pub(crate) async fn history(&self, history: History, out: &Out) -> Result<Outcome, Error> {
+        let mut index = self.current_index(out).await?;
+        let chat = match self.chat_info(&history.chat).await {
+            Err(Error::NotFound(_)) if history.chat.trim().starts_with('@') => {
+                return Ok(Outcome::Done);
+            }
+            info => info?.chat,
+        };
+        let start = history.after.map_or(0, |after| after.saturating_add(1));
+        let mut seqs = start..history.before.unwrap_or(u64::MAX);
+        if let Some(count) = history.last {
+            seqs.start = start_of_last(&index, chat, seqs.clone(), count).await?;
+        }
+        let most = history.first.or(history.last).unwrap_or(usize::MAX);
+        print(&mut index, chat, seqs, most, out).await?;
+        Ok(Outcome::Done)
+    }
+
+    pub(crate) async fn export(&self, chat: Option<String>, out: &Out) -> Result<Outcome, Error> {
+        let mut index = self.current_index(out).await?;
+        for chat in self.summaries(&index, chat.as_deref()).await? {
+            let id = chat.chat;
+            out.emit(Line::Chat(Box::new(chat))).await?;
+            print(&mut index, id, 0..u64::MAX, usize::MAX, out).await?;
+        }
+        Ok(Outcome::Done)
+    }
+
+    pub(crate) async fn search(&self, search: Search, out: &Out) -> Result<Outcome, Error> {
+        let mut index = self.current_index(out).await?;
+        let query = search.words.join(" ").to_lowercase();
+        let words: Vec<_> = query.split_whitespace().collect();
+        if words.is_empty() {
+            return Err(Error::Invalid("give a word to look for".into()));
+        }
+        let matches = |text: &str| {
+            let text = text.to_lowercase();
+            words.iter().all(|word| text.contains(word))
+        };
+        let mut hits = Vec::new();
+        for info in self.selected(search.chat.as_deref()).await? {
+            let (mut walk, mut wanted) = (Walk::newest_first(info.chat), search.limit);
+            while wanted > 0
+                && let Some(page) = walk.next(&index).await?
+            {
+                for post in page.posts().rev() {
+                    if wanted > 0 && post.text().is_ok_and(matches) && !index.hides(post) {
+                        let mut shown = index.show(info.chat, post).await?;
+                        shown.title = Some(info.title.clone());
+                        hits.push(shown);
+                        wanted -= 1;
+                    }
+                }
+            }
+            hits.sort_by_key(|shown| std::cmp::Reverse(shown.at_ms));
+            hits.truncate(search.limit);
+        }
+        out.finish(hits.into_iter().map(Line::from)).await
+    }
+
+    pub(crate) async fn list_chats(&self, requests: bool, out: &Out) -> Result<Outcome, Error> {
+        let chats = self.summaries(&self.current_index(out).await?, None).await?;
+        let chats = chats.into_iter().filter(|chat| chat.request || !requests);
+        out.finish(chats.map(|chat| Line::Chat(Box::new(chat)))).await
+    }
+
+    async fn selected(&self, only: Option<&str>) -> Result<Vec<ChatInfo>, Error> {
+        match only {
+            Some(chat) => Ok(vec![self.chat_info(chat).await?]),
+            None => self.chat_infos().await,
+        }
+    }
+
+    /// The conversations worth listing: not those with blocked accounts, nor bare settings.
+    async fn summaries(&self, index: &Index, only: Option<&str>) -> Result<Vec<Chat>, Error> {
+        let (me, settings) = (self.me().await?.account, index.settings());
+        let infos = self.selected(only).await?;
+        let answered = infos.iter().filter(|info| info.answered && !info.group);
+        let answered: BTreeSet<_> = answered.flat_map(|it| &it.members).map(|it| it.account).collect();
+        let known = |account: &AccountId| match settings.standing(account) {
+            Standing::Contact | Standing::Verified => true,
+            Standing::Stranger => *account == me || answered.contains(account),
+            Standing::Blocked => false,
+        };
+        let mut chats = Vec::new();
+        for info in infos {
+            let hosts = info.members.iter().filter(|it| if info.group { it.admin } else { it.account != me });
+            let hosts: Vec<_> = hosts.map(|member| member.account).collect();
+            let welcome = info.answered || info.left || settings.accepted.contains(&info.chat);
+            let request = !(welcome || hosts.is_empty() || hosts.iter().any(known));
+            let blocked = !hosts.is_empty() && hosts.iter().all(|host| settings.blocks(host));
+            let chat = summarise(index, me, info, request).await?;
+            let empty_own = hosts.is_empty() && !chat.group && chat.last.is_none();
+            if only.is_some() || !(empty_own || blocked && (request || !chat.group)) {
+                chats.push(chat);
+            }
+        }
+        chats.sort_by_key(|chat| std::cmp::Reverse(chat.last_at_ms));
+        Ok(chats)
+    }
+}
+
+/// Messages are unread from the read mark on, or from this account's own last one if that is later.
+async fn summarise(index: &Index, me: AccountId, info: ChatInfo, request: bool) -> Result<Chat, Error> {
+    let ChatInfo { chat, title, group, members, left, last_at_ms, .. } = info;
+    let mut summary =
+        Chat { chat, title, group, members, left, request, unread: 0, last: None, last_at_ms };
+    let read = index.settings().read.get(&chat).copied().unwrap_or_default();
+    let mut walk = Walk::newest_first(chat);
+    while let Some(page) = walk.next(index).await? {
+        for post in page.posts().rev().filter(|post| !index.hides(*post)) {
+            if summary.last.is_none() {
+                (summary.last, summary.last_at_ms) = (Some(post.quote()), post.at_ms());
+            }
+            if post.at().seq <= read || post.author().account == me || summary.unread == MAX_UNREAD {
+                return Ok(summary);
+            }
+            summary.unread += 1;
+        }
+    }
+    Ok(summary)
+}
+
+/// The place at which the last `count` messages within `seqs` begin.
+async fn start_of_last(index: &Index, chat: ChatId, seqs: Range<u64>, count: usize) -> Result<u64, Error> {
+    let (mut walk, mut left) = (Walk::new(chat, seqs.clone(), true), count);
+    while let Some(page) = walk.next(index).await? {
+        for post in page.posts().rev().filter(|it| seqs.contains(&it.at().seq) && !index.hides(*it)) {
+            left = left.saturating_sub(1);
+            if left == 0 {
+                return Ok(post.at().seq);
+            }
+        }
+    }
+    Ok(seqs.start)
+}
+
+async fn print(
+    index: &mut Index,
+    chat: ChatId,
+    seqs: Range<u64>,
+    mut most: usize,
+    out: &Out,
+) -> Result<(), Error> {
+    let mut walk = Walk::new(chat, seqs.clone(), false);
+    while most > 0
+        && let Some(page) = walk.next(index).await?
+    {
+        for post in page.posts() {
+            if most > 0 && seqs.contains(&post.at().seq) && !index.hides(post) {
+                out.emit(index.show(chat, post).await?).await?;
+                most -= 1;
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,175 @@
+//! Sending messages, and replies, reactions, edits and deletions.
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesOrdered;
+use lanternpost_client::{ChatCommand, ChatRef, Content, Error, MessageId};
+use lanternpost_wire::limits::PIPELINE_WINDOW;
+use tokio::sync::mpsc;
+
+use crate::device::ask_chat;
+use crate::index::Walk;
+use crate::note::{MAX_EMOJI_BYTES, MarkKind, Note};
+use crate::{App, Line, MessageRef, Out, Outcome, Send, SendStatus, Sent, by_prefix};
+
+/// A line to send, or why it cannot be sent.
+pub type Input = Result<String, String>;
+
+pub(crate) enum Amend {
+    Reply(String),
+    React(String),
+    Edit(String),
+    Delete,
+}
+
+impl App {
+    /// Sends each input, many at a time, and answers with a line for each, in order. With a `key`,
+    /// repeating the same inputs saves each at most once.
+    pub async fn send_lines(
+        &self,
+        chat: &str,
+        key: Option<String>,
+        mut inputs: mpsc::Receiver<Input>,
+        out: Out,
+    ) -> Result<Outcome, Error> {
+        self.me().await?;
+        let chat = self.destination(chat).await?;
+        let mut sends = FuturesOrdered::new();
+        let (mut number, mut worst, mut reading) = (0u64, Ok(Outcome::Done), true);
+        while reading || !sends.is_empty() {
+            tokio::select! {
+                biased;
+                input = inputs.recv(), if reading && sends.len() < PIPELINE_WINDOW => {
+                    reading = input.is_some();
+                    number += 1;
+                    let key = key.as_ref().map(|key| format!("{key}\n{number}"));
+                    let send = |text| self.submit(chat.clone(), Content::Text(text), key);
+                    sends.extend(input.map(|input| input.map(send)).map(|send| async move {
+                        match send {
+                            Ok(send) => send.await,
+                            Err(reason) => Ok(refused(reason)),
+                        }
+                    }));
+                }
+                Some(sent) = sends.next() => {
+                    let outcome = match sent {
+                        Ok(sent) => report(sent, &out).await,
+                        Err(error) => Err(error),
+                    };
+                    reading &= outcome.is_ok();
+                    worst = worst.and_then(|worst| Ok(worst.max(outcome?)));
+                }
+            }
+        }
+        worst
+    }
+
+    pub(crate) async fn send(&self, send: Send, out: &Out) -> Result<Outcome, Error> {
+        let text = send.text.ok_or_else(|| Error::Invalid("there is no text to send".into()))?;
+        let chat = self.destination(&send.chat).await?;
+        report(self.submit(chat, Content::Text(text), send.key).await?, out).await
+    }
+
+    pub(crate) async fn send_note(
+        &self,
+        chat: ChatRef,
+        note: Note,
+        out: &Out,
+    ) -> Result<Outcome, Error> {
+        report(self.submit(chat, note.into(), None).await?, out).await
+    }
+
+    pub(crate) async fn amend(
+        &self,
+        to: MessageRef,
+        amend: Amend,
+        out: &Out,
+    ) -> Result<Outcome, Error> {
+        let index = self.current_index(out).await?;
+        let chat = self.chat_info(&to.chat).await?.chat;
+        let (mut walk, mut found) = (Walk::newest_first(chat), Vec::new());
+        let first_byte = to.id.trim().get(..2).and_then(|hex| u8::from_str_radix(hex, 16).ok());
+        while let Some(page) = walk.next(&index).await? {
+            let likely = page.posts().rev().filter(|post| Some(post.at().id.0[0]) == first_byte);
+            found.extend(likely.map(|post| (post.at(), post.author().account, post.text().is_ok())));
+        }
+        let id = by_prefix("message", &to.id, found.iter().map(|(at, ..)| at.id))?;
+        // Anyone can reuse an id that they have seen, so it means the earliest message.
+        let earliest = found.into_iter().rfind(|(at, ..)| at.id == id);
+        let (on, author, is_text) = earliest.expect("the id came from this list");
+        let mine = author == self.me().await?.account;
+        let invalid = |why: &str| Err(Error::Invalid(why.into()));
+        let mark = |kind, value| Note::Mark { on, kind, value };
+        let note = match amend {
+            _ if !is_text => return invalid("that message is deleted or has no text"),
+            Amend::Edit(_) | Amend::Delete if !mine => {
+                return invalid("only your own messages can be edited or deleted");
+            }
+            Amend::React(emoji) if emoji.len() > MAX_EMOJI_BYTES => {
+                return invalid("a reaction is one emoji; send a reply to say more");
+            }
+            Amend::Reply(text) => Note::Reply { to: on, text },
+            Amend::React(emoji) => mark(MarkKind::Reaction, emoji),
+            Amend::Edit(text) => mark(MarkKind::Edit, text),
+            Amend::Delete => mark(MarkKind::Delete, String::new()),
+        };
+        self.send_note(chat.into(), note, out).await
+    }
+
+    pub(crate) async fn unsettled(&self, out: &Out) -> Result<Outcome, Error> {
+        let sends = ask_chat!(self.device, ChatCommand::Unsettled => Unsettled).await?;
+        out.finish(sends.into_iter().map(|sent| Line::Sent(sent.into()))).await
+    }
+
+    /// Starts a send at once. It always has a key, so it can be repeated under a new owner.
+    pub(crate) fn submit(
+        &self,
+        chat: ChatRef,
+        content: Content,
+        key: Option<String>,
+    ) -> impl Future<Output = Result<Sent, Error>> + use<> {
+        let key = key.or_else(|| Some(hex::encode(rand::random::<[u8; 16]>())));
+        let sending = ask_chat!(self.device, ChatCommand::Send { chat, content, key } => Sent);
+        async move {
+            match sending.await {
+                Ok(sent) => Ok(sent.into()),
+                Err(error @ (Error::Removed { .. } | Error::Refused(_) | Error::Unreachable)) => {
+                    Ok(refused(error.to_string()))
+                }
+                Err(error) => Err(error),
+            }
+        }
+    }
+
+    /// Where to send. A group that this device has not heard of yet is looked for first.
+    pub(crate) async fn destination(&self, typed: &str) -> Result<ChatRef, Error> {
+        let Ok(chat) = typed.parse();
+        if let ChatRef::Name(_) = chat {
+            return Ok(chat);
+        }
+        if let Err(Error::NotFound(_)) = self.chat_info(typed).await {
+            self.device.call(lanternpost_client::Command::Sync).await?;
+        }
+        Ok(self.chat_info(typed).await?.chat.into())
+    }
+}
+
+/// A send that never got as far as having an id.
+fn refused(reason: String) -> Sent {
+    Sent { id: MessageId(rand::random()), status: SendStatus::Refused, reason: Some(reason) }
+}
+
+async fn report(sent: Sent, out: &Out) -> Result<Outcome, Error> {
+    let outcome = sent.status.into();
+    out.emit(Line::Sent(sent)).await?;
+    Ok(outcome)
+}
+
+impl From<SendStatus> for Outcome {
+    fn from(status: SendStatus) -> Self {
+        match status {
+            SendStatus::Saved => Self::Done,
+            SendStatus::Refused => Self::Refused,
+            SendStatus::Unconfirmed => Self::Unconfirmed,
+        }
+    }
+}

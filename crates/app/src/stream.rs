@@ -1,0 +1,269 @@
+//! New messages and events, as `sync` and `watch` show them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use lanternpost_client::{ChatCommand, ChatId, Command as Ask, Error, Message, Reply, Signer};
+use lanternpost_identity::{FactId, ProposalId};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::device::{ask, ask_chat};
+use crate::index::{Index, Row};
+use crate::note::{MarkKind, Note, Target};
+use crate::{Amended, App, Event, Line, Out, Outcome, Resume, signers};
+
+/// The most messages that a process takes before it has printed them.
+const BATCH: usize = 512;
+/// A shorter outage, such as a failover, is not worth a line.
+const OFFLINE_AFTER: Duration = Duration::from_secs(2);
+/// News of the account is not worth holding messages back for.
+const NEWS_TIMEOUT: Duration = Duration::from_secs(1);
+const FOLLOW_GAP: Duration = Duration::from_millis(25);
+const FOLLOW_LOADING: Duration = Duration::from_secs(1);
+
+/// The account's changes and proposals that some `sync` or `watch` has shown.
+#[derive(Default, Serialize, Deserialize)]
+struct Told {
+    facts: BTreeSet<FactId>,
+    proposals: BTreeSet<ProposalId>,
+}
+
+struct Reader<'a> {
+    app: &'a App,
+    out: &'a Out,
+    /// The caller's own place in the inbox. `None` shares the home's.
+    own: Option<u64>,
+    titles: BTreeMap<ChatId, String>,
+}
+
+impl App {
+    pub(crate) async fn sync(&self, from: Resume, out: &Out) -> Result<Outcome, Error> {
+        let mut reader = Reader::new(self, from, out).await?;
+        let caught_up = reader.catch_up().await?;
+        if caught_up.is_ok() {
+            reader.news().await?;
+        }
+        reader.end(caught_up).await
+    }
+
+    pub(crate) async fn watch(&self, from: Resume, out: &Out) -> Result<Outcome, Error> {
+        let mut reader = Reader::new(self, from, out).await?;
+        let mut pulse = self.device.pulse();
+        let mut seen = pulse.borrow_and_update().clone();
+        loop {
+            match reader.catch_up().await? {
+                Ok(()) => break,
+                Err(Error::Closed) => return Ok(Outcome::Done),
+                Err(Error::NotCurrent | Error::Unreachable) => out.emit(Event::Offline).await?,
+                Err(error) => return reader.end(Err(error)).await,
+            }
+        }
+        reader.news().await?;
+        out.emit(Event::Ready).await?;
+        let (mut lost_at, mut offline) = (None, false);
+        loop {
+            let overdue = lost_at.unwrap_or_else(Instant::now) + OFFLINE_AFTER;
+            tokio::select! {
+                biased;
+                () = out.stopped() => return Ok(Outcome::Done),
+                () = sleep_until(overdue), if lost_at.is_some() && !offline => {
+                    offline = true;
+                    out.emit(Event::Offline).await?;
+                }
+                changed = pulse.changed() => changed.map_err(|_| Error::Closed)?,
+            }
+            let now = pulse.borrow_and_update().clone();
+            match reader.drain().await {
+                // The owner is suspended. Its next pulse will bring this process back here.
+                Err(Error::HomeInUse(_)) => continue,
+                drained => drained?,
+            }
+            if now.account != seen.account {
+                let status = ask!(self.device, Ask::LocalStatus, Reply::Status(it) => it).await?;
+                if status.removed {
+                    return reader.end(Err(Error::Removed { by: status.removed_by })).await;
+                }
+                reader.news().await?;
+            }
+            if let Some((_, message)) = now.warning.clone().filter(|_| now.warning != seen.warning) {
+                out.emit(Event::Warning { message }).await?;
+            }
+            lost_at = if now.current { None } else { lost_at.or(Some(Instant::now())) };
+            if now.current && std::mem::take(&mut offline) {
+                out.emit(Event::Online).await?;
+            }
+            seen = now;
+        }
+    }
+
+    pub(crate) async fn follow(&self, out: &Out) -> Result<Outcome, Error> {
+        let mut pulse = self.device.pulse();
+        let mut warned = None;
+        loop {
+            let now = pulse.borrow_and_update().clone();
+            let member = self.me.initialized() || self.device.call(Ask::LocalStatus).await.is_ok();
+            // History loads without events, so the index's cursor is what tells of it.
+            let loaded = if member { self.index().await?.cursor() } else { 0 };
+            let (chats, account) = (format!("{}.{loaded}", now.chats), now.account.to_string());
+            out.emit(Event::Changed { chats, account, current: now.current, member }).await?;
+            if let Some((_, message)) = now.warning.clone().filter(|_| now.warning != warned) {
+                out.emit(Event::Warning { message }).await?;
+            }
+            warned = now.warning;
+            sleep(FOLLOW_GAP).await;
+            tokio::select! {
+                () = out.stopped() => return Ok(Outcome::Done),
+                () = sleep(FOLLOW_LOADING), if !now.current => {}
+                changed = pulse.changed() => changed.map_err(|_| Error::Closed)?,
+            }
+        }
+    }
+}
+
+impl<'a> Reader<'a> {
+    async fn new(app: &'a App, from: Resume, out: &'a Out) -> Result<Self, Error> {
+        let mut reader = Self { app, out, own: None, titles: BTreeMap::new() };
+        let Some(typed) = from.after else { return Ok(reader) };
+        reader.own = Some(0);
+        if typed.trim() != "start" {
+            let number = typed.trim().split_once('-').and_then(|(number, _)| number.parse().ok());
+            let number: u64 = number.filter(|number| *number > 0).ok_or_else(|| {
+                Error::Invalid("--after takes `start`, or the `position` field of a line".into())
+            })?;
+            match reader.inbox(number - 1, 1).await?.first().map(position) {
+                Some(position) if position == typed.trim() => reader.own = Some(number),
+                _ => out.emit(Event::Reset).await?,
+            }
+        }
+        Ok(reader)
+    }
+
+    /// Syncs, showing messages as they come. The inner result is the sync's own.
+    async fn catch_up(&mut self) -> Result<Result<(), Error>, Error> {
+        let (app, out) = (self.app, self.out);
+        let mut pulse = app.device.pulse();
+        let done = tokio_util::sync::CancellationToken::new();
+        let syncing = async {
+            let _done = done.drop_guard_ref();
+            tokio::select! {
+                ended = app.catch_up(out) => ended,
+                () = out.stopped() => Err(Error::Closed),
+                () = done.cancelled() => Err(Error::Closed),
+            }
+        };
+        let showing = async {
+            let _done = done.drop_guard_ref();
+            while let Some(Ok(())) = done.run_until_cancelled(pulse.changed()).await {
+                self.drain().await?;
+            }
+            self.drain().await
+        };
+        let (ended, shown) = tokio::join!(syncing, showing);
+        shown.map(|()| ended)
+    }
+
+    async fn end(&self, ended: Result<(), Error>) -> Result<Outcome, Error> {
+        if let Err(Error::Removed { by }) = &ended {
+            self.out.emit(Event::Removed { by: signers(by) }).await?;
+        }
+        ended.map(|()| Outcome::Done)
+    }
+
+    /// Shows all that is new. The home's place moves before a line is printed, so no two processes
+    /// print the same message.
+    async fn drain(&mut self) -> Result<(), Error> {
+        let device = &self.app.device;
+        while !self.out.stop.is_cancelled() {
+            let (mut row, shared) = Row::read::<u64>(device, b"shown").await?;
+            let messages = self.inbox(self.own.unwrap_or(shared), BATCH).await?;
+            let Some(last) = messages.last().map(|message| message.position) else { break };
+            let (mut index, mut lines) = (self.app.index().await?, Vec::new());
+            for message in &messages {
+                lines.extend(self.line(&mut index, message).await?);
+            }
+            match &mut self.own {
+                Some(own) => *own = last,
+                None if row.replace(device, &last, Vec::new()).await? => {}
+                None => continue,
+            }
+            self.out.finish(lines).await?;
+        }
+        if self.own.is_none() {
+            let settled = ask_chat!(device, ChatCommand::TakeSettled => Unsettled).await?;
+            self.out.finish(settled.into_iter().map(|it| Event::Settled(it.into()).into())).await?;
+        }
+        Ok(())
+    }
+
+    async fn inbox(&self, after: u64, limit: usize) -> Result<Vec<Message>, Error> {
+        ask_chat!(self.app.device, ChatCommand::Inbox { after, limit } => Messages).await
+    }
+
+    /// A message shows as it now stands, so a mark that came before its target needs no line.
+    async fn line(&mut self, index: &mut Index, message: &Message) -> Result<Option<Line>, Error> {
+        let (id, chat) = (message.id, message.chat);
+        let position = self.own.map(|_| position(message));
+        if index.settings().blocks(&message.account) {
+            return Ok(None);
+        }
+        if let Some(Note::Mark { on, kind, value }) = Note::parse(&message.content) {
+            let page = index.page(chat, on.seq).await?;
+            let Some(post) = page.post(on) else { return Ok(None) };
+            let by_author = post.author().account == message.account;
+            let it = Amended { id, chat, from: message.from.clone(), target: on.id, value, position };
+            return Ok(match kind {
+                MarkKind::Reaction if post.text().is_ok() => Some(Event::Reaction(it).into()),
+                MarkKind::Edit if by_author && post.text().is_ok() => Some(Event::Edited(it).into()),
+                MarkKind::Delete if by_author => Some(Event::Retracted(it).into()),
+                _ => None,
+            });
+        }
+        let page = index.page(chat, message.seq).await?;
+        let Some(post) = page.post(Target { seq: message.seq, id }) else { return Ok(None) };
+        if !self.titles.contains_key(&chat) {
+            self.titles.insert(chat, self.app.chat_info(&chat.to_string()).await?.title);
+        }
+        let mut shown = index.show(chat, post).await?;
+        (shown.position, shown.title) = (position, self.titles.get(&chat).cloned());
+        Ok(Some(shown.into()))
+    }
+
+    /// Tells, once per home, of changes that other devices made and of proposals that wait.
+    async fn news(&self) -> Result<(), Error> {
+        if self.own.is_some() {
+            return Ok(());
+        }
+        let (device, me) = (&self.app.device, self.app.me().await?.device);
+        let quick = device.with_timeout(NEWS_TIMEOUT.min(device.timeout()));
+        let notices = ask!(quick, Ask::Notices, Reply::Notices(all) => all);
+        let proposals = ask!(quick, Ask::Proposals, Reply::Proposals(all) => all);
+        let Ok((notices, proposals)) = tokio::try_join!(notices, proposals) else { return Ok(()) };
+        let (mut row, told) = Row::read::<Told>(device, b"told").await?;
+        let now = Told {
+            facts: notices.iter().map(|notice| notice.fact).collect(),
+            proposals: proposals.iter().map(|it| it.proposal).collect(),
+        };
+        let joined = notices.iter().rposition(|notice| {
+            matches!(notice.change, lanternpost_client::ChangeInfo::Add { device, .. } if device == me)
+        });
+        let notices = notices.into_iter().skip(joined.map_or(0, |joined| joined + 1));
+        let notices = notices
+            .filter(|it| !told.facts.contains(&it.fact) && it.approved_by != [Signer::Device(me)])
+            .filter(|it| !matches!(it.change, lanternpost_client::ChangeInfo::Created(_)));
+        let proposals = proposals.into_iter();
+        let proposals =
+            proposals.filter(|it| !told.proposals.contains(&it.proposal) && !it.signed_by.contains(&me));
+        let events = notices.map(Event::from).chain(proposals.map(|it| Event::Proposal(it.into())));
+        let lines: Vec<_> = events.map(Line::from).collect();
+        if !lines.is_empty() && row.replace(device, &now, Vec::new()).await? {
+            self.out.finish(lines).await?;
+        }
+        Ok(())
+    }
+}
+
+/// A place in the inbox, with enough of the message's id to tell if the inbox was rebuilt since.
+fn position(message: &Message) -> String {
+    format!("{}-{:.8}", message.position, message.id)
+}

@@ -1,0 +1,272 @@
+//! Lines as people read them, in a terminal or an exported file.
+
+use std::fmt::{self, Display, Formatter, Write};
+
+use jiff::Timestamp;
+use jiff::tz::TimeZone;
+
+use crate::{
+    Body, Chat, Event, Line, Named, Placeholder, Progress, Proposal, SendStatus, Sent, Shown,
+    Standing, Status,
+};
+
+/// Text from anyone, made harmless for a terminal. It stays on one line.
+pub struct Safe<'a>(pub &'a str);
+
+/// As [`Safe`], but keeps line breaks, behind a bar so that they cannot pass for other messages.
+struct Block<'a>(&'a str);
+
+struct Time(u64);
+
+/// Whether a terminal would act on this character, or let it reorder the text around it.
+pub(crate) fn is_hazard(character: char) -> bool {
+    character.is_control() || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+}
+
+impl Display for Safe<'_> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        self.0.chars().try_for_each(|character| match character {
+            '\t' => f.write_char('\t'),
+            _ if is_hazard(character) => character.escape_default().fmt(f),
+            _ => f.write_char(character),
+        })
+    }
+}
+
+impl Display for Block<'_> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let mut lines = self.0.lines();
+        Safe(lines.next().unwrap_or_default()).fmt(f)?;
+        lines.try_for_each(|line| write!(f, "\n    | {}", Safe(line)))
+    }
+}
+
+impl Display for Time {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let at = self.0.try_into().ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
+        at.unwrap_or_default().to_zoned(TimeZone::system()).strftime("%F %R").fmt(f)
+    }
+}
+
+impl Display for Line {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Shares { name, shares, need, device, .. } => {
+                writeln!(f, "You are @{}, on device {device:.8}.\n", Safe(name))?;
+                writeln!(f, "Your recovery shares follow. They are shown only once.")?;
+                writeln!(f, "Any {need} of them give full control, so keep each in its own place.")?;
+                (1..).zip(shares).try_for_each(|(n, share)| write!(f, "\n  {n}: {share}\n"))
+            }
+            Self::Kit { kit } => f.write_str(kit),
+            Self::Linking { code, .. } => {
+                write!(f, "On a device that is already linked, run:\n\n")?;
+                writeln!(f, "  lanternpost device approve {code}")
+            }
+            Self::Recovered { name, device, status, .. } => {
+                write!(f, "Recovered @{} on device {device:.8}. {status}", Safe(name))
+            }
+            Self::Status(status) => status.fmt(f),
+            Self::Change { status, proposal: None } => status.fmt(f),
+            Self::Change { status, proposal: Some(id) } => {
+                write!(f, "{status} There, run:\n\n  lanternpost proposal sign {id:.12}\n")
+            }
+            Self::RemovalPreview { removes, approved, voided } => {
+                write!(f, "This removes {}.", labelled(removes))?;
+                if !approved.is_empty() {
+                    write!(f, "\nCheck the devices that it approved: {}.", labelled(approved))?;
+                }
+                if !voided.is_empty() {
+                    write!(f, "\nThese would be out as well: {}.", labelled(voided))?;
+                }
+                Ok(())
+            }
+            Self::Device { device, label, approved_by, this } => {
+                let (this, by) = (if *this { " (this one)" } else { "" }, short(approved_by));
+                write!(f, "{device:.8}  {}{this}, approved by {by}", Safe(label))
+            }
+            Self::Proposal(proposal) => proposal.fmt(f),
+            Self::Sent(sent) => sent.fmt(f),
+            Self::Message(shown) => shown.fmt(f),
+            Self::Chat(chat) => chat.fmt(f),
+            Self::Group { chat } => write!(f, "Done. The group's id is {chat}."),
+            Self::Person { name, standing, safety_number, .. } => {
+                write!(f, "@{}: {standing}", Safe(name))?;
+                safety_number.iter().try_for_each(|number| {
+                    write!(f, "\n\n  {number}\n\nCompare this number with theirs, in person or by voice.")
+                })
+            }
+            Self::HeldShare { from, at_ms, share } => {
+                write!(f, "@{} gave you a share on {}", Safe(from), Time(*at_ms))?;
+                share.iter().try_for_each(|share| write!(f, ":\n\n  {}\n", Safe(share)))
+            }
+            Self::Event(event) => event.fmt(f),
+        }
+    }
+}
+
+impl Display for Event {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        f.write_str("-- ")?;
+        match self {
+            Self::Ready | Self::Online => f.write_str("up to date"),
+            Self::Offline => f.write_str("the cluster is out of reach; still trying"),
+            Self::Reset => f.write_str("that position is from before a rebuild; starting over"),
+            Self::Linked { name, .. } => write!(f, "this device now belongs to @{}", Safe(name)),
+            Self::Settled(sent) => write!(f, "an unconfirmed send has ended: {sent}"),
+            Self::Edited(it) => {
+                write!(f, "{} edited {:.8}: {}", Safe(&it.from), it.target, Block(&it.value))
+            }
+            Self::Reaction(it) if it.value.is_empty() => {
+                write!(f, "{} took back a reaction to {:.8}", Safe(&it.from), it.target)
+            }
+            Self::Reaction(it) => {
+                write!(f, "{} reacted to {:.8} with {}", Safe(&it.from), it.target, Safe(&it.value))
+            }
+            Self::Retracted(it) => write!(f, "{} deleted {:.8}", Safe(&it.from), it.target),
+            Self::Account { change, approved_by, epoch } => {
+                write!(f, "epoch {epoch}: {} (signed by {})", Safe(change), short(approved_by))
+            }
+            Self::Proposal(proposal) => write!(f, "waiting for a signature: {proposal}"),
+            Self::Removed { by } => write!(f, "this device was removed by {}", short(by)),
+            Self::Changed { .. } => f.write_str("changed"),
+            Self::Progress { messages } => write!(f, "catching up: {messages} messages so far"),
+            Self::Warning { message } => write!(f, "warning: {}", Safe(message)),
+        }
+    }
+}
+
+impl Display for Shown {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        write!(f, "{}  {:.8}  ", Time(self.at_ms), self.id)?;
+        let title = self.title.as_ref().filter(|title| title.strip_prefix('@') != Some(&self.from));
+        title.iter().try_for_each(|title| write!(f, "[{}] ", Safe(title)))?;
+        Safe(&self.from).fmt(f)?;
+        self.reply_to.iter().try_for_each(|quote| write!(f, " (re {:.8})", quote.id))?;
+        f.write_str(if self.edited { " (edited)" } else { "" })?;
+        match &self.body {
+            Body::Text(text) => write!(f, ": {}", Block(text)),
+            Body::Event(placeholder) => write!(f, " {placeholder}"),
+        }?;
+        let mut reactions = self.reactions.iter();
+        reactions.try_for_each(|it| write!(f, "\n    + {} {}", Safe(&it.from), Safe(&it.emoji)))
+    }
+}
+
+impl Display for Placeholder {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Deleted => "deleted this message",
+            Self::Unreadable => "sent something that this version cannot read",
+            Self::Share => "entrusted a recovery share",
+        })
+    }
+}
+
+impl Display for Chat {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        Safe(&self.title).fmt(f)?;
+        if self.group {
+            write!(f, "  ({} members, id {})", self.members.len(), self.chat)?;
+        }
+        f.write_str(if self.left { "  left" } else { "" })?;
+        f.write_str(if self.request { "  request" } else { "" })?;
+        match self.unread {
+            0 => Ok(()),
+            crate::reading::MAX_UNREAD => write!(f, "  {}+ unread", self.unread - 1),
+            unread => write!(f, "  {unread} unread"),
+        }
+    }
+}
+
+impl Display for Status {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(f, "account  @{} ({})", Safe(&self.name), self.account)?;
+        writeln!(f, "device   {}", self.device)?;
+        writeln!(f, "members  {}", short(&self.members))?;
+        writeln!(f, "policy   {} to add a device, {} to remove one", self.grant, self.revoke)?;
+        writeln!(f, "epoch    {} (root {:.16})", self.epoch, self.root)?;
+        match self.encrypted {
+            true => writeln!(f, "at rest  encrypted, under the {}", self.protection),
+            false => writeln!(f, "at rest  not encrypted; run `lanternpost protect passphrase`"),
+        }?;
+        f.write_str("state    ")?;
+        if self.removed {
+            let by = short(&self.removed_by);
+            return write!(f, "removed by {by}; to return, run `link` or `recover` in a new home");
+        }
+        f.write_str(if self.current { "current" } else { "not known to be current" })?;
+        f.write_str(if self.removing { "; a removal is not yet confirmed" } else { "" })
+    }
+}
+
+impl Display for Sent {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        match (self.status, self.reason.as_deref().unwrap_or_default()) {
+            (SendStatus::Saved, _) => write!(f, "{:.8} saved", self.id),
+            (SendStatus::Refused, reason) => write!(f, "{:.8} refused: {}", self.id, Safe(reason)),
+            (SendStatus::Unconfirmed, _) => {
+                write!(f, "{:.8} unconfirmed; `lanternpost sync` will say how it ends", self.id)
+            }
+        }
+    }
+}
+
+impl Display for Proposal {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let (change, by) = (Safe(&self.change), short(&self.signed_by));
+        write!(f, "{:.12}  {change} (signed by {by}; needs {} more)", self.proposal, self.needs)
+    }
+}
+
+impl Display for Progress {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Done => "Done.",
+            Self::Confirmed => "The removal is confirmed in every conversation.",
+            Self::Removing => "The removal has not reached every conversation yet; repeat it.",
+            Self::Pending => "Another of your devices must sign this.",
+        })
+    }
+}
+
+impl Display for Standing {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Stranger => "not a contact",
+            Self::Contact => "contact",
+            Self::Verified => "verified contact",
+            Self::Blocked => "blocked",
+        })
+    }
+}
+
+fn short(ids: &[impl Display]) -> String {
+    ids.iter().map(|id| format!("{id:.8}")).collect::<Vec<_>>().join(", ")
+}
+
+fn labelled(devices: &[Named]) -> String {
+    let each = devices.iter().map(|it| format!("{:.8} ({})", it.device, Safe(&it.label)));
+    each.collect::<Vec<_>>().join(", ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn control_codes_are_spelled_out_and_scripts_are_kept() {
+        let hostile = "\u{1b}[2J\u{9b}\r\u{202e}\n";
+        assert_eq!(Safe(hostile).to_string(), r"\u{1b}[2J\u{9b}\r\u{202e}\n");
+        let harmless = "שלום \u{200f}مرحبا नमस्ते 👩‍👩‍👧 🏳️‍🌈\té";
+        assert_eq!(Safe(harmless).to_string(), harmless);
+        assert_eq!(Block("a\nbob: b").to_string(), "a\n    | bob: b");
+    }
+
+    #[test]
+    fn json_is_exact_and_inert() {
+        let message = "\u{1b}\u{7f}\u{85}\u{2028}\u{202e}\"\\👍".to_owned();
+        let json = Line::from(Event::Warning { message: message.clone() }).to_json();
+        assert!(!json.contains(is_hazard));
+        assert_eq!(serde_json::from_str::<serde_json::Value>(&json).unwrap()["message"], message);
+    }
+}

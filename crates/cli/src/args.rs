@@ -1,0 +1,105 @@
+//! The command line's grammar. A device's commands are defined by the app crate.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Context;
+use clap::{Args, Parser, Subcommand};
+use lanternpost_app::{Command, Protection};
+use lanternpost_server::{ClusterArgs, DevArgs, NodeArgs};
+
+const MAX_TIMEOUT_SECS: f64 = 86_400.0;
+const AFTER_HELP: &str = "\
+To try it on this machine:
+  lanternpost dev --dir dev &
+  lanternpost --home alice signup alice --cluster dev/cluster.json
+  lanternpost --home bob signup bob --cluster dev/cluster.json
+  lanternpost --home alice send @bob 'Hello'
+  lanternpost --home bob sync
+  lanternpost --home bob ui
+
+Exit codes: 0 done or saved, 1 error, 2 usage, 3 refused, 4 unconfirmed or not current,
+5 waiting for another device's signature.";
+
+/// An end-to-end encrypted messenger in which your devices are one recoverable identity
+#[derive(Parser)]
+#[command(name = "lanternpost", version, after_help = AFTER_HELP)]
+pub(crate) struct Cli {
+    #[command(subcommand)]
+    pub action: Action,
+    #[command(flatten)]
+    pub options: Options,
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Options for any command")]
+pub(crate) struct Options {
+    /// The device's folder [default: lanternpost in your data folder]
+    #[arg(long, global = true, env = "LANTERNPOST_HOME", value_name = "DIR")]
+    home: Option<PathBuf>,
+    /// Print one JSON object a line, and never prompt
+    #[arg(long, global = true)]
+    pub json: bool,
+    /// How long to wait for the cluster
+    #[arg(long, global = true, value_name = "SECS", default_value = "10", value_parser = seconds)]
+    pub timeout: Duration,
+    /// Show what the device holds, without syncing first
+    #[arg(long, global = true)]
+    pub no_sync: bool,
+}
+
+#[derive(Subcommand)]
+pub(crate) enum Action {
+    /// Chat in your browser, on a page that this device serves
+    Ui(Ui),
+    #[command(flatten)]
+    Device(Box<Command>),
+    /// Choose what protects this device's keys and history on disk
+    #[command(after_help = "A new passphrase or key is typed, or read from \
+        LANTERNPOST_NEW_PASSPHRASE or LANTERNPOST_NEW_KEY.\n\nExample:\n  lanternpost protect passphrase")]
+    Protect { with: Protection },
+    /// Start a throwaway cluster and play the product's story on it
+    Demo,
+    /// Run a cluster on this machine
+    Dev(DevArgs),
+    /// Run a storage node
+    Node(NodeArgs),
+    /// Set up and operate a cluster
+    Cluster(ClusterArgs),
+    /// Print a shell's completion script
+    #[command(after_help = "Example:\n  source <(lanternpost completions bash)")]
+    Completions { shell: clap_complete::Shell },
+}
+
+#[derive(Args)]
+pub(crate) struct Ui {
+    /// The cluster to offer when signing up, linking or recovering
+    #[arg(long, value_name = "FILE")]
+    pub cluster: Option<PathBuf>,
+    /// The loopback port [default: any free one]
+    #[arg(long, default_value_t = 0, hide_default_value = true)]
+    pub port: u16,
+    /// Only print the address
+    #[arg(long)]
+    pub no_open: bool,
+}
+
+impl Options {
+    pub(crate) fn home(&self) -> anyhow::Result<PathBuf> {
+        let default = || Some(dirs::data_local_dir()?.join("lanternpost"));
+        self.home.clone().or_else(default).context("you have no data folder; pass --home DIR")
+    }
+}
+
+fn seconds(text: &str) -> Result<Duration, String> {
+    let seconds = text.parse().ok().filter(|seconds| (0.001..=MAX_TIMEOUT_SECS).contains(seconds));
+    seconds.map(Duration::from_secs_f64).ok_or(format!("give seconds, above 0 and up to {MAX_TIMEOUT_SECS}"))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_grammar_is_consistent() {
+        <super::Cli as clap::CommandFactory>::command().debug_assert();
+    }
+}

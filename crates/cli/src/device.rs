@@ -1,0 +1,159 @@
+//! Runs a device's commands in this process.
+
+use std::io::{self, IsTerminal, Write};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail};
+use lanternpost_app::{
+    App, Command, Credentials, DeviceCommand, Error, Line, Out, Outcome, Protection, Send,
+};
+use lanternpost_ui::Server;
+use tokio::runtime::Runtime;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::args::{Options, Ui};
+use crate::{input, output};
+
+pub(crate) fn run(options: &Options, mut command: Command) -> Result<Outcome> {
+    let home = options.home()?;
+    if command.needs_account() && Protection::of(&home)?.is_none() {
+        let home = home.display();
+        bail!("there is no device in {home}; run `signup`, `link` or `recover`, or pass --home");
+    }
+    if let Some((shares, wanted)) = command.shares_wanted() {
+        *shares = input::shares(wanted, !options.json)?;
+    }
+    let joins = !command.needs_account();
+    let outcome = with_app(options, |runtime, app| {
+        if !options.json && !confirmed(runtime, app, &command)? {
+            bail!("nothing was removed");
+        }
+        execute(runtime, app, command, options.json)
+    })?;
+    if joins && !options.json && Protection::of(&home)? == Some(Protection::None) {
+        output::note(
+            "There is no keyring here, so this device's files are private to you but not encrypted.\n\
+             To encrypt them, run `lanternpost protect passphrase`.",
+        );
+    }
+    Ok(outcome)
+}
+
+pub(crate) fn serve_page(options: &Options, ui: Ui) -> Result<Outcome> {
+    let cluster = ui.cluster.as_deref().map(lanternpost_app::read_cluster_file).transpose()?;
+    with_app(options, |runtime, app| {
+        let binding = Server::bind(app.clone(), ui.port, cluster.map(|file| file.to_json()));
+        let server = runtime.block_on(binding).with_context(|| {
+            format!("cannot listen on port {}; choose another with --port", ui.port)
+        })?;
+        let (url, stopped) = (server.url(), stop_signal(runtime)?);
+        match options.json {
+            true => writeln!(io::stdout(), "{}", serde_json::json!({"event": "ready", "url": url})),
+            false => writeln!(io::stdout(), "Open this private link. Ctrl-C stops.\n\n  {url}\n"),
+        }?;
+        // Other users can read a program's arguments, so the browser is given a private file.
+        let mut door = None;
+        if !options.json && !ui.no_open && io::stdout().is_terminal() {
+            let file = door.insert(tempfile::Builder::new().suffix(".html").tempfile()?);
+            write!(file, "<!doctype html><meta http-equiv=refresh content=\"0;url={url}\">")?;
+            open::that_detached(file.path()).ok();
+        }
+        runtime.block_on(async {
+            tokio::select! {
+                ended = server.serve() => ended.map(|()| Outcome::Done).map_err(Into::into),
+                () = stopped => Ok(Outcome::Done),
+            }
+        })
+    })
+}
+
+pub(crate) fn protect(options: &Options, protection: Protection) -> Result<Outcome> {
+    let (old, var) = (credentials(options)?, |name| std::env::var(name).ok().map(Into::into));
+    let new = Credentials {
+        key: var("LANTERNPOST_NEW_KEY").or(old.key.clone()),
+        passphrase: var("LANTERNPOST_NEW_PASSPHRASE"),
+        prompt: old.prompt.as_ref().map(|_| Arc::new(input::new_passphrase) as _),
+    };
+    if protection == Protection::Passphrase && new.passphrase.is_none() && new.prompt.is_none() {
+        bail!("there is no prompt here; put the new passphrase in LANTERNPOST_NEW_PASSPHRASE");
+    }
+    old.protect(&options.home()?, protection, &new)?;
+    let said = match protection {
+        _ if options.json => serde_json::json!({"status": "done", "protection": protection}).to_string(),
+        Protection::None => "This device's files are no longer protected by encryption.".into(),
+        _ => format!("This device's files are now encrypted under the {protection}."),
+    };
+    writeln!(io::stdout(), "{said}")?;
+    Ok(Outcome::Done)
+}
+
+/// The device and its followers are served by worker threads, so this one may block on a terminal.
+fn with_app(options: &Options, work: impl FnOnce(&Runtime, &App) -> Result<Outcome>) -> Result<Outcome> {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(3).enable_all().build()?;
+    let app = runtime.block_on(App::open(&options.home()?, credentials(options)?, options.timeout))?;
+    let app = if options.no_sync { app.without_sync() } else { app };
+    let outcome = work(&runtime, &app);
+    runtime.block_on(app.close());
+    runtime.shutdown_background();
+    outcome
+}
+
+fn credentials(options: &Options) -> Result<Credentials, Error> {
+    let asks = !options.json && io::stderr().is_terminal();
+    let prompt = asks.then(|| Arc::new(|| rpassword::prompt_password("Passphrase: ")) as _);
+    Ok(Credentials { prompt, ..Credentials::from_env()? })
+}
+
+fn execute(runtime: &Runtime, app: &App, command: Command, json: bool) -> Result<Outcome> {
+    let (app, (out, lines)) = (app.clone(), Out::channel());
+    if command.runs_until_stopped() {
+        let (stopped, stopper) = (stop_signal(runtime)?, out.stopper());
+        runtime.spawn(async move {
+            stopped.await;
+            stopper.cancel();
+        });
+    }
+    let running = runtime.spawn(async move {
+        match command {
+            Command::Send(Send { chat, lines: true, key, .. }) => {
+                app.send_lines(&chat, key, input::lines(), out).await
+            }
+            command => app.run(command, out).await,
+        }
+    });
+    let printed = output::print(lines, json);
+    let outcome = runtime.block_on(running)?;
+    match printed {
+        Err(cause) if cause.kind() == io::ErrorKind::BrokenPipe => Ok(outcome.unwrap_or(Outcome::Failed)),
+        printed => printed.context("cannot write the output").and(outcome.map_err(Into::into)),
+    }
+}
+
+/// Before a removal, shows which other devices it touches. Asks if it would void any.
+fn confirmed(runtime: &Runtime, app: &App, command: &Command) -> Result<bool> {
+    let Command::Device(DeviceCommand::Remove { devices, dry_run: false }) = command else {
+        return Ok(true);
+    };
+    let preview = Command::Device(DeviceCommand::Remove { devices: devices.clone(), dry_run: true });
+    let (out, mut lines) = Out::channel();
+    runtime.block_on(app.run(preview, out))?;
+    let mut voids = false;
+    while let Ok(line) = lines.try_recv() {
+        voids |= matches!(&line, Line::RemovalPreview { voided, .. } if !voided.is_empty());
+        output::note(line);
+    }
+    Ok(!voids || !io::stdin().is_terminal() || input::yes("Go on?")?)
+}
+
+/// Ends at the first SIGINT or SIGTERM. A second one ends the process.
+fn stop_signal(runtime: &Runtime) -> io::Result<impl Future<Output = ()> + use<>> {
+    let _inside = runtime.enter();
+    let mut signals = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    Ok(async move {
+        tokio::select! { _ = signals.0.recv() => {}, _ = signals.1.recv() => {} }
+        tokio::spawn(async move {
+            tokio::select! { _ = signals.0.recv() => {}, _ = signals.1.recv() => {} }
+            std::process::exit(Outcome::Failed as i32);
+        });
+    })
+}

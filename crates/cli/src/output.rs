@@ -1,0 +1,49 @@
+//! Results go to standard output, and everything else to standard error.
+
+use std::fmt::Display;
+use std::io::{self, BufWriter, IsTerminal, Write};
+
+use lanternpost_app::text::Safe;
+use lanternpost_app::{Event, Line};
+use tokio::sync::mpsc::Receiver;
+
+/// Returns to the start of a terminal's line, and clears it.
+const CLEAR_LINE: &str = "\r\x1b[K";
+
+/// Prints lines as they come, until there are no more.
+pub(crate) fn print(mut lines: Receiver<Line>, json: bool) -> io::Result<()> {
+    let mut stdout = BufWriter::with_capacity(64 * 1024, io::stdout().lock());
+    let mut progress_shown = false;
+    loop {
+        let line = lines.blocking_recv();
+        if std::mem::take(&mut progress_shown) {
+            write!(io::stderr(), "{CLEAR_LINE}")?;
+        }
+        match line {
+            None => return stdout.flush(),
+            Some(Line::Event(progress @ Event::Progress { .. })) => {
+                progress_shown = io::stderr().is_terminal();
+                if progress_shown {
+                    write!(io::stderr(), "{progress}")?;
+                }
+            }
+            Some(Line::Event(Event::Warning { message })) => note(format!("warning: {}", Safe(&message))),
+            Some(line) if json => writeln!(stdout, "{}", line.to_json())?,
+            Some(line) => writeln!(stdout, "{line}")?,
+        }
+        if lines.is_empty() {
+            stdout.flush()?;
+        }
+    }
+}
+
+pub(crate) fn note(text: impl Display) {
+    writeln!(io::stderr(), "{text}").ok();
+}
+
+/// An error may quote a name or a title that someone else chose.
+pub(crate) fn complain(error: &anyhow::Error) {
+    let message = format!("{error:#}");
+    let lines: Vec<_> = message.lines().map(|line| Safe(line).to_string()).collect();
+    note(format!("error: {}", lines.join("\n    | ")));
+}

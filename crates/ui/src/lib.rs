@@ -1,0 +1,128 @@
+//! The chat page, served by the device itself so that keys never leave it.
+//!
+//! The page's files are public and hold nothing. Everything else needs a token that is drawn at
+//! start and given to the user in the link's fragment. The page sends it in a header, which no
+//! other page can make a browser do. It is not a cookie, since a browser shows those to every port
+//! on the host, and so to other users' servers.
+
+mod assets;
+
+use std::convert::Infallible;
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+
+use axum::Router;
+use axum::body::{Body, Bytes};
+use axum::extract::{Request, State};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::serve::ListenerExt;
+use futures_util::{StreamExt, stream};
+use lanternpost_app::{App, Command, Error, Line, Out, Outcome};
+use subtle::ConstantTimeEq;
+use tokio::net::TcpListener;
+
+const LINES_PER_CHUNK: usize = 256;
+const HEADERS: [(HeaderName, &str); 4] = [
+    (
+        header::CONTENT_SECURITY_POLICY,
+        "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
+         connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
+         require-trusted-types-for 'script'",
+    ),
+    (header::CACHE_CONTROL, "no-store"),
+    (header::REFERRER_POLICY, "no-referrer"),
+    (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+];
+
+/// The page's server, listening but not yet answering.
+pub struct Server {
+    listener: TcpListener,
+    site: Arc<Site>,
+}
+
+struct Site {
+    app: App,
+    address: SocketAddr,
+    token: String,
+    cluster_json: String,
+}
+
+impl Server {
+    /// Listens on loopback. Port 0 picks a free one. `cluster_json` saves a new user from choosing
+    /// the file in the page.
+    pub async fn bind(app: App, port: u16, cluster_json: Option<String>) -> io::Result<Self> {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await?;
+        let site = Site {
+            // The device follows the cluster for as long as it is open, so reads need not wait.
+            app: app.without_sync(),
+            address: listener.local_addr()?,
+            token: hex::encode(rand::random::<[u8; 24]>()),
+            cluster_json: cluster_json.unwrap_or_default(),
+        };
+        Ok(Self { listener, site: Arc::new(site) })
+    }
+
+    /// The link that opens the page. Whoever has it, on this machine, can use the device.
+    pub fn url(&self) -> String {
+        format!("http://{}/#{}", self.site.address, self.site.token)
+    }
+
+    /// Answers requests until it is dropped.
+    pub async fn serve(self) -> io::Result<()> {
+        let router = Router::new()
+            .route("/api/run", post(run))
+            .route("/api/cluster", get(async |State(site): State<Arc<Site>>| site.cluster_json.clone()))
+            .fallback(get(assets::serve))
+            .layer(middleware::from_fn_with_state(self.site.clone(), guard))
+            .with_state(self.site);
+        let listener = self.listener.tap_io(|socket| drop(socket.set_nodelay(true)));
+        axum::serve(listener, router).await
+    }
+}
+
+impl Site {
+    fn admits(&self, path: &str, headers: &HeaderMap) -> bool {
+        let get = |name| headers.get(name).map(HeaderValue::as_bytes);
+        let (host, bearer) = (self.address.to_string(), format!("Bearer {}", self.token));
+        // Another host name here would be a foreign site that resolves to loopback.
+        let own_host = get(header::HOST) == Some(host.as_bytes());
+        let own_origin = get(header::ORIGIN).is_none_or(|it| it == format!("http://{host}").as_bytes());
+        let token = get(header::AUTHORIZATION).is_some_and(|it| it.ct_eq(bearer.as_bytes()).into());
+        own_host && own_origin && (token || !path.starts_with("/api"))
+    }
+}
+
+async fn guard(State(site): State<Arc<Site>>, request: Request, next: Next) -> Response {
+    let mut response = match site.admits(request.uri().path(), request.headers()) {
+        true => next.run(request).await,
+        false => (StatusCode::FORBIDDEN, "Open the link that `lanternpost ui` printed.").into_response(),
+    };
+    response.headers_mut().extend(HEADERS.map(|(name, value)| (name, HeaderValue::from_static(value))));
+    response
+}
+
+/// Streams a command's lines, as JSON or as text, then one JSON line that says how it ended.
+async fn run(State(site): State<Arc<Site>>, headers: HeaderMap, body: Bytes) -> Response {
+    let command: Command = match serde_json::from_slice(&body) {
+        Ok(command) => command,
+        Err(cause) => return (StatusCode::BAD_REQUEST, format!("not a command: {cause}")).into_response(),
+    };
+    let as_text = headers.get(header::ACCEPT).is_some_and(|accept| accept == "text/plain");
+    let render = move |line: Line| (if as_text { line.to_string() } else { line.to_json() }) + "\n";
+    let (out, mut lines) = Out::channel();
+    let running = tokio::spawn(async move { site.app.run(command, out).await });
+    let lines = stream::poll_fn(move |context| lines.poll_recv(context)).map(render);
+    let end = stream::once(async move {
+        let ended = running.await.unwrap_or(Err(Error::Closed));
+        let exit = ended.as_ref().map_or_else(Outcome::from, |outcome| *outcome) as u8;
+        let error = ended.err().map(|error| error.to_string());
+        serde_json::json!({"exit": exit, "error": error}).to_string() + "\n"
+    });
+    let chunks = lines.chain(end).ready_chunks(LINES_PER_CHUNK);
+    let body = Body::from_stream(chunks.map(|lines| Ok::<_, Infallible>(lines.concat())));
+    ([(header::CONTENT_TYPE, "application/jsonl")], body).into_response()
+}
