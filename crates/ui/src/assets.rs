@@ -9,7 +9,26 @@ macro_rules! files {
     };
 }
 
-const FILES: &[(&str, &str)] = files!["index.html"];
+const FILES: &[(&str, &str)] = files![
+    "api.js",
+    "base.css",
+    "chat.css",
+    "chat.js",
+    "details.js",
+    "devices.js",
+    "dom.js",
+    "icon.svg",
+    "index.html",
+    "main.js",
+    "message.js",
+    "model.js",
+    "outbox.js",
+    "people.js",
+    "shares.js",
+    "sidebar.js",
+    "timeline.js",
+    "welcome.js",
+];
 
 pub(crate) async fn serve(uri: Uri) -> Response {
     let path = if uri.path() == "/" { "/index.html" } else { uri.path() };

@@ -1,0 +1,104 @@
+// The page's only way to the device: one command out, a stream of lines back.
+
+const TOKEN = /^#([0-9a-f]{48})$/;
+
+/** Moves the link's token out of the address bar. True if there was one. */
+export function takeToken() {
+  const token = TOKEN.exec(location.hash)?.[1];
+  if (token === undefined) return false;
+  localStorage.setItem("token", token);
+  history.replaceState(null, "", "#/");
+  return true;
+}
+
+/** The device cannot be reached at all. */
+export class Unreachable extends Error {}
+
+/**
+ * @param {string} path
+ * @param {RequestInit} [init]
+ */
+export async function request(path, init = {}) {
+  const headers = { ...init.headers, authorization: `Bearer ${localStorage.getItem("token")}` };
+  const response = await fetch(path, { ...init, headers }).catch(() => {
+    throw new Unreachable("Lanternpost has stopped. Run `lanternpost ui` again.");
+  });
+  if (response.status === 403) throw new Unreachable(await response.text());
+  if (!response.ok) throw new Error(await response.text());
+  return response;
+}
+
+/**
+ * Runs a command, and hands over each line as it comes. Throws the command's error.
+ * @template T
+ * @param {unknown} command
+ * @param {(line: T) => void} onLine
+ * @param {AbortSignal} [signal]
+ */
+export async function stream(command, onLine, signal) {
+  const init = { method: "POST", body: JSON.stringify(command), signal };
+  const body = (await request("/api/run", init)).body ?? new Blob().stream();
+  const reader = body.pipeThrough(new TextDecoderStream()).getReader();
+  let rest = "";
+  for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+    const lines = (rest + chunk.value).split("\n");
+    rest = lines.pop() ?? "";
+    for (const line of lines.map((text) => JSON.parse(text))) {
+      if (line.error) throw new Error(line.error);
+      if (!("exit" in line)) onLine(line);
+    }
+  }
+}
+
+/**
+ * All of a command's lines. Warnings reach the page through `follow` instead.
+ * @template T
+ * @param {unknown} command
+ * @returns {Promise<T[]>}
+ */
+export async function all(command) {
+  /** @type {T[]} */
+  const lines = [];
+  await stream(command, (/** @type {T & {event?: string}} */ line) => {
+    if (line.event !== "warning") lines.push(line);
+  });
+  return lines;
+}
+
+/**
+ * The line of a command that prints one.
+ * @template T
+ * @param {unknown} command
+ * @returns {Promise<T>}
+ */
+export async function one(command) {
+  /** @type {T[]} */
+  const [line] = await all(command);
+  if (line === undefined) throw new Error("The device gave no answer.");
+  return line;
+}
+
+/**
+ * Runs a command that sends something, and throws unless it was saved.
+ * @param {unknown} command
+ */
+export async function save(command) {
+  /** @type {import("./types").Sent} */
+  const sent = await one(command);
+  if (sent.status !== "saved")
+    throw new Error(sent.reason ?? "Not confirmed yet. It may still arrive.");
+}
+
+/**
+ * A command's output, as the command line would print it.
+ * @param {unknown} command
+ * @param {"text/plain" | "application/jsonl"} accept
+ */
+export async function printed(command, accept) {
+  const init = { method: "POST", body: JSON.stringify(command), headers: { accept } };
+  const text = await (await request("/api/run", init)).text();
+  const end = text.lastIndexOf("\n", text.length - 2) + 1;
+  const { error } = JSON.parse(text.slice(end));
+  if (error) throw new Error(error);
+  return text.slice(0, end);
+}

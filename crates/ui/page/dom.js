@@ -1,0 +1,214 @@
+// Building blocks. Text only ever enters the page as text nodes.
+
+/** @typedef {Node | string | false | null | undefined} Child */
+
+/**
+ * @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tag
+ * @param {string | Partial<HTMLElementTagNameMap[Tag]>} props A class name, or properties.
+ * @param {...Child} children
+ */
+export function h(tag, props, ...children) {
+  const node = document.createElement(tag);
+  Object.assign(node, typeof props === "string" ? { className: props } : props);
+  fill(node, ...children);
+  return node;
+}
+
+/**
+ * @param {Element} node
+ * @param {...Child} children
+ */
+export function fill(node, ...children) {
+  node.replaceChildren(...children.flatMap((child) => (child ? [child] : [])));
+}
+
+/**
+ * Redraws a list, keeping the nodes whose data is unchanged, and with them focus and selection.
+ * @template T
+ * @param {HTMLElement} parent
+ * @param {T[]} items
+ * @param {(item: T) => HTMLElement} draw
+ */
+export function reconcile(parent, items, draw) {
+  const children = /** @type {HTMLElement[]} */ ([...parent.children]);
+  const old = new Map(children.map((node) => [drawnFrom.get(node), node]));
+  const focused = children.find((node) => node.contains(document.activeElement))?.dataset.key;
+  const nodes = items.map((item) => {
+    const data = JSON.stringify(item);
+    const node = old.get(data) ?? draw(item);
+    old.delete(data);
+    drawnFrom.set(node, data);
+    return node;
+  });
+  const kept = new Set(nodes);
+  for (const node of children) if (!kept.has(node)) node.remove();
+  let next = parent.firstElementChild;
+  for (const node of nodes) {
+    if (node === next) next = node.nextElementSibling;
+    else parent.insertBefore(node, next);
+  }
+  if (focused !== undefined && !parent.contains(document.activeElement)) {
+    nodes.find((node) => node.dataset.key === focused)?.focus({ preventScroll: true });
+  }
+}
+
+/** @type {WeakMap<HTMLElement, string>} */
+const drawnFrom = new WeakMap();
+
+/**
+ * Wraps work so that calls never overlap: those made meanwhile become one more run.
+ * @param {() => Promise<void>} work
+ */
+export function coalesce(work) {
+  let running = Promise.resolve();
+  let queued = false;
+  return () => {
+    if (!queued) {
+      queued = true;
+      running = running.then(() => {
+        queued = false;
+        return work().catch(toast);
+      });
+    }
+    return running;
+  };
+}
+
+/** @param {unknown} problem */
+function describe(problem) {
+  const text = problem instanceof Error ? problem.message : String(problem);
+  return text.charAt(0).toUpperCase() + text.slice(1);
+}
+
+/** @param {unknown} message */
+export function toast(message) {
+  const node = h("div", "toast", describe(message));
+  document.getElementById("toasts")?.replaceChildren(node);
+  setTimeout(() => node.remove(), 6000);
+}
+
+/**
+ * @param {string} label
+ * @param {() => unknown} act
+ * @param {string} [className]
+ */
+export function button(label, act, className = "") {
+  const node = h("button", { type: "button", className }, label);
+  node.onclick = async () => {
+    if (node.ariaBusy) return;
+    node.ariaBusy = "true";
+    await (async () => act())().catch(toast);
+    node.ariaBusy = null;
+  };
+  return node;
+}
+
+/**
+ * @param {string} label
+ * @param {HTMLElement} input
+ * @param {string} [hint]
+ */
+export function field(label, input, hint) {
+  return h(
+    "div",
+    "field",
+    h("label", "", h("span", "", label), input),
+    hint && h("small", "", hint),
+  );
+}
+
+/** @param {Partial<HTMLInputElement>} [props] */
+export function input(props) {
+  const plain = { required: true, spellcheck: false, autocapitalize: "off" };
+  return h("input", { ...plain, autocomplete: "off", ...props });
+}
+
+/** A box for recovery shares, kept from spelling services and form history. */
+export function sharesInput() {
+  return h("textarea", { required: true, rows: 6, spellcheck: false, autocomplete: "off" });
+}
+
+/**
+ * A form that shows its own errors.
+ * @param {string} label
+ * @param {() => Promise<unknown>} act
+ * @param {...Child} children
+ */
+export function form(label, act, ...children) {
+  const problem = h("p", { className: "problem", role: "alert" });
+  const submit = h("button", "primary", label);
+  const node = h("form", "stack", ...children, problem, submit);
+  node.onsubmit = async (event) => {
+    event.preventDefault();
+    if (submit.ariaBusy) return;
+    submit.ariaBusy = "true";
+    fill(problem);
+    await act().catch((error) => fill(problem, describe(error)));
+    submit.ariaBusy = null;
+  };
+  return node;
+}
+
+/**
+ * @param {string} title
+ * @param {(close: () => void) => Child[]} content
+ */
+export function dialog(title, content) {
+  const node = h("dialog", { ariaLabel: title, onclose: () => node.remove() });
+  const close = () => node.close();
+  fill(node, h("h2", "", title), ...content(close), button("Close", close, "quiet close"));
+  document.body.append(node);
+  node.showModal();
+}
+
+/**
+ * A dialog with one form, which closes when that succeeds.
+ * @param {string} title
+ * @param {string} label
+ * @param {() => Promise<unknown>} act
+ * @param {...Child} children
+ */
+export function ask(title, label, act, ...children) {
+  dialog(title, (close) => [form(label, () => act().then(close), ...children)]);
+}
+
+/**
+ * @param {string} title
+ * @param {boolean} [group]
+ */
+export function avatar(title, group = false) {
+  const letters = [...title.replace(/^@/, "")];
+  const hue = letters.reduce((sum, letter) => (sum * 47 + (letter.codePointAt(0) ?? 0)) % 360, 0);
+  const className = group ? "avatar group" : "avatar";
+  const node = h("span", { className, ariaHidden: "true" }, letters[0]?.toUpperCase());
+  node.style.setProperty("--hue", String(hue));
+  return node;
+}
+
+export const clock = new Intl.DateTimeFormat([], { timeStyle: "short" });
+export const calendar = new Intl.DateTimeFormat([], { dateStyle: "medium" });
+
+/**
+ * The time if it is today, or else the day. The cluster's word for it is not trusted to be sane.
+ * @param {number} ms
+ */
+export function when(ms) {
+  const today = day(ms) === day(Date.now());
+  return today ? clock.format(ms) : day(ms);
+}
+
+/** @param {number} ms */
+export function day(ms) {
+  return calendar.format(Math.min(ms, 8e15));
+}
+
+/**
+ * @param {string} name
+ * @param {string} text
+ */
+export function download(name, text) {
+  const href = URL.createObjectURL(new Blob([text], { type: "text/plain" }));
+  h("a", { href, download: name }).click();
+  setTimeout(() => URL.revokeObjectURL(href), 60_000);
+}

@@ -1,0 +1,124 @@
+// How one message looks, and what can be done with it.
+
+import { save } from "./api.js";
+import { ask, button, clock, day, dialog, h } from "./dom.js";
+import { model } from "./model.js";
+
+/** @typedef {import("./types").Message} Message */
+/** @typedef {{reply(message: Message): void, edit(message: Message): void, jump(seq: number): void}} Actions */
+/** @typedef {{message: Message, newDay: boolean, opens: boolean}} Row */
+
+const EMOJI = ["👍", "❤️", "😂", "😮", "😢", "🙏", "🎉"];
+const RUN_MS = 5 * 60_000;
+const PLACEHOLDERS = {
+  deleted: "This message was deleted.",
+  unreadable: "This version of Lanternpost cannot read this message.",
+  share: "A recovery share was entrusted. It is kept under People.",
+};
+
+/**
+ * Groups messages into days, and into runs from one sender.
+ * @param {Message[]} messages
+ * @returns {Row[]}
+ */
+export function rows(messages) {
+  const days = messages.map((message) => day(message.at_ms));
+  return messages.map((message, at) => {
+    const before = messages[at - 1];
+    const newDay = days[at] !== days[at - 1];
+    const opens = newDay || before?.from !== message.from || message.at_ms - before.at_ms > RUN_MS;
+    return { message, newDay, opens };
+  });
+}
+
+/**
+ * @param {Message} message
+ * @param {string} emoji
+ */
+function react({ chat, id, reactions }, emoji) {
+  const again = reactions?.some((it) => it.from === model.me.name && it.emoji === emoji);
+  return save({ react: { to: { chat, id }, emoji: again ? "" : emoji } });
+}
+
+/** @param {Message} message */
+function pickReaction(message) {
+  dialog("React", (close) => {
+    const choices = EMOJI.map((emoji) =>
+      button(emoji, () => react(message, emoji).then(close), "quiet"),
+    );
+    return [h("div", "row emoji", ...choices)];
+  });
+}
+
+/** @param {Message} message */
+function remove({ chat, id }) {
+  const what = `It is hidden for everyone in this chat. The encrypted original stays in the cluster and \
+on their devices, and anyone may already have read or copied it.`;
+  ask(
+    "Delete this message?",
+    "Delete",
+    () => save({ delete: { to: { chat, id } } }),
+    h("p", "", what),
+  );
+}
+
+/** @param {Message} message */
+function reactionsNode(message) {
+  const all = message.reactions ?? [];
+  const chips = [...new Set(all.map((it) => it.emoji))].map((emoji) => {
+    const who = all.filter((it) => it.emoji === emoji).map((it) => it.from);
+    const chip = button(`${emoji} ${who.length}`, () => react(message, emoji), "chip");
+    const ariaPressed = String(who.includes(model.me.name));
+    return Object.assign(chip, { title: who.join(", "), ariaPressed, tabIndex: -1 });
+  });
+  return chips.length > 0 && h("div", "reactions", ...chips);
+}
+
+/**
+ * @param {Row} row
+ * @param {Actions} actions
+ */
+export function messageNode({ message, newDay, opens }, actions) {
+  const { from, text, event, reply_to: quote } = message;
+  const mine = from === model.me.name;
+  /** @type {[label: string, key: string, act: () => void][]} */
+  const tools = [
+    ["Reply", "r", () => actions.reply(message)],
+    ["React", "+", () => pickReaction(message)],
+    ["Edit", "e", () => actions.edit(message)],
+    ["Delete", "Delete", () => remove(message)],
+  ];
+  const offered = event ? [] : tools.slice(0, mine ? 4 : 2);
+  const quoted =
+    quote &&
+    h(
+      "blockquote",
+      { onclick: () => actions.jump(quote.seq) },
+      h("b", "", quote.from),
+      h("bdi", "", quote.from ? quote.excerpt : "An earlier message"),
+    );
+  const time = h("time", "", clock.format(Math.min(message.at_ms, 8e15)));
+  const saved = mine && h("span", { title: "Saved", ariaLabel: "Saved", role: "img" }, " ✓");
+  const bubble = h(
+    "div",
+    "bubble",
+    opens && !mine && h("b", "from", from),
+    quoted,
+    event
+      ? h("i", "text muted", PLACEHOLDERS[event])
+      : h("span", { className: "text", dir: "auto" }, text),
+    h("small", "meta", message.edited && "edited ", time, saved),
+    h("div", "actions", ...offered.map(([label, , act]) => button(label, act, "quiet"))),
+  );
+  const className = ["message", mine && "mine", opens && "opens"].filter(Boolean).join(" ");
+  const dayNode = newDay && h("div", "day", day(message.at_ms));
+  const node = h("article", { className, tabIndex: -1 }, dayNode, bubble, reactionsNode(message));
+  node.dataset.key = String(message.seq);
+  node.onkeydown = (pressed) => {
+    const tool = offered.find(([, key]) => key === pressed.key);
+    if (!tool || pressed.ctrlKey || pressed.metaKey || pressed.altKey) return;
+    pressed.preventDefault();
+    tool[2]();
+  };
+  return node;
+}

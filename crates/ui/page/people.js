@@ -1,0 +1,75 @@
+// Contacts, blocked accounts, and the shares that others have left here.
+
+import { all, one } from "./api.js";
+import { backLink } from "./chat.js";
+import { exportButtons, personDetails } from "./details.js";
+import { avatar, button, coalesce, field, form, h, input, reconcile } from "./dom.js";
+import { linkTo } from "./model.js";
+import { revealShare } from "./shares.js";
+
+/**
+ * @param {string} title
+ * @param {...HTMLElement} sections
+ */
+export function page(title, ...sections) {
+  const header = h("header", "", backLink(), h("h2", { tabIndex: -1 }, title));
+  return h("section", "page", header, h("div", "sections", ...sections));
+}
+
+/**
+ * @param {string} title
+ * @param {...import("./dom.js").Child} children
+ */
+export function section(title, ...children) {
+  return h(
+    "section",
+    { className: "card stack", ariaLabel: title },
+    h("h3", "", title),
+    ...children,
+  );
+}
+
+/** @param {import("./types").Person} person */
+function personNode({ name, standing }) {
+  const link = h("a", { href: linkTo(`@${name}`) }, `@${name}`);
+  const text = h("span", "grow lines", link, h("small", "", standing));
+  return h(
+    "li",
+    "",
+    avatar(name),
+    text,
+    button("Details", () => personDetails(name), "quiet"),
+  );
+}
+
+/** @param {import("./types").HeldShare} held */
+function heldNode({ from }) {
+  return h(
+    "li",
+    "",
+    h("span", "grow", `@${from}`),
+    button("Reveal", () => revealShare(from), "quiet"),
+  );
+}
+
+/** @returns {import("./types").Pane} */
+export function peoplePane() {
+  const [people, held] = [h("ul", "list"), h("ul", "list")];
+  const name = input();
+  const refresh = coalesce(async () => {
+    reconcile(people, await all({ contact: "list" }), personNode);
+    reconcile(held, await all({ shares: "held" }), heldNode);
+  });
+  const add = async () => {
+    await one({ contact: { add: { name: name.value } } });
+    name.value = "";
+  };
+  const node = page(
+    "People",
+    section("Contacts and blocks", people, form("Add", add, field("Add a contact", name))),
+    section("Shares you keep for others", held),
+    section("All your chats", exportButtons()),
+  );
+  refresh();
+  return { node, refresh, focus: () => node.querySelector("h2")?.focus() };
+}
