@@ -22,7 +22,8 @@ impl App {
     }
 
     pub(crate) async fn link(&self, link: Link, out: &Out) -> Result<Outcome, Error> {
-        let offer = Ask::Link { name: bare(&link.name), label: self.use_cluster(link.joining).await? };
+        let offer =
+            Ask::Link { name: bare(&link.name), label: self.use_cluster(link.joining).await? };
         let offer = ask!(self.device, offer, Reply::Linking(offer) => offer).await?;
         out.emit(Line::Linking { device: offer.device, code: offer.code }).await?;
         if link.no_wait {
@@ -121,7 +122,9 @@ impl App {
     /// Points the device at the cluster, and returns the device's label.
     pub(crate) async fn use_cluster(&self, joining: Joining) -> Result<String, Error> {
         let cluster = match &joining.cluster_json {
-            Some(json) => ClusterFile::parse(json).map_err(|cause| Error::Invalid(cause.to_string())),
+            Some(json) => {
+                ClusterFile::parse(json).map_err(|cause| Error::Invalid(cause.to_string()))
+            }
             None => read_cluster_file(&joining.cluster),
         };
         self.device.call(Ask::UseCluster(cluster?)).await?;
@@ -176,10 +179,14 @@ impl App {
 /// Reads a `cluster.json`.
 pub fn read_cluster_file(path: &std::path::Path) -> Result<ClusterFile, Error> {
     let text = std::fs::read_to_string(path).map_err(|cause| cause.to_string());
-    text.and_then(|text| ClusterFile::parse(&text).map_err(|cause| cause.to_string())).map_err(|cause| {
-        let path = path.display();
-        Error::Invalid(format!("cannot use {path}: {cause}; get cluster.json from the operator"))
-    })
+    text.and_then(|text| ClusterFile::parse(&text).map_err(|cause| cause.to_string())).map_err(
+        |cause| {
+            let path = path.display();
+            Error::Invalid(format!(
+                "cannot use {path}: {cause}; get cluster.json from the operator"
+            ))
+        },
+    )
 }
 
 pub(crate) fn progress(status: ChangeStatus) -> (Progress, Option<ProposalId>, Outcome) {

@@ -15,11 +15,15 @@ use serde::Deserialize;
 #[serde(rename_all = "snake_case")]
 pub enum Command {
     /// Create an account, with this device as its first
-    #[command(after_help = "Example:\n  lanternpost signup alice --cluster cluster.json --kit kit.txt")]
+    #[command(
+        after_help = "Example:\n  lanternpost signup alice --cluster cluster.json --kit kit.txt"
+    )]
     Signup(Signup),
     /// Join this device to an account that you already have
-    #[command(after_help = "Example:\n  lanternpost link alice --cluster cluster.json --device laptop\n  \
-        lanternpost device approve CODE      # on a device that is already linked")]
+    #[command(
+        after_help = "Example:\n  lanternpost link alice --cluster cluster.json --device laptop\n  \
+        lanternpost device approve CODE      # on a device that is already linked"
+    )]
     Link(Link),
     /// Take an account back with its recovery shares, and remove all its other devices
     #[command(after_help = "Shares are typed at a prompt, or read from standard input.\n\n\

@@ -69,7 +69,9 @@ impl Credentials {
         let var = |name| env::var(name).ok().filter(|value| !value.is_empty());
         let read = |path: String| {
             fs::read_to_string(&path).map_err(|cause| {
-                Error::Invalid(format!("cannot read {path}, named by LANTERNPOST_KEY_FILE: {cause}"))
+                Error::Invalid(format!(
+                    "cannot read {path}, named by LANTERNPOST_KEY_FILE: {cause}"
+                ))
             })
         };
         let key = var("LANTERNPOST_KEY").map(Ok).or_else(|| var("LANTERNPOST_KEY_FILE").map(read));
@@ -102,7 +104,9 @@ impl Credentials {
             Some(file) => file.open(self)?,
             None => Secret::generate(&mut rand::rng()),
         };
-        KeyFile::wrap(&key, protection, new)?.write(home, old.is_some()).map_err(disk_error(home))?;
+        KeyFile::wrap(&key, protection, new)?
+            .write(home, old.is_some())
+            .map_err(disk_error(home))?;
         if let Some(old) = old.filter(|old| old.protection == Protection::Keyring) {
             // An entry that stays behind opens nothing, now that its file is gone.
             keyring_entry(&old.salt).and_then(|entry| entry.delete_credential()).ok();
@@ -118,13 +122,15 @@ impl Credentials {
                 let stored = keyring_entry(salt).and_then(|entry| entry.get_password());
                 Ok(hashed(Zeroizing::new(stored.map_err(keyring_error)?).as_bytes()))
             }
-            Protection::Key => match self.key.as_ref().map(|key| key.trim_start_matches('\u{feff}').trim()) {
-                Some(key) if key.len() >= MIN_KEY_CHARS => Ok(hashed(key.as_bytes())),
-                _ => Err(Error::Invalid(format!(
-                    "this device needs a key of at least {MIN_KEY_CHARS} random characters; set \
+            Protection::Key => {
+                match self.key.as_ref().map(|key| key.trim_start_matches('\u{feff}').trim()) {
+                    Some(key) if key.len() >= MIN_KEY_CHARS => Ok(hashed(key.as_bytes())),
+                    _ => Err(Error::Invalid(format!(
+                        "this device needs a key of at least {MIN_KEY_CHARS} random characters; set \
                      LANTERNPOST_KEY or LANTERNPOST_KEY_FILE"
-                ))),
-            },
+                    ))),
+                }
+            }
             Protection::Passphrase => stretch(&self.ask_passphrase()?, salt),
         }
     }

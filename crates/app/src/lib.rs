@@ -166,7 +166,15 @@ impl App {
 
     /// This device's place in its account. A link that was left waiting is finished here.
     async fn me(&self) -> Result<&Membership, Error> {
-        self.me.get_or_try_init(|| ask!(self.device, Ask::Joined, Reply::Joined(me) => me)).await
+        let status = |query| ask!(self.device, query, Reply::Status(status) => status);
+        let find = async || {
+            let status = match status(Ask::LocalStatus).await {
+                Err(Error::NoAccount) => status(Ask::Status).await,
+                known => known,
+            }?;
+            Ok(Membership { account: status.account, device: status.device, name: status.name })
+        };
+        self.me.get_or_try_init(find).await
     }
 
     /// The index, with everything that the device has stored so far.
@@ -236,9 +244,12 @@ fn by_prefix<T: Display + PartialEq>(
     }
     let mut matches = ids.into_iter().filter(|id| id.to_string().starts_with(&prefix));
     let first = matches.next();
-    let first = first.ok_or_else(|| Error::NotFound(format!("no {what} is {typed}; check its id")))?;
+    let first =
+        first.ok_or_else(|| Error::NotFound(format!("no {what} is {typed}; check its id")))?;
     if matches.any(|other| other != first) {
-        return Err(Error::Invalid(format!("more than one {what} is {typed}; give more of the id")));
+        return Err(Error::Invalid(format!(
+            "more than one {what} is {typed}; give more of the id"
+        )));
     }
     Ok(first)
 }

@@ -1,5 +1,6 @@
 //! What this app says inside a message, beyond plain text.
 
+use bytes::Bytes;
 use lanternpost_client::{ChatId, Content, MessageId};
 use lanternpost_identity::AccountId;
 use serde::{Deserialize, Serialize};
@@ -14,11 +15,21 @@ pub(crate) const MAX_EMOJI_BYTES: usize = 64;
 /// placeholders.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Note {
-    Reply { to: Target, text: String },
-    Mark { on: Target, kind: MarkKind, value: String },
+    Reply {
+        to: Target,
+        text: String,
+    },
+    Mark {
+        on: Target,
+        kind: MarkKind,
+        value: String,
+    },
     Setting(Setting),
     /// A recovery share, sealed so that the sender's own devices cannot open it.
-    Share { keeper: AccountId, sealed: Vec<u8> },
+    Share {
+        keeper: AccountId,
+        sealed: Bytes,
+    },
 }
 
 /// A message of the same conversation. Its place finds it, and its id confirms it.

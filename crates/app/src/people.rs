@@ -6,7 +6,9 @@ use crate::account::bare;
 use crate::device::{ask, ask_chat};
 use crate::index::Index;
 use crate::note::{Note, Setting};
-use crate::{App, ContactCommand, GroupCommand, Line, Out, Outcome, Progress, SendStatus, Standing};
+use crate::{
+    App, ContactCommand, GroupCommand, Line, Out, Outcome, Progress, SendStatus, Standing,
+};
 
 impl App {
     pub(crate) async fn manage_group(
@@ -40,7 +42,9 @@ impl App {
     ) -> Result<Outcome, Error> {
         match command {
             ContactCommand::Add { name } => self.set_standing(&name, Standing::Contact, out).await,
-            ContactCommand::Remove { name } => self.set_standing(&name, Standing::Stranger, out).await,
+            ContactCommand::Remove { name } => {
+                self.set_standing(&name, Standing::Stranger, out).await
+            }
             ContactCommand::List => {
                 let index = self.current_index(out).await?;
                 let mut people: Vec<_> = index.settings().people.clone().into_iter().collect();
@@ -72,7 +76,12 @@ impl App {
         self.restand(name, change, false, out).await
     }
 
-    pub(crate) async fn safety(&self, name: &str, verify: bool, out: &Out) -> Result<Outcome, Error> {
+    pub(crate) async fn safety(
+        &self,
+        name: &str,
+        verify: bool,
+        out: &Out,
+    ) -> Result<Outcome, Error> {
         self.restand(name, |now| if verify { Standing::Verified } else { now }, true, out).await
     }
 

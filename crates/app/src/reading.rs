@@ -135,7 +135,8 @@ impl App {
         let (me, settings) = (self.me().await?.account, index.settings());
         let infos = self.selected(only).await?;
         let answered = infos.iter().filter(|info| info.answered && !info.group);
-        let answered: BTreeSet<_> = answered.flat_map(|it| &it.members).map(|it| it.account).collect();
+        let answered: BTreeSet<_> =
+            answered.flat_map(|it| &it.members).map(|it| it.account).collect();
         let known = |account: &AccountId| match settings.standing(account) {
             Standing::Contact | Standing::Verified => true,
             Standing::Stranger => *account == me || answered.contains(account),
@@ -143,7 +144,10 @@ impl App {
         };
         let mut chats = Vec::new();
         for info in infos {
-            let hosts = info.members.iter().filter(|it| if info.group { it.admin } else { it.account != me });
+            let hosts = info
+                .members
+                .iter()
+                .filter(|it| if info.group { it.admin } else { it.account != me });
             let hosts: Vec<_> = hosts.map(|member| member.account).collect();
             let welcome = info.answered || info.left || settings.accepted.contains(&info.chat);
             let request = !(welcome || hosts.is_empty() || hosts.iter().any(known));
@@ -160,7 +164,12 @@ impl App {
 }
 
 /// Messages are unread from the read mark on, or from this account's own last one if that is later.
-async fn summarise(index: &Index, me: AccountId, info: ChatInfo, request: bool) -> Result<Chat, Error> {
+async fn summarise(
+    index: &Index,
+    me: AccountId,
+    info: ChatInfo,
+    request: bool,
+) -> Result<Chat, Error> {
     let ChatInfo { chat, title, group, members, left, last_at_ms, .. } = info;
     let mut summary =
         Chat { chat, title, group, members, left, request, unread: 0, last: None, last_at_ms };
@@ -171,7 +180,8 @@ async fn summarise(index: &Index, me: AccountId, info: ChatInfo, request: bool) 
             if summary.last.is_none() {
                 (summary.last, summary.last_at_ms) = (Some(post.quote()), post.at_ms());
             }
-            if post.at().seq <= read || post.author().account == me || summary.unread == MAX_UNREAD {
+            if post.at().seq <= read || post.author().account == me || summary.unread == MAX_UNREAD
+            {
                 return Ok(summary);
             }
             summary.unread += 1;
@@ -181,10 +191,16 @@ async fn summarise(index: &Index, me: AccountId, info: ChatInfo, request: bool) 
 }
 
 /// The place at which the last `count` messages within `seqs` begin.
-async fn start_of_last(index: &Index, chat: ChatId, seqs: Range<u64>, count: usize) -> Result<u64, Error> {
+async fn start_of_last(
+    index: &Index,
+    chat: ChatId,
+    seqs: Range<u64>,
+    count: usize,
+) -> Result<u64, Error> {
     let (mut walk, mut left) = (Walk::new(chat, seqs.clone(), true), count);
     while let Some(page) = walk.next(index).await? {
-        for post in page.posts().rev().filter(|it| seqs.contains(&it.at().seq) && !index.hides(*it)) {
+        for post in page.posts().rev().filter(|it| seqs.contains(&it.at().seq) && !index.hides(*it))
+        {
             left = left.saturating_sub(1);
             if left == 0 {
                 return Ok(post.at().seq);

@@ -41,7 +41,8 @@ impl App {
         let done = ask!(self.device, request, Reply::Recovered(done) => done).await?;
         let (status, _, outcome) = progress(done.status);
         let name = self.me().await?.name.clone();
-        out.emit(Line::Recovered { account: done.account, device: done.device, name, status }).await?;
+        out.emit(Line::Recovered { account: done.account, device: done.device, name, status })
+            .await?;
         Ok(outcome)
     }
 
@@ -83,8 +84,14 @@ impl App {
     ) -> Result<Outcome, Error> {
         let me = self.me().await?.clone();
         let written = file.map(|file| file.write(&kit(&me.name, &shares, need)));
-        out.emit(Line::Shares { account: me.account, device: me.device, name: me.name, shares, need })
-            .await?;
+        out.emit(Line::Shares {
+            account: me.account,
+            device: me.device,
+            name: me.name,
+            shares,
+            need,
+        })
+        .await?;
         if let Some(Err(error)) = written {
             out.emit(Event::Warning { message: format!("no kit was written: {error}") }).await?;
         }
@@ -101,7 +108,7 @@ impl App {
             Err(mistake) => return Err(Error::Invalid(mistake.to_string())),
         }
         let keeper = self.look_up(name, &self.current_index(out).await?).await?;
-        let plaintext = share.split_whitespace().collect::<Vec<_>>().join(" ").into_bytes();
+        let plaintext = share.split_whitespace().collect::<Vec<_>>().join(" ").into();
         let seal = Ask::SealFor { name: keeper.name, plaintext };
         let sealed = ask!(self.device, seal, Reply::Bytes(sealed) => sealed).await?;
         let note = Note::Share { keeper: keeper.account, sealed };
@@ -129,7 +136,8 @@ fn kit(name: &str, shares: &[String], need: u8) -> String {
          Then delete the file. Whoever has {need} of the {count} shares controls the account.\n"
     );
     for (number, share) in (1..).zip(shares) {
-        let words: Vec<_> = (1..).zip(share.split(' ')).map(|(n, w)| format!("{n:>4}. {w:<8}")).collect();
+        let words: Vec<_> =
+            (1..).zip(share.split(' ')).map(|(n, w)| format!("{n:>4}. {w:<8}")).collect();
         let rows: Vec<_> = words.chunks(4).map(|row| row.concat().trim_end().to_owned()).collect();
         let (rule, rows) = ("- ".repeat(36), rows.join("\n"));
         write!(

@@ -90,7 +90,8 @@ impl App {
         let first_byte = to.id.trim().get(..2).and_then(|hex| u8::from_str_radix(hex, 16).ok());
         while let Some(page) = walk.next(&index).await? {
             let likely = page.posts().rev().filter(|post| Some(post.at().id.0[0]) == first_byte);
-            found.extend(likely.map(|post| (post.at(), post.author().account, post.text().is_ok())));
+            found
+                .extend(likely.map(|post| (post.at(), post.author().account, post.text().is_ok())));
         }
         let id = by_prefix("message", &to.id, found.iter().map(|(at, ..)| at.id))?;
         // Anyone can reuse an id that they have seen, so it means the earliest message.

@@ -86,7 +86,8 @@ impl App {
                 }
                 reader.news().await?;
             }
-            if let Some((_, message)) = now.warning.clone().filter(|_| now.warning != seen.warning) {
+            if let Some((_, message)) = now.warning.clone().filter(|_| now.warning != seen.warning)
+            {
                 out.emit(Event::Warning { message }).await?;
             }
             lost_at = if now.current { None } else { lost_at.or(Some(Instant::now())) };
@@ -211,10 +212,13 @@ impl<'a> Reader<'a> {
             let page = index.page(chat, on.seq).await?;
             let Some(post) = page.post(on) else { return Ok(None) };
             let by_author = post.author().account == message.account;
-            let it = Amended { id, chat, from: message.from.clone(), target: on.id, value, position };
+            let it =
+                Amended { id, chat, from: message.from.clone(), target: on.id, value, position };
             return Ok(match kind {
                 MarkKind::Reaction if post.text().is_ok() => Some(Event::Reaction(it).into()),
-                MarkKind::Edit if by_author && post.text().is_ok() => Some(Event::Edited(it).into()),
+                MarkKind::Edit if by_author && post.text().is_ok() => {
+                    Some(Event::Edited(it).into())
+                }
                 MarkKind::Delete if by_author => Some(Event::Retracted(it).into()),
                 _ => None,
             });
@@ -252,8 +256,8 @@ impl<'a> Reader<'a> {
             .filter(|it| !told.facts.contains(&it.fact) && it.approved_by != [Signer::Device(me)])
             .filter(|it| !matches!(it.change, lanternpost_client::ChangeInfo::Created(_)));
         let proposals = proposals.into_iter();
-        let proposals =
-            proposals.filter(|it| !told.proposals.contains(&it.proposal) && !it.signed_by.contains(&me));
+        let proposals = proposals
+            .filter(|it| !told.proposals.contains(&it.proposal) && !it.signed_by.contains(&me));
         let events = notices.map(Event::from).chain(proposals.map(|it| Event::Proposal(it.into())));
         let lines: Vec<_> = events.map(Line::from).collect();
         if !lines.is_empty() && row.replace(device, &now, Vec::new()).await? {

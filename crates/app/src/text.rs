@@ -54,7 +54,10 @@ impl Display for Line {
             Self::Shares { name, shares, need, device, .. } => {
                 writeln!(f, "You are @{}, on device {device:.8}.\n", Safe(name))?;
                 writeln!(f, "Your recovery shares follow. They are shown only once.")?;
-                writeln!(f, "Any {need} of them give full control, so keep each in its own place.")?;
+                writeln!(
+                    f,
+                    "Any {need} of them give full control, so keep each in its own place."
+                )?;
                 (1..).zip(shares).try_for_each(|(n, share)| write!(f, "\n  {n}: {share}\n"))
             }
             Self::Kit { kit } => f.write_str(kit),
@@ -92,7 +95,10 @@ impl Display for Line {
             Self::Person { name, standing, safety_number, .. } => {
                 write!(f, "@{}: {standing}", Safe(name))?;
                 safety_number.iter().try_for_each(|number| {
-                    write!(f, "\n\n  {number}\n\nCompare this number with theirs, in person or by voice.")
+                    write!(
+                        f,
+                        "\n\n  {number}\n\nCompare this number with theirs, in person or by voice."
+                    )
                 })
             }
             Self::HeldShare { from, at_ms, share } => {

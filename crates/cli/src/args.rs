@@ -93,7 +93,9 @@ impl Options {
 
 fn seconds(text: &str) -> Result<Duration, String> {
     let seconds = text.parse().ok().filter(|seconds| (0.001..=MAX_TIMEOUT_SECS).contains(seconds));
-    seconds.map(Duration::from_secs_f64).ok_or(format!("give seconds, above 0 and up to {MAX_TIMEOUT_SECS}"))
+    seconds
+        .map(Duration::from_secs_f64)
+        .ok_or(format!("give seconds, above 0 and up to {MAX_TIMEOUT_SECS}"))
 }
 
 #[cfg(test)]

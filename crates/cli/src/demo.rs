@@ -22,7 +22,8 @@ struct Demo {
 
 pub(crate) fn run(json: bool) -> Result<()> {
     let started = Instant::now();
-    let mut demo = Demo { stage: Stage::start(&std::env::current_exe()?)?, json, saved: Vec::new() };
+    let mut demo =
+        Demo { stage: Stage::start(&std::env::current_exe()?)?, json, saved: Vec::new() };
     demo.play()?;
     demo.scene(&format!("Everything above was as promised ({:.1?}).", started.elapsed()))
 }
@@ -52,7 +53,10 @@ impl Demo {
 
         self.scene("Her phone is stolen. The laptop removes it")?;
         let removal = laptop.run(&["device", "remove", &phone.device()?])?.done()?;
-        self.say(&laptop.name, &format!("device remove alice-phone: {}", removal.field("status")?))?;
+        self.say(
+            &laptop.name,
+            &format!("device remove alice-phone: {}", removal.field("status")?),
+        )?;
         ensure!(removal.field("status")? == "confirmed", "the removal was not confirmed");
         self.send(&bob, "bob", "New meeting place: the old bridge.")?;
         self.shows_new(&[&laptop, &tablet, &desktop], 1)?;
@@ -113,7 +117,9 @@ impl Demo {
 
     fn shows_new(&self, homes: &[&Home], count: usize) -> Result<()> {
         let new = &self.saved[self.saved.len() - count..];
-        homes.iter().try_for_each(|home| self.check(home, "sync", &home.run(&["sync"])?.done()?, new))
+        homes
+            .iter()
+            .try_for_each(|home| self.check(home, "sync", &home.run(&["sync"])?.done()?, new))
     }
 
     fn shows_all(&self, home: &Home) -> Result<()> {
@@ -133,8 +139,15 @@ impl Demo {
         Ok(())
     }
 
-    fn check(&self, home: &Home, command: &str, ran: &Ran, expected: &[(&str, String)]) -> Result<()> {
-        let messages = ran.lines.iter().filter_map(|line| line["from"].as_str().zip(line["text"].as_str()));
+    fn check(
+        &self,
+        home: &Home,
+        command: &str,
+        ran: &Ran,
+        expected: &[(&str, String)],
+    ) -> Result<()> {
+        let messages =
+            ran.lines.iter().filter_map(|line| line["from"].as_str().zip(line["text"].as_str()));
         let shown: Vec<_> = messages.map(|(from, text)| (from, text.to_owned())).collect();
         let line = |(from, text): &(&str, String)| format!("<{from}> {text}");
         let lines = match &shown[..] {
@@ -144,7 +157,11 @@ impl Demo {
             all => all.iter().map(line).collect(),
         };
         lines.iter().try_for_each(|line| self.say(&home.name, &format!("{command}: {line}")))?;
-        ensure!(shown == expected, "{} showed {shown:?}, but should have shown {expected:?}", home.name);
+        ensure!(
+            shown == expected,
+            "{} showed {shown:?}, but should have shown {expected:?}",
+            home.name
+        );
         Ok(())
     }
 

@@ -79,7 +79,9 @@ pub(crate) fn protect(options: &Options, protection: Protection) -> Result<Outco
     }
     old.protect(&options.home()?, protection, &new)?;
     let said = match protection {
-        _ if options.json => serde_json::json!({"status": "done", "protection": protection}).to_string(),
+        _ if options.json => {
+            serde_json::json!({"status": "done", "protection": protection}).to_string()
+        }
         Protection::None => "This device's files are no longer protected by encryption.".into(),
         _ => format!("This device's files are now encrypted under the {protection}."),
     };
@@ -88,9 +90,14 @@ pub(crate) fn protect(options: &Options, protection: Protection) -> Result<Outco
 }
 
 /// The device and its followers are served by worker threads, so this one may block on a terminal.
-fn with_app(options: &Options, work: impl FnOnce(&Runtime, &App) -> Result<Outcome>) -> Result<Outcome> {
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(3).enable_all().build()?;
-    let app = runtime.block_on(App::open(&options.home()?, credentials(options)?, options.timeout))?;
+fn with_app(
+    options: &Options,
+    work: impl FnOnce(&Runtime, &App) -> Result<Outcome>,
+) -> Result<Outcome> {
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(3).enable_all().build()?;
+    let app =
+        runtime.block_on(App::open(&options.home()?, credentials(options)?, options.timeout))?;
     let app = if options.no_sync { app.without_sync() } else { app };
     let outcome = work(&runtime, &app);
     runtime.block_on(app.close());
@@ -124,7 +131,9 @@ fn execute(runtime: &Runtime, app: &App, command: Command, json: bool) -> Result
     let printed = output::print(lines, json);
     let outcome = runtime.block_on(running)?;
     match printed {
-        Err(cause) if cause.kind() == io::ErrorKind::BrokenPipe => Ok(outcome.unwrap_or(Outcome::Failed)),
+        Err(cause) if cause.kind() == io::ErrorKind::BrokenPipe => {
+            Ok(outcome.unwrap_or(Outcome::Failed))
+        }
         printed => printed.context("cannot write the output").and(outcome.map_err(Into::into)),
     }
 }
@@ -134,7 +143,8 @@ fn confirmed(runtime: &Runtime, app: &App, command: &Command) -> Result<bool> {
     let Command::Device(DeviceCommand::Remove { devices, dry_run: false }) = command else {
         return Ok(true);
     };
-    let preview = Command::Device(DeviceCommand::Remove { devices: devices.clone(), dry_run: true });
+    let preview =
+        Command::Device(DeviceCommand::Remove { devices: devices.clone(), dry_run: true });
     let (out, mut lines) = Out::channel();
     runtime.block_on(app.run(preview, out))?;
     let mut voids = false;

@@ -21,7 +21,8 @@ pub(crate) fn lines() -> mpsc::Receiver<Input> {
         let (mut stdin, mut first) = (io::stdin().lock(), true);
         while let Some(line) = next_line(&mut stdin, std::mem::take(&mut first)).transpose() {
             let failed = line.is_err();
-            let line = line.unwrap_or_else(|cause| Err(format!("cannot read standard input: {cause}")));
+            let line =
+                line.unwrap_or_else(|cause| Err(format!("cannot read standard input: {cause}")));
             if sender.blocking_send(line).is_err() || failed {
                 return;
             }
@@ -42,7 +43,9 @@ fn next_line(from: &mut impl BufRead, first: bool) -> io::Result<Option<Input>> 
     let text = line.strip_suffix(b"\r\n").or(line.strip_suffix(b"\n")).unwrap_or(&line);
     let text = text.strip_prefix(BYTE_ORDER_MARK).filter(|_| first).unwrap_or(text);
     Ok(Some(match str::from_utf8(text) {
-        _ if text.len() > MAX_TEXT_BYTES => Err(format!("the line is over {MAX_TEXT_BYTES} bytes; split it")),
+        _ if text.len() > MAX_TEXT_BYTES => {
+            Err(format!("the line is over {MAX_TEXT_BYTES} bytes; split it"))
+        }
         Ok(text) => Ok(text.to_owned()),
         Err(_) => Err("the line is not UTF-8; convert the input".into()),
     }))
@@ -64,12 +67,14 @@ fn typed_shares(typed: impl BufRead, wanted: SharesWanted, may_prompt: bool) -> 
     let mut lines = typed.lines();
     loop {
         if may_prompt {
-            let prompt = if current.is_empty() { format!("Share {}", have + 1) } else { "    ...".into() };
+            let prompt =
+                if current.is_empty() { format!("Share {}", have + 1) } else { "    ...".into() };
             write!(io::stderr(), "{prompt}: ")?;
         }
         let Some(line) = lines.next().transpose()? else { return Ok(accepted + &current) };
         current = format!("{current}{line}\n");
-        let words = current.split(|c: char| !c.is_alphabetic()).filter(|word| !word.is_empty()).count();
+        let words =
+            current.split(|c: char| !c.is_alphabetic()).filter(|word| !word.is_empty()).count();
         let all = format!("{accepted}{current}");
         match RecoverySecret::from_shares(&all) {
             Ok(_) => return Ok(all),

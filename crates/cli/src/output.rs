@@ -27,7 +27,9 @@ pub(crate) fn print(mut lines: Receiver<Line>, json: bool) -> io::Result<()> {
                     write!(io::stderr(), "{progress}")?;
                 }
             }
-            Some(Line::Event(Event::Warning { message })) => note(format!("warning: {}", Safe(&message))),
+            Some(Line::Event(Event::Warning { message })) => {
+                note(format!("warning: {}", Safe(&message)))
+            }
             Some(line) if json => writeln!(stdout, "{}", line.to_json())?,
             Some(line) => writeln!(stdout, "{line}")?,
         }

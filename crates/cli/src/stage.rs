@@ -60,7 +60,8 @@ impl Stage {
     /// Starts the nodes from the `lanternpost` binary at `program`.
     pub fn start(program: &Path) -> Result<Self> {
         let folder = tempfile::Builder::new().prefix("lanternpost-stage-").tempdir()?;
-        let cluster = LocalCluster::start(LocalOptions::new(program, folder.path().join("cluster"), 3))?;
+        let cluster =
+            LocalCluster::start(LocalOptions::new(program, folder.path().join("cluster"), 3))?;
         // A key of their own keeps these homes out of the user's keyring.
         let key = hex::encode(rand::random::<[u8; 32]>());
         Ok(Self { cluster, program: program.to_owned(), key, folder })
@@ -148,7 +149,8 @@ impl Running {
     pub fn start(command: &mut Command) -> Result<Self> {
         let piped = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
         let mut child = piped.spawn()?;
-        let (stdout, mut stderr) = child.stdout.take().zip(child.stderr.take()).context("no pipes")?;
+        let (stdout, mut stderr) =
+            child.stdout.take().zip(child.stderr.take()).context("no pipes")?;
         let (sender, lines) = mpsc::channel();
         thread::spawn(move || {
             let (mut stdout, mut line) = (BufReader::new(stdout), String::new());
@@ -173,7 +175,9 @@ impl Running {
     /// Its next line, or `None` if it has ended.
     pub fn line(&self) -> Result<Option<Value>> {
         match self.lines.recv_timeout(PATIENCE) {
-            Ok(line) => Ok(Some(serde_json::from_str(&line).with_context(|| format!("not JSON: {line}"))?)),
+            Ok(line) => {
+                Ok(Some(serde_json::from_str(&line).with_context(|| format!("not JSON: {line}"))?))
+            }
             Err(RecvTimeoutError::Disconnected) => Ok(None),
             Err(RecvTimeoutError::Timeout) => bail!("the command printed nothing for {PATIENCE:?}"),
         }
@@ -213,12 +217,16 @@ impl Ran {
 
     /// Its last line.
     pub fn last(&self) -> Result<&Value> {
-        self.lines.last().with_context(|| format!("no output; exit code {}: {}", self.code, self.stderr))
+        self.lines
+            .last()
+            .with_context(|| format!("no output; exit code {}: {}", self.code, self.stderr))
     }
 
     /// A text field of its last line.
     pub fn field(&self, name: &str) -> Result<&str> {
-        self.last()?[name].as_str().with_context(|| format!("no `{name}` in {:?}", self.lines.last()))
+        self.last()?[name]
+            .as_str()
+            .with_context(|| format!("no `{name}` in {:?}", self.lines.last()))
     }
 
     /// The text field `name` of every line that has it.

@@ -31,7 +31,7 @@ export class Outbox {
   #items = [];
   #queue = Promise.resolve();
   node = h("div", { role: "status" });
-  /** @type {() => unknown} */
+  /** @type {() => void} */
   onChange = () => {};
 
   /** @param {string} chat */

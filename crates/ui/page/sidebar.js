@@ -136,7 +136,7 @@ export function sidebar() {
     } else if (step && event.altKey) {
       links[links.findIndex((link) => link.ariaCurrent) + step]?.click();
     } else if (step && node.contains(document.activeElement)) {
-      links[links.findIndex((link) => link === document.activeElement) + step]?.focus();
+      links[links.findIndex((link) => link.matches(":focus")) + step]?.focus();
     } else return;
     event.preventDefault();
   });

@@ -75,7 +75,10 @@ impl Server {
     pub async fn serve(self) -> io::Result<()> {
         let router = Router::new()
             .route("/api/run", post(run))
-            .route("/api/cluster", get(async |State(site): State<Arc<Site>>| site.cluster_json.clone()))
+            .route(
+                "/api/cluster",
+                get(async |State(site): State<Arc<Site>>| site.cluster_json.clone()),
+            )
             .fallback(get(assets::serve))
             .layer(middleware::from_fn_with_state(self.site.clone(), guard))
             .with_state(self.site);
@@ -90,7 +93,8 @@ impl Site {
         let (host, bearer) = (self.address.to_string(), format!("Bearer {}", self.token));
         // Another host name here would be a foreign site that resolves to loopback.
         let own_host = get(header::HOST) == Some(host.as_bytes());
-        let own_origin = get(header::ORIGIN).is_none_or(|it| it == format!("http://{host}").as_bytes());
+        let own_origin =
+            get(header::ORIGIN).is_none_or(|it| it == format!("http://{host}").as_bytes());
         let token = get(header::AUTHORIZATION).is_some_and(|it| it.ct_eq(bearer.as_bytes()).into());
         own_host && own_origin && (token || !path.starts_with("/api"))
     }
@@ -99,9 +103,13 @@ impl Site {
 async fn guard(State(site): State<Arc<Site>>, request: Request, next: Next) -> Response {
     let mut response = match site.admits(request.uri().path(), request.headers()) {
         true => next.run(request).await,
-        false => (StatusCode::FORBIDDEN, "Open the link that `lanternpost ui` printed.").into_response(),
+        false => {
+            (StatusCode::FORBIDDEN, "Open the link that `lanternpost ui` printed.").into_response()
+        }
     };
-    response.headers_mut().extend(HEADERS.map(|(name, value)| (name, HeaderValue::from_static(value))));
+    response
+        .headers_mut()
+        .extend(HEADERS.map(|(name, value)| (name, HeaderValue::from_static(value))));
     response
 }
 
@@ -109,7 +117,9 @@ async fn guard(State(site): State<Arc<Site>>, request: Request, next: Next) -> R
 async fn run(State(site): State<Arc<Site>>, headers: HeaderMap, body: Bytes) -> Response {
     let command: Command = match serde_json::from_slice(&body) {
         Ok(command) => command,
-        Err(cause) => return (StatusCode::BAD_REQUEST, format!("not a command: {cause}")).into_response(),
+        Err(cause) => {
+            return (StatusCode::BAD_REQUEST, format!("not a command: {cause}")).into_response();
+        }
     };
     let as_text = headers.get(header::ACCEPT).is_some_and(|accept| accept == "text/plain");
     let render = move |line: Line| (if as_text { line.to_string() } else { line.to_json() }) + "\n";

@@ -52,7 +52,9 @@ impl Follower {
                 }
                 response = reader.read() => match response {
                     Some(Response::Reply(id, reply)) => {
-                        waiting.remove(&id).map(|call| call.answer.send(*reply));
+                        if let Some(call) = waiting.remove(&id) {
+                            call.answer.send(*reply).ok();
+                        }
                     }
                     Some(Response::Pulse(pulse)) => drop(link.pulse.send_replace(pulse)),
                     Some(Response::Bye) => break true,

@@ -58,7 +58,7 @@ struct Head {
 pub(crate) struct HeldShare {
     pub from: String,
     pub at_ms: u64,
-    pub sealed: Vec<u8>,
+    pub sealed: Bytes,
     seq: u64,
 }
 
@@ -80,9 +80,7 @@ impl Index {
 
     /// Folds in what the device has stored since the last time.
     pub(crate) async fn refresh(&mut self) -> Result<(), Error> {
-        let read = |device: &Device, after| {
-            ask_chat!(device, ChatCommand::Recorded { after, limit: BATCH } => Recorded)
-        };
+        let read = |device: &Device, after| ask_chat!(device, ChatCommand::Recorded { after, limit: BATCH } => Recorded);
         let mut reading = read(&self.device, self.cursor());
         loop {
             let batch = reading.await?;
@@ -189,7 +187,7 @@ impl Index {
         Ok(())
     }
 
-    fn keep_share(&mut self, message: &Message, sealed: Vec<u8>) {
+    fn keep_share(&mut self, message: &Message, sealed: Bytes) {
         let (from, at_ms, seq) = (message.from.clone(), message.at_ms, message.seq);
         if self.shares().get(&message.account).is_none_or(|held| held.seq < seq) {
             let shares = &mut Arc::make_mut(&mut self.head).shares;

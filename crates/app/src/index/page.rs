@@ -86,10 +86,17 @@ impl Page {
         self.posts.retain(|post| post.at != at);
     }
 
-    pub(crate) fn add_mark(&mut self, message: &Message, on: Target, kind: MarkKind, value: String) {
+    pub(crate) fn add_mark(
+        &mut self,
+        message: &Message,
+        on: Target,
+        kind: MarkKind,
+        value: String,
+    ) {
         let key = (on, kind, message.account);
         let latest = self.marks.get(&key).is_none_or(|mark| mark.seq < message.seq);
-        let sane = on.seq < message.seq && (kind == MarkKind::Edit || value.len() <= MAX_EMOJI_BYTES);
+        let sane =
+            on.seq < message.seq && (kind == MarkKind::Edit || value.len() <= MAX_EMOJI_BYTES);
         if latest && sane {
             self.marks.insert(key, Mark { seq: message.seq, from: message.from.clone(), value });
         }
@@ -122,7 +129,9 @@ impl<'a> View<'a> {
     pub(crate) fn text(self) -> Result<&'a str, Placeholder> {
         match &self.post.said {
             _ if self.own_mark(MarkKind::Delete).is_some() => Err(Placeholder::Deleted),
-            Said::Text { text, .. } => Ok(self.own_mark(MarkKind::Edit).map_or(text, |it| &it.value)),
+            Said::Text { text, .. } => {
+                Ok(self.own_mark(MarkKind::Edit).map_or(text, |it| &it.value))
+            }
             Said::Share => Err(Placeholder::Share),
             Said::Unreadable => Err(Placeholder::Unreadable),
         }
@@ -144,9 +153,12 @@ impl<'a> View<'a> {
         let marks = self.page.marks.range((at, MarkKind::Reaction, AccountId::default())..);
         let reactions = marks
             .take_while(|((on, kind, _), _)| (*on, *kind) == (at, MarkKind::Reaction))
-            .filter(|((.., account), mark)| text.is_ok() && !mark.value.is_empty() && !hidden(account))
+            .filter(|((.., account), mark)| {
+                text.is_ok() && !mark.value.is_empty() && !hidden(account)
+            })
             .map(|(_, mark)| Reaction { from: mark.from.clone(), emoji: mark.value.clone() });
-        let blank = |to: Target| Quote { id: to.id, seq: to.seq, from: "".into(), excerpt: "".into() };
+        let blank =
+            |to: Target| Quote { id: to.id, seq: to.seq, from: "".into(), excerpt: "".into() };
         Shown {
             id: at.id,
             chat,

@@ -65,6 +65,8 @@ pub(super) fn encode<T: Serialize>(value: &T) -> Bytes {
 
 pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
     postcard::from_bytes(bytes).map_err(|cause| {
-        Error::Invalid(format!("the cache cannot be read ({cause}); delete the home's cache folder"))
+        Error::Invalid(format!(
+            "the cache cannot be read ({cause}); delete the home's cache folder"
+        ))
     })
 }

@@ -1,0 +1,213 @@
+//! Devices, signatures, shares and the exit codes that scripts rely on.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use anyhow::Result;
+use lanternpost::stage::{Home, Ran, Running};
+
+use crate::{World, world};
+
+#[test]
+fn a_link_waits_for_approval_and_a_fourth_device_takes_two_signatures() -> Result<()> {
+    let World { stage, alice, .. } = world()?;
+    let (second, cluster) = (stage.home("second"), stage.cluster.cluster_file());
+    let linking = second.spawn(&["link", "alice", "--cluster", &cluster.to_string_lossy()])?;
+    let offer = linking.until(|line| line["code"].is_string())?.remove(0);
+    let approval = alice.run(&["device", "approve", offer["code"].as_str().expect("a code")])?;
+    assert_eq!(approval.done()?.field("status")?, "done");
+    linking.finish()?.done()?;
+    stage.link("alice", "third", &[&alice])?;
+
+    let (fourth, offer) = stage.join("fourth", &["link", "alice", "--no-wait"], "")?;
+    let pending = alice.run(&["device", "approve", offer.field("code")?])?;
+    assert_eq!((pending.code, pending.field("status")?), (5, "pending"));
+    assert!(fourth.run(&["status"])?.stderr.contains("approve"));
+    let told = second.run(&["sync"])?.done()?;
+    assert_eq!(told.column("event"), ["account", "proposal"]);
+    assert!(second.run(&["sync"])?.done()?.lines.is_empty());
+    let listed = second.run(&["proposal", "list"])?.done()?;
+    assert_eq!(listed.field("proposal")?, pending.field("proposal")?);
+    let signed = second.run(&["proposal", "sign", &listed.field("proposal")?[..12]])?.done()?;
+    assert_eq!(signed.field("status")?, "done");
+
+    assert_eq!(fourth.run(&["rotate"])?.done()?.field("status")?, "done");
+    let [ours, theirs] = [&alice, &fourth].map(|home| home.run(&["status"]).and_then(Ran::done));
+    let (ours, theirs) = (ours?.lines.remove(0), theirs?.lines.remove(0));
+    for field in ["account", "epoch", "root", "members", "key_check", "current", "removed"] {
+        assert!(ours[field] == theirs[field] && !ours[field].is_null(), "{field}");
+    }
+    let devices = alice.run(&["device", "list"])?.done()?.lines;
+    let newest = devices.iter().find(|line| line["label"] == "fourth").expect("it is listed");
+    assert_eq!(newest["approved_by"].as_array().map(Vec::len), Some(2));
+    Ok(())
+}
+
+#[test]
+fn a_removed_device_says_who_removed_it_and_repeating_the_removal_is_harmless() -> Result<()> {
+    let World { stage, alice, bob, .. } = world()?;
+    let laptop = stage.link("alice", "laptop", &[&alice])?;
+    laptop.send("@bob", "before")?;
+    let (id, watch) = (laptop.device()?, crate::watch(&laptop)?);
+    for name in ["laptop", &id[..8], &id] {
+        let removal = alice.run(&["device", "remove", name])?.done()?;
+        assert_eq!(removal.field("status")?, "confirmed");
+    }
+    assert_eq!(watch.finish()?.code, 3);
+    let status = laptop.run(&["status"])?.done()?.lines.remove(0);
+    assert_eq!(
+        (&status["removed"], &status["removed_by"][0]),
+        (&true.into(), &alice.device()?.into())
+    );
+    let sent = laptop.run(&["send", "@bob", "after"])?;
+    assert_eq!((sent.code, sent.field("status")?), (3, "refused"));
+    assert_eq!(bob.texts(&["sync"])?, ["before"]);
+    Ok(())
+}
+
+#[test]
+fn shares_recover_however_they_are_typed_and_mistakes_are_named() -> Result<()> {
+    let World { stage, alice, bob, shares } = world()?;
+    let account = alice.run(&["status"])?.field("account")?.to_owned();
+    bob.send("@alice", "while no device exists")?;
+    let words: Vec<_> = shares[1].split(' ').collect();
+    let swapped = (1..).find(|at| words[*at] != words[0]).map(|at| {
+        let mut words = words.clone();
+        words.swap(0, at);
+        words.join(" ")
+    });
+    let mistakes = [
+        (String::new(), "2 are needed"),
+        (shares[0].clone(), "2 are needed"),
+        (words[1..].join(" "), "missing"),
+        (swapped.expect("two words differ"), "swapped"),
+        (format!("qqqq {}", words[1..].join(" ")), "word"),
+    ];
+    for (second, cause) in mistakes {
+        let (_, ran) = stage.join("new", &["recover"], &format!("{}\n{second}\n", shares[0]))?;
+        assert!(ran.code == 1 && ran.stderr.contains(cause), "{cause}: {ran:?}");
+    }
+    let typed = format!("\u{feff}{}\r\n\r\n  {}", shares[2].to_uppercase(), words.join(" \t\r\n"));
+    let (new, ran) = stage.join("new", &["recover"], &typed)?;
+    assert_eq!(ran.done()?.field("account")?, account);
+    assert!(new.texts(&["sync"])?.is_empty());
+    assert_eq!(new.texts(&["history", "@bob"])?, ["while no device exists"]);
+    assert_eq!(alice.run(&["status"])?.last()?["removed"], true);
+
+    let kit = stage.home("kit.txt").dir;
+    new.run_with(&["shares", "replace", "--kit", &kit.to_string_lossy()], &typed)?.done()?;
+    assert_eq!(fs::metadata(&kit)?.permissions().mode() & 0o077, 0);
+    assert_ne!(stage.join("old", &["recover"], &typed)?.1.code, 0);
+    let (_, ran) = stage.join("newer", &["recover"], &fs::read_to_string(kit)?)?;
+    assert_eq!(ran.done()?.field("account")?, account);
+    Ok(())
+}
+
+#[test]
+fn a_friend_keeps_a_share_across_devices_and_its_owner_cannot_read_it_back() -> Result<()> {
+    let World { stage, alice, bob, shares } = world()?;
+    assert_eq!(alice.run_with(&["shares", "entrust", "@bob"], &shares.join("\n"))?.code, 1);
+    alice.run_with(&["shares", "entrust", "@bob"], &shares[0])?.done()?;
+    for command in [&["export"][..], &["shares", "reveal", "@alice"], &["shares", "reveal", "@bob"]]
+    {
+        assert!(!format!("{:?}", alice.run(command)?).contains(&shares[0]));
+    }
+    bob.run(&["rotate"])?.done()?;
+    let tablet = stage.link("bob", "tablet", &[&bob])?;
+    assert_eq!(tablet.run(&["shares", "held"])?.done()?.column("from"), ["alice"]);
+    let kept = tablet.run(&["shares", "reveal", "@alice"])?.done()?;
+    stage
+        .join("new", &["recover"], &format!("{}\n{}", kept.field("share")?, shares[1]))?
+        .1
+        .done()?;
+    Ok(())
+}
+
+#[test]
+fn a_home_at_rest_gives_up_nothing_and_status_says_when_it_would() -> Result<()> {
+    let World { stage: _stage, alice, .. } = world()?;
+    crate::send_all(&alice, "@bob", &crate::numbered("a secret rendezvous", 300))?;
+    assert_eq!(alice.texts(&["search", "rendezvous", "--limit", "1"])?.len(), 1);
+    assert_eq!(fs::metadata(&alice.dir)?.permissions().mode() & 0o077, 0);
+    for entry in fs::read_dir(&alice.dir)?.chain(fs::read_dir(alice.dir.join("cache"))?) {
+        let bytes = fs::read(entry?.path()).unwrap_or_default();
+        assert!(!String::from_utf8_lossy(&bytes).contains("rendezvous"));
+    }
+    let with = |home: &Home, name: &str, value: &str, args: &[&str]| {
+        Running::start(home.command().env(name, value).arg("--json").args(args))?.finish()
+    };
+    assert_eq!(with(&alice, "LANTERNPOST_KEY", &"x".repeat(40), &["status"])?.code, 1);
+    with(&alice, "LANTERNPOST_NEW_PASSPHRASE", "horse", &["protect", "passphrase"])?.done()?;
+    assert!(alice.run(&["status"])?.stderr.contains("passphrase"));
+    assert_eq!(
+        with(&alice, "LANTERNPOST_PASSPHRASE", "horse", &["status"])?.last()?["encrypted"],
+        true
+    );
+    with(&alice, "LANTERNPOST_PASSPHRASE", "horse", &["protect", "none"])?.done()?;
+    assert_eq!(alice.run(&["status"])?.last()?["encrypted"], false);
+    Ok(())
+}
+
+#[test]
+fn mistakes_get_their_exit_code_and_their_cause() -> Result<()> {
+    let World { stage, alice, .. } = world()?;
+    let (nobody, cluster) = (stage.home("nobody"), stage.cluster.cluster_file());
+    let cluster = cluster.to_string_lossy();
+    let cases: [(&Home, &[&str], i32, &str); 9] = [
+        (&nobody, &["status"], 1, "no device"),
+        (&nobody, &["signup", "x", "--cluster", "missing.json"], 1, "missing.json"),
+        (&nobody, &["signup", "x", "--cluster", &cluster, "--recovery", "3/2"], 2, "K <= N"),
+        (&nobody, &["signup", "alice", "--cluster", &cluster], 1, "taken"),
+        (&alice, &["signup", "other", "--cluster", &cluster], 1, "already"),
+        (&alice, &["send", "@bob"], 2, "TEXT"),
+        (&alice, &["send", "@nobody", "hi"], 1, "nobody"),
+        (&alice, &["send", "no such group", "hi"], 1, "no such group"),
+        (&alice, &["device", "remove", "toaster"], 1, "toaster"),
+    ];
+    for (home, args, code, cause) in cases {
+        let ran = home.run(args)?;
+        assert!(
+            ran.code == code && ran.stderr.contains(cause) && ran.lines.is_empty(),
+            "{args:?}: {ran:?}"
+        );
+    }
+    stage.sign_up("carol", "nobody")?;
+
+    let input = format!("one\n{}\nthree\n", "x".repeat(70_000));
+    let sent = alice.run_with(&["send", "@bob", "--lines"], &input)?;
+    assert_eq!((sent.code, sent.column("status").join(" ")), (3, "saved refused saved".into()));
+    Ok(())
+}
+
+#[test]
+fn without_a_majority_no_send_is_called_saved_and_each_ends_as_reported() -> Result<()> {
+    let World { mut stage, alice, bob, .. } = world()?;
+    alice.send("@bob", "before")?;
+    let connected = crate::watch(&alice)?;
+    stage.cluster.pause(0).and(stage.cluster.pause(1)).and(stage.cluster.pause(2))?;
+    let unknown = alice.run(&["send", "@bob", "maybe", "--timeout", "1"])?;
+    assert!([3, 4].contains(&unknown.code), "{unknown:?}");
+    drop(connected);
+    stage.cluster.kill_together(&[0, 1])?;
+    stage.cluster.resume(2)?;
+    let refused = bob.run(&["send", "@alice", "never", "--timeout", "1"])?;
+    assert_eq!((refused.code, refused.field("status")?), (3, "refused"));
+    assert_eq!(alice.run(&["sync", "--timeout", "1"])?.code, 4);
+    assert_eq!(alice.run(&["status", "--timeout", "1"])?.done()?.last()?["current"], false);
+    assert_eq!(alice.texts(&["history", "@bob", "--timeout", "1"])?, ["before"]);
+
+    stage.cluster.restart_all()?;
+    stage.cluster.wait_ready(std::time::Duration::from_secs(30))?;
+    alice.run(&["status"])?.done()?;
+    let mut expected = vec!["before"];
+    if unknown.code == 4 {
+        let settled = alice.run(&["sync"])?.done()?;
+        assert_eq!(
+            (settled.field("event")?, settled.field("id")?),
+            ("settled", unknown.field("id")?)
+        );
+        expected.extend((settled.field("status")? == "saved").then_some("maybe"));
+    }
+    assert_eq!(bob.texts(&["history", "@alice"])?, expected);
+    Ok(())
+}

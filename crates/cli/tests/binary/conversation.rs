@@ -1,0 +1,117 @@
+//! Groups, edits, search, and the settings that follow an account.
+
+use anyhow::Result;
+use lanternpost::stage::Home;
+use serde_json::{Value, json};
+
+use crate::{World, numbered, send_all, world};
+
+fn chat(home: &Home, title: &str) -> Result<Value> {
+    let chats = home.run(&["chats"])?.done()?.lines;
+    Ok(chats.into_iter().find(|chat| chat["title"] == title).unwrap_or_default())
+}
+
+#[test]
+fn members_read_from_their_joining_to_their_leaving() -> Result<()> {
+    let World { stage, alice, bob, .. } = world()?;
+    let (carol, _) = stage.sign_up("carol", "carol")?;
+    let id =
+        alice.run(&["group", "create", "book club", "@bob"])?.done()?.field("chat")?.to_owned();
+    bob.send("book club", "one")?;
+    assert_eq!(alice.run(&["group", "add", &id, "@carol"])?.done()?.field("chat")?, id);
+    carol.send(&id, "two")?;
+    assert_ne!(bob.run(&["group", "remove", &id, "@carol"])?.code, 0);
+    bob.run(&["group", "leave", "book club"])?.done()?;
+    alice.send(&id, "three")?;
+    alice.run(&["group", "remove", &id, "@carol"])?.done()?;
+    alice.send(&id, "four")?;
+    assert_eq!(carol.run(&["send", &id, "still here?"])?.code, 3);
+    assert_eq!(alice.texts(&["history", &id])?, ["one", "two", "three", "four"]);
+    assert_eq!(bob.texts(&["history", &id])?, ["one", "two"]);
+    assert_eq!(carol.texts(&["history", &id])?, ["two", "three"]);
+    assert_eq!(chat(&bob, "book club")?["chat"], id);
+    Ok(())
+}
+
+#[test]
+fn replies_reactions_edits_and_deletions_end_the_same_everywhere() -> Result<()> {
+    let World { stage, alice, bob, .. } = world()?;
+    let (typo, regret) = (alice.send("@bob", "lunch at teh pier")?, alice.send("@bob", "regret")?);
+    send_all(&alice, "@bob", &numbered("filler", 600))?;
+    assert_eq!(bob.texts(&["sync"])?.len(), 602);
+    bob.run(&["reply", "@alice", &typo[..8], "where?"])?.done()?;
+    bob.run(&["react", "@alice", &typo, "👍"])?.done()?;
+    assert_eq!(bob.run(&["edit", "@alice", &typo, "forged"])?.code, 1);
+    alice.run(&["edit", "@bob", &typo, "Lunch at the CAFÉ"])?.done()?;
+    alice.run(&["delete", "@bob", &regret])?.done()?;
+    let news = bob.run(&["sync"])?.done()?;
+    assert_eq!((news.column("event").join(" "), news.texts()), ("edited retracted".into(), vec![]));
+
+    let history = bob.run(&["history", "@alice"])?.done()?.lines;
+    assert_eq!(
+        (&history[0]["text"], &history[0]["edited"]),
+        (&json!("Lunch at the CAFÉ"), &json!(true))
+    );
+    assert_eq!(history[0]["reactions"], json!([{"from": "bob", "emoji": "👍"}]));
+    assert_eq!((&history[1]["event"], history[1].get("text")), (&json!("deleted"), None));
+    assert_eq!(history[602]["reply_to"]["excerpt"], "Lunch at the CAFÉ");
+    let laptop = stage.link("alice", "laptop", &[&alice])?;
+    for home in [&alice, &laptop] {
+        assert_eq!(home.run(&["history", "@bob"])?.done()?.lines, history);
+    }
+    assert_eq!(laptop.run(&["export"])?.done()?.lines[1..], history);
+
+    assert_eq!(bob.texts(&["search", "café", "lun"])?, ["Lunch at the CAFÉ"]);
+    assert!(
+        bob.texts(&["search", "regret"])?.is_empty() && bob.texts(&["search", "pier"])?.is_empty()
+    );
+    assert_eq!(bob.texts(&["search", "filler", "--limit", "2"])?, ["filler 599", "filler 598"]);
+    let seq = history[300]["seq"].to_string();
+    assert_eq!(
+        bob.run(&["history", "@alice", "--before", &seq, "--last", "280"])?.lines,
+        history[20..300]
+    );
+    assert_eq!(
+        bob.run(&["history", "@alice", "--after", &seq, "--first", "280"])?.lines,
+        history[301..581]
+    );
+    Ok(())
+}
+
+#[test]
+fn read_marks_contacts_and_blocks_reach_other_devices_and_survive_recovery() -> Result<()> {
+    let World { stage, alice, bob, shares } = world()?;
+    let (laptop, (pest, _)) =
+        (stage.link("alice", "laptop", &[&alice])?, stage.sign_up("pest", "pest")?);
+    bob.send("@alice", "hello")?;
+    pest.send("@alice", "buy now")?;
+    assert_eq!(alice.texts(&["sync"])?.len(), 2);
+    assert_eq!(alice.run(&["requests"])?.done()?.column("title"), ["@pest", "@bob"]);
+    alice.run(&["accept", "@bob"])?.done()?;
+    alice.run(&["read", "@bob"])?.done()?;
+    alice.run(&["block", "@pest"])?.done()?;
+    let number = alice.run(&["safety", "@bob", "--verify"])?.done()?.column("safety_number");
+    assert_eq!(bob.run(&["safety", "@alice"])?.done()?.column("safety_number"), number);
+    bob.send("@alice", "unread")?;
+    pest.send("@alice", "last chance")?;
+    assert_eq!(alice.texts(&["sync"])?, ["unread"]);
+
+    let agrees = |home: &Home| -> Result<()> {
+        assert_eq!(home.run(&["chats"])?.done()?.column("title"), ["@bob"]);
+        let chat = chat(home, "@bob")?;
+        assert_eq!((&chat["unread"], &chat["request"]), (&json!(1), &json!(false)));
+        assert_eq!(
+            home.run(&["contact", "list"])?.done()?.column("standing"),
+            ["verified", "blocked"]
+        );
+        assert!(home.texts(&["search", "buy"])?.is_empty());
+        Ok(())
+    };
+    agrees(&laptop)?;
+    let (recovered, ran) = stage.join("recovered", &["recover"], &shares.join("\n"))?;
+    ran.done()?;
+    agrees(&recovered)?;
+    recovered.run(&["unblock", "@pest"])?.done()?;
+    assert_eq!(recovered.texts(&["history", "@pest"])?, ["buy now", "last chance"]);
+    Ok(())
+}

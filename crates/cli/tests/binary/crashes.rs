@@ -1,0 +1,99 @@
+//! Devices that are killed, rewound, or lose their cache.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use lanternpost::stage::{Home, Ran};
+use rand::{RngExt, SeedableRng};
+
+use crate::{World, copy, numbered, send_all, world};
+
+fn kill_after(home: &Home, args: &[&str], delay: Duration) -> Result<Ran> {
+    let mut running = home.spawn(args)?;
+    std::thread::sleep(delay);
+    running.child.kill()?;
+    running.finish()
+}
+
+#[test]
+fn a_send_killed_at_any_moment_shows_at_most_once_and_before_the_next() -> Result<()> {
+    const STEPS: u32 = 30;
+    let World { stage: _stage, alice, bob, .. } = world()?;
+    alice.send("@bob", "warm")?;
+    let started = Instant::now();
+    alice.send("@bob", "timed")?;
+    let (whole, mut reported) = (started.elapsed(), Vec::new());
+    for step in 0..STEPS {
+        let killed =
+            kill_after(&alice, &["send", "@bob", &format!("killed {step}")], whole * step / STEPS)?;
+        reported.push(killed.column("status") == ["saved"]);
+        alice.send("@bob", &format!("next {step}"))?;
+    }
+    let shown = bob.texts(&["sync"])?;
+    let mut expected = vec!["warm".to_owned(), "timed".to_owned()];
+    for (step, saved) in reported.into_iter().enumerate() {
+        expected
+            .extend(Some(format!("killed {step}")).filter(|text| saved || shown.contains(text)));
+        expected.push(format!("next {step}"));
+    }
+    assert_eq!(shown, expected);
+    assert_eq!(alice.texts(&["history", "@bob"])?, expected);
+    Ok(())
+}
+
+#[test]
+fn kills_during_catch_up_leave_each_message_in_history_once() -> Result<()> {
+    let World { stage: _stage, alice, bob, .. } = world()?;
+    let texts = numbered("backlog", 5000);
+    send_all(&alice, "@bob", &texts)?;
+    let (mut rng, mut shown) = (rand_chacha::ChaCha8Rng::seed_from_u64(1), Vec::new());
+    for round in 1..=20 {
+        let delay = Duration::from_millis(rng.random_range(0..15 * round));
+        shown.extend(kill_after(&bob, &["sync"], delay)?.texts());
+    }
+    shown.extend(bob.texts(&["sync"])?);
+    let mut in_order = texts.iter();
+    assert!(
+        shown.iter().all(|text| in_order.any(|next| next == text)),
+        "shown twice or out of order"
+    );
+    assert_eq!(bob.texts(&["history", "@alice"])?, texts);
+    Ok(())
+}
+
+#[test]
+fn a_rewound_folder_regains_everything_and_sends_once() -> Result<()> {
+    let World { stage, alice, bob, .. } = world()?;
+    alice.send("@bob", "one")?;
+    let backup = stage.home("backup").dir;
+    copy(&alice.dir, &backup)?;
+    alice.send("@bob", "two")?;
+    alice.run(&["rotate"])?.done()?;
+    alice.send("@bob", "three")?;
+    bob.send("@alice", "four")?;
+    fs::remove_dir_all(&alice.dir)?;
+    fs::rename(backup, &alice.dir)?;
+    alice.send("@bob", "five")?;
+    assert_eq!(alice.texts(&["history", "@bob"])?, ["one", "two", "three", "four", "five"]);
+    assert_eq!(bob.texts(&["sync"])?, ["one", "two", "three", "five"]);
+    Ok(())
+}
+
+#[test]
+fn a_deleted_cache_comes_back_as_history_and_not_as_news() -> Result<()> {
+    let World { stage: _stage, alice, bob, .. } = world()?;
+    alice.run(&["group", "create", "club", "@bob"])?.done()?;
+    alice.send("club", "mine")?;
+    bob.send("club", "theirs")?;
+    alice.run(&["rotate"])?.done()?;
+    let before = alice.run(&["status"])?.done()?.lines;
+    fs::remove_dir_all(alice.dir.join("cache"))?;
+    alice.send("club", "rebuilt")?;
+    assert_eq!(alice.run(&["status"])?.done()?.lines, before);
+    assert!(alice.texts(&["sync"])?.is_empty());
+    bob.send("club", "new")?;
+    assert_eq!(alice.texts(&["history", "club"])?, ["mine", "theirs", "rebuilt", "new"]);
+    assert_eq!(alice.texts(&["sync"])?, ["new"]);
+    Ok(())
+}

@@ -1,0 +1,67 @@
+//! The real binary on a real cluster, used as people and scripts use it.
+
+mod account;
+mod conversation;
+mod crashes;
+mod page;
+mod processes;
+mod terminal;
+
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::{Result, ensure};
+use lanternpost::stage::{Home, Running, Stage};
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_lanternpost");
+
+/// A cluster with two accounts of one device each.
+struct World {
+    stage: Stage,
+    alice: Home,
+    bob: Home,
+    /// Alice's.
+    shares: Vec<String>,
+}
+
+fn world() -> Result<World> {
+    let stage = Stage::start(PROGRAM.as_ref())?;
+    let (alice, shares) = stage.sign_up("alice", "alice")?;
+    let (bob, _) = stage.sign_up("bob", "bob")?;
+    Ok(World { stage, alice, bob, shares })
+}
+
+fn numbered(word: &str, count: usize) -> Vec<String> {
+    (0..count).map(|number| format!("{word} {number}")).collect()
+}
+
+fn send_all(home: &Home, chat: &str, texts: &[String]) -> Result<()> {
+    home.run_with(&["send", chat, "--lines"], &texts.join("\n"))?.done().map(drop)
+}
+
+/// Starts `watch`, and waits until it is current.
+fn watch(home: &Home) -> Result<Running> {
+    let watch = home.spawn(&["watch"])?;
+    watch.until(|line| line["event"] == "ready")?;
+    Ok(watch)
+}
+
+fn signal(running: &Running, name: &str) -> Result<()> {
+    shell(Command::new("sh").args(["-c", &format!("kill -{name} {}", running.child.id())]))
+}
+
+fn copy(from: &Path, to: &Path) -> Result<()> {
+    shell(Command::new("cp").arg("-Rp").args([from, to]))
+}
+
+fn shell(command: &mut Command) -> Result<()> {
+    ensure!(command.status()?.success(), "{command:?} failed");
+    Ok(())
+}
+
+#[test]
+fn the_demo_passes() -> Result<()> {
+    let ran = Running::start(Command::new(PROGRAM).args(["--json", "demo"]))?.finish()?.done()?;
+    assert!(ran.field("title")?.starts_with("Everything above was as promised"));
+    Ok(())
+}

@@ -1,0 +1,116 @@
+//! Several commands at once on one home.
+
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use lanternpost::stage::{Home, Running};
+
+use crate::{World, numbered, send_all, signal, watch, world};
+
+fn send_at_once(home: &Home, texts: &[String]) -> Result<Vec<Running>> {
+    texts.iter().map(|text| home.spawn(&["send", "@bob", text])).collect()
+}
+
+fn all_done(commands: Vec<Running>) -> Result<()> {
+    commands.into_iter().try_for_each(|command| command.finish()?.done().map(drop))
+}
+
+fn sorted(mut texts: Vec<String>) -> Vec<String> {
+    texts.sort();
+    texts
+}
+
+#[test]
+fn sends_at_once_are_each_saved_once_with_watch_running_dying_or_gone() -> Result<()> {
+    let World { stage: _stage, alice, bob, .. } = world()?;
+    let texts = numbered("at once", 60);
+    let owner = watch(&alice)?;
+    all_done(send_at_once(&alice, &texts[..20])?)?;
+    let under_way = send_at_once(&alice, &texts[20..40])?;
+    drop(owner);
+    all_done(under_way)?;
+    all_done(send_at_once(&alice, &texts[40..])?)?;
+    assert_eq!(sorted(bob.texts(&["sync"])?), sorted(texts));
+    Ok(())
+}
+
+#[test]
+fn a_pipeline_keeps_its_order_when_the_owner_is_killed_or_leaves() -> Result<()> {
+    let World { stage: _stage, alice, bob, .. } = world()?;
+    for ending in ["KILL", "TERM"] {
+        let (texts, owner) = (numbered(ending, 3000), watch(&alice)?);
+        let mut sending = alice.spawn(&["send", "@bob", "--lines"])?;
+        sending.write(&(texts.join("\n") + "\n"))?;
+        sending.until(|_| true)?;
+        signal(&owner, ending)?;
+        assert_eq!(sending.finish()?.done()?.lines.len(), texts.len() - 1);
+        assert_eq!(bob.texts(&["sync"])?, texts);
+    }
+    Ok(())
+}
+
+#[test]
+fn each_message_goes_to_one_reader_and_a_watch_outlives_the_owner() -> Result<()> {
+    let World { stage: _stage, alice, bob, .. } = world()?;
+    let (owner, other) = (watch(&bob)?, watch(&bob)?);
+    let texts = numbered("shared", 1000);
+    let mut sending = alice.spawn(&["send", "@bob", "--lines"])?;
+    sending.write(&(texts.join("\n") + "\n"))?;
+    let mut shown = bob.texts(&["sync"])?;
+    signal(&owner, "TERM")?;
+    shown.extend(owner.finish()?.done()?.texts());
+    sending.finish()?.done()?;
+    alice.send("@bob", "last")?;
+    let rest = other.until(|line| line["text"] == "last")?;
+    shown.extend(rest.iter().filter_map(|line| Some(line["text"].as_str()?.to_owned())));
+    shown.pop();
+    assert_eq!(sorted(shown), sorted(texts));
+    Ok(())
+}
+
+#[test]
+fn a_suspended_owner_costs_a_timeout_not_a_hang() -> Result<()> {
+    let World { stage: _stage, alice, .. } = world()?;
+    let owner = watch(&alice)?;
+    signal(&owner, "STOP")?;
+    let blocked = alice.run(&["send", "@bob", "hi", "--timeout", "1"])?;
+    assert!(blocked.code == 1 && blocked.stderr.contains("another process"), "{blocked:?}");
+    signal(&owner, "CONT")?;
+    alice.send("@bob", "again")?;
+    assert_eq!(alice.texts(&["history", "@bob"])?, ["again"]);
+    Ok(())
+}
+
+#[test]
+fn a_copy_of_a_busy_home_does_not_reach_the_originals_owner() -> Result<()> {
+    let World { stage, alice, .. } = world()?;
+    let (owner, copy) = (watch(&alice)?, stage.home("copy"));
+    signal(&owner, "STOP")?;
+    crate::copy(&alice.dir, &copy.dir)?;
+    assert_eq!(copy.run(&["status"])?.done()?.field("name")?, "alice");
+    signal(&owner, "CONT")?;
+    alice.run(&["status"])?.done().map(drop)
+}
+
+#[test]
+fn a_bot_resumes_from_its_own_position_and_its_retries_are_saved_once() -> Result<()> {
+    let World { stage: _stage, alice, bob: bot, .. } = world()?;
+    alice.send("@bob", "first")?;
+    let position = bot.run(&["sync", "--after", "start"])?.done()?.field("position")?.to_owned();
+    let texts = numbered("while away", 100);
+    send_all(&alice, "@bob", &texts)?;
+    assert_eq!(bot.texts(&["sync"])?.len(), 101);
+    for _ in 0..2 {
+        assert_eq!(bot.texts(&["sync", "--after", &position])?, texts);
+    }
+
+    let answer = || bot.run(&["send", "@alice", "done", "--key", "job-7"])?.done();
+    let mut ids = BTreeSet::from_iter([answer()?, answer()?].map(|sent| sent.column("id")));
+    std::fs::remove_dir_all(bot.dir.join("cache"))?;
+    ids.insert(answer()?.column("id"));
+    assert_eq!(ids.len(), 1);
+    bot.send("@alice", "done")?;
+    assert_eq!(alice.texts(&["sync"])?, ["done", "done"]);
+    assert_eq!(bot.run(&["sync", "--after", &position])?.done()?.column("event"), ["reset"]);
+    Ok(())
+}

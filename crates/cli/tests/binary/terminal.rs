@@ -1,0 +1,77 @@
+//! What a person sees and types.
+
+use anyhow::Result;
+use rexpect::session::spawn_command;
+
+use crate::{World, world};
+
+const HOSTILE: &str = "\u{1b}[2J\u{1b}]0;owned\u{7}\u{9b}31m\r\u{202e}<b>";
+const HARMLESS: &str = "שלום مرحبا नमस्ते 👩‍👩‍👧 é";
+const PATIENCE_MS: Option<u64> = Some(60_000);
+
+#[test]
+fn hostile_text_stays_text_and_json_is_exact() -> Result<()> {
+    let World { stage: _stage, alice, bob, .. } = world()?;
+    let text = format!("{HOSTILE}{HARMLESS}\nalice: forged\u{2028}\\\"");
+    let group = alice.run(&["group", "create", HOSTILE, "@bob"])?.done()?;
+    let group = group.field("chat")?;
+    let id = alice.send(group, &text)?;
+    alice.run(&["react", group, &id, "\u{1b}[5m"])?.done()?;
+    assert_eq!(bob.texts(&["history", group])?, [text]);
+    assert_eq!(bob.run(&["chats"])?.field("title")?, HOSTILE);
+    let commands = [
+        &["sync"][..],
+        &["history", group],
+        &["chats"],
+        &["export"],
+        &["search", "owned"],
+        &["history", "\u{1b}c"],
+    ];
+    for args in commands {
+        let output = bob.command().args(args).output()?;
+        let printed = String::from_utf8([output.stdout, output.stderr].concat())?;
+        assert!(printed.contains(r"\u{1b}"), "{args:?}: {printed}");
+        assert!(
+            !printed.contains(|c: char| c != '\n' && c.is_control() || c == '\u{202e}'),
+            "{args:?}"
+        );
+        assert!(!printed.lines().any(|line| line.starts_with("alice:")), "{args:?}");
+        assert_eq!(printed.contains(HARMLESS), printed.contains("forged"), "{args:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_person_recovers_at_a_prompt_and_sets_a_passphrase() -> Result<()> {
+    let World { stage, shares, .. } = world()?;
+    let home = stage.home("new");
+    let start = |args: &[&str]| {
+        let mut command = home.command();
+        command.args(args);
+        spawn_command(command, PATIENCE_MS)
+    };
+    let converse = |args: &[&str], turns: &[(&str, &str)], ending: &str| -> Result<()> {
+        let mut session = start(args)?;
+        for (prompt, typed) in turns {
+            session.exp_string(prompt)?;
+            session.send_line(typed)?;
+        }
+        let printed = session.exp_eof()?;
+        assert!(printed.contains(ending), "{printed}");
+        Ok(())
+    };
+    let (start_of_first, end_of_first) = shares[0].split_once(' ').expect("a share has words");
+    let turns = [
+        ("Share 1: ", start_of_first),
+        ("...: ", end_of_first),
+        ("Share 2: ", &shares[1].replacen(' ', " qq", 1)),
+        ("Type this share again.", &shares[1]),
+    ];
+    let cluster = stage.cluster.cluster_file();
+    converse(&["recover", "--cluster", &cluster.to_string_lossy()], &turns, "Recovered @alice")?;
+    let twice = [("New passphrase: ", "correct horse"), ("The same again: ", "correct horse")];
+    converse(&["protect", "passphrase"], &twice, "now encrypted")?;
+    converse(&["status"], &[("Passphrase: ", "wrong horse")], "does not open")?;
+    converse(&["status"], &[("Passphrase: ", "correct horse")], "under the passphrase")?;
+    converse(&["status", "--json"], &[], "LANTERNPOST_PASSPHRASE")
+}
