@@ -8,7 +8,7 @@ use crate::device::ask;
 use crate::recovery::KitFile;
 use crate::{
     App, DeviceCommand, Event, Joining, Line, Link, Named, Out, Outcome, Progress, ProposalCommand,
-    Protection, Signup, Status, by_prefix, signers,
+    Protection, Signup, Status, by_part, signers,
 };
 
 impl App {
@@ -107,7 +107,7 @@ impl App {
         };
         let id = match id.parse::<ProposalId>() {
             Ok(id) => id,
-            Err(_) => by_prefix("proposal", &id, list().await?.iter().map(|it| it.proposal))?,
+            Err(_) => by_part("proposal", &id, list().await?.iter().map(|it| it.proposal))?,
         };
         self.change(Ask::Sign(id), out).await
     }
@@ -149,7 +149,7 @@ impl App {
         });
         known.extend(former.flatten().map(|device| (device, String::new())));
         let find = |text: &String| {
-            let by_id = by_prefix("device", text, known.iter().map(|(id, _)| *id));
+            let by_id = by_part("device", text, known.iter().map(|(id, _)| *id));
             let mut named = known.iter().filter(|(_, label)| !label.is_empty() && label == text);
             match (by_id, named.next(), named.next()) {
                 (Err(_), Some((id, _)), None) => Ok(*id),

@@ -143,6 +143,9 @@ pub enum Command {
     /// Tells a page when to look again. It takes no message from `sync` and `watch`.
     #[command(skip)]
     Follow,
+    /// Syncs, and shows nothing.
+    #[command(skip)]
+    CatchUp,
 }
 
 #[derive(Clone, Args, Deserialize)]
@@ -228,7 +231,7 @@ pub struct Send {
 pub struct MessageRef {
     /// @name, or a group's name or id
     pub chat: String,
-    /// The message's id, or the start of it
+    /// The message's id, or its last digits as `history` shows them
     pub id: String,
 }
 

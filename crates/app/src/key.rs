@@ -80,7 +80,7 @@ impl Credentials {
     }
 
     /// Opens the home's key. A new home gets one, under the best protection at hand.
-    pub(crate) fn unlock(&self, home: &Path) -> Result<Secret, Error> {
+    pub fn unlock(&self, home: &Path) -> Result<Secret, Error> {
         if let Some(file) = KeyFile::read(home)? {
             return file.open(self);
         }

@@ -149,6 +149,7 @@ impl App {
             Command::Sync(from) => self.sync(from, out).await,
             Command::Watch(from) => self.watch(from, out).await,
             Command::Follow => self.follow(out).await,
+            Command::CatchUp => self.catch_up(out).await.map(|()| Outcome::Done),
             Command::History(history) => self.history(history, out).await,
             Command::Search(search) => self.search(search, out).await,
             Command::Export { chat } => self.export(chat, out).await,
@@ -232,17 +233,18 @@ fn disk_error<E: Display>(path: &Path) -> impl Fn(E) -> Error {
     move |cause| Error::Disk { path: path.display().to_string(), cause: cause.to_string() }
 }
 
-/// The one id that starts with `typed`.
-fn by_prefix<T: Display + PartialEq>(
+/// The one id that starts or ends with `typed`.
+fn by_part<T: Display + PartialEq>(
     what: &str,
     typed: &str,
     ids: impl IntoIterator<Item = T>,
 ) -> Result<T, Error> {
-    let prefix = typed.trim().to_lowercase();
-    if prefix.len() < 4 {
+    let part = typed.trim().to_lowercase();
+    if part.len() < 4 {
         return Err(Error::Invalid(format!("give at least 4 digits of the {what}'s id")));
     }
-    let mut matches = ids.into_iter().filter(|id| id.to_string().starts_with(&prefix));
+    let fits = |id: String| id.starts_with(&part) || id.ends_with(&part);
+    let mut matches = ids.into_iter().filter(|id| fits(id.to_string()));
     let first = matches.next();
     let first =
         first.ok_or_else(|| Error::NotFound(format!("no {what} is {typed}; check its id")))?;

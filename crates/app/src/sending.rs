@@ -1,5 +1,8 @@
 //! Sending messages, and replies, reactions, edits and deletions.
 
+use std::sync::{Mutex, PoisonError};
+use std::time::UNIX_EPOCH;
+
 use futures_util::StreamExt;
 use futures_util::stream::FuturesOrdered;
 use lanternpost_client::{ChatCommand, ChatRef, Content, Error, MessageId};
@@ -9,7 +12,7 @@ use tokio::sync::mpsc;
 use crate::device::ask_chat;
 use crate::index::Walk;
 use crate::note::{MAX_EMOJI_BYTES, MarkKind, Note};
-use crate::{App, Line, MessageRef, Out, Outcome, Send, SendStatus, Sent, by_prefix};
+use crate::{App, Line, MessageRef, Out, Outcome, Send, SendStatus, Sent, by_part};
 
 /// A line to send, or why it cannot be sent.
 pub type Input = Result<String, String>;
@@ -87,13 +90,16 @@ impl App {
         let index = self.current_index(out).await?;
         let chat = self.chat_info(&to.chat).await?.chat;
         let (mut walk, mut found) = (Walk::newest_first(chat), Vec::new());
-        let first_byte = to.id.trim().get(..2).and_then(|hex| u8::from_str_radix(hex, 16).ok());
+        let typed = to.id.trim();
+        let last_byte = typed.get(typed.len().saturating_sub(2)..);
+        let last_byte = last_byte.and_then(|hex| u8::from_str_radix(hex, 16).ok());
         while let Some(page) = walk.next(&index).await? {
-            let likely = page.posts().rev().filter(|post| Some(post.at().id.0[0]) == first_byte);
+            let likely =
+                page.posts().rev().filter(|post| post.at().id.0.last() == last_byte.as_ref());
             found
                 .extend(likely.map(|post| (post.at(), post.author().account, post.text().is_ok())));
         }
-        let id = by_prefix("message", &to.id, found.iter().map(|(at, ..)| at.id))?;
+        let id = by_part("message", &to.id, found.iter().map(|(at, ..)| at.id))?;
         // Anyone can reuse an id that they have seen, so it means the earliest message.
         let earliest = found.into_iter().rfind(|(at, ..)| at.id == id);
         let (on, author, is_text) = earliest.expect("the id came from this list");
@@ -121,18 +127,25 @@ impl App {
         out.finish(sends.into_iter().map(|sent| Line::Sent(sent.into()))).await
     }
 
-    /// Starts a send at once. It always has a key, so it can be repeated under a new owner.
+    /// Starts a send at once. Its id is fixed first, so it can be repeated under a new owner.
     pub(crate) fn submit(
         &self,
         chat: ChatRef,
         content: Content,
         key: Option<String>,
     ) -> impl Future<Output = Result<Sent, Error>> + use<> {
-        let key = key.or_else(|| Some(hex::encode(rand::random::<[u8; 16]>())));
-        let sending = ask_chat!(self.device, ChatCommand::Send { chat, content, key } => Sent);
+        let (id, keyed) = (next_id(), key.is_some());
+        let command = match key {
+            Some(_) => ChatCommand::Send { chat, content, key },
+            None => ChatCommand::SendWithId { chat, id, content },
+        };
+        let sending = ask_chat!(self.device, command => Sent);
         async move {
             match sending.await {
                 Ok(sent) => Ok(sent.into()),
+                Err(Error::Unconfirmed) if !keyed => {
+                    Ok(Sent { id, status: SendStatus::Unconfirmed, reason: None })
+                }
                 Err(error @ (Error::Removed { .. } | Error::Refused(_) | Error::Unreachable)) => {
                     Ok(refused(error.to_string()))
                 }
@@ -154,9 +167,18 @@ impl App {
     }
 }
 
-/// A send that never got as far as having an id.
+/// The time, then random bits. Rising ids are the cheapest for recipients to index.
+fn next_id() -> MessageId {
+    static LAST: Mutex<u128> = Mutex::new(0);
+    let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
+    let mut last = LAST.lock().unwrap_or_else(PoisonError::into_inner);
+    *last = (now_ms << 80).max(*last) + 1 + u128::from(rand::random::<u64>());
+    MessageId(last.to_be_bytes())
+}
+
+/// A send that never reached the device's outbox.
 fn refused(reason: String) -> Sent {
-    Sent { id: MessageId(rand::random()), status: SendStatus::Refused, reason: Some(reason) }
+    Sent { id: next_id(), status: SendStatus::Refused, reason: Some(reason) }
 }
 
 async fn report(sent: Sent, out: &Out) -> Result<Outcome, Error> {

@@ -269,5 +269,5 @@ impl<'a> Reader<'a> {
 
 /// A place in the inbox, with enough of the message's id to tell if the inbox was rebuilt since.
 fn position(message: &Message) -> String {
-    format!("{}-{:.8}", message.position, message.id)
+    format!("{}-{}", message.position, crate::text::Short(message.id))
 }

@@ -4,6 +4,7 @@ use std::fmt::{self, Display, Formatter, Write};
 
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
+use lanternpost_client::MessageId;
 
 use crate::{
     Body, Chat, Event, Line, Named, Placeholder, Progress, Proposal, SendStatus, Sent, Shown,
@@ -17,6 +18,9 @@ pub struct Safe<'a>(pub &'a str);
 struct Block<'a>(&'a str);
 
 struct Time(u64);
+
+/// The end of a message's id. Its start is mostly the time, which many messages share.
+pub(crate) struct Short(pub MessageId);
 
 /// Whether a terminal would act on this character, or let it reorder the text around it.
 pub(crate) fn is_hazard(character: char) -> bool {
@@ -38,6 +42,12 @@ impl Display for Block<'_> {
         let mut lines = self.0.lines();
         Safe(lines.next().unwrap_or_default()).fmt(f)?;
         lines.try_for_each(|line| write!(f, "\n    | {}", Safe(line)))
+    }
+}
+
+impl Display for Short {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        hex::encode(&self.0.0[12..]).fmt(f)
     }
 }
 
@@ -120,15 +130,21 @@ impl Display for Event {
             Self::Linked { name, .. } => write!(f, "this device now belongs to @{}", Safe(name)),
             Self::Settled(sent) => write!(f, "an unconfirmed send has ended: {sent}"),
             Self::Edited(it) => {
-                write!(f, "{} edited {:.8}: {}", Safe(&it.from), it.target, Block(&it.value))
+                write!(f, "{} edited {}: {}", Safe(&it.from), Short(it.target), Block(&it.value))
             }
             Self::Reaction(it) if it.value.is_empty() => {
-                write!(f, "{} took back a reaction to {:.8}", Safe(&it.from), it.target)
+                write!(f, "{} took back a reaction to {}", Safe(&it.from), Short(it.target))
             }
             Self::Reaction(it) => {
-                write!(f, "{} reacted to {:.8} with {}", Safe(&it.from), it.target, Safe(&it.value))
+                write!(
+                    f,
+                    "{} reacted to {} with {}",
+                    Safe(&it.from),
+                    Short(it.target),
+                    Safe(&it.value)
+                )
             }
-            Self::Retracted(it) => write!(f, "{} deleted {:.8}", Safe(&it.from), it.target),
+            Self::Retracted(it) => write!(f, "{} deleted {}", Safe(&it.from), Short(it.target)),
             Self::Account { change, approved_by, epoch } => {
                 write!(f, "epoch {epoch}: {} (signed by {})", Safe(change), short(approved_by))
             }
@@ -143,11 +159,11 @@ impl Display for Event {
 
 impl Display for Shown {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        write!(f, "{}  {:.8}  ", Time(self.at_ms), self.id)?;
+        write!(f, "{}  {}  ", Time(self.at_ms), Short(self.id))?;
         let title = self.title.as_ref().filter(|title| title.strip_prefix('@') != Some(&self.from));
         title.iter().try_for_each(|title| write!(f, "[{}] ", Safe(title)))?;
         Safe(&self.from).fmt(f)?;
-        self.reply_to.iter().try_for_each(|quote| write!(f, " (re {:.8})", quote.id))?;
+        self.reply_to.iter().try_for_each(|quote| write!(f, " (re {})", Short(quote.id)))?;
         f.write_str(if self.edited { " (edited)" } else { "" })?;
         match &self.body {
             Body::Text(text) => write!(f, ": {}", Block(text)),
@@ -208,10 +224,12 @@ impl Display for Status {
 impl Display for Sent {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         match (self.status, self.reason.as_deref().unwrap_or_default()) {
-            (SendStatus::Saved, _) => write!(f, "{:.8} saved", self.id),
-            (SendStatus::Refused, reason) => write!(f, "{:.8} refused: {}", self.id, Safe(reason)),
+            (SendStatus::Saved, _) => write!(f, "{} saved", Short(self.id)),
+            (SendStatus::Refused, reason) => {
+                write!(f, "{} refused: {}", Short(self.id), Safe(reason))
+            }
             (SendStatus::Unconfirmed, _) => {
-                write!(f, "{:.8} unconfirmed; `lanternpost sync` will say how it ends", self.id)
+                write!(f, "{} unconfirmed; `lanternpost sync` will say how it ends", Short(self.id))
             }
         }
     }

@@ -73,6 +73,7 @@ export class Outbox {
     /** @type {Sent[]} */
     const still = await all("unsettled");
     for (const item of waiting.filter((item) => !still.some((sent) => sent.id === item.id))) {
+      await all("catch_up");
       /** @type {Message[]} */
       const since = await all({ history: { chat: this.chat, after: item.after } });
       item.status = since.some((message) => message.id === item.id) ? "saved" : "refused";

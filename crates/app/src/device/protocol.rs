@@ -102,6 +102,7 @@ impl Repeat {
             | Command::SetPolicy { .. }
             | Command::Chat(
                 Chat::Send { .. }
+                | Chat::SendWithId { .. }
                 | Chat::AddToGroup { .. }
                 | Chat::RemoveFromGroup { .. }
                 | Chat::LeaveGroup(_),

@@ -39,7 +39,7 @@ fn replies_reactions_edits_and_deletions_end_the_same_everywhere() -> Result<()>
     let (typo, regret) = (alice.send("@bob", "lunch at teh pier")?, alice.send("@bob", "regret")?);
     send_all(&alice, "@bob", &numbered("filler", 600))?;
     assert_eq!(bob.texts(&["sync"])?.len(), 602);
-    bob.run(&["reply", "@alice", &typo[..8], "where?"])?.done()?;
+    bob.run(&["reply", "@alice", &typo[24..], "where?"])?.done()?;
     bob.run(&["react", "@alice", &typo, "👍"])?.done()?;
     assert_eq!(bob.run(&["edit", "@alice", &typo, "forged"])?.code, 1);
     alice.run(&["edit", "@bob", &typo, "Lunch at the CAFÉ"])?.done()?;

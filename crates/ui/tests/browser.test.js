@@ -1,0 +1,223 @@
+// Two people and their devices, in a real browser on a real cluster.
+//
+// LANTERNPOST names the binary, CHROMIUM the browser, SCREENSHOTS a folder for pictures, and
+// MESSAGES the length of the long chat.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { after, before, test } from "node:test";
+import { entry, message, press, Stage, say, shot, type } from "./harness.js";
+
+/** @typedef {import("playwright-core").Page} Page */
+
+const PHONE = { viewport: { width: 390, height: 760 }, hasTouch: true, isMobile: true };
+const HOSTILE = `<img src=x onerror="throw 1"><script>throw 2</script> &amp; שלום 👩‍👩‍👧`;
+
+const stage = new Stage();
+before(() => stage.start());
+after(() => stage.stop());
+
+/**
+ * @param {Page} page
+ * @param {string} choice
+ * @param {Record<string, string>} fields
+ */
+async function firstRun(page, choice, fields) {
+  await press(page, choice);
+  for (const [label, value] of Object.entries(fields)) await page.getByLabel(label).fill(value);
+  await shot(page, choice.toLowerCase().replaceAll(" ", "-"));
+  await press(page, "Continue");
+}
+
+/**
+ * @param {Page} page
+ * @param {string} opener
+ * @param {Record<string, string>} fields
+ */
+async function fillDialog(page, opener, fields) {
+  await press(page, opener);
+  const dialog = page.getByRole("dialog");
+  for (const [label, value] of Object.entries(fields)) await dialog.getByLabel(label).fill(value);
+  await page.keyboard.press("Enter");
+  await dialog.waitFor({ state: "detached" });
+}
+
+/**
+ * @param {Page} page
+ * @param {string} button
+ */
+async function downloaded(page, button) {
+  const [download] = await Promise.all([page.waitForEvent("download"), press(page, button)]);
+  return readFileSync(await download.path(), "utf8");
+}
+
+test("sign up, link, chat, make a group, remove a device, recover", async () => {
+  const alice = await stage.open("alice");
+  await alice.getByText("Create an account").waitFor();
+  await shot(alice, "welcome");
+  await firstRun(alice, "Create an account", { "Your name": "alice", "device's name": "laptop" });
+  const kit = await downloaded(alice, "Download the kit");
+  await shot(alice, "shares");
+  await press(alice, "I have saved them");
+
+  const bob = await stage.open("bob", { colorScheme: "dark" }, []);
+  await press(bob, "Create an account");
+  await bob.getByLabel("Cluster file").setInputFiles(stage.clusterFile);
+  await bob.getByLabel("Your name").fill("alice");
+  await press(bob, "Continue");
+  await bob.getByText("is taken").waitFor();
+  await bob.getByLabel("Your name").fill("bob");
+  await press(bob, "Continue");
+  await press(bob, "I have saved them");
+
+  await fillDialog(alice, "New chat", { "Their name": "bob" });
+  await say(alice, "Lantern walk on Friday?");
+  await entry(bob, "@alice").getByText("request").click();
+  await message(bob, "Lantern walk on Friday?").waitFor();
+  await shot(bob, "request");
+  await press(bob, "Accept");
+  await say(bob, HOSTILE);
+  await message(alice, HOSTILE).waitFor();
+  assert.equal(await alice.locator("article img, article script").count(), 0);
+
+  const phone = await stage.open("phone", PHONE);
+  await firstRun(phone, "Link to my account", { "Your name": "alice", "device's name": "phone" });
+  const code = await phone.locator("code").innerText();
+  await shot(phone, "link-code");
+  await alice.getByRole("link", { name: "Devices" }).click();
+  await alice.getByLabel("Link code").fill(code);
+  await press(alice, "Approve");
+  await entry(phone, "@bob").click();
+  await message(phone, "Lantern walk on Friday?").waitFor();
+  await phone.getByLabel("Back to chats").click();
+
+  await fillDialog(bob, "New group", { "Group name": "Lantern walk", Members: "alice" });
+  await say(bob, "Sunset is at 6:40, so let's meet at the old bridge at six.");
+  await say(bob, "I'll bring teh tea");
+  await entry(phone, "Lantern walk").getByText("2", { exact: true }).waitFor();
+  await shot(phone, "phone-chats");
+  await entry(alice, "Lantern walk").click();
+  await entry(phone, "Lantern walk").locator(".badge:not(:empty)").waitFor({ state: "detached" });
+
+  // By keyboard alone: edit, reply, react, delete.
+  await bob.keyboard.press("ArrowUp");
+  await bob.keyboard.press("e");
+  await say(bob, "I'll bring the tea and spare candles 🕯️");
+  await message(alice, "I'll bring the tea and spare candles 🕯️").getByText("edited").waitFor();
+  for (const key of ["ArrowUp", "ArrowUp", "r"]) await alice.keyboard.press(key);
+  await say(alice, "Six works. Which side of the river?");
+  await message(bob, "Six works. Which side of the river?").getByText("Sunset is").waitFor();
+  await say(bob, "The mill side, by the big willow.");
+  await message(alice, "The mill side, by the big willow.").waitFor();
+  for (const key of ["ArrowUp", "+", "Enter"]) await alice.keyboard.press(key);
+  await bob.getByRole("button", { name: "👍 1" }).waitFor();
+  await say(alice, "See you there. The paper lanterns are nearly dry! 🏮");
+  await shot(alice, "chat");
+  await say(bob, "wrong chat");
+  for (const key of ["ArrowUp", "Delete", "Enter"]) await bob.keyboard.press(key);
+  await alice.getByRole("log").getByText("This message was deleted.").waitFor();
+
+  await entry(phone, "Lantern walk").click();
+  await say(phone, "On my way");
+  assert(await phone.evaluate(() => document.documentElement.scrollWidth <= innerWidth));
+  await shot(phone, "phone-chat");
+  await press(alice, "Details");
+  await shot(alice, "group");
+  const exported = await downloaded(alice, "Export as text");
+  assert(exported.includes("bob: The mill side") && !exported.includes("wrong chat"));
+  await press(alice, "Verify");
+  await alice.getByText("Compare this safety number").waitFor();
+  await shot(alice, "safety");
+  await press(alice, "The numbers match");
+  await alice.getByRole("dialog", { name: "@bob" }).waitFor({ state: "detached" });
+  await alice.keyboard.press("Escape");
+  await alice.getByRole("link", { name: "People" }).click();
+  await alice.getByText("verified").waitFor();
+  await shot(alice, "people");
+
+  await alice.getByRole("link", { name: "Devices" }).click();
+  await press(alice, "Remove phone");
+  await alice.getByText("It keeps what it already holds").waitFor();
+  await shot(alice, "remove");
+  await press(alice, "Remove");
+  await alice.getByText("Removal confirmed").waitFor();
+  await alice.getByLabel("Remove phone").waitFor({ state: "detached" });
+  await shot(alice, "devices");
+  await phone.getByText("This device was removed").waitFor();
+  await say(bob, "After the removal");
+  await entry(alice, "Lantern walk").getByText("After the removal").waitFor();
+  assert.equal(await phone.getByText("After the removal").count(), 0);
+  await shot(phone, "phone-removed");
+
+  const spare = await stage.open("spare");
+  await firstRun(spare, "Recover my account", { "Recovery shares": kit });
+  await entry(spare, "Lantern walk").click();
+  await message(spare, "On my way").waitFor();
+  await say(spare, "Back again");
+  await message(bob, "Back again").waitFor();
+  await alice.getByText("This device was removed by recovery").waitFor();
+
+  const stranger = await stage.blank();
+  await stranger.goto(bob.url());
+  await stranger.getByText("Open the link").waitFor();
+});
+
+test("a long chat opens, pages and searches with a bounded page", async (context) => {
+  const count = Number(process.env.MESSAGES ?? 3000);
+  stage.run("carol", ["signup", "carol", "--cluster", stage.clusterFile]);
+  stage.run("dave", ["signup", "dave", "--cluster", stage.clusterFile]);
+  const texts = Array.from(
+    { length: count },
+    (_, at) => `note ${at}: the quick brown fox jumps over the lazy dog`,
+  );
+  texts[100] = "the needle";
+  stage.run("dave", ["send", "@carol", "--lines"], texts.join("\n"));
+  stage.run("carol", ["chats"]);
+  const page = await stage.open("carol");
+  await entry(page, "@dave").waitFor();
+
+  /** Milliseconds from an action until its result is in the page and a frame has been drawn. */
+  const timed = (/** @type {"open" | "search"} */ action) =>
+    page.evaluate(async (action) => {
+      const [box, start] = [document.querySelector("input"), performance.now()];
+      if (action === "open") location.hash = "#/chat/%40dave";
+      else if (box) Object.assign(box, { value: "needle" }).dispatchEvent(new Event("input"));
+      const result = action === "open" ? "article" : 'nav a[href^="#/chat/%40dave/"]';
+      while (!document.querySelector(result)) await new Promise(requestAnimationFrame);
+      await new Promise((drawn) => setTimeout(drawn));
+      return Math.round(performance.now() - start);
+    }, action);
+  context.diagnostic(
+    `${count} messages: open ${await timed("open")} ms, search ${await timed("search")} ms`,
+  );
+
+  await page.getByText("dave: the needle").click();
+  await message(page, "the needle").waitFor();
+  await shot(page, "search");
+  for (let at = 150; at < 1000; at += 50)
+    await message(page, texts[at] ?? "").evaluate((node) => node.scrollIntoView());
+  assert((await page.locator("article").count()) <= 300);
+  await press(page, "Latest ↓");
+  await message(page, texts.at(-1) ?? "").waitFor();
+});
+
+test("a send that the cluster does not answer is never shown as saved, and settles", async () => {
+  stage.run("erin", ["signup", "erin", "--cluster", stage.clusterFile]);
+  const page = await stage.open("erin", {}, ["--timeout", "3"]);
+  await fillDialog(page, "New chat", { "Their name": "erin" });
+  await say(page, "before");
+  stage.signalNodes("SIGSTOP");
+  try {
+    await type(page, "during");
+    await page.getByText(/^(Unconfirmed|Refused)/).waitFor();
+    assert.equal(await page.getByLabel("Saved").count(), 1);
+    await shot(page, "unconfirmed");
+  } finally {
+    stage.signalNodes("SIGCONT");
+  }
+  await message(page, "during")
+    .or(page.getByText(/^Refused/))
+    .waitFor();
+  const saved = stage.run("erin", ["history", "@erin"]).includes("during");
+  assert.equal(await message(page, "during").count(), Number(saved));
+});

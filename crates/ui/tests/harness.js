@@ -1,0 +1,161 @@
+// A real cluster, real devices, and a real browser on their pages.
+
+import assert from "node:assert/strict";
+import { execFileSync, spawn } from "node:child_process";
+import { randomBytes } from "node:crypto";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { fileURLToPath } from "node:url";
+import { chromium } from "playwright-core";
+
+/** @typedef {import("playwright-core").Page} Page */
+
+const PROGRAM =
+  process.env.LANTERNPOST ??
+  fileURLToPath(new URL("../../../target/debug/lanternpost", import.meta.url));
+
+export class Stage {
+  folder = mkdtempSync(join(tmpdir(), "lanternpost-browser-"));
+  clusterFile = join(this.folder, "dev", "cluster.json");
+  /** @type {string[]} What went wrong inside any page. */
+  faults = [];
+  #env = { ...process.env, LANTERNPOST_KEY: randomBytes(32).toString("hex") };
+  /** @type {import("node:child_process").ChildProcess[]} */
+  #children = [];
+  /** @type {import("playwright-core").Browser | undefined} */
+  #browser;
+
+  async start() {
+    const executablePath =
+      process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
+    this.#browser = await chromium.launch({ executablePath });
+    await this.#firstLine(["dev", "--dir", join(this.folder, "dev")]);
+  }
+
+  async stop() {
+    await this.#browser?.close();
+    for (const child of this.#children.reverse()) {
+      if (child.kill()) await once(child, "exit");
+    }
+    rmSync(this.folder, { recursive: true });
+    assert.deepEqual(this.faults, []);
+  }
+
+  /**
+   * Serves a home's page, and opens it in a browser profile of its own.
+   * @param {string} home
+   * @param {import("playwright-core").BrowserContextOptions} [options]
+   * @param {string[]} [args]
+   */
+  async open(home, options = {}, args = ["--cluster", this.clusterFile]) {
+    const { url } = JSON.parse(await this.#firstLine([...this.#home(home), "ui", ...args]));
+    const page = await this.blank(options);
+    await page.goto(url);
+    return page;
+  }
+
+  /** @param {import("playwright-core").BrowserContextOptions} [options] */
+  async blank(options = {}) {
+    assert(this.#browser);
+    const page = await this.#browser.newPage({
+      viewport: { width: 1100, height: 680 },
+      ...options,
+    });
+    page.on("pageerror", (error) => this.faults.push(String(error.stack)));
+    return page;
+  }
+
+  /**
+   * Runs a command that must succeed.
+   * @param {string} home
+   * @param {string[]} args
+   * @param {string} [input]
+   */
+  run(home, args, input = "") {
+    const options = { env: this.#env, input, maxBuffer: 1 << 30 };
+    return execFileSync(PROGRAM, [...this.#home(home), ...args], options).toString();
+  }
+
+  /** @param {NodeJS.Signals} signal */
+  signalNodes(signal) {
+    /** @type {{pid: number}[]} */
+    const nodes = JSON.parse(readFileSync(join(this.folder, "dev", "nodes.json"), "utf8"));
+    for (const { pid } of nodes) process.kill(pid, signal);
+  }
+
+  /** @param {string} home */
+  #home(home) {
+    return ["--json", "--home", join(this.folder, home)];
+  }
+
+  /** @param {string[]} args */
+  async #firstLine(args) {
+    const child = spawn(PROGRAM, args, { env: this.#env, stdio: ["ignore", "pipe", "inherit"] });
+    this.#children.push(child);
+    for await (const line of createInterface(child.stdout)) {
+      if (line.includes("ready")) return line;
+    }
+    throw new Error(`${args.join(" ")} ended before it was ready`);
+  }
+}
+
+/**
+ * Saves a screenshot if SCREENSHOTS names a folder.
+ * @param {Page} page
+ * @param {string} name
+ */
+export async function shot(page, name) {
+  if (process.env.SCREENSHOTS)
+    await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`) });
+}
+
+/**
+ * @param {Page | import("playwright-core").Locator} within
+ * @param {string} name
+ */
+export function press(within, name) {
+  return within.getByRole("button", { name, exact: true }).click();
+}
+
+/**
+ * @param {Page} page
+ * @param {string} text
+ */
+export function message(page, text) {
+  return page
+    .locator("article")
+    .filter({ has: page.locator(".text").getByText(text, { exact: true }) });
+}
+
+/**
+ * @param {Page} page
+ * @param {string} text
+ */
+export async function type(page, text) {
+  await page.getByRole("textbox", { name: "Message" }).fill(text);
+  await page.keyboard.press("Enter");
+}
+
+/**
+ * Sends a message, and waits until it is saved.
+ * @param {Page} page
+ * @param {string} text
+ */
+export async function say(page, text) {
+  await type(page, text);
+  await message(page, text).getByLabel("Saved").waitFor();
+}
+
+/**
+ * @param {Page} page
+ * @param {string} title
+ */
+export function entry(page, title) {
+  return page
+    .getByRole("navigation")
+    .getByRole("link")
+    .filter({ has: page.getByText(title, { exact: true }) });
+}

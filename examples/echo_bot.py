@@ -1,0 +1,26 @@
+"""Answers every message once, however often it is killed: python3 echo_bot.py HOME"""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+home = Path(sys.argv[1])
+lanternpost: list[str] = ["lanternpost", "--json", "--home", str(home)]
+place, draft = home / "echo.position", home / "echo.position.new"
+me: str = json.loads(subprocess.check_output([*lanternpost, "status"]))["name"]
+after: str = place.read_text() if place.exists() else "start"
+
+watch = subprocess.Popen([*lanternpost, "watch", "--after", after], stdout=subprocess.PIPE)
+for line in watch.stdout or []:
+    message: dict[str, str] = json.loads(line)
+    if "text" in message and message["from"] != me:
+        # Under one key at most one message is saved, so repeating the send is safe.
+        send = [*lanternpost, "send", message["chat"], "--lines", "--key", message["id"]]
+        answer = f"You said: {' '.join(message['text'][:1000].split())}"
+        while subprocess.run(send, input=answer.encode(), check=False).returncode == 4:
+            print("unconfirmed; trying again", file=sys.stderr)
+    if "position" in message:
+        draft.write_text(message["position"])
+        draft.replace(place)
+sys.exit(watch.wait())

@@ -1,0 +1,27 @@
+//! Answers every message once, however often it is killed: `cargo run --example echo_bot HOME`
+
+use lanternpost_client::{Client, Options, SendStatus};
+
+#[tokio::main]
+async fn main() -> anyhow::Result<()> {
+    let home = std::path::PathBuf::from(std::env::args_os().nth(1).unwrap_or("bot".into()));
+    let key = lanternpost_app::Credentials::from_env()?.unlock(&home)?;
+    let (wake, mut woken) = tokio::sync::watch::channel(());
+    let client = Client::open(Options::home(home, key), move |_| wake.send_replace(()))?;
+    let me = client.local_status().await?.account;
+    loop {
+        let unread = client.unread("echo", 100).await?;
+        if unread.is_empty() {
+            woken.changed().await?;
+        }
+        for message in unread {
+            if let Some(text) = message.content.text().filter(|_| message.account != me) {
+                // Under one key at most one message is saved, so repeating the send is safe.
+                let (key, answer) = (message.id.to_string(), format!("You said: {text:.1000}"));
+                let send = || client.send_once(message.chat.into(), key.clone(), answer[..].into());
+                while send().await?.status == SendStatus::Unconfirmed {}
+            }
+            client.mark_read("echo", message.position).await?;
+        }
+    }
+}
