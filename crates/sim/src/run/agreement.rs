@@ -79,7 +79,7 @@ impl Run {
                 Err(why) if !last => self.world.note(format_args!("* not yet: {why}")),
                 outcome => return outcome,
             }
-            pause_ms = (2 * pause_ms).min(4_000);
+            pause_ms = (2 * pause_ms).min(1_000);
         }
     }
 

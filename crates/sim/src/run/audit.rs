@@ -62,6 +62,9 @@ impl Run {
                 }
             }
         }
+        for stored in logs.values().flat_map(|log| log.values()) {
+            self.world.note(format_args!("the store holds {stored:?}"));
+        }
         Ok(Truth { journals, logs })
     }
 

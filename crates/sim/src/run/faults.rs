@@ -59,8 +59,7 @@ impl Run {
                     self.world.crash(who);
                     backup.fill_after(None);
                     *self.world.storage(who) = backup;
-                    let seen = self.world.events(who).len();
-                    self.actor(who).rewinds.push(seen);
+                    self.forgets_what_it_showed(who);
                     self.new_life(who);
                 }
             },
@@ -77,7 +76,16 @@ impl Run {
         self.mark("a device lost its cache");
         self.world.crash(who);
         self.world.storage(who).clear_cache();
+        // Only the store can tell a device with no cache what is old.
+        if self.wire.borrow().liar.is_some() {
+            self.forgets_what_it_showed(who);
+        }
         self.new_life(who);
+    }
+
+    fn forgets_what_it_showed(&mut self, who: Who) {
+        let seen = self.world.events(who).len();
+        self.actor(who).rewinds.push(seen);
     }
 
     fn new_life(&mut self, who: Who) {

@@ -45,7 +45,7 @@ pub(super) struct Actor {
     pub life: u32,
     /// Where in its events the present life began.
     pub life_began: usize,
-    /// Where in its events it was rewound, and so forgot what it had shown.
+    /// Where in its events it forgot what it had shown, as when it was rewound.
     pub rewinds: Vec<usize>,
     pub backup: Option<MemoryStorage>,
     pub removed: bool,
@@ -166,6 +166,8 @@ impl Run {
         let Some(Ok(secrets)) = self.world.with_device(who, |device, _| device.secrets()) else {
             return false;
         };
+        self.world
+            .note(format_args!("d{} is {:?} of {:?}", who.0, secrets.device, secrets.account));
         let actor = self.actor(who);
         (actor.id, actor.keys) = (Some(secrets.device), Some(secrets.keyring.keys().clone()));
         true
