@@ -99,6 +99,10 @@ impl Run {
             setup.tuning.replace_after_ms = 1_500;
             setup.limits.ring_bytes = 4096;
         }
+        if rng.random_bool(0.1) {
+            (setup.limits.open_calls, setup.limits.open_reads) = (24, 3);
+            (setup.limits.account_calls_per_s, setup.limits.burst_s) = (100, 1);
+        }
         Self {
             mode,
             world: World::with(rng.random(), setup),

@@ -2,13 +2,14 @@
 //! (P3, P4, P5, P9, P10, P11).
 
 use lanternpost_client::{
-    ChangeStatus, ChatCommand, ChatEvent, ChatRef, ChatReply, Command, Error, Event, Reply,
+    ChangeStatus, ChatCommand, ChatEvent, ChatRef, ChatReply, Command, Error, Event, Quorum, Reply,
 };
 use lanternpost_identity::Journal;
 use lanternpost_wire::Body;
 
 use super::audit::{Truth, while_member};
 use super::ledger::{Actor, Hands};
+use super::people::recovery_key;
 use super::safety::send_number;
 use super::{Checked, Run};
 use crate::Who;
@@ -47,6 +48,11 @@ impl Run {
         let who = self.pick_actor(|actor| {
             actor.hands == Hands::Owner && is_member(actor, &journals[actor.person])
         });
+        if let Some(who) = who
+            && self.world.chance(0.2)
+        {
+            self.replace_shares(who)?;
+        }
         match who {
             Some(who) if self.world.chance(0.3) => self.recover(self.actors[&who].person)?,
             Some(who) => self.rebuild(who),
@@ -81,6 +87,20 @@ impl Run {
             }
             pause_ms = (2 * pause_ms).min(1_000);
         }
+    }
+
+    fn replace_shares(&mut self, who: Who) -> Checked {
+        self.mark("the shares were replaced");
+        let person = &mut self.people[self.actors[&who].person];
+        let replace =
+            Command::ReplaceShares { shares: person.shares.clone(), quorum: Quorum::default() };
+        match self.world.call(who, replace) {
+            Ok(Reply::Shares(shares)) => {
+                (person.recovery, person.shares) = (recovery_key(&shares), shares)
+            }
+            other => return Err(format!("P10: replacing the shares ended as {other:?}")),
+        }
+        Ok(())
     }
 
     fn recover(&mut self, person: usize) -> Checked {

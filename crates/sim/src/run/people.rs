@@ -18,14 +18,11 @@ impl Run {
         let count = self.world.rng.random_range(2..=3);
         for (person, name) in NAMES.into_iter().enumerate().take(count) {
             let (first, shares) = self.world.sign_up(name);
-            let recovery = HolderKeys::recovery(
-                &RecoverySecret::from_shares(&shares.join("\n")).expect("the shares are good"),
-            );
             self.people.push(Person {
                 name: name.to_owned(),
                 account: self.world.keys(first).0,
+                recovery: recovery_key(&shares),
                 shares,
-                recovery,
             });
             let mut devices = vec![first];
             for _ in 0..[2, 1, 0][person] - usize::from(person < 2 && self.world.chance(0.4)) {
@@ -74,6 +71,13 @@ impl Run {
                     self.begin(other, Command::Rotate, Intent::Other);
                 }
             }
+            35 => {
+                // A removal that crosses an add, or falls just beside it.
+                self.link(person);
+                let pause_ms = self.world.rng.random_range(5..30);
+                self.wait(pause_ms);
+                self.remove(who);
+            }
             _ => self.change_group(who),
         }
     }
@@ -90,7 +94,8 @@ impl Run {
                 ChatRef::Name(self.people[other].name.clone()),
             ),
         };
-        for _ in 0..self.pick_of(&[1, 1, 1, 2, 5]) {
+        let burst = if self.world.chance(0.005) { 150 } else { self.pick_of(&[1, 1, 1, 2, 5]) };
+        for _ in 0..burst {
             let (n, begun) = (self.sends.len(), self.next_moment());
             // A thief's device sends under whatever key it has.
             let honest = self.actors[&who].hands == Hands::Owner;
@@ -165,4 +170,10 @@ impl Run {
         };
         self.begin(who, Command::Chat(command), Intent::Other);
     }
+}
+
+pub(super) fn recovery_key(shares: &[String]) -> HolderKeys {
+    HolderKeys::recovery(
+        &RecoverySecret::from_shares(&shares.join("\n")).expect("the shares are good"),
+    )
 }
