@@ -109,9 +109,9 @@ impl Gate {
 }
 
 impl Parsed {
-    /// Whether this is an append, whose signature is still to be checked.
-    pub fn is_append(&self) -> bool {
-        self.append().is_some()
+    /// Whether this appends a message. Nothing that a removal needs does.
+    pub fn is_message(&self) -> bool {
+        self.append().is_some_and(|append| matches!(append.entry.body, Body::Message { .. }))
     }
 
     /// The call's id, for a runtime that refuses it unchecked when overloaded.

@@ -54,6 +54,8 @@ struct Args {
     sender_threads: usize,
     #[arg(long, default_value_t = 0)]
     socket_threads: usize,
+    #[arg(long)]
+    write_gap_ms: Option<u64>,
     /// The node program
     #[arg(long, default_value = env!("CARGO_BIN_EXE_lanternpost-node"))]
     program: PathBuf,
@@ -122,6 +124,7 @@ fn main() {
     let mut own = sched_getaffinity(None).unwrap();
     options.cpus = (0..CpuSet::MAX_CPU).filter(|&cpu| own.is_set(cpu)).take(args.cores).collect();
     options.shards = args.shards;
+    options.tuning.write_gap_ms = args.write_gap_ms.unwrap_or(options.tuning.write_gap_ms);
     options.limits.socket_threads = args.socket_threads;
     options.cpus.iter().for_each(|&cpu| own.unset(cpu));
     let cluster = LocalCluster::start(options).unwrap();
@@ -211,13 +214,13 @@ fn report(run: &Run, messages: u64, used: meter::Used) {
     let [p50, p99, p999, max] =
         [0.5, 0.99, 0.999, 1.0].map(|share| all.value_at_quantile(share) as f64 / 1e3);
     let each = |total: u64| total as f64 / messages as f64;
-    for (name, thread) in used.iter().filter(|(_, thread)| each(thread.cpu_ns) >= 50.0) {
-        println!(
-            "  {name:16} {:6.1} µs and {:.2} wake-ups a message",
-            each(thread.cpu_ns) / 1e3,
-            each(thread.runs)
-        );
-    }
+    let busy = used.iter().filter(|(_, thread)| each(thread.cpu_ns) >= 500.0);
+    let busy: Vec<_> = busy
+        .map(|(name, thread)| {
+            format!("{name} {:.1} ({:.2})", each(thread.cpu_ns) / 1e3, each(thread.runs))
+        })
+        .collect();
+    println!("µs (and wake-ups) a message: {}", busy.join(", "));
     let cpu_us = each(used.values().map(|thread| thread.cpu_ns).sum()) / 1e3;
     println!(
         "{} messages/s, {} refused; until the last receiver: p50 {p50:.2} p99 {p99:.2} p99.9 {p999:.1} max {max:.1} ms; \

@@ -7,12 +7,13 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lanternpost_node::{ConnId, Gate, Parsed};
-use lanternpost_wire::{Denial, FromNode, Notice, encode};
+use lanternpost_wire::{Denial, Failure, FromNode, Notice, Outage, encode};
 use mio::{Events, Poll, Token};
 use slab::Slab;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::mailbox::MAIL;
+use super::shedding::Shedding;
 use super::stream::{Scratch, Stream};
 use super::websocket::{self, BINARY, CLOSE, Decoder, Message, PONG};
 use super::{Shared, driver};
@@ -22,8 +23,14 @@ pub(super) const MAX_THREADS: usize = 1 << 6;
 const SLOT_BITS: u32 = 24;
 /// What one connection may read before the others have their turn.
 const TURN_BYTES: usize = 16 * 1024;
-/// How many calls are checked together, and so how long frames for devices may wait for checks.
-const BATCH_CALLS: usize = 128;
+/// How many calls are checked together. From about a hundred, each costs half of what it would alone.
+const BATCH_CALLS: usize = 256;
+/// While calls wait to be read, frames for devices wait up to this long. The thread is then the
+/// bottleneck, and a queue in front of its writes shortens its work, as one in front of its reads
+/// does not: frames for one device leave in one write.
+const GATHER: Duration = Duration::from_millis(40);
+/// What a message that is refused for overload is told to wait.
+const RETRY_MS: u32 = 500;
 /// Reading pauses while the core has this much waiting.
 const CORE_BACKLOG_BYTES: usize = 4 << 20;
 /// A connection that has bytes waiting and takes none for this long is dropped.
@@ -82,18 +89,28 @@ impl Device {
     }
 
     /// Parses every whole frame that has arrived. Returns whether the device has said goodbye.
-    fn parse(&mut self, batch: &mut Batch) -> Result<bool, Denial> {
+    fn parse(&mut self, batch: &mut Batch, overloaded: bool) -> Result<bool, Denial> {
         let mut at = 0;
         while let Some((message, length)) = self.decoder.next(&mut self.stream.inbound[at..])? {
             at += length;
             match message {
-                Message::Binary(frame) => {
-                    if let Some(call) = self.gate.parse(&frame)? {
+                Message::Binary(frame) => match self.gate.parse(&frame)? {
+                    Some(call) if overloaded && call.is_message() => {
+                        let result = Err(Failure::Unavailable {
+                            why: Outage::Overloaded,
+                            retry_ms: RETRY_MS,
+                        });
+                        self.stream
+                            .push(BINARY, encode(&FromNode::Answer { id: call.id(), result }));
+                        batch.shed += 1;
+                    }
+                    Some(call) => {
                         batch.bytes += frame.len() + size_of::<Parsed>();
                         batch.conns.push(self.id);
                         batch.calls.push(call);
                     }
-                }
+                    None => {}
+                },
                 Message::Ping(payload) => {
                     let payload = Bytes::copy_from_slice(payload);
                     self.stream.push(PONG, payload);
@@ -113,6 +130,8 @@ struct Batch {
     conns: Vec<ConnId>,
     calls: Vec<Parsed>,
     bytes: usize,
+    /// How many messages were refused unchecked.
+    shed: u64,
 }
 
 struct Thread<'a> {
@@ -121,8 +140,12 @@ struct Thread<'a> {
     poll: Poll,
     devices: Slab<Box<Device>>,
     serial: u64,
-    to_read: VecDeque<usize>,
+    /// Each with when it became readable.
+    to_read: VecDeque<(usize, Instant)>,
     to_write: Vec<usize>,
+    shedding: Shedding,
+    /// When this round began.
+    now: Instant,
     batch: Batch,
     /// Connections that ended. The core hears of them after their last calls.
     ended: Vec<ConnId>,
@@ -141,6 +164,8 @@ pub(super) fn serve(shared: &Shared, index: usize, poll: Poll) -> io::Result<()>
         serial: 0,
         to_read: VecDeque::new(),
         to_write: Vec::new(),
+        shedding: Shedding::default(),
+        now: Instant::now(),
         batch: Batch::default(),
         ended: Vec::new(),
         to_core: Vec::new(),
@@ -149,7 +174,7 @@ pub(super) fn serve(shared: &Shared, index: usize, poll: Poll) -> io::Result<()>
     };
     let (mut events, mut mail) = (Events::with_capacity(1024), Vec::new());
     let mut cut_off = shared.faults.borrow().no_devices;
-    let mut swept = Instant::now();
+    let (mut swept, mut written) = (thread.now, thread.now);
     loop {
         let core_is_behind = shared.counters.core_backlog_bytes.load(Relaxed) > CORE_BACKLOG_BYTES;
         let timeout = match (cut_off || thread.to_read.is_empty(), core_is_behind) {
@@ -158,6 +183,7 @@ pub(super) fn serve(shared: &Shared, index: usize, poll: Poll) -> io::Result<()>
             (false, false) => Duration::ZERO,
         };
         shared.devices[index].wait(&mut thread.poll, &mut events, timeout, &mut mail)?;
+        thread.now = Instant::now();
         for event in events.iter().filter(|event| event.token() != MAIL) {
             if let Some(device) = thread.devices.get_mut(event.token().0) {
                 device.stream.note(event);
@@ -173,14 +199,15 @@ pub(super) fn serve(shared: &Shared, index: usize, poll: Poll) -> io::Result<()>
             }
         }
         if !cut_off {
-            if !core_is_behind {
-                thread.read();
-            }
+            let is_backed_up = !core_is_behind && thread.read();
             thread.hand_over();
-            thread.write();
+            if !is_backed_up || thread.now - written >= GATHER {
+                thread.write();
+                written = Instant::now();
+            }
         }
-        if swept.elapsed() >= SWEEP_EVERY {
-            swept = Instant::now();
+        if thread.now - swept >= SWEEP_EVERY {
+            swept = thread.now;
             thread.drop_all(|device| device.stalled.is_some_and(|since| swept - since > STALL));
         }
         thread.keep_within_budget();
@@ -205,7 +232,7 @@ impl Thread<'_> {
     fn schedule(&mut self, slot: usize) {
         let device = &mut self.devices[slot];
         if device.stream.is_readable() && !std::mem::replace(&mut device.to_read, true) {
-            self.to_read.push_back(slot);
+            self.to_read.push_back((slot, self.now));
         }
         if device.stream.unsent_bytes() > 0 && !std::mem::replace(&mut device.to_write, true) {
             self.to_write.push(slot);
@@ -252,10 +279,14 @@ impl Thread<'_> {
         }
     }
 
-    /// Gives readable connections a turn each, until there is a batch of calls.
-    fn read(&mut self) {
+    /// Gives readable connections a turn each, until there is a batch of calls. Returns whether
+    /// some are left without.
+    fn read(&mut self) -> bool {
         for _ in 0..self.to_read.len() {
-            let Some(slot) = self.to_read.pop_front() else { break };
+            if self.batch.calls.len() >= BATCH_CALLS {
+                return true;
+            }
+            let Some((slot, since)) = self.to_read.pop_front() else { break };
             let Some(device) = self.devices.get_mut(slot).filter(|device| device.to_read) else {
                 continue;
             };
@@ -265,7 +296,7 @@ impl Thread<'_> {
                 device.stream.inbound = Vec::new();
                 Ok(false)
             } else {
-                device.parse(&mut self.batch)
+                device.parse(&mut self.batch, self.shedding.refuses(since, self.now))
             };
             if read.is_err() {
                 self.remove(slot);
@@ -280,16 +311,17 @@ impl Thread<'_> {
                 self.ended.push(conn);
             }
             self.schedule(slot);
-            if self.batch.calls.len() >= BATCH_CALLS {
-                break;
-            }
         }
+        false
     }
 
     /// Checks the batch's signatures, and tells the core all that has happened.
     fn hand_over(&mut self) {
-        if !self.batch.calls.is_empty() {
-            let Batch { conns, mut calls, bytes } = std::mem::take(&mut self.batch);
+        let Batch { conns, mut calls, bytes, shed } = std::mem::take(&mut self.batch);
+        if shed > 0 {
+            self.shared.counters.shed.fetch_add(shed, Relaxed);
+        }
+        if !calls.is_empty() {
             let alone = self.devices.get_mut(slot_of(conns[0])).filter(|_| calls.len() == 1);
             let checked = match alone {
                 Some(device) => calls.drain(..).map(|call| device.gate.verify(call)).collect(),

@@ -21,6 +21,7 @@ pub(super) struct Counters {
     pub turned_away: AtomicU64,
     pub malformed: AtomicU64,
     pub dropped: AtomicU64,
+    pub shed: AtomicU64,
     pub core_rounds: Histogram,
     pub log_writes: Histogram,
 }
@@ -75,7 +76,7 @@ pub(super) async fn render(shared: &Shared) -> Result<String> {
         ("saved_total", "Entries answered as saved.", stats.saved),
         ("stale_total", "Entries sent back to be sealed again.", stats.stale),
         ("denied_total", "Calls denied.", stats.denied),
-        ("refused_total", "Calls refused for load or for want of a majority.", stats.unavailable),
+        ("refused_total", "Calls refused for load or for want of a majority.", stats.unavailable + counters.shed.load(Relaxed)),
         ("unconfirmed_total", "Calls whose outcome was unknown.", stats.unknown),
         ("pushes_total", "Entries pushed to devices.", stats.pushes),
         ("resyncs_total", "Times that a device was told it may have missed pushes.", stats.resyncs),

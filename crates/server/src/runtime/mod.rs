@@ -20,6 +20,7 @@ mod metrics;
 mod open;
 mod orders;
 mod process;
+mod shedding;
 mod stream;
 mod websocket;
 mod workers;
