@@ -43,6 +43,8 @@ pub struct Tuning {
     pub retain_log_bytes: u64,
     /// How fast a node sends copies of shards.
     pub copy_bytes_per_s: u64,
+    /// The rest between two readings of all stored state, which look for damage.
+    pub scrub_every_ms: u64,
     /// A disk with less free space than this counts as full.
     pub reserve_bytes: u64,
     /// The longest command.
@@ -61,6 +63,7 @@ impl Default for Tuning {
             flush_after_bytes: 32 << 20,
             retain_log_bytes: 2 << 30,
             copy_bytes_per_s: 64 << 20,
+            scrub_every_ms: 7 * 24 * 3_600 * 1_000,
             reserve_bytes: 16 << 20,
             max_command_bytes: 4 << 20,
         }

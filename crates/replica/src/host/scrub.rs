@@ -1,4 +1,4 @@
-//! Reads all stored state slowly, after each start and then weekly, to find damage while the other
+//! Reads all stored state slowly, after each start and then rarely, to find damage while the other
 //! replicas can still repair it.
 
 use super::Host;
@@ -10,7 +10,6 @@ use crate::{DiskError, Machine, ShardId};
 pub(super) const SCRUB: u64 = 0;
 /// One chunk is read this often, which is about 10 MB/s.
 const GAP_MS: u64 = 100;
-const REST_MS: u64 = 7 * 24 * 3_600 * 1_000;
 
 #[derive(Default)]
 pub(super) struct Scrub {
@@ -26,7 +25,7 @@ impl<M: Machine> Host<M> {
             return None;
         }
         let Some(view) = self.scrub.view.take().or_else(|| self.next_view()) else {
-            self.scrub.due_ms = self.cx.now_ms + REST_MS;
+            self.scrub.due_ms = self.cx.now_ms + self.cx.config.tuning.scrub_every_ms;
             return None;
         };
         Some(Work::Read { copy: SCRUB, view })

@@ -69,14 +69,20 @@ fn lose_data(world: &mut World) {
 
 fn run(seed: u64) -> World {
     let (nodes, replicas) = [(3, 3), (3, 3), (4, 3), (5, 3), (5, 5)][seed as usize % 5];
-    let mut world = World::serving(seed, nodes, 4, replicas);
-    for _ in 0..2 {
-        if world.rng.random_bool(0.7) {
+    // The first round's faults strike while the cluster is being founded.
+    let mut world = World::new(seed, nodes, 4, replicas);
+    // Damage must be found within its round, or the next round's lost disk would be a second one.
+    world.config.tuning.scrub_every_ms = 4_000;
+    (1..=nodes).for_each(|id| world.start(id));
+    for round in 0..3 {
+        if round > 0 && world.rng.random_bool(0.7) {
             lose_data(&mut world);
         }
         for _ in 0..12 {
             disturb(&mut world);
-            let longest_ms = *[10, 200, 1_500].choose(&mut world.rng).expect("a choice");
+            let longest_ms = *[10, 200, if round == 0 { 50 } else { 1_500 }]
+                .choose(&mut world.rng)
+                .expect("a choice");
             let ms = world.rng.random_range(0..longest_ms);
             world.run(ms);
         }
