@@ -27,7 +27,7 @@ fn pending(world: &mut World, who: Who, command: Command) -> Command {
 }
 
 fn secrets(world: &mut World, who: Who) -> Secrets {
-    world.with_device(who, |device, _| device.secrets()).unwrap().unwrap()
+    world.with_device(who, |device, _| device.secrets()).expect("it runs").expect("it has joined")
 }
 
 /// What a thief can build from one device's keys and all that the store gives that device.
@@ -61,8 +61,9 @@ impl Loot {
     }
 
     fn sign(&mut self, world: &mut World, keyring: &Keyring, change: Change) -> FullFact {
-        let full =
-            keyring.author_alone(&self.kv, &self.journal, change, &[], &mut world.rng).unwrap();
+        let full = keyring
+            .author_alone(&self.kv, &self.journal, change, &[], &mut world.rng)
+            .expect("it may sign");
         keyring.accept(&mut self.kv, &mut self.journal, &full);
         full
     }
