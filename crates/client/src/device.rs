@@ -1,6 +1,6 @@
 //! A whole device, with no sockets and no clock.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use lanternpost_crypto::Secret;
 use lanternpost_identity::{AccountId, DeviceId, EpochId, Journal, Keyring};
@@ -10,7 +10,10 @@ use crate::account::{Account, ChatsState};
 use crate::chat::Chats;
 use crate::ctx::{Ctx, Signal, Tag};
 use crate::session::Happening;
-use crate::{Command, CommandId, Config, Error, Event, Reply, Storage, Warning, app_table};
+use crate::{
+    ChatReply, Command, CommandId, Config, Error, Event, Reply, SendStatus, Sent, Storage, Warning,
+    app_table,
+};
 
 /// After a failed commit the device stays off the network this long, so a full disk is no busy loop.
 const DISK_RETRY_MS: u64 = 1_000;
@@ -312,25 +315,41 @@ impl Device {
     }
 
     /// Forgets everything since the last commit, as a crash would, and fails the open commands.
+    /// A send that an earlier commit let out does not fail: it is unconfirmed, and will be settled.
     fn roll_back(&mut self, error: &Error) {
         self.cx.session.hang_up();
-        let mut failed = std::mem::take(&mut self.cx.open_commands);
+        let mut open = std::mem::take(&mut self.cx.open_commands);
+        let mut sends: BTreeMap<_, _> = self.chats.open_sends().collect();
         for output in self.cx.session.outputs.drain(..) {
             match output {
                 Output::Close(_) => self.ready.push_back(output),
-                Output::Reply(id, _) => drop(failed.insert(id)),
+                Output::Reply(id, reply) => {
+                    open.insert(id);
+                    if let Ok(Reply::Chat(ChatReply::Sent(sent))) = reply {
+                        sends.insert(id, sent);
+                    }
+                }
                 _ => {}
             }
         }
-        self.ready.extend(failed.into_iter().map(|id| Output::Reply(id, Err(error.clone()))));
-        let events = [Event::Offline, Event::Warning(Warning::Failed(error.clone()))];
-        self.ready.extend(events.map(Output::Event));
         self.cx.forget();
         match Account::open(&mut self.cx) {
             Ok(account) => self.account = account,
             Err(error) => self.cx.db.fail(error),
         }
         self.chats = Chats::open(&mut self.cx);
+        let events = [Event::Offline, Event::Warning(Warning::Failed(error.clone()))];
+        self.ready.extend(events.map(Output::Event));
+        for id in open {
+            let sent = sends.remove(&id).and_then(|sent| {
+                match self.chats.is_settling(sent.chat, sent.id) {
+                    true => Some(Sent { status: SendStatus::Unconfirmed, ..sent }),
+                    false => Some(sent).filter(|sent| sent.status != SendStatus::Unconfirmed),
+                }
+            });
+            let reply = sent.map(|sent| Reply::Chat(ChatReply::Sent(sent)));
+            self.ready.push_back(Output::Reply(id, reply.ok_or_else(|| error.clone())));
+        }
         self.paused_until_ms = Some(self.cx.now_ms + DISK_RETRY_MS);
         self.was_current = false;
     }

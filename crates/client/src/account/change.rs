@@ -8,7 +8,7 @@ use lanternpost_wire::{Answer, ChatId, Denial, Request};
 
 use super::code::{LinkCode, Note};
 use super::describe;
-use super::flow::{Env, Flow, call, done, sleep, synced, unexpected};
+use super::flow::{Env, Flow, call, done, sleep, synced, unexpected, when};
 use super::submit::{confirm_removals, submit};
 use crate::{ChangeStatus, Error, RemovalPreview, Reply};
 
@@ -197,14 +197,18 @@ fn advance(env: &mut Env<'_>, mut proposal: Proposal, remakes: Option<u32>) -> F
 fn complete(env: &mut Env<'_>, proposal: Proposal, remakes: Option<u32>) -> Flow {
     let label = Note::decode(env.cx.keyring().proposal_note(&env.cx.db, &proposal)).label;
     if proposal.change.device().is_none() {
-        return author(env, proposal, Note::default(), remakes);
+        return author(proposal, Note::default(), remakes);
     }
-    find_heads(BTreeMap::new(), Bytes::new(), 0, move |env, heads| {
-        author(env, proposal, Note { label, heads }, remakes)
+    find_heads(BTreeMap::new(), Bytes::new(), 0, move |_, heads| {
+        author(proposal, Note { label, heads }, remakes)
     })
 }
 
-fn author(env: &mut Env<'_>, proposal: Proposal, mut note: Note, remakes: Option<u32>) -> Flow {
+fn author(proposal: Proposal, note: Note, remakes: Option<u32>) -> Flow {
+    when(|env| env.own.has_all_secrets(env.cx), move |env| author_now(env, proposal, note, remakes))
+}
+
+fn author_now(env: &mut Env<'_>, proposal: Proposal, mut note: Note, remakes: Option<u32>) -> Flow {
     if note.encode().len() + NOTE_MARGIN_BYTES > MAX_NOTE_BYTES {
         note.heads = None;
     }

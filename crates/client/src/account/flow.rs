@@ -259,7 +259,7 @@ impl Wait {
         match self {
             Self::Until(at_ms, then) if at_ms <= now_ms => Next::Run(then(env, ())),
             Self::Round(round, give_up_ms, then)
-                if env.own.has_synced(round)
+                if (env.own.has_synced(round) && env.own.has_all_secrets(env.cx))
                     || env.cx.standing.out
                     || give_up_ms.is_some_and(gives_up) =>
             {

@@ -140,6 +140,18 @@ impl Own {
         self.synced >= round
     }
 
+    /// A fact must be authored only while this holds, or it could not link to the latest epochs.
+    pub(super) fn has_all_secrets(&self, cx: &Ctx) -> bool {
+        self.journal(cx).is_none_or(|journal| journal.len() <= self.progress.secrets)
+            || self.is_shut_out(cx)
+    }
+
+    /// Whether the keys in use get no more secrets.
+    fn is_shut_out(&self, cx: &Ctx) -> bool {
+        let key = self.recovery.as_ref().map_or(self.profile.keys.id(), Keyring::id);
+        self.role == Some(Role::Out) || self.journal(cx).is_some_and(|journal| journal.is_out(key))
+    }
+
     pub(super) fn is_current(&self, cx: &Ctx) -> bool {
         self.current && cx.online() && cx.session.is_fresh(cx.now_ms)
     }
@@ -367,12 +379,8 @@ impl Own {
     }
 
     fn ask_secrets(&mut self, cx: &mut Ctx, account: AccountId) {
-        let out =
-            self.journal(cx).is_some_and(|journal| journal.is_out(self.keyring(account).id()));
         match self.lacking(cx) {
-            lacking if lacking.is_empty() || out || self.role == Some(Role::Out) => {
-                self.end_round(cx, account)
-            }
+            lacking if lacking.is_empty() || self.is_shut_out(cx) => self.end_round(cx, account),
             lacking => self.ask(cx, Request::Secrets(lacking)),
         }
     }

@@ -224,6 +224,16 @@ impl Chats {
         }
     }
 
+    /// The commands that wait for a message to be saved.
+    pub(crate) fn open_sends(&self) -> impl Iterator<Item = (CommandId, Sent)> {
+        self.outboxes.iter().flat_map(|(&chat, outbox)| {
+            outbox.jobs.iter().filter(|job| job.is_message()).flat_map(move |job| {
+                let sent = Sent { id: job.id, chat, status: SendStatus::Unconfirmed };
+                job.commands.iter().map(move |command| (*command, sent.clone()))
+            })
+        })
+    }
+
     /// Ends the jobs that are past their deadline or can't succeed.
     fn expire(&mut self, cx: &mut Ctx, outbox: &mut Outbox) {
         if cx.removed() {

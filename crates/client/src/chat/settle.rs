@@ -100,7 +100,7 @@ impl Chats {
         self.settling.get(&chat).is_some_and(|it| it.asking || !it.unfenced.is_empty())
     }
 
-    pub(super) fn is_settling(&self, chat: ChatId, id: MessageId) -> bool {
+    pub(crate) fn is_settling(&self, chat: ChatId, id: MessageId) -> bool {
         self.settling
             .get(&chat)
             .is_some_and(|it| it.unfenced.contains_key(&id) || it.fenced.contains(&id))

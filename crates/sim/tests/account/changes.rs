@@ -157,3 +157,23 @@ fn with_no_majority_a_change_fails_and_status_is_not_current() {
     world.sync(ada);
     assert_eq!(world.status(ada), before);
 }
+
+#[test]
+fn a_send_that_meets_a_full_disk_fails_only_if_it_never_left() {
+    let mut ends = Vec::new();
+    for commits in 0..4 {
+        let (mut world, [ada], _) = ada_with(9);
+        let (bob, _) = world.sign_up("bob");
+        world.say(ada, "@bob", "first");
+        world.run_for(1_000);
+        world.storage(ada).fill_after(Some(commits));
+        let ticket = world.start_send(ada, "@bob", "second");
+        let end = world.finish(ticket);
+        world.storage(ada).fill_after(None);
+        world.run_for(5_000);
+        let shown = world.texts(bob, "@ada").len() == 2;
+        assert!(end.is_ok() || !shown, "full after {commits} commits: {end:?}");
+        ends.push((end.is_ok(), shown));
+    }
+    assert!(ends.contains(&(true, true)) && ends.contains(&(false, false)));
+}
