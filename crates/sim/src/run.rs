@@ -150,7 +150,6 @@ impl Run {
             let journals = self.audit_journals()?;
             self.check_secrecy(&journals, &audit::Logs::new())?;
         } else {
-            self.take_accounts_back()?;
             self.await_agreement(mended_ms)?;
             agreed_ms = self.world.now_ms() - mended_ms;
             self.start_afresh()?;

@@ -19,27 +19,21 @@ const AGREE_WITHIN_MS: u64 = 30_000;
 
 impl Run {
     /// Recovers each account that has a thief in it, or no device left (P10).
-    pub(super) fn take_accounts_back(&mut self) -> Checked {
-        self.retry_until(self.world.now_ms() + AGREE_WITHIN_MS, |run| {
-            if run
-                .pending
-                .iter()
-                .any(|(_, who, _)| run.actors[who].keys.is_some() || run.actors[who].id.is_none())
-            {
-                return Err("P4: a command is still open".into());
+    fn take_accounts_back(&mut self) -> Checked {
+        // Only a new device that no one approves may wait for good.
+        let is_busy = |actor: &Actor| actor.keys.is_some() || actor.id.is_none();
+        if self.pending.iter().any(|(_, who, _)| is_busy(&self.actors[who])) {
+            return Err("P4: a command is still open".into());
+        }
+        for (person, journal) in self.audit_journals()?.iter().enumerate() {
+            let has = |hands| {
+                self.actors.values().any(|actor| actor.hands == hands && is_member(actor, journal))
+            };
+            if has(Hands::Thief) || !has(Hands::Owner) {
+                self.recover(person)?;
             }
-            for (person, journal) in run.audit_journals()?.iter().enumerate() {
-                let has = |hands| {
-                    run.actors
-                        .values()
-                        .any(|actor| actor.hands == hands && is_member(actor, journal))
-                };
-                if has(Hands::Thief) || !has(Hands::Owner) {
-                    run.recover(person)?;
-                }
-            }
-            Ok(())
-        })
+        }
+        Ok(())
     }
 
     /// Someone deletes a cache, or loses every device (P5, P10, P11).
@@ -63,6 +57,7 @@ impl Run {
 
     pub(super) fn await_agreement(&mut self, since_ms: u64) -> Checked<Truth> {
         self.retry_until(since_ms + AGREE_WITHIN_MS, |run| {
+            run.take_accounts_back()?;
             let truth = run.audit()?;
             let owned = run.actors.iter().filter(|(_, actor)| actor.hands == Hands::Owner);
             for who in owned.map(|(who, _)| *who).collect::<Vec<_>>() {
