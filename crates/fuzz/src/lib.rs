@@ -5,8 +5,6 @@
 //! cargo run -p lanternpost-fuzz --example seed -- crates/fuzz/corpus
 //! cargo fuzz run --fuzz-dir crates/fuzz --features libfuzzer --sanitizer none entries
 //! ```
-//!
-//! An input that found a bug goes in `findings/TARGET/`, where the tests replay it.
 
 pub mod entries;
 pub mod facts;

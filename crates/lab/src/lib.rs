@@ -14,6 +14,7 @@ pub mod nodes;
 pub mod record;
 pub mod remote;
 pub mod report;
+pub mod scenario;
 pub mod schedule;
 pub mod versus;
 pub mod workload;

@@ -39,12 +39,14 @@ impl Node {
         readers: &[lanternpost_identity::AccountId],
         answered: bool,
     ) {
-        let author = saved.entry.device.key();
+        // The answer came just before. Any other connection of the author still needs the push.
+        let told = self.just_saved.take().filter(|_| answered);
         // Most readers get the same bytes.
         let mut last = None;
         for reader in readers {
-            let wanted = |user: &User| user.takes_pushes() && !(answered && user.key == author);
-            let mut conns = self.sessions.of(reader).filter(|(_, user)| wanted(user)).peekable();
+            let wanted =
+                |(conn, user): &(ConnId, &User)| user.takes_pushes() && told != Some(*conn);
+            let mut conns = self.sessions.of(reader).filter(wanted).peekable();
             if conns.peek().is_none() {
                 continue;
             }

@@ -23,7 +23,7 @@ pub(crate) enum Delivery {
     Entry {
         saved: SavedEntry,
         readers: Vec<AccountId>,
-        /// The author sent it through this node, and gets an answer instead.
+        /// The author sent it through this node, which has just been answered.
         answered: bool,
     },
     Account(AccountChange),

@@ -40,6 +40,8 @@ pub struct Node {
     pub(crate) resyncs: BTreeSet<ConnId>,
     pub(crate) outputs: VecDeque<Output>,
     pub(crate) stats: Stats,
+    /// The connection that a shard's latest answer told of a saved entry.
+    pub(crate) just_saved: Option<ConnId>,
     /// Calls and peers' messages, which wait for the time that `advance` brings.
     inputs: VecDeque<Input>,
     server: Server,
@@ -74,6 +76,7 @@ impl Node {
             resyncs: BTreeSet::new(),
             outputs: VecDeque::new(),
             stats: Stats::default(),
+            just_saved: None,
             inputs: VecDeque::new(),
             server: Server::new(config.limits.open_reads),
             feed: Feed::default(),
@@ -265,6 +268,7 @@ impl Node {
                 server.ask(asker, shard, work, &mut means);
             }
             PeerMessage::Answer { ticket, ended } => {
+                self.just_saved = None;
                 self.router.answered(from, ticket, ended, self.now.steady_ms);
             }
             PeerMessage::Presence { prefix, online } => self.feed.presence(from, prefix, online),

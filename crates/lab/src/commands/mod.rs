@@ -33,6 +33,7 @@ enum Command {
     /// Takes single measurements on three nodes.
     Bench(compare::BenchArgs),
     Chaos(crate::chaos::ChaosArgs),
+    Scenario(crate::scenario::ScenarioArgs),
     #[command(hide = true)]
     Node(lanternpost_server::NodeArgs),
 }
@@ -44,6 +45,7 @@ impl Cli {
         let clean = match self.command {
             Command::Node(args) => return args.run(self.json),
             Command::Chaos(args) => return generate(args.run(self.json)),
+            Command::Scenario(args) => generate(args.run(out)),
             Command::Run(args) => args.run(out),
             Command::Check(args) => args.run(out),
             Command::Versus(args) => args.run(out),

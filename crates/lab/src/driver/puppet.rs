@@ -148,6 +148,11 @@ impl Puppet {
         sends.len()
     }
 
+    /// How many messages the device has shown or loaded.
+    pub fn shown(&self) -> usize {
+        self.log.lock().shows.len()
+    }
+
     /// How many messages the device has been handed.
     pub fn handed(&self) -> usize {
         self.sends.lock().len()

@@ -194,7 +194,10 @@ impl Node {
 
     fn answer(&mut self, caller: Caller, result: Result<Answer, Failure>) {
         match &result {
-            Ok(Answer::Saved(_)) => self.stats.saved += 1,
+            Ok(Answer::Saved(_)) => {
+                self.stats.saved += 1;
+                self.just_saved = Some(caller.conn);
+            }
             Ok(Answer::Stale(_)) => self.stats.stale += 1,
             Ok(_) => {}
             Err(Failure::Denied(_)) => self.stats.denied += 1,

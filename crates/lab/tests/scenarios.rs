@@ -1,0 +1,32 @@
+//! The three named failures, on real node processes, at a small size.
+
+use std::process::Command;
+
+fn holds(scenario: &str, scale: &str) {
+    let lab = env!("CARGO_BIN_EXE_lanternpost-lab");
+    let output = Command::new(lab)
+        .args(["--json", "scenario", scenario, "--scale", scale])
+        .output()
+        .unwrap();
+    let (stdout, stderr) =
+        (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    assert!(output.status.success(), "{stdout}\n{stderr}");
+    let findings: serde_json::Value = serde_json::from_str(&stdout).unwrap();
+    assert_eq!(findings["violations"], 0);
+    assert!(findings["checks"].as_object().unwrap().len() >= 4);
+}
+
+#[test]
+fn race() {
+    holds("race", "0.02");
+}
+
+#[test]
+fn sleeper() {
+    holds("sleeper", "0.05");
+}
+
+#[test]
+fn compaction() {
+    holds("compaction", "0.002");
+}
