@@ -201,7 +201,7 @@ fn suffer(nemesis: &mut Nemesis, crowd: &Arc<Crowd>, fault: Fault) -> Result<Epi
     let nodes = Vec::from_iter(std::mem::take(&mut nemesis.hit));
     let (whole_s, agreed_s) = (seconds(whole_after_us), seconds(agreed_after_us));
     tracing::info!("  of {nodes:?}: whole after {whole_s:.1} s, agreed after {agreed_s:.1} s");
-    Ok(Episode { fault, nodes, from_us, healed_us, whole_after_us, agreed_after_us })
+    Ok(Episode { fault, nodes, from_us, healed_us, whole_after_us, agreed_after_us, slowest_us: 0 })
 }
 
 /// When every send that is due by now has ended, and each user's online devices have been seen to

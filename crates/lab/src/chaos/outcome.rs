@@ -1,6 +1,6 @@
 //! How long devices took to agree after each heal, beside the checker's verdict.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::fmt;
 
 use serde::Serialize;
@@ -8,7 +8,7 @@ use serde::Serialize;
 use super::Fault;
 use crate::record::Record;
 use crate::report::Report;
-use crate::report::timing::Delivery;
+use crate::report::timing::{Delivery, between};
 use crate::{Micros, NEVER, SECOND_US};
 
 /// P4: how soon after a heal all live devices must agree.
@@ -30,6 +30,8 @@ pub struct Episode {
     /// How long after that all live devices agreed: every message and operation that was due before
     /// the heal was shown or confirmed, and each user's online devices had one tree and one key.
     pub agreed_after_us: Micros,
+    /// The longest delivery time of a message that fell due during the fault.
+    pub slowest_us: Micros,
 }
 
 /// What a chaos run found.
@@ -62,6 +64,8 @@ impl Episode {
             record.operations.iter().map(|o| (o.due_us, o.confirmed_us.unwrap_or(NEVER)));
         let owed = shown.chain(confirmed).filter(|(due_us, _)| *due_us <= self.healed_us);
         let last_us = owed.map(|(_, done_us)| done_us).max().unwrap_or(0);
+        let during = between(deliveries, self.from_us, self.healed_us);
+        self.slowest_us = during.iter().map(|delivery| delivery.took_us).max().unwrap_or(0);
         self.agreed_after_us = self.agreed_after_us.max(last_us - self.healed_us);
     }
 }
@@ -72,18 +76,16 @@ pub(super) fn seconds(time_us: Micros) -> f64 {
 
 impl fmt::Display for Outcome {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut worst = BTreeMap::<Fault, (usize, Micros, Micros)>::new();
-        for episode in &self.episodes {
-            let (count, agreed_us, whole_us) = worst.entry(episode.fault).or_default();
-            *count += 1;
-            *agreed_us = episode.agreed_after_us.max(*agreed_us);
-            *whole_us = episode.whole_after_us.max(*whole_us);
-        }
-        writeln!(f, "{}\n\nfault            times  agreed within  whole within", self.report)?;
-        for (fault, (count, agreed_us, whole_us)) in worst {
-            let (name, agreed_s, whole_s) =
-                (format!("{fault:?}"), seconds(agreed_us), seconds(whole_us));
-            writeln!(f, "{name:16} {count:5} {agreed_s:12.1} s {whole_s:11.1} s")?;
+        writeln!(f, "{}\n\nworst of each    times  delivery    agreed     whole", self.report)?;
+        for fault in BTreeSet::from_iter(self.episodes.iter().map(|episode| episode.fault)) {
+            let all = || self.episodes.iter().filter(|episode| episode.fault == fault);
+            write!(f, "{:16} {:5}", format!("{fault:?}"), all().count())?;
+            let columns: [fn(&Episode) -> Micros; 3] =
+                [|e| e.slowest_us, |e| e.agreed_after_us, |e| e.whole_after_us];
+            for time_us in columns {
+                write!(f, " {:7.2} s", seconds(all().map(time_us).max().unwrap_or(0)))?;
+            }
+            writeln!(f)?;
         }
         self.failure.iter().try_for_each(|failure| writeln!(f, "{failure}"))?;
         let Self { seed, worst_agreement_s, supervised_restarts, moves_disturbed, .. } = self;
@@ -115,6 +117,7 @@ mod tests {
                 healed_us: 100,
                 whole_after_us,
                 agreed_after_us: 5,
+                slowest_us: 0,
             };
             episode.complete(&Vec::from_iter(deliveries.iter().map(delivery)), &Record::default());
             episode.agreed_after_us
