@@ -41,6 +41,13 @@ pub enum Notice {
     GoAway,
     /// The node can't go on with this connection, and closes it.
     Closing(Failure),
+    /// The node list has changed.
+    Nodes {
+        /// The list's version, to be compared for equality only.
+        version: u64,
+        /// The whole list.
+        nodes: Vec<NodeAddress>,
+    },
 }
 
 /// A successful answer.

@@ -159,6 +159,7 @@ impl Account {
                 }
                 self.own.due.proposals = true;
             }
+            Notice::Nodes { version, nodes } => self.own.profile.learn_nodes(cx, version, nodes),
             Notice::Out => self.want_facts(),
             Notice::Resync => {
                 self.want_facts();

@@ -321,11 +321,7 @@ impl Own {
         self.role = Some(welcome.role);
         self.removing |= welcome.removing;
         self.due.proposals |= welcome.proposals > 0;
-        if let Some(cluster) = self.profile.cluster.as_mut().filter(|_| !welcome.nodes.is_empty()) {
-            cx.session.set_nodes(welcome.nodes.clone());
-            (cluster.nodes, self.profile.nodes_version) = (welcome.nodes, welcome.nodes_version);
-            self.profile.save(cx);
-        }
+        self.profile.learn_nodes(cx, welcome.nodes_version, welcome.nodes);
         let last = cx.db.get::<LastSession>(&Table::Session.key());
         let was = last.unwrap_or(LastSession { era: welcome.era, ..LastSession::default() });
         let behind = welcome.current && welcome.facts < cx.fact_cursor(account);

@@ -1,7 +1,7 @@
 //! What the vault says of this device: its keys, its cluster, and how far it has come in joining.
 
 use lanternpost_identity::{AccountId, FullFact, HolderKeys};
-use lanternpost_wire::ClusterFile;
+use lanternpost_wire::{ClusterFile, NodeAddress};
 use serde::{Deserialize, Serialize};
 
 use super::code::LinkCode;
@@ -64,6 +64,15 @@ impl Profile {
         match self.stage {
             Stage::Joining { account, .. } | Stage::Member { account, .. } => Some(account),
             Stage::Fresh | Stage::SigningUp(_) => None,
+        }
+    }
+
+    /// Takes the cluster's own list of its nodes. An empty one means that it has not changed.
+    pub(super) fn learn_nodes(&mut self, cx: &mut Ctx, version: u64, nodes: Vec<NodeAddress>) {
+        if let Some(cluster) = self.cluster.as_mut().filter(|_| !nodes.is_empty()) {
+            cx.session.set_nodes(nodes.clone());
+            (cluster.nodes, self.nodes_version) = (nodes, version);
+            self.save(cx);
         }
     }
 
