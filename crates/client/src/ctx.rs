@@ -71,6 +71,8 @@ pub(crate) struct Standing {
     /// By the facts, this device is out.
     pub(crate) out: bool,
     pub(crate) era: u64,
+    /// How many of the account's own facts have had their secrets fetched.
+    pub(crate) facts_opened: usize,
 }
 
 impl Ctx {

@@ -436,6 +436,7 @@ impl Own {
             return;
         }
         cx.standing.out = out;
+        cx.standing.facts_opened = self.progress.secrets;
         if out && !was_out {
             cx.emit(Event::Removed { by: self.removed_by(cx) });
         }

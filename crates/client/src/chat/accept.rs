@@ -1,6 +1,6 @@
 //! Whether an entry is the next that counts from its device (D1, D2, D4, D5), and what follows.
 
-use lanternpost_wire::{Body, ChatId, ENTRY_VERSION, Tip};
+use lanternpost_wire::{Body, ChatId, ENTRY_VERSION, Position, Tip};
 
 use super::Chats;
 use super::chain::{Chain, ChainId, Signed};
@@ -57,6 +57,11 @@ impl Chats {
         let log = self.logs.edit(id.chat);
         if id.device == cx.me().device {
             log.learn_tip(signed.tip());
+            if text.is_some() && id.lane == Lane::Live {
+                // The device may learn only in this way that its message was saved.
+                let cohort = self.rosters.get(&cx.db, id.chat).cohort;
+                self.marks.seen(&mut cx.db, Position { chat: id.chat, seq: stored.seq }, cohort);
+            }
         }
         if let Some(text) = text {
             self.history.record(cx, log, stored, text);
@@ -162,11 +167,12 @@ impl Chats {
             // A record that waits for a fact still serves to read those who were members already.
             return Err(Wait::Record);
         }
-        let key = self.keys.get(cx, channel).map_err(|why| match why {
-            NoKey::Fact => Wait::Facts(me),
-            NoKey::Secret | NoKey::Junk if verified => Wait::Key { channel, why },
-            _ => Wait::Record,
-        })?;
+        let key = match self.keys.get(cx, channel) {
+            Ok(key) => Some(key),
+            Err(NoKey::Fact) => return Err(Wait::Facts(me)),
+            Err(NoKey::Junk) if verified => self.await_repair(cx, channel).map(|()| None)?,
+            Err(_) => return Err(Wait::Record),
+        };
         let is_history = self.logs.edit(channel.chat).boundary >= Some(stored.seq);
         if !is_history && entry.device != cx.me().device {
             let mut hints = stored.hints.iter().filter(|hint| hint.chat != channel.chat);
@@ -177,6 +183,10 @@ impl Chats {
         let root =
             facts::root_at(cx, entry.account, entry.epoch).ok_or(Wait::Facts(entry.account))?;
         let at = Ratchet { root, device: entry.device, n: entry.n, id: entry.id };
+        let Some(key) = key else {
+            let (generation, ciphertext) = (channel.generation, ciphertext.clone());
+            return Ok(Fate::Show(Text::Locked { generation, root, ciphertext }));
+        };
         match channel.decrypt(&key, &at, ciphertext) {
             Some(envelope) => Ok(Fate::Show(Text::Envelope(envelope.into()))),
             None if verified => Ok(Fate::Show(Text::Garbled(ciphertext.clone()))),

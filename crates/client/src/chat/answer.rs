@@ -9,7 +9,7 @@ use lanternpost_wire::{
 };
 
 use super::chain::Signed;
-use super::job::{Job, Outcome, Task};
+use super::job::{Outcome, Task};
 use super::outbox::{MAX_WINDOW, Outbox, Turn};
 use super::timing::Retry;
 use super::{Chats, Tag};
@@ -117,30 +117,19 @@ impl Chats {
                 let Saved { seq, at_ms, tip } = saved;
                 let stored =
                     Stored { seq, prev_seq: seq, at_ms, entry, hints: Vec::new(), seal: None };
-                self.take_own(cx, &job, Signed { stored, hash: tip.hash });
+                let signed = Signed { stored, hash: tip.hash };
+                if let Task::Cut { .. } = job.task {
+                    // It may lie beyond what the account can read, if that has left.
+                    self.note_cut(cx, &signed, false);
+                    self.ask_head(cx, chat);
+                } else {
+                    self.on_own(cx, signed);
+                }
             }
             None => self.ask_head(cx, chat),
         }
         if is_done {
             self.conclude(cx, outbox, job, Outcome::Done);
-        }
-    }
-
-    fn take_own(&mut self, cx: &mut Ctx, job: &Job, signed: Signed) {
-        let chat = signed.stored.entry.chat;
-        let roster = self.rosters.get(&cx.db, chat);
-        let is_sure_member = self.sync.is_done()
-            && self
-                .logs
-                .get(chat)
-                .is_some_and(|log| log.head + 1 >= signed.stored.seq && log.is_caught_up())
-            && roster.is_member(&cx.me().account);
-        if matches!(job.task, Task::Cut { .. }) && !is_sure_member {
-            // A cut may lie beyond what an account that has left can read.
-            self.note_cut(cx, &signed, false);
-            self.ask_head(cx, chat);
-        } else {
-            self.on_own(cx, signed);
         }
     }
 

@@ -78,6 +78,8 @@ pub enum ChatEvent {
     /// A message from before this device was linked, recovered or rebuilt has been loaded. Reported
     /// only if [`Config::report_history`](crate::Config::report_history) is set.
     History(Message),
+    /// A message that was reported as [`Content::Unreadable`] has had its key repaired.
+    Repaired(Message),
     /// An unconfirmed send has ended, as saved or as refused.
     Settled {
         /// The message.

@@ -25,8 +25,8 @@ pub enum Content {
         /// The app's own encoding.
         bytes: Vec<u8>,
     },
-    /// A signed message that this device cannot read: it is garbled, or of a newer version. It
-    /// cannot be sent.
+    /// A signed message that this device cannot read: it is garbled, of a newer version, or under
+    /// a key that no member has repaired. It cannot be sent.
     Unreadable,
 }
 

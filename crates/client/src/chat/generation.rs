@@ -56,11 +56,9 @@ enum WayIn {
 pub(super) enum NoKey {
     /// The key record has not come.
     Record,
-    /// It is sealed to an epoch of this account whose fact has not come.
+    /// It is sealed to an epoch of this account whose fact or secret has not come.
     Fact,
-    /// The fact has come, and its secret has not opened.
-    Secret,
-    /// What was sealed is not the key.
+    /// What was sealed is not the key, or the epoch that it was sealed to is spoiled.
     Junk,
 }
 
@@ -134,7 +132,7 @@ impl Generation {
             WayIn::Shut => return Err(NoKey::Junk),
             WayIn::Derive { epoch, roster_digest } => {
                 let root = own_root(cx, *epoch)?;
-                let secret = cx.keyring().secret(&cx.db, *epoch).ok_or(NoKey::Secret)?;
+                let secret = cx.keyring().secret(&cx.db, *epoch).ok_or_else(|| why_shut(cx))?;
                 Some(channel.derive(&secret, &root, roster_digest))
             }
             WayIn::Sealed { epoch, seal } => unseal(cx, channel, *epoch, seal)?,
@@ -166,6 +164,12 @@ fn own_root(cx: &mut Ctx, epoch: EpochId) -> Result<Hash, NoKey> {
     facts::root_at(cx, cx.me().account, epoch).ok_or(NoKey::Fact)
 }
 
+/// Why one of the account's own epochs is not open.
+fn why_shut(cx: &Ctx) -> NoKey {
+    let facts = cx.journal(&cx.me().account).map_or(0, |journal| journal.len());
+    if facts > cx.standing.facts_opened { NoKey::Fact } else { NoKey::Junk }
+}
+
 fn unseal(
     cx: &mut Ctx,
     channel: Channel,
@@ -173,7 +177,7 @@ fn unseal(
     seal: &Seal,
 ) -> Result<Option<Secret>, NoKey> {
     own_root(cx, epoch)?;
-    let kem = cx.keyring().kem(&cx.db, epoch).ok_or(NoKey::Secret)?;
+    let kem = cx.keyring().kem(&cx.db, epoch).ok_or_else(|| why_shut(cx))?;
     Ok(channel.unseal(seal, &kem))
 }
 
@@ -203,9 +207,7 @@ impl Keys {
         let key = match row.opened().cloned().or_else(|| open_by_links(cx, channel, &mut row)) {
             Some(key) => key,
             None => match row.open(cx, channel) {
-                Err(why @ (NoKey::Junk | NoKey::Secret)) => row
-                    .open_repaired(cx, channel)
-                    .map_err(|other| if other == NoKey::Fact { other } else { why })?,
+                Err(NoKey::Junk) => row.open_repaired(cx, channel)?,
                 opened => opened?,
             },
         };

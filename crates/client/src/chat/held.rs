@@ -8,9 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Chats;
 use super::chain::{ChainId, Signed};
-use super::cipher::Channel;
 use super::facts::Author;
-use super::generation::NoKey;
 use super::log::Lane;
 use super::tables::Table;
 use super::timing::Retry;
@@ -38,8 +36,8 @@ pub(super) enum Wait {
     Facts(AccountId),
     /// A key record or a leaving.
     Record,
-    /// A seal that opens.
-    Key { channel: Channel, why: NoKey },
+    /// A repair of its key, until this time.
+    Key { until_ms: u64 },
     /// This out device's cut, or an entry on the way to it.
     Cut(Author),
     /// A message of this device in another conversation.
@@ -169,6 +167,9 @@ impl Held {
             hold.probing = false;
             hold.answers += u32::from(answered);
             hold.retry.back_off(cx, 0, MAX_RETRY_MS);
+            if let Wait::Key { until_ms } = hold.wait {
+                hold.retry.due_ms = hold.retry.due_ms.min(until_ms);
+            }
             self.wake(waiter);
         }
     }

@@ -1,11 +1,12 @@
 //! The messages that a device holds, and the order in which they came.
 
 use bytes::Bytes;
-use lanternpost_crypto::Hash;
+use lanternpost_crypto::{Hash, Secret};
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_wire::{ChatId, MessageId, Position, Stored};
 use serde::{Deserialize, Serialize};
 
+use super::cipher::{Channel, Ratchet};
 use super::ids::Ids;
 use super::log::Log;
 use super::tables::Table;
@@ -23,6 +24,12 @@ pub(super) enum Text {
     Envelope(Bytes),
     /// A ciphertext that its key does not open.
     Garbled(Bytes),
+    /// A ciphertext whose key no one has repaired yet, and the root that its ratchet key needs.
+    Locked {
+        generation: u64,
+        root: Hash,
+        ciphertext: Bytes,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -45,7 +52,7 @@ impl Row {
         let Self { id, account, device, n, at_ms, position, .. } = *self;
         let content = match &self.text {
             Text::Envelope(envelope) => Content::decode(envelope),
-            Text::Garbled(_) => Content::Unreadable,
+            Text::Garbled(_) | Text::Locked { .. } => Content::Unreadable,
         };
         let from = facts::name(cx, account);
         Message { id, chat, seq, account, from, device, n, at_ms, content, position }
@@ -145,6 +152,9 @@ impl History {
             }
             self.recorded.push(&mut cx.db, at);
             cx.db.put(Row::key(at), &row);
+            if let Text::Locked { generation, .. } = row.text {
+                cx.db.put(Table::Locked.of(at.chat).u64(generation).u64(at.seq), &at.seq);
+            }
             if let Some(oldest) = keep.and_then(|keep| log.last_message.checked_sub(keep as u64)) {
                 forget_up_to(&mut cx.db, at.chat, oldest);
             }
@@ -157,6 +167,26 @@ impl History {
         };
         let message = row.message(cx, at);
         cx.emit(Event::Chat(event(message)));
+    }
+
+    /// Opens the placeholders that waited for `key`.
+    pub fn unlock(&mut self, cx: &mut Ctx, channel: Channel, key: &Secret) {
+        let prefix = Table::Locked.of(channel.chat).u64(channel.generation);
+        for (_, seq) in cx.db.scan::<u64>(&prefix, &[], usize::MAX) {
+            cx.db.delete(prefix.clone().u64(seq));
+            let at = Position { chat: channel.chat, seq };
+            if let Some(mut row) = cx.db.get::<Row>(&Row::key(at))
+                && let Text::Locked { root, ciphertext, .. } = &row.text
+                && let ratchet = (Ratchet { root: *root, device: row.device, n: row.n, id: row.id })
+                && let Some(envelope) = channel.decrypt(key, &ratchet, ciphertext)
+            {
+                row.text = Text::Envelope(envelope.into());
+                cx.db.put(Row::key(at), &row);
+                self.recorded.push(&mut cx.db, at);
+                let message = row.message(cx, at);
+                cx.emit(Event::Chat(ChatEvent::Repaired(message)));
+            }
+        }
     }
 
     pub fn save(&mut self, db: &mut Db) {

@@ -53,6 +53,7 @@ impl Chats {
         }
         if noted {
             self.verify(cx, chat);
+            self.repairs.may_open = true;
             self.held.wake_chains(chat);
         }
     }

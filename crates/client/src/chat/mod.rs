@@ -154,6 +154,7 @@ impl Chats {
 
     pub(crate) fn on_journal(&mut self, cx: &mut Ctx, account: AccountId) {
         self.held.on_journal(account, account == cx.me().account);
+        self.repairs.may_open |= account == cx.me().account;
         self.rosters.doubt(&account);
         for outbox in self.outboxes.values_mut() {
             outbox.awaited.remove(&account);
@@ -191,6 +192,7 @@ impl Chats {
             self.settle_all(cx);
             self.ask_moved(cx);
             self.probe(cx);
+            self.request_keys(cx);
             self.answer_requests(cx);
             self.ask_pages(cx);
         }

@@ -102,9 +102,8 @@ impl Chats {
     /// Everything is read again. Messages that are held stay, and their ids keep them from showing
     /// twice.
     pub(super) fn start_over(&mut self, cx: &mut Ctx) {
-        use Table::{Chains, Cuts, Generations, Held, Marks, Parked, Repairs, Requests, Rosters};
         self.save(cx);
-        for table in [Chains, Cuts, Generations, Held, Marks, Parked, Repairs, Requests, Rosters] {
+        for table in Table::FROM_THE_STORE {
             table.clear(&mut cx.db);
         }
         self.logs.start_over();

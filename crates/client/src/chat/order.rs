@@ -75,6 +75,14 @@ impl Marks {
         marks.push(mark);
     }
 
+    /// As [`saved`](Self::saved), for a message that came with no answer to say what it covers.
+    pub fn seen(&mut self, db: &mut Db, at: Position, cohort: u64) {
+        let is_marked = |mark: &Mark| mark.at.chat == at.chat && mark.at.seq >= at.seq;
+        if !self.all(db).iter().rev().any(is_marked) {
+            self.saved(db, at, cohort, 0);
+        }
+    }
+
     /// The hints for a message to the present members of `chat`.
     pub fn hints(&mut self, cx: &Ctx, rosters: &mut Rosters, chat: ChatId) -> Vec<Hint> {
         let roster = rosters.get(&cx.db, chat);

@@ -4,7 +4,6 @@ use lanternpost_wire::{Answer, ChatId, Denial, End, Failure, Filter, Position, R
 
 use super::chain::ChainId;
 use super::facts::Author;
-use super::generation::NoKey;
 use super::held::{Wait, Waiter};
 use super::log::Lane;
 use super::{Chats, Tag};
@@ -12,8 +11,6 @@ use crate::{Ctx, Lost};
 
 const PROBE_ENTRIES: u32 = 256;
 const MAX_PROBES: usize = 4;
-/// An epoch's secret follows its fact closely. One that is this many retries late is spoiled.
-const SECRET_TRIES: u32 = 9;
 
 impl Chats {
     pub(super) fn probe(&mut self, cx: &mut Ctx) {
@@ -25,9 +22,9 @@ impl Chats {
             .filter(|(_, it)| !it.probing && !matches!(it.wait, Wait::Facts(_)));
         let due: Vec<_> = idle
             .filter(|(_, hold)| self.alarm.is_due(cx, hold.retry.due_ms))
-            .map(|(&waiter, hold)| (waiter, hold.wait, hold.n, hold.seq, hold.retry.tries))
+            .map(|(&waiter, hold)| (waiter, hold.wait, hold.n, hold.seq))
             .collect();
-        for (waiter, wait, n, seq, tries) in due {
+        for (waiter, wait, n, seq) in due {
             let chat = waiter.chat();
             let Some(log) = self.logs.get(chat).filter(|_| open < MAX_PROBES) else { continue };
             let asked = match (wait, waiter) {
@@ -49,12 +46,7 @@ impl Chats {
                     }
                     false
                 }
-                (Wait::Key { channel, why }, _) if log.is_read(Lane::Live) => {
-                    if why == NoKey::Junk || tries >= SECRET_TRIES {
-                        self.request_key(cx, channel);
-                    }
-                    false
-                }
+                (Wait::Key { .. }, _) => false,
                 (Wait::Hint { target, .. }, _) => {
                     match self.logs.get(target.chat).filter(|log| log.head >= target.seq) {
                         Some(log) if !log.has_read(target.seq) => continue,

@@ -5,11 +5,13 @@ use std::collections::BTreeMap;
 use lanternpost_identity::{AccountId, EpochId};
 use lanternpost_wire::ChatId;
 use rand::RngExt;
+use serde::{Deserialize, Serialize};
 
 use super::Chats;
 use super::cipher::Channel;
-use super::held::Waiter;
+use super::held::{Wait, Waiter};
 use super::job::Task;
+use super::log::Lane;
 use super::tables::Table;
 use crate::Ctx;
 use crate::storage::{Db, Key};
@@ -20,14 +22,30 @@ const PROMPT_ACCOUNTS: usize = 4;
 const WAIT_MS_PER_ACCOUNT: u64 = 20;
 /// How long before a request, or an answer that was not saved, is repeated.
 const REPEAT_MS: u64 = 15_000;
-const MAX_REPEAT_MS: u64 = 24 * 60 * 60 * 1000;
+/// How long messages wait for a repair before they show as placeholders.
+const PATIENCE_MS: u64 = 10_000;
 
 #[derive(Default)]
 pub(super) struct Repairs {
     /// Other accounts' requests: the epoch to seal to, and when.
     theirs: BTreeMap<(Channel, AccountId), (EpochId, u64)>,
-    /// When this device may next ask for a key, and how long it last waited.
-    ours: BTreeMap<Channel, (u64, u64)>,
+    /// The generations that this device can't open.
+    ours: BTreeMap<Channel, Shut>,
+    /// Whether a seal or a secret has come that may open one of them.
+    pub may_open: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Shut {
+    chat: ChatId,
+    generation: u64,
+    since_ms: u64,
+    /// When to ask for it next. The waits double.
+    due_ms: u64,
+}
+
+fn shut_key(channel: Channel) -> Key {
+    Table::Shut.of(channel.chat).u64(channel.generation)
 }
 
 fn key(channel: Channel, account: AccountId) -> Key {
@@ -40,7 +58,9 @@ impl Repairs {
         let request = |(chat, generation, account, epoch)| {
             ((Channel { chat, generation }, account), (epoch, 0))
         };
-        Self { theirs: rows.map(request).collect(), ours: BTreeMap::new() }
+        let ours = Table::Shut.all::<Shut>(db).into_iter();
+        let ours = ours.map(|it| (Channel { chat: it.chat, generation: it.generation }, it));
+        Self { theirs: rows.map(request).collect(), ours: ours.collect(), may_open: true }
     }
 
     pub fn is_open(&self, channel: Channel, account: AccountId) -> bool {
@@ -94,19 +114,47 @@ impl Chats {
         }
     }
 
-    /// Asks for a generation's key, and starts a new generation if that is the current one.
-    pub(super) fn request_key(&mut self, cx: &mut Ctx, channel: Channel) {
-        let roster = self.rosters.get(&cx.db, channel.chat);
-        let (due_ms, waited_ms) = self.repairs.ours.entry(channel).or_insert((0, REPEAT_MS / 2));
-        if *due_ms > cx.now_ms || !roster.is_member(&cx.me().account) {
-            return;
-        }
-        *waited_ms = (*waited_ms * 2).min(MAX_REPEAT_MS);
-        *due_ms = cx.now_ms + *waited_ms;
-        let is_current = roster.generation == channel.generation;
-        self.add_chore(cx, channel.chat, Task::Request { generation: channel.generation });
-        if is_current {
-            self.add_chore(cx, channel.chat, Task::Rekey { over: channel.generation });
+    /// Holds a message back for a while, in the hope that its key is repaired. After that it shows
+    /// as a placeholder, so that its sender's later messages get through.
+    pub(super) fn await_repair(&mut self, cx: &mut Ctx, channel: Channel) -> Result<(), Wait> {
+        let Channel { chat, generation } = channel;
+        let shut = self.repairs.ours.entry(channel).or_insert_with(|| {
+            let shut = Shut { chat, generation, since_ms: cx.now_ms, due_ms: 0 };
+            cx.db.put(shut_key(channel), &shut);
+            shut
+        });
+        let until_ms = shut.since_ms + PATIENCE_MS;
+        // A later record's link may still open it, and only a member can ask.
+        let has_hope = !self.logs.edit(chat).is_read(Lane::Live)
+            || self.rosters.get(&cx.db, chat).is_member(&cx.me().account);
+        if has_hope && cx.now_ms < until_ms { Err(Wait::Key { until_ms }) } else { Ok(()) }
+    }
+
+    /// Uses the keys that have been repaired and asks for the others. If the current generation is
+    /// one of those, starts another.
+    pub(super) fn request_keys(&mut self, cx: &mut Ctx) {
+        let may_open = std::mem::take(&mut self.repairs.may_open);
+        for (channel, mut shut) in std::mem::take(&mut self.repairs.ours) {
+            let Channel { chat, generation } = channel;
+            if may_open && let Ok(key) = self.keys.get(cx, channel) {
+                cx.db.delete(shut_key(channel));
+                self.history.unlock(cx, channel, &key);
+                continue;
+            }
+            let roster = self.rosters.get(&cx.db, chat);
+            let is_current = roster.generation == generation;
+            if roster.is_member(&cx.me().account)
+                && self.logs.get(chat).is_some_and(|log| log.is_read(Lane::Live))
+                && self.alarm.is_due(cx, shut.due_ms)
+            {
+                shut.due_ms = cx.now_ms + cx.now_ms.saturating_sub(shut.since_ms).max(REPEAT_MS);
+                cx.db.put(shut_key(channel), &shut);
+                self.add_chore(cx, chat, Task::Request { generation });
+                if is_current {
+                    self.add_chore(cx, chat, Task::Rekey { over: generation });
+                }
+            }
+            self.repairs.ours.insert(channel, shut);
         }
     }
 }

@@ -43,9 +43,19 @@ pub(super) enum Table {
     Unsettled = 48,
     /// In the vault, by chat and id: how unconfirmed sends ended.
     Settled = 49,
+    /// By chat and generation: keys that do not open.
+    Shut = 50,
+    /// By chat, generation and place: placeholders that wait for such a key.
+    Locked = 51,
 }
 
 impl Table {
+    /// Those that describe the store's logs, and mean nothing once it has been restored.
+    pub(super) const FROM_THE_STORE: [Self; 11] = {
+        use Table::*;
+        [Chains, Cuts, Generations, Held, Locked, Marks, Parked, Repairs, Requests, Rosters, Shut]
+    };
+
     pub(super) fn key(self) -> Key {
         let space = match self {
             Self::Unsettled | Self::Settled => Space::Vault,
