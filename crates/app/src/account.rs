@@ -40,8 +40,11 @@ impl App {
     }
 
     pub(crate) async fn status(&self, out: &Out) -> Result<Outcome, Error> {
-        let query = if self.syncs { Ask::Status } else { Ask::LocalStatus };
-        let status = ask!(self.device, query, Reply::Status(status) => status).await?;
+        let ask = |query| ask!(self.device, query, Reply::Status(status) => status);
+        let status = match ask(if self.syncs { Ask::Status } else { Ask::LocalStatus }).await {
+            Err(Error::NotCurrent) if !self.syncs => ask(Ask::Status).await,
+            status => status,
+        }?;
         let protection = Protection::of(&self.home)?.unwrap_or(Protection::None);
         let line = Status {
             account: status.account,

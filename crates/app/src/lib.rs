@@ -171,6 +171,10 @@ impl App {
         let find = async || {
             let status = match status(Ask::LocalStatus).await {
                 Err(Error::NoAccount) => status(Ask::Status).await,
+                // The cache is gone, and with it the facts that a status is made from.
+                Err(Error::NotCurrent) => {
+                    return ask!(self.device, Ask::Joined, Reply::Joined(me) => me).await;
+                }
                 known => known,
             }?;
             Ok(Membership { account: status.account, device: status.device, name: status.name })

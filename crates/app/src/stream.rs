@@ -103,7 +103,8 @@ impl App {
         let mut warned = None;
         loop {
             let now = pulse.borrow_and_update().clone();
-            let member = self.me.initialized() || self.device.call(Ask::LocalStatus).await.is_ok();
+            let member = self.me.initialized()
+                || !matches!(self.device.call(Ask::LocalStatus).await, Err(Error::NoAccount));
             // History loads without events, so the index's cursor is what tells of it.
             let loaded = if member { self.index().await?.cursor() } else { 0 };
             let (chats, account) = (format!("{}.{loaded}", now.chats), now.account.to_string());

@@ -34,7 +34,7 @@ const HEADERS: [(HeaderName, &str); 4] = [
          require-trusted-types-for 'script'",
     ),
     (header::CACHE_CONTROL, "no-store"),
-    (header::REFERRER_POLICY, "no-referrer"),
+    (header::REFERRER_POLICY, "same-origin"),
     (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
 ];
 
@@ -96,7 +96,7 @@ impl Site {
         let own_origin =
             get(header::ORIGIN).is_none_or(|it| it == format!("http://{host}").as_bytes());
         let token = get(header::AUTHORIZATION).is_some_and(|it| it.ct_eq(bearer.as_bytes()).into());
-        own_host && own_origin && (token || !path.starts_with("/api"))
+        own_host && own_origin && (token || !path.starts_with("/api/"))
     }
 }
 

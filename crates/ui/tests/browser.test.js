@@ -1,7 +1,7 @@
 // Two people and their devices, in a real browser on a real cluster.
 //
-// LANTERNPOST names the binary, CHROMIUM the browser, SCREENSHOTS a folder for pictures, and
-// MESSAGES the length of the long chat.
+// LANTERNPOST names the binary, CHROMIUM the browser, SCREENSHOTS a folder for pictures,
+// MESSAGES the length of the long chat, and PATIENCE_MS how long any step may take.
 
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
@@ -194,9 +194,13 @@ test("a long chat opens, pages and searches with a bounded page", async (context
   await page.getByText("dave: the needle").click();
   await message(page, "the needle").waitFor();
   await shot(page, "search");
-  for (let at = 150; at < 1000; at += 50)
+  // From the needle's window down, a step at a time, with none skipped.
+  for (let at = 159; at < 1000; at += 60) {
     await message(page, texts[at] ?? "").evaluate((node) => node.scrollIntoView());
-  assert((await page.locator("article").count()) <= 300);
+  }
+  const shown = await page.locator("article .text").allInnerTexts();
+  const first = texts.indexOf(shown[0] ?? "");
+  assert.deepEqual(shown, texts.slice(first, first + 300));
   await press(page, "Latest ↓");
   await message(page, texts.at(-1) ?? "").waitFor();
 });

@@ -64,6 +64,7 @@ export class Stage {
       viewport: { width: 1100, height: 680 },
       ...options,
     });
+    page.setDefaultTimeout(Number(process.env.PATIENCE_MS ?? 30_000));
     page.on("pageerror", (error) => this.faults.push(String(error.stack)));
     return page;
   }
