@@ -65,7 +65,7 @@ pub(super) async fn run(nodes: &Local, scale: Scale) -> Result<Findings> {
     // after the two changes.
     let delay = |step_ms: u32| {
         for &(device, _) in &friends {
-            let delay = Duration::from_millis((step_ms * (device - LAPTOP)).into());
+            let delay = Duration::from_millis((step_ms * (2 + device - LAPTOP)).into());
             crowd.puppet(device).client.shape(Shaping { delay, ..Shaping::default() });
         }
     };
@@ -74,9 +74,9 @@ pub(super) async fn run(nodes: &Local, scale: Scale) -> Result<Findings> {
     crowd.puppet(PHONE).depart(clock.now_us());
     let add = Add { new: LAPTOP, by: APPROVERS.into() };
     let remove = Remove { target: PHONE, by: REMOVER, forbidden: Some(forbidden) };
-    // The add's last signer is far away, so that the remover can't have heard of the add.
+    // The add's signers are far away, so that the remover can't have heard of the add.
     let far = Shaping { delay: Duration::from_millis(150), ..Shaping::default() };
-    crowd.puppet(APPROVERS[1]).client.shape(far);
+    APPROVERS.iter().for_each(|&device| crowd.puppet(device).client.shape(far));
     let removal = async {
         tokio::time::sleep(Duration::from_millis(50)).await;
         crowd.remove(&remove).await;
