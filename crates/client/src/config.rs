@@ -26,6 +26,6 @@ pub enum Failover {
     Standby,
     /// The device pings four times a second.
     KeepAlive,
-    /// For devices that no one is looking at: about 2 s if a call is open, and up to 22 s if not.
+    /// For devices that no one is looking at: about 2 s if a call is open, and up to 17 s if not.
     Background,
 }

@@ -22,11 +22,11 @@ use crate::{Failover, Input, LinkId, Output};
 const HEDGE_DIAL_MS: u64 = 300;
 const MAX_SPARES: usize = 3;
 /// A dial or a ping with no answer for this long has failed.
-const DEAD_MS: u64 = 8_000;
+const DEAD_MS: u64 = 6_000;
 /// A node answers every call, so one that waits this long shows a broken link.
 const CALL_MS: u64 = 30_000;
 /// An idle link is pinged this often, which bounds how long a dead one goes unnoticed.
-const IDLE_PING_MS: u64 = 20_000;
+const IDLE_PING_MS: u64 = 15_000;
 /// A standby link is pinged less often: it only has to outlast middleboxes.
 const STANDBY_PING_MS: u64 = 60_000;
 /// The standby is dialled within this long of a sign-in, so that devices don't all dial at once.
@@ -245,7 +245,8 @@ impl<T> Session<T> {
     /// How long silence may last before a ping, and again after it before the link is doubted.
     fn doubt_ms(&self) -> u64 {
         let base_ms = if self.failover == Failover::KeepAlive { 250 } else { 1_000 };
-        base_ms * self.patience
+        // Only a long answer on a slow link is a reason to be patient.
+        base_ms * self.calls.oldest_ms().map_or(1, |_| self.patience)
     }
 
     fn doubted(&self, now_ms: u64) -> bool {
@@ -283,7 +284,10 @@ impl<T> Session<T> {
         for at in (0..self.spares.len()).rev() {
             let Link { id, binding, dialled_ms, heard_ms, pinged_ms, .. } = self.spares[at];
             let mut asked_ms = if binding.is_some() { pinged_ms } else { Some(dialled_ms) };
-            if asked_ms.is_none() && self.due(now_ms, heard_ms + STANDBY_PING_MS) {
+            // Whatever silenced the active link may have silenced this one too.
+            let unproven = self.active.as_ref().and_then(|link| link.pinged_ms) > Some(heard_ms);
+            let unproven = unproven && self.doubted(now_ms) && !self.leaving;
+            if asked_ms.is_none() && (unproven || self.due(now_ms, heard_ms + STANDBY_PING_MS)) {
                 asked_ms = Some(self.ping(id, now_ms));
                 self.spares[at].pinged_ms = asked_ms;
             }
@@ -298,7 +302,9 @@ impl<T> Session<T> {
         let (doubted, idle) = (self.doubted(now_ms), self.calls.oldest_ms().is_none());
         let better = |spare: &Link| {
             let homeward = self.homing && idle && Some(spare.node.id) == self.nodes.home;
-            spare.binding.is_some() && (self.active.is_none() || doubted || homeward)
+            spare.binding.is_some()
+                && spare.pinged_ms.is_none()
+                && (self.active.is_none() || doubted || homeward)
         };
         let Some(at) = self.spares.iter().position(better) else { return };
         let mut link = self.spares.remove(at);

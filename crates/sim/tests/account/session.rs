@@ -26,13 +26,13 @@ fn is_current(world: &mut World, who: Who) -> bool {
 }
 
 #[test]
-fn a_link_that_died_silently_is_replaced_within_30_s() {
+fn a_link_that_died_silently_is_replaced_within_20_s() {
     let (mut world, [ada], _) = ada_with(1);
     let (bob, _) = world.sign_up("bob");
     world.run_for(10_000);
     world.drop_silently(ada);
     world.say(bob, "@ada", "while asleep");
-    assert!(world.run_until(30_000, |world| world.shown(ada) == ["while asleep"]));
+    assert!(world.run_until(20_000, |world| world.shown(ada) == ["while asleep"]));
 }
 
 #[test]
@@ -64,7 +64,7 @@ fn an_idle_device_makes_a_few_calls_a_minute() {
     world.run_for(10_000);
     let calls = count_calls(&mut world, |_| true);
     world.run_for(600_000);
-    assert!((30..=50).contains(&*calls.borrow()), "{calls:?}");
+    assert!((45..=65).contains(&*calls.borrow()), "{calls:?}");
     assert!(is_current(&mut world, ada));
 }
 
