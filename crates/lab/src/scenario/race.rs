@@ -53,7 +53,7 @@ pub(super) async fn run(nodes: &Local, scale: Scale) -> Result<Findings> {
     };
     let earlier = write(&with(&[REMOVER, PHONE]), scale.of(500));
     // More than are needed, since the first are saved before the removal begins.
-    let flight = write(&with(&[REMOVER, APPROVERS[0], APPROVERS[1]]), scale.of(IN_FLIGHT) * 3 / 2);
+    let flight = write(&with(&[REMOVER, APPROVERS[0], APPROVERS[1]]), scale.of(IN_FLIGHT) * 2);
     let later = write(&with(&[REMOVER, APPROVERS[0], APPROVERS[1], LAPTOP]), scale.of(AFTERWARDS));
     let forbidden = schedule.add_message(PHONE, group, MESSAGE_BYTES);
 
