@@ -40,6 +40,7 @@ pub struct Tuning {
     /// How many bytes of commands may be applied before a flush starts early.
     pub flush_after_bytes: u64,
     /// How much log a node keeps for replicas that are behind. Past it, they get a copy instead.
+    /// Its index takes up to a tenth as much memory.
     pub retain_log_bytes: u64,
     /// How fast a node sends copies of shards.
     pub copy_bytes_per_s: u64,
@@ -61,7 +62,7 @@ impl Default for Tuning {
             replace_after_ms: 300_000,
             flush_every_ms: 5_000,
             flush_after_bytes: 32 << 20,
-            retain_log_bytes: 2 << 30,
+            retain_log_bytes: 1 << 30,
             copy_bytes_per_s: 64 << 20,
             scrub_every_ms: 7 * 24 * 3_600 * 1_000,
             reserve_bytes: 16 << 20,

@@ -29,7 +29,7 @@ pub(crate) struct Context<M: Machine> {
     /// The next write to the log, and its number.
     pub ops: Vec<LogOp>,
     pub next_write: u64,
-    /// How much old log may still be read on this thread in this tick.
+    /// How much old log may still be read on this thread in this millisecond.
     pub read_budget_bytes: Arc<AtomicI64>,
     pub unflushed_bytes: u64,
     /// Bytes that were proposed here and are not yet applied.

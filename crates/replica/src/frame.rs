@@ -41,6 +41,8 @@ pub(crate) struct Beat {
     /// What the sender saw of the receiver's run before that.
     pub saw: Option<Sighting>,
     pub map_version: u64,
+    /// The sender has never been in a cluster, so it may found one.
+    pub is_new: bool,
     /// Before founding: the backup that the disk was restored from.
     pub restored: Option<Restored>,
     pub disk_full: bool,

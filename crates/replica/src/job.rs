@@ -34,8 +34,9 @@ pub struct Done(pub(crate) Outcome);
 pub(crate) enum Work {
     Log(Vec<LogOp>),
     Flush(Vec<StateWrite>),
-    /// Purges the log. It also frees what was flushed, which takes too long for the core thread.
-    Tidy(Vec<StateWrite>),
+    /// Frees what was flushed, which takes too long for the core thread.
+    Free(Vec<StateWrite>),
+    Purge,
     Survey,
     Compact,
     Erase(Slot, Bytes),
@@ -74,15 +75,16 @@ impl Job {
 
     /// Does the work.
     pub fn run(self) -> Done {
-        let Disk { log, state } = self.disk;
+        let Disk { log, state, .. } = self.disk;
         Done(match self.work {
             Work::Log(ops) => Outcome::Log(log.write(&ops).map_err(|error| (error, ops))),
             Work::Flush(writes) => {
                 let result = state.write(&writes);
                 Outcome::Flush(writes, result)
             }
-            Work::Tidy(_flushed) => Outcome::Space(log.purge().and_then(|()| log.space())),
+            Work::Purge => Outcome::Space(log.purge().and_then(|()| log.space())),
             Work::Compact => Outcome::Compact(state.compact()),
+            Work::Free(_flushed) => Outcome::Space(log.space()),
             Work::Survey => Outcome::Space(log.space()),
             Work::Erase(slot, from) => Outcome::Erase(slot, state.erase(slot, from)),
             Work::Receive { slot, pieces, checkpoint } => Outcome::Receive(

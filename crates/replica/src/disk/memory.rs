@@ -53,7 +53,7 @@ impl MemoryDisk {
 
     /// The handle that a host opens.
     pub fn disk(&self) -> Disk {
-        Disk { log: Arc::new(self.clone()), state: Arc::new(self.clone()) }
+        Disk { log: Arc::new(self.clone()), state: Arc::new(self.clone()), was_damaged: false }
     }
 
     /// An independent copy, to roll back to.

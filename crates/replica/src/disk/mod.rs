@@ -64,6 +64,8 @@ impl From<io::Error> for DiskError {
 pub struct Disk {
     pub(crate) log: Arc<dyn LogStore>,
     pub(crate) state: Arc<dyn StateStore>,
+    /// It has set damaged data aside, so it is empty without being new.
+    pub(crate) was_damaged: bool,
 }
 
 impl Disk {
@@ -102,7 +104,7 @@ impl Disk {
         state.slots()?;
         sync_folder(dir)?;
         dir.canonicalize()?.parent().map_or(Ok(()), sync_folder)?;
-        Ok(Self { log, state })
+        Ok(Self { log, state, was_damaged: dir.join("damaged").exists() })
     }
 }
 

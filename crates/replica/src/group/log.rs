@@ -26,6 +26,8 @@ pub(super) struct Log {
     pub before: Position,
     pub cache: VecDeque<Entry>,
     pub cache_bytes: usize,
+    /// A read had to wait for the budget.
+    pub starved: Cell<bool>,
     /// A follower that needs entries which are gone.
     pub stranded: Cell<Option<ReplicaId>>,
 }
@@ -75,10 +77,11 @@ impl Storage for Log {
         }
         if low <= self.before.index {
             if self.read_budget_bytes.load(Ordering::Relaxed) <= 0 {
+                self.starved.set(true);
                 return Err(StorageError::LogTemporarilyUnavailable.into());
             }
             let entries =
-                self.read(low, high.min(self.before.index + 1).min(low + 512), max_bytes)?;
+                self.read(low, high.min(self.before.index + 1).min(low + 48), max_bytes)?;
             // Reading one entry back means reading the whole write that it was part of.
             let cost_bytes: usize = entries.iter().map(|entry| entry.data.len() + 1024).sum();
             self.read_budget_bytes.fetch_sub(cost_bytes as i64, Ordering::Relaxed);

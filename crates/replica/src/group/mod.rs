@@ -114,6 +114,7 @@ impl<M: Machine> Group<M> {
             before: flushed.at,
             cache: VecDeque::new(),
             cache_bytes: 0,
+            starved: Cell::new(false),
             stranded: Cell::new(None),
         };
         log.append(&entries);
@@ -123,7 +124,7 @@ impl<M: Machine> Group<M> {
             skip_bcast_commit: true,
             max_size_per_msg: 128 << 10,
             max_inflight_msgs: 64,
-            max_committed_size_per_ready: 64 << 10,
+            max_committed_size_per_ready: 16 << 10,
             ..raft::Config::new(record.id)
         };
         let raft = RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()));
@@ -208,6 +209,42 @@ impl<M: Machine> Group<M> {
 
     pub(crate) fn has_work(&self) -> bool {
         self.raft.has_ready()
+    }
+
+    /// Whether a follower was refused old entries since the last call.
+    pub(crate) fn take_starved(&self) -> bool {
+        self.raft.store().starved.take()
+    }
+
+    /// Sends more old entries to the followers that are behind.
+    pub(crate) fn feed_laggards(&mut self) {
+        let cached = self.raft.store().before.index;
+        for id in self.applied.members.all().filter(|id| *id != self.record.id) {
+            if self.raft.raft.state == StateRole::Leader
+                && self.raft.raft.prs().get(id).is_some_and(|progress| progress.next_idx <= cached)
+            {
+                self.raft.raft.send_append(id);
+            }
+        }
+    }
+
+    /// Whether it leads a follower that is within reach, and has yet to get flushed entries.
+    pub(crate) fn feeds_laggard(&self, cx: &Context<M>) -> bool {
+        let mut followers =
+            self.raft.raft.prs().iter().filter(|(id, _)| {
+                cx.links.up(node_of(**id)).is_some_and(|peer| !peer.beat.disk_full)
+            });
+        self.is_leader() && followers.any(|(_, progress)| progress.matched < self.flushed.index)
+    }
+
+    /// Whether it would take a while to apply what it knows to be committed.
+    pub(crate) fn is_behind(&self) -> bool {
+        self.raft.raft.raft_log.committed > self.applied.at.index + 64
+    }
+
+    /// Whether it keeps much flushed log for a replica that is behind.
+    pub(crate) fn holds_log(&self) -> bool {
+        self.flushed.index > self.record.trimmed.index + 256
     }
 
     pub(crate) fn is_synced(&self) -> bool {

@@ -79,12 +79,14 @@ impl<M: Machine> Host<M> {
     /// The first founder founds the cluster, once all founders are there and none knows of one.
     fn try_founding(&mut self) {
         let config = &self.cx.config;
-        if config.founders.iter().map(|node| node.id).min() != Some(config.me.id) {
+        if !self.beat.is_new
+            || config.founders.iter().map(|node| node.id).min() != Some(config.me.id)
+        {
             return;
         }
         let disk_of = |node: NodeId| {
             let is_blank = |peer: &&crate::links::Peer| {
-                peer.beat.map_version == 0 && peer.beat.restored == self.restored
+                peer.beat.is_new && peer.beat.restored == self.restored
             };
             let mark = if node == config.me.id {
                 self.mark

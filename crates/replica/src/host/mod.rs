@@ -28,8 +28,9 @@ use crate::{
     Token,
 };
 
-/// How much old log may be read per tick for followers that are behind.
-const READ_BUDGET_BYTES: i64 = 4 << 20;
+/// How much old log may be read per millisecond for followers that are behind. The core thread does
+/// it, so a little often is better than a lot per tick.
+const READ_BUDGET_BYTES: i64 = 96 << 10;
 
 /// All of one node's replicas. Times are milliseconds on any clock that never goes back.
 ///
@@ -41,6 +42,8 @@ pub struct Host<M: Machine> {
     queue: Vec<ShardId>,
     batching: Vec<ShardId>,
     unsynced: BTreeSet<ShardId>,
+    /// Groups that wait their turn to read old log.
+    starved: VecDeque<ShardId>,
     /// Damaged replicas, and when each one's shard last had a leader. Their data is kept until the
     /// shard is known to be safe elsewhere.
     retired: BTreeMap<ShardId, (Slot, u64)>,
@@ -111,6 +114,7 @@ impl<M: Machine> Host<M> {
             queue: Vec::new(),
             batching: Vec::new(),
             unsynced: BTreeSet::new(),
+            starved: VecDeque::new(),
             retired: BTreeMap::new(),
             storage: Storage::default(),
             copies: Copies::default(),
@@ -240,7 +244,12 @@ impl<M: Machine> Host<M> {
             !self.queue.is_empty() || self.must_review || self.cx.news || self.storage.is_sealing();
         let write_ms =
             self.next_write_ms().filter(|_| !self.cx.ops.is_empty() || !self.batching.is_empty());
-        let due_ms = if is_busy { 0 } else { write_ms.unwrap_or(u64::MAX).min(self.next_tick_ms) };
+        let read_ms = (!self.starved.is_empty()).then_some(self.cx.now_ms + 1);
+        let due_ms = if is_busy {
+            0
+        } else {
+            write_ms.into_iter().chain(read_ms).fold(self.next_tick_ms, u64::min)
+        };
         self.clock_ms + due_ms.saturating_sub(self.cx.now_ms)
     }
 
@@ -254,6 +263,14 @@ impl<M: Machine> Host<M> {
         }
         if self.storage.has_failed() {
             return;
+        }
+        if passed_ms > 0 {
+            self.cx.read_budget_bytes.store(READ_BUDGET_BYTES, Ordering::Relaxed);
+        }
+        while self.cx.read_budget_bytes.load(Ordering::Relaxed) > 0
+            && let Some(shard) = self.starved.pop_front()
+        {
+            self.with_group(shard, |group, _| group.feed_laggards());
         }
         let is_tick = self.cx.now_ms >= self.next_tick_ms;
         if is_tick {
@@ -286,6 +303,9 @@ impl<M: Machine> Host<M> {
         group.queued = false;
         group.advance(&mut self.cx);
         group.weigh_doubt(&mut self.cx, self.evidence);
+        if group.take_starved() && !self.starved.contains(&shard) {
+            self.starved.push_back(shard);
+        }
         if !group.is_synced() {
             self.unsynced.insert(shard);
         }
@@ -298,7 +318,6 @@ impl<M: Machine> Host<M> {
 
     fn tick(&mut self) {
         self.ticks += 1;
-        self.cx.read_budget_bytes.store(READ_BUDGET_BYTES, Ordering::Relaxed);
         self.judge_peers();
         if self.ticks.is_multiple_of(2) {
             self.cx.links.beat_soon();
@@ -310,7 +329,8 @@ impl<M: Machine> Host<M> {
             || is_limping
             || self.cx.disk_full
             || self.storage.is_stalled(self.cx.now_ms);
-        self.cx.news |= std::mem::replace(&mut self.cx.unfit, unfit) != unfit;
+        self.cx.unfit = unfit;
+        self.cx.news |= self.beat.unfit != self.shuns_leadership();
         // Each hand-over pauses its shard for a moment, so those that aren't urgent take turns.
         let mut hand_overs = if unfit { usize::MAX } else { 2 };
         for group in self.groups.values_mut() {
@@ -326,6 +346,11 @@ impl<M: Machine> Host<M> {
         }
         self.tick_cluster();
         self.tick_copies();
+    }
+
+    /// A node that is behind keeps what it leads, but would stall any shard that it was handed.
+    fn shuns_leadership(&self) -> bool {
+        self.cx.unfit || self.groups.values().any(|group| group.is_behind())
     }
 
     /// Has every group look at liveness and the directory again.

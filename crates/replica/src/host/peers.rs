@@ -142,7 +142,10 @@ impl<M: Machine> Host<M> {
                 peer.since_ms = now_ms;
                 self.groups.values_mut().for_each(|group| group.reprobe(node, false));
             }
-            fell_silent |= (before, liveness) == (Liveness::Up, Liveness::Silent);
+            if (before, liveness) == (Liveness::Up, Liveness::Silent) {
+                tracing::warn!(node, "a peer has gone silent");
+                fell_silent = true;
+            }
             self.must_ask |= liveness == Liveness::Up;
             self.must_review = true;
             self.cx.events.push_back(Event::Peer { node, liveness });
@@ -166,9 +169,10 @@ impl<M: Machine> Host<M> {
             hears: None,
             saw: None,
             map_version: self.cx.map().map_or(0, |map| map.version),
+            is_new: self.cx.cluster.is_none() && !self.cx.disk.was_damaged,
             restored: self.restored.filter(|_| self.cx.cluster.is_none()),
             disk_full: self.cx.disk_full,
-            unfit: self.cx.unfit,
+            unfit: self.shuns_leadership(),
             claims: self.groups.values().filter_map(|group| group.election.claim).collect(),
             waiting: waiting.map(|(shard, _)| *shard).collect(),
         };

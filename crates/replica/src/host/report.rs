@@ -59,7 +59,12 @@ impl<M: Machine> Host<M> {
 
     fn troubles(&self) -> Vec<String> {
         let mut troubles = Vec::new();
-        if self.cx.cluster.is_none() {
+        if self.cx.cluster.is_none() && self.cx.disk.was_damaged {
+            troubles.push(
+                "its data was damaged and is set aside; it waits for the other nodes to rebuild it"
+                    .into(),
+            );
+        } else if self.cx.cluster.is_none() {
             troubles.push("it has not met its cluster yet; a new cluster needs all its founders up at once, with empty disks or the same backup".into());
         }
         let doubted = self.groups.values().filter(|group| !group.doubt.is_cleared()).count();

@@ -41,8 +41,8 @@ pub(super) struct Storage {
     bulk_is_busy: bool,
     must_compact: bool,
     survey_at_ms: u64,
-    /// Slots to erase, each once a write to the log is durable.
-    doomed: VecDeque<(u64, Slot)>,
+    /// Work that must wait until a write to the log is durable.
+    deferred: VecDeque<(u64, Work)>,
     last_slot: Slot,
     failed: bool,
 }
@@ -144,7 +144,7 @@ impl<M: Machine> Host<M> {
 
     fn discard(&mut self, slot: Slot) {
         self.cx.ops.push(LogOp::Remove(slot));
-        self.storage.doomed.push_back((self.cx.next_write, slot));
+        self.storage.deferred.push_back((self.cx.next_write, Work::Erase(slot, Bytes::new())));
     }
 
     /// When the next write to the log may start, unless one is out.
@@ -314,8 +314,9 @@ impl<M: Machine> Host<M> {
         for shard in take(&mut self.unsynced) {
             self.with_group(shard, |group, cx| group.synced(cx, write));
         }
-        while let Some((_, slot)) = self.storage.doomed.pop_front_if(|(after, _)| *after <= write) {
-            self.storage.erase(slot);
+        while let Some((_, work)) = self.storage.deferred.pop_front_if(|(after, _)| *after <= write)
+        {
+            self.storage.chores.push_back(work);
         }
         Ok(())
     }
@@ -332,13 +333,24 @@ impl<M: Machine> Host<M> {
         }
         self.storage.flush = Flush::Idle;
         self.cx.unflushed_bytes -= self.storage.flushing_bytes;
-        let is_over = self.storage.log_bytes > self.cx.config.tuning.retain_log_bytes
-            || self.storage.low_on_space;
+        let (log_bytes, limit_bytes) =
+            (self.storage.log_bytes, self.cx.config.tuning.retain_log_bytes);
+        let queued = self.cx.ops.len();
         for group in self.groups.values_mut() {
             group.flush_done();
-            group.trim(&mut self.cx, is_over && !self.copies.is_sending(group.shard()));
+            // A replica that has just been sent a copy needs all the log since that began.
+            let is_over = log_bytes
+                > limit_bytes.saturating_mul(if group.feeds_laggard(&self.cx) { 8 } else { 1 });
+            group.trim(
+                &mut self.cx,
+                (is_over || self.storage.low_on_space) && !self.copies.is_sending(group.shard()),
+            );
         }
-        self.storage.chores.push_back(Work::Tidy(writes));
+        self.storage.chores.push_back(Work::Free(writes));
+        // While one group holds old entries no file can go, and a purge would only copy them forward.
+        if self.cx.ops.len() > queued && !self.groups.values().any(|group| group.holds_log()) {
+            self.storage.deferred.push_back((self.cx.next_write, Work::Purge));
+        }
         Ok(())
     }
 

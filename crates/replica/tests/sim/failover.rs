@@ -21,11 +21,12 @@ fn failover_is_quick() {
     for seed in 0..10 {
         let mut world = World::serving(seed, 3 + seed as NodeId % 3, 16, 3);
         world.kill(1);
-        world.run_until(120, |world| is_served_without(world, 1));
+        let killed_ms = world.run_until(120, |world| is_served_without(world, 1));
         world.start(1);
         world.settle();
         world.node(2).paused = true;
-        world.run_until(440, |world| is_served_without(world, 2));
+        let frozen_ms = world.run_until(440, |world| is_served_without(world, 2));
+        println!("all shards served {killed_ms} ms after a kill, {frozen_ms} ms after a freeze");
     }
 }
 
@@ -117,6 +118,24 @@ fn two_old_disks_recover_from_the_third() {
     [world.node(1).disk, world.node(2).disk] = old;
     (1..=3).for_each(|id| world.start(id));
     world.settle();
+}
+
+#[test]
+fn a_node_that_was_away_catches_up_from_the_log() {
+    let mut world = World::new(1, 3, 4, 3);
+    (world.command_bytes, world.load, world.config.tuning.retain_log_bytes) =
+        (2_000, 1.0, u64::MAX);
+    (1..=3).for_each(|id| world.start(id));
+    world.settle();
+    world.kill(1);
+    world.run(10_000);
+    world.load = 0.0;
+    world.start(1);
+    world.run_until(500, |world| {
+        (0..4).all(|shard| world.host(1).applied(shard) == Some(world.checker.length(shard)))
+    });
+    world.settle();
+    assert!((2..=3).all(|id| world.host(id).status().copied_bytes == 0));
 }
 
 #[test]

@@ -97,6 +97,20 @@ fn two_damaged_histories_are_rebuilt_from_the_third() {
 }
 
 #[test]
+fn a_damaged_founder_does_not_found_a_new_cluster() {
+    let root = TempDir::new().unwrap();
+    let mut world = World::new(6, 1, 1, 3);
+    start(&mut world, &root, 1);
+    world.settle();
+    world.kill(1);
+    fs::write(folder(&root, 1).join("state/tree/current"), "junk").unwrap();
+    start(&mut world, &root, 1);
+    world.run(2_000);
+    assert!(world.host(1).map().is_none());
+    assert!(folder(&root, 1).join("damaged/0/log").exists());
+}
+
+#[test]
 fn a_backup_founds_a_cluster_of_another_size() {
     let (root, new_root) = (TempDir::new().unwrap(), TempDir::new().unwrap());
     let mut old = serving(3, &root);
