@@ -41,7 +41,7 @@ export function devicesPane() {
   };
 
   /** @param {Device} device */
-  const remove = async ({ device, label }) => {
+  const remove = async ({ device, label, this: own }) => {
     /** @type {import("./types").RemovalPreview} */
     const { approved, voided } = await one({
       device: { remove: { devices: [device], dry_run: true } },
@@ -54,6 +54,12 @@ export function devicesPane() {
       "Remove",
       () => change({ device: { remove: { devices: [device] } } }),
       h("p", "", "It keeps what it already holds, but can read and send nothing new."),
+      own &&
+        h(
+          "p",
+          "danger",
+          "This is the device you are using. You will need another, or your shares.",
+        ),
       also("Check that you know the devices that it approved: ", approved),
       also("These would be out as well: ", voided),
     );

@@ -79,6 +79,7 @@ test("sign up, link, chat, make a group, remove a device, recover", async () => 
   await say(bob, HOSTILE);
   await message(alice, HOSTILE).waitFor();
   assert.equal(await alice.locator("article img, article script").count(), 0);
+  await say(bob, "Yes! I'll start a group.");
 
   const phone = await stage.open("phone", PHONE);
   await firstRun(phone, "Link to my account", { "Your name": "alice", "device's name": "phone" });
@@ -224,4 +225,25 @@ test("a send that the cluster does not answer is never shown as saved, and settl
     .waitFor();
   const saved = stage.run("erin", ["history", "@erin"]).includes("during");
   assert.equal(await message(page, "during").count(), Number(saved));
+});
+
+test("the example bot answers each message once, though it is killed", async () => {
+  stage.run("bot", ["signup", "bot", "--cluster", stage.clusterFile]);
+  stage.run("fay", ["signup", "fay", "--cluster", stage.clusterFile]);
+  const texts = Array.from({ length: 20 }, (_, at) => `ping ${at}`);
+  stage.run("fay", ["send", "@bot", "--lines"], texts.join("\n"));
+  const page = await stage.open("fay");
+  await entry(page, "@bot").click();
+  for (const upTo of [3, 9, 19]) {
+    const { pid } = stage.bot("bot");
+    assert(pid);
+    await message(page, `You said: ping ${upTo}`)
+      .waitFor()
+      .finally(() => process.kill(-pid, "SIGKILL"));
+  }
+  const answers = await page.locator("article:not(.mine) .text").allInnerTexts();
+  assert.deepEqual(
+    answers,
+    texts.map((text) => `You said: ${text}`),
+  );
 });

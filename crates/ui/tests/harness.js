@@ -6,7 +6,7 @@ import { randomBytes } from "node:crypto";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { dirname, join } from "node:path";
 import { createInterface } from "node:readline";
 import { fileURLToPath } from "node:url";
 import { chromium } from "playwright-core";
@@ -78,6 +78,21 @@ export class Stage {
   run(home, args, input = "") {
     const options = { env: this.#env, input, maxBuffer: 1 << 30 };
     return execFileSync(PROGRAM, [...this.#home(home), ...args], options).toString();
+  }
+
+  /**
+   * Starts the example bot on a home.
+   * @param {string} home
+   */
+  bot(home) {
+    const script = fileURLToPath(new URL("../../../examples/echo_bot.py", import.meta.url));
+    const env = { ...this.#env, PATH: `${dirname(PROGRAM)}:${process.env.PATH}` };
+    // A process group of its own lets the test kill the bot and its commands together.
+    return spawn("python3", [script, join(this.folder, home)], {
+      env,
+      stdio: "ignore",
+      detached: true,
+    });
   }
 
   /** @param {NodeJS.Signals} signal */

@@ -115,3 +115,24 @@ fn read_marks_contacts_and_blocks_reach_other_devices_and_survive_recovery() -> 
     assert_eq!(recovered.texts(&["history", "@pest"])?, ["buy now", "last chance"]);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn content_of_an_unknown_kind_is_a_placeholder_between_texts() -> Result<()> {
+    use lanternpost_client::{Client, Content, Options, SendStatus, SignUp};
+    let World { stage, alice, .. } = world()?;
+    let cluster = lanternpost_app::read_cluster_file(&stage.cluster.cluster_file())?;
+    let newer = Client::open(Options::memory(cluster), |_| {})?;
+    newer.sign_up(SignUp::new("newer", "device")).await?;
+    let garbled = Content::App { kind: Content::FIRST_APP_KIND, bytes: vec![0xff; 9] };
+    for content in ["one".into(), Content::App { kind: 200, bytes: vec![1] }, garbled, "two".into()]
+    {
+        assert_eq!(newer.send("@alice".parse()?, content).await?.status, SendStatus::Saved);
+    }
+    for args in [&["sync"][..], &["history", "@newer"]] {
+        let lines = alice.run(args)?.done()?.lines;
+        let said: Vec<_> =
+            lines.iter().map(|line| line.get("text").unwrap_or(&line["event"])).collect();
+        assert_eq!(said, ["one", "unreadable", "unreadable", "two"]);
+    }
+    Ok(())
+}

@@ -1,10 +1,11 @@
 //! Devices that are killed, rewound, or lose their cache.
 
 use std::fs;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use lanternpost::stage::{Home, Ran};
+use lanternpost::stage::{Home, Ran, Running};
 use rand::{RngExt, SeedableRng};
 
 use crate::{World, copy, numbered, send_all, world};
@@ -95,5 +96,25 @@ fn a_deleted_cache_comes_back_as_history_and_not_as_news() -> Result<()> {
     bob.send("club", "new")?;
     assert_eq!(alice.texts(&["history", "club"])?, ["mine", "theirs", "rebuilt", "new"]);
     assert_eq!(alice.texts(&["sync"])?, ["new"]);
+    Ok(())
+}
+
+#[test]
+fn a_disk_that_takes_no_more_is_named_and_nothing_is_lost() -> Result<()> {
+    let World { stage: _stage, alice, bob, .. } = world()?;
+    alice.send("@bob", "before")?;
+    bob.send("@alice", "waiting")?;
+    let usual = alice.command();
+    for args in ["send @bob during", "sync"] {
+        let mut limited = Command::new("sh");
+        let script = format!("trap '' XFSZ; ulimit -f 1; exec \"$0\" --json {args}");
+        limited.args(["-c", &script]).arg(usual.get_program());
+        limited.envs(usual.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        let ran = Running::start(&mut limited)?.finish()?;
+        assert!(ran.code == 1 && ran.stderr.contains("disk") && ran.lines.is_empty(), "{ran:?}");
+    }
+    assert_eq!(alice.texts(&["sync"])?, ["waiting"]);
+    alice.send("@bob", "after")?;
+    assert_eq!(bob.texts(&["sync"])?, ["before", "after"]);
     Ok(())
 }
