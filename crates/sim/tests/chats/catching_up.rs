@@ -1,0 +1,81 @@
+//! Backlogs and history: complete, each message once, and never in the way of new traffic.
+
+use lanternpost_client::Command;
+
+use super::*;
+
+#[test]
+fn a_device_killed_again_and_again_while_catching_up_holds_each_message_once() {
+    let (mut world, [ada, bob, cyd], _) = club(1);
+    world.crash(cyd);
+    let texts = numbered(3_000);
+    for (chunk, sender) in texts.chunks(250).zip([ada, bob].into_iter().cycle()) {
+        say_all(&mut world, sender, "club", chunk);
+        world.change(&[sender], Command::Rotate);
+    }
+    let mut partial = 0;
+    for life_ms in 1..40 {
+        world.restart(cyd);
+        world.run_for(life_ms);
+        partial += usize::from((1..texts.len()).contains(&world.shown(cyd).len()));
+    }
+    assert!(partial > 0, "no run was cut short halfway");
+    assert_eq!(world.texts(cyd, "club"), texts);
+    assert_eq!(world.shown(cyd).len(), texts.len());
+}
+
+#[test]
+fn a_sleeper_sends_before_it_has_read_its_backlog() {
+    let (mut world, [ada, bob]) = people(2);
+    let tablet = world.link(&[ada]);
+    world.say(bob, "@ada", "hello");
+    world.sync(tablet);
+    world.set_online(tablet, false);
+    for round in 0..20 {
+        world.change(&[ada], Command::Rotate);
+        world.say(bob, "@ada", &round.to_string());
+    }
+    world.filter(move |who, frame| match frame {
+        Frame::Down(_, Some(Request::Read(read)))
+            if who == tablet && read.filter == Filter::All =>
+        {
+            Verdict::Hold
+        }
+        _ => Verdict::Pass,
+    });
+    world.set_online(tablet, true);
+    world.say(tablet, "@bob", "awake");
+    assert_eq!(world.shown(tablet), ["hello"]);
+    world.release();
+    assert_eq!(world.texts(tablet, "@bob").len(), 22);
+}
+
+#[test]
+fn the_end_of_a_long_history_and_new_messages_come_before_the_rest() {
+    let (mut world, [ada]) = people(3);
+    let (old, shares) = world.sign_up("cyd");
+    let texts = numbered(3_000);
+    for (chunk, (sender, chat)) in
+        texts.chunks(100).zip([(old, "@ada"), (ada, "@cyd")].into_iter().cycle())
+    {
+        say_all(&mut world, sender, chat, chunk);
+    }
+    world.filter(|_, frame| match frame {
+        Frame::Down(_, Some(Request::Read(read)))
+            if read.filter == Filter::All && read.until < 2_900 =>
+        {
+            Verdict::Hold
+        }
+        _ => Verdict::Pass,
+    });
+    let new = world.add_device();
+    world.call(new, Command::Recover { shares, label: "new".into() }).expect("it recovers");
+    world.say(ada, "@cyd", "news");
+    world.run_for(200);
+    assert_eq!(world.shown(new), ["news"]);
+    let held = world.history(new, "@ada");
+    assert!((150..=201).contains(&held.len()), "{}", held.len());
+    world.release();
+    assert_eq!(world.texts(new, "@ada"), [&texts[..], &["news".to_owned()]].concat());
+    assert_eq!(world.shown(new), ["news"]);
+}

@@ -1,0 +1,97 @@
+//! Members come and go, and each reads exactly its own time in the group (S5).
+
+use lanternpost_client::{ChatReply, Command, Error};
+
+use super::*;
+
+#[test]
+fn a_member_reads_from_each_joining_to_each_leaving_on_any_device() {
+    let (mut world, [ada, bob], chat) = club(1);
+    let (cyd, _) = world.sign_up("cyd");
+    let remove = ChatCommand::RemoveFromGroup {
+        chat: ChatRef::Id(chat),
+        people: vec![Person::Name("cyd".into())],
+    };
+    world.say(bob, "club", "out 1");
+    world.chat(ada, add(chat, "cyd"));
+    world.say(bob, "club", "in 1");
+    world.chat(ada, remove);
+    world.say(bob, "club", "out 2");
+    assert!(matches!(world.send(cyd, "club", "no").status, SendStatus::Refused(_)));
+    world.chat(ada, add(chat, "cyd"));
+    world.say(bob, "club", "in 2");
+    world.say(cyd, "club", "bye");
+    world.chat(cyd, ChatCommand::LeaveGroup(ChatRef::Id(chat)));
+    world.say(bob, "club", "out 3");
+    let laptop = world.link(&[cyd]);
+    for who in [cyd, laptop] {
+        assert_eq!(world.texts(who, "club"), ["in 1", "in 2", "bye"]);
+    }
+    assert_eq!(world.shown(laptop), [""; 0]);
+    assert_eq!(world.texts(ada, "club").len(), 6);
+}
+
+#[test]
+fn everyone_agrees_whether_a_message_came_before_a_join() {
+    let mut orders = std::collections::BTreeSet::new();
+    for head_start_ms in (0..60).step_by(2) {
+        let (mut world, [ada, bob], chat) = club(2);
+        let (cyd, _) = world.sign_up("cyd");
+        let adding = world.start(ada, Command::Chat(add(chat, "cyd")));
+        world.run_for(head_start_ms);
+        world.say(bob, "club", "racing");
+        world.finish(adding).expect("cyd is added");
+        let is_after = matches!(log(&mut world, ada, chat)[2].entry.body, Body::Message { .. });
+        assert_eq!(world.texts(ada, "club"), ["racing"]);
+        assert_eq!(world.texts(cyd, "club"), ["racing"][..usize::from(is_after)]);
+        orders.insert(is_after);
+    }
+    assert_eq!(orders.len(), 2);
+}
+
+#[test]
+fn the_longest_standing_member_succeeds_the_last_admin() {
+    let (mut world, [ada, bob, cyd], chat) = club(3);
+    world.sign_up("dee");
+    assert!(matches!(world.call(bob, Command::Chat(add(chat, "dee"))), Err(Error::Refused(_))));
+    // Bob does not hear of the leaving before he acts on it.
+    world.set_online(bob, false);
+    world.chat(ada, ChatCommand::LeaveGroup(ChatRef::Id(chat)));
+    world.set_online(bob, true);
+    world.chat(bob, add(chat, "dee"));
+    world.sync(cyd);
+    let ChatReply::Info(info) = world.chat(cyd, ChatCommand::Info(ChatRef::Id(chat))) else {
+        panic!("no info")
+    };
+    assert_eq!(info.title, "club");
+    assert_eq!(
+        info.members.iter().map(|member| member.admin).collect::<Vec<_>>(),
+        [true, false, false]
+    );
+}
+
+#[test]
+fn in_a_large_group_one_sender_writes_the_new_key_record() {
+    let (mut world, [ada]) = people(4);
+    let names: Vec<_> = (0..40).map(|number| format!("member{number}")).collect();
+    let members: Vec<_> = names.iter().map(|name| world.sign_up(name).0).collect();
+    let chat =
+        world.create_group(ada, "crowd", &names.iter().map(String::as_str).collect::<Vec<_>>());
+    world.chat(members[0], ChatCommand::LeaveGroup(ChatRef::Id(chat)));
+    world.run_for(100);
+    let records = std::rc::Rc::new(std::cell::Cell::new(0));
+    let count = records.clone();
+    world.filter(move |_, frame| {
+        if let Frame::Up(lanternpost_wire::Call { request: Request::Append(append), .. }) = frame {
+            count.set(count.get() + usize::from(matches!(append.entry.body, Body::Key(_))));
+        }
+        Verdict::Pass
+    });
+    let tickets: Vec<_> =
+        members[1..].iter().map(|&who| world.start_send(who, "crowd", "hi")).collect();
+    for ticket in tickets {
+        assert_eq!(world.finish_send(ticket).status, SendStatus::Saved);
+    }
+    assert_eq!(records.get(), 1);
+    assert_eq!(world.texts(ada, "crowd"), ["hi"; 39]);
+}

@@ -1,0 +1,89 @@
+//! A generation whose seal is junk is repaired, or given up on without blocking anyone (K3, K7).
+
+use lanternpost_client::Command;
+use lanternpost_crypto::Seal;
+
+use super::*;
+
+/// Ada starts a generation whose seal for cyd is junk, while cyd sleeps.
+fn spoiled_for_cyd(seed: u64) -> (World, [Who; 3], ChatId) {
+    let (mut world, [ada, bob, cyd], chat) = club(seed);
+    let (victim, mut rng) = (world.keys(cyd).0, world.rng.clone());
+    world.set_online(cyd, false);
+    world.change(&[ada], Command::Rotate);
+    world.run_for(100);
+    on_appends(&mut world, ada, Verdict::Pass, move |append| {
+        let seals = append.seals.iter_mut().filter(|(account, _)| *account == victim);
+        seals.for_each(|(_, seal)| *seal = Seal::junk(&mut rng));
+        true
+    });
+    world.say(ada, "club", "spoiler");
+    world.release();
+    world.say(bob, "club", "honest");
+    (world, [ada, bob, cyd], chat)
+}
+
+fn requests(world: &mut World, who: Who, chat: ChatId) -> usize {
+    log(world, who, chat)
+        .iter()
+        .filter(|it| matches!(it.entry.body, Body::KeyRequest { .. }))
+        .count()
+}
+
+#[test]
+fn a_junk_seal_is_repaired_by_any_member_and_stays_repaired() {
+    let (mut world, [ada, _, cyd], chat) = spoiled_for_cyd(1);
+    world.crash(ada);
+    world.set_online(cyd, true);
+    world.run_for(1_000);
+    assert_eq!(world.shown(cyd), ["spoiler", "honest"]);
+    world.say(cyd, "club", "thanks");
+    world.rebuild(cyd);
+    assert_eq!(world.texts(cyd, "club"), ["spoiler", "honest", "thanks"]);
+    assert_eq!(requests(&mut world, cyd, chat), 1);
+}
+
+#[test]
+fn a_later_generations_link_opens_it_with_no_request() {
+    let (mut world, [_, bob, cyd], chat) = spoiled_for_cyd(2);
+    world.change(&[bob], Command::Rotate);
+    world.run_for(100);
+    world.say(bob, "club", "later");
+    world.set_online(cyd, true);
+    assert_eq!(world.texts(cyd, "club"), ["spoiler", "honest", "later"]);
+    assert_eq!(requests(&mut world, cyd, chat), 0);
+}
+
+#[test]
+fn with_no_one_to_repair_it_placeholders_show_until_someone_does() {
+    let (mut world, [ada, bob, cyd], _) = spoiled_for_cyd(3);
+    world.crash(ada);
+    world.crash(bob);
+    world.set_online(cyd, true);
+    world.run_for(11_000);
+    assert_eq!(world.shown(cyd), ["?", "?"]);
+    world.restart(cyd);
+    world.restart(bob);
+    world.run_for(1_000);
+    assert_eq!(world.texts(cyd, "club"), ["spoiler", "honest"]);
+    let repaired =
+        world.events(cyd).iter().filter(|it| matches!(it, Event::Chat(ChatEvent::Repaired(_))));
+    assert_eq!((repaired.count(), world.shown(cyd).len()), (2, 2));
+}
+
+#[test]
+fn a_joiner_is_not_given_a_key_from_before_its_time() {
+    let (mut world, [ada, _], chat) = club(4);
+    let (cyd, _) = world.sign_up("cyd");
+    world.chat(ada, add(chat, "cyd"));
+    world.say(cyd, "club", "hello");
+    let before = log(&mut world, ada, chat);
+    let request = forge(&mut world, cyd, &before, |entry| Body::KeyRequest {
+        generation: 1,
+        epoch: entry.epoch,
+    });
+    let append = Append { attempt: 0, entry: request.entry, seals: Vec::new(), hints: Vec::new() };
+    assert!(matches!(ask_as(&mut world, cyd, Request::Append(append)), Answer::Saved(_)));
+    world.run_for(2_000);
+    assert_eq!(log(&mut world, ada, chat).len(), before.len() + 1);
+}

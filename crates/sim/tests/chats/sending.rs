@@ -1,0 +1,214 @@
+//! A send is saved once, refused for good, or settled later (D6).
+
+use lanternpost_client::{ChatReply, Command, Content, Error};
+
+use super::*;
+
+fn send_once(world: &mut World, who: Who, key: &str, text: &str) -> MessageId {
+    let (chat, key) = (ChatRef::Name("bob".into()), Some(key.to_owned()));
+    match world.chat(who, ChatCommand::Send { chat, content: text.into(), key }) {
+        ChatReply::Sent(sent) if sent.status == SendStatus::Saved => sent.id,
+        other => panic!("not saved: {other:?}"),
+    }
+}
+
+#[test]
+fn pipelined_sends_keep_their_order_through_bad_weather_and_rotations() {
+    let (mut world, [ada, bob]) = people(1);
+    world.weather.overtaken = 0.05;
+    world.weather.repeated = 0.05;
+    world.weather.late_ms = 20;
+    world.timeout_ms = 60_000;
+    let texts = numbered(600);
+    let tickets: Vec<_> = texts.iter().map(|text| world.start_send(ada, "@bob", text)).collect();
+    for _ in 0..3 {
+        world.change(&[bob], Command::Rotate);
+        world.disconnect(ada);
+    }
+    for ticket in tickets {
+        assert_eq!(world.finish_send(ticket).status, SendStatus::Saved);
+    }
+    assert_eq!(world.texts(bob, "@ada"), texts);
+    assert_eq!(world.shown(bob), texts);
+}
+
+#[test]
+fn a_refused_send_never_appears_even_if_its_duplicate_arrives_later() {
+    let (mut world, [ada, bob]) = people(2);
+    world.say(ada, "@bob", "before");
+    on_appends(&mut world, ada, Verdict::Copy, |_| true);
+    let others: Vec<_> = (1..=3).filter(|node| *node != world.nodes_of(ada)[0]).collect();
+    others.iter().for_each(|&node| world.kill_node(node));
+    world.run_for(2_000);
+    let sent = world.send(ada, "@bob", "refused");
+    assert!(matches!(sent.status, SendStatus::Refused(_)), "{sent:?}");
+    others.iter().for_each(|&node| world.start_node(node));
+    world.run_for(5_000);
+    world.release();
+    world.run_for(1_000);
+    world.say(ada, "@bob", "after");
+    assert_eq!(world.texts(bob, "@ada"), ["before", "after"]);
+}
+
+#[test]
+fn an_unconfirmed_send_is_fenced_before_it_is_called_refused() {
+    let (mut world, [ada, bob]) = people(3);
+    world.say(ada, "@bob", "before");
+    on_appends(&mut world, ada, Verdict::Hold, |_| true);
+    let sent = world.send(ada, "@bob", "late");
+    assert_eq!(sent.status, SendStatus::Unconfirmed);
+    world.run_for(1_000);
+    assert_eq!(settled(&world, ada), [(sent.id, false)]);
+    world.release();
+    world.run_for(1_000);
+    assert_eq!(world.texts(bob, "@ada"), ["before"]);
+}
+
+#[test]
+fn an_unconfirmed_send_that_was_saved_settles_as_saved_and_the_same_text_can_be_sent_again() {
+    let (mut world, [ada, bob]) = people(4);
+    world.say(ada, "@bob", "before");
+    lose_answers(&mut world, ada);
+    world.timeout_ms = 500;
+    let sent = world.send(ada, "@bob", "twice");
+    assert_eq!(sent.status, SendStatus::Unconfirmed);
+    world.release();
+    world.say(ada, "@bob", "twice");
+    assert_eq!(settled(&world, ada), [(sent.id, true)]);
+    for (who, chat) in [(ada, "@bob"), (bob, "@ada")] {
+        assert_eq!(world.texts(who, chat), ["before", "twice", "twice"]);
+    }
+}
+
+#[test]
+fn an_entry_whose_answer_is_lost_while_the_key_goes_stale_shows_once_and_is_chained_to() {
+    let (mut world, [ada, bob]) = people(5);
+    let chat = world.say(ada, "@bob", "4").chat;
+    lose_answers(&mut world, ada);
+    let five = world.start_send(ada, "@bob", "5");
+    world.run_for(50);
+    world.release();
+    world.set_online(ada, false);
+    world.change(&[bob], Command::Rotate);
+    world.say(bob, "@ada", "new key");
+    let six = world.start_send(ada, "@bob", "6");
+    world.set_online(ada, true);
+    for ticket in [five, six] {
+        assert_eq!(world.finish_send(ticket).status, SendStatus::Saved);
+    }
+    assert_eq!(world.texts(bob, "@ada"), ["4", "5", "new key", "6"]);
+    let log = log(&mut world, ada, chat);
+    assert_eq!(log.last().map(|six| six.entry.prev), Some(log[2].entry.hash()));
+}
+
+#[test]
+fn after_a_crash_at_any_step_the_first_send_shows_before_the_second_if_it_was_saved() {
+    let mut outcomes = std::collections::BTreeSet::new();
+    for delay_ms in 0..24 {
+        let (mut world, [ada, bob]) = people(6);
+        world.say(ada, "@bob", "before");
+        if delay_ms % 2 == 1 {
+            world.change(&[bob], Command::Rotate);
+        }
+        if delay_ms % 3 == 2 {
+            on_appends(&mut world, ada, Verdict::Hold, |_| true);
+        }
+        let first = world.start_send(ada, "@bob", "first");
+        world.run_for(delay_ms);
+        world.crash(ada);
+        let answered = world.finish(first).is_ok();
+        world.filter(|_, _| Verdict::Pass);
+        world.restart(ada);
+        world.say(ada, "@bob", "second");
+        world.release();
+        world.run_for(500);
+        let saved = answered || settled(&world, ada).iter().any(|(_, saved)| *saved);
+        let expected =
+            if saved { &["before", "first", "second"][..] } else { &["before", "second"] };
+        assert_eq!(world.shown(bob), expected, "killed after {delay_ms} ms");
+        outcomes.insert((answered, saved, settled(&world, ada).len()));
+    }
+    assert!(outcomes.is_superset(&[(true, true, 0), (false, true, 1), (false, false, 1)].into()));
+}
+
+#[test]
+fn a_rewound_device_regains_everything_and_its_new_message_shows_once() {
+    let (mut world, [ada, bob]) = people(7);
+    world.say(ada, "@bob", "one");
+    let copy = world.storage(ada).snapshot();
+    world.say(ada, "@bob", "two");
+    world.change(&[ada], Command::Rotate);
+    world.say(bob, "@ada", "three");
+    world.say(ada, "@bob", "four");
+    world.crash(ada);
+    *world.storage(ada) = copy;
+    world.restart(ada);
+    world.say(ada, "@bob", "five");
+    assert_eq!(world.texts(ada, "@bob"), ["one", "two", "three", "four", "five"]);
+    world.sync(bob);
+    assert_eq!(world.shown(bob), ["one", "two", "four", "five"]);
+}
+
+#[test]
+fn two_copies_of_a_device_can_send_at_once() {
+    let (mut world, [ada, bob]) = people(8);
+    world.say(ada, "@bob", "first");
+    let copy = world.storage(ada).snapshot();
+    let clone = world.add_device_on(copy, Default::default());
+    let texts = numbered(40);
+    let senders = [ada, clone].into_iter().cycle();
+    let tickets: Vec<_> =
+        senders.zip(&texts).map(|(who, text)| world.start_send(who, "@bob", text)).collect();
+    for ticket in tickets {
+        assert_eq!(world.finish_send(ticket).status, SendStatus::Saved);
+    }
+    let mut got = world.texts(bob, "@ada").split_off(1);
+    got.sort_by_key(|text| text.parse::<usize>().ok());
+    assert_eq!(got, texts);
+}
+
+#[test]
+fn a_keyed_send_is_saved_once_even_long_after_and_with_the_cache_deleted() {
+    let (mut world, [ada, bob]) = people(9);
+    let id = send_once(&mut world, ada, "order 17", "paid");
+    assert_eq!(send_once(&mut world, ada, "order 17", "paid"), id);
+    say_all(&mut world, ada, "@bob", &numbered(2_500));
+    world.rebuild(ada);
+    assert_eq!(send_once(&mut world, ada, "order 17", "paid"), id);
+    assert_ne!(send_once(&mut world, ada, "order 18", "paid"), id);
+    let Answer::Chat(state) = ({
+        let chat = world.history(bob, "@ada")[0].chat;
+        ask_as(&mut world, ada, Request::Open(chat))
+    }) else {
+        panic!("not a state")
+    };
+    assert_eq!(state.head, 2_503, "one key record, and each message once");
+}
+
+#[test]
+fn both_sides_can_open_a_conversation_at_once() {
+    let (mut world, [ada, bob]) = people(10);
+    let tickets = [world.start_send(ada, "@bob", "hi"), world.start_send(bob, "@ada", "hi")];
+    for ticket in tickets {
+        assert_eq!(world.finish_send(ticket).status, SendStatus::Saved);
+    }
+    assert_eq!(world.texts(ada, "@bob"), ["hi", "hi"]);
+    assert_eq!(world.texts(bob, "@ada"), ["hi", "hi"]);
+}
+
+#[test]
+fn bad_sends_fail_at_once_and_name_the_cause() {
+    let (mut world, [ada, _]) = people(11);
+    let mut error = |chat: &str, content: Content| {
+        let Ok(chat) = chat.parse();
+        world
+            .call(ada, Command::Chat(ChatCommand::Send { chat, content, key: None }))
+            .expect_err("it fails")
+    };
+    assert!(matches!(error("@nobody", "hi".into()), Error::NoSuchName(_)));
+    assert!(matches!(error("no such group", "hi".into()), Error::NotFound(_)));
+    assert!(matches!(error("@bob", Content::Unreadable), Error::Invalid(_)));
+    assert!(error("@bob", "x".repeat(65_537).into()).to_string().contains("65536 bytes"));
+    world.say(ada, "@bob", &"x".repeat(65_536));
+    assert!(world.now_ms() < 5_000);
+}
