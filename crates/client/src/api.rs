@@ -225,7 +225,7 @@ pub enum ChangeStatus {
 pub struct RemovalPreview {
     /// Members that the targets helped to approve. They stay unless they are also `voided`.
     pub approved: Vec<DeviceId>,
-    /// Members that would be out as well.
+    /// Members that would be out as well if a waiting proposal for this removal were signed.
     pub voided: Vec<DeviceId>,
 }
 
@@ -276,6 +276,9 @@ pub struct ProposalInfo {
     pub signed_by: Vec<DeviceId>,
     /// Signatures still missing.
     pub needs: u8,
+    /// Members that a removal does not name but would put out, because a device that it names
+    /// approved them after it was proposed.
+    pub voids: Vec<DeviceId>,
 }
 
 /// A change that was made.

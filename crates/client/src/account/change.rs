@@ -166,7 +166,14 @@ fn make(env: &mut Env<'_>, mut change: Change, label: String, remakes: u32) -> F
         return advance(env, fresh, Some(remakes));
     }
     live_proposals(|env, proposals| {
-        let waiting = proposals.into_iter().filter(|proposal| proposal.change == fresh.change);
+        // A thief can leave a proposal for the same change on an old view, which this device could
+        // not sign, or which would void others. Only an explicit `sign` takes up such a one.
+        let (journal, me) = (env.journal()?, env.cx.me().device);
+        let waiting = proposals.into_iter().filter(|proposal| {
+            proposal.change == fresh.change
+                && journal.signatures_missing(proposal, Some(me)).is_ok()
+                && journal.would_void(proposal).is_empty()
+        });
         advance(
             env,
             waiting.max_by_key(|proposal| proposal.attestations.len()).unwrap_or(fresh),
@@ -224,6 +231,11 @@ fn author_now(env: &mut Env<'_>, proposal: Proposal, mut note: Note, remakes: Op
         let moved = journal.heads() != proposal.parents;
         let added = proposal.change.device().is_some_and(|new| journal.is_member(new.id));
         match (verdict, remakes) {
+            (Ok(()), _) if proposal.change.policy().is_some_and(|set| set != journal.policy()) => {
+                Err(Error::refused(
+                    "another change of policy crossed this one and won; check the policy, and set it again if need be",
+                ))
+            }
             (Ok(()), _) => conclude(env, removes),
             (Err(_), _) if added => conclude(env, false),
             (Err(_), Some(remakes)) if moved && remakes < MAX_REMAKES => {

@@ -61,7 +61,13 @@ pub(super) fn proposal(cx: &Ctx, journal: &Journal, proposal: &Proposal) -> Opti
     let needs = journal.signatures_missing(proposal, None).ok()?;
     let label = || Note::decode(cx.keyring().proposal_note(&cx.db, proposal)).label;
     let (change, signed_by) = (change(&proposal.change, label), proposal.signers().collect());
-    Some(ProposalInfo { proposal: proposal.id(), change, signed_by, needs })
+    Some(ProposalInfo {
+        proposal: proposal.id(),
+        change,
+        signed_by,
+        needs,
+        voids: journal.would_void(proposal),
+    })
 }
 
 pub(super) fn signers(journal: &Journal, fact: &Fact) -> Vec<Signer> {

@@ -160,7 +160,7 @@ impl Account {
                 self.own.due.proposals = true;
             }
             Notice::Nodes { version, nodes } => self.own.profile.learn_nodes(cx, version, nodes),
-            Notice::Out => self.want_facts(),
+            Notice::Out | Notice::GoAway => self.want_facts(),
             Notice::Resync => {
                 self.want_facts();
                 cx.signals.extend(cx.online().then_some(Signal::Refresh));
@@ -168,7 +168,7 @@ impl Account {
             Notice::Closing(Failure::Denied(Denial::Version(_))) => {
                 cx.emit(Event::Warning(Warning::Failed(Error::Upgrade)));
             }
-            Notice::Entry(_) | Notice::Silent(_) | Notice::GoAway | Notice::Closing(_) => {}
+            Notice::Entry(_) | Notice::Silent(_) | Notice::Closing(_) => {}
         }
     }
 
@@ -210,7 +210,12 @@ impl Account {
             if cx.member().is_some() {
                 cx.signals.push_back(Signal::Resume(id, deadline_ms, Box::new(parked.command)));
             } else if expired || (unapproved && !matches!(parked.command, Command::Joined)) {
-                cx.reply(id, Err(if unapproved { Error::NotApproved } else { Error::Unreachable }));
+                let error = match self.own.profile.stage {
+                    _ if !unapproved => Error::Unreachable,
+                    Stage::Joining { code: Some(_), .. } => Error::NotApproved,
+                    _ => Error::NoAccount,
+                };
+                cx.reply(id, Err(error));
             } else {
                 self.parked.push(parked);
             }
@@ -231,7 +236,7 @@ impl Account {
             (Purpose::Settle, upkeep::settle),
             (Purpose::FinishRemoval, upkeep::finish_removal),
             (Purpose::Proposals, upkeep::announce_proposals),
-            (Purpose::Resubmit, upkeep::resubmit),
+            (Purpose::Resubmit, upkeep::restore),
         ];
         for (purpose, begin) in chores {
             if self.flows.values().all(|flow| flow.purpose != purpose) && self.own.take_due(purpose)
@@ -323,16 +328,18 @@ fn begin(env: &mut Env<'_>, command: Command) -> Flow {
 fn sync(env: &mut Env<'_>) -> Flow {
     *env.at_deadline = Err(Error::NotCurrent);
     env.cx.signals.extend(env.cx.online().then_some(Signal::Refresh));
-    synced(|_| {
-        when(
-            |env| env.cx.standing.out || (env.cx.online() && env.chats.current),
-            |env| {
-                if env.cx.standing.out {
-                    Err(env.denied(Denial::Removed))
-                } else {
-                    done(Reply::Done)
-                }
-            },
-        )
-    })
+    synced(|_| when(|env| env.cx.standing.out || (env.cx.online() && env.chats.current), caught_up))
+}
+
+/// A process may end with its sync, so it first finishes any removal that was left half done.
+fn caught_up(env: &mut Env<'_>) -> Flow {
+    if env.cx.standing.out {
+        return Err(env.denied(Denial::Removed));
+    }
+    *env.at_deadline = Ok(Reply::Done);
+    if env.own.removing {
+        submit::confirm_removals(|_, _| done(Reply::Done))
+    } else {
+        done(Reply::Done)
+    }
 }

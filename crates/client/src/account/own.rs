@@ -188,6 +188,7 @@ impl Own {
     ) {
         self.profile.set_stage(cx, Stage::Joining { account, code });
         self.progress.secrets = 0;
+        cx.db.delete(Table::Unshown.key());
         cx.load_journal(&account);
         self.sign_out(cx);
     }

@@ -9,6 +9,7 @@ use lanternpost_wire::{Answer, Denial, Request};
 use super::code::{Note, checked_label};
 use super::flow::{Env, Flow, done, synced, try_call, unexpected, when};
 use super::submit::{confirm_removals, submit};
+use super::upkeep::resubmit;
 use crate::storage::Table;
 use crate::{ChangeStatus, Error, Quorum, Recovered, Reply};
 
@@ -40,13 +41,18 @@ pub(super) fn recover(env: &mut Env<'_>, shares: &[String], label: &str) -> Flow
         let keyring = Keyring::new(account, keys);
         match env.cx.member() {
             Some(me) if me.account != account => return Err(Error::HasAccount),
-            Some(_) => {}
+            Some(_) if env.cx.online() => {}
+            // A cluster restored from a backup may have lost this device's own recovery.
+            Some(_) => {
+                env.own.sign_out(env.cx);
+                env.own.recovery = Some(keyring.clone());
+            }
             None => {
                 env.own.begin_joining(env.cx, account, None);
                 env.own.recovery = Some(keyring.clone());
             }
         }
-        synced(move |env| take_over(env, keyring, label, 0))
+        synced(|env| resubmit(env, |_| synced(|env| take_over(env, keyring, label, 0))))
     })
 }
 

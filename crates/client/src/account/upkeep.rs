@@ -15,6 +15,8 @@ use crate::{Error, Event, Reply, Signer, Warning};
 const SETTLE_SPREAD_MS: u64 = 150;
 /// How long the device that made a removal has to finish it before the others help.
 const HELP_AFTER_MS: u64 = 1_000;
+/// How many facts may have come after the ones that a restored cluster lost, and hide them.
+const NEWER_FACTS: usize = 64;
 const RESUBMIT_PAUSE_MS: u64 = 2_000;
 
 /// K2: rotates if the account is unsettled, or if its sending epoch does not open.
@@ -44,12 +46,7 @@ pub(super) fn settle(env: &mut Env<'_>) -> Flow {
 
 /// S6: sees a removal through, in case the device that made it has gone.
 pub(super) fn finish_removal(env: &mut Env<'_>) -> Flow {
-    // A command may be the only reason that this process lives, so it does not wait for others.
-    let pause_ms = if env.cx.open_commands.is_empty() {
-        env.cx.rng.random_range(HELP_AFTER_MS / 2..=HELP_AFTER_MS)
-    } else {
-        0
-    };
+    let pause_ms = env.cx.rng.random_range(HELP_AFTER_MS / 2..=HELP_AFTER_MS);
     sleep(pause_ms, |env| match env.own.removing {
         true => confirm_removals(|_, _| done(Reply::Done)),
         false => done(Reply::Done),
@@ -73,22 +70,32 @@ pub(super) fn announce_proposals(_: &mut Env<'_>) -> Flow {
 
 /// Gives a cluster that was restored from a backup the facts of this device's that it lost. Each
 /// device does so for its own, and tries again until the facts before them are back too.
-pub(super) fn resubmit(env: &mut Env<'_>) -> Flow {
+pub(super) fn restore(env: &mut Env<'_>) -> Flow {
+    resubmit(env, |_| sleep(RESUBMIT_PAUSE_MS, |_| synced(|_| done(Reply::Done))))
+}
+
+/// Submits again what this device wrote of the facts that the cluster may lack.
+pub(super) fn resubmit(
+    env: &Env<'_>,
+    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
+) -> Flow {
     let journal = env.journal()?;
     let lost = journal.len().saturating_sub(env.cx.fact_cursor(journal.account()) as usize);
-    let recent = journal.ids().rev().take(if lost == 0 { 0 } else { lost + 64 });
-    let authored = recent.filter_map(|id| env.cx.db.get(&authored_key(id))).collect();
-    resubmit_each(authored)
+    let recent = journal.ids().rev().take(if lost == 0 { 0 } else { lost + NEWER_FACTS });
+    resubmit_each(recent.filter_map(|id| env.cx.db.get(&authored_key(id))).collect(), then)
 }
 
 /// `authored` is newest first.
-fn resubmit_each(mut authored: Vec<FullFact>) -> Flow {
-    let Some(FullFact { fact, secrets }) = authored.pop() else {
-        return sleep(RESUBMIT_PAUSE_MS, |_| synced(|_| done(Reply::Done)));
-    };
+fn resubmit_each(
+    mut authored: Vec<FullFact>,
+    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
+) -> Flow {
+    let Some(FullFact { fact, secrets }) = authored.pop() else { return sleep(0, then) };
     // A grant and the rotation that merged it were admitted together, and must be again.
-    let merge = authored
-        .pop_if(|next| next.fact.parents().len() > 1 && next.fact.parents().contains(&fact.id()));
-    let batch = [(fact, secrets)].into_iter().chain(merge.map(|full| (full.fact, full.secrets)));
-    try_call(Request::Submit(batch.collect()), |_, _| resubmit_each(authored))
+    let merges = |next: &mut FullFact| {
+        next.fact.parents().len() > 1 && next.fact.parents().contains(&fact.id())
+    };
+    let merge = authored.pop_if(merges).map(|full| (full.fact, full.secrets));
+    let batch = [(fact, secrets)].into_iter().chain(merge).collect();
+    try_call(Request::Submit(batch), |_, _| resubmit_each(authored, then))
 }

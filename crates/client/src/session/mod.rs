@@ -81,7 +81,7 @@ pub(crate) struct Session<T> {
     member: Option<(AccountId, SigningKey, u64)>,
     /// Whether to move to the home node once no call is open. Done once, to settle a new device.
     homing: bool,
-    /// Until when to dial no spare, because no node was fit for one.
+    /// Until when to look for no successor to a doubted link, because no node was fit.
     rest_until_ms: u64,
     wake_ms: Option<u64>,
 }
@@ -126,7 +126,7 @@ impl<T> Session<T> {
     /// Whether the active link has been heard from lately. After a sleep it has not.
     pub(crate) fn is_fresh(&self, now_ms: u64) -> bool {
         let lately = |link: &Link| now_ms <= link.heard_ms + IDLE_PING_MS + self.doubt_ms();
-        self.active.as_ref().is_some_and(lately) && !self.doubted(now_ms)
+        self.active.as_ref().is_some_and(lately) && !self.unanswered(now_ms)
     }
 
     /// The active link is signed in as a member, whose account `home` leads.
@@ -137,6 +137,7 @@ impl<T> Session<T> {
         key: SigningKey,
         home: Option<NodeId>,
     ) {
+        self.nodes.relent();
         self.homing |= self.nodes.home.is_none();
         self.nodes.home = home.or(self.nodes.home);
         self.member = Some((account, key, now_ms + self.nodes.jitter(STANDBY_AFTER_MS)));
@@ -185,8 +186,8 @@ impl<T> Session<T> {
                 let answer = |tag| Happening::Answer(tag, result.map_err(Lost::Failed));
                 self.happenings.extend(self.calls.answered(id).map(answer));
             }
-            Input::Frame(_, FromNode::Notice(Notice::GoAway)) => self.leaving = true,
             Input::Frame(_, FromNode::Notice(notice)) => {
+                self.leaving |= notice == Notice::GoAway;
                 self.happenings.push_back(Happening::Notice(notice))
             }
         }
@@ -249,9 +250,13 @@ impl<T> Session<T> {
         base_ms * self.calls.oldest_ms().map_or(1, |_| self.patience)
     }
 
-    fn doubted(&self, now_ms: u64) -> bool {
+    fn unanswered(&self, now_ms: u64) -> bool {
         let pinged_ms = self.active.as_ref().and_then(|link| link.pinged_ms);
-        self.leaving || pinged_ms.is_some_and(|pinged_ms| now_ms >= pinged_ms + self.doubt_ms())
+        pinged_ms.is_some_and(|pinged_ms| now_ms >= pinged_ms + self.doubt_ms())
+    }
+
+    fn doubted(&self, now_ms: u64) -> bool {
+        self.leaving || self.unanswered(now_ms)
     }
 
     fn watch_active(&mut self, now_ms: u64) {
@@ -286,7 +291,7 @@ impl<T> Session<T> {
             let mut asked_ms = if binding.is_some() { pinged_ms } else { Some(dialled_ms) };
             // Whatever silenced the active link may have silenced this one too.
             let unproven = self.active.as_ref().and_then(|link| link.pinged_ms) > Some(heard_ms);
-            let unproven = unproven && self.doubted(now_ms) && !self.leaving;
+            let unproven = unproven && self.unanswered(now_ms) && !self.leaving;
             if asked_ms.is_none() && (unproven || self.due(now_ms, heard_ms + STANDBY_PING_MS)) {
                 asked_ms = Some(self.ping(id, now_ms));
                 self.spares[at].pinged_ms = asked_ms;
@@ -367,8 +372,12 @@ impl<T> Session<T> {
         let taken: Vec<_> =
             self.active.iter().chain(&self.spares).map(|link| link.node.id).collect();
         let Some(node) = self.nodes.pick(now_ms, &taken, self.active.is_none()) else {
-            self.rest_until_ms = now_ms + self.nodes.jitter(if urgent { 1_000 } else { STEADY_MS });
-            self.due(now_ms, self.rest_until_ms);
+            let pause_ms = self.nodes.jitter(if urgent { 1_000 } else { STEADY_MS });
+            match &mut self.member {
+                Some((_, _, standby_ms)) if !urgent => *standby_ms = now_ms + pause_ms,
+                _ => self.rest_until_ms = now_ms + pause_ms,
+            }
+            self.due(now_ms, now_ms + pause_ms);
             return;
         };
         self.last_link += 1;

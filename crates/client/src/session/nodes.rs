@@ -74,6 +74,11 @@ impl Nodes {
         });
     }
 
+    /// A sign-in has worked. Some pause remains, in case every connection ends soon after one.
+    pub(super) fn relent(&mut self) {
+        self.failures = self.failures.min(FREE_FAILURES + 1);
+    }
+
     pub(super) fn forgive(&mut self) {
         (self.failures, self.backoff_ms) = (0, 0);
     }

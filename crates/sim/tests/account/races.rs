@@ -221,7 +221,7 @@ fn new_shares_stand_against_a_policy_change_that_crosses_them() {
         let replace =
             Command::ReplaceShares { shares: old.clone(), quorum: Quorum { need: 3, of: 5 } };
         let policy = Command::SetPolicy { grant: Some(3), revoke: None };
-        let [Ok(Reply::Shares(new)), Ok(_)] = cross(&mut world, [(a, replace), (b, policy)]) else {
+        let [Ok(Reply::Shares(new)), _] = cross(&mut world, [(a, replace), (b, policy)]) else {
             panic!()
         };
         let loser = world.add_device();
@@ -254,4 +254,23 @@ fn a_thief_who_writes_flat_out_cannot_hold_off_a_recovery() {
     );
     assert!(world.now_ms() - started_ms < 1_000);
     assert!(assert_agree(&mut world, &[heir]).epoch > 3, "the thief did write");
+}
+
+#[test]
+fn a_thief_cannot_steer_its_own_removal_onto_an_old_view() {
+    let (mut world, [stolen, a, b], _) = ada_with(16);
+    world.change(&[stolen, a], Command::SetPolicy { grant: None, revoke: Some(2) });
+    let loot = Loot::take(&mut world, stolen);
+    let late = world.link(&[stolen, a]);
+    let (account, keys) = world.keys(stolen);
+    let change = Change::remove([keys.id()]);
+    let trap = loot.keyring.propose(&loot.kv, &loot.journal, change, &[], &mut world.rng);
+    world.ask(1, account, &keys, Request::Propose(Box::new(trap))).unwrap();
+
+    let Ok(Reply::Proposals(waiting)) = world.call(a, Command::Proposals) else { panic!() };
+    assert_eq!(waiting[0].voids, [id(&mut world, late)]);
+    let remove = removal(&mut world, stolen);
+    assert!(matches!(world.change(&[late], remove.clone()), ChangeStatus::Pending(_)));
+    assert_eq!(world.change(&[a], remove), ChangeStatus::Confirmed);
+    assert_agree(&mut world, &[a, b, late]);
 }

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use lanternpost_client::{Command, Event, Reply, Warning};
+use lanternpost_replica::MemoryDisk;
 use lanternpost_sim::{Frame, Verdict, Who, World};
 use lanternpost_wire::Request;
 
@@ -19,6 +20,21 @@ fn count_calls(world: &mut World, kind: fn(&Request) -> bool) -> Rc<RefCell<usiz
         Verdict::Pass
     });
     count
+}
+
+fn back_up(world: &mut World) -> Vec<MemoryDisk> {
+    world.run_for(1_000);
+    world.node_ids().into_iter().map(|node| world.disk(node).copy()).collect()
+}
+
+/// Puts every node back on its old disk, with no new era to announce it.
+fn roll_back(world: &mut World, backup: Vec<MemoryDisk>) {
+    world.node_ids().into_iter().for_each(|node| world.kill_node(node));
+    for (node, disk) in world.node_ids().into_iter().zip(backup) {
+        *world.disk(node) = disk;
+        world.start_node(node);
+    }
+    world.run_for(20_000);
 }
 
 fn is_current(world: &mut World, who: Who) -> bool {
@@ -99,9 +115,7 @@ fn a_store_that_lost_a_removal_gets_it_back_from_its_author() {
     let (mut world, [a, b, stolen], _) = ada_with(6);
     let (bob, _) = world.sign_up("bob");
     world.say(a, "@bob", "kept");
-    world.run_for(1_000);
-    let nodes = world.node_ids();
-    let backups: Vec<_> = nodes.iter().map(|node| world.disk(*node).copy()).collect();
+    let backup = back_up(&mut world);
     let stolen_id = id(&mut world, stolen);
     world.crash(stolen);
     world.change(&[b], Command::Rotate);
@@ -109,12 +123,7 @@ fn a_store_that_lost_a_removal_gets_it_back_from_its_author() {
     world.say(bob, "@ada", "lost by the store");
     let before = assert_agree(&mut world, &[a, b]);
 
-    nodes.iter().for_each(|node| world.kill_node(*node));
-    for (node, backup) in nodes.into_iter().zip(backups) {
-        *world.disk(node) = backup;
-        world.start_node(node);
-    }
-    world.run_for(20_000);
+    roll_back(&mut world, backup);
     assert!(
         count_events(&world, a, |event| matches!(event, Event::Warning(Warning::StoreRestored)))
             > 0
@@ -125,4 +134,24 @@ fn a_store_that_lost_a_removal_gets_it_back_from_its_author() {
     world.say(bob, "@ada", "after");
     world.sync(b);
     assert_eq!(world.shown(b).last().map(String::as_str), Some("after"));
+}
+
+#[test]
+fn a_store_that_lost_a_recovery_gets_it_back_when_the_recovery_is_repeated() {
+    let (mut world, [lost], shares) = ada_with(7);
+    let (bob, _) = world.sign_up("bob");
+    world.say(lost, "@bob", "kept");
+    world.crash(lost);
+    let backup = back_up(&mut world);
+    let heir = world.recover(&shares);
+    world.say(bob, "@ada", "lost by the store");
+    let before = world.status(heir);
+
+    roll_back(&mut world, backup);
+    assert!(!world.status(heir).current);
+    world.call(heir, Command::Recover { shares, label: String::new() }).unwrap();
+    assert_eq!(assert_agree(&mut world, &[heir]).root, before.root);
+    world.say(bob, "@ada", "after");
+    world.sync(heir);
+    assert_eq!(world.shown(heir).last().map(String::as_str), Some("after"));
 }
