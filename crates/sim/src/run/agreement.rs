@@ -1,13 +1,15 @@
 //! Once all is mended, every device must come to hold just what the store does, unprompted
 //! (P3, P4, P5, P9, P10, P11).
 
+use std::collections::BTreeMap;
+
 use lanternpost_client::{
     ChangeStatus, ChatCommand, ChatEvent, ChatRef, ChatReply, Command, Error, Event, Quorum, Reply,
 };
-use lanternpost_identity::Journal;
-use lanternpost_wire::Body;
+use lanternpost_identity::{AccountId, Journal};
+use lanternpost_wire::{Body, Stored};
 
-use super::audit::{Truth, while_member};
+use super::audit::{Truth, key_record, while_member};
 use super::ledger::{Actor, Hands};
 use super::people::recovery_key;
 use super::safety::send_number;
@@ -163,6 +165,18 @@ impl Run {
         self.holds_every_message(who, truth)
     }
 
+    /// Whether the message's key was sealed to an epoch of `account` that the thief spoiled, and
+    /// repair (K7) is impossible: the account has left, or all the others who had that key have.
+    fn is_beyond_repair(&self, log: &BTreeMap<u64, Stored>, account: AccountId, seq: u64) -> bool {
+        let last = log.keys().next_back().copied();
+        let stays = |account| while_member(log, account).last().map(|stored| stored.seq) == last;
+        let record = log.range(..seq).rev().find_map(|(_, stored)| key_record(&stored.entry));
+        let roster = || record.into_iter().flat_map(|record| &record.roster);
+        roster().any(|seat| seat.account == account && self.spoiled.contains(&seat.epoch))
+            && !(stays(account)
+                && roster().any(|seat| seat.account != account && stays(seat.account)))
+    }
+
     fn holds_every_message(&mut self, who: Who, truth: &Truth) -> Checked {
         let account = self.people[self.actors[&who].person].account;
         for (&chat, log) in &truth.logs {
@@ -190,6 +204,10 @@ impl Run {
             }
             for message in &history {
                 let Some(n) = send_number(message) else {
+                    if self.is_beyond_repair(log, account, message.seq) {
+                        self.mark("a message sealed to a spoiled epoch was beyond repair");
+                        continue;
+                    }
                     return Err(format!("P5: a message is unreadable: {chat:?} {}", message.seq));
                 };
                 let send = &mut self.sends[n];
