@@ -10,6 +10,7 @@ mod cache;
 mod chat;
 mod command;
 mod directory;
+mod inbox;
 mod keys;
 mod outcome;
 mod placement;
