@@ -44,11 +44,6 @@ pub struct Node {
     pub(crate) just_saved: Option<ConnId>,
     /// Calls and peers' messages, which wait for the time that `advance` brings.
     inputs: VecDeque<Input>,
-    /// Heads that their accounts have not been told of.
-    pub(crate) touched: BTreeMap<
-        (lanternpost_identity::AccountId, lanternpost_wire::ChatId),
-        lanternpost_wire::Head,
-    >,
     server: Server,
     feed: Feed,
     follower: Follower,
@@ -77,7 +72,6 @@ impl Node {
             sessions: Sessions::default(),
             plans: BTreeMap::new(),
             last_plan: 0,
-            touched: BTreeMap::new(),
             outbox: Outbox::default(),
             resyncs: BTreeSet::new(),
             outputs: VecDeque::new(),
@@ -305,11 +299,6 @@ impl Node {
                 if matches!(change, Some(Change::Account(_))) {
                     self.outbox.may_owe(shard);
                 }
-                if let (Some(_), Some(Change::Entry { saved, audience })) = (token, &change) {
-                    let (chat, seq, at_ms) = (saved.entry.chat, saved.seq, saved.at_ms);
-                    let head = lanternpost_wire::Head { chat, seq, at_ms };
-                    self.touched.extend(audience.iter().map(|account| ((*account, chat), head)));
-                }
                 self.feed.applied((shard, index), change, gateway, now_ms, &mut self.links);
             }
             Event::Readable { shard, token } => server.readable(shard, token, &mut means),
@@ -346,7 +335,6 @@ impl Node {
         self.feed.sweep(self.now.steady_ms, self.config.limits.ring_bytes, &mut self.links);
         self.follower.align_all(&self.host, &mut self.links);
         self.outbox.retry_failed();
-        self.carry_heads();
         self.send_resyncs();
         self.close_idle_guests();
         let isolated = self.is_isolated();

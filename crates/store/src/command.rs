@@ -44,8 +44,6 @@ pub enum Command {
     Told { shard: ShardId, at: ShardId, accounts: Vec<(AccountId, u64)> },
     /// Records that every removal up to [`Progress::index`](crate::Progress::index) is confirmed.
     Confirmed { account: AccountId, index: u64 },
-    /// Notes at each account that a conversation has grown.
-    Touched { shard: ShardId, heads: Vec<(AccountId, lanternpost_wire::Head)> },
 }
 
 /// A question for one replica. How current the answer is depends on the caller's read barrier.
@@ -78,8 +76,6 @@ pub enum Query {
     /// The account's conversations here that grew after the shard's index `since`. Answered
     /// [`Outcome::Moved`](crate::Outcome::Moved).
     Moved { shard: ShardId, account: AccountId, since: u64 },
-    /// As `Moved`, from the account's own index.
-    Inbox { account: AccountId, since: u64 },
     /// Answered `Chat`.
     Open { chat: ChatId, caller: Caller },
     /// Answered `Page`.
@@ -122,9 +118,7 @@ impl Placed for Command {
             Self::Fence { chat, .. } => chat.shard(shards),
             Self::Claim { claim, .. } => claim.shard(shards),
             Self::PutOffer { id, .. } => id.shard(shards),
-            Self::Touched { shard, .. }
-            | Self::SetStandings { shard, .. }
-            | Self::Told { shard, .. } => *shard,
+            Self::SetStandings { shard, .. } | Self::Told { shard, .. } => *shard,
             Self::Create { account, .. }
             | Self::Submit { account, .. }
             | Self::Propose { account, .. }
@@ -151,7 +145,6 @@ impl Placed for Query {
             | Self::Secrets { account, .. }
             | Self::Proposals { account }
             | Self::Shards { account }
-            | Self::Inbox { account, .. }
             | Self::Progress { account } => account.shard(shards),
         }
     }

@@ -41,8 +41,6 @@ pub(crate) enum Space {
     Unbarred = 13,
     /// Account, device, conversation: nothing. The writer is barred and has no cut.
     Uncut = 14,
-    /// Account, conversation: the index at which it last moved, and its head.
-    Inbox = 99,
     /// Account: how many conversations it has here, and which if they are few.
     Listing = 15,
 }

@@ -10,7 +10,6 @@ mod cache;
 mod chat;
 mod command;
 mod directory;
-mod inbox;
 mod keys;
 mod outcome;
 mod placement;

@@ -113,10 +113,6 @@ impl Shard {
                 told.iter().for_each(|(id, index)| accounts.outbox.told(at, id, *index));
                 (Answer::Done, None)
             }
-            Command::Touched { heads, .. } => {
-                crate::inbox::touch(&heads, index, kv);
-                (Answer::Done, None)
-            }
             Command::Confirmed { account, index } => done(account::confirm(&account, index, kv)?),
         };
         Ok((Work::Ready(Ok(Outcome::Answer(answer))), change))
@@ -145,9 +141,6 @@ impl Shard {
             Query::Published { accounts, .. } => chat::published(accounts, kv),
             Query::MissingCuts { caller, .. } => Outcome::Cuts(chats.missing_cuts(caller, kv)),
             Query::Moved { account, since, .. } => chats.moved(account, *since, self.applied, kv),
-            Query::Inbox { account, since } => {
-                crate::inbox::moved(account, *since, self.applied, kv)
-            }
             Query::Open { chat, caller } => return chats.open(chat, caller, kv).map(Work::Job),
             Query::Read { account, read } => return chats.read(account, *read, kv).map(Work::Job),
             Query::Proof { account, chat, device, after_n } => {

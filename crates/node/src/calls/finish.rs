@@ -74,7 +74,6 @@ impl Node {
         };
         match owner {
             Owner::Call(caller) => self.answer(caller, result),
-            Owner::Nobody => {}
             Owner::Outbox(debt) => self.outbox.ended(debt, result.is_ok()),
         }
     }
@@ -87,18 +86,6 @@ impl Node {
             && let Some(Running { owner, results, then, .. }) = self.plans.remove(&plan)
         {
             self.run_plan(owner, then(results.into_iter().flatten().collect()));
-        }
-    }
-
-    pub(crate) fn carry_heads(&mut self) {
-        use lanternpost_store::{Command, Placed};
-        let Ok(shards) = self.shards() else { return };
-        let mut batches = std::collections::BTreeMap::<_, Vec<_>>::new();
-        for ((account, _), head) in std::mem::take(&mut self.touched) {
-            batches.entry(account.shard(shards)).or_default().push((account, head));
-        }
-        for (shard, heads) in batches {
-            self.run_plan(Owner::Nobody, Step::Do(Command::Touched { shard, heads }).last());
         }
     }
 

@@ -56,7 +56,6 @@ pub(crate) enum Waiter {
 enum Owner {
     Call(Caller),
     Outbox(Debt),
-    Nobody,
 }
 
 /// Calls of one kind start in the order that they came.

@@ -45,9 +45,17 @@ pub(crate) fn moved(account: AccountId, cursor: &Bytes, era: u64) -> Planned {
         Ok((CURSOR_VERSION, its_era, scanned)) if its_era == era => scanned,
         _ => BTreeMap::new(),
     };
-    let scanned = vec![(0, scanned.get(&0).copied().unwrap_or(0))];
-    let ask = Step::current(Query::Inbox { account, since: scanned[0].1 });
-    each(vec![ask], move |results| Ok(gather(scanned, results, era)))
+    Step::current(Query::Shards { account }).then(move |outcome| {
+        let Outcome::Shards(shards) = outcome else { return unexpected() };
+        let scanned: Vec<_> = shards
+            .into_iter()
+            .map(|shard| (shard, scanned.get(&shard).copied().unwrap_or(0)))
+            .collect();
+        let ask = |&(shard, since): &(ShardId, u64)| {
+            Step::current(Query::Moved { shard, account, since })
+        };
+        each(scanned.iter().map(ask).collect(), move |results| Ok(gather(scanned, results, era)))
+    })
 }
 
 fn gather(mut scanned: Vec<(ShardId, u64)>, results: Vec<StepResult>, era: u64) -> Plan {
