@@ -30,7 +30,10 @@ const IDLE_PING_MS: u64 = 15_000;
 /// A standby link is pinged less often: it only has to outlast middleboxes.
 const STANDBY_PING_MS: u64 = 60_000;
 /// The standby is dialled within this long of a sign-in, so that devices don't all dial at once.
-const STANDBY_AFTER_MS: u64 = 3_000;
+const STANDBY_AFTER_MS: u64 = 2_000;
+const NO_NODE_FIT_MS: u64 = 1_000;
+/// How often a link is pinged while it waits for a standby, and so is the device's only watch.
+const UNGUARDED_PING_MS: u64 = 1_000;
 /// A link that has lasted this long shows that the network is well again.
 const STEADY_MS: u64 = 10_000;
 const MAX_PATIENCE: u64 = 32;
@@ -270,6 +273,7 @@ impl<T> Session<T> {
         let ping_ms = match waiting_ms {
             _ if self.failover == Failover::KeepAlive => heard_ms + self.doubt_ms(),
             Some(sent_ms) => heard_ms.max(sent_ms) + self.doubt_ms(),
+            None if self.is_unguarded() => heard_ms + UNGUARDED_PING_MS,
             None => heard_ms + self.idle_ping_ms,
         };
         let pinged_ms =
@@ -352,7 +356,14 @@ impl<T> Session<T> {
     fn wants_spare(&self) -> bool {
         let away = |link: &Link| self.nodes.home.is_some_and(|home| home != link.node.id);
         let homing = self.homing && self.active.as_ref().is_some_and(away);
-        self.member.is_some() && (self.failover == Failover::Standby || homing)
+        self.member.is_some()
+            && self.nodes.list.len() > 1
+            && (self.failover == Failover::Standby || homing)
+    }
+
+    fn is_unguarded(&self) -> bool {
+        let standing_by = self.spares.iter().any(|spare| spare.standby_call.is_some());
+        self.failover == Failover::Standby && self.wants_spare() && !standing_by
     }
 
     fn dial(&mut self, now_ms: u64) {
@@ -372,7 +383,7 @@ impl<T> Session<T> {
         let taken: Vec<_> =
             self.active.iter().chain(&self.spares).map(|link| link.node.id).collect();
         let Some(node) = self.nodes.pick(now_ms, &taken, self.active.is_none()) else {
-            let pause_ms = self.nodes.jitter(if urgent { 1_000 } else { STEADY_MS });
+            let pause_ms = self.nodes.jitter(NO_NODE_FIT_MS);
             match &mut self.member {
                 Some((_, _, standby_ms)) if !urgent => *standby_ms = now_ms + pause_ms,
                 _ => self.rest_until_ms = now_ms + pause_ms,

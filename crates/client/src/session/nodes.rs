@@ -8,7 +8,7 @@ use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 
 /// How long a node that failed is passed over while others remain.
-const SHUN_MS: u64 = 5_000;
+const SHUN_MS: u64 = 3_000;
 /// This many dials in a row may fail before the device starts to wait between them.
 const FREE_FAILURES: u32 = 2;
 const FIRST_BACKOFF_MS: u64 = 100;
@@ -76,7 +76,7 @@ impl Nodes {
 
     /// A sign-in has worked. Some pause remains, in case every connection ends soon after one.
     pub(super) fn relent(&mut self) {
-        self.failures = self.failures.min(FREE_FAILURES + 1);
+        (self.failures, self.backoff_ms) = (self.failures.min(FREE_FAILURES + 1), 0);
     }
 
     pub(super) fn forgive(&mut self) {

@@ -155,3 +155,19 @@ fn a_store_that_lost_a_recovery_gets_it_back_when_the_recovery_is_repeated() {
     world.sync(heir);
     assert_eq!(world.shown(heir).last().map(String::as_str), Some("after"));
 }
+
+#[test]
+fn a_freeze_just_after_an_outage_is_noticed_with_no_standby_yet() {
+    for seed in 0..8 {
+        let (mut world, [ada], _) = ada_with(seed);
+        let (bob, _) = world.sign_up("bob");
+        world.say(bob, "@ada", "first");
+        world.node_ids().into_iter().for_each(|node| world.kill_node(node));
+        world.run_for(8_000);
+        world.node_ids().into_iter().for_each(|node| world.start_node(node));
+        [bob, ada].into_iter().for_each(|who| world.sync(who));
+        world.set_frozen(world.nodes_of(ada)[0], true);
+        world.start_send(bob, "@ada", "second");
+        assert!(world.run_until(3_000, |world| world.shown(ada).len() == 2), "seed {seed}");
+    }
+}
