@@ -1,0 +1,41 @@
+# Several processes on one home
+
+A device is a hash chain per conversation and a cursor, so two processes can't both run it. Yet
+`watch`, the page and twenty sends must work at once, and any of them may be killed.
+
+| Option | Verdict |
+|---|---|
+| Take turns on a lock | `watch` would hold it for ever. Not built. |
+| A background daemon | Something to install, upgrade and stop, which outlives the command that unlocked the key. Not built. |
+| The first process serves whole commands to the rest | The first plan. A half-printed `history`, a `watch` and a half-sent `--lines` would each need their own way to resume under a new owner. Dropped before it was written. |
+| The first process serves the client library's single calls | Chosen. |
+
+With the boundary that low, everything that crosses it is one request and one answer. One task keeps
+the unanswered requests in order, and submits them again to whoever owns the device next. Paging,
+streaming and pipelining run in the process that prints, and know nothing of hand-over. Only three
+kinds of request needed thought:
+
+- A send has its id before it is submitted, so repeating it is safe.
+- Taking messages for `sync` is a compare-and-swap on one row. If the owner dies between the write
+  and its answer, the repeated write fails; a random tail in the value tells the writer that it had
+  won.
+- Sign-up, approval, recovery and creating a group can't be repeated blindly. A leaving owner finishes
+  them, and after a kill they are reported as unconfirmed.
+
+A leaving owner gives others' sends 300 ms and then hands them on, so that one command's exit does
+not wait out another's timeout.
+
+The socket is not in the home. A home's path can exceed the 108 bytes of a socket address, and a
+socket left by a killed process breaks tools that copy folders. The lock file names the socket
+instead. A copied home would then point at the original's owner, so the socket's name includes the
+lock file's device and inode, and a mismatch is ignored.
+
+The tests kill or stop the owner during 3,000 pipelined sends and during 20 concurrent ones. Each
+message is saved once, and the pipelined ones in order.
+
+**A wrong guess.** Every command first asked the device for its local status, to learn whose it is.
+A status is computed from facts, which are in the cache, so the first send after deleting the cache
+failed at once. Two end-to-end tests caught it on their first run.
+
+**What it costs.** A suspended owner (Ctrl-Z) blocks the others until their timeout. Taking the
+device from it would be unsafe, since it may wake in the middle of a write.
