@@ -7,6 +7,7 @@
 //! of replicas* it does the work that gateways bring (`serve`), feeds them its changes (`feed`),
 //! and carries accounts' standings to their conversations (`outbox`).
 
+mod addresses;
 mod api;
 mod calls;
 mod deliver;

@@ -9,6 +9,7 @@ use lanternpost_wire::{NodeId, Notice};
 
 use crate::{
     Channel, Config, ConnId, Host, Output, ReadDone, Stats, Time,
+    addresses::Addresses,
     calls::{Running, Waiter},
     feed::Feed,
     follow::{Follower, Heard},
@@ -31,6 +32,7 @@ pub struct Node {
     pub(crate) config: Config,
     pub(crate) host: Host,
     pub(crate) now: Time,
+    pub(crate) addresses: Addresses,
     pub(crate) links: Links,
     pub(crate) router: Router<Waiter>,
     pub(crate) sessions: Sessions,
@@ -65,6 +67,7 @@ impl Node {
     /// Wraps an opened host.
     pub fn new(config: Config, host: Host) -> Self {
         Self {
+            addresses: Addresses::of(host.map()),
             host,
             now: Time::default(),
             links: Links::new(config.me),
@@ -316,7 +319,10 @@ impl Node {
                     self.report_silence(node);
                 }
             }
-            Event::MapChanged => self.outputs.push_back(Output::MapChanged),
+            Event::MapChanged => {
+                self.update_addresses();
+                self.outputs.push_back(Output::MapChanged);
+            }
             Event::AdminDone { token, result } => {
                 self.outputs.push_back(Output::AdminDone { token, result })
             }
@@ -336,6 +342,7 @@ impl Node {
         self.follower.align_all(&self.host, &mut self.links);
         self.outbox.retry_failed();
         self.send_resyncs();
+        self.tell_addresses();
         self.close_idle_guests();
         let isolated = self.is_isolated();
         if !std::mem::replace(&mut self.isolated, isolated) && isolated {

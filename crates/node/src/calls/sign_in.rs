@@ -2,15 +2,16 @@
 
 use lanternpost_crypto::PublicKey;
 use lanternpost_identity::{DeviceId, EpochId};
-use lanternpost_replica::{Liveness, NodeState};
+use lanternpost_replica::Liveness;
 use lanternpost_store::{self as store, Outcome, Placed, Query};
 use lanternpost_wire::{
-    Answer, Denial, Failure, NodeAddress, NodeId, Notice, Outage, Request, Role, SignIn, Welcome,
+    Answer, Denial, Failure, NodeId, Notice, Outage, Request, Role, SignIn, Welcome,
 };
 
 use super::{Caller, Kind, Waiter, kind};
 use crate::{
     Checked, ConnId, Node, Output,
+    addresses::Addresses,
     plan::{Step, StepResult, unexpected},
     router::{Freshness, unavailable},
     sessions::{Trust, User},
@@ -90,20 +91,15 @@ impl Node {
         self.sessions.announce(&account, &mut self.links);
 
         let map = self.host.map().ok_or(unavailable(Outage::NoMajority))?;
-        let listed = map
-            .nodes
-            .values()
-            .filter(|node| node.state != NodeState::Removed && map.version != nodes_version);
+        let Addresses { version, nodes, .. } = &self.addresses;
         Ok(Welcome {
             role,
             current,
             node: self.config.me,
             home: self.host.leader(account.shard(map.placement.len() as u16)),
             era: map.era,
-            nodes_version: map.version,
-            nodes: listed
-                .map(|node| NodeAddress { id: node.info.id, addr: node.info.addr.clone() })
-                .collect(),
+            nodes_version: *version,
+            nodes: if *version == nodes_version { Vec::new() } else { nodes.clone() },
             facts: session.facts,
             root: session.root,
             proposals: session.proposals,

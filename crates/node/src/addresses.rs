@@ -1,0 +1,54 @@
+//! Keeps devices' lists of nodes current, so that none is stranded when the nodes it knew retire.
+
+use bytes::Bytes;
+use lanternpost_crypto::Hash;
+use lanternpost_replica::{ClusterMap, NodeState};
+use lanternpost_wire::{FromNode, NodeAddress, Notice, encode, to_bytes};
+
+use crate::{ConnId, Node, Output};
+
+/// How many devices are told on one sweep.
+const TOLD_PER_SWEEP: usize = 2_000;
+
+#[derive(Debug, Default)]
+pub(crate) struct Addresses {
+    /// A digest of the list and never 0. Unlike a count, it means the same after a restore.
+    pub version: u64,
+    pub nodes: Vec<NodeAddress>,
+    notice: Bytes,
+    untold: Vec<ConnId>,
+}
+
+impl Addresses {
+    pub fn of(map: Option<&ClusterMap>) -> Self {
+        let members = map.into_iter().flat_map(|map| map.nodes.values());
+        let nodes: Vec<_> = members
+            .filter(|node| node.state != NodeState::Removed)
+            .map(|node| NodeAddress { id: node.info.id, addr: node.info.addr.clone() })
+            .collect();
+        let digest = Hash::of("lanternpost 1 node list", &[&to_bytes(&nodes)]);
+        let version = u64::from_le_bytes(std::array::from_fn(|i| digest.0[i])) | 1;
+        let notice = encode(&FromNode::Notice(Notice::Nodes { version, nodes: nodes.clone() }));
+        Self { version, nodes, notice, untold: Vec::new() }
+    }
+}
+
+impl Node {
+    pub(crate) fn update_addresses(&mut self) {
+        let addresses = Addresses::of(self.host.map());
+        if addresses.version != self.addresses.version {
+            let untold = self.sessions.matching(|session| session.user.is_some());
+            self.addresses = Addresses { untold, ..addresses };
+            self.tell_addresses();
+        }
+    }
+
+    pub(crate) fn tell_addresses(&mut self) {
+        let Addresses { notice, untold, .. } = &mut self.addresses;
+        for conn in untold.drain(untold.len().saturating_sub(TOLD_PER_SWEEP)..) {
+            if self.sessions.by_conn.contains_key(&conn) {
+                self.outputs.push_back(Output::ToDevice { conn, frame: notice.clone() });
+            }
+        }
+    }
+}
