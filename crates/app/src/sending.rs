@@ -54,7 +54,8 @@ impl App {
                     }));
                 }
                 Some(sent) = sends.next() => {
-                    let outcome = match sent {
+                    // A line is matched to its input by counting, so none may follow a missing one.
+                    let outcome = match worst.clone().and(sent) {
                         Ok(sent) => report(sent, &out).await,
                         Err(error) => Err(error),
                     };

@@ -201,8 +201,8 @@ export function chatPane(name, seq) {
     focus: () => write.box.focus(),
     async refresh() {
       drawHeading();
-      await outbox.settle();
       await timeline.refresh();
+      await outbox.settle();
       drawOutbox();
     },
   };

@@ -11,7 +11,7 @@ import { model } from "./model.js";
  * @property {string} text
  * @property {unknown} command
  * @property {number} after The newest message when it was written.
- * @property {Sent["status"] | "sending"} status
+ * @property {Sent["status"] | "sending" | "failed"} status
  * @property {string} [id]
  * @property {string} [reason]
  */
@@ -21,6 +21,7 @@ const LABELS = {
   saved: "Saved",
   unconfirmed: "Unconfirmed: it may or may not have been saved. This will settle by itself.",
   refused: "Refused: no one will see it.",
+  failed: "Not known to be saved.",
 };
 
 /** @type {Map<string, Outbox>} */
@@ -55,11 +56,7 @@ export class Outbox {
     const item = { text, command, after, status: "sending" };
     this.#items.push(item);
     this.#queue = this.#queue.then(async () => {
-      /** @type {(error: Error) => Partial<Sent>} */
-      const failed = (error) => {
-        const unknown = error instanceof TypeError || error.message.includes("not confirmed");
-        return unknown ? { status: "unconfirmed" } : { status: "refused", reason: error.message };
-      };
+      const failed = (/** @type {Error} */ error) => ({ status: "failed", reason: error.message });
       Object.assign(item, await one(command).catch(failed));
       this.onChange();
     });
@@ -68,7 +65,7 @@ export class Outbox {
 
   /** Finds out how unconfirmed sends have ended. */
   async settle() {
-    const waiting = this.#items.filter((item) => item.status === "unconfirmed" && item.id);
+    const waiting = this.#items.filter((item) => item.status === "unconfirmed");
     if (waiting.length === 0) return;
     /** @type {Sent[]} */
     const still = await all("unsettled");
@@ -110,7 +107,8 @@ export class Outbox {
     const text = h("span", { className: "text", dir: "auto" }, item.text);
     const state = h("small", "state", LABELS[item.status], item.reason && ` (${item.reason})`);
     const choices =
-      item.status === "refused" && h("div", "row", button("Retry", retry), button("Discard", drop));
+      (item.status === "refused" || item.status === "failed") &&
+      h("div", "row", button("Retry", retry), button("Discard", drop));
     return h(
       "div",
       `message mine outgoing ${item.status}`,

@@ -86,8 +86,10 @@ export class Timeline {
   /** @param {boolean} force Otherwise someone who has scrolled up meanwhile is left there. */
   async #showEnd(force) {
     const messages = await this.#read({ last: STEP });
-    const stay = force || this.atEnd;
-    if (!stay) return;
+    if (!force && !this.atEnd) {
+      this.#hasNewer = true;
+      return;
+    }
     [this.#hasOlder, this.#hasNewer] = [messages.length === STEP, false];
     this.#draw(messages);
     this.node.scrollTop = this.node.scrollHeight;

@@ -11,12 +11,14 @@ mod rendezvous;
 
 use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use lanternpost_client::{Command, Error, Reply};
 use lanternpost_crypto::Secret;
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use self::follower::Follower;
@@ -35,6 +37,8 @@ pub(crate) struct Device {
     calls: mpsc::UnboundedSender<Call>,
     pulse: watch::Receiver<Pulse>,
     closing: CancellationToken,
+    /// Once this process runs the device, every call is sure of its answer.
+    owning: Arc<AtomicBool>,
     timeout: Duration,
 }
 
@@ -56,6 +60,7 @@ struct Link {
     orphans: VecDeque<Call>,
     pulse: watch::Sender<Pulse>,
     closing: CancellationToken,
+    owning: Arc<AtomicBool>,
 }
 
 impl Device {
@@ -75,11 +80,16 @@ impl Device {
             }
         };
         let (calls, queue) = mpsc::unbounded_channel();
-        let closing = CancellationToken::new();
-        let link =
-            Link { calls: queue, orphans: VecDeque::new(), pulse: beat, closing: closing.clone() };
+        let (closing, owning) = (CancellationToken::new(), Arc::<AtomicBool>::default());
+        let link = Link {
+            calls: queue,
+            orphans: VecDeque::new(),
+            pulse: beat,
+            closing: closing.clone(),
+            owning: owning.clone(),
+        };
         tokio::spawn(link.run(role, home.to_owned(), key, timeout));
-        Ok(Self { calls, pulse, closing, timeout })
+        Ok(Self { calls, pulse, closing, owning, timeout })
     }
 
     /// The same device, with another limit on how long a command may take.
@@ -104,10 +114,20 @@ impl Device {
         let (answer, reply) = oneshot::channel();
         // A stopped link drops the call, and with it the channel, which reads as closed.
         self.calls.send(Call { command, deadline, answer }).ok();
+        let owning = self.owning.clone();
         async move {
-            match timeout_at(deadline + OVERTIME, reply).await {
-                Ok(reply) => reply.unwrap_or(Err(Error::Closed)),
-                Err(_) => Err(silence),
+            // The second wait is for when it was this process that had been suspended.
+            let frozen = async {
+                sleep_until(deadline).await;
+                sleep(OVERTIME).await;
+                if owning.load(Ordering::Relaxed) {
+                    std::future::pending().await
+                }
+            };
+            tokio::select! {
+                biased;
+                reply = reply => reply.unwrap_or(Err(Error::Closed)),
+                () = frozen => Err(silence),
             }
         }
     }
@@ -130,7 +150,10 @@ impl Link {
     async fn run(mut self, mut role: Role, home: PathBuf, key: Secret, timeout: Duration) {
         loop {
             match role {
-                Role::Owner(owner) => return owner.run(&mut self).await,
+                Role::Owner(owner) => {
+                    self.owning.store(true, Ordering::Relaxed);
+                    return owner.run(&mut self).await;
+                }
                 Role::Follower(follower) => follower.run(&mut self).await,
             }
             self.pulse.send_modify(Pulse::renew);
