@@ -1,0 +1,37 @@
+# Failover without Raft's timers
+
+## The problem
+A killed node may stall its shards for 250 ms at most, a frozen one for 700 ms including its devices.
+Idle shards must cost next to nothing, a busy machine must not cause elections, and a seed must replay.
+`raft-rs` ticks each group, sends heartbeats per group, and draws its timeouts from a thread-local
+generator that can't be seeded.
+
+## Options
+| | |
+|---|---|
+| Tick every group, and overwrite the drawn timeout with a seeded one | Work grows with the number of shards. A closed connection is noticed no sooner than silence. |
+| Tick, but let idle groups sleep and wake them on a node's death | Two mechanisms, and the bugs live between them. |
+| Never tick. One heartbeat per pair of nodes lists what the sender leads. | Chosen. The others were not built. |
+
+One rule then drives every election: stand if no node that is up claims the shard. The same list is the
+directory that gateways route by, so the two can't disagree. The drawn timeout is never read, which makes
+seeding it moot. The host has to do what the ticks did: heartbeats for followers that are stuck or lack the
+commit index, giving up a hand-over, and ignoring candidates while a leader is heard.
+
+## Details that mattered
+- **Order, not chance.** Replicas stand in the map's order, so votes don't split and there is no random
+  wait. The second place in each shard is scattered, so a dead node's load spreads.
+- **A claim before it serves.** A leader claims as soon as it wins, marked as not yet serving. Otherwise a
+  slow first fsync would look like no leader, and elections would chase each other.
+- **Own stalls don't count.** Timers run on time awake, at most 50 ms per round. After a machine-wide stall
+  no node blames another.
+- **Both directions.** A heartbeat says whether the sender hears the receiver, so a one-way cut is silence
+  on both sides.
+- **No hand-over without room.** The first version handed over on a full disk even when a majority was
+  full. The votes could not be written, and a shard that could still serve reads lost its leader.
+
+## Figures
+In the simulator (1-3 ms a hop, 0-3 ms an fsync, 16 shards, 3 to 5 nodes, 10 seeds), until every other node
+knows a serving leader for every shard: 25-30 ms after a kill, 365-380 ms after a freeze. With fsyncs of up
+to 400 ms and a 2 s stall of all nodes there was no election. A single node whose core thread stalls for
+300 ms does lose its shards; from outside, that is a freeze.

@@ -1,0 +1,41 @@
+# Coming back with a disk that may be an old one
+
+## The problem
+Raft assumes that a disk never forgets. A restored snapshot of one does, and looks like any restart. If
+it then votes beside a replica that had fallen behind, the two elect a leader that lacks saved messages.
+The simulator shows it: `trusting_an_old_disk_loses_commands` ends with replicas that differ.
+
+Refusing until every replica answers is safe, but then "kill two of three, restart one" stays down.
+
+## Options
+| | Safe | Live |
+|---|---|---|
+| Trust the disk | No | Yes |
+| Peers store how far each log had come; a disk that is behind is wiped and rejoins under a new id | Only if a peer that remembers is in reach, and its own note was not lost in the same crash | Two old disks of three wipe themselves, and the shard is gone though the third has everything. Terabytes are copied to regain seconds. |
+| Ask the fellows where they stand, and back no shorter log (as in Viewstamped Replication's recovery) | Yes, with no stored notes | Needs both fellows of three |
+| That, or a witness that watched the node stop | Except as `docs/replication.md` lists | Yes |
+
+The last was built. The first plan was the second row, and reasoning about two old disks ruled it out;
+`two_old_disks_recover_from_the_third` is that case. New ids remain for empty and damaged replicas, which
+need a copy anyway. Peers' marks are kept only in memory, and only serve to overrule a witness.
+
+"A leader has caught it up" was dropped as a way out. The leader may be a deposed one, and the old disk's
+acknowledgement would then commit entries against a term that it has forgotten.
+
+## What a witness is worth
+The hard schedule: W watches N stop, and is then cut off. N runs again, takes writes, and is put back to
+the first stop. To W this is exactly "N was killed, the third node froze, N restarted", where resuming
+would be right. No rule serves both, so safety won: a witness that has since been stalled, or left hearing
+no one, withdraws. The stall that disqualifies it is 300 ms, since a hidden run that relies on another
+witness waits that long before it takes part. On an overloaded machine this can keep a node waiting.
+
+## What the simulator found
+| Symptom | Cause | Fix |
+|---|---|---|
+| Two old disks never recovered | The new leader sent copies only once it had committed, and needed one to commit | Copies need only a majority in reach |
+| A shard stayed leaderless (1 seed in 2,000) | The best log among the answers was a learner's uncommitted tail. No voter could match it, and the learner couldn't stand | Only voters' logs count. Changes of members are written down when applied, and a waiting replica tells the others what it knows to be committed |
+| A move of the map group never ended (4 seeds in 2,000) | `raft-rs` leaves a probed follower in that state until it gains an entry, and an idle group has none | The host ends the probe |
+| A damaged replica and a wiped one lost the map group | The damage was never read, so the cluster looked whole when the second disk went | The test now lets the scrub run within each round. Two losses in one group need the operator |
+
+A damaged replica's data is kept until its replacement is in place. Dropping it at once would let two
+flipped bits on two nodes end a shard whose every byte still exists somewhere.
