@@ -88,6 +88,8 @@ pub enum Output {
         channel: Channel,
         /// The frame.
         frame: Bytes,
+        /// If not, it may wait some tens of milliseconds, in order, to share a packet with one that is.
+        urgent: bool,
     },
     /// Run this on its lane, then call [`crate::Node::job_done`].
     Job(Job),

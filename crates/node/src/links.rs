@@ -103,6 +103,7 @@ pub(crate) struct Asker {
 struct Link {
     number: u64,
     frames: Vec<Vec<u8>>,
+    urgent: bool,
 }
 
 #[derive(Debug)]
@@ -120,7 +121,7 @@ impl Links {
 
     pub fn up(&mut self, peer: NodeId) {
         self.opened += 1;
-        self.open.insert(peer, Link { number: self.opened, frames: Vec::new() });
+        self.open.insert(peer, Link { number: self.opened, frames: Vec::new(), urgent: false });
     }
 
     pub fn down(&mut self, peer: NodeId) {
@@ -161,10 +162,12 @@ impl Links {
 
     pub fn flush(&mut self, outputs: &mut VecDeque<Output>) {
         for (&to, link) in &mut self.open {
+            let urgent = std::mem::take(&mut link.urgent);
             let send = |frame: Vec<u8>| Output::ToPeer {
                 to,
                 channel: Channel::Gateway,
                 frame: frame.into(),
+                urgent,
             };
             outputs.extend(link.frames.drain(..).map(send));
         }
@@ -173,6 +176,11 @@ impl Links {
 
 impl Link {
     fn push(&mut self, message: &PeerMessage) {
+        // These two matter only to what follows them on the link.
+        self.urgent |= !matches!(
+            message,
+            PeerMessage::Presence { .. } | PeerMessage::Feed { news: News::Progress(_), .. }
+        );
         let frame = self.frames.pop_if(|frame| frame.len() < FRAME_BYTES).unwrap_or_else(|| {
             let mut frame = Vec::with_capacity(2048);
             frame.push(PEER_VERSION);

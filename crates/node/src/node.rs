@@ -294,7 +294,12 @@ impl Node {
         let (server, mut means) = self.serving();
         match event {
             Event::Send { to, frame } => {
-                self.outputs.push_back(Output::ToPeer { to, channel: Channel::Replica, frame });
+                self.outputs.push_back(Output::ToPeer {
+                    to,
+                    channel: Channel::Replica,
+                    frame,
+                    urgent: true,
+                });
             }
             Event::Job(job) => self.outputs.push_back(Output::Job(job)),
             Event::Applied { shard, index, output: Applied { work, change }, token } => {

@@ -101,12 +101,16 @@ impl Driver {
                 }
             }
             self.node.advance(self.time(now));
-            let again = self.carry_out()? || self.links.has_unread();
+            let again = self.carry_out(now)? || self.links.has_unread();
             let done = Instant::now();
             self.shared.counters.core_rounds.record(done - now);
             let due_ms = self.node.wake_at_ms().saturating_sub(self.steady_ms(done));
-            timeout =
-                if again { Duration::ZERO } else { Duration::from_millis(due_ms).min(TEND_EVERY) };
+            let wake_at = self.links.write_at().map_or(tend_at, |write_at| write_at.min(tend_at));
+            timeout = if again {
+                Duration::ZERO
+            } else {
+                Duration::from_millis(due_ms).min(wake_at - done)
+            };
         }
     }
 
@@ -159,7 +163,7 @@ impl Driver {
     }
 
     /// Returns whether that gave the node more to do.
-    fn carry_out(&mut self) -> Result<bool> {
+    fn carry_out(&mut self, now: Instant) -> Result<bool> {
         let mut map_changed = false;
         while let Some(output) = self.node.next_output() {
             match output {
@@ -170,7 +174,9 @@ impl Driver {
                 Output::Close(conn) => {
                     self.to_devices[devices::thread_of(conn)].push(devices::Input::Close(conn))
                 }
-                Output::ToPeer { to, channel, frame } => self.links.send(to, channel, frame),
+                Output::ToPeer { to, channel, frame, urgent } => {
+                    self.links.send(to, channel, frame, urgent)
+                }
                 Output::Job(job) => self.workers.run(job),
                 Output::Read(job) => self.workers.read(job),
                 Output::MapChanged => map_changed = true,
@@ -191,7 +197,7 @@ impl Driver {
         if map_changed {
             self.links.refresh(&mut self.node);
         }
-        Ok(self.links.flush(&mut self.node))
+        Ok(self.links.flush(&mut self.node, now))
     }
 
     fn has_stopped(&mut self, now: Instant) -> bool {

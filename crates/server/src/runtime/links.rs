@@ -30,10 +30,16 @@ const REDIAL: Duration = Duration::from_millis(100);
 const LATE_REDIAL: Duration = Duration::from_secs(2);
 /// How long a removed node keeps its links, to finish its devices' calls.
 const FAREWELL: Duration = Duration::from_secs(10);
+/// How long a frame that isn't urgent waits for one that is.
+const RIDE_ALONG: Duration = Duration::from_millis(20);
 
 struct Link {
     stream: Stream,
     heard: Instant,
+    /// Whether all that is queued should be written as soon as the socket takes it.
+    urgent: bool,
+    /// When it becomes urgent in any case.
+    write_at: Option<Instant>,
 }
 
 /// A peer that should have a link.
@@ -99,7 +105,8 @@ impl Links {
             return;
         }
         self.drop_link(node, peer, "it was replaced");
-        self.links.insert(peer, Link { stream, heard: Instant::now() });
+        self.links
+            .insert(peer, Link { stream, heard: Instant::now(), urgent: false, write_at: None });
         tracing::info!("linked to node {peer}");
         node.link_up(peer);
     }
@@ -151,19 +158,30 @@ impl Links {
     }
 
     /// Queues a frame. With no link it is lost, as the node has been told.
-    pub fn send(&mut self, peer: NodeId, channel: Channel, frame: Bytes) {
+    pub fn send(&mut self, peer: NodeId, channel: Channel, frame: Bytes, urgent: bool) {
         if let Some(link) = self.links.get_mut(&peer) {
+            link.urgent |= urgent;
             link.stream.push(if channel == Channel::Replica { REPLICA } else { GATEWAY }, frame);
         }
     }
 
-    /// Writes what is queued. Returns whether a link was lost, which the node has to act on.
-    pub fn flush(&mut self, node: &mut Node) -> bool {
+    /// When [`Links::flush`] has something to write that has waited long enough.
+    pub fn write_at(&self) -> Option<Instant> {
+        self.links.values().filter_map(|link| link.write_at).min()
+    }
+
+    /// Writes what is due. Returns whether a link was lost, which the node has to act on.
+    pub fn flush(&mut self, node: &mut Node, now: Instant) -> bool {
         let mut failed = Vec::new();
         for (&peer, link) in
             self.links.iter_mut().filter(|(_, link)| link.stream.unsent_bytes() > 0)
         {
-            match link.stream.flush(&mut self.scratch, header) {
+            if !link.urgent && now < *link.write_at.get_or_insert(now + RIDE_ALONG) {
+                continue;
+            }
+            let flushed = link.stream.flush(&mut self.scratch, header);
+            (link.urgent, link.write_at) = (link.stream.unsent_bytes() > 0, None);
+            match flushed {
                 Err(error) => failed.push((peer, error)),
                 Ok(_) if link.stream.unsent_bytes() > self.max_unsent_bytes => {
                     failed.push((peer, io::Error::other("too much was waiting for it")));
