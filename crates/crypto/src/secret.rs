@@ -1,8 +1,7 @@
 //! Symmetric keys.
 
-use chacha20poly1305::aead::{Aead, Payload};
-use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
 use rand::CryptoRng;
+use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 use zeroize::ZeroizeOnDrop;
@@ -55,14 +54,22 @@ impl Secret {
     ) -> Vec<u8> {
         let mut nonce = [0; NONCE_BYTES];
         rng.fill_bytes(&mut nonce);
-        let body = self.cipher().encrypt(&nonce.into(), Payload { msg: plaintext, aad });
-        [&nonce[..], &body.expect("plaintexts are far below the cipher's 256 GiB limit")].concat()
+        let mut sealed = Vec::with_capacity(plaintext.len() + Self::OVERHEAD_BYTES);
+        sealed.extend_from_slice(&nonce);
+        sealed.extend_from_slice(plaintext);
+        let (key, nonce) = self.cipher(&nonce);
+        let tag = key.seal_in_place_separate_tag(nonce, Aad::from(aad), &mut sealed[NONCE_BYTES..]);
+        sealed.extend_from_slice(tag.expect("plaintexts are far below the 256 GiB limit").as_ref());
+        sealed
     }
 
     /// Undoes [`encrypt`](Self::encrypt). `None` if the key, `aad` or ciphertext differs.
     pub fn decrypt(&self, aad: &[u8], ciphertext: &[u8]) -> Option<Vec<u8>> {
         let (nonce, msg) = ciphertext.split_first_chunk::<NONCE_BYTES>()?;
-        self.cipher().decrypt(nonce.into(), Payload { msg, aad }).ok()
+        let ((key, nonce), mut plaintext) = (self.cipher(nonce), msg.to_vec());
+        let length = key.open_in_place(nonce, Aad::from(aad), &mut plaintext).ok()?.len();
+        plaintext.truncate(length);
+        Some(plaintext)
     }
 
     /// Encrypts another secret under this one.
@@ -79,8 +86,16 @@ impl Secret {
         zeroize::Zeroizing::new(bytes).as_slice().try_into().ok().map(Self)
     }
 
-    fn cipher(&self) -> XChaCha20Poly1305 {
-        XChaCha20Poly1305::new((&self.0).into())
+    /// XChaCha20-Poly1305 as its specification composes it: HChaCha20 of the nonce's first 16
+    /// bytes keys ChaCha20-Poly1305, here `ring`'s, which is far faster on short inputs.
+    fn cipher(&self, nonce: &[u8; NONCE_BYTES]) -> (LessSafeKey, Nonce) {
+        let head: [u8; 16] = std::array::from_fn(|at| nonce[at]);
+        let mut tail = [0; 12];
+        tail[4..].copy_from_slice(&nonce[16..]);
+        let subkey =
+            Self(chacha20::hchacha::<chacha20::R20>((&self.0).into(), &head.into()).into());
+        let key = UnboundKey::new(&CHACHA20_POLY1305, &subkey.0).expect("the key has 32 bytes");
+        (LessSafeKey::new(key), Nonce::assume_unique_for_key(tail))
     }
 }
 
@@ -95,5 +110,33 @@ impl Eq for Secret {}
 impl std::fmt::Debug for Secret {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.write_str("Secret(..)")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chacha20poly1305::aead::{Aead, Payload};
+    use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn ciphertexts_equal_those_of_another_implementation() {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        for length in 0..600 {
+            let secret = Secret::generate(&mut rng);
+            let msg: Vec<u8> = (0..length).map(|_| rng.random()).collect();
+            let aad = &msg[..length / 7];
+            let ours = secret.encrypt(aad, &msg, &mut rng);
+            let (nonce, body) = ours.split_first_chunk::<NONCE_BYTES>().expect("it has a nonce");
+            let other = XChaCha20Poly1305::new((&secret.0).into());
+            assert_eq!(
+                other.encrypt(nonce.into(), Payload { msg: &msg, aad }).as_deref(),
+                Ok(body)
+            );
+            assert_eq!(secret.decrypt(aad, &ours).as_ref(), Some(&msg));
+            assert_eq!(secret.decrypt(aad, &ours[..ours.len() - 1]), None);
+        }
     }
 }
