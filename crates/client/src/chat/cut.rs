@@ -174,7 +174,7 @@ impl Chats {
         let waiter = Waiter::Chain(step.chain);
         let answered = answer.is_ok();
         let cut = match answer {
-            Ok(Answer::Proof(proof)) => step.check(*proof),
+            Ok(Answer::Proof(proof)) => step.check(cx, *proof),
             _ => None,
         };
         if let Some(cut) = cut {
@@ -203,11 +203,11 @@ impl ProofStep {
     }
 
     /// The cut in `proof`, if it is signed and the digests lead to it.
-    fn check(&self, proof: Proof) -> Option<Signed> {
+    fn check(&self, cx: &mut Ctx, proof: Proof) -> Option<Signed> {
         let hash =
             proof.digests.iter().fold(self.from.hash, |hash, digest| chain_hash(&hash, digest));
         let tip = Tip { n: self.from.n.checked_add(proof.digests.len() as u64)?, hash };
-        let cut = vouched(self.chain.chat, vec![proof.cut?]).pop()?;
+        let cut = vouched(cx, self.chain.chat, vec![proof.cut?]).pop()?;
         let entry = &cut.stored.entry;
         let fits = entry.account == self.account
             && entry.device != self.device

@@ -60,7 +60,6 @@ enum Control {
 }
 
 /// How many reads are open.
-#[derive(Default)]
 struct Load {
     reads: usize,
     long_reads: usize,
@@ -219,9 +218,10 @@ impl Chats {
         }
     }
 
-    /// Forgets the conversations that are read, and asks for more of the others.
-    pub(super) fn ask_pages(&mut self, cx: &mut Ctx) {
-        let mut load = Load::default();
+    /// Forgets the conversations that are read, and asks for more of the others. If `is_hurried`,
+    /// starts no long read.
+    pub(super) fn ask_pages(&mut self, cx: &mut Ctx, is_hurried: bool) {
+        let mut load = Load { reads: 0, long_reads: if is_hurried { MAX_LONG_READS } else { 0 } };
         self.fetches.retain(|&chat, fetch| {
             let slots = fetch.reads.iter().flatten();
             slots.for_each(|(after, slot)| load.add(slot.until - after));

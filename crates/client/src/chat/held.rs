@@ -174,6 +174,10 @@ impl Held {
         }
     }
 
+    pub fn has_ready(&self) -> bool {
+        !self.ready.is_empty()
+    }
+
     /// Whether the store has been given a fair chance to supply all that is missing.
     pub fn is_quiet(&self) -> bool {
         self.ready.is_empty() && self.all.values().all(|hold| hold.answers >= FAIR_TRIES)

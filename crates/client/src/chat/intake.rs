@@ -3,8 +3,9 @@
 
 use std::collections::BTreeMap;
 
+use lanternpost_crypto::BatchVerifier;
 use lanternpost_identity::DeviceId;
-use lanternpost_wire::{Body, ChatId, ENTRY_VERSION, Stored, Tip};
+use lanternpost_wire::{Body, ChatId, ENTRY_CONTEXT, ENTRY_VERSION, Stored, Tip};
 
 use super::Chats;
 use super::chain::{ChainId, Signed};
@@ -13,6 +14,9 @@ use super::facts::Author;
 use super::generation::{self, Generation};
 use super::roster::Leaving;
 use crate::Ctx;
+
+/// Fewer signatures are checked faster one by one.
+const MIN_BATCH: usize = 4;
 
 impl Chats {
     /// Takes entries of `chat` that came in rising order.
@@ -25,7 +29,8 @@ impl Chats {
                 stored.entry.n > self.chains.get(&cx.db, id).tip.n || is_control(stored)
             });
         }
-        self.take_signed(cx, chat, vouched(chat, entries));
+        let entries = vouched(cx, chat, entries);
+        self.take_signed(cx, chat, entries);
     }
 
     pub(super) fn take_signed(&mut self, cx: &mut Ctx, chat: ChatId, entries: Vec<Signed>) {
@@ -42,7 +47,8 @@ impl Chats {
     /// Takes key records and the like ahead of the messages around them. Their authors' chains
     /// meet them again later.
     pub(super) fn take_control(&mut self, cx: &mut Ctx, chat: ChatId, entries: Vec<Stored>) {
-        self.note_all(cx, chat, &vouched(chat, entries));
+        let entries = vouched(cx, chat, entries);
+        self.note_all(cx, chat, &entries);
     }
 
     fn note_all(&mut self, cx: &mut Ctx, chat: ChatId, entries: &[Signed]) {
@@ -98,20 +104,35 @@ fn is_control(stored: &Stored) -> bool {
 
 /// Those of `entries` that belong to `chat` and that their devices signed. One signature vouches
 /// for the whole unbroken chain before it.
-pub(super) fn vouched(chat: ChatId, entries: Vec<Stored>) -> Vec<Signed> {
-    let mut wanted: BTreeMap<DeviceId, Tip> = BTreeMap::new();
-    let mut signed = Vec::with_capacity(entries.len());
-    for stored in entries.into_iter().rev() {
-        let entry = &stored.entry;
-        if entry.chat != chat || entry.n == 0 || stored.seq == 0 {
-            continue;
-        }
-        let hash = entry.hash();
-        if wanted.get(&entry.device) == Some(&Tip { n: entry.n, hash }) || entry.is_signed(&hash) {
-            wanted.insert(entry.device, Tip { n: entry.n - 1, hash: entry.prev });
-            signed.push(Signed { stored, hash });
+pub(super) fn vouched(cx: &mut Ctx, chat: ChatId, entries: Vec<Stored>) -> Vec<Signed> {
+    let fits = |it: &Stored| it.entry.chat == chat && it.entry.n > 0 && it.seq > 0;
+    let hashed = |stored: Stored| Signed { hash: stored.entry.hash(), stored };
+    let mut entries: Vec<_> = entries.into_iter().filter(fits).map(hashed).collect();
+    if entries.len() >= MIN_BATCH {
+        let mut batch = BatchVerifier::new();
+        retain_vouched(&mut entries, |Signed { stored, hash }| {
+            batch.push(&stored.entry.device.key(), ENTRY_CONTEXT, &hash.0, &stored.entry.signature);
+            true
+        });
+        if !batch.verdicts(&mut cx.rng).contains(&false) {
+            return entries;
         }
     }
-    signed.reverse();
-    signed
+    retain_vouched(&mut entries, |it| it.stored.entry.is_signed(&it.hash));
+    entries
+}
+
+/// Keeps the entries that a later one that was kept names, and those others that pass `is_signed`.
+fn retain_vouched(entries: &mut Vec<Signed>, mut is_signed: impl FnMut(&Signed) -> bool) {
+    let mut named: BTreeMap<DeviceId, Tip> = BTreeMap::new();
+    entries.reverse();
+    entries.retain(|signed| {
+        let entry = &signed.stored.entry;
+        let counts = named.get(&entry.device) == Some(&signed.tip()) || is_signed(signed);
+        if counts {
+            named.insert(entry.device, Tip { n: entry.n - 1, hash: entry.prev });
+        }
+        counts
+    });
+    entries.reverse();
 }

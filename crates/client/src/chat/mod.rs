@@ -49,6 +49,10 @@ use crate::{Ctx, Error, Lost};
 
 /// The most entries of a backlog that one commit takes, so that live traffic gets its turn.
 const BATCH_ENTRIES: usize = 4096;
+/// The same while a send is under way, each of whose round trips waits for a commit.
+const HURRIED_BATCH_ENTRIES: usize = 512;
+/// How long a backlog is left alone after connecting, for the sake of a send that was waiting.
+const HEAD_START_MS: u64 = 150;
 
 /// What a request was for. `restores` tells an answer from before the device started over.
 #[derive(Debug)]
@@ -88,6 +92,7 @@ pub(crate) struct Chats {
     serial: u64,
     last_id: u128,
 
+    online_ms: u64,
     alarm: timing::Alarm,
 }
 
@@ -113,6 +118,7 @@ impl Chats {
             marks: Default::default(),
             serial: 0,
             last_id: 0,
+            online_ms: 0,
             alarm: Default::default(),
             sync,
         };
@@ -121,6 +127,7 @@ impl Chats {
     }
 
     pub(crate) fn on_online(&mut self, cx: &mut Ctx) {
+        self.online_ms = cx.now_ms;
         self.check_era(cx);
         self.refresh(cx);
         for outbox in self.outboxes.values_mut() {
@@ -183,7 +190,8 @@ impl Chats {
     /// Does all the work that is due, and writes what the batch has changed.
     pub(crate) fn flush(&mut self, cx: &mut Ctx) {
         self.alarm = Default::default();
-        let mut budget = BATCH_ENTRIES;
+        let mut budget =
+            if self.outboxes.is_empty() { BATCH_ENTRIES } else { HURRIED_BATCH_ENTRIES };
         self.release_ready(cx, &mut budget);
         self.digest_pages(cx, &mut budget);
         self.watch_calls(cx);
@@ -194,11 +202,16 @@ impl Chats {
             self.probe(cx);
             self.request_keys(cx);
             self.answer_requests(cx);
-            self.ask_pages(cx);
+            let is_hurried =
+                !self.outboxes.is_empty() && !self.alarm.is_due(cx, self.online_ms + HEAD_START_MS);
+            self.ask_pages(cx, is_hurried);
         }
         // A title that no group has is certain only now.
         if self.is_current() && !self.calls.is_empty() {
             self.watch_calls(cx);
+        }
+        if self.held.has_ready() {
+            self.alarm.set(cx.now_ms);
         }
         self.save(cx);
     }

@@ -106,7 +106,8 @@ pub(super) fn start(
     };
     let runtime = Handle::current();
     if blocks {
-        thread::spawn(move || runtime.block_on(run));
+        let thread = thread::Builder::new().name("device".to_owned());
+        thread.spawn(move || runtime.block_on(run)).map_err(Error::refused)?;
     } else {
         runtime.spawn(run);
     }

@@ -159,12 +159,13 @@ impl Database {
         };
         let order = if direction == Direction::Forward { "ASC" } else { "DESC" };
         let sql = format!(
-            "SELECT key, value FROM kv WHERE key {above} ?1 AND {below} ORDER BY key {order} LIMIT ?3"
+            "SELECT key, value FROM kv WHERE key {above} ?1 AND {below} ORDER BY key {order}"
         );
-        let limit = i64::try_from(limit).unwrap_or(i64::MAX);
+        // With a bound `LIMIT`, SQLite would compile the statement again on every use.
         let mut select = self.connection.prepare_cached(&sql)?;
         select
-            .query_map(params![start, end, limit], |row| Ok((row.get(0)?, row.get(1)?)))?
+            .query_map(params![start, end], |row| Ok((row.get(0)?, row.get(1)?)))?
+            .take(limit)
             .collect()
     }
 
