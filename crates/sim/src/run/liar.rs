@@ -147,6 +147,8 @@ impl Run {
             .filter(|(_, actor)| live(actor))
             .map(|(who, actor)| (*who, actor.person))
             .collect();
+        // A cut is no message, so agreement on histories does not mean that every cut has come.
+        members.iter().for_each(|(who, _)| self.world.sync(*who));
         self.offer_messages(truth, person, &keys, &members)?;
         self.offer_facts(truth, person, &keys, &members)
     }
