@@ -27,11 +27,15 @@ commit index, giving up a hand-over, and ignoring candidates while a leader is h
   no node blames another.
 - **Both directions.** A heartbeat says whether the sender hears the receiver, so a one-way cut is silence
   on both sides.
+- **Keep the early pre-vote.** Followers notice a silence up to a heartbeat apart, so the first pre-vote was
+  often ignored and had to be sent again. A freeze took 365-380 ms, and over 440 once routine heartbeats could
+  wait 20 ms for a packet to share. The pre-vote is now answered as soon as the leader is given up, and the
+  host wakes at the moment of silence, not the next tick.
 - **No hand-over without room.** The first version handed over on a full disk even when a majority was
   full. The votes could not be written, and a shard that could still serve reads lost its leader.
 
 ## Figures
 In the simulator (1-3 ms a hop, 0-3 ms an fsync, 16 shards, 3 to 5 nodes, 10 seeds), until every other node
-knows a serving leader for every shard: 25-30 ms after a kill, 365-380 ms after a freeze. With fsyncs of up
+knows a serving leader for every shard: 25-30 ms after a kill, 320-345 ms after a freeze. With fsyncs of up
 to 400 ms and a 2 s stall of all nodes there was no election. A single node whose core thread stalls for
 300 ms does lose its shards; from outside, that is a freeze.

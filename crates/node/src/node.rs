@@ -293,12 +293,12 @@ impl Node {
         let now_ms = self.now.steady_ms;
         let (server, mut means) = self.serving();
         match event {
-            Event::Send { to, frame } => {
+            Event::Send { to, frame, urgent } => {
                 self.outputs.push_back(Output::ToPeer {
                     to,
                     channel: Channel::Replica,
                     frame,
-                    urgent: true,
+                    urgent,
                 });
             }
             Event::Job(job) => self.outputs.push_back(Output::Job(job)),

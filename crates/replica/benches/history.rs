@@ -58,7 +58,7 @@ impl Cluster {
                 while let Some(event) = self.hosts[at].next_event() {
                     is_busy = true;
                     match event {
-                        Event::Send { to, frame } => {
+                        Event::Send { to, frame, .. } => {
                             self.hosts[usize::from(to) - 1].receive(at as NodeId + 1, frame)
                         }
                         Event::Job(job) => {

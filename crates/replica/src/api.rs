@@ -85,6 +85,8 @@ pub enum Event<O> {
         to: NodeId,
         /// Everything that all groups have for it.
         frame: Bytes,
+        /// Unless this is set, the frame may wait up to 20 ms to share a packet with later ones.
+        urgent: bool,
     },
     /// Run this on its lane, and pass the result to [`Host::job_done`](crate::Host::job_done).
     Job(Job),

@@ -149,6 +149,13 @@ impl RaftMessage {
         })
     }
 
+    /// Whether it is a heartbeat, or the answer to one, that no read waits for.
+    pub(crate) fn is_routine(&self) -> bool {
+        let kind = KINDS.get(usize::from(self.kind));
+        self.context.is_empty()
+            && matches!(kind, Some(MessageType::MsgHeartbeat | MessageType::MsgHeartbeatResponse))
+    }
+
     pub(crate) fn unpack(self) -> Option<Message> {
         let entries =
             self.entries.into_iter().zip(self.index + 1..).map(|((term, members, data), index)| {

@@ -24,7 +24,10 @@ pub(crate) struct Peer {
     /// When it last became up, or stopped being up.
     pub since_ms: u64,
     pub beat: Beat,
+    /// A heartbeat has news for it, and should go at once.
     pub beat_due: bool,
+    /// Something in the outbox is waited for.
+    pub urgent: bool,
     /// Its latest run, and the one before.
     pub latest: Option<Sighting>,
     pub earlier: Option<Sighting>,
@@ -42,6 +45,7 @@ impl Links {
             since_ms: now_ms,
             beat: Beat::default(),
             beat_due: false,
+            urgent: false,
             latest: None,
             earlier: None,
             outbox: Vec::new(),
@@ -56,6 +60,7 @@ impl Links {
     /// Queues an item, unless the peer has gone quiet: nothing piles up behind a dead link.
     pub(crate) fn send(&mut self, to: NodeId, item: &Item) {
         if let Some(peer) = self.peers.get_mut(&to).filter(|peer| peer.heard_ms.is_some()) {
+            peer.urgent |= !matches!(item, Item::Raft(_, message) if message.is_routine());
             peer.push(item);
         }
     }

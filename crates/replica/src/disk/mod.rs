@@ -2,6 +2,7 @@
 
 mod memory;
 mod segments;
+mod spares;
 mod state;
 mod tree;
 mod wal;

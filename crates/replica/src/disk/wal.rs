@@ -2,20 +2,18 @@
 
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::path::{Path, PathBuf};
-use std::{fs, io};
+use std::path::Path;
+use std::sync::Arc;
 
 use raft::eraftpb::Entry;
 use raft_engine::{Command, Engine, LogBatch, MessageExt, ReadableSize};
 
+use super::spares::{FILE_BYTES, Spares};
 use super::{DiskError, FSYNC, LogOp, LogStore, Slot, Space};
 
-/// Space that is held back until the disk fills, so that votes and the writes under way still fit.
-const BALLAST_BYTES: u64 = 2 << 20;
-
 pub(super) struct Wal {
-    engine: Engine,
-    dir: PathBuf,
+    engine: Engine<Spares>,
+    spares: Arc<Spares>,
 }
 
 struct Entries;
@@ -47,8 +45,7 @@ impl From<raft_engine::Error> for DiskError {
 
 impl Wal {
     pub(super) fn open(dir: &Path) -> Result<Self, DiskError> {
-        fs::create_dir_all(dir)?;
-        free_bytes(dir)?;
+        let spares = Arc::new(Spares::new(dir));
         let config = raft_engine::Config {
             dir: dir
                 .to_str()
@@ -56,13 +53,14 @@ impl Wal {
                 .into(),
             // Commands are mostly ciphertext.
             batch_compression_threshold: ReadableSize(0),
-            target_file_size: ReadableSize::mb(4),
-            purge_threshold: ReadableSize::mb(8),
+            target_file_size: ReadableSize(FILE_BYTES),
+            purge_threshold: ReadableSize(FILE_BYTES),
+            enable_log_recycle: false,
             ..raft_engine::Config::default()
         };
-        let engine = catch_unwind(|| Engine::open(config));
+        let engine = catch_unwind(|| Engine::open_with_file_system(config, spares.clone()));
         let engine = engine.map_err(|_| DiskError::Damaged("the log has a hole".into()))??;
-        Ok(Self { engine, dir: dir.into() })
+        Ok(Self { engine, spares })
     }
 
     /// `raft-engine` reports a failed fsync by panicking.
@@ -131,20 +129,8 @@ impl LogStore for Wal {
 
     fn space(&self) -> Result<Space, DiskError> {
         Ok(Space {
-            free_bytes: free_bytes(&self.dir)?,
+            free_bytes: self.spares.restock()?,
             log_bytes: self.engine.get_used_size() as u64,
         })
     }
-}
-
-/// The disk's free space. It drops the ballast when that runs out, and takes it back when it can.
-fn free_bytes(dir: &Path) -> io::Result<u64> {
-    let stats = rustix::fs::statvfs(dir)?;
-    let (free_bytes, ballast) = (stats.f_bavail * stats.f_frsize, dir.join("ballast"));
-    if free_bytes < BALLAST_BYTES / 2 && ballast.exists() {
-        fs::remove_file(ballast)?;
-    } else if free_bytes > 4 * BALLAST_BYTES && !ballast.exists() {
-        fs::write(ballast, vec![0; BALLAST_BYTES as usize])?;
-    }
-    Ok(free_bytes)
 }

@@ -20,6 +20,8 @@ pub(crate) struct Election {
     /// Too few voters have room on their disks.
     disks_full: bool,
     campaign_at_ms: Option<u64>,
+    /// A pre-vote that came while the leader was still heard here, and when it goes stale.
+    early: Option<(Box<Message>, u64)>,
     /// The term last seen, and how many terms have begun since there was a leader.
     term: u64,
     fruitless_terms: u32,
@@ -99,6 +101,14 @@ impl<M: Machine> Group<M> {
                 self.abandon(cx);
             }
         }
+        // Followers notice a silence at different moments. The first needn't ask twice.
+        if self.claimant(cx).is_none()
+            && let Some((message, stale_ms)) = self.election.early.take()
+            && cx.now_ms < stale_ms
+            && self.admits_vote(cx, &message)
+        {
+            self.raft.step(*message).ok();
+        }
         let term_is_new = std::mem::replace(&mut self.election.term, term) < term;
         if self.claimant(cx).is_some() {
             self.election.fruitless_terms = 0;
@@ -157,6 +167,8 @@ impl<M: Machine> Group<M> {
         match message.msg_type {
             MessageType::MsgRequestPreVote => {
                 if self.claimant(cx).is_some_and(|leader| leader != node_of(message.from)) {
+                    self.election.early =
+                        Some((Box::new(message.clone()), cx.now_ms + cx.config.tuning.silence_ms));
                     return false;
                 }
                 if candidate < self.last()

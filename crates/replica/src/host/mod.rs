@@ -17,9 +17,8 @@ use rand_chacha::ChaCha8Rng;
 
 use self::cluster::Wishes;
 use self::copies::Copies;
-use self::storage::Storage;
+use self::storage::{Retired, Storage};
 use crate::context::Context;
-use crate::disk::Slot;
 use crate::frame::{Beat, Restored};
 use crate::group::{Evidence, Group};
 use crate::stored::{self, CLUSTER_KEY, MAP_GROUP, MARK_KEY, Mark, NODE_SLOT, RESTORED_KEY};
@@ -44,9 +43,7 @@ pub struct Host<M: Machine> {
     unsynced: BTreeSet<ShardId>,
     /// Groups that wait their turn to read old log.
     starved: VecDeque<ShardId>,
-    /// Damaged replicas, and when each one's shard last had a leader. Their data is kept until the
-    /// shard is known to be safe elsewhere.
-    retired: BTreeMap<ShardId, (Slot, u64)>,
+    retired: BTreeMap<ShardId, Retired>,
     storage: Storage,
     copies: Copies,
     scrub: scrub::Scrub,
@@ -276,6 +273,9 @@ impl<M: Machine> Host<M> {
         if is_tick {
             self.next_tick_ms = self.cx.now_ms + self.cx.tick_ms();
             self.tick();
+            let heard_ms = self.cx.links.peers.values().filter_map(|peer| peer.heard_ms);
+            let silent_ms = heard_ms.map(|heard_ms| heard_ms + self.cx.config.tuning.silence_ms);
+            self.next_tick_ms = silent_ms.fold(self.next_tick_ms, u64::min);
         }
         if is_tick || self.must_review {
             self.review();
@@ -295,7 +295,7 @@ impl<M: Machine> Host<M> {
             self.publish();
         }
         self.start_jobs();
-        self.send_frames();
+        self.send_frames(is_tick && self.ticks.is_multiple_of(2));
     }
 
     fn advance_group(&mut self, shard: ShardId) {
@@ -319,9 +319,6 @@ impl<M: Machine> Host<M> {
     fn tick(&mut self) {
         self.ticks += 1;
         self.judge_peers();
-        if self.ticks.is_multiple_of(2) {
-            self.cx.links.beat_soon();
-        }
         self.must_ask |= self.ticks.is_multiple_of(8);
         self.tick_retired();
         let is_limping = self.groups.values().any(|group| group.limping);

@@ -204,14 +204,16 @@ impl<M: Machine> Host<M> {
         }
     }
 
-    pub(super) fn send_frames(&mut self) {
+    pub(super) fn send_frames(&mut self, with_beats: bool) {
         if self.mark.writes < self.storage.speak_after_write {
             return;
         }
         let mark = Mark { uptime_ms: self.clock_ms - self.started_ms, ..self.mark };
         let header = Header { version: VERSION, cluster: self.cluster_id(), mark };
         for (&to, peer) in self.cx.links.peers.iter_mut().filter(|(_, peer)| peer.linked) {
-            if std::mem::take(&mut peer.beat_due) {
+            let has_news = std::mem::take(&mut peer.beat_due);
+            let urgent = std::mem::take(&mut peer.urgent) || has_news;
+            if has_news || with_beats {
                 let hears = peer.heard_ms.and(peer.latest).map(|latest| latest.mark.run);
                 peer.push(&Item::Beat(Beat { hears, saw: peer.earlier, ..self.beat.clone() }));
             }
@@ -219,7 +221,7 @@ impl<M: Machine> Host<M> {
                 let mut frame = Vec::with_capacity(body.len() + 48);
                 postcard::to_io(&header, &mut frame).expect("a header always serialises");
                 frame.extend_from_slice(&body);
-                self.cx.events.push_back(Event::Send { to, frame: frame.into() });
+                self.cx.events.push_back(Event::Send { to, frame: frame.into(), urgent });
             }
         }
     }

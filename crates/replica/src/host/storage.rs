@@ -7,9 +7,10 @@ use bytes::Bytes;
 
 use super::Host;
 use crate::disk::{LogOp, Slot, Space, StateWrite};
+use crate::frame::Item;
 use crate::group::Group;
 use crate::job::{Outcome, Work};
-use crate::stored::{self, MARK_KEY, Mark, NODE_SLOT, REPLICA_KEY, ReplicaRecord};
+use crate::stored::{self, MARK_KEY, Mark, NODE_SLOT, REPLICA_KEY, ReplicaId, ReplicaRecord};
 use crate::{DiskError, Done, Event, Job, Machine, ShardId};
 
 /// How often free space is looked at, and a write to a full disk is tried again.
@@ -45,6 +46,14 @@ pub(super) struct Storage {
     deferred: VecDeque<(u64, Work)>,
     last_slot: Slot,
     failed: bool,
+}
+
+/// A damaged replica. Its data is kept until the shard is known to be safe elsewhere.
+pub(super) struct Retired {
+    id: ReplicaId,
+    slot: Slot,
+    /// When its shard last had a leader.
+    led_ms: u64,
 }
 
 #[derive(Default)]
@@ -106,10 +115,10 @@ impl<M: Machine> Host<M> {
 
     /// Opens a replica in place of whatever the node had of its shard.
     pub(super) fn open_group(&mut self, slot: Slot, record: ReplicaRecord) {
-        let shard = record.shard;
+        let (shard, id) = (record.shard, record.id);
         self.groups.get_mut(&shard).into_iter().for_each(|group| group.removed = true);
         self.close_group(shard);
-        self.retired.remove(&shard).into_iter().for_each(|(slot, _)| self.discard(slot));
+        self.retired.remove(&shard).into_iter().for_each(|old| self.discard(old.slot));
         match Group::open(&mut self.cx, slot, record) {
             Ok(group) => {
                 self.groups.insert(shard, Box::new(group));
@@ -118,7 +127,7 @@ impl<M: Machine> Host<M> {
             }
             Err(error) => {
                 tracing::error!(shard, %error, "a replica can't be opened; it will be rebuilt");
-                self.retired.insert(shard, (slot, self.cx.now_ms));
+                self.retired.insert(shard, Retired { id, slot, led_ms: self.cx.now_ms });
             }
         }
         self.cx.news = true;
@@ -133,9 +142,12 @@ impl<M: Machine> Host<M> {
             self.discard(group.kv.slot());
         } else {
             tracing::error!(shard, "a replica is damaged; it will be rebuilt");
-            self.retired.insert(shard, (group.kv.slot(), self.cx.now_ms));
+            self.retired.insert(
+                shard,
+                Retired { id: group.record.id, slot: group.kv.slot(), led_ms: self.cx.now_ms },
+            );
             for node in group.applied.members.all().map(stored::node_of) {
-                self.cx.links.send(node, &crate::frame::Item::Missing(shard, group.record.id));
+                self.cx.links.send(node, &Item::Missing(shard, group.record.id));
             }
         }
         self.cx.news = true;
@@ -154,24 +166,30 @@ impl<M: Machine> Host<M> {
 
     /// Looks after damaged replicas, which are still better than none.
     pub(super) fn tick_retired(&mut self) {
-        for (shard, (slot, since_ms)) in take(&mut self.retired) {
-            let has_leader = self.cx.directory.contains_key(&shard);
-            if has_leader && !self.cx.homes(shard).contains(&self.cx.me()) {
-                self.discard(slot);
-            } else if has_leader || self.cx.now_ms < since_ms + LIMP_AFTER_MS {
-                self.retired
-                    .insert(shard, (slot, if has_leader { self.cx.now_ms } else { since_ms }));
-            } else if let Some(record) =
-                self.cx.disk.log.get(slot, REPLICA_KEY).filter(|_| self.is_log_settled())
+        for (shard, mut retired) in take(&mut self.retired) {
+            if let Some(&(leader, _)) = self.cx.directory.get(&shard) {
+                if !self.cx.homes(shard).contains(&self.cx.me()) {
+                    self.discard(retired.slot);
+                    continue;
+                }
+                // The leader of an idle shard would never find out by itself.
+                self.cx.links.send(leader, &Item::Missing(shard, retired.id));
+                retired.led_ms = self.cx.now_ms;
+            } else if self.cx.now_ms >= retired.led_ms + LIMP_AFTER_MS
+                && self.is_log_settled()
+                && let Some(Ok(record)) = self
+                    .cx
+                    .disk
+                    .log
+                    .get(retired.slot, REPLICA_KEY)
+                    .map(|record| stored::decode(&record))
             {
                 // The shard needs its vote. It serves until the others can do without it.
-                stored::decode(&record)
-                    .into_iter()
-                    .for_each(|record| self.open_group(slot, record));
+                self.open_group(retired.slot, record);
                 self.with_group(shard, |group, _| group.limping = true);
-            } else {
-                self.retired.insert(shard, (slot, since_ms));
+                continue;
             }
+            self.retired.insert(shard, retired);
         }
     }
 

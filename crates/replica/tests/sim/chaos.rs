@@ -113,7 +113,7 @@ fn a_seed_repeats_exactly() {
 }
 
 #[test]
-#[should_panic(expected = "replicas differ")]
+#[should_panic(expected = "lost commands")]
 fn the_checker_notices_disks_that_ignore_syncs() {
     let mut world = World::serving(1, 3, 4, 3);
     world.nodes.values().for_each(|node| node.disk.ignore_syncs());

@@ -40,7 +40,7 @@ impl Checker {
         if let Some(first) = outputs.get(index as usize - 1) {
             assert_eq!(
                 *first, output,
-                "replicas differ: node {node}, shard {shard}, index {index}"
+                "lost commands: replicas differ at node {node}, shard {shard}, index {index}"
             );
         } else {
             assert_eq!(outputs.len() as u64 + 1, index, "a gap");
@@ -73,6 +73,6 @@ impl Checker {
         let Some(Open::Barrier(least)) = self.open.remove(&(node, token)) else {
             panic!("a wrong token")
         };
-        assert!(applied.is_none_or(|applied| applied >= least), "a stale read");
+        assert!(applied.is_none_or(|applied| applied >= least), "lost commands: a stale read");
     }
 }

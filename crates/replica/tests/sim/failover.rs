@@ -101,7 +101,7 @@ fn two_stale_replicas_are_no_majority() {
 }
 
 #[test]
-#[should_panic(expected = "replicas differ")]
+#[should_panic(expected = "lost commands")]
 fn trusting_an_old_disk_loses_commands() {
     let mut world = roll_back(false);
     world.run(1_000);

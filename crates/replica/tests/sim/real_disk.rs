@@ -57,13 +57,30 @@ fn restarts_and_a_wipe_lose_nothing() {
 }
 
 #[test]
+fn old_entries_in_reused_log_files_stay_dead() {
+    let root = TempDir::new().unwrap();
+    let mut world = serving(7, &root);
+    (world.command_bytes, world.load) = (100_000, 0.1);
+    for _ in 0..3 {
+        world.run(2_000);
+        (1..=3).for_each(|id| world.kill(id));
+        (1..=3).for_each(|id| start(&mut world, &root, id));
+    }
+    world.settle();
+    assert!(world.checker.saved > 400);
+    assert!((1..=3).all(|id| !folder(&root, id).join("damaged").exists()));
+}
+
+#[test]
 fn flipped_bits_in_any_file_give_no_wrong_answer() {
     let root = TempDir::new().unwrap();
     let mut world = serving(2, &root);
     for _ in 0..std::env::var("FLIPS").map_or(12, |rounds| rounds.parse().unwrap()) {
         world.kill(1);
         let mut files = files(&folder(&root, 1));
-        files.retain(|path| (1..8 << 20).contains(&path.metadata().unwrap().len()));
+        files.retain(|path| {
+            path.metadata().unwrap().len() > 0 && !path.to_string_lossy().contains("spare")
+        });
         let path = &files[world.rng.random_range(0..files.len())];
         let mut bytes = fs::read(path).unwrap();
         let at = world.rng.random_range(0..bytes.len());

@@ -309,13 +309,18 @@ impl World {
         host.advance(now_ms);
         while let Some(event) = host.next_event() {
             match event {
-                Event::Send { to, frame } => {
+                Event::Send { to, frame, urgent } => {
                     self.trace.update(&frame);
-                    let at_ms = now_ms + self.rng.random_range(1..=3);
-                    self.links
-                        .get_mut(&(id, to))
-                        .into_iter()
-                        .for_each(|frames| frames.push_back((at_ms, frame.clone())));
+                    let at_ms = now_ms + self.rng.random_range(1..=3) + if urgent { 0 } else { 20 };
+                    self.links.get_mut(&(id, to)).into_iter().for_each(|frames| {
+                        // Frames that were waiting ride with this one.
+                        frames
+                            .iter_mut()
+                            .rev()
+                            .take_while(|(due_ms, _)| *due_ms > at_ms)
+                            .for_each(|(due_ms, _)| *due_ms = at_ms);
+                        frames.push_back((at_ms, frame.clone()));
+                    });
                 }
                 Event::Job(job) => {
                     let slowness = if job.lane() == Lane::Log { 1 } else { 10 };

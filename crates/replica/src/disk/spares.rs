@@ -1,0 +1,91 @@
+//! Files for the log whose blocks are already written.
+//!
+//! Syncing a write to a new block also commits the file system's journal, which doubles its cost.
+//! `raft-engine` can reuse files itself, but only by keeping several times the log that is needed.
+//! What a reused file held before is harmless, as each checksum covers its file's number.
+
+use std::fs::{self, File};
+use std::io::{Result, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use raft_engine::env::{DefaultFileSystem, FileSystem, Permission};
+
+pub(super) const FILE_BYTES: u64 = 8 << 20;
+/// Enough for what is written between two flushes.
+const MOST_SPARES: usize = 5;
+
+/// The log's file system. A spare also takes the writes that must go on once the disk is full.
+pub(super) struct Spares {
+    dir: PathBuf,
+}
+
+fn is_log_file(path: &Path) -> bool {
+    path.extension().is_some_and(|extension| extension == "raftlog")
+}
+
+impl Spares {
+    pub(super) fn new(dir: &Path) -> Self {
+        Self { dir: dir.into() }
+    }
+
+    fn paths(&self) -> impl Iterator<Item = PathBuf> {
+        (0..MOST_SPARES).map(|number| self.dir.join(format!("spare-{number}")))
+    }
+
+    /// Makes a spare if there is none and there is room, and returns the disk's free bytes.
+    pub(super) fn restock(&self) -> Result<u64> {
+        let stats = rustix::fs::statvfs(&self.dir)?;
+        let free_bytes = stats.f_bavail * stats.f_frsize;
+        if free_bytes > 4 * FILE_BYTES && !self.paths().any(|spare| spare.exists()) {
+            let blank = self.dir.join("spare-new");
+            let mut file = File::create(&blank)?;
+            // Small writes, because the kernel would cache a large one in large pages, and then
+            // write a whole such page back for each entry.
+            (0..FILE_BYTES / 4_096).try_for_each(|_| file.write_all(&[0; 4_096]))?;
+            file.sync_all()?;
+            self.keep(&blank)?;
+        }
+        Ok(free_bytes)
+    }
+
+    fn keep(&self, path: &Path) -> Result<()> {
+        match self.paths().find(|spare| !spare.exists()) {
+            Some(spare) => fs::rename(path, spare),
+            None => fs::remove_file(path),
+        }
+    }
+}
+
+impl FileSystem for Spares {
+    type Handle = <DefaultFileSystem as FileSystem>::Handle;
+    type Reader = <DefaultFileSystem as FileSystem>::Reader;
+    type Writer = <DefaultFileSystem as FileSystem>::Writer;
+
+    fn create<P: AsRef<Path>>(&self, path: P) -> Result<Self::Handle> {
+        match self.paths().find(|spare| is_log_file(path.as_ref()) && spare.exists()) {
+            Some(spare) => self.reuse_and_open(spare.as_path(), path.as_ref()),
+            None => DefaultFileSystem.create(path),
+        }
+    }
+
+    fn delete<P: AsRef<Path>>(&self, path: P) -> Result<()> {
+        if is_log_file(path.as_ref()) { self.keep(path.as_ref()) } else { fs::remove_file(path) }
+    }
+
+    fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> Result<Self::Handle> {
+        DefaultFileSystem.open(path, permission)
+    }
+
+    fn rename<P: AsRef<Path>>(&self, from: P, to: P) -> Result<()> {
+        fs::rename(from, to)
+    }
+
+    fn new_reader(&self, handle: Arc<Self::Handle>) -> Result<Self::Reader> {
+        DefaultFileSystem.new_reader(handle)
+    }
+
+    fn new_writer(&self, handle: Arc<Self::Handle>) -> Result<Self::Writer> {
+        DefaultFileSystem.new_writer(handle)
+    }
+}
