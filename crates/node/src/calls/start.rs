@@ -103,7 +103,9 @@ impl Node {
         Ok(Start::Step(match request {
             Request::Facts { account: whose, after } if member || whose == account => Step::Ask(
                 Query::Facts { account: whose, after, own: whose == account },
-                Freshness::BestEffort,
+                // Facts prove themselves, and a device that holds none of a contact's has nothing
+                // to compare their number with.
+                if whose != account && after == 0 { Freshness::Any } else { Freshness::BestEffort },
             ),
             Request::Secrets(epochs) if holder => {
                 Step::Ask(Query::Secrets { account, key, epochs }, Freshness::BestEffort)
