@@ -52,9 +52,12 @@ pub struct ChaosArgs {
     /// Add full-disk, which needs the right to mount (run under `unshare -rm`)
     #[arg(long)]
     mounts: bool,
-    /// The longest that a fault is held; the shortest is a quarter of it
+    /// The longest that a fault is held
     #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u64).range(1..=3600))]
     hold_secs: u64,
+    /// The shortest [default: a quarter of the longest]
+    #[arg(long)]
+    min_hold_secs: Option<u64>,
     /// How many nodes to start
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u16).range(3..=64))]
     nodes: u16,
@@ -92,7 +95,9 @@ impl ChaosArgs {
         let options = LocalOptions::new(std::env::current_exe()?, dir, self.nodes.into());
         let cluster = tokio::task::block_in_place(|| LocalCluster::start(options))?;
         let file = read_cluster_file(&cluster.cluster_file())?;
-        let mut nemesis = Nemesis::new(cluster, seed, Duration::from_secs(self.hold_secs));
+        let longest = Duration::from_secs(self.hold_secs);
+        let shortest = self.min_hold_secs.map_or(longest / 4, Duration::from_secs).min(longest);
+        let mut nemesis = Nemesis::new(cluster, seed, shortest..=longest);
         let fleet = &mut Fleet::solo();
         let crowd = Crowd::new(schedule, shaping(&workload), fleet, |_| {
             device_options(&file, Default::default())

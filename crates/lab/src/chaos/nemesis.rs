@@ -1,6 +1,7 @@
 //! Holds the cluster while faults are done to it, and knows which nodes ought to be running.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
@@ -18,8 +19,8 @@ const POLL: Duration = Duration::from_millis(50);
 pub(super) struct Nemesis {
     pub cluster: LocalCluster,
     pub rng: ChaCha8Rng,
-    /// The longest that a fault is held. The shortest is a quarter of it.
-    longest_hold: Duration,
+    /// How long a fault is held.
+    holds: RangeInclusive<Duration>,
     /// The nodes that the current fault has hit.
     pub hit: BTreeSet<usize>,
     /// The nodes that were killed on purpose.
@@ -35,13 +36,13 @@ pub(super) struct Nemesis {
 }
 
 impl Nemesis {
-    pub fn new(cluster: LocalCluster, seed: u64, longest_hold: Duration) -> Self {
+    pub fn new(cluster: LocalCluster, seed: u64, holds: RangeInclusive<Duration>) -> Self {
         let (hit, down, damaged, small_disks, supervised_restarts, moves_disturbed) =
             Default::default();
         Self {
             cluster,
             rng: ChaCha8Rng::seed_from_u64(seed),
-            longest_hold,
+            holds,
             hit,
             down,
             damaged,
@@ -98,7 +99,7 @@ impl Nemesis {
 
     /// Waits for `share` of a random hold.
     pub fn hold(&mut self, share: f64) -> Result<()> {
-        let time = self.longest_hold.mul_f64(share * self.rng.random_range(0.25..=1.0));
+        let time = self.rng.random_range(self.holds.clone()).mul_f64(share);
         self.wait(time)
     }
 
