@@ -14,7 +14,7 @@ command opens a private file that redirects instead.
 
 The page has no framework and no build step, so that installing needs only Rust. It keeps at most 300
 messages in the document and asks the device for the rest by place, so a chat's length does not
-matter: opening one of 3,000 messages took 25 ms, and one of 100,000 took 29 ms.
+matter: opening one of 100,000 messages took 29 ms.
 
 **What failed.** The guard first covered every path that starts with `/api`, which included the
 page's own `/api.js`. The guard's test passed, since it only asked for what should be refused and for
