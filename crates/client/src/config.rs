@@ -24,8 +24,6 @@ pub enum Failover {
     /// A second node, to which the device holds an idle connection, tells it.
     #[default]
     Standby,
-    /// The device pings four times a second.
-    KeepAlive,
     /// For devices that no one is looking at: about 2 s if a call is open, and up to 17 s if not.
     Background,
 }

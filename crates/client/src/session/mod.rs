@@ -21,6 +21,8 @@ use crate::{Failover, Input, LinkId, Output};
 /// A dial that has not finished by now is raced by another.
 const HEDGE_DIAL_MS: u64 = 300;
 const MAX_SPARES: usize = 3;
+/// A call with no answer for this long is followed by a ping, and a ping by doubt.
+const DOUBT_MS: u64 = 1_000;
 /// A dial or a ping with no answer for this long has failed.
 const DEAD_MS: u64 = 6_000;
 /// A node answers every call, so one that waits this long shows a broken link.
@@ -248,9 +250,8 @@ impl<T> Session<T> {
 
     /// How long silence may last before a ping, and again after it before the link is doubted.
     fn doubt_ms(&self) -> u64 {
-        let base_ms = if self.failover == Failover::KeepAlive { 250 } else { 1_000 };
         // Only a long answer on a slow link is a reason to be patient.
-        base_ms * self.calls.oldest_ms().map_or(1, |_| self.patience)
+        DOUBT_MS * self.calls.oldest_ms().map_or(1, |_| self.patience)
     }
 
     fn unanswered(&self, now_ms: u64) -> bool {
@@ -271,7 +272,6 @@ impl<T> Session<T> {
         }
         let waiting_ms = self.calls.oldest_ms();
         let ping_ms = match waiting_ms {
-            _ if self.failover == Failover::KeepAlive => heard_ms + self.doubt_ms(),
             Some(sent_ms) => heard_ms.max(sent_ms) + self.doubt_ms(),
             None if self.is_unguarded() => heard_ms + UNGUARDED_PING_MS,
             None => heard_ms + self.idle_ping_ms,

@@ -75,8 +75,6 @@ impl Output {
 enum FailoverArg {
     /// Each holds an idle connection to a second node.
     Standby,
-    /// Each pings its node often.
-    KeepAlive,
     /// Each has one quiet connection.
     Background,
 }
@@ -85,7 +83,6 @@ impl From<FailoverArg> for Failover {
     fn from(arg: FailoverArg) -> Self {
         match arg {
             FailoverArg::Standby => Self::Standby,
-            FailoverArg::KeepAlive => Self::KeepAlive,
             FailoverArg::Background => Self::Background,
         }
     }
