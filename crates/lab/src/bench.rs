@@ -210,6 +210,12 @@ impl Row {
         let mut fleet = Fleet::solo();
         let crowd = Crowd::new(schedule, Default::default(), &mut fleet, options).await?;
         crowd.set_up(&mut fleet).await?;
+        if self == Self::Idle {
+            // Fresh processes, or connections would reuse memory that setup has freed, and seem to cost less.
+            nodes.cluster.stop_all()?;
+            nodes.cluster.restart_all()?;
+            nodes.cluster.wait_ready(Duration::from_secs(60))?;
+        }
         crowd.start(&mut fleet, None).await?;
         let before = Gauges::read(&mut nodes);
         let own_memory = || {

@@ -108,7 +108,8 @@ mod tests {
     #[test]
     fn agreement_waits_for_the_last_message_due_before_the_heal() {
         let agreed_after_us = |deliveries: &[(Micros, Micros)]| {
-            let delivery = |&(due_us, took_us)| Delivery { due_us, took_us, hot: false };
+            let delivery =
+                |&(due_us, took_us)| Delivery { message: 0, due_us, took_us, hot: false };
             let (fault, nodes, from_us, whole_after_us) = (Fault::Kill, Vec::new(), 0, 0);
             let mut episode = Episode {
                 fault,

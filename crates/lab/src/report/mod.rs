@@ -1,6 +1,7 @@
 //! The report of a run: its timings, costs and violations.
 
 pub mod plot;
+pub mod slow;
 #[cfg(test)]
 mod tests;
 pub mod timing;
@@ -10,6 +11,7 @@ use std::fmt;
 
 use serde::Serialize;
 
+use self::slow::Slow;
 use self::timing::{Delivery, Spread, Timings, between, worst_window};
 use crate::check::index::Index;
 use crate::check::{Verdict, check};
@@ -53,6 +55,8 @@ pub struct Report {
     pub catch_up: BTreeMap<Arrival, Spread>,
     /// From due until confirmed, by operation.
     pub operations: BTreeMap<Churn, Spread>,
+    /// The slowest message of each of the worst few seconds.
+    pub slowest: Vec<Slow>,
     /// The faults.
     pub faults: Vec<Fault>,
     /// The number of devices.
@@ -191,6 +195,7 @@ impl Report {
                 operations
                     .map(|o| (o.kind, o.confirmed_us.map_or(NEVER, |at_us| at_us - o.due_us))),
             ),
+            slowest: slow::slowest(record, &index, between(&deliveries, from_us, NEVER)),
             faults: record.faults.clone(),
             devices: record.devices.len(),
             shows: record.devices.iter().map(|device| device.shows.len()).sum(),
@@ -239,6 +244,7 @@ impl fmt::Display for Report {
             self.worst_window_p99_ms, self.worst_window_at_s
         )?;
         writeln!(f, "; ordinary sends {:.1} ms", self.ordinary_worst_window_p99_ms)?;
+        self.slowest.iter().try_for_each(|slow| writeln!(f, "{slow}"))?;
         self.catch_up
             .iter()
             .try_for_each(|(why, spread)| writeln!(f, "catch-up, {why:?}: {spread}"))?;

@@ -72,7 +72,7 @@ mod tests {
 
     #[test]
     fn times_land_on_their_decades_and_infinity_at_the_top() {
-        let at = |due_us, took_us| Delivery { due_us, took_us, hot: false };
+        let at = |due_us, took_us| Delivery { message: 0, due_us, took_us, hot: false };
         let plot = svg(
             &[("a", &[at(0, 100), at(250_000, 100_000), at(750_000, crate::NEVER)])],
             &[],

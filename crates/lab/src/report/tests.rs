@@ -45,3 +45,9 @@ fn a_device_just_arrived_is_catching_up_and_in_no_audience() {
 fn a_lagging_generator_voids_the_run() {
     assert!(report(|r| r.sends[1].handed_us += 10_001).void);
 }
+
+#[test]
+fn the_slowest_message_is_named_first() {
+    let slowest = report(|r| r.devices[3].shows[0].at_us += 100_000).slowest;
+    assert_eq!((slowest[0].message, slowest[0].saved_ms, slowest[0].shown_ms), (6, 5.0, 108.0));
+}

@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use crate::check::index::Index;
 use crate::record::Arrival;
-use crate::{Micros, NEVER, SECOND_US};
+use crate::{MessageNo, Micros, NEVER, SECOND_US};
 
 /// How long a device is online before it joins audiences.
 const SETTLE_US: Micros = 5 * SECOND_US;
@@ -17,6 +17,8 @@ const NO_AUDIENCE: Micros = Micros::MIN;
 /// One message's delivery.
 #[derive(Clone, Copy, Debug)]
 pub struct Delivery {
+    /// The message.
+    pub message: MessageNo,
     /// When it fell due.
     pub due_us: Micros,
     /// How long it took; [`NEVER`] if it was never saved or never shown.
@@ -156,7 +158,12 @@ impl Timings {
                 (Some(saved_us), NO_AUDIENCE) => saved_us,
                 (Some(_), shown_us) => shown_us,
             };
-            Delivery { due_us: send.due_us, took_us: elapsed(send.due_us, done_us), hot: send.hot }
+            Delivery {
+                message: send.message,
+                due_us: send.due_us,
+                took_us: elapsed(send.due_us, done_us),
+                hot: send.hot,
+            }
         });
         let mut deliveries: Vec<_> = deliveries.collect();
         deliveries.par_sort_by_key(|delivery| delivery.due_us);

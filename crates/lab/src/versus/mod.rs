@@ -229,6 +229,7 @@ impl Outcome {
     pub fn of(system: &'static str, case: Case, record: &Record) -> Self {
         let report = Report::of(record);
         let savings = record.sends.iter().map(|send| Delivery {
+            message: send.message,
             due_us: send.due_us,
             took_us: send.saved_us.map_or(NEVER, |at_us| at_us - send.due_us),
             hot: false,
