@@ -32,7 +32,7 @@ impl Run {
                 self.actors.insert(who, Actor { person, live_since: Some(0), ..Actor::default() });
                 self.learn_keys(who);
                 self.world.config(who).failover =
-                    self.pick_of(&[Failover::Standby, Failover::KeepAlive, Failover::Background]);
+                    self.pick_of(&[Failover::Standby, Failover::Background]);
             }
         }
         if self.world.chance(0.7) {

@@ -199,7 +199,9 @@ impl World {
             match output {
                 Output::ToDevice { conn, frame } => self.send_down(conn, &frame),
                 Output::Close(conn) => self.close_from_node(conn),
-                Output::ToPeer { to, channel, frame, .. } => self.send_to_peer(id, to, channel, frame),
+                Output::ToPeer { to, channel, frame, .. } => {
+                    self.send_to_peer(id, to, channel, frame)
+                }
                 Output::Job(job) => self.work(id, run, || job.run(), Node::job_done),
                 Output::Read(read) => self.work(id, run, || read.run(), Node::read_done),
                 Output::Fatal(_) => return self.kill_node(id),
