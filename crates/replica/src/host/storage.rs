@@ -176,7 +176,7 @@ impl<M: Machine> Host<M> {
                 self.cx.links.send(leader, &Item::Missing(shard, retired.id));
                 retired.led_ms = self.cx.now_ms;
             } else if self.cx.now_ms >= retired.led_ms + LIMP_AFTER_MS
-                && self.is_log_settled()
+                && self.is_disk_settled()
                 && let Some(Ok(record)) = self
                     .cx
                     .disk
@@ -193,9 +193,11 @@ impl<M: Machine> Host<M> {
         }
     }
 
-    /// Whether all that was queued for the log a while ago is in it.
-    fn is_log_settled(&self) -> bool {
-        !self.storage.log_is_stuck && !self.storage.is_stalled(self.cx.now_ms)
+    /// Whether all that was queued for the disk a while ago is on it.
+    fn is_disk_settled(&self) -> bool {
+        matches!(self.storage.flush, Flush::Idle)
+            && !self.storage.log_is_stuck
+            && !self.storage.is_stalled(self.cx.now_ms)
     }
 
     pub(super) fn start_jobs(&mut self) {

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use lanternpost_replica::{Config, Disk, NodeId};
+use lanternpost_replica::{Config, Disk, DiskError, NodeId};
 use rand::RngExt;
 use tempfile::TempDir;
 
@@ -111,6 +111,14 @@ fn two_damaged_histories_are_rebuilt_from_the_third() {
     assert!((1..=3).all(|id| {
         (0..3).all(|shard| world.host(id).export(shard).unwrap().all(|chunk| chunk.is_ok()))
     }));
+}
+
+#[test]
+fn a_folder_in_use_is_refused_and_left_alone() {
+    let root = TempDir::new().unwrap();
+    let _first = Disk::open(root.path()).unwrap();
+    assert!(matches!(Disk::open(root.path()), Err(DiskError::Failed(_))));
+    assert!(!root.path().join("damaged").exists());
 }
 
 #[test]

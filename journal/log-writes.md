@@ -1,0 +1,40 @@
+# What one write to the log costs
+
+## The problem
+A message waits for two fsyncs that overlap, the leader's and a follower's. At 10,000 messages a second on
+three nodes they are also a large part of its CPU: the log thread alone took 51 µs a message.
+
+## Fewer writes
+All of a shard's waiting commands become one Raft entry, made only when the log is free, and all groups share
+one write. The leader needs its own write before it applies, so holding commands back until then delays little.
+`write_gap_ms` also keeps writes a millisecond apart. On a quiet machine at 10,000 a second:
+
+| Gap | p50 | Server CPU a message | Of that, the log thread |
+|---|---|---|---|
+| 0 | 2.1 ms | 426-473 µs | 72 µs |
+| 1 ms | 2.6 ms | 393-436 µs | 51 µs |
+
+The two rows are from different commits (the first still kept history in the tree), so only the log thread's
+column compares cleanly.
+
+## Cheaper writes
+The log was first set to small files and an early purge, to keep it small, with `raft-engine`'s file reuse
+left on. The wrong guess was that reuse then worked. It keeps one and a half times the purge threshold less
+the live files, which here was none. So every write went to new blocks, and each fsync also committed the
+file system's journal:
+
+| A 6 KB write and its sync | p50 | CPU | Context switches |
+|---|---|---|---|
+| To newly allocated blocks | 236-258 µs | 70 µs | 3.9 |
+| Over written blocks | 132-149 µs | 45 µs | 2.0 |
+
+Raising the threshold until reuse works means about 100 MiB of log on every node, and none reused until that
+much has been written. Instead the log's file system keeps up to five purged files as spares, and writes one
+full of zeros in the background when it has none. The spare also replaced a ballast file as the room for votes
+on a full disk.
+
+## A lagging replica
+A node that is away pins every log file, and `raft-engine` answers that by copying live entries forward. No
+purge is now asked for while a group holds a backlog. When the node returns, old entries are read on the core
+thread, and each costs a read of the whole write that held it. They are read in slices of 96 KiB a
+millisecond, which also caps how fast a leader can catch its followers up.
