@@ -15,6 +15,9 @@ use crate::ctx::{Signal, Tag, backoff_ms};
 use crate::storage::{Key, Table};
 use crate::{Ctx, Error, JournalPool, Lost};
 
+/// Fetches that bring nothing slow the next one only while they follow each other this closely.
+const STREAK_GAP_MS: u64 = 1_000;
+
 /// Something to ask the cluster about another account.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Lookup {
@@ -234,8 +237,19 @@ impl Ctx {
     fn end_fetch(&mut self, account: AccountId, grew: bool) {
         self.load_journal(&account);
         if let Some(known) = self.contacts.known.get_mut(&account) {
-            let pause_ms = if grew { 0 } else { backoff_ms(known.fruitless, &mut self.rng) };
-            known.fruitless = if grew { 0 } else { known.fruitless + 1 };
+            let lapsed = self.now_ms > known.rest_until_ms + STREAK_GAP_MS;
+            known.fruitless = if grew {
+                0
+            } else if lapsed {
+                1
+            } else {
+                known.fruitless + 1
+            };
+            // A replica that was a moment behind is asked again at once.
+            let pause_ms = known
+                .fruitless
+                .checked_sub(2)
+                .map_or(0, |failures| backoff_ms(failures, &mut self.rng));
             known.rest_until_ms = self.now_ms + pause_ms;
         }
         for name in self.contacts.unproven.remove(&account).unwrap_or_default() {

@@ -1,5 +1,6 @@
 //! The device's own account: joining it, staying in step with it, and changing it.
 
+mod acting;
 mod change;
 mod code;
 mod describe;

@@ -5,11 +5,12 @@
 //! waits until that one or a later one has ended current.
 
 use lanternpost_identity::{
-    AccountId, DeviceState, EpochId, Journal, Keyring, OwnSecrets, ProposalId,
+    AccountId, DeviceState, EpochId, HolderKeys, Journal, Keyring, OwnSecrets, ProposalId,
 };
 use lanternpost_wire::{Answer, Denial, Facts, Failure, NodeId, Request, Role, SignIn, Welcome};
 use serde::{Deserialize, Serialize};
 
+use super::acting::{Acting, View};
 use super::code::{LinkCode, Note};
 use super::flow::Purpose;
 use super::profile::{Profile, Stage};
@@ -51,7 +52,7 @@ pub(super) struct Due {
 pub(super) struct Own {
     pub(super) profile: Profile,
     /// While a recovery adds this device, it signs in with this instead of its own keys.
-    pub(super) recovery: Option<Keyring>,
+    pub(super) recovery: Option<Acting>,
     /// Whether a removal may be unconfirmed.
     pub(super) removing: bool,
     pub(super) due: Due,
@@ -116,7 +117,16 @@ impl Own {
 
     /// The keys that the device acts with.
     pub(super) fn keyring(&self, account: AccountId) -> Keyring {
-        self.recovery.clone().unwrap_or_else(|| Keyring::new(account, self.profile.keys.clone()))
+        Keyring::new(account, self.keys().clone())
+    }
+
+    fn keys(&self) -> &HolderKeys {
+        self.recovery.as_ref().map_or(&self.profile.keys, |acting| acting.keyring.keys())
+    }
+
+    /// How many facts have had their secrets fetched for the keys in use.
+    fn secrets_fetched(&self) -> usize {
+        self.recovery.as_ref().map_or(self.progress.secrets, |acting| acting.secrets)
     }
 
     pub(super) fn removed_by(&self, cx: &Ctx) -> Vec<Signer> {
@@ -142,13 +152,13 @@ impl Own {
 
     /// A fact must be authored only while this holds, or it could not link to the latest epochs.
     pub(super) fn has_all_secrets(&self, cx: &Ctx) -> bool {
-        self.journal(cx).is_none_or(|journal| journal.len() <= self.progress.secrets)
+        self.journal(cx).is_none_or(|journal| journal.len() <= self.secrets_fetched())
             || self.is_shut_out(cx)
     }
 
     /// Whether the keys in use get no more secrets.
     fn is_shut_out(&self, cx: &Ctx) -> bool {
-        let key = self.recovery.as_ref().map_or(self.profile.keys.id(), Keyring::id);
+        let key = self.keys().id();
         self.role == Some(Role::Out) || self.journal(cx).is_some_and(|journal| journal.is_out(key))
     }
 
@@ -236,7 +246,7 @@ impl Own {
         if self.role.is_some() {
             return self.ask_facts(cx, account);
         }
-        let keys = self.recovery.as_ref().map_or(&self.profile.keys, Keyring::keys);
+        let keys = self.keys();
         let nodes_version = self.profile.nodes_version;
         self.ask(
             cx,
@@ -344,7 +354,8 @@ impl Own {
             );
         }
         self.vouched = welcome.current;
-        if welcome.facts > cx.fact_cursor(account) {
+        // A removal may have overtaken the count.
+        if welcome.facts > cx.fact_cursor(account) || welcome.role == Role::Out {
             self.ask_facts(cx, account);
         } else {
             self.ask_secrets(cx, account);
@@ -372,7 +383,7 @@ impl Own {
     /// The next epochs whose secrets have not been fetched.
     fn lacking(&self, cx: &Ctx) -> Vec<EpochId> {
         let ids = self.journal(cx).into_iter().flat_map(Journal::ids);
-        ids.skip(self.progress.secrets).take(SECRETS_PER_CALL).collect()
+        ids.skip(self.secrets_fetched()).take(SECRETS_PER_CALL).collect()
     }
 
     fn ask_secrets(&mut self, cx: &mut Ctx, account: AccountId) {
@@ -390,13 +401,18 @@ impl Own {
     ) {
         let (keyring, mut asked) = (self.keyring(account), self.lacking(cx));
         let Some(journal) = cx.contacts.journal(&account) else { return self.fail(cx, 0) };
+        let mut view = View::new(&mut cx.db, &mut self.recovery);
         let came = |id: &EpochId| secrets.iter().any(|(epoch, _)| epoch == id);
         let settled =
-            asked.iter().take_while(|id| came(id) || keyring.secret(&cx.db, **id).is_some());
+            asked.iter().take_while(|id| came(id) || keyring.secret(&view, **id).is_some());
         asked.truncate(settled.count());
-        keyring.learn(&mut cx.db, journal, secrets);
+        keyring.learn(&mut view, journal, secrets);
         if asked.is_empty() {
             return self.fail(cx, 0);
+        }
+        if let Some(acting) = &mut self.recovery {
+            acting.secrets += asked.len();
+            return self.ask_secrets(cx, account);
         }
         self.progress.secrets += asked.len();
         self.save_progress(cx);
@@ -412,11 +428,15 @@ impl Own {
         let Some(journal) = cx.journal(&account) else { return self.fail(cx, 0) };
         let (device, keyring) = (self.profile.keys.id(), self.keyring(account));
         let (member, out) = (journal.is_member(device), journal.is_out(device));
-        self.due.settle |= self.vouched && member && keyring.must_rotate(&cx.db, journal);
+        self.due.settle |= self.vouched
+            && member
+            && self.recovery.is_none()
+            && keyring.must_rotate(&cx.db, journal);
         self.due.resubmit |= self.vouched
             && member
             && journal.len() as u64 > cx.fact_cursor(account)
             && !journal.needs_upgrade();
+        self.vouched &= self.role != Some(Role::Out) || journal.is_out(keyring.id());
         let mut was_out = cx.standing.out;
         if let Stage::Joining { code, .. } = &self.profile.stage
             && self.recovery.is_none()

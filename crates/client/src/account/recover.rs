@@ -6,6 +6,7 @@ use lanternpost_crypto::RecoverySecret;
 use lanternpost_identity::{Change, FullFact, HolderKeys, Keyring};
 use lanternpost_wire::{Answer, Denial, Request};
 
+use super::acting::{Acting, View};
 use super::code::{Note, checked_label};
 use super::flow::{Env, Flow, done, synced, try_call, unexpected, when};
 use super::submit::{confirm_removals, submit};
@@ -45,11 +46,11 @@ pub(super) fn recover(env: &mut Env<'_>, shares: &[String], label: &str) -> Flow
             // A cluster restored from a backup may have lost this device's own recovery.
             Some(_) => {
                 env.own.sign_out(env.cx);
-                env.own.recovery = Some(keyring.clone());
+                env.own.recovery = Some(Acting::new(keyring.clone()));
             }
             None => {
                 env.own.begin_joining(env.cx, account, None);
-                env.own.recovery = Some(keyring.clone());
+                env.own.recovery = Some(Acting::new(keyring.clone()));
             }
         }
         synced(|env| resubmit(env, |_| synced(|env| take_over(env, keyring, label, 0))))
@@ -154,5 +155,11 @@ fn author(
 ) -> Result<FullFact, Error> {
     let cx = &mut *env.cx;
     let journal = cx.contacts.journal(&keyring.account()).ok_or(Error::NotCurrent)?;
-    Ok(keyring.author_alone(&cx.db, journal, change, note, &mut cx.rng)?)
+    Ok(keyring.author_alone(
+        &View::new(&mut cx.db, &mut env.own.recovery),
+        journal,
+        change,
+        note,
+        &mut cx.rng,
+    )?)
 }

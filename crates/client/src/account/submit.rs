@@ -3,6 +3,7 @@
 use lanternpost_identity::{FullFact, Invalid, Keyring};
 use lanternpost_wire::{Answer, Denial, Request};
 
+use super::acting::View;
 use super::flow::{Env, Flow, call, sleep, synced, try_call, unexpected};
 use crate::ctx::Signal;
 use crate::storage::{Key, Table};
@@ -58,7 +59,8 @@ fn attempt(env: &mut Env<'_>, mut submission: Submission) -> Flow {
         full.fact.change().is_some_and(|change| change.device().or(change.recovery()).is_some());
     if (brings_in || submission.attempts > 0) && full.fact.parents() != journal.heads() {
         let merger: Keyring = env.own.keyring(account);
-        batch.push(merger.merge_after(&env.cx.db, journal, full, &mut env.cx.rng)?);
+        let view = View::new(&mut env.cx.db, &mut env.own.recovery);
+        batch.push(merger.merge_after(&view, journal, full, &mut env.cx.rng)?);
     }
     batch.iter().for_each(|full| env.cx.db.put(authored_key(full.fact.id()), full));
     let batch = batch.into_iter().map(|full| (full.fact, full.secrets)).collect();

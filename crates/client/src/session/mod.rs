@@ -6,16 +6,20 @@
 
 mod calls;
 mod nodes;
+mod refusals;
 
 use std::collections::VecDeque;
 
 use lanternpost_crypto::SigningKey;
 use lanternpost_identity::AccountId;
-use lanternpost_wire::{Answer, Binding, FromNode, NodeAddress, NodeId, Notice, Request, SignIn};
+use lanternpost_wire::{
+    Answer, Binding, Failure, FromNode, NodeAddress, NodeId, Notice, Outage, Request, SignIn,
+};
 
 use self::calls::Calls;
 pub(crate) use self::calls::Lost;
 use self::nodes::Nodes;
+use self::refusals::Refusals;
 use crate::{Failover, Input, LinkId, Output};
 
 /// A dial that has not finished by now is raced by another.
@@ -74,6 +78,7 @@ pub(crate) struct Session<T> {
     failover: Failover,
     nodes: Nodes,
     calls: Calls<T>,
+    refusals: Refusals,
     last_link: u64,
     active: Option<Link>,
     spares: Vec<Link>,
@@ -103,6 +108,7 @@ impl<T> Session<T> {
             idle_ping_ms: IDLE_PING_MS * 3 / 4 + nodes.jitter(IDLE_PING_MS / 4),
             nodes,
             calls: Calls::new(),
+            refusals: Refusals::default(),
             last_link: 0,
             active: None,
             spares: Vec::new(),
@@ -188,6 +194,9 @@ impl<T> Session<T> {
             Input::Connected(..) => {}
             Input::Closed(_) => self.reject_node(now_ms),
             Input::Frame(_, FromNode::Answer { id, result }) => {
+                if matches!(result, Err(Failure::Unavailable { why: Outage::NoMajority, .. })) {
+                    self.refusals.note(now_ms);
+                }
                 let answer = |tag| Happening::Answer(tag, result.map_err(Lost::Failed));
                 self.happenings.extend(self.calls.answered(id).map(answer));
             }
@@ -309,11 +318,13 @@ impl<T> Session<T> {
     /// Makes an open spare the active link, if there is reason to.
     fn promote(&mut self, now_ms: u64) {
         let (doubted, idle) = (self.doubted(now_ms), self.calls.oldest_ms().is_none());
+        // A call that is cut off may yet take effect, so a send could no longer be called refused.
+        let refused = idle && self.refusals.suggest_moving(now_ms);
         let better = |spare: &Link| {
             let homeward = self.homing && idle && Some(spare.node.id) == self.nodes.home;
             spare.binding.is_some()
                 && spare.pinged_ms.is_none()
-                && (self.active.is_none() || doubted || homeward)
+                && (self.active.is_none() || doubted || refused || homeward)
         };
         let Some(at) = self.spares.iter().position(better) else { return };
         let mut link = self.spares.remove(at);
@@ -321,6 +332,7 @@ impl<T> Session<T> {
             self.patience = (self.patience * if self.leaving { 1 } else { 2 }).min(MAX_PATIENCE);
             self.reject_node(now_ms);
         }
+        self.refusals.moved(now_ms);
         self.homing &= self.active.is_none() && !doubted;
         self.close_active();
         self.close_spares();
@@ -332,7 +344,7 @@ impl<T> Session<T> {
     /// Signs in an open spare as the standby, and closes spares that have no purpose left.
     fn stand_by(&mut self, now_ms: u64) {
         let Some(watched) = self.active.as_ref().map(|link| link.node.id) else { return };
-        if self.doubted(now_ms) {
+        if self.doubted(now_ms) || self.refusals.suggest_moving(now_ms) {
             return;
         }
         if !self.wants_spare() {
@@ -367,7 +379,8 @@ impl<T> Session<T> {
     }
 
     fn dial(&mut self, now_ms: u64) {
-        let urgent = self.active.is_none() || self.doubted(now_ms);
+        let refused = self.spares.is_empty() && self.refusals.suggest_moving(now_ms);
+        let urgent = self.active.is_none() || self.doubted(now_ms) || refused;
         let from_ms = match (self.spares.last(), &self.member) {
             (None, _) if urgent => 0,
             (Some(last), _) if urgent && self.spares.len() < MAX_SPARES => {

@@ -1,8 +1,12 @@
 //! Recovery from shares, and replacing them.
 
-use lanternpost_client::{ChangeStatus, Command, Error, Quorum, Reply, Signer};
+use std::ops::Bound;
 
-use crate::{ada_with, assert_agree, at_every_step};
+use lanternpost_client::{
+    ChangeStatus, Command, Direction, Error, Quorum, Reply, Signer, Space, Storage,
+};
+
+use crate::{ada_with, assert_agree, at_every_step, hold_submissions};
 
 fn recover(shares: &[String]) -> Command {
     Command::Recover { shares: shares.to_vec(), label: "new".into() }
@@ -128,4 +132,24 @@ fn recovery_works_after_a_thousand_devices_and_with_all_twelve_lost() {
     let heir = world.recover(&shares);
     assert_eq!(world.texts(heir, "@bob"), ["hello"]);
     assert_agree(&mut world, &[heir]);
+}
+
+#[test]
+fn a_recovery_that_never_finishes_leaves_no_secret_on_the_device() {
+    let (mut world, [ada], shares) = ada_with(7);
+    let (account, _) = world.keys(ada);
+    let hopeful = world.add_device();
+    hold_submissions(&mut world);
+    assert_eq!(world.call(hopeful, recover(&shares)).unwrap_err(), Error::Unconfirmed);
+    let everything = (Bound::Unbounded, Bound::Unbounded);
+    let rows = world
+        .storage(hopeful)
+        .scan(Space::Cache, everything, Direction::Forward, usize::MAX)
+        .unwrap();
+    let on_disk = |bytes: &[u8]| {
+        rows.iter()
+            .any(|(key, value)| [key, value].iter().any(|it| it.windows(32).any(|at| at == bytes)))
+    };
+    let secrets = world.with_device(ada, |device, _| device.secrets()).unwrap().unwrap();
+    assert!(on_disk(&account.0) && !on_disk(secrets.epochs[0].1.as_bytes()));
 }

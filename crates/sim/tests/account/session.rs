@@ -3,10 +3,10 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use lanternpost_client::{Command, Event, Reply, Warning};
+use lanternpost_client::{Command, Event, Reply, SendStatus, Warning};
 use lanternpost_replica::MemoryDisk;
 use lanternpost_sim::{Frame, Verdict, Who, World};
-use lanternpost_wire::Request;
+use lanternpost_wire::{Failure, FromNode, Outage, Request};
 
 use crate::{ada_with, assert_agree, count_events, id};
 
@@ -169,5 +169,39 @@ fn a_freeze_just_after_an_outage_is_noticed_with_no_standby_yet() {
         world.set_frozen(world.nodes_of(ada)[0], true);
         world.start_send(bob, "@ada", "second");
         assert!(world.run_until(3_000, |world| world.shown(ada).len() == 2), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_device_leaves_a_node_that_keeps_finding_no_majority() {
+    for (refusing_nodes, most_sign_ins) in [(1, 2), (3, 8)] {
+        let (mut world, [ada], _) = ada_with(9);
+        world.sign_up("bob");
+        world.say(ada, "@bob", "first");
+        world.run_for(10_000);
+        let sign_ins = Rc::new(RefCell::new(0));
+        let counted = sign_ins.clone();
+        world.filter(move |who, frame| {
+            match frame {
+                _ if who != ada => {}
+                Frame::Up(call) if matches!(call.request, Request::SignIn(_)) => {
+                    *counted.borrow_mut() += 1
+                }
+                Frame::Down(FromNode::Answer { result, .. }, Some(Request::Append(_)))
+                    if refusing_nodes == 3 || *counted.borrow() == 0 =>
+                {
+                    *result = Err(Failure::Unavailable { why: Outage::NoMajority, retry_ms: 100 });
+                }
+                _ => {}
+            }
+            Verdict::Pass
+        });
+        let started_ms = world.now_ms();
+        let sent = world.send(ada, "@bob", "second");
+        assert!((1..=most_sign_ins).contains(&*sign_ins.borrow()), "{sign_ins:?}");
+        assert!(
+            refusing_nodes == 3
+                || (sent.status == SendStatus::Saved && world.now_ms() - started_ms < 2_000)
+        );
     }
 }
