@@ -36,6 +36,6 @@ commit index, giving up a hand-over, and ignoring candidates while a leader is h
 
 ## Figures
 In the simulator (1-3 ms a hop, 0-3 ms an fsync, 16 shards, 3 to 5 nodes, 10 seeds), until every other node
-knows a serving leader for every shard: 25-30 ms after a kill, 320-345 ms after a freeze. With fsyncs of up
+knows a serving leader for every shard: 25-40 ms after a kill, 310-325 ms after a freeze. With fsyncs of up
 to 400 ms and a 2 s stall of all nodes there was no election. A single node whose core thread stalls for
 300 ms does lose its shards; from outside, that is a freeze.

@@ -135,7 +135,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             cluster.round();
         }
     }
-    (0..11_000).for_each(|_| cluster.round());
+    (0..Tuning::default().flush_every_ms + 1_000).for_each(|_| cluster.round());
     let each = (records * u64::from(nodes)) as f64;
     println!(
         "CPU per record and replica: {:.2} us",

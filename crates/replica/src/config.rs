@@ -60,7 +60,7 @@ impl Default for Tuning {
             write_gap_ms: 1,
             request_timeout_ms: 3_000,
             replace_after_ms: 300_000,
-            flush_every_ms: 5_000,
+            flush_every_ms: 30_000,
             flush_after_bytes: 32 << 20,
             retain_log_bytes: 1 << 30,
             copy_bytes_per_s: 64 << 20,

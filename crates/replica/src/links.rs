@@ -28,6 +28,8 @@ pub(crate) struct Peer {
     pub beat_due: bool,
     /// Something in the outbox is waited for.
     pub urgent: bool,
+    /// It has been sent a frame since the last round of heartbeats, which is as good as one.
+    pub spoken_to: bool,
     /// Its latest run, and the one before.
     pub latest: Option<Sighting>,
     pub earlier: Option<Sighting>,
@@ -46,6 +48,7 @@ impl Links {
             beat: Beat::default(),
             beat_due: false,
             urgent: false,
+            spoken_to: false,
             latest: None,
             earlier: None,
             outbox: Vec::new(),

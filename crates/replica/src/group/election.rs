@@ -186,8 +186,8 @@ impl<M: Machine> Group<M> {
         }
     }
 
-    /// Timer work.
-    pub(crate) fn tick(&mut self, cx: &mut Context<M>) {
+    /// Timer work. Routine heartbeats are made only when the node's own are about to leave.
+    pub(crate) fn tick(&mut self, cx: &mut Context<M>, is_round: bool) {
         self.expire(cx, cx.now_ms);
         if self.raft.raft.lead_transferee.is_some() && cx.now_ms >= self.election.hand_over_ms {
             self.raft.raft.abort_leader_transfer();
@@ -217,7 +217,7 @@ impl<M: Machine> Group<M> {
                         || progress.committed_index < progress.matched.min(committed)
                 })
         });
-        if needs_heartbeat || self.requests.awaits_heartbeats() {
+        if is_round && needs_heartbeat || self.requests.awaits_heartbeats() {
             self.raft.ping();
         }
     }

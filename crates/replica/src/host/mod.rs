@@ -295,7 +295,7 @@ impl<M: Machine> Host<M> {
             self.publish();
         }
         self.start_jobs();
-        self.send_frames(is_tick && self.ticks.is_multiple_of(2));
+        self.send_frames(is_tick);
     }
 
     fn advance_group(&mut self, shard: ShardId) {
@@ -331,7 +331,7 @@ impl<M: Machine> Host<M> {
         // Each hand-over pauses its shard for a moment, so those that aren't urgent take turns.
         let mut hand_overs = if unfit { usize::MAX } else { 2 };
         for group in self.groups.values_mut() {
-            group.tick(&mut self.cx);
+            group.tick(&mut self.cx, self.ticks.is_multiple_of(2));
             group.reconcile(&mut self.cx);
             group.stop_limping(&self.cx);
             if hand_overs > 0

@@ -204,7 +204,8 @@ impl<M: Machine> Host<M> {
         }
     }
 
-    pub(super) fn send_frames(&mut self, with_beats: bool) {
+    /// Packets are the cost in a large cluster, so what isn't urgent waits for the next frame.
+    pub(super) fn send_frames(&mut self, is_tick: bool) {
         if self.mark.writes < self.storage.speak_after_write {
             return;
         }
@@ -213,7 +214,14 @@ impl<M: Machine> Host<M> {
         for (&to, peer) in self.cx.links.peers.iter_mut().filter(|(_, peer)| peer.linked) {
             let has_news = std::mem::take(&mut peer.beat_due);
             let urgent = std::mem::take(&mut peer.urgent) || has_news;
-            if has_news || with_beats {
+            let is_round = is_tick && self.ticks.is_multiple_of(2);
+            let is_quiet = is_round && !std::mem::take(&mut peer.spoken_to);
+            if !urgent && !is_round {
+                continue;
+            }
+            peer.spoken_to = !is_round;
+            // A heartbeat's content is repeated now and then, since it is what asks for a newer map.
+            if has_news || is_quiet || is_tick && self.ticks.is_multiple_of(16) {
                 let hears = peer.heard_ms.and(peer.latest).map(|latest| latest.mark.run);
                 peer.push(&Item::Beat(Beat { hears, saw: peer.earlier, ..self.beat.clone() }));
             }
