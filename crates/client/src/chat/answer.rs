@@ -110,7 +110,7 @@ impl Chats {
         match draft {
             Some(draft) => {
                 let entry = draft.append.entry;
-                if let (Task::Rekey { .. }, Body::Message { .. }) = (&job.task, &entry.body) {
+                if !job.is_message() && matches!(entry.body, Body::Message { .. }) {
                     (outbox.hearsay.turn, is_done) = (Turn::Ours, false);
                 }
                 // The place of the entry before it is not known, and no later than its own.

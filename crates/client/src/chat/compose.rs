@@ -86,7 +86,10 @@ impl Chats {
                 hints = self.marks.hints(cx, &mut self.rosters, chat);
                 (Body::Message { generation, ciphertext }, Vec::new())
             }
-            Task::Rekey { over } if generation > over => return Err(Stop::Needless),
+            Task::Rekey { over } | Task::Renew { over } if generation > over => {
+                return Err(Stop::Needless);
+            }
+            Task::Renew { .. } => self.renewal_record(cx, outbox)?,
             Task::Rekey { .. } => self.rekey(cx, outbox)?,
             Task::Change { added, removed } => self.change(cx, outbox, added, removed)?,
             Task::Leave => {

@@ -21,6 +21,10 @@ pub(super) enum Task {
         added: Vec<AccountId>,
         removed: Vec<AccountId>,
     },
+    /// As `Rekey`, but only if the store says that the generation is stale.
+    Renew {
+        over: u64,
+    },
     Leave,
     Cut {
         device: DeviceId,

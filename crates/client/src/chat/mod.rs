@@ -31,6 +31,7 @@ mod order;
 mod outbox;
 mod probe;
 mod rekey;
+mod renew;
 mod repair;
 mod roster;
 mod settle;
@@ -88,6 +89,7 @@ pub(crate) struct Chats {
     failed_name: Option<(String, Error)>,
     outboxes: BTreeMap<ChatId, Box<outbox::Outbox>>,
     settling: BTreeMap<ChatId, settle::Settling>,
+    renewal: renew::Renewal,
     marks: order::Marks,
     serial: u64,
     last_id: u128,
@@ -115,6 +117,7 @@ impl Chats {
             failed_name: None,
             outboxes: BTreeMap::new(),
             settling: settle::load(&cx.db),
+            renewal: Default::default(),
             marks: Default::default(),
             serial: 0,
             last_id: 0,
@@ -161,7 +164,10 @@ impl Chats {
 
     pub(crate) fn on_journal(&mut self, cx: &mut Ctx, account: AccountId) {
         self.held.on_journal(account, account == cx.me().account);
-        self.repairs.may_open |= account == cx.me().account;
+        if account == cx.me().account {
+            self.repairs.may_open = true;
+            self.plan_renewal(cx);
+        }
         self.rosters.doubt(&account);
         for outbox in self.outboxes.values_mut() {
             outbox.awaited.remove(&account);
@@ -200,6 +206,7 @@ impl Chats {
             self.settle_all(cx);
             self.ask_moved(cx);
             self.probe(cx);
+            self.renew(cx);
             self.request_keys(cx);
             self.answer_requests(cx);
             let is_hurried =

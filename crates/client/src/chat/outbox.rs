@@ -203,6 +203,7 @@ impl Chats {
 
     /// Ends the chains of this account's barred devices (S6).
     pub(crate) fn write_cuts(&mut self, cx: &mut Ctx, cuts: Vec<MissingCut>) {
+        self.renewal.postpone(cx.now_ms);
         for MissingCut { chat, device, tip, own_tip, attempt } in cuts {
             let log = self.logs.edit(chat);
             log.learn_tip(own_tip);

@@ -45,6 +45,22 @@ impl Chats {
         self.record(cx, outbox, Plan { members, added: Vec::new(), removed: Vec::new() })
     }
 
+    pub(super) fn renewal_record(
+        &mut self,
+        cx: &mut Ctx,
+        outbox: &mut Outbox,
+    ) -> Result<Parts, Stop> {
+        // A job behind it will write the record if one is needed, and must not wait otherwise.
+        if outbox.jobs.len() > 1 || outbox.hearsay.opened && outbox.hearsay.turn == Turn::Unknown {
+            return Err(Stop::Needless);
+        }
+        if outbox.hearsay.turn == Turn::Unknown {
+            self.check_members(cx, outbox)?;
+            return Err(self.ask(cx, outbox, Question::State));
+        }
+        self.rekey(cx, outbox)
+    }
+
     /// A record for whatever part of the change has not happened yet.
     pub(super) fn change(
         &mut self,
