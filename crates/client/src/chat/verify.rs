@@ -7,12 +7,15 @@ use lanternpost_identity::sabotage::{Rule, broken};
 use lanternpost_wire::{Body, ChatId, KeyRecord, Members, Origin};
 
 use super::cipher::Channel;
-use super::facts::{Author, Standing};
+use super::facts::{self, Author, Safety, Standing};
 use super::generation::Generation;
 use super::held::{Wait, Waiter};
 use super::roster::{Change, Roster};
 use super::{ChatEvent, Chats};
 use crate::{Ctx, Event};
+
+/// The facts of a conversation this small are fetched at once, so that no message waits for them.
+const PREFETCH_ACCOUNTS: usize = 32;
 
 impl Chats {
     /// Verifies as many of the records at hand as it can, and arranges to fetch what stops it.
@@ -30,6 +33,16 @@ impl Chats {
         let after = (roster.generation, roster.cohort, checked(roster));
         if after.1 != before.1 || after.2 > before.2 {
             cx.emit(Event::Chat(ChatEvent::Changed(chat)));
+        }
+        if after.0 != before.0 && roster.seats.len() <= PREFETCH_ACCOUNTS {
+            for seat in &roster.seats {
+                if matches!(
+                    facts::safety(cx, seat.account, seat.epoch),
+                    Safety::NoFacts | Safety::Unknown
+                ) {
+                    cx.want_facts(seat.account);
+                }
+            }
         }
         if after != before {
             self.held.wake_chains(chat);
