@@ -1,4 +1,5 @@
 //! The three named failures, on real node processes, at a small size.
+#![allow(clippy::unwrap_used)]
 
 use std::process::Command;
 
