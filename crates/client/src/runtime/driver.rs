@@ -52,6 +52,7 @@ struct Driver {
     links: HashMap<LinkId, Link>,
     inbound: mpsc::Sender<Box<Input>>,
     tls: Option<Arc<rustls::ClientConfig>>,
+    obstacle: link::Obstacle,
     shaper: Shaper,
     /// While the network is cut off: the sockets that must not be seen to close.
     stranded: Option<Vec<Link>>,
@@ -96,6 +97,7 @@ pub(super) fn start(
         links: HashMap::new(),
         inbound,
         tls: None,
+        obstacle: link::Obstacle::default(),
         shaper: Shaper::new(options.shaping, options.seed.unwrap_or_else(rand::random)),
         stranded: None,
     };
@@ -231,7 +233,7 @@ impl Driver {
                 Output::Close(link) => drop(self.links.remove(&link)),
                 Output::Reply(id, reply) => {
                     if let Some(answer) = self.answers.remove(&id) {
-                        drop(answer.send(reply));
+                        drop(answer.send(reply.map_err(|error| self.obstacle.explain(error))));
                     }
                 }
                 Output::Event(event) => (self.on_event)(event),
@@ -247,8 +249,14 @@ impl Driver {
             self.tls = self.device.cluster().and_then(|cluster| link::trust(cluster).ok());
         }
         let (frames, outbound) = mpsc::unbounded_channel();
-        let task =
-            tokio::spawn(link::run(id, node, self.tls.clone(), outbound, self.inbound.clone()));
+        let task = tokio::spawn(link::run(
+            id,
+            node,
+            self.tls.clone(),
+            outbound,
+            self.inbound.clone(),
+            self.obstacle.clone(),
+        ));
         self.links.insert(id, Link { frames, task: task.abort_handle() });
     }
 }

@@ -1,11 +1,12 @@
 //! One connection to a node: a WebSocket on TLS on TCP.
 
-use std::sync::Arc;
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt};
 use lanternpost_wire::limits::MAX_FRAME_BYTES;
-use lanternpost_wire::{BINDING_LABEL, ClusterFile, SOCKET_PATH, TLS_SERVER_NAME};
+use lanternpost_wire::{BINDING_LABEL, ClusterFile, Denial, SOCKET_PATH, TLS_SERVER_NAME};
 use rustls::client::Resumption;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
@@ -27,6 +28,36 @@ type Socket = WebSocketStream<TlsStream<TcpStream>>;
 const READ_BUFFER_BYTES: usize = 4096;
 /// Frames that are waiting together leave in one write, up to about this size.
 const WRITE_BUFFER_BYTES: usize = 16 * 1024;
+
+/// A reason for failed connections that waiting will not cure, if the last one had such a reason.
+#[derive(Clone, Default)]
+pub(super) struct Obstacle(Arc<Mutex<Option<Error>>>);
+
+impl Obstacle {
+    /// Puts the real cause in place of an error that only says that the cluster was out of reach.
+    pub(super) fn explain(&self, error: Error) -> Error {
+        match error {
+            Error::Unreachable | Error::NotCurrent => self.cause().clone().unwrap_or(error),
+            _ => error,
+        }
+    }
+
+    fn note(&self, failure: &Failure) {
+        let tls =
+            failure.downcast_ref::<io::Error>().and_then(|error| error.get_ref()?.downcast_ref());
+        *self.cause() = match (tls, failure.downcast_ref()) {
+            (Some(rustls::Error::InvalidCertificate(why)), _) => Some(Error::refused(format!(
+                "the node's certificate does not fit the cluster file ({why}); check that the file is this cluster's, and this device's clock"
+            ))),
+            (_, Some(Denial::Version(_))) => Some(Error::Upgrade),
+            _ => return,
+        };
+    }
+
+    fn cause(&self) -> MutexGuard<'_, Option<Error>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
 
 /// TLS settings that trust the cluster's own authority and no other.
 pub(super) fn trust(cluster: &ClusterFile) -> Result<Arc<ClientConfig>, Error> {
@@ -56,16 +87,19 @@ pub(super) async fn run(
     tls: Option<Arc<ClientConfig>>,
     outbound: UnboundedReceiver<Bytes>,
     inbound: Sender<Box<Input>>,
+    obstacle: Obstacle,
 ) {
     let carry = async {
         // Boxed, so that the handshake's state is freed once it is over.
         let socket = Box::pin(connect(&addr, tls.ok_or("no certificate to trust")?)).await?;
+        *obstacle.cause() = None;
         let binding =
             socket.get_ref().get_ref().1.export_keying_material([0; 32], BINDING_LABEL, None)?;
         inbound.send(Box::new(Input::Connected(link, binding))).await?;
         exchange(link, socket, outbound, &inbound).await
     };
     if let Err(cause) = carry.await {
+        obstacle.note(&cause);
         tracing::debug!(addr, %cause, "connection ended");
     }
     inbound.send(Box::new(Input::Closed(link))).await.ok();

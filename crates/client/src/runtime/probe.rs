@@ -31,6 +31,7 @@ impl Probe {
             Some(link::trust(cluster)?),
             frames,
             inputs,
+            link::Obstacle::default(),
         ));
         match inbound.recv().await.as_deref() {
             Some(&Input::Connected(_, binding)) => {
