@@ -200,6 +200,16 @@ impl Journal {
         &self.record(at).parents
     }
 
+    pub(crate) fn is_rotation_at(&self, at: Position) -> bool {
+        self.record(at).effect.is_none()
+    }
+
+    /// The heads that were sealed to `holder`.
+    pub(crate) fn heads_known_to(&self, holder: DeviceId) -> impl Iterator<Item = Position> {
+        let heads = self.summary.heads.iter().copied();
+        heads.filter(move |head| self.seat_in(&self.record(*head).view, holder).is_some())
+    }
+
     pub(crate) fn positions_of(&self, ids: &[FactId]) -> Result<Positions, Invalid> {
         ids.iter().map(|id| self.position(*id).ok_or(Invalid::MissingParent)).collect()
     }

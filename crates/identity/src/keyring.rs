@@ -155,12 +155,33 @@ impl Keyring {
         Some(self.secret(kv, journal.sending_epoch()?)?.commitment("lanternpost key check"))
     }
 
-    /// K2: whether this holder should rotate now, since the account is unsettled or the sending
-    /// epoch does not open.
+    /// K2: whether this holder should rotate now, since the account is unsettled or has a
+    /// [`spoiled_epoch`](Self::spoiled_epoch).
     pub fn must_rotate(&self, kv: &(impl Kv + ?Sized), journal: &Journal) -> bool {
         journal.is_holder(self.id())
             && !journal.needs_upgrade()
-            && self.key_check(kv, journal).is_none()
+            && (journal.sending_epoch().is_none() || self.spoiled_epoch(kv, journal).is_some())
+    }
+
+    /// An epoch that this holder can't open and that conversations may be sealing to: the sending
+    /// epoch, or a safe one that no good rotation has followed. An add or a policy change publishes
+    /// nothing, so a good one can hide a spoiled epoch that is still in use.
+    pub fn spoiled_epoch(&self, kv: &(impl Kv + ?Sized), journal: &Journal) -> Option<EpochId> {
+        let mut frontier: BTreeSet<_> = journal.heads_known_to(self.id()).collect();
+        while let Some(at) = frontier.pop_last() {
+            let id = journal.id_at(at);
+            let epoch = self.epoch(kv, id);
+            if epoch.complete || !journal.is_safe_epoch(id) {
+                continue;
+            }
+            if epoch.secret.is_none() {
+                return Some(id);
+            }
+            if !journal.is_rotation_at(at) {
+                frontier.extend(journal.parents_at(at));
+            }
+        }
+        None
     }
 
     /// Walks `parents` and their past, newest first, for what `reached` does not lead to.

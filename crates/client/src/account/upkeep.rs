@@ -19,7 +19,7 @@ const HELP_AFTER_MS: u64 = 1_000;
 const NEWER_FACTS: usize = 64;
 const RESUBMIT_PAUSE_MS: u64 = 2_000;
 
-/// K2: rotates if the account is unsettled, or if its sending epoch does not open.
+/// K2: rotates if the account is unsettled, or if an epoch in use does not open.
 pub(super) fn settle(env: &mut Env<'_>) -> Flow {
     sleep(env.cx.rng.random_range(0..=SETTLE_SPREAD_MS), |_| {
         synced(|env| {
@@ -30,7 +30,10 @@ pub(super) fn settle(env: &mut Env<'_>) -> Flow {
                 return done(Reply::Done);
             }
             let full = me.keyring.rotate(&cx.db, journal, &mut cx.rng)?;
-            let spoiled = journal.sending_epoch().and_then(|epoch| journal.fact(&cx.db, epoch));
+            let spoiled = me
+                .keyring
+                .spoiled_epoch(&cx.db, journal)
+                .and_then(|epoch| journal.fact(&cx.db, epoch));
             let authors: Option<Vec<Signer>> =
                 spoiled.map(|fact| describe::signers(journal, &fact));
             if let Some(&[author, ..]) = authors.as_deref() {

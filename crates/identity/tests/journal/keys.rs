@@ -59,6 +59,20 @@ fn a_member_that_cannot_open_the_sending_epoch_rotates() {
 }
 
 #[test]
+fn a_good_add_does_not_hide_a_spoiled_published_epoch() {
+    let (mut store, [mut a, mut t], _) = Store::with_members(4, Policy::default());
+    let junk = spoiled(&mut store, &t, junk_seals);
+    let published = store.admit(&[junk]).unwrap().published;
+    let accomplice = store.newcomer();
+    assert_eq!(store.commit(&[t.sync(&store)], accomplice.joining()).published, None);
+    a.sync(&store);
+    assert!(a.ring.key_check(&a.kv, &a.journal).is_some());
+    assert_eq!(a.ring.spoiled_epoch(&a.kv, &a.journal), published);
+    let published = store.commit(&[&a], Change::EpochRotated).published.unwrap();
+    assert!(a.sync(&store).opens(published) && !a.ring.must_rotate(&a.kv, &a.journal));
+}
+
+#[test]
 fn the_store_refuses_secrets_that_do_not_match() {
     let (mut store, [a, _], _) = Store::with_members(3, Policy::default());
     let mut swapped = store.sign(&[&a], Change::EpochRotated);
