@@ -1,6 +1,6 @@
 //! The record of a story: what users did, and what they were told.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lanternpost_client::{
     ChangeInfo, ChangeStatus, ChatReply, Command, Error, Event, MemoryStorage, Reply, SendStatus,
@@ -86,6 +86,8 @@ pub(super) enum Intent {
 pub(super) struct Wire {
     pub facts: Vec<FullFact>,
     pub entries: Vec<SavedEntry>,
+    /// Each stolen device, and how many of `entries` there were when it was stolen.
+    pub thefts: BTreeMap<DeviceId, usize>,
     pub liar: Option<Liar>,
 }
 

@@ -168,6 +168,18 @@ impl Run {
             .collect();
         let saved: Vec<_> =
             sent.iter().filter(|copy| stored.contains(&copy.entry.signature)).cloned().collect();
+        // A thief can pass on whatever its own device may read, so what it offers proves nothing.
+        let thefts = self.wire.borrow().thefts.clone();
+        let by_owner = |(at, copy): &(usize, SavedEntry)| {
+            thefts.get(&copy.entry.device).is_none_or(|stolen| at < stolen)
+        };
+        let sent: Vec<_> = sent
+            .into_iter()
+            .enumerate()
+            .filter(by_owner)
+            .map(|(_, copy)| copy)
+            .chain(saved.clone())
+            .collect();
         for thief in self.actors.keys().copied().collect::<Vec<_>>() {
             let Actor { person, keys: Some(keys), .. } = &self.actors[&thief] else { continue };
             let (account, device) = (journals[*person].account(), keys.id());

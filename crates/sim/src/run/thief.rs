@@ -97,6 +97,8 @@ impl Run {
         let Some(who) = self.pick_actor(Actor::is_active) else { return };
         self.mark("a device was stolen");
         self.actor(who).hands = Hands::Thief;
+        let sent = self.wire.borrow().entries.len();
+        self.wire.borrow_mut().thefts.extend(self.actors[&who].id.map(|id| (id, sent)));
         self.world.config(who).ignore_removal = true;
         self.world.restart(who);
     }
