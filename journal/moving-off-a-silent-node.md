@@ -47,7 +47,9 @@ was done earlier and spread over seconds.
 2. **The gap before the standby exists.** Chaos runs showed stalls of 6 to 8 s when a freeze came just after
    an outage. The back-off from the outage was still running after the sign-in, so no standby was dialled,
    and nothing else was watching. A sign-in now ends the back-off, and a device with no standby pings each
-   second. In that gap, normally under 2 s, a freeze still costs about 2 s.
+   second. That still left a send from a device that had just connected waiting 1.6 s, so an answer
+   that is 200 ms late now has the standby dialled at once. Being wrong about that costs nothing: it is the
+   other node that decides. In the gap, normally under 2 s, a device that only listens can still lose 1.2 s.
 3. **Slow links.** A page of history is one frame of up to 512 KiB, and a device hears nothing until it is
    whole. A fixed timeout would switch nodes for ever on a slow link, so the wait doubles with each switch,
    while a call is open.

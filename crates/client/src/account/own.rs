@@ -61,6 +61,8 @@ pub(super) struct Own {
     /// The proposals that the user has been told of.
     pub(super) announced: Vec<ProposalId>,
     role: Option<Role>,
+    /// How many facts the sign-in spoke for, when it said whether a removal was open.
+    welcomed: u64,
     /// Answers to calls made under another number are out of date.
     turn: u64,
     asking: bool,
@@ -93,6 +95,7 @@ impl Own {
             unapproved_round: 0,
             announced: Vec::new(),
             role: None,
+            welcomed: 0,
             turn: 0,
             asking: false,
             retry_ms: 0,
@@ -331,6 +334,7 @@ impl Own {
     fn on_welcome(&mut self, cx: &mut Ctx, account: AccountId, welcome: Welcome) {
         self.role = Some(welcome.role);
         self.removing |= welcome.removing;
+        self.welcomed = welcome.facts;
         self.due.proposals |= welcome.proposals > 0;
         self.profile.learn_nodes(cx, welcome.nodes_version, welcome.nodes);
         let last = cx.db.get::<LastSession>(&Table::Session.key());
@@ -368,10 +372,11 @@ impl Own {
 
     fn on_facts(&mut self, cx: &mut Ctx, account: AccountId, page: Facts) {
         let (more, current) = (page.more && !page.facts.is_empty(), page.current);
-        let before = cx.journal(&account).map(Journal::members).unwrap_or_default();
+        let out_before = cx.journal(&account).map_or(0, |journal| journal.out_devices().len());
         let taken = cx.take_facts(account, page, None);
         let Some(journal) = cx.journal(&account) else { return self.fail(cx, 0) };
-        self.removing |= before.iter().any(|device| !journal.is_member(*device));
+        self.removing |=
+            journal.len() as u64 > self.welcomed && journal.out_devices().len() > out_before;
         self.vouched = current && (taken.whole || journal.needs_upgrade());
         if more && taken.whole {
             self.ask_facts(cx, account);

@@ -37,6 +37,8 @@ const IDLE_PING_MS: u64 = 15_000;
 const STANDBY_PING_MS: u64 = 60_000;
 /// The standby is dialled within this long of a sign-in, so that devices don't all dial at once.
 const STANDBY_AFTER_MS: u64 = 2_000;
+/// An answer this late has the standby dialled at once.
+const LATE_MS: u64 = 200;
 const NO_NODE_FIT_MS: u64 = 1_000;
 /// How often a link is pinged while it waits for a standby, and so is the device's only watch.
 const UNGUARDED_PING_MS: u64 = 1_000;
@@ -93,6 +95,7 @@ pub(crate) struct Session<T> {
     homing: bool,
     /// Until when to look for no successor to a doubted link, because no node was fit.
     rest_until_ms: u64,
+    spare_sought_ms: u64,
     wake_ms: Option<u64>,
 }
 
@@ -117,6 +120,7 @@ impl<T> Session<T> {
             member: None,
             homing: false,
             rest_until_ms: 0,
+            spare_sought_ms: 0,
             wake_ms: None,
         }
     }
@@ -386,13 +390,20 @@ impl<T> Session<T> {
             (Some(last), _) if urgent && self.spares.len() < MAX_SPARES => {
                 last.dialled_ms + HEDGE_DIAL_MS * self.spares.len().pow(2) as u64
             }
-            (None, Some((_, _, standby_ms))) if self.wants_spare() => *standby_ms,
+            (None, Some((_, _, standby_ms))) if self.wants_spare() => {
+                // A late answer is no proof of silence, but a standby would know.
+                let pinged_ms = self.active.as_ref().and_then(|link| link.pinged_ms);
+                let asked = self.calls.oldest_ms().into_iter().chain(pinged_ms);
+                let asked = asked.filter(|asked_ms| *asked_ms > self.spare_sought_ms);
+                asked.map(|asked_ms| asked_ms + LATE_MS).fold(*standby_ms, u64::min)
+            }
             _ => return,
         };
         let paced_ms = self.nodes.next_dial_ms(self.hurried && urgent).max(self.rest_until_ms);
         if !self.due(now_ms, from_ms.max(paced_ms)) {
             return;
         }
+        self.spare_sought_ms = now_ms;
         let taken: Vec<_> =
             self.active.iter().chain(&self.spares).map(|link| link.node.id).collect();
         let Some(node) = self.nodes.pick(now_ms, &taken, self.active.is_none()) else {

@@ -3,7 +3,7 @@
 use lanternpost_client::{ChangeStatus, Command, Error, Event, Reply, Signer, Warning};
 use lanternpost_crypto::Seal;
 use lanternpost_sim::{Frame, Verdict};
-use lanternpost_wire::{Answer, FromNode};
+use lanternpost_wire::{Answer, FromNode, Request};
 
 use crate::{ada_with, assert_agree, at_every_step, change_status, count_events, id, removal};
 
@@ -61,9 +61,7 @@ fn a_removal_is_not_confirmed_while_its_cuts_are_missing() {
     world.sign_up("bob");
     world.say(stolen, "@bob", "before");
     world.filter(|_, frame| match frame {
-        Frame::Up(call) if matches!(call.request, lanternpost_wire::Request::Append(_)) => {
-            Verdict::Hold
-        }
+        Frame::Up(call) if matches!(call.request, Request::Append(_)) => Verdict::Hold,
         _ => Verdict::Pass,
     });
     let remove = removal(&mut world, stolen);
@@ -176,4 +174,27 @@ fn a_send_that_meets_a_full_disk_fails_only_if_it_never_left() {
         ends.push((end.is_ok(), shown));
     }
     assert!(ends.contains(&(true, true)) && ends.contains(&(false, false)));
+}
+
+#[test]
+fn a_new_device_finishes_a_removal_that_lands_just_behind_its_sign_in() {
+    let (mut world, [old], _) = ada_with(10);
+    let (bob, _) = world.sign_up("bob");
+    world.set_online(bob, false);
+    world.say(old, "@bob", "goodbye");
+    let (new, code) = world.offer("ada");
+    world.filter(move |who, frame| match frame {
+        Frame::Up(call) if who == new && matches!(call.request, Request::Facts { .. }) => {
+            Verdict::Hold
+        }
+        _ => Verdict::Pass,
+    });
+    world.change(&[old], Command::Approve { code });
+    world.run_for(500);
+    let leave = removal(&mut world, old);
+    world.change(&[old], leave);
+    world.release();
+    world.run_for(1_500);
+    world.set_online(bob, true);
+    assert_eq!(world.texts(bob, "@ada"), ["goodbye"]);
 }

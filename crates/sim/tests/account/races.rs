@@ -82,10 +82,8 @@ fn a_removal_and_an_add_that_cross_both_stand() {
         assert_eq!(ends, [Ok(ChangeStatus::Confirmed), Ok(ChangeStatus::Done)]);
         world.say(bob, "@ada", "after");
         let epochs = assert_agree(&mut world, &[a, b, c, new]).epoch;
-        assert!(
-            secrets(&mut world, new).epochs.len() as u64 > epochs + 1,
-            "the two really crossed"
-        );
+        let Ok(Reply::Notices(facts)) = world.call(new, Command::Notices) else { panic!() };
+        assert!(facts.len() as u64 > epochs + 1, "the two really crossed");
         assert_eq!(world.texts(new, "@bob"), ["before", "after"]);
     }
 }

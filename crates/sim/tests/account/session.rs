@@ -205,3 +205,18 @@ fn a_device_leaves_a_node_that_keeps_finding_no_majority() {
         );
     }
 }
+
+#[test]
+fn a_send_from_a_device_that_has_just_connected_outlasts_a_freeze_within_700_ms() {
+    for seed in 0..8 {
+        let (mut world, [ada], _) = ada_with(seed);
+        world.sign_up("bob");
+        world.say(ada, "@bob", "first");
+        world.restart(ada);
+        world.sync(ada);
+        world.set_frozen(world.nodes_of(ada)[0], true);
+        let started_ms = world.now_ms();
+        world.say(ada, "@bob", "second");
+        assert!(world.now_ms() - started_ms < 700, "seed {seed}");
+    }
+}
