@@ -63,10 +63,6 @@ pub struct Limits {
     pub device_queue_bytes: usize,
     /// How many threads serve sockets, or 0 to follow the number of CPUs.
     pub socket_threads: usize,
-    /// The least time from one round of the core to the next.
-    pub core_round_us: u64,
-    /// The same for the threads that serve sockets.
-    pub socket_round_us: u64,
 }
 
 impl Default for Limits {
@@ -78,8 +74,6 @@ impl Default for Limits {
             handshake_timeout_ms: 10_000,
             device_queue_bytes: 16 << 20,
             socket_threads: 0,
-            core_round_us: 0,
-            socket_round_us: 0,
         }
     }
 }

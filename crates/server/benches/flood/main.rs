@@ -24,7 +24,7 @@ static ALLOCATOR: Allocator = Allocator;
 
 /// A sender and four receivers.
 const GROUP: usize = 5;
-const WARM_UP: Duration = Duration::from_secs(2);
+const WARM_UP: Duration = Duration::from_secs(3);
 /// Messages in flight are counted in a ring of this many places.
 const RING: usize = 1 << 24;
 
@@ -56,10 +56,6 @@ struct Args {
     socket_threads: usize,
     #[arg(long)]
     write_gap_ms: Option<u64>,
-    #[arg(long, default_value_t = 0)]
-    core_round_us: u64,
-    #[arg(long, default_value_t = 0)]
-    socket_round_us: u64,
     /// The node program
     #[arg(long, default_value = env!("CARGO_BIN_EXE_lanternpost-node"))]
     program: PathBuf,
@@ -128,8 +124,6 @@ fn main() {
     let mut own = sched_getaffinity(None).unwrap();
     options.cpus = (0..CpuSet::MAX_CPU).filter(|&cpu| own.is_set(cpu)).take(args.cores).collect();
     options.shards = args.shards;
-    options.limits.core_round_us = args.core_round_us;
-    options.limits.socket_round_us = args.socket_round_us;
     options.tuning.write_gap_ms = args.write_gap_ms.unwrap_or(options.tuning.write_gap_ms);
     options.limits.socket_threads = args.socket_threads;
     options.cpus.iter().for_each(|&cpu| own.unset(cpu));

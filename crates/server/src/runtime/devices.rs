@@ -212,10 +212,6 @@ pub(super) fn serve(shared: &Shared, index: usize, poll: Poll) -> io::Result<()>
         }
         thread.keep_within_budget();
         thread.hand_over();
-        std::thread::sleep(
-            Duration::from_micros(shared.settings.limits.socket_round_us)
-                .saturating_sub(thread.now.elapsed()),
-        );
     }
 }
 

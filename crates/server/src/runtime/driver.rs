@@ -111,12 +111,6 @@ impl Driver {
             } else {
                 Duration::from_millis(due_ms).min(wake_at - done)
             };
-            if !timeout.is_zero() {
-                std::thread::sleep(
-                    Duration::from_micros(self.shared.settings.limits.core_round_us)
-                        .saturating_sub(done - now),
-                );
-            }
         }
     }
 
