@@ -48,15 +48,12 @@ impl Gate {
             return Ok(None);
         }
         let request = self.well_formed(&request).map(|()| request);
-        let hash = match &request {
-            Ok(Request::Append(append)) => append.entry.hash(),
-            _ => Hash::default(),
-        };
-        Ok(Some(Parsed(Checked { id, request, hash })))
+        Ok(Some(Parsed(Checked { id, request, hash: Hash::default() })))
     }
 
     /// Checks the entry's signature, if the call has one.
-    pub fn verify(&mut self, parsed: Parsed) -> Checked {
+    pub fn verify(&mut self, mut parsed: Parsed) -> Checked {
+        parsed.hash();
         let Some(append) = parsed.append() else { return parsed.0 };
         let entry = &append.entry;
         if self.verifier.is_none_or(|(device, _)| device != entry.device) {
@@ -69,9 +66,13 @@ impl Gate {
     }
 
     /// As [`Gate::verify`] on each, in order, for calls from any connections, at a lower cost.
-    pub fn verify_batch(calls: Vec<Parsed>, rng: &mut (impl CryptoRng + ?Sized)) -> Vec<Checked> {
+    pub fn verify_batch(
+        mut calls: Vec<Parsed>,
+        rng: &mut (impl CryptoRng + ?Sized),
+    ) -> Vec<Checked> {
         let mut batch = BatchVerifier::new();
-        for call in &calls {
+        for call in &mut calls {
+            call.hash();
             if let Some(Append { entry, .. }) = call.append() {
                 batch.push(&entry.device.key(), ENTRY_CONTEXT, &call.0.hash.0, &entry.signature);
             }
@@ -124,6 +125,11 @@ impl Parsed {
             Ok(Request::Append(append)) => Some(append),
             _ => None,
         }
+    }
+
+    /// Left until now, so that a call that is refused unchecked costs little.
+    fn hash(&mut self) {
+        self.0.hash = self.append().map(|append| append.entry.hash()).unwrap_or_default();
     }
 
     fn judged(mut self, signed: bool) -> Checked {

@@ -12,6 +12,7 @@ use mio::{Events, Poll, Token};
 use slab::Slab;
 use tokio::sync::OwnedSemaphorePermit;
 
+use super::gathering::Gathering;
 use super::mailbox::MAIL;
 use super::shedding::Shedding;
 use super::stream::{Scratch, Stream};
@@ -25,10 +26,6 @@ const SLOT_BITS: u32 = 24;
 const TURN_BYTES: usize = 16 * 1024;
 /// How many calls are checked together. From about a hundred, each costs half of what it would alone.
 const BATCH_CALLS: usize = 256;
-/// While calls wait to be read, frames for devices wait up to this long. The thread is then the
-/// bottleneck, and a queue in front of its writes shortens its work, as one in front of its reads
-/// does not: frames for one device leave in one write.
-const GATHER: Duration = Duration::from_millis(40);
 /// What a message that is refused for overload is told to wait.
 const RETRY_MS: u32 = 500;
 /// Reading pauses while the core has this much waiting.
@@ -174,16 +171,18 @@ pub(super) fn serve(shared: &Shared, index: usize, poll: Poll) -> io::Result<()>
     };
     let (mut events, mut mail) = (Events::with_capacity(1024), Vec::new());
     let mut cut_off = shared.faults.borrow().no_devices;
-    let (mut swept, mut written) = (thread.now, thread.now);
+    let (mut swept, mut gathering) = (thread.now, Gathering::new(thread.now));
     loop {
         let core_is_behind = shared.counters.core_backlog_bytes.load(Relaxed) > CORE_BACKLOG_BYTES;
-        let timeout = match (cut_off || thread.to_read.is_empty(), core_is_behind) {
-            (true, _) => SWEEP_EVERY,
-            (false, true) => Duration::from_millis(1),
-            (false, false) => Duration::ZERO,
-        };
+        let before = Instant::now();
+        let to_read =
+            (!thread.to_read.is_empty()).then_some(Duration::from_millis(core_is_behind.into()));
+        let to_write = (!thread.to_write.is_empty()).then(|| gathering.left(before));
+        let timeout =
+            to_read.into_iter().chain(to_write).min().filter(|_| !cut_off).unwrap_or(SWEEP_EVERY);
         shared.devices[index].wait(&mut thread.poll, &mut events, timeout, &mut mail)?;
         thread.now = Instant::now();
+        gathering.note(thread.now, thread.now - before, mail.len());
         for event in events.iter().filter(|event| event.token() != MAIL) {
             if let Some(device) = thread.devices.get_mut(event.token().0) {
                 device.stream.note(event);
@@ -199,11 +198,13 @@ pub(super) fn serve(shared: &Shared, index: usize, poll: Poll) -> io::Result<()>
             }
         }
         if !cut_off {
-            let is_backed_up = !core_is_behind && thread.read();
+            if !core_is_behind {
+                thread.read();
+            }
             thread.hand_over();
-            if !is_backed_up || thread.now - written >= GATHER {
+            if gathering.left(thread.now).is_zero() {
                 thread.write();
-                written = Instant::now();
+                gathering.written(Instant::now());
             }
         }
         if thread.now - swept >= SWEEP_EVERY {
@@ -279,12 +280,11 @@ impl Thread<'_> {
         }
     }
 
-    /// Gives readable connections a turn each, until there is a batch of calls. Returns whether
-    /// some are left without.
-    fn read(&mut self) -> bool {
+    /// Gives readable connections a turn each, until there is a batch of calls.
+    fn read(&mut self) {
         for _ in 0..self.to_read.len() {
             if self.batch.calls.len() >= BATCH_CALLS {
-                return true;
+                break;
             }
             let Some((slot, since)) = self.to_read.pop_front() else { break };
             let Some(device) = self.devices.get_mut(slot).filter(|device| device.to_read) else {
@@ -312,7 +312,6 @@ impl Thread<'_> {
             }
             self.schedule(slot);
         }
-        false
     }
 
     /// Checks the batch's signatures, and tells the core all that has happened.

@@ -13,6 +13,7 @@ mod backup;
 mod devices;
 mod driver;
 mod front;
+mod gathering;
 mod http;
 mod links;
 mod mailbox;
@@ -79,7 +80,7 @@ pub(crate) fn run(dir: &Path) -> Result<()> {
     let node = open::node(dir, &settings)?;
 
     let socket_threads = match settings.limits.socket_threads {
-        0 => (cpus / 3).clamp(1, 8),
+        0 => (cpus / 4).clamp(1, 8),
         chosen => chosen.min(devices::MAX_THREADS),
     };
     let (core, core_poll) = Mailbox::new()?;

@@ -50,6 +50,8 @@ pub(super) fn prepare(cpus: &[usize]) -> anyhow::Result<()> {
     // The program that embeds the node may have set up its own.
     let _ = log.with_ansi(io::stderr().is_terminal()).with_writer(io::stderr).try_init();
 
+    keep_freed_memory();
+
     #[cfg(target_os = "linux")]
     if !cpus.is_empty() {
         use anyhow::Context;
@@ -101,4 +103,15 @@ pub(super) fn watch_for_stop(shared: &Arc<Shared>, mut signals: StopSignals) -> 
         shared.core.send(Input::Stop);
         Ok(())
     })
+}
+
+/// By default mimalloc returns freed pages after a second. Each flush frees tens of mebibytes that
+/// are wanted again at once, and faulting them back in stalls whichever message comes first.
+#[allow(unsafe_code)]
+fn keep_freed_memory() {
+    /// `mi_option_purge_delay` in `mimalloc.h`, which the bindings don't name.
+    const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
+    const KEEP_MS: std::ffi::c_long = 120_000;
+    // SAFETY: this stores an integer in a static table, before the node has started any thread.
+    unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY, KEEP_MS) }
 }
