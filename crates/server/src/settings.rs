@@ -84,9 +84,9 @@ impl Limits {
         usize::try_from(self.memory_mib.saturating_mul(1 << 20)).unwrap_or(usize::MAX) / parts
     }
 
-    /// What all devices' unfinished and unsent frames may hold.
-    pub(crate) fn socket_bytes(&self) -> usize {
-        self.memory_share(8).max(self.device_queue_bytes)
+    /// What devices' unfinished and unsent frames may hold, on each of `threads`.
+    pub(crate) fn socket_bytes(&self, threads: usize) -> usize {
+        self.memory_share(8 * threads).max(self.device_queue_bytes)
     }
 
     /// What may wait for one peer before its link is closed.

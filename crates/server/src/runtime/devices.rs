@@ -244,7 +244,7 @@ impl Thread<'_> {
     fn count(&mut self, slot: usize) {
         let device = &mut self.devices[slot];
         let held = device.stream.unsent_bytes()
-            + device.stream.inbound.len()
+            + device.stream.inbound.capacity()
             + device.decoder.held_bytes();
         self.held_bytes = self.held_bytes + held - std::mem::replace(&mut device.held_bytes, held);
     }
@@ -362,7 +362,7 @@ impl Thread<'_> {
 
     /// Past its share of memory, drops the connections that hold the most until a quarter is free.
     fn keep_within_budget(&mut self) {
-        let budget = self.shared.settings.limits.socket_bytes() / self.shared.devices.len();
+        let budget = self.shared.settings.limits.socket_bytes(self.shared.devices.len());
         if self.held_bytes <= budget {
             return;
         }

@@ -46,6 +46,8 @@ use crate::settings::Settings;
 
 /// Open files that devices can't take: the disk's, the peers' and the operators'.
 const RESERVED_FILES: u64 = 1024;
+/// The memory budget that it takes to put a CPU to use.
+const BYTES_PER_CPU: usize = 32 << 20;
 
 /// What all of a node's threads share.
 struct Shared {
@@ -68,7 +70,10 @@ pub(crate) fn run(dir: &Path) -> Result<()> {
     let files = raise_open_file_limit();
     let spare_files = files.saturating_sub(RESERVED_FILES).max(files / 2);
     let seats = settings.limits.connections.min(usize::try_from(spare_files).unwrap_or(usize::MAX));
-    let cpus = std::thread::available_parallelism()?.get();
+    // Each thread keeps a heap and buffers of its own, so a small budget allows few of them.
+    let cpus = std::thread::available_parallelism()?
+        .get()
+        .min(settings.limits.memory_share(BYTES_PER_CPU));
     let front_threads = cpus.div_ceil(4).min(4);
     let front = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(front_threads)

@@ -72,7 +72,7 @@ fn a_node_that_stays_dead_is_replaced() {
 }
 
 #[test]
-#[ignore = "writes 10 GB"]
+#[ignore = "writes 5 GB"]
 fn a_node_that_holds_ten_times_its_memory_is_rebuilt_within_it() {
     const MEMORY_BYTES: u64 = 128 << 20;
     const MESSAGE_BYTES: usize = 16_000;

@@ -131,7 +131,8 @@ fn connections_that_never_read_or_never_finish_hold_bounded_memory() {
     guests.iter_mut().for_each(|guest| drop(guest.socket.get_mut().write_all(&unfinished)));
     wait_until("most are dropped", || metric(&cluster, "lanternpost_slow_devices_total") > 56.0);
     let peak_mib = cluster.usage(0).peak_memory_bytes >> 20;
-    assert!(peak_mib < BUDGET_MIB, "{peak_mib} MiB");
+    println!("at most {peak_mib} MiB");
+    assert!(peak_mib < BUDGET_MIB);
     people.wait_for_saves(8);
     people.assert_no_send_failed();
 }
