@@ -80,6 +80,14 @@ impl Run {
             let last = self.world.now_ms() >= end_ms;
             match attempt(self) {
                 Err(why) if !last => self.world.note(format_args!("* not yet: {why}")),
+                Err(why) => {
+                    for node in
+                        self.world.node_ids().into_iter().filter_map(|id| self.world.node(id))
+                    {
+                        self.world.note(format_args!("{:?}", node.host().status()));
+                    }
+                    return Err(why);
+                }
                 outcome => return outcome,
             }
             pause_ms = (2 * pause_ms).min(1_000);
