@@ -1,0 +1,1 @@
+"""A black-box check of Lanternpost's promises, through its command line."""

@@ -1,0 +1,1 @@
+"""Runs devices and faults, and writes down what happens. It judges nothing."""

@@ -1,0 +1,126 @@
+"""One person, and the changes that they make to their account. Each is repeated until done."""
+
+import random
+import time
+from collections.abc import Callable
+
+from check.drive.device import Device
+from check.drive.program import Setting
+from check.record import Enrolled, Line, Polled, Ran, Task, now
+
+PATIENCE_S = 120.0
+AGREED_FIELDS = ("epoch", "root", "members", "key_check")
+
+
+class GaveUpError(Exception):
+    """A change never got done, so the account's state is unknown from here on."""
+
+
+class Account:
+    def __init__(self, setting: Setting, name: str, seed: float) -> None:
+        self.setting, self.name = setting, name
+        self.rng = random.Random(seed)
+        self.chats: dict[str, str] = {}
+        self.live: list[Device] = []
+        self.removed: list[Device] = []
+        self.made: list[Device] = []
+        self._shares: list[str] = []
+
+    def persist(self, name: str, attempt: Callable[[], bool]) -> None:
+        began = now()
+        while not (done := attempt()) and now() < began + PATIENCE_S:
+            time.sleep(0.3)
+        self.setting.record.add(Task(now(), began, f"{name} ({self.name})", done))
+        if not done:
+            raise GaveUpError(name)
+
+    def insist(self, device: Device, *args: str, stdin: tuple[str, ...] = ()) -> Line:
+        """Repeats a command until it exits 0, with a second signature if it asks for one."""
+        runs: list[Ran] = []
+
+        def attempt() -> bool:
+            runs.append(ran := device.run(*args, stdin=stdin))
+            others = [other for other in self.live if other is not device]
+            if ran.code == 5 and others:
+                runs.append(others[0].run("proposal", "sign", ran.lines[0]["proposal"]))
+            return runs[-1].code == 0
+
+        self.persist(" ".join(args[: 2 if args[0] in ("device", "group") else 1]), attempt)
+        return runs[-1].lines[0]
+
+    def new_device(self, suffix: str = "") -> Device:
+        home = f"{self.name}.{len(self.made)}{suffix}"
+        self.made.append(Device(self.setting, home, self.chats, self.rng.random()))
+        return self.made[-1]
+
+    def enrol(self, device: Device, device_id: str) -> None:
+        device.id = device_id
+        self.setting.record.add(Enrolled(now(), device.home, self.name, device_id))
+
+    def sign_up(self, invitation: str | None) -> None:
+        device = self.new_device()
+        invited = ("--invitation", invitation) if invitation else ()
+        line = self.insist(device, "signup", self.name, *self._cluster(), *invited)
+        self._shares = line["shares"]
+        self.enrol(device, line["device"])
+        self.live.append(device)
+
+    def link(self, approver: Device) -> Device:
+        device = self.new_device()
+        line = self.insist(device, "link", self.name, *self._cluster(), "--no-wait")
+        self.enrol(device, line["device"])
+        self.insist(approver, "device", "approve", line["code"])
+        self.insist(device, "status")
+        self.live.append(device)
+        return device
+
+    def remove(self, remover: Device, target: Device) -> None:
+        """The caller has taken `target` out of `live`. It keeps running throughout."""
+        target.note("removing")
+        self.insist(remover, "device", "remove", target.id)
+        self._shut_out([target])
+
+    def recover(self) -> Device:
+        device, lost = self.new_device(), self.live
+        self.live = []
+        for old in lost:
+            old.note("removing")
+        line = self.insist(device, "recover", *self._cluster(), stdin=self._quorum())
+        self.enrol(device, line["device"])
+        self.live.append(device)
+        self._shut_out(lost)
+        return device
+
+    def replace_shares(self) -> None:
+        line = self.insist(self.live[0], "shares", "replace", stdin=self._quorum())
+        self._shares = line["shares"]
+
+    def poll(self) -> None:
+        """Asks every live device for its status until all say the same."""
+        statuses: dict[str, Line] = {}
+
+        def attempt() -> bool:
+            for device in self.live:
+                statuses[device.home] = next(iter(device.run("status").lines), {})
+            views = {repr([s.get(f) for f in AGREED_FIELDS]) for s in statuses.values()}
+            settled = all(s.get("current") and s.get("key_check") for s in statuses.values())
+            return settled and len(views) == 1
+
+        try:
+            self.persist("agree", attempt)
+        finally:
+            self.setting.record.add(Polled(now(), self.name, statuses))
+
+    def _shut_out(self, devices: list[Device]) -> None:
+        for device in devices:
+            device.note("removed")
+        time.sleep(0.5)  # They go on sending for a moment.
+        for device in devices:
+            device.sleep()
+        self.removed += devices
+
+    def _quorum(self) -> tuple[str, ...]:
+        return tuple(self.rng.sample(self._shares, 2))
+
+    def _cluster(self) -> tuple[str, str]:
+        return "--cluster", str(self.setting.cluster)

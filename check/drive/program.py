@@ -1,0 +1,85 @@
+"""Starts `lanternpost` commands on one home, and records how each ends."""
+
+import json
+import os
+import subprocess
+import tempfile
+import threading
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from check.record import Line, Ran, Recorder, now
+
+HANG_S = 90.0
+"""A command that has all its input and takes this long has hung."""
+
+
+@dataclass(frozen=True)
+class Setting:
+    """What all devices of a run share."""
+
+    program: Path
+    cluster: Path
+    folder: Path
+    record: Recorder
+    rate_per_s: float
+
+
+class Command:
+    """One running command."""
+
+    def __init__(self, setting: Setting, home: str, args: Sequence[str]) -> None:
+        self._record, self._home, self._args = setting.record, home, list(args)
+        self._began = now()
+        self._stderr = tempfile.TemporaryFile()  # noqa: SIM115 (closed by `finish`)
+        self._hung = False
+        self._watchdog = threading.Timer(HANG_S, self._give_up)
+        self._watchdog.daemon = True
+        self.process = subprocess.Popen(
+            [setting.program, "--json", "--home", setting.folder / "homes" / home, *args],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=self._stderr,
+            bufsize=0,
+            env={**os.environ, "LANTERNPOST_KEY": "a key for throwaway homes, and for no others"},
+        )
+
+    def write(self, text: str) -> None:
+        assert self.process.stdin
+        with suppress(BrokenPipeError):
+            self.process.stdin.write(text.encode() + b"\n")
+
+    def expect_end(self) -> None:
+        """Ends its input, and starts the wait after which it has hung."""
+        assert self.process.stdin
+        self.process.stdin.close()
+        self._watchdog.start()
+
+    def lines(self) -> Iterator[Line]:
+        assert self.process.stdout
+        with self.process.stdout as raw, open(raw.fileno(), "rb", closefd=False) as stdout:
+            # A killed process may leave half a line.
+            yield from (json.loads(text) for text in stdout if text.endswith(b"\n"))
+
+    def finish(self, lines: list[Line]) -> Ran:
+        code = self.process.wait()
+        self._watchdog.cancel()
+        with self._stderr as file:
+            file.seek(0)
+            stderr = file.read().decode(errors="replace")[-2000:]
+        outcome = None if self._hung else code
+        ran = Ran(now(), self._began, self._home, self._args, outcome, lines, stderr)
+        self._record.add(ran)
+        return ran
+
+    def _give_up(self) -> None:
+        self._hung = True
+        self.process.kill()
+
+
+def spawn(work: Callable[[], object]) -> threading.Thread:
+    thread = threading.Thread(target=work, daemon=True)
+    thread.start()
+    return thread

@@ -1,0 +1,69 @@
+"""Judges a record against each promise. It runs nothing."""
+
+import re
+from collections import Counter
+from collections.abc import Callable, Iterator
+
+from check.judge import access, saving, showing, timing
+from check.judge.story import Story
+from check.record import Ran, Read, Task
+
+
+def enough_happened(story: Story) -> Iterator[str]:
+    """The run itself: messages were saved and shown live, and every account was read back."""
+    if not any(message.status == "saved" for message in story.messages.values()):
+        yield "no message was saved"
+    if not any(story.known(p.line for p in home.printed) for home in story.homes.values()):
+        yield "no stream showed a message"
+    read_back = {story.homes[read.home].account for read in story.all(Read) if read.final}
+    for account in sorted({home.account for home in story.homes.values()} - read_back):
+        yield f"{account}'s history was never read back"
+
+
+JUDGEMENTS: list[Callable[[Story], Iterator[str]]] = [
+    saving.nothing_lost,
+    saving.refused_never_appears,
+    saving.nothing_saved_without_majority,
+    saving.refused_without_majority,
+    saving.one_id_for_a_key,
+    saving.no_plaintext_on_nodes,
+    showing.shown_as_sent,
+    showing.one_order_for_all,
+    showing.at_most_once,
+    showing.in_send_order,
+    showing.streams_miss_nothing,
+    access.removed_reads_nothing,
+    access.removed_writes_nothing,
+    access.outsiders_stay_out,
+    access.same_state_and_keys,
+    timing.agree_in_time,
+    timing.changes_get_done,
+    timing.answers_in_time,
+    timing.commands_end_well,
+    enough_happened,
+]
+
+
+def _tally(title: str, counts: Counter[str]) -> None:
+    print(f"{title}: " + (", ".join(f"{n} {key}" for key, n in counts.most_common()) or "none"))
+
+
+def report(story: Story) -> bool:
+    """Prints what happened and each verdict. True if every promise held."""
+    _tally("Sends", Counter(message.status for message in story.messages.values()))
+    _tally("Settled later", Counter(m.settled for m in story.messages.values() if m.settled))
+    _tally("Changes", Counter(task.name.split(" (")[0] for task in story.all(Task)))
+    _tally("Homes", Counter(s.stage for home in story.homes.values() for s in home.stages))
+    errors = [ran.stderr.strip().split("\n")[-1] for ran in story.all(Ran) if ran.code == 1]
+    _tally("Exit code 1", Counter(repr(re.sub("[0-9a-f]{6,}", "_", e)) for e in errors))
+    print(f"Messages shown or listed: {sum(1 for _ in story.sightings())}")
+    for fault, seconds, cut_short in timing.recoveries(story):
+        print(f"All agreed {'over ' if cut_short else ''}{seconds:.1f} s after: {fault}")
+    held = True
+    for judgement in JUDGEMENTS:
+        findings = list(judgement(story))
+        print(f"{f'BROKEN x{len(findings)}' if findings else 'held'}  {judgement.__doc__}")
+        for finding in findings[:5]:
+            print(f"      {finding}")
+        held &= not findings
+    return held

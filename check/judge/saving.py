@@ -1,0 +1,66 @@
+"""What `saved`, `refused` and `unconfirmed` must mean."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from math import inf
+
+from check.judge.story import Message, Story
+from check.record import Read, Searched
+
+NOTICE_S = 2.0
+"""Time to notice closed links. A send to a silent node may stay unconfirmed at any time."""
+
+
+def nothing_lost(story: Story) -> Iterator[str]:
+    """P1, P5, P10-P12: all that was saved or shown is in each member device's last history."""
+    stored: dict[str, list[Message]] = defaultdict(list)
+    for message in story.messages.values():
+        if message.stored_by < inf:
+            stored[message.sent.chat].append(message)
+    for read in story.all(Read):
+        if read.final:
+            home, held = story.homes[read.home], {line.get("text") for line in read.lines}
+            for message in stored[read.chat]:
+                if message.sent.text not in held and story.may_read(home, message):
+                    yield f"{message} is not in the history on {home.name}"
+
+
+def refused_never_appears(story: Story) -> Iterator[str]:
+    """P2: a refused send is shown nowhere, and is not later called saved."""
+    for message in story.messages.values():
+        words = {a.line["status"] for a in message.answers if not a.keyed} | {message.settled}
+        if (message.status == "refused" or "refused" in words) and message.stored_by < inf:
+            yield f"{message} was refused, yet was stored by {message.stored_by:.2f}"
+
+
+def nothing_saved_without_majority(story: Story) -> Iterator[str]:
+    """P1, P12: with no majority of current replicas, nothing new is saved or shown."""
+    for began, ended, fault in [*story.phases("no-majority"), *story.phases("majority-dead")]:
+        for message in story.messages.values():
+            if began < message.sent.t and message.stored_by < ended:
+                yield f"{message} was stored during '{fault}'"
+
+
+def refused_without_majority(story: Story) -> Iterator[str]:
+    """P2: once a majority is seen to be dead, a new send is refused, not left unconfirmed."""
+    for began, ended, fault in story.phases("majority-dead"):
+        for message in story.messages.values():
+            for answer in message.answers[:1]:
+                within = began + NOTICE_S < message.sent.t and answer.t < ended
+                if within and answer.line["status"] == "unconfirmed":
+                    yield f"{message} was left unconfirmed, though begun well into '{fault}'"
+
+
+def one_id_for_a_key(story: Story) -> Iterator[str]:
+    """Bots: each repetition of a saved send under its key answers with the same id."""
+    for message in story.messages.values():
+        ids = {a.line["id"] for a in message.answers if a.line["status"] == "saved"}
+        if len(ids) > 1:
+            yield f"{message} was saved as {sorted(ids)}"
+
+
+def no_plaintext_on_nodes(story: Story) -> Iterator[str]:
+    """Security: no node's files hold a message's text."""
+    for search in story.all(Searched):
+        for path in search.hits:
+            yield f"{path} holds plaintext"

@@ -1,0 +1,200 @@
+"""The record: all that the driver did and was told, as JSON lines. Times are Unix seconds."""
+
+import json
+import threading
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Literal, get_args
+
+Line = dict[str, Any]
+"""One object that the program printed."""
+
+Stage = Literal["awake", "asleep", "killed", "rebuilt", "rewound", "removing", "removed"]
+Phase = Literal["fault", "no-majority", "majority-dead", "mending", "healed"]
+
+VERSION = 1
+_OFFSET_S = time.time() - time.monotonic()
+
+
+def now() -> float:
+    """Unix time that never steps."""
+    return round(time.monotonic() + _OFFSET_S, 4)
+
+
+@dataclass(slots=True)
+class Enrolled:
+    """A home holds a device of an account."""
+
+    t: float
+    home: str
+    account: str
+    device: str
+
+
+@dataclass(slots=True)
+class Staged:
+    """Something was done to a home. `removed` means that its removal was reported confirmed."""
+
+    t: float
+    home: str
+    stage: Stage
+
+
+@dataclass(slots=True)
+class Sent:
+    """A text is about to be handed to `send`. No two texts are alike."""
+
+    t: float
+    home: str
+    chat: str
+    text: str
+    timeout_s: float
+
+
+@dataclass(slots=True)
+class Answered:
+    """What `send` printed for a text. A send under a key may be tried, and answered, again."""
+
+    t: float
+    text: str
+    line: Line
+    keyed: bool = False
+
+
+@dataclass(slots=True)
+class Printed:
+    """A line of `watch` or `sync`."""
+
+    t: float
+    home: str
+    line: Line
+
+
+@dataclass(slots=True)
+class Ran:
+    """A command ended. `code` is None if it hung. Streams' lines are recorded apart."""
+
+    t: float
+    began: float
+    home: str
+    args: list[str]
+    code: int | None
+    lines: list[Line]
+    stderr: str
+
+
+@dataclass(slots=True)
+class Membership:
+    """An account came into a conversation or went out, at some time since `began`."""
+
+    t: float
+    began: float
+    chat: str
+    account: str
+    inside: bool
+
+
+@dataclass(slots=True)
+class Task:
+    """A change was repeated until it was done, or until the driver gave up."""
+
+    t: float
+    began: float
+    name: str
+    done: bool
+
+
+@dataclass(slots=True)
+class Read:
+    """A conversation's `history`. It is `final` if all sends had ended by then."""
+
+    t: float
+    home: str
+    chat: str
+    lines: list[Line]
+    final: bool
+
+
+@dataclass(slots=True)
+class Polled:
+    """The `status` of each live device of an account, once they agreed or time was up."""
+
+    t: float
+    account: str
+    statuses: dict[str, Line]
+
+
+@dataclass(slots=True)
+class Searched:
+    """A node's files were searched for the word that every text begins with."""
+
+    t: float
+    node: str
+    hits: list[str]
+
+
+@dataclass(slots=True)
+class Mark:
+    """The cluster's condition from now on."""
+
+    t: float
+    phase: Phase
+    name: str = ""
+
+
+Event = (
+    Enrolled
+    | Staged
+    | Sent
+    | Answered
+    | Printed
+    | Ran
+    | Membership
+    | Task
+    | Read
+    | Polled
+    | Searched
+    | Mark
+)
+_KINDS = {kind.__name__: kind for kind in get_args(Event)}
+
+
+class Recorder:
+    """Appends events to a file, from any thread."""
+
+    def __init__(self, path: Path) -> None:
+        self._file = path.open("w")
+        self._lock = threading.Lock()
+        self._file.write(json.dumps({"version": VERSION}) + "\n")
+
+    def add(self, event: Event) -> None:
+        fields = {name: getattr(event, name) for name in event.__match_args__}
+        text = json.dumps({"kind": type(event).__name__, **fields})
+        with self._lock:
+            self._file.write(text + "\n")
+
+    def close(self) -> None:
+        with self._lock:
+            self._file.close()
+
+
+def load(path: Path) -> Iterator[Event]:
+    """The events of a record, in the order written."""
+    with path.open() as file:
+        if json.loads(file.readline()) != {"version": VERSION}:
+            raise ValueError(f"{path} is not a record of version {VERSION}")
+        for text in file:
+            fields = json.loads(text)
+            yield _KINDS[fields.pop("kind")](**fields)
+
+
+def load_marks(path: Path) -> Iterator[Mark]:
+    """Marks written by whoever injects faults from outside: `TIME PHASE [NAME]` a line."""
+    phases: dict[str, Phase] = {phase: phase for phase in get_args(Phase)}
+    for text in filter(str.strip, path.read_text().splitlines()):
+        when, phase, *name = text.split()
+        if phase not in phases:
+            raise ValueError(f"{path}: {phase!r} is not one of {', '.join(phases)}")
+        yield Mark(float(when), phases[phase], " ".join(name))
