@@ -35,6 +35,7 @@ witness waits that long before it takes part. On an overloaded machine this can 
 | Two old disks never recovered | The new leader sent copies only once it had committed, and needed one to commit | Copies need only a majority in reach |
 | A shard stayed leaderless (1 seed in 2,000) | The best log among the answers was a learner's uncommitted tail. No voter could match it, and the learner couldn't stand | Only voters' logs count. Changes of members are written down when applied, and a waiting replica tells the others what it knows to be committed |
 | A move of the map group never ended (4 seeds in 2,000) | `raft-rs` leaves a probed follower in that state until it gains an entry, and an idle group has none | The host ends the probe |
+| Three replicas all waited for good (the whole-cluster simulator) | A restarted leader learnt that a follower had an entry which it had sent but not kept. That follower's disk was then rolled back, so no one could supply it | Replicas keep asking, and go by the shortest bound that any full set of answers gave |
 | A damaged replica was never rebuilt | It told the leader once, during a partition, and the idle leader never asked | It repeats itself |
 | A damaged replica and a wiped one lost the map group | The damage was never read, so the cluster looked whole when the second disk went | The test now lets the scrub run within each round. Two losses in one group need the operator |
 

@@ -110,7 +110,7 @@ impl Bench {
     }
 
     fn rest(&mut self) -> Result<()> {
-        (0..1_200).try_for_each(|_| self.pass(10))?;
+        (0..Tuning::default().flush_every_ms / 5).try_for_each(|_| self.pass(10))?;
         ensure!(self.open == 0, "{} commands were never applied", self.open);
         Ok(())
     }

@@ -15,13 +15,15 @@ use crate::{Event, Machine, NodeId};
 #[derive(Clone)]
 pub(crate) struct Doubt {
     state: State,
+    /// Each node's latest answer since the doubt began.
+    answers: BTreeMap<NodeId, Option<Standing>>,
     /// The last run ended with the replica cleared, so a witness to its end can clear it again.
     was_cleared: bool,
 }
 
 #[derive(Clone)]
 enum State {
-    Waiting(BTreeMap<NodeId, Option<Standing>>),
+    Waiting,
     /// It takes entries, but whatever it forgot may reach this far.
     CatchingUp(Position),
     Cleared,
@@ -39,11 +41,11 @@ pub(crate) enum Evidence {
 
 impl Doubt {
     pub(crate) fn new(was_cleared: bool) -> Self {
-        Self { state: State::Waiting(BTreeMap::new()), was_cleared }
+        Self { state: State::Waiting, answers: BTreeMap::new(), was_cleared }
     }
 
     pub(crate) fn is_waiting(&self) -> bool {
-        matches!(self.state, State::Waiting(_))
+        matches!(self.state, State::Waiting)
     }
 
     pub(crate) fn is_cleared(&self) -> bool {
@@ -53,7 +55,7 @@ impl Doubt {
     /// Whether a candidate whose log ends here may have this replica's vote.
     pub(super) fn admits(&self, candidate: Position) -> bool {
         match self.state {
-            State::Waiting(_) => false,
+            State::Waiting => false,
             State::CatchingUp(floor) => candidate >= floor,
             State::Cleared => true,
         }
@@ -104,23 +106,21 @@ impl<M: Machine> Group<M> {
             self.removed |=
                 members.index >= added_at(id) && !members.all().any(|member| member == id);
         }
-        if let State::Waiting(answers) = &mut self.doubt.state {
-            answers.insert(from, answer);
+        if !self.doubt.is_cleared() {
+            self.doubt.answers.insert(from, answer);
         }
     }
 
     /// The nodes that it has yet to hear from.
     pub(crate) fn unanswered(&self) -> Vec<NodeId> {
-        let State::Waiting(answers) = &self.doubt.state else { return Vec::new() };
+        let answers = &self.doubt.answers;
         self.newest_voters()
             .filter(|node| *node != node_of(self.record.id) && !answers.contains_key(node))
             .collect()
     }
 
     fn answers(&self) -> impl Iterator<Item = &Standing> {
-        let answers =
-            if let State::Waiting(answers) = &self.doubt.state { Some(answers) } else { None };
-        answers.into_iter().flat_map(|answers| answers.values().flatten())
+        self.doubt.answers.values().flatten()
     }
 
     fn voters_answers(&self) -> impl Iterator<Item = &Standing> {
@@ -145,15 +145,14 @@ impl<M: Machine> Group<M> {
         if self.doubt.is_cleared() {
             return;
         }
-        if self.doubt.is_waiting() && self.has_enough_answers(evidence) {
+        if self.has_enough_answers(evidence) {
             // A learner's entries count toward no majority, and it couldn't be elected to hand them out.
             let floor = self.voters_answers().map(|answer| answer.last).max().unwrap_or_default();
-            let term = self.answers().map(|answer| answer.term).fold(self.term(), u64::max);
-            self.raft.raft.become_follower(term, raft::INVALID_ID);
-            if self.raft.raft.vote == raft::INVALID_ID {
-                self.raft.raft.vote = self.record.id;
+            match &mut self.doubt.state {
+                // Any one set of answers is enough, and whoever had the longest log may have lost it.
+                State::CatchingUp(earlier) => *earlier = floor.min(*earlier),
+                _ => self.start_catching_up(cx, floor),
             }
-            self.set_doubt(cx, State::CatchingUp(floor));
         }
         let log = &self.raft.raft.raft_log;
         let saved = Position { term: log.term(log.persisted).unwrap_or(0), index: log.persisted };
@@ -162,16 +161,30 @@ impl<M: Machine> Group<M> {
         }
     }
 
+    fn start_catching_up(&mut self, cx: &mut Context<M>, floor: Position) {
+        let term = self.answers().map(|answer| answer.term).fold(self.term(), u64::max);
+        self.raft.raft.become_follower(term, raft::INVALID_ID);
+        if self.raft.raft.vote == raft::INVALID_ID {
+            self.raft.raft.vote = self.record.id;
+        }
+        self.set_doubt(cx, State::CatchingUp(floor));
+    }
+
     fn has_enough_answers(&self, evidence: Evidence) -> bool {
         let members = self.newest_members();
 
+        if evidence == Evidence::RolledBack {
+            // A fellow that has lost its replica may have had the only other copy of what this forgot.
+            return members.voters.iter().all(|id| {
+                *id == self.record.id || self.voters_answers().any(|answer| answer.id == *id)
+            });
+        }
         // This many share a voter with every majority that the replica can have been part of.
         let enough = members.voters.len() - members.majority() + 1;
-        let all_answered = self.unanswered().is_empty()
-            && (self.voters_answers().next().is_some() || members.voters == [self.record.id]);
-        all_answered
-            || evidence != Evidence::RolledBack
-                && self.voters_answers().filter(|answer| answer.trusted).count() >= enough
+        let has_company =
+            self.voters_answers().next().is_some() || members.voters == [self.record.id];
+        self.unanswered().is_empty() && has_company
+            || self.voters_answers().filter(|answer| answer.trusted).count() >= enough
     }
 
     pub(crate) fn trust(&mut self, cx: &mut Context<M>) {
@@ -194,12 +207,15 @@ impl<M: Machine> Group<M> {
     pub(crate) fn distrust(&mut self, cx: &mut Context<M>) {
         self.raft.raft.become_follower(self.term(), raft::INVALID_ID);
         self.doubt.was_cleared = false;
-        self.set_doubt(cx, State::Waiting(BTreeMap::new()));
+        self.set_doubt(cx, State::Waiting);
         self.save_without_promises(cx);
     }
 
     fn set_doubt(&mut self, cx: &mut Context<M>, state: State) {
         let was_cleared = self.doubt.is_cleared();
+        if !matches!(state, State::CatchingUp(_)) {
+            self.doubt.answers.clear();
+        }
         self.doubt.state = state;
         if was_cleared != self.doubt.is_cleared() {
             cx.report(self.shard(), Event::Reset { shard: self.shard() });

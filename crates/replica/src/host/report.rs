@@ -70,10 +70,14 @@ impl<M: Machine> Host<M> {
         let doubted = self.groups.values().filter(|group| !group.doubt.is_cleared()).count();
         if doubted > 0 {
             let disk = if self.evidence == Evidence::RolledBack { "is" } else { "may be" };
-            let silent: BTreeSet<_> =
-                self.groups.values().flat_map(|group| group.unanswered()).collect();
+            let silent: BTreeSet<_> = self
+                .groups
+                .values()
+                .filter(|group| group.doubt.is_waiting())
+                .flat_map(|group| group.unanswered())
+                .collect();
             let until = if silent.is_empty() {
-                "they have caught up".into()
+                "they have caught up from whole fellows".into()
             } else {
                 format!("nodes {silent:?} answer")
             };

@@ -110,6 +110,18 @@ fn trusting_an_old_disk_loses_commands() {
 }
 
 #[test]
+fn an_old_disk_beside_an_empty_one_waits() {
+    let mut world = World::serving(1, 3, 6, 3);
+    let old = world.node(2).disk.copy();
+    world.run(500);
+    [1, 2].into_iter().for_each(|id| world.kill(id));
+    (world.node(1).disk, world.node(2).disk) = (MemoryDisk::new(), old);
+    [1, 2].into_iter().for_each(|id| world.start(id));
+    world.run(3_000);
+    assert_eq!(world.host(3).status().leaderless, 6);
+}
+
+#[test]
 fn two_old_disks_recover_from_the_third() {
     let mut world = World::serving(1, 3, 6, 3);
     let old = [world.node(1).disk.copy(), world.node(2).disk.copy()];
@@ -118,6 +130,31 @@ fn two_old_disks_recover_from_the_third() {
     [world.node(1).disk, world.node(2).disk] = old;
     (1..=3).for_each(|id| world.start(id));
     world.settle();
+}
+
+#[test]
+fn waiting_for_a_log_that_is_then_lost_ends() {
+    for seed in 0..30 {
+        let mut world = World::serving(seed, 3, 6, 3);
+        // A leader sends entries before its own disk has them, so node 2 may get more than node 1 keeps.
+        (world.disk_ms, world.load) = (40, 1.0);
+        let old = world.node(2).disk.copy();
+        world.run(500);
+        [1, 3].into_iter().for_each(|id| world.kill(id));
+        world.start(3);
+        world.cuts.extend([(2, 3), (3, 2)]);
+        world.kill(2);
+        (world.disk_ms, world.load) = (3, 0.0);
+        [1, 2].into_iter().for_each(|id| world.start(id));
+        world.run_until(1_000, |world| {
+            world.host(1).status().waiting.iter().all(|why| why.contains("caught up"))
+        });
+        world.kill(2);
+        world.node(2).disk = old;
+        world.cuts.clear();
+        world.start(2);
+        world.run_until(5_000, World::is_whole);
+    }
 }
 
 #[test]
