@@ -63,7 +63,7 @@ impl Chats {
         let n = after.n.saturating_add(1);
         let epoch = facts::own_epoch(cx).ok_or(Stop::Wait)?;
         let roster = self.rosters.get(&cx.db, chat);
-        let (generation, cohort) = (roster.generation, roster.cohort);
+        let (mut generation, cohort) = (roster.generation, roster.cohort);
         let mut hints = Vec::new();
         let (body, seals) = match task {
             Task::Cut { device, tip } => (Body::Cut { device, tip }, Vec::new()),
@@ -71,8 +71,11 @@ impl Chats {
                 if keyed || job.maybe {
                     self.check_unsaved(cx, chat, id)?;
                 }
-                self.check_members(cx, outbox)?;
-                let key = self.sending_key(cx, outbox)?;
+                let key;
+                (generation, key) = match outbox.ahead.clone() {
+                    Some(ahead) => ahead,
+                    None => (generation, self.sending_key(cx, outbox)?),
+                };
                 let fits = |draft: &&Draft| {
                     draft.generation == generation && draft.append.entry.prev == after.hash
                 };
@@ -177,6 +180,7 @@ impl Chats {
 
     /// The current generation's key, if this device may send under it.
     fn sending_key(&mut self, cx: &mut Ctx, outbox: &mut Outbox) -> Result<Secret, Stop> {
+        self.check_members(cx, outbox)?;
         let chat = outbox.chat;
         let roster = self.rosters.get(&cx.db, chat);
         let channel = Channel { chat, generation: roster.generation };

@@ -27,8 +27,7 @@ pub(super) struct Generation {
     pub hash: Hash,
     /// Whether its author's chain has accepted it.
     pub chained: bool,
-    /// The whole entry, until its roster has been verified.
-    pub unverified: Option<Arc<Entry>>,
+
     pub info: Bytes,
     commitment: Hash,
     previous: Option<Bytes>,
@@ -79,7 +78,7 @@ impl Generation {
             n: stored.entry.n,
             hash,
             chained: false,
-            unverified: Some(stored.entry.clone()),
+
             info: record.info.clone(),
             commitment: record.commitment,
             previous: record.previous.clone(),
@@ -192,6 +191,37 @@ pub(super) fn keep_repair(db: &mut Db, channel: Channel, seq: u64, epoch: EpochI
 pub(super) fn all_keys(db: &Db) -> Vec<Secret> {
     let rows = Table::Generations.all::<Generation>(db);
     rows.iter().filter_map(|row| row.opened().cloned()).collect()
+}
+
+/// Whole key records, until their rosters have been verified. Most are verified in the batch that
+/// brings them, and so are never written.
+#[derive(Default)]
+pub(super) struct Unverified(BTreeMap<Channel, Arc<Entry>>);
+
+impl Unverified {
+    fn key(channel: Channel) -> Key {
+        Table::Unverified.of(channel.chat).u64(channel.generation)
+    }
+
+    pub fn insert(&mut self, channel: Channel, entry: Arc<Entry>) {
+        self.0.insert(channel, entry);
+    }
+
+    pub fn get(&self, db: &Db, channel: Channel) -> Option<Arc<Entry>> {
+        self.0.get(&channel).cloned().or_else(|| db.get(&Self::key(channel)))
+    }
+
+    pub fn remove(&mut self, db: &mut Db, channel: Channel) {
+        if self.0.remove(&channel).is_none() {
+            db.delete(Self::key(channel));
+        }
+    }
+
+    pub fn save(&mut self, db: &mut Db) {
+        for (channel, entry) in std::mem::take(&mut self.0) {
+            db.put(Self::key(channel), &entry);
+        }
+    }
 }
 
 /// The channel keys in use in this batch. A key is opened only when something needs it.

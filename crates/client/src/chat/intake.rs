@@ -73,6 +73,7 @@ impl Chats {
                 let channel = Channel { chat, generation: record.generation };
                 if Generation::load(&cx.db, channel).is_none_or(|row| row.hash != *hash) {
                     Generation::new(cx, stored, record, *hash).save(&mut cx.db, channel);
+                    self.unverified.insert(channel, entry.clone());
                     self.keys.clear();
                 }
             }

@@ -76,6 +76,7 @@ pub(crate) struct Chats {
     logs: log::Logs,
     fetches: BTreeMap<ChatId, fetch::Fetch>,
     rosters: roster::Rosters,
+    unverified: generation::Unverified,
     keys: generation::Keys,
     chains: chain::Chains,
     cuts: cut::Cuts,
@@ -105,6 +106,7 @@ impl Chats {
             logs: log::Logs::load(&cx.db, sync.knows_boundary.then_some(0)),
             fetches: BTreeMap::new(),
             rosters: Default::default(),
+            unverified: Default::default(),
             keys: Default::default(),
             chains: Default::default(),
             cuts: Default::default(),
@@ -235,6 +237,7 @@ impl Chats {
     fn save(&mut self, cx: &mut Ctx) {
         self.logs.save(&mut cx.db);
         self.rosters.save(&mut cx.db);
+        self.unverified.save(&mut cx.db);
         self.chains.save(&mut cx.db);
         self.history.save(&mut cx.db);
         self.keys.clear();

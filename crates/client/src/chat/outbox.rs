@@ -1,10 +1,12 @@
 //! A conversation's queue of unsaved entries, and the rounds in which they are sent (S4, D6).
 //!
-//! Messages are pipelined, each chained to the one before. Any other entry goes alone. The first
+//! Messages are pipelined, each chained to the one before. They may follow a key record that
+//! changes no member. Any other entry goes alone. The first
 //! failure in a round starts the next, which sends everything unsaved again from the store's tip.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use lanternpost_crypto::Secret;
 use lanternpost_identity::{AccountId, EpochId};
 use lanternpost_wire::limits::PIPELINE_WINDOW;
 use lanternpost_wire::{ChatId, MessageId, MissingCut, Origin, Request, Tip};
@@ -73,6 +75,8 @@ pub(super) struct Outbox {
     pub round: u64,
     /// The last entry sent in this round.
     pub next: Option<Tip>,
+    /// The generation whose record has just been sent, with its key, while messages may follow it.
+    pub ahead: Option<(u64, Secret)>,
     pub window: usize,
     pub retry: Retry,
     /// How long the store last took to say that it can't take an entry, if it still can't.
@@ -97,6 +101,7 @@ impl Outbox {
             ask_retry: Retry::default(),
             round: 1,
             next: None,
+            ahead: None,
             window: MAX_WINDOW,
             retry: Retry::default(),
             outage_ms: None,
@@ -217,6 +222,7 @@ impl Chats {
             self.expire(cx, &mut outbox);
             if cx.online() && !self.is_fencing(chat) {
                 self.pump(cx, &mut outbox);
+                outbox.ahead = None;
             }
             if !outbox.jobs.is_empty() {
                 self.alarm.set(outbox.deadline_ms);
@@ -357,7 +363,7 @@ impl Chats {
                     }
                 }
             }
-            if goes_alone {
+            if goes_alone && outbox.ahead.is_none() {
                 return;
             }
             index += 1;

@@ -128,6 +128,9 @@ impl Chats {
             previous: earlier.map(|earlier| channel.link(&key, &earlier, &mut cx.rng)),
             info: channel.encrypt_title(&key, title.map_or("", String::as_str), &mut cx.rng),
         };
+        if self.rosters.get(&cx.db, chat).keeps_members(&record) {
+            outbox.ahead = Some((channel.generation, key));
+        }
         Ok((Body::Key(Box::new(record)), seals))
     }
 

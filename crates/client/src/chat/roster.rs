@@ -97,6 +97,16 @@ impl Roster {
         }))
     }
 
+    /// Whether `record` only reseats the present members. Most do, and this is quick to check.
+    pub fn keeps_members(&self, record: &KeyRecord) -> bool {
+        let member = |seat: &Seat| (seat.account, seat.admin);
+        self.origin == Some(record.origin)
+            && self.leavings.is_empty()
+            && record.added.is_empty()
+            && record.removed.is_empty()
+            && self.seats.iter().map(member).eq(record.roster.iter().map(member))
+    }
+
     /// The place at which `account` first left, since the latest record.
     pub fn left_at(&self, account: &AccountId) -> Option<u64> {
         let mut leavings = self.leavings.iter();
@@ -129,7 +139,11 @@ impl Roster {
     pub fn advance(&mut self, me: &AccountId, seq: u64, record: &KeyRecord) {
         let generation = record.generation;
         let left_at = self.left_at(me).filter(|&left_at| left_at < seq);
-        let accounts = sorted_accounts(&record.roster);
+        let accounts = if self.keeps_members(record) {
+            self.accounts.clone()
+        } else {
+            sorted_accounts(&record.roster)
+        };
         let stays = accounts.binary_search(me).is_ok();
         if let Some((_, left @ u64::MAX)) = self.spans.last_mut() {
             *left = left_at.unwrap_or(if stays { u64::MAX } else { seq });

@@ -47,13 +47,28 @@ pub(super) enum Table {
     Shut = 50,
     /// By chat, generation and place: placeholders that wait for such a key.
     Locked = 51,
+    /// By chat and generation: whole key records that wait to be verified.
+    Unverified = 52,
 }
 
 impl Table {
     /// Those that describe the store's logs, and mean nothing once it has been restored.
-    pub(super) const FROM_THE_STORE: [Self; 11] = {
+    pub(super) const FROM_THE_STORE: [Self; 12] = {
         use Table::*;
-        [Chains, Cuts, Generations, Held, Locked, Marks, Parked, Repairs, Requests, Rosters, Shut]
+        [
+            Chains,
+            Cuts,
+            Generations,
+            Held,
+            Locked,
+            Marks,
+            Parked,
+            Repairs,
+            Requests,
+            Rosters,
+            Shut,
+            Unverified,
+        ]
     };
 
     pub(super) fn key(self) -> Key {

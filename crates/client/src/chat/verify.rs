@@ -54,18 +54,18 @@ impl Chats {
             let generation = self.rosters.get(&cx.db, chat).generation;
             let next = Generation::after(&cx.db, chat, generation);
             self.check_leavings(cx, chat, next.as_ref().map_or(u64::MAX, |(_, row)| row.seq))?;
-            let Some((generation, mut row)) = next else { return Ok(()) };
+            let Some((generation, row)) = next else { return Ok(()) };
             let channel = Channel { chat, generation };
-            match row.unverified.take().as_ref().map(|entry| &entry.body) {
+            match self.unverified.get(&cx.db, channel).as_ref().map(|entry| &entry.body) {
                 Some(Body::Key(record)) if self.is_authentic(cx, channel, &row)? => {
                     self.apply(cx, chat, &row, record)?;
-                    row.save(&mut cx.db, channel);
                 }
                 _ => {
                     cx.db.delete(Generation::key(channel));
                     self.keys.clear();
                 }
             }
+            self.unverified.remove(&mut cx.db, channel);
         }
     }
 
@@ -121,11 +121,13 @@ impl Chats {
     ) -> Result<(), Wait> {
         let (me, author) = (cx.me().account, row.author.account);
         let roster = self.rosters.get(&cx.db, chat);
-        let before = roster.members(row.seq).filter(|members| members.get(&me).is_some());
-        let joins = before.is_none();
+        let joins =
+            !roster.is_seated(&me) || roster.left_at(&me).is_some_and(|left| left < row.seq);
         let follows = if !joins || record.generation == 1 {
             record.generation == roster.generation + 1
-                && Members::after_key(before.as_ref(), &chat, &author, record).is_ok()
+                && (roster.keeps_members(record) && roster.is_seated(&author)
+                    || Members::after_key(roster.members(row.seq).as_ref(), &chat, &author, record)
+                        .is_ok())
         } else {
             // A joiner sees nothing earlier, so it takes the admin's word for the members.
             let is_first = self.logs.get(chat).is_some_and(|log| log.has_control(row.seq - 1));
