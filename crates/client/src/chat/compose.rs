@@ -187,7 +187,8 @@ impl Chats {
         if outbox.hearsay.turn != Turn::Unknown || !roster.leavings.is_empty() {
             return Err(Stop::Rekey);
         }
-        if !roster.cleared && !facts::plays_thief(cx) {
+        let own_facts = cx.journal(&cx.me().account).map_or(0, |journal| journal.len());
+        if roster.cleared != Some(own_facts) && !facts::plays_thief(cx) {
             if !outbox.awaited.is_empty() {
                 return Err(Stop::Wait);
             }
@@ -207,7 +208,7 @@ impl Chats {
             if author != Some(Standing::Member) || self.members_await_cut(cx, chat) {
                 return Err(Stop::Rekey);
             }
-            self.rosters.get(&cx.db, chat).cleared = true;
+            self.rosters.get(&cx.db, chat).cleared = Some(own_facts);
         }
         self.keys.get(cx, channel).map_err(|why| {
             if why != NoKey::Fact {

@@ -14,7 +14,7 @@ use crate::storage::Db;
 /// History longer than this is split, so that its end is usable before the rest has loaded.
 const UNSPLIT_ENTRIES: u64 = 2048;
 /// How much of a split history the live lane takes.
-const RECENT_ENTRIES: u64 = 200;
+const RECENT_ENTRIES: u64 = 64;
 /// The most places remembered beyond the cursor. Any others are simply fetched again.
 const MAX_AHEAD: usize = 4096;
 

@@ -1,9 +1,13 @@
 //! Writing key records: founding a conversation, replacing its key, changing its members (K3, S5).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::thread;
 
+use lanternpost_crypto::{KemPublic, Seal, Secret};
 use lanternpost_identity::AccountId;
 use lanternpost_wire::{Body, Denial, KeyRecord, Members, Seat};
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
 
 use super::Chats;
 use super::cipher::{self, Channel};
@@ -14,6 +18,7 @@ use crate::{Ctx, Error};
 
 /// In a larger group a key record is costly enough to ask the store whose turn it is.
 const SMALL_GROUP_ACCOUNTS: usize = 16;
+const SEALS_PER_THREAD: usize = 250;
 
 /// A key record's effect on the members.
 struct Plan {
@@ -109,11 +114,11 @@ impl Chats {
             return Err(self.ask(cx, outbox, Question::State));
         };
         let key = channel.derive(&secret, &root, &cipher::roster_digest(&roster));
-        let mut seals = Vec::with_capacity(roster.len());
-        for seat in roster.iter().filter(|seat| seat.account != me) {
-            let to = facts::epoch_key(cx, seat.account, seat.epoch).ok_or(Stop::Wait)?;
-            seals.push((seat.account, channel.seal(&key, &to, &mut cx.rng)));
-        }
+        let others = roster.iter().filter(|seat| seat.account != me);
+        let readers = others
+            .map(|seat| Some((seat.account, facts::epoch_key(cx, seat.account, seat.epoch)?)));
+        let readers: Vec<_> = readers.collect::<Option<_>>().ok_or(Stop::Wait)?;
+        let seals = seal_all(channel, &key, &readers, &mut cx.rng);
         let earlier = plan.added.is_empty().then(|| self.keys.get(cx, previous).ok()).flatten();
         self.read_title(cx, chat);
         let title = self.rosters.get(&cx.db, chat).title.as_ref();
@@ -177,4 +182,29 @@ impl Chats {
         }
         if outbox.awaited.is_empty() { Ok(seats) } else { Err(Stop::Wait) }
     }
+}
+
+/// Seals `key` to every reader. A large group's seals are shared among a few threads, whose
+/// randomness is drawn from `rng` first, so that the result does not depend on their timing.
+fn seal_all(
+    channel: Channel,
+    key: &Secret,
+    readers: &[(AccountId, KemPublic)],
+    rng: &mut ChaCha20Rng,
+) -> Vec<(AccountId, Seal)> {
+    let seal = |readers: &[(AccountId, KemPublic)], mut rng: ChaCha20Rng| -> Vec<_> {
+        readers.iter().map(|(account, to)| (*account, channel.seal(key, to, &mut rng))).collect()
+    };
+    let mut shares =
+        readers.chunks(SEALS_PER_THREAD).map(|share| (share, ChaCha20Rng::from_rng(rng)));
+    thread::scope(|scope| {
+        let own = shares.next();
+        let others: Vec<_> =
+            shares.map(|(share, rng)| scope.spawn(move || seal(share, rng))).collect();
+        let mut seals = own.map(|(share, rng)| seal(share, rng)).unwrap_or_default();
+        for other in others {
+            seals.extend(other.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
+        }
+        seals
+    })
 }

@@ -38,9 +38,10 @@ pub(super) struct Roster {
     /// The seated accounts, in order.
     #[serde(skip)]
     pub accounts: Arc<[AccountId]>,
-    /// Whether the latest generation has passed D3 on the facts now held.
+    /// If the latest generation has passed D3 on other accounts' facts as they are now: how many
+    /// facts this account had then.
     #[serde(skip)]
-    pub cleared: bool,
+    pub cleared: Option<usize>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -168,7 +169,7 @@ impl Roster {
         self.leavings.retain(|&left_at, _| left_at > seq);
         (self.generation, self.seq, self.origin) = (generation, seq, Some(record.origin));
         self.seats.clone_from(&record.roster);
-        self.cleared = false;
+        self.cleared = None;
     }
 }
 
@@ -203,8 +204,10 @@ impl Rosters {
 
     /// New facts of `account` may have made a generation unsafe.
     pub fn doubt(&mut self, account: &AccountId) {
-        for roster in self.loaded.values_mut().filter(|roster| roster.cleared) {
-            roster.cleared = !roster.is_seated(account);
+        for roster in self.loaded.values_mut() {
+            if roster.cleared.is_some() && roster.is_seated(account) {
+                roster.cleared = None;
+            }
         }
     }
 

@@ -74,7 +74,7 @@ fn the_end_of_a_long_history_and_new_messages_come_before_the_rest() {
     world.run_for(200);
     assert_eq!(world.shown(new), ["news"]);
     let held = world.history(new, "@ada");
-    assert!((150..=201).contains(&held.len()), "{}", held.len());
+    assert!((50..=65).contains(&held.len()), "{}", held.len());
     world.release();
     assert_eq!(world.texts(new, "@ada"), [&texts[..], &["news".to_owned()]].concat());
     assert_eq!(world.shown(new), ["news"]);
