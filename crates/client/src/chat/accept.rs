@@ -7,7 +7,7 @@ use super::chain::{Chain, ChainId, Signed};
 use super::cipher::{Channel, Ratchet};
 use super::facts::{self, Author, Standing};
 use super::generation::{Generation, NoKey};
-use super::held::Wait;
+use super::held::{Wait, Waiter};
 use super::history::Text;
 use super::log::Lane;
 use crate::Ctx;
@@ -41,7 +41,8 @@ impl Chats {
             anchor = Some(Tip { n: entry.n - 1, hash: entry.prev });
             self.held.wake_chain(id.in_lane(Lane::Backfill));
         }
-        self.chains.set(id, Chain { tip: signed.tip(), seq: stored.seq, anchor });
+        self.chains
+            .set(id, Chain { account: entry.account, tip: signed.tip(), seq: stored.seq, anchor });
         self.held.chains_moved = true;
         match &entry.body {
             Body::Key(record) => {
@@ -50,6 +51,12 @@ impl Chats {
                 if let Some(row) = row {
                     row.chained().save(&mut cx.db, channel);
                 }
+                self.held.wake(Waiter::Roster(id.chat));
+            }
+            Body::Leave => {
+                let leavings = self.rosters.edit(&cx.db, id.chat).leavings.get_mut(&stored.seq);
+                leavings.into_iter().for_each(|it| it.chained |= it.hash == signed.hash);
+                self.held.wake(Waiter::Roster(id.chat));
             }
             Body::Cut { .. } => self.note_cut(cx, signed, true),
             _ => {}
@@ -78,6 +85,9 @@ impl Chats {
     ) -> Result<Fate, Wait> {
         let (stored, entry) = (&signed.stored, &signed.stored.entry);
         if entry.n <= chain.tip.n || self.is_in_other_lane(cx, id, chain, entry.n) {
+            return Ok(Fate::Drop);
+        }
+        if chain.seq > 0 && chain.account != entry.account {
             return Ok(Fate::Drop);
         }
         let author = Author::of(entry);

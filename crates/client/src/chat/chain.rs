@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use lanternpost_crypto::Hash;
-use lanternpost_identity::DeviceId;
+use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_wire::{ChatId, Stored, Tip};
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,8 @@ pub(crate) struct ChainId {
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct Chain {
+    /// The account that its entries name. One key can be enrolled in two.
+    pub account: AccountId,
     /// The last entry accepted.
     pub tip: Tip,
     /// Its place, or 0 if there is none.

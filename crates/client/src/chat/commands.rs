@@ -366,10 +366,12 @@ impl Chats {
         for chat in self.logs.chats() {
             self.read_title(cx, chat);
             let roster = self.rosters.get(&cx.db, chat);
-            if let Some(known) =
-                roster.title.as_ref().filter(|known| known.to_lowercase() == title.to_lowercase())
+            if roster
+                .title
+                .as_ref()
+                .is_some_and(|known| known.to_lowercase() == title.to_lowercase())
             {
-                found.push(((roster.is_member(&me), known == title), chat));
+                found.push((roster.is_member(&me), chat));
             }
         }
         let best = found.iter().map(|(fit, _)| *fit).max();

@@ -125,7 +125,10 @@ impl Chats {
         // What the live lane accepted vouches for the history before it.
         let anchor = match id.lane {
             Lane::Live => None,
-            Lane::Backfill => self.chains.get(&cx.db, id.in_lane(Lane::Live)).anchor,
+            Lane::Backfill => {
+                let live = self.chains.get(&cx.db, id.in_lane(Lane::Live));
+                live.anchor.filter(|_| live.account == author.account)
+            }
         };
         let ends = [anchor, cut.filter(|cut| cut.counts(cx)).map(|cut| cut.tip)];
         if ends.contains(&Some(here)) || ends != [None; 2] && self.link(cx, id, here, &ends) {

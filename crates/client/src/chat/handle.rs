@@ -24,7 +24,8 @@ impl Client {
     }
 
     /// As [`send`](Self::send), but safe to repeat: of all this device's sends to one conversation
-    /// under one `key`, at most one is saved, and later ones answer with that one's id.
+    /// under one `key`, at most one is saved, and later ones answer with that one's id. A refusal
+    /// speaks only for its own call.
     pub fn send_once(&self, chat: ChatRef, key: String, content: Content) -> Pending<Sent> {
         let command = ChatCommand::Send { chat, content, key: Some(key) };
         ask!(self, command, ChatReply::Sent(sent) => sent)

@@ -12,6 +12,7 @@ use super::chain::{ChainId, Signed};
 use super::cipher::Channel;
 use super::facts::Author;
 use super::generation::{self, Generation};
+use super::log::Lane;
 use super::roster::Leaving;
 use crate::Ctx;
 
@@ -80,8 +81,16 @@ impl Chats {
             Body::Leave
                 if stored.seq > roster.seq && !roster.leavings.contains_key(&stored.seq) =>
             {
-                let leaving = Leaving { author: Author::of(entry), n: entry.n, checked: false };
-                self.rosters.edit(&cx.db, chat).leavings.insert(stored.seq, leaving);
+                // One that its chain has passed is an old one, offered at a new place.
+                let id = ChainId::live(chat, entry.device);
+                if [Lane::Live, Lane::Backfill].iter().all(|&lane| {
+                    let chain = self.chains.get(&cx.db, id.in_lane(lane));
+                    entry.n > chain.tip.n || chain.anchor.is_some_and(|anchor| entry.n <= anchor.n)
+                }) {
+                    let (author, n, hash) = (Author::of(entry), entry.n, *hash);
+                    let leaving = Leaving { author, n, hash, chained: false, checked: false };
+                    self.rosters.edit(&cx.db, chat).leavings.insert(stored.seq, leaving);
+                }
             }
             Body::Cut { .. } => self.note_cut(cx, signed, false),
             &Body::KeyRequest { generation, epoch } => {
@@ -89,7 +98,11 @@ impl Chats {
             }
             &Body::KeyRepair { generation, account, epoch } => {
                 let channel = Channel { chat, generation };
-                self.repairs.answered(&mut cx.db, channel, account);
+                // Whoever sealed junk could answer with more, so others don't stand down for it.
+                let author = Generation::load(&cx.db, channel).map(|row| row.author.account);
+                if entry.account == cx.me().account || author != Some(entry.account) {
+                    self.repairs.answered(&mut cx.db, channel, account);
+                }
                 if let Some(seal) = stored.seal.as_ref().filter(|_| account == cx.me().account) {
                     generation::keep_repair(&mut cx.db, channel, stored.seq, epoch, seal);
                 }

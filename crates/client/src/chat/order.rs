@@ -87,6 +87,7 @@ impl Marks {
     pub fn hints(&mut self, cx: &Ctx, rosters: &mut Rosters, chat: ChatId) -> Vec<Hint> {
         let roster = rosters.get(&cx.db, chat);
         let (cohort, readers) = (roster.cohort, roster.accounts.clone());
+        let own: Arc<[AccountId]> = Arc::new([cx.me().account]);
         let (mut hints, mut covered_for_all) = (Vec::new(), 0);
         let mut covered: BTreeMap<AccountId, u64> = BTreeMap::new();
         for mark in self.all(&cx.db).iter_mut().rev() {
@@ -97,14 +98,15 @@ impl Marks {
                 covered_for_all = mark.begun;
                 continue;
             }
-            let theirs = mark
-                .readers
-                .get_or_insert_with(|| rosters.get(&cx.db, mark.at.chat).readers(mark.cohort));
-            let (few, many) = if theirs.len() < readers.len() {
-                (&*theirs, &readers)
-            } else {
-                (&readers, &*theirs)
-            };
+            if mark.readers.is_none() {
+                let roster = rosters.get(&cx.db, mark.at.chat);
+                mark.readers =
+                    (roster.generation >= mark.cohort).then(|| roster.readers(mark.cohort));
+            }
+            // In a rebuilt cache, only this account is known to be a reader at first.
+            let theirs = mark.readers.as_ref().unwrap_or(&own);
+            let (few, many) =
+                if theirs.len() < readers.len() { (theirs, &readers) } else { (&readers, theirs) };
             let mut needy = Vec::new();
             for account in few.iter().filter(|account| many.binary_search(account).is_ok()) {
                 let covered = covered.entry(*account).or_default();

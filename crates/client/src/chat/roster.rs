@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_wire::{ChatId, KeyRecord, Member, Members, Origin, Seat};
 use serde::{Deserialize, Serialize};
@@ -30,7 +31,7 @@ pub(super) struct Roster {
     /// The places at which this account joined and left, or `u64::MAX` if no record says so yet.
     spans: Vec<(u64, u64)>,
     /// The first generation that this account saw.
-    first: u64,
+    pub first: u64,
     /// The generation from which a seated account has been seated, if later than `first`.
     since: BTreeMap<AccountId, u64>,
     /// Past stays, as first and last generations.
@@ -48,6 +49,9 @@ pub(super) struct Roster {
 pub(super) struct Leaving {
     pub author: Author,
     pub n: u64,
+    pub hash: Hash,
+    /// Whether its author's chain has accepted it.
+    pub chained: bool,
     /// Whether its author has passed D1.
     pub checked: bool,
 }
@@ -150,7 +154,8 @@ impl Roster {
             *left = left_at.unwrap_or(if stays { u64::MAX } else { seq });
         }
         if stays && self.spans.last().is_none_or(|span| span.1 != u64::MAX) {
-            self.spans.push((seq, u64::MAX));
+            // A founder sees every chain from its start, wherever the store says the record is.
+            self.spans.push((if generation == 1 { 1 } else { seq }, u64::MAX));
         }
         if self.generation == 0 {
             self.first = generation;

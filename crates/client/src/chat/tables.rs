@@ -27,7 +27,8 @@ pub(super) enum Table {
     Repairs = 40,
     /// By chat, generation and account: key requests that no one has answered.
     Requests = 41,
-    /// By chat and cohort: this device's latest saved messages.
+    /// By chat and cohort: this device's latest saved messages. In the vault, so that a mark and the
+    /// end of its send's note are one write.
     Marks = 42,
     /// By chat and place.
     Messages = 43,
@@ -73,7 +74,7 @@ impl Table {
 
     pub(super) fn key(self) -> Key {
         let space = match self {
-            Self::Unsettled | Self::Settled => Space::Vault,
+            Self::Unsettled | Self::Settled | Self::Marks => Space::Vault,
             _ => Space::Cache,
         };
         Key::new(space, self as u8)

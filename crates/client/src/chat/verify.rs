@@ -8,7 +8,7 @@ use lanternpost_wire::{Body, ChatId, KeyRecord, Members, Origin};
 
 use super::cipher::Channel;
 use super::facts::{self, Author, Safety, Standing};
-use super::generation::Generation;
+use super::generation::{Generation, NoKey};
 use super::held::{Wait, Waiter};
 use super::roster::{Change, Roster};
 use super::{ChatEvent, Chats};
@@ -133,10 +133,11 @@ impl Chats {
             let is_first = self.logs.get(chat).is_some_and(|log| log.has_control(row.seq - 1));
             let by_admin = |members: Members| members.get(&author).is_some_and(|by| by.admin);
             is_first
+                && self.is_surely_outside(cx, chat, record)
                 && record.added.contains(&me)
                 && Members::stated(&chat, record).is_ok_and(by_admin)
         };
-        if !follows || row.seq <= roster.seq {
+        if !follows || row.seq <= self.rosters.get(&cx.db, chat).seq {
             return Err(Wait::Record);
         }
         let in_good_standing = row.author.standing(cx) == Standing::Member;
@@ -150,16 +151,33 @@ impl Chats {
         Ok(())
     }
 
-    /// Opens a group's title, which every record repeats and none changes.
+    /// Whether this account really is outside the group that `record` would let it join. Otherwise a
+    /// thief could put it out, and anyone could then offer it a roster of their choosing.
+    fn is_surely_outside(&mut self, cx: &mut Ctx, chat: ChatId, record: &KeyRecord) -> bool {
+        let (me, roster) = (cx.me().account, self.rosters.get(&cx.db, chat));
+        if roster.generation == 0 {
+            return !matches!(record.origin, Origin::Group { creator, .. } if creator == me);
+        }
+        if let Some(left_at) = roster.left_at(&me) {
+            return roster.leavings[&left_at].chained;
+        }
+        let removal = Generation::load(&cx.db, Channel { chat, generation: roster.generation });
+        removal.is_some_and(|row| row.chained || row.author.standing(cx) == Standing::Member)
+    }
+
+    /// Opens a group's title. Every record repeats it, and the first that opens counts.
     pub(super) fn read_title(&mut self, cx: &mut Ctx, chat: ChatId) {
         let roster = self.rosters.get(&cx.db, chat);
         if !roster.is_group() || roster.title.is_some() {
             return;
         }
-        // The latest record may be the one that removed this account.
-        for generation in [roster.generation, roster.generation - 1] {
+        for generation in [roster.first, roster.generation] {
             let channel = Channel { chat, generation };
-            if let Ok(key) = self.keys.get(cx, channel)
+            let key = self.keys.get(cx, channel);
+            if key == Err(NoKey::Fact) {
+                return;
+            }
+            if let Ok(key) = key
                 && let Some(row) = Generation::load(&cx.db, channel)
                 && let Some(title) =
                     channel.decrypt_title(&key, &row.info).filter(|it| !it.is_empty())

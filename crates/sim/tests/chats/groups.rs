@@ -95,3 +95,13 @@ fn in_a_large_group_one_sender_writes_the_new_key_record() {
     assert_eq!(records.get(), 1);
     assert_eq!(world.texts(ada, "crowd"), ["hi"; 39]);
 }
+
+#[test]
+fn a_strangers_group_cannot_capture_a_title() {
+    let (mut world, [ada, _], _) = club(5);
+    let (cyd, _) = world.sign_up("cyd");
+    world.create_group(cyd, "Club", &["ada"]);
+    world.sync(ada);
+    let ticket = world.start_send(ada, "Club", "for the club");
+    assert!(world.finish(ticket).is_err_and(|error| error.to_string().contains("several groups")));
+}
