@@ -60,11 +60,25 @@ impl Stage {
     /// Starts the nodes from the `lanternpost` binary at `program`.
     pub fn start(program: &Path) -> Result<Self> {
         let folder = tempfile::Builder::new().prefix("lanternpost-stage-").tempdir()?;
-        let cluster =
-            LocalCluster::start(LocalOptions::new(program, folder.path().join("cluster"), 3))?;
         // A key of their own keeps these homes out of the user's keyring.
-        let key = hex::encode(rand::random::<[u8; 32]>());
-        Ok(Self { cluster, program: program.to_owned(), key, folder })
+        Self::within(program, folder, hex::encode(rand::random::<[u8; 32]>()), |_| {})
+    }
+
+    /// Founds or resumes the cluster in `folder/cluster`. The homes beside it are locked by `key`.
+    pub fn within(
+        program: &Path,
+        folder: TempDir,
+        key: String,
+        change: impl FnOnce(&mut LocalOptions),
+    ) -> Result<Self> {
+        let mut options = LocalOptions::new(program, folder.path().join("cluster"), 3);
+        change(&mut options);
+        Ok(Self {
+            cluster: LocalCluster::start(options)?,
+            program: program.to_owned(),
+            key,
+            folder,
+        })
     }
 
     /// A home, which is empty until a command uses it.

@@ -3,6 +3,7 @@
 mod account;
 mod conversation;
 mod crashes;
+mod fixtures;
 mod page;
 mod processes;
 mod terminal;
