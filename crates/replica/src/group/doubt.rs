@@ -19,6 +19,8 @@ pub(crate) struct Doubt {
     answers: BTreeMap<NodeId, Option<Standing>>,
     /// The last run ended with the replica cleared, so a witness to its end can clear it again.
     was_cleared: bool,
+    /// It was on the disk when that turned out to be an old one. A later copy was not.
+    is_old: bool,
 }
 
 #[derive(Clone)]
@@ -41,7 +43,7 @@ pub(crate) enum Evidence {
 
 impl Doubt {
     pub(crate) fn new(was_cleared: bool) -> Self {
-        Self { state: State::Waiting, answers: BTreeMap::new(), was_cleared }
+        Self { state: State::Waiting, answers: BTreeMap::new(), was_cleared, is_old: false }
     }
 
     pub(crate) fn is_waiting(&self) -> bool {
@@ -145,7 +147,7 @@ impl<M: Machine> Group<M> {
         if self.doubt.is_cleared() {
             return;
         }
-        if self.has_enough_answers(evidence) {
+        if self.has_enough_answers() {
             // A learner's entries count toward no majority, and it couldn't be elected to hand them out.
             let floor = self.voters_answers().map(|answer| answer.last).max().unwrap_or_default();
             match &mut self.doubt.state {
@@ -170,10 +172,10 @@ impl<M: Machine> Group<M> {
         self.set_doubt(cx, State::CatchingUp(floor));
     }
 
-    fn has_enough_answers(&self, evidence: Evidence) -> bool {
+    fn has_enough_answers(&self) -> bool {
         let members = self.newest_members();
 
-        if evidence == Evidence::RolledBack {
+        if self.doubt.is_old {
             // A fellow that has lost its replica may have had the only other copy of what this forgot.
             return members.voters.iter().all(|id| {
                 *id == self.record.id || self.voters_answers().any(|answer| answer.id == *id)
@@ -206,7 +208,7 @@ impl<M: Machine> Group<M> {
     /// Goes back to waiting: the disk has turned out to be an old one.
     pub(crate) fn distrust(&mut self, cx: &mut Context<M>) {
         self.raft.raft.become_follower(self.term(), raft::INVALID_ID);
-        self.doubt.was_cleared = false;
+        (self.doubt.was_cleared, self.doubt.is_old) = (false, true);
         self.set_doubt(cx, State::Waiting);
         self.save_without_promises(cx);
     }

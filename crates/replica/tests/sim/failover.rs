@@ -122,6 +122,20 @@ fn an_old_disk_beside_an_empty_one_waits() {
 }
 
 #[test]
+fn a_node_that_once_had_an_old_disk_can_replace_a_dead_one() {
+    let mut world = World::serving(1, 4, 8, 3);
+    let old = world.node(2).disk.copy();
+    world.run(500);
+    world.kill(2);
+    world.node(2).disk = old;
+    world.start(2);
+    world.settle();
+    world.kill(1);
+    world.run(5_000);
+    world.settle();
+}
+
+#[test]
 fn two_old_disks_recover_from_the_third() {
     let mut world = World::serving(1, 3, 6, 3);
     let old = [world.node(1).disk.copy(), world.node(2).disk.copy()];
