@@ -6,7 +6,7 @@ use foldhash::HashMap;
 use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
 use lanternpost_store::{AccountChange, Change, SavedEntry};
-use lanternpost_wire::{Body, NodeId, account_prefix};
+use lanternpost_wire::{Audience, Body, NodeId, account_prefix};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -229,5 +229,9 @@ fn weight(change: &Change) -> usize {
         Body::Message { ciphertext, .. } => ciphertext.len(),
         _ => saved.seals.len() * 1300,
     };
-    500 + body
+    let hints = saved.hints.iter().map(|hint| match &hint.audience {
+        Audience::Everyone => size_of_val(hint),
+        Audience::Only(prefixes) => size_of_val(hint) + size_of_val(&prefixes[..]),
+    });
+    500 + body + hints.sum::<usize>()
 }

@@ -142,6 +142,7 @@ impl Parsed {
 
 /// Shards check facts for themselves. This keeps junk from claiming names and filling logs.
 fn well_signed(fact: &Fact) -> Result<(), Denial> {
+    Denial::check_limit("a fact's bytes", fact.bytes().len(), MAX_FACT_BYTES)?;
     fact.check().map_err(|invalid| Denial::Fact(invalid.to_string()))
 }
 

@@ -29,7 +29,9 @@ pub(crate) struct Session {
 pub(crate) struct User {
     pub account: AccountId,
     pub key: PublicKey,
-    /// `None` until the store has answered the sign-in.
+    /// Whether the sign-in awaits its answer. No other may start, or it would take that answer.
+    pub signing_in: bool,
+    /// `None` until the store has answered the sign-in, or has pushed that the key is out.
     pub role: Option<Role>,
     /// The account's index at which `role` held.
     pub voucher: u64,

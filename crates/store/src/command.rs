@@ -44,6 +44,10 @@ pub enum Command {
     Told { shard: ShardId, at: ShardId, accounts: Vec<(AccountId, u64)> },
     /// Records that every removal up to [`Progress::index`](crate::Progress::index) is confirmed.
     Confirmed { account: AccountId, index: u64 },
+    /// Makes sure that `account` is never created. Denied `NameTaken` if it has been.
+    Abandon { account: AccountId },
+    /// Frees `claim` if `account`, which must have been abandoned, has it.
+    Release { claim: Claim, account: AccountId },
 }
 
 /// A question for one replica. How current the answer is depends on the caller's read barrier.
@@ -52,7 +56,8 @@ pub enum Command {
 pub enum Query {
     /// Answered [`Outcome::Session`](crate::Outcome::Session).
     SignIn { account: AccountId, key: PublicKey },
-    /// Answered `Done` if the device is a member at that epoch, and else denied `WrongEpoch`.
+    /// Answered `Done` if the device is a member at that epoch and contacts can fetch it, and else
+    /// denied `WrongEpoch`.
     MemberAt { account: AccountId, device: DeviceId, epoch: EpochId },
     /// Answered `Account`.
     Find(Claim),
@@ -116,7 +121,7 @@ impl Placed for Command {
         match self {
             Self::Append { append, .. } => append.entry.chat.shard(shards),
             Self::Fence { chat, .. } => chat.shard(shards),
-            Self::Claim { claim, .. } => claim.shard(shards),
+            Self::Claim { claim, .. } | Self::Release { claim, .. } => claim.shard(shards),
             Self::PutOffer { id, .. } => id.shard(shards),
             Self::SetStandings { shard, .. } | Self::Told { shard, .. } => *shard,
             Self::Create { account, .. }
@@ -124,6 +129,7 @@ impl Placed for Command {
             | Self::Propose { account, .. }
             | Self::Withdraw { account, .. }
             | Self::Register { account, .. }
+            | Self::Abandon { account }
             | Self::Confirmed { account, .. } => account.shard(shards),
         }
     }

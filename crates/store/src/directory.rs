@@ -35,6 +35,12 @@ pub(crate) fn claim(claim: &Claim, account: &AccountId, kv: &mut Kv) -> Result<(
     Ok(())
 }
 
+pub(crate) fn release(claim: &Claim, account: &AccountId, kv: &mut Kv) {
+    if find(claim, kv) == Ok(*account) {
+        Space::Claim.of(claim.digest()).delete(kv);
+    }
+}
+
 pub(crate) fn find(claim: &Claim, kv: &Kv) -> Result<AccountId, Denial> {
     Space::Claim.of(claim.digest()).get(kv).ok_or(Denial::NoSuchAccount)
 }

@@ -43,6 +43,8 @@ pub(crate) enum Space {
     Uncut = 14,
     /// Account: how many conversations it has here, and which if they are few.
     Listing = 15,
+    /// Account: true. Its sign-up was overtaken, and it can never be created.
+    Abandoned = 16,
 }
 
 /// A key, or a prefix of keys.

@@ -113,6 +113,11 @@ impl Shard {
                 told.iter().for_each(|(id, index)| accounts.outbox.told(at, id, *index));
                 (Answer::Done, None)
             }
+            Command::Abandon { account } => done(account::abandon(&account, kv)?),
+            Command::Release { claim, account } => {
+                directory::release(&claim, &account, kv);
+                (Answer::Done, None)
+            }
             Command::Confirmed { account, index } => done(account::confirm(&account, index, kv)?),
         };
         Ok((Work::Ready(Ok(Outcome::Answer(answer))), change))

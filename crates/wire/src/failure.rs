@@ -71,7 +71,7 @@ pub enum Denial {
     /// The device is out.
     #[error("this device has been removed from its account")]
     Removed,
-    /// The entry names an epoch that the store lacks, or at which its author is no member.
+    /// The entry names an epoch that contacts can't fetch, or at which its author is no member.
     #[error("this device is not a member at the epoch that it names")]
     WrongEpoch,
     /// No account has this id, name or recovery key.

@@ -23,6 +23,9 @@ pub const PIPELINE_WINDOW: usize = 256;
 pub const MAX_CALLS_IN_FLIGHT: usize = 1024;
 /// A call whose id is this far below the connection's highest is dropped like a duplicate.
 pub const CALL_ID_WINDOW: u64 = 4096;
+/// The largest fact, without its secrets. It has room for 1,900 parents, twice as many heads as an
+/// account can have, and keeps every page of facts within a frame.
+pub const MAX_FACT_BYTES: usize = 64 * 1024;
 /// The most facts in one submission.
 pub const MAX_SUBMITTED_FACTS: usize = 64;
 /// The most epochs in one request for secrets.

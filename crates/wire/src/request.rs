@@ -61,7 +61,7 @@ pub enum Request {
     Propose(Box<Proposal>),
     /// Answered `Proposals`.
     Proposals,
-    /// Forgets a proposal. Answered `Done`.
+    /// Forgets a proposal, unless another device made it to remove the caller. Answered `Done`.
     Withdraw(ProposalId),
     /// How far the account's removals have come. Answered `Removal`.
     Removal,

@@ -36,8 +36,10 @@ impl Node {
                 Waiter::SignIn { caller, nodes_version } => {
                     self.signed_in(caller, nodes_version, result, current)
                 }
-                Waiter::Role { conn, key } => self.role_checked(conn, &key, result, current),
-                Waiter::Epoch { conn, key, epoch } => self.epoch_checked(conn, &key, epoch, result),
+                Waiter::Role { conn, whose } => self.role_checked(conn, whose, result, current),
+                Waiter::Epoch { conn, whose, epoch } => {
+                    self.epoch_checked(conn, whose, epoch, result)
+                }
             }
         }
     }

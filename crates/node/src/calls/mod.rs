@@ -6,7 +6,7 @@ mod start;
 
 pub(crate) use finish::Running;
 use lanternpost_crypto::PublicKey;
-use lanternpost_identity::EpochId;
+use lanternpost_identity::{AccountId, EpochId};
 use lanternpost_wire::{
     Answer, Denial, Failure, FromNode, Outage, Request, Role, encode, limits::MAX_CALLS_IN_FLIGHT,
 };
@@ -25,6 +25,9 @@ pub(crate) struct Caller {
     id: u64,
 }
 
+/// Whom a check is about. One key can be in two accounts, and a connection can sign in again.
+type Whose = (AccountId, PublicKey);
+
 /// Who waits for a shard's work.
 #[derive(Debug)]
 pub(crate) enum Waiter {
@@ -41,12 +44,12 @@ pub(crate) enum Waiter {
     /// A lapsed session's role.
     Role {
         conn: ConnId,
-        key: PublicKey,
+        whose: Whose,
     },
     /// Whether a session's device is a member at an epoch.
     Epoch {
         conn: ConnId,
-        key: PublicKey,
+        whose: Whose,
         epoch: EpochId,
     },
 }
@@ -112,7 +115,7 @@ impl Node {
     fn session_allows(&mut self, conn: ConnId, kind: Kind, call: &Checked) -> bool {
         let Some(user) = self.sessions.user(conn) else { return true };
         match (user.role, &call.request) {
-            (None, _) => false,
+            _ if user.signing_in => false,
             (Some(Role::Out), _) => true,
             (Some(Role::Member), Ok(Request::Append(append))) => {
                 let epoch = append.entry.epoch;
@@ -176,8 +179,14 @@ impl Node {
             };
         };
         let most_open = match &call.request {
-            // A thief who uses up the account's rate must not hold up its own removal.
-            Ok(request) if serves_removal(request) => return Ok(()),
+            // A thief who uses up the account's rate must not hold up its own removal. Calls that
+            // can be large pass only at the connection's own rate, which no one else can use up.
+            Ok(Request::Submit(_) | Request::Propose(_))
+                if guest_rate.take(now_ms, limits.guest_calls_per_s, limits.burst_s) =>
+            {
+                return Ok(());
+            }
+            Ok(request) if serves_removal(request, &user.account) => return Ok(()),
             Ok(Request::Read(_) | Request::Moved { .. }) => limits.open_calls / 2,
             _ => limits.open_calls,
         };
@@ -220,16 +229,18 @@ impl Node {
     }
 }
 
-fn serves_removal(request: &Request) -> bool {
+/// Whether this is one of the small calls that a removal in `own` needs.
+fn serves_removal(request: &Request, own: &AccountId) -> bool {
     match request {
-        Request::Append(append) => matches!(append.entry.body, lanternpost_wire::Body::Cut { .. }),
+        Request::Append(append) => {
+            matches!(append.entry.body, lanternpost_wire::Body::Cut { .. })
+                && append.hints.is_empty()
+        }
+        Request::Facts { account, .. } => account == own,
         Request::Ping
         | Request::SignIn(_)
         | Request::Standby(_)
-        | Request::Facts { .. }
         | Request::Secrets(_)
-        | Request::Submit(_)
-        | Request::Propose(_)
         | Request::Proposals
         | Request::Removal => true,
         _ => false,

@@ -1,6 +1,5 @@
 //! Learns from an account's shard what a session's key may do, and keeps that true.
 
-use lanternpost_crypto::PublicKey;
 use lanternpost_identity::{DeviceId, EpochId};
 use lanternpost_replica::Liveness;
 use lanternpost_store::{self as store, Outcome, Placed, Query};
@@ -8,7 +7,7 @@ use lanternpost_wire::{
     Answer, Denial, Failure, NodeId, Notice, Outage, Request, Role, SignIn, Welcome,
 };
 
-use super::{Caller, Kind, Waiter, kind};
+use super::{Caller, Kind, Waiter, Whose, kind};
 use crate::{
     Checked, ConnId, Node, Output,
     addresses::Addresses,
@@ -33,6 +32,7 @@ impl Node {
         let user = User {
             account,
             key,
+            signing_in: true,
             role: None,
             voucher: 0,
             standby,
@@ -85,7 +85,7 @@ impl Node {
         let user = self.sessions.user(conn).ok_or(Denial::NotSignedIn)?;
         // A removal that was pushed meanwhile is newer than any answer.
         let role = *user.role.get_or_insert(session.role);
-        user.voucher = session.index;
+        (user.signing_in, user.voucher) = (false, session.index);
         user.epochs.extend(session.epoch);
         let account = user.account;
         self.sessions.announce(&account, &mut self.links);
@@ -176,19 +176,21 @@ impl Node {
         {
             let (account, key) = (user.account, user.key);
             let step = Step::Ask(Query::SignIn { account, key }, Freshness::BestEffort);
-            self.route(step.task(shards), Waiter::Role { conn, key });
+            self.route(step.task(shards), Waiter::Role { conn, whose: (account, key) });
         }
     }
 
     pub(super) fn role_checked(
         &mut self,
         conn: ConnId,
-        key: &PublicKey,
+        whose: Whose,
         result: StepResult,
         current: bool,
     ) {
-        let Some(user) =
-            self.sessions.user(conn).filter(|user| user.key == *key && user.role.is_some())
+        let Some(user) = self
+            .sessions
+            .user(conn)
+            .filter(|user| (user.account, user.key) == whose && !user.signing_in)
         else {
             return;
         };
@@ -216,18 +218,21 @@ impl Node {
                 Query::MemberAt { account, device: DeviceId(key.0), epoch },
                 Freshness::Any,
             );
-            self.route(step.task(shards), Waiter::Epoch { conn, key, epoch });
+            self.route(step.task(shards), Waiter::Epoch { conn, whose: (account, key), epoch });
         }
     }
 
     pub(super) fn epoch_checked(
         &mut self,
         conn: ConnId,
-        key: &PublicKey,
+        whose: Whose,
         epoch: EpochId,
         result: StepResult,
     ) {
-        let Some(user) = self.sessions.user(conn).filter(|user| user.key == *key) else { return };
+        let Some(user) = self.sessions.user(conn).filter(|user| (user.account, user.key) == whose)
+        else {
+            return;
+        };
         user.checking_epoch = false;
         match result {
             Ok(_) => {

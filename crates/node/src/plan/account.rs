@@ -1,7 +1,7 @@
 //! Plans that change an account, or follow a change to its end.
 
 use lanternpost_crypto::Secret;
-use lanternpost_identity::{AccountId, Fact, FactSecrets};
+use lanternpost_identity::{AccountId, Fact, FactSecrets, Invalid};
 use lanternpost_store::{Caller, Claim, Command, Outcome, Progress, Query};
 use lanternpost_wire::{Answer, Denial, Failure, Removal, SignUp};
 
@@ -19,29 +19,50 @@ pub(crate) fn sign_up(sign_up: SignUp, invitation_key: Option<&Secret>) -> Plann
         .map(|key| {
             invitation.and_then(|typed| invitation::check(key, &typed)).ok_or(Denial::Invitation)
         })
-        .transpose()?;
+        .transpose()?
+        .map(Claim::Invitation);
     let claim = move |claim| Step::Do(Command::Claim { claim, account });
 
     // Looking first spares the invitation of someone whose name is taken.
-    Step::current(Query::Find(name.clone())).with_result(move |owner| {
-        match owner {
-            Ok(Outcome::Answer(Answer::Account(owner))) if owner != account => {
-                Err(Denial::NameTaken)?
-            }
-            Ok(_) | Err(Failure::Denied(_)) => {}
-            Err(failure) => Err(failure)?,
-        }
-        all(invitation.map(Claim::Invitation).map(claim).into_iter().collect(), move |_| {
-            all([name].into_iter().chain(recovery_claim(&fact)).map(claim).collect(), move |_| {
-                Step::Do(Command::Create { account, fact: fact.into(), secrets: secrets.into() })
-                    .last()
+    vacate(invitation.clone(), account, Denial::Invitation, move || {
+        vacate(Some(name.clone()), account, Denial::NameTaken, move || {
+            all(invitation.map(claim).into_iter().collect(), move |_| {
+                let claims = [name].into_iter().chain(recovery_claim(&fact)).map(claim).collect();
+                let (fact, secrets) = (fact.into(), secrets.into());
+                all(claims, move |_| Step::Do(Command::Create { account, fact, secrets }).last())
             })
         })
     })
 }
 
+/// Goes on unless another account that exists has `claim`. One whose sign-up stopped halfway loses
+/// it, once that sign-up can no longer finish.
+fn vacate(
+    claim: Option<Claim>,
+    account: AccountId,
+    taken: Denial,
+    then: impl FnOnce() -> Planned + Send + 'static,
+) -> Planned {
+    let Some(claim) = claim else { return then() };
+    Step::current(Query::Find(claim.clone())).with_result(move |owner| match owner {
+        Ok(Outcome::Answer(Answer::Account(owner))) if owner != account => {
+            Step::Do(Command::Abandon { account: owner }).with_result(move |ended| match ended {
+                Ok(_) => Step::Do(Command::Release { claim, account: owner }).then(|_| then()),
+                Err(Failure::Denied(_)) => Err(taken.into()),
+                Err(failure) => Err(failure),
+            })
+        }
+        Ok(_) | Err(Failure::Denied(_)) => then(),
+        Err(failure) => Err(failure),
+    })
+}
+
 /// Adds facts, once any new recovery key in them leads to the account.
 pub(crate) fn submit(account: AccountId, facts: Vec<(Fact, FactSecrets)>) -> Planned {
+    // A key has consented only to the account that its fact names.
+    if facts.iter().any(|(fact, _)| fact.account() != account) {
+        return Err(Denial::Fact(Invalid::WrongAccount.to_string()).into());
+    }
     let claims = facts.iter().filter_map(|(fact, _)| recovery_claim(fact));
     let claims = claims.map(|claim| Step::Do(Command::Claim { claim, account })).collect();
     all(claims, move |_| Step::Do(Command::Submit { account, facts }).last())

@@ -2,6 +2,7 @@
 
 mod catching_up;
 mod groups;
+mod hostile;
 mod keys;
 mod receiving;
 mod removal;

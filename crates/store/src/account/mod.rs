@@ -78,6 +78,9 @@ impl Accounts {
         if first.fact.id().0 != id.0 {
             return Err(Denial::Fact(Invalid::WrongAccount.to_string()));
         }
+        if Space::Abandoned.of(id).get(kv) == Some(true) {
+            return Err(Denial::NameTaken);
+        }
         self.admit(id, Account::load(id, kv).unwrap_or_default(), &[first], index, kv)
     }
 
@@ -152,10 +155,7 @@ impl Accounts {
         proposal: &ProposalId,
         kv: &mut Kv,
     ) -> Result<(Answer, Option<Change>), Denial> {
-        let withdraw = |all: &mut Proposals, _: &Journal| {
-            all.withdraw(proposal);
-            Ok(())
-        };
+        let withdraw = |all: &mut Proposals, _: &Journal| all.withdraw(DeviceId(by.0), proposal);
         Ok((Answer::Done, Some(self.edit_proposals(id, by, withdraw, kv)?.1)))
     }
 
@@ -194,6 +194,15 @@ impl Accounts {
     fn load(&mut self, id: &AccountId, kv: &Kv) -> Result<(Account, &Journal), Denial> {
         Ok((Account::load(id, kv)?, self.journals.open(id, kv)))
     }
+}
+
+/// Creating and abandoning exclude each other at one shard, so no clock decides who has a name.
+pub(crate) fn abandon(id: &AccountId, kv: &mut Kv) -> Result<(), Denial> {
+    if Account::load(id, kv).is_ok() {
+        return Err(Denial::NameTaken);
+    }
+    Space::Abandoned.of(id).put(kv, &true);
+    Ok(())
 }
 
 pub(crate) fn confirm(id: &AccountId, index: u64, kv: &mut Kv) -> Result<(), Denial> {

@@ -37,11 +37,16 @@ impl Proposals {
         let refuse = |invalid: Invalid| Denial::Fact(invalid.to_string());
         journal.signatures_missing(&new, None).map_err(refuse)?;
         let id = new.id();
-        if let Some((_, held)) = self.0.iter_mut().find(|(_, held)| held.id() == id) {
-            held.merge(&new);
-            return Ok(());
+        match self.0.iter_mut().find(|(_, held)| held.id() == id) {
+            Some((owner, held)) => {
+                held.merge(&new);
+                // A device that brought its own removal first could otherwise crowd that out.
+                if held.change.removed().contains(owner) {
+                    *owner = by;
+                }
+            }
+            None => self.0.push((by, new)),
         }
-        self.0.push((by, new));
         let (mut count, mut bytes) = (0, 0);
         self.0.reverse();
         self.0.retain(|(owner, proposal)| {
@@ -55,8 +60,15 @@ impl Proposals {
         Ok(())
     }
 
-    pub fn withdraw(&mut self, id: &ProposalId) {
-        self.0.retain(|(_, proposal)| proposal.id() != *id);
+    /// A device can't withdraw another's proposal to remove it.
+    pub fn withdraw(&mut self, by: DeviceId, id: &ProposalId) -> Result<(), Denial> {
+        let Some(at) = self.0.iter().position(|(_, held)| held.id() == *id) else { return Ok(()) };
+        let (owner, proposal) = &self.0[at];
+        if *owner != by && proposal.change.removed().contains(&by) {
+            return Err(Denial::Fact("a device can't withdraw its own removal".into()));
+        }
+        self.0.remove(at);
+        Ok(())
     }
 
     /// Drops those that are `completed`, that an out holder brought, or that can't pass any more.

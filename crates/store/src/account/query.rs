@@ -33,6 +33,8 @@ impl Accounts {
         Ok(Session { role, index, facts, root, epoch, proposals, removing, shards })
     }
 
+    /// An epoch counts only once contacts can fetch it. They wait for the epoch of a key record or
+    /// a leaving, so an account that stayed unsettled would otherwise stall the whole group.
     pub(crate) fn member_at(
         &mut self,
         id: &AccountId,
@@ -40,8 +42,11 @@ impl Accounts {
         epoch: &EpochId,
         kv: &Kv,
     ) -> Result<Answer, Denial> {
-        match self.journals.open(id, kv).is_member_at(*device, *epoch) {
-            Some(true) => Ok(Answer::Done),
+        let journal = self.journals.open(id, kv);
+        let settled = journal.ids_after(0, Audience::Contact).len() as u64;
+        let is_withheld = journal.ids_after(settled, Audience::Own).any(|fact| fact == *epoch);
+        match journal.is_member_at(*device, *epoch) {
+            Some(true) if !is_withheld => Ok(Answer::Done),
             _ => Err(Denial::WrongEpoch),
         }
     }

@@ -24,6 +24,9 @@ const SMALL_GROUP: usize = 16;
 const KEY_PATIENCE_MS: u64 = 150;
 /// How soon the others ask again, if the record has not reached them.
 const KEY_RETRY_MS: u32 = 50;
+/// Each recent id with an entry's fingerprint costs every replica a read of history. By chance,
+/// more than this many come once in 10^17 entries.
+const MAX_LIKE_IDS: usize = 5;
 
 /// An entry that has been committed to the shard's log.
 pub(crate) struct Proposed {
@@ -58,7 +61,7 @@ impl Chats {
             return Err(Denial::NotAMember);
         }
         // First, so that a saved entry is never refused, whatever has happened since.
-        if let Some(saved) = earlier_copy(&entry, writer, &before, kv) {
+        if let Some(saved) = earlier_copy(&entry, writer, &before, kv)? {
             return Ok((Answer::Saved(saved), None));
         }
 
@@ -190,12 +193,21 @@ fn grown(log: Log, body: &Body, index: u64, at_ms: u64) -> Log {
 
 /// Where an entry with the same id is among its author's latest. If history can't be read, the
 /// host discards this replica and its answer.
-fn earlier_copy(entry: &Entry, writer: &Writer, log: &Log, kv: &Kv) -> Option<Saved> {
-    writer.candidates(&entry.id).find_map(|seq| {
-        let (id, saved) =
-            Reader::new(kv, entry.chat, log.shelf, entry.account).receipt(seq).ok()?;
-        (id == entry.id).then_some(saved)
-    })
+fn earlier_copy(
+    entry: &Entry,
+    writer: &Writer,
+    log: &Log,
+    kv: &Kv,
+) -> Result<Option<Saved>, Denial> {
+    let mut others = 0;
+    for seq in writer.candidates(&entry.id) {
+        match Reader::new(kv, entry.chat, log.shelf, entry.account).receipt(seq) {
+            Ok((id, saved)) if id == entry.id => return Ok(Some(saved)),
+            _ => others += 1,
+        }
+    }
+    Denial::check_limit("the number of recent ids like this one", others, MAX_LIKE_IDS)?;
+    Ok(None)
 }
 
 /// Gateways' clocks differ, so the time decides only who does the work, never what is admitted.

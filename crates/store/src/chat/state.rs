@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, DeviceId, EpochId};
 use lanternpost_replica::Kv;
 use lanternpost_wire::limits::PIPELINE_WINDOW;
@@ -157,9 +158,10 @@ impl Writer {
     }
 }
 
-/// Folds in every byte, since a sender's ids may differ in only a few.
+/// A hash, so that ids share one only by chance or by a search, whatever pattern they follow.
 fn fingerprint(id: &MessageId) -> [u8; 2] {
-    id.0.chunks_exact(2).fold([0, 0], |[a, b], pair| [a ^ pair[0], b ^ pair[1]])
+    let [a, b, ..] = Hash::of("lanternpost 1 id fingerprint", &[&id.0]).0;
+    [a, b]
 }
 
 impl Cached for Writer {

@@ -200,3 +200,24 @@ fn a_thiefs_proposals_crowd_out_no_others_and_go_with_it() {
     w.run(withdraw(&honest)).unwrap();
     assert_eq!(ann.session(w, &honest).unwrap().proposals, 0);
 }
+
+#[test]
+fn a_thief_can_neither_withdraw_nor_crowd_out_the_proposal_that_removes_it() {
+    let w = &mut World::new(11);
+    let mut ann = Person::new(w, 3);
+    ann.change(w, Change::PolicyChanged { policy: Policy { grant: 2, revoke: 2 }, recovery: None });
+    let [honest, stolen, _] = ann.devices.clone().try_into().unwrap();
+    // Anyone can foresee the proposal, so the thief brings it first.
+    let [theirs, ours] =
+        [&stolen, &honest].map(|keys| ann.propose(w, keys, Change::remove([stolen.id()])));
+    for (keys, copy) in [(&stolen, &theirs), (&honest, &ours), (&stolen, &ours)] {
+        propose(w, keys, copy).unwrap();
+    }
+    let (account, by) = (ann.id, stolen.id().key());
+    assert!(w.run(Command::Withdraw { account, by, proposal: ours.id() }).is_err());
+    for _ in 0..=MAX_PROPOSALS {
+        let (_, add) = newcomer(w, &ann);
+        let junk = ann.propose(w, &stolen, add);
+        assert!(propose(w, &stolen, &junk).unwrap().iter().any(|held| held.id() == ours.id()));
+    }
+}

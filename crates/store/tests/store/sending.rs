@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use lanternpost_crypto::Hash;
 use lanternpost_identity::Change;
 use lanternpost_store::{self as store, Placed};
 use lanternpost_wire::limits::PIPELINE_WINDOW;
@@ -90,13 +91,32 @@ fn a_saved_entry_whose_answer_was_lost_is_not_saved_again_under_a_new_key() {
 }
 
 #[test]
-fn ids_are_remembered_for_a_whole_window_and_compared_in_full() {
+fn ids_with_one_fingerprint_are_compared_in_full_and_only_a_few_are_taken() {
+    let w = &mut World::new(5);
+    let ann = Person::new(w, 1);
+    let [mut a] = group(w, [&ann]);
+    let ids = (0u128..).map(|number| MessageId(number.to_be_bytes()));
+    let alike =
+        ids.filter(|id| Hash::of("lanternpost 1 id fingerprint", &[&id.0]).0[..2] == [0; 2]);
+    let mut sent = Vec::new();
+    for id in alike.take(7) {
+        let mut append = a.draft(w, a.message(1));
+        Arc::make_mut(&mut append.entry).id = id;
+        sent.push((a.post(w, &append), append));
+    }
+    assert!(matches!(sent.pop(), Some((Err(Denial::TooLarge { .. }), _))));
+    for (seq, (answer, append)) in (2..).zip(sent) {
+        assert_eq!((saved(answer).seq, saved(a.post(w, &append)).seq), (seq, seq));
+    }
+}
+
+#[test]
+fn ids_are_remembered_for_a_whole_window() {
     let w = &mut World::new(5);
     let ann = Person::new(w, 1);
     let [mut a] = group(w, [&ann]);
     let mut sent = Vec::new();
     for number in 0..=u8::MAX {
-        // Repeated bytes cancel out, so all of these have one fingerprint.
         let mut append = a.draft(w, a.message(1));
         Arc::make_mut(&mut append.entry).id = MessageId([number; 16]);
         sent.push((append.entry.id, saved(a.post(w, &append)), append));

@@ -1,0 +1,116 @@
+//! What a member, a stranger or a thief can't do to others through an honest store.
+
+use lanternpost_client::Command;
+use lanternpost_crypto::RecoverySecret;
+use lanternpost_identity::{
+    AccountId, Change, FullFact, HolderKeys, Keyring, MemoryKv, Policy, create_account,
+};
+use lanternpost_wire::{Denial, Failure, SignUp};
+
+use super::*;
+
+/// Writes facts with `keys` on the heads that the store gives `who` now.
+fn pen(
+    world: &mut World,
+    who: Who,
+    keys: HolderKeys,
+) -> impl Fn(&mut World, Change) -> FullFact + use<> {
+    let account = world.keys(who).0;
+    let Answer::Facts(page) = ask_as(world, who, Request::Facts { account, after: 0 }) else {
+        panic!("not facts")
+    };
+    let (mut journal, mut kv) = (Journal::new(account), MemoryKv::new());
+    journal.insert(&mut kv, page.facts);
+    let ring = Keyring::new(account, keys);
+    move |world, change| {
+        ring.author_alone(&kv, &journal, change, &[], &mut world.rng).expect("it may sign alone")
+    }
+}
+
+fn submission(full: FullFact) -> Request {
+    Request::Submit(vec![(full.fact, full.secrets)])
+}
+
+fn recovery_key(shares: &[String]) -> HolderKeys {
+    HolderKeys::recovery(&RecoverySecret::from_shares(&shares.join("\n")).expect("a quorum"))
+}
+
+#[test]
+fn a_member_cannot_stall_a_group_by_naming_an_epoch_that_no_one_can_fetch() {
+    let (mut world, [ada, bob, cyd], chat) = club(1);
+    let spares = [world.link(&[cyd]), world.link(&[cyd])];
+    world.say(cyd, "club", "hello");
+    let (before, (account, keys)) = (log(&mut world, cyd, chat), world.keys(cyd));
+    let mut leave = (*forge(&mut world, cyd, &before, |_| Body::Leave).entry).clone();
+    let targets = spares.map(|spare| world.keys(spare).1.id());
+    let write = pen(&mut world, cyd, keys.clone());
+    [cyd, spares[0], spares[1]].into_iter().for_each(|who| world.crash(who));
+
+    // Two removals cross, and no device settles them, so contacts are not given the second.
+    for target in targets {
+        let removal = write(&mut world, Change::remove([target]));
+        leave.epoch = removal.fact.id();
+        assert_eq!(world.ask(1, account, &keys, submission(removal)), Ok(Answer::Done));
+    }
+    leave.sign(keys.signing());
+    let append = Append { attempt: 0, entry: leave.into(), seals: Vec::new(), hints: Vec::new() };
+    let answer = world.ask(1, account, &keys, Request::Append(append));
+    world.run_for(200);
+    world.say(ada, "club", "still here");
+    assert_eq!(world.texts(bob, "club"), ["hello", "still here"]);
+    assert_eq!(answer, Err(Denial::WrongEpoch.into()));
+}
+
+#[test]
+fn a_recovery_key_cannot_be_claimed_for_another_account() {
+    let (mut world, [_, bob]) = people(2);
+    let (cyd, shares) = world.sign_up("cyd");
+    let (account, new) = (world.keys(cyd).0, HolderKeys::generate(&mut world.rng));
+    let change =
+        Change::PolicyChanged { policy: Policy::default(), recovery: Some(new.enrol(account)) };
+    // A contact holds such a fact, and the store does not, after a restore from a backup.
+    let replace = pen(&mut world, cyd, recovery_key(&shares))(&mut world, change);
+    let (other, keys) = world.keys(bob);
+    assert!(world.ask(1, other, &keys, submission(replace.clone())).is_err());
+    assert_eq!(ask_as(&mut world, cyd, submission(replace)), Answer::Done);
+    assert_eq!(
+        ask_as(&mut world, cyd, Request::FindRecovery(new.id().key())),
+        Answer::Account(account)
+    );
+}
+
+#[test]
+fn a_name_whose_sign_up_never_finished_is_free_and_that_sign_up_never_will() {
+    let (mut world, [ada]) = people(3);
+    let [device, recovery] = [(); 2].map(|()| HolderKeys::generate(&mut world.rng));
+    let FullFact { fact, secrets } =
+        create_account("bob", Policy::default(), &device, &recovery, &[], &mut world.rng)
+            .expect("a good name");
+    let (account, keys) = world.keys(ada);
+    let whole = SignUp { fact, secrets, invitation: None };
+    let mut halfway = whole.clone();
+    halfway.secrets.seals.clear();
+    assert!(world.ask(1, account, &keys, Request::SignUp(halfway.into())).is_err());
+
+    let (bob, _) = world.sign_up("bob");
+    let late = world.ask(1, account, &keys, Request::SignUp(whole.into()));
+    assert_eq!(late, Err(Denial::NameTaken.into()));
+    let owner: AccountId = world.keys(bob).0;
+    assert_eq!(ask_as(&mut world, ada, Request::FindName("bob".into())), Answer::Account(owner));
+    world.call(ada, Command::Contact { name: "bob".into() }).expect("the account exists");
+}
+
+#[test]
+fn a_fact_too_large_for_contacts_to_fetch_is_refused() {
+    let (mut world, [ada]) = people(4);
+    let (account, keys) = world.keys(ada);
+    let FullFact { fact, secrets } =
+        pen(&mut world, ada, keys.clone())(&mut world, Change::EpochRotated);
+    // The version and the account, then 2,048 parents in place of the one.
+    let (head, tail) = (&fact.bytes()[..33], &fact.bytes()[33 + 1 + 32..]);
+    let parents = (0..2048u128).flat_map(|n| [[0; 16], n.to_be_bytes()]).flatten();
+    let bytes = [head, &[0x80, 0x10], &parents.collect::<Vec<_>>(), tail].concat();
+    let fact = lanternpost_identity::Fact::sign_bytes(bytes, &keys).expect("it parses");
+    let answer = world.ask(1, account, &keys, submission(FullFact { fact, secrets }));
+    assert!(matches!(answer, Err(Failure::Denied(Denial::TooLarge { .. }))), "{answer:?}");
+}
