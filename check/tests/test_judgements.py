@@ -1,0 +1,155 @@
+"""Each planted fault is caught by the judgement meant for it, and each allowed edge is not."""
+
+import tempfile
+import unittest
+from collections.abc import Callable
+from contextlib import closing
+from pathlib import Path
+
+from check.judge import JUDGEMENTS
+from check.judge.story import Story
+from check.judge.timing import recoveries
+from check.record import (
+    Answered,
+    Event,
+    Mark,
+    Printed,
+    Ran,
+    Read,
+    Recorder,
+    Searched,
+    Staged,
+    Task,
+    load,
+)
+from check.tests.sample import Sample
+
+Step = Callable[[Sample], None]
+
+
+def add(*events: Event) -> Step:
+    return lambda sample: sample.events.extend(events)
+
+
+def send(status: str, home: str = "ann.0", chat: str = "y", took_s: float = 0.1) -> Step:
+    return lambda sample: sample.send(50, home, chat, "new", status, took_s)
+
+
+def show(t: float, home: str, text: str, **changes: object) -> Step:
+    return lambda sample: sample.show(t, home, text, **changes)
+
+
+def unshow(text: str) -> Step:
+    return lambda sample: sample.unshow(text)
+
+
+def history(home: str, *texts: str) -> Step:
+    return lambda sample: sample.rewrite(home, "x", *texts)
+
+
+def settle(status: str) -> Step:
+    return add(Printed(60, "ann.0", {"event": "settled", "id": "new", "status": status}))
+
+
+def ran(home: str, code: int | None, *args: str) -> Step:
+    return add(Ran(41, 40, home, list(args), code, [], ""))
+
+
+OUTAGE = add(Mark(45, "majority-dead", "outage"), Mark(55, "healed"))
+
+FAULTS: list[tuple[str, list[Step]]] = [
+    ("nothing_lost", [history("bob.0", "one")]),
+    ("nothing_lost", [send("saved")]),
+    ("nothing_lost", [send("unconfirmed"), settle("saved")]),
+    ("nothing_lost", [send("unconfirmed"), show(51, "bob.0", "new")]),
+    ("refused_never_appears", [send("refused"), show(51, "bob.0", "new")]),
+    ("refused_never_appears", [send("unconfirmed"), settle("refused"), show(61, "bob.0", "new")]),
+    ("nothing_saved_without_majority", [add(Mark(29, "no-majority"), Mark(35, "healed"))]),
+    ("refused_without_majority", [OUTAGE, send("unconfirmed")]),
+    ("one_id_for_a_key", [add(Answered(12, "one", {"id": "other", "status": "saved"}, True))]),
+    ("no_plaintext_on_nodes", [add(Searched(999, "n1", ["n1/data/log"]))]),
+    ("shown_as_sent", [show(12, "ann.1", "one", device="bob.0")]),
+    ("shown_as_sent", [show(12, "ann.1", "one", id="other")]),
+    ("shown_as_sent", [add(Printed(12, "bob.0", {"event": "unreadable", "seq": 9}))]),
+    ("one_order_for_all", [show(12, "ann.1", "one", seq=7)]),
+    ("one_order_for_all", [send("saved", chat="x"), show(51, "bob.0", "new", seq=0)]),
+    ("one_order_for_all", [add(Read(901, "bob.0", "x", [], True))]),
+    ("at_most_once", [show(40, "bob.0", "three")]),
+    ("at_most_once", [add(Staged(35, "bob.0", "rebuilt")), show(40, "bob.0", "three")]),
+    ("at_most_once", [history("bob.0", "one", "two", "two")]),
+    ("in_send_order", [history("bob.0", "two", "one")]),
+    ("in_send_order", [unshow("two"), show(31, "bob.0", "two")]),
+    ("streams_miss_nothing", [unshow("three")]),
+    ("streams_miss_nothing", [unshow("one"), add(Staged(15, "bob.0", "killed"))]),
+    ("removed_reads_nothing", [show(31, "ann.1", "three")]),
+    ("removed_writes_nothing", [send("saved", home="ann.1")]),
+    ("removed_writes_nothing", [send("unconfirmed", home="ann.1"), show(51, "bob.0", "new")]),
+    ("removed_writes_nothing", [ran("ann.1", 0, "rotate")]),
+    ("outsiders_stay_out", [history("cat.0", "one")]),
+    ("outsiders_stay_out", [send("saved", home="cat.0", chat="x")]),
+    ("same_state_and_keys", [lambda sample: sample.poll(key_check="other")]),
+    ("same_state_and_keys", [lambda sample: sample.poll(members=["ann.0"])]),
+    ("agree_in_time", [unshow("three"), show(61, "bob.0", "three")]),
+    ("agree_in_time", [add(Mark(2, "fault"), Mark(3, "healed")), send("refused")]),
+    ("agree_in_time", [OUTAGE, add(Task(86, 50, "agree", True))]),
+    ("changes_get_done", [add(Task(20, 10, "recover", False))]),
+    ("answers_in_time", [OUTAGE, send("refused", took_s=16)]),
+    ("commands_end_well", [ran("bob.0", 101, "status")]),
+    ("commands_end_well", [ran("bob.0", None, "status")]),
+    ("commands_end_well", [ran("bob.0", 1, "watch")]),
+    ("enough_happened", [unshow("one"), unshow("two"), unshow("three")]),
+]
+
+ALLOWED: dict[str, list[Step]] = {
+    "nothing amiss": [lambda sample: sample.poll()],
+    "refused in an outage": [OUTAGE, send("refused")],
+    "unconfirmed on a silent node": [
+        add(Mark(45, "no-majority"), Mark(55, "healed")),
+        send("unconfirmed"),
+        settle("refused"),
+    ],
+    "a removed device is refused": [send("refused", home="ann.1"), ran("ann.1", 3, "rotate")],
+    "a removed device shows older messages": [show(40, "ann.1", "one")],
+    "a rewound home repeats": [add(Staged(35, "bob.0", "rewound")), show(36, "bob.0", "three")],
+    "a killed stream loses its end": [unshow("three"), add(Staged(31, "bob.0", "killed"))],
+    "a sleeper is late": [
+        unshow("three"),
+        add(Staged(20, "bob.0", "asleep"), Staged(99, "bob.0", "awake")),
+        show(100, "bob.0", "three"),
+    ],
+}
+
+
+def spoiled(steps: list[Step]) -> Sample:
+    sample = Sample()
+    for step in steps:
+        step(sample)
+    return sample
+
+
+class Judgements(unittest.TestCase):
+    def test_each_planted_fault_is_caught(self) -> None:
+        for n, (judgement, steps) in enumerate(FAULTS):
+            with self.subTest(n=n, judgement=judgement):
+                self.assertIn(judgement, spoiled(steps).broken())
+
+    def test_every_judgement_has_a_planted_fault(self) -> None:
+        self.assertEqual({name for name, _ in FAULTS}, {j.__name__ for j in JUDGEMENTS})
+
+    def test_what_is_allowed_passes(self) -> None:
+        for name, steps in ALLOWED.items():
+            with self.subTest(name):
+                self.assertEqual(spoiled(steps).broken(), set())
+
+    def test_recovery_lasts_until_the_last_device_has_caught_up(self) -> None:
+        sample = spoiled([OUTAGE, unshow("three"), show(58, "bob.0", "three")])
+        self.assertEqual(list(recoveries(Story(sample.events))), [("outage", 3, False)])
+
+    def test_a_record_reads_back_as_written(self) -> None:
+        events = Sample().events
+        with tempfile.TemporaryDirectory() as folder:
+            path = Path(folder, "record.jsonl")
+            with closing(Recorder(path)) as record:
+                for event in events:
+                    record.add(event)
+            self.assertEqual(list(load(path)), events)
