@@ -136,6 +136,16 @@ class Searched:
 
 
 @dataclass(slots=True)
+class Expected:
+    """One step of a script: what the docs promise, and both outcomes as JSON."""
+
+    t: float
+    promise: str
+    got: str
+    want: str
+
+
+@dataclass(slots=True)
 class Mark:
     """The cluster's condition from now on."""
 
@@ -156,6 +166,7 @@ Event = (
     | Read
     | Polled
     | Searched
+    | Expected
     | Mark
 )
 _KINDS = {kind.__name__: kind for kind in get_args(Event)}

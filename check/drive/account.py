@@ -24,7 +24,7 @@ class Account:
         self.live: list[Device] = []
         self.removed: list[Device] = []
         self.made: list[Device] = []
-        self._shares: list[str] = []
+        self.shares: list[str] = []
 
     def persist(self, name: str, attempt: Callable[[], bool]) -> None:
         began = now()
@@ -35,6 +35,10 @@ class Account:
             raise GaveUpError(name)
 
     def insist(self, device: Device, *args: str, stdin: tuple[str, ...] = ()) -> Line:
+        """The first line of `insist_all`, if there is one."""
+        return next(iter(self.insist_all(device, *args, stdin=stdin)), {})
+
+    def insist_all(self, device: Device, *args: str, stdin: tuple[str, ...] = ()) -> list[Line]:
         """Repeats a command until it exits 0, with a second signature if it asks for one."""
         runs: list[Ran] = []
 
@@ -45,8 +49,10 @@ class Account:
                 runs.append(others[0].run("proposal", "sign", ran.lines[0]["proposal"]))
             return runs[-1].code == 0
 
-        self.persist(" ".join(args[: 2 if args[0] in ("device", "group") else 1]), attempt)
-        return runs[-1].lines[0]
+        self.persist(
+            " ".join(args[: 2 if args[0] in ("device", "group", "shares") else 1]), attempt
+        )
+        return runs[-1].lines
 
     def new_device(self, suffix: str = "") -> Device:
         home = f"{self.name}.{len(self.made)}{suffix}"
@@ -60,14 +66,14 @@ class Account:
     def sign_up(self, invitation: str | None) -> None:
         device = self.new_device()
         invited = ("--invitation", invitation) if invitation else ()
-        line = self.insist(device, "signup", self.name, *self._cluster(), *invited)
-        self._shares = line["shares"]
+        line = self.insist(device, "signup", self.name, *self.cluster(), *invited)
+        self.shares = line["shares"]
         self.enrol(device, line["device"])
         self.live.append(device)
 
     def link(self, approver: Device) -> Device:
         device = self.new_device()
-        line = self.insist(device, "link", self.name, *self._cluster(), "--no-wait")
+        line = self.insist(device, "link", self.name, *self.cluster(), "--no-wait")
         self.enrol(device, line["device"])
         self.insist(approver, "device", "approve", line["code"])
         self.insist(device, "status")
@@ -85,7 +91,7 @@ class Account:
         self.live = []
         for old in lost:
             old.note("removing")
-        line = self.insist(device, "recover", *self._cluster(), stdin=self._quorum())
+        line = self.insist(device, "recover", *self.cluster(), stdin=self._quorum())
         self.enrol(device, line["device"])
         self.live.append(device)
         self._shut_out(lost)
@@ -93,7 +99,7 @@ class Account:
 
     def replace_shares(self) -> None:
         line = self.insist(self.live[0], "shares", "replace", stdin=self._quorum())
-        self._shares = line["shares"]
+        self.shares = line["shares"]
 
     def poll(self) -> None:
         """Asks every live device for its status until all say the same."""
@@ -120,7 +126,7 @@ class Account:
         self.removed += devices
 
     def _quorum(self) -> tuple[str, ...]:
-        return tuple(self.rng.sample(self._shares, 2))
+        return tuple(self.rng.sample(self.shares, 2))
 
-    def _cluster(self) -> tuple[str, str]:
+    def cluster(self) -> tuple[str, str]:
         return "--cluster", str(self.setting.cluster)

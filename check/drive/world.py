@@ -11,6 +11,7 @@ from contextlib import suppress
 from check.drive.account import Account, GaveUpError
 from check.drive.churn import Churn, Group
 from check.drive.device import Device
+from check.drive.features import Bystander, Features
 from check.drive.program import Setting
 from check.record import Membership, now
 
@@ -22,6 +23,7 @@ class World:
         rng, tag = random.Random(seed), secrets.token_hex(3)
         self._record = setting.record
         self._accounts = [Account(setting, f"c{tag}p{n}", rng.random()) for n in range(people)]
+        self._pair = [Bystander(setting, f"c{tag}q{n}", rng.random()) for n in range(2)]
         self._groups: list[Group] = []
 
     def run(self, invitations: Sequence[str], meanwhile: Callable[[], None]) -> None:
@@ -30,8 +32,9 @@ class World:
         try:
             self._populate(invitations)
             print("load has started", flush=True)
-            with ThreadPoolExecutor(len(self._accounts)) as pool:
+            with ThreadPoolExecutor(len(self._accounts) + 1) as pool:
                 churns = [pool.submit(Churn(a, self._groups).run, stop) for a in self._accounts]
+                churns.append(pool.submit(Features(*self._pair).run, stop))
                 try:
                     meanwhile()
                 finally:
@@ -47,7 +50,7 @@ class World:
 
     def _populate(self, invitations: Sequence[str]) -> None:
         accounts = self._accounts
-        for n, account in enumerate(accounts):
+        for n, account in enumerate([*accounts, *self._pair]):
             account.sign_up(invitations[n] if invitations else None)
             if n % 2:
                 account.insist(account.live[0], "policy", "set", "--grant", "1")

@@ -6,7 +6,14 @@ from collections.abc import Callable, Iterator
 
 from check.judge import access, saving, showing, timing
 from check.judge.story import Story
-from check.record import Ran, Read, Task
+from check.record import Expected, Ran, Read, Task
+
+
+def features_as_documented(story: Story) -> Iterator[str]:
+    """Docs: edits, deletions, blocks, read marks, bots, limits, policies and shares."""
+    for step in story.all(Expected):
+        if step.got != step.want:
+            yield f"'{step.promise}' at {step.t:.2f}: got {step.got[:300]}, not {step.want[:300]}"
 
 
 def enough_happened(story: Story) -> Iterator[str]:
@@ -40,6 +47,7 @@ JUDGEMENTS: list[Callable[[Story], Iterator[str]]] = [
     timing.changes_get_done,
     timing.answers_in_time,
     timing.commands_end_well,
+    features_as_documented,
     enough_happened,
 ]
 
@@ -56,6 +64,7 @@ def report(story: Story) -> bool:
     _tally("Homes", Counter(s.stage for home in story.homes.values() for s in home.stages))
     errors = [ran.stderr.strip().split("\n")[-1] for ran in story.all(Ran) if ran.code == 1]
     _tally("Exit code 1", Counter(repr(re.sub("[0-9a-f]{6,}", "_", e)) for e in errors))
+    print(f"Scripted expectations: {len(story.all(Expected))}")
     print(f"Messages shown or listed: {sum(1 for _ in story.sightings())}")
     for fault, seconds, cut_short in timing.recoveries(story):
         print(f"All agreed {'over ' if cut_short else ''}{seconds:.1f} s after: {fault}")

@@ -12,6 +12,7 @@ from check.judge.timing import recoveries
 from check.record import (
     Answered,
     Event,
+    Expected,
     Mark,
     Printed,
     Ran,
@@ -97,6 +98,7 @@ FAULTS: list[tuple[str, list[Step]]] = [
     ("commands_end_well", [ran("bob.0", 101, "status")]),
     ("commands_end_well", [ran("bob.0", None, "status")]),
     ("commands_end_well", [ran("bob.0", 1, "watch")]),
+    ("features_as_documented", [add(Expected(9, "a deletion is final", "null", "1"))]),
     ("enough_happened", [unshow("one"), unshow("two"), unshow("three")]),
 ]
 
