@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use async_nats::{Client, ConnectOptions, HeaderMap, Request};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tokio::task::JoinHandle;
+use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::TaskTracker;
 
@@ -43,6 +43,7 @@ pub struct Peer {
     shows: Vec<Mutex<Vec<Show>>>,
     sends: Mutex<Vec<record::Send>>,
     sending: TaskTracker,
+    listening: Mutex<JoinSet<()>>,
 }
 
 fn subject(prefix: &str, device: DeviceNo) -> String {
@@ -89,8 +90,8 @@ impl Peer {
         });
         let clients: Vec<_> = connections.buffered(64).try_collect().await?;
         let shows = clients.iter().map(|_| Mutex::default()).collect();
-        let (clock, sends, sending) = Default::default();
-        let peer = Arc::new(Self { schedule, clock, clients, shows, sends, sending });
+        let (clock, sends, sending, listening) = Default::default();
+        let peer = Arc::new(Self { schedule, clock, clients, shows, sends, sending, listening });
         for (device, client) in (0..).zip(&peer.clients) {
             let first = device - device % CHAT_DEVICES;
             let mut subscriptions = Vec::new();
@@ -98,10 +99,10 @@ impl Peer {
                 subscriptions.push(client.subscribe(subject("out", other)).await?);
             }
             client.flush().await?;
-            let (peer, mut messages) = (peer.clone(), stream::select_all(subscriptions));
-            tokio::spawn(async move {
+            let (listener, mut messages) = (peer.clone(), stream::select_all(subscriptions));
+            peer.listening.lock().spawn(async move {
                 while let Some(message) = messages.next().await {
-                    peer.witness(device, &message);
+                    listener.witness(device, &message);
                 }
             });
         }
@@ -172,7 +173,7 @@ impl Peer {
     }
 
     /// Waits for the last sends and deliveries, closes the connections, and gives the record.
-    pub async fn finish(&self) -> Record {
+    pub async fn finish(self: Arc<Self>) -> Record {
         self.sending.close();
         self.sending.wait().await;
         sleep(QUIET).await;
@@ -193,7 +194,10 @@ impl Peer {
                 shows,
             });
         }
-        futures_util::future::join_all(self.clients.iter().map(Client::drain)).await;
+        self.listening.lock().abort_all();
+        // Connections close once dropped. One that lost its server first would redial through the next run.
+        drop(self);
+        sleep(QUIET).await;
         record
     }
 }
