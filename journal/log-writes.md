@@ -38,3 +38,12 @@ A node that is away pins every log file, and `raft-engine` answers that by copyi
 purge is now asked for while a group holds a backlog. When the node returns, old entries are read on the core
 thread, and each costs a read of the whole write that held it. They are read in slices of 96 KiB a
 millisecond, which also caps how fast a leader can catch its followers up.
+
+## Two defects that a model review found in this
+Both came from reading `raft-engine`'s source, after the full-disk fault test had passed.
+
+- Out of space with no spare left, it creates its next file, fails to write the header, and goes on in the old
+  one. After a later crash the old file's unfinished end was no longer the log's end, so it counted as damage and
+  the node started empty. The stub is now removed when the write fails.
+- After a crash just as a file is started, it continues that file in its first format, whose checksums don't cover
+  the file's number. Its own reuse skips such files and ours did not, so a second such crash could replay old votes.

@@ -46,6 +46,19 @@ pub enum DiskError {
     Failed(String),
 }
 
+impl DiskError {
+    /// Both storage libraries panic on some damage, but also when the system refuses them a thread.
+    fn from_recovery(panic: Box<dyn std::any::Any + Send>) -> Self {
+        let cause =
+            panic.downcast::<String>().map_or_else(|_| "recovery failed".into(), |cause| *cause);
+        if cause.contains("Os {") || cause.contains("ThreadPool") {
+            Self::Failed(cause)
+        } else {
+            Self::Damaged(cause)
+        }
+    }
+}
+
 impl From<io::Error> for DiskError {
     fn from(error: io::Error) -> Self {
         use io::ErrorKind::{InvalidData, NotFound, QuotaExceeded, StorageFull, UnexpectedEof};

@@ -6,6 +6,7 @@
 
 use std::fs::{self, File};
 use std::io::{Result, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -22,6 +23,14 @@ pub(super) struct Spares {
 
 fn is_log_file(path: &Path) -> bool {
     path.extension().is_some_and(|extension| extension == "raftlog")
+}
+
+/// After a crash at the start of a file, `raft-engine` goes on in it with its first format, whose
+/// checksums don't cover the file's number. The format follows a magic string of 53 bytes.
+fn is_reusable(path: &Path) -> bool {
+    let mut format = [0; 8];
+    let read = File::open(path).and_then(|file| file.read_exact_at(&mut format, 53));
+    is_log_file(path) && read.is_ok() && u64::from_be_bytes(format) >= 2
 }
 
 impl Spares {
@@ -49,6 +58,15 @@ impl Spares {
         Ok(free_bytes)
     }
 
+    /// Makes sure that a file is gone for good.
+    pub(super) fn remove(&self, name: &str) -> Result<()> {
+        if self.dir.join(name).try_exists()? {
+            fs::remove_file(self.dir.join(name))?;
+            super::sync_folder(&self.dir)?;
+        }
+        Ok(())
+    }
+
     fn keep(&self, path: &Path) -> Result<()> {
         match self.paths().find(|spare| !spare.exists()) {
             Some(spare) => fs::rename(path, spare),
@@ -70,7 +88,7 @@ impl FileSystem for Spares {
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> Result<()> {
-        if is_log_file(path.as_ref()) { self.keep(path.as_ref()) } else { fs::remove_file(path) }
+        if is_reusable(path.as_ref()) { self.keep(path.as_ref()) } else { fs::remove_file(path) }
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> Result<Self::Handle> {

@@ -94,8 +94,7 @@ impl Tree {
                 .filter_block_partitioning_policy(PartitioningPolicy::all(true))
                 .open()
         };
-        let tree = catch_unwind(open)
-            .map_err(|_| DiskError::Damaged("the tree can't be recovered".into()))??;
+        let tree = catch_unwind(open).map_err(DiskError::from_recovery)??;
         seqno.set(tree.get_highest_persisted_seqno().map_or(1, |highest| highest + 1));
         let mut checked_bytes = 0;
         for table in tree.current_version().iter_tables() {

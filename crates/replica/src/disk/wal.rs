@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use raft::eraftpb::Entry;
+use raft_engine::internals::{FileId, FileNameExt, LogQueue};
 use raft_engine::{Command, Engine, LogBatch, MessageExt, ReadableSize};
 
 use super::spares::{FILE_BYTES, Spares};
@@ -59,15 +60,29 @@ impl Wal {
             ..raft_engine::Config::default()
         };
         let engine = catch_unwind(|| Engine::open_with_file_system(config, spares.clone()));
-        let engine = engine.map_err(|_| DiskError::Damaged("the log has a hole".into()))??;
+        let engine = engine.map_err(DiskError::from_recovery)??;
         Ok(Self { engine, spares })
     }
 
     /// `raft-engine` reports a failed fsync by panicking.
-    fn writing<T>(&self, write: impl FnOnce() -> raft_engine::Result<T>) -> Result<(), DiskError> {
+    fn writing<T>(
+        &self,
+        queue: LogQueue,
+        write: impl FnOnce() -> raft_engine::Result<T>,
+    ) -> Result<(), DiskError> {
         let outcome = catch_unwind(AssertUnwindSafe(write));
-        outcome.map_err(|_| DiskError::Failed("the log could not be synced".into()))??;
-        Ok(())
+        let Err(error) =
+            outcome.map_err(|_| DiskError::Failed("the log could not be synced".into()))?
+        else {
+            return Ok(());
+        };
+        // Out of space, it may create its next file, fail to start it, and go on in the last one. At
+        // a start, that one's unfinished end would then count as damage.
+        let next = FileId { queue, seq: self.engine.file_span(queue).1 + 1 };
+        self.spares
+            .remove(&next.build_file_name())
+            .map_err(|error| DiskError::Failed(error.to_string()))?;
+        Err(error.into())
     }
 }
 
@@ -88,7 +103,7 @@ impl LogStore for Wal {
                 LogOp::Remove(slot) => batch.add_command((*slot).into(), Command::Clean),
             }
         }
-        self.writing(|| self.engine.write(&mut batch, FSYNC))
+        self.writing(LogQueue::Append, || self.engine.write(&mut batch, FSYNC))
     }
 
     fn slots(&self) -> Vec<Slot> {
@@ -124,7 +139,7 @@ impl LogStore for Wal {
     }
 
     fn purge(&self) -> Result<(), DiskError> {
-        self.writing(|| self.engine.purge_expired_files())
+        self.writing(LogQueue::Rewrite, || self.engine.purge_expired_files())
     }
 
     fn space(&self) -> Result<Space, DiskError> {
@@ -132,5 +147,48 @@ impl LogStore for Wal {
             free_bytes: self.spares.restock()?,
             log_bytes: self.engine.get_used_size() as u64,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    fn put(wal: &Wal, value: Vec<u8>) {
+        wal.write(&[LogOp::Put(1, 0, value)]).unwrap();
+    }
+
+    #[test]
+    fn a_file_that_could_not_be_started_does_not_spoil_the_log() {
+        let (live, crashed) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let wal = Wal::open(live.path()).unwrap();
+        let out_of_space = || -> raft_engine::Result<()> {
+            fs::write(live.path().join("0000000000000002.raftlog"), [])?;
+            Err(std::io::Error::from(std::io::ErrorKind::StorageFull).into())
+        };
+        assert_eq!(wal.writing(LogQueue::Append, out_of_space), Err(DiskError::Full));
+        put(&wal, vec![7]);
+        for file in fs::read_dir(live.path()).unwrap().map(Result::unwrap) {
+            fs::copy(file.path(), crashed.path().join(file.file_name())).unwrap();
+        }
+        assert_eq!(Wal::open(crashed.path()).unwrap().get(1, 0), Some(vec![7]));
+    }
+
+    #[test]
+    fn no_spare_can_bring_old_writes_back() {
+        let dir = tempfile::tempdir().unwrap();
+        let file = |seq| dir.path().join(FileId { queue: LogQueue::Append, seq }.build_file_name());
+        drop(Wal::open(dir.path()).unwrap());
+        // Twice, a crash comes between a spare's renaming and the writing of its header.
+        fs::write(file(2), [0; 4_096]).unwrap();
+        let wal = Wal::open(dir.path()).unwrap();
+        (1..=20).for_each(|number| put(&wal, vec![number; 1 << 20]));
+        wal.purge().unwrap();
+        let next = wal.engine.file_span(LogQueue::Append).1 + 1;
+        drop(wal);
+        fs::rename(dir.path().join("spare-1"), file(next)).unwrap();
+        assert_eq!(Wal::open(dir.path()).unwrap().get(1, 0).unwrap()[0], 20);
     }
 }

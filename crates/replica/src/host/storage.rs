@@ -17,6 +17,8 @@ use crate::{DiskError, Done, Event, Job, Machine, ShardId};
 const SURVEY_MS: u64 = 250;
 /// A node whose log takes longer than this over one write gives up leadership.
 const STALL_MS: u64 = 1_000;
+/// Room for one step of compaction. One that runs out of space leaves its files until the next start.
+const COMPACTION_BYTES: u64 = 256 << 20;
 /// A damaged replica is opened again once its shard has had no leader for this long.
 const LIMP_AFTER_MS: u64 = 3 * STALL_MS;
 
@@ -41,6 +43,7 @@ pub(super) struct Storage {
     state_is_busy: bool,
     bulk_is_busy: bool,
     must_compact: bool,
+    has_room_to_compact: bool,
     survey_at_ms: u64,
     /// Work that must wait until a write to the log is durable.
     deferred: VecDeque<(u64, Work)>,
@@ -216,7 +219,8 @@ impl<M: Machine> Host<M> {
             self.start(Work::Log(ops));
         }
         if !self.storage.bulk_is_busy {
-            let must_compact = !self.cx.disk_full && take(&mut self.storage.must_compact);
+            let must_compact =
+                self.storage.has_room_to_compact && take(&mut self.storage.must_compact);
             if let Some(work) = must_compact.then_some(Work::Compact).or_else(|| self.next_read()) {
                 self.storage.bulk_is_busy = true;
                 self.start(work);
@@ -376,6 +380,7 @@ impl<M: Machine> Host<M> {
 
     fn surveyed(&mut self, space: Space) {
         self.storage.log_bytes = space.log_bytes;
+        self.storage.has_room_to_compact = space.free_bytes > COMPACTION_BYTES;
         self.storage.low_on_space = space.free_bytes < self.cx.config.tuning.reserve_bytes;
         // A flush waits until it would fit, and leave room for the log.
         self.storage.flush_is_stuck =
