@@ -27,8 +27,8 @@ def waits(story: Story) -> Iterator[Wait]:
         if task.name != "cluster wait":
             yield Wait(task.began, task.t, task.name)
     for home in story.homes.values():
-        woke = [0, *home.times("awake")]
-        for printed in home.printed:
+        woke, live_until = [0, *home.times("awake")], home.first("removing")
+        for printed in (p for p in home.printed if p.t < live_until):
             for message in story.known([printed.line]):
                 # A send that outlives its process waits for the sender's next start.
                 restarts = [0, *story.homes[message.sent.home].times("awake")]

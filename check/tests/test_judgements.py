@@ -111,7 +111,7 @@ ALLOWED: dict[str, list[Step]] = {
         settle("refused"),
     ],
     "a removed device is refused": [send("refused", home="ann.1"), ran("ann.1", 3, "rotate")],
-    "a removed device shows older messages": [show(40, "ann.1", "one")],
+    "a removed device shows older messages": [show(70, "ann.1", "one")],
     "a rewound home repeats": [add(Staged(35, "bob.0", "rewound")), show(36, "bob.0", "three")],
     "a killed stream loses its end": [unshow("three"), add(Staged(31, "bob.0", "killed"))],
     "a sleeper is late": [
