@@ -1,0 +1,129 @@
+//! What a removed device can't do even with the store on its side (D2, D3).
+
+use lanternpost_client::{ChatReply, Command};
+use lanternpost_identity::{FullFact, HolderKeys, Policy, create_account};
+use lanternpost_wire::{KeyRecord, Seat, SignUp};
+
+use super::receiving::seal;
+use super::*;
+
+/// The store answers `victim`'s reads with `lies` in their places, and with no cut.
+fn lie_to(world: &mut World, victim: Who, lies: Vec<Stored>) {
+    world.filter(move |who, frame| {
+        match frame {
+            Frame::Down(FromNode::Notice(Notice::Entry(stored)), _)
+                if who == victim && !lies.contains(stored) =>
+            {
+                return Verdict::Drop;
+            }
+            Frame::Down(FromNode::Answer { result: Ok(Answer::Page(page)), .. }, _)
+                if who == victim =>
+            {
+                page.entries.retain(|stored| !matches!(stored.entry.body, Body::Cut { .. }));
+                let fits = |lie: &&Stored| (page.after + 1..=page.until).contains(&lie.seq);
+                page.entries.extend(lies.iter().filter(fits).cloned().collect::<Vec<_>>());
+                page.entries.sort_by_key(|stored| stored.seq);
+            }
+            _ => {}
+        }
+        Verdict::Pass
+    });
+}
+
+/// A removed device puts bob out of a group, as its admin or as bob. Then cyd, a stranger, invites
+/// him to a roster of her own. Returns whether bob takes her for a member, and how many entries he
+/// then offers the store.
+fn after_a_false_rejoining(as_admin: bool) -> (bool, usize) {
+    let (mut world, [ada, bob], chat) = club(1);
+    let (cyd, _) = world.sign_up("cyd");
+    let owner = if as_admin { ada } else { bob };
+    let phone = world.link(&[owner]);
+    world.say(phone, "club", "hello");
+    world.sync(bob);
+    let before = log(&mut world, phone, chat);
+    let Body::Key(first) = before[0].entry.body.clone() else { panic!("no record") };
+    let ousting = KeyRecord {
+        generation: 2,
+        roster: first.roster[..1].to_vec(),
+        added: Vec::new(),
+        removed: vec![first.roster[1].account],
+        ..(*first).clone()
+    };
+    let body = if as_admin { Body::Key(Box::new(ousting)) } else { Body::Leave };
+    let out = forge(&mut world, phone, &before, |_| body);
+
+    // The store keeps the cut back, so the removal is known but not finished.
+    on_appends(&mut world, owner, Verdict::Drop, |_| true);
+    let device = world.keys(phone).1.id();
+    world.call(owner, Command::Remove(vec![device])).expect("it is removing");
+    world.call(bob, Command::Contact { name: "ada".into() }).expect("bob fetches her facts");
+    let seat = |world: &mut World, who, admin| {
+        let epoch = journal(world, who).sending_epoch().expect("settled");
+        Seat { account: world.keys(who).0, epoch, admin }
+    };
+    let (theirs, his) = (seat(&mut world, cyd, true), seat(&mut world, bob, false));
+    let record =
+        KeyRecord { generation: 3, roster: vec![theirs, his], added: vec![his.account], ..*first };
+    let keys = world.keys(cyd).1;
+    let mut entry = Entry {
+        account: theirs.account,
+        device: keys.id(),
+        epoch: theirs.epoch,
+        body: Body::Key(Box::new(record)),
+        ..(*before[0].entry).clone()
+    };
+    entry.sign(keys.signing());
+    let back = Stored { seq: out.seq + 1, entry: entry.into(), ..before[0].clone() };
+    push(&mut world, bob, &out);
+    push(&mut world, bob, &back);
+
+    let offered = std::rc::Rc::new(std::cell::Cell::new(0));
+    let count = offered.clone();
+    on_appends(&mut world, bob, Verdict::Drop, move |append| {
+        let is_cut = matches!(append.entry.body, Body::Cut { .. });
+        count.set(count.get() + usize::from(!is_cut));
+        true
+    });
+    world.crash(ada);
+    world.restart(bob);
+    world.send(bob, &chat.to_string(), "secret");
+    let ChatReply::Info(info) = world.chat(bob, ChatCommand::Info(ChatRef::Id(chat))) else {
+        panic!("no such conversation")
+    };
+    (info.members.iter().any(|member| member.account == theirs.account), offered.get())
+}
+
+#[test]
+fn a_removed_device_cannot_put_someone_out_for_a_stranger_to_invite_back() {
+    assert_eq!([true, false].map(after_a_false_rejoining), [(false, 0); 2]);
+}
+
+#[test]
+fn a_removed_device_cannot_vouch_for_its_forgeries_from_another_account() {
+    let (mut world, [ada, bob]) = people(2);
+    let phone = world.link(&[ada]);
+    let chat = world.say(phone, "@bob", "hello").chat;
+    let before = log(&mut world, phone, chat);
+    let forged = seal(&mut world, phone, &before, Some(b"\x01\0forged"));
+    // A history this long loads in two parts, and the later one vouches for the earlier.
+    say_all(&mut world, bob, "@ada", &numbered(2_100));
+    let keys = world.keys(phone).1;
+    world.remove(&[ada], phone);
+
+    let recovery = HolderKeys::generate(&mut world.rng);
+    let FullFact { fact, secrets } =
+        create_account("mal", Policy::default(), &keys, &recovery, &[], &mut world.rng)
+            .expect("a good name");
+    let (account, epoch) = (fact.account(), fact.id());
+    ask_as(&mut world, bob, Request::SignUp(SignUp { fact, secrets, invitation: None }.into()));
+    let (n, prev) = (forged.entry.n + 1, forged.entry.hash());
+    let mut entry = Entry { account, epoch, n, prev, ..(*forged.entry).clone() };
+    entry.sign(keys.signing());
+    let voucher =
+        Stored { seq: 2_090, prev_seq: forged.seq, entry: entry.into(), ..forged.clone() };
+
+    lie_to(&mut world, bob, vec![forged, voucher]);
+    world.rebuild(bob);
+    let texts = world.texts(bob, "@ada");
+    assert!(texts.len() >= 2_100 && !texts.contains(&"forged".to_owned()));
+}
