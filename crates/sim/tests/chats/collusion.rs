@@ -36,7 +36,7 @@ fn lie_to(world: &mut World, victim: Who, lies: Vec<Stored>) {
 fn after_a_false_rejoining(as_admin: bool) -> (bool, usize) {
     let (mut world, [ada, bob], chat) = club(1);
     let (cyd, _) = world.sign_up("cyd");
-    let owner = if as_admin { ada } else { bob };
+    let owner = if as_admin { ada } else { world.link(&[bob]) };
     let phone = world.link(&[owner]);
     world.say(phone, "club", "hello");
     world.sync(bob);
@@ -53,9 +53,15 @@ fn after_a_false_rejoining(as_admin: bool) -> (bool, usize) {
     let out = forge(&mut world, phone, &before, |_| body);
 
     // The store keeps the cut back, so the removal is known but not finished.
-    on_appends(&mut world, owner, Verdict::Drop, |_| true);
+    world.filter(|_, frame| match frame {
+        Frame::Up(call) if matches!(call.request, Request::Append(_) | Request::Open(_)) => {
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
     let device = world.keys(phone).1.id();
     world.call(owner, Command::Remove(vec![device])).expect("it is removing");
+    world.crash(owner);
     world.call(bob, Command::Contact { name: "ada".into() }).expect("bob fetches her facts");
     let seat = |world: &mut World, who, admin| {
         let epoch = journal(world, who).sending_epoch().expect("settled");
@@ -76,6 +82,9 @@ fn after_a_false_rejoining(as_admin: bool) -> (bool, usize) {
     let back = Stored { seq: out.seq + 1, entry: entry.into(), ..before[0].clone() };
     push(&mut world, bob, &out);
     push(&mut world, bob, &back);
+    let ChatReply::Info(info) = world.chat(bob, ChatCommand::Info(ChatRef::Id(chat))) else {
+        panic!("no such conversation")
+    };
 
     let offered = std::rc::Rc::new(std::cell::Cell::new(0));
     let count = offered.clone();
@@ -84,12 +93,8 @@ fn after_a_false_rejoining(as_admin: bool) -> (bool, usize) {
         count.set(count.get() + usize::from(!is_cut));
         true
     });
-    world.crash(ada);
     world.restart(bob);
     world.send(bob, &chat.to_string(), "secret");
-    let ChatReply::Info(info) = world.chat(bob, ChatCommand::Info(ChatRef::Id(chat))) else {
-        panic!("no such conversation")
-    };
     (info.members.iter().any(|member| member.account == theirs.account), offered.get())
 }
 

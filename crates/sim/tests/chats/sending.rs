@@ -212,3 +212,26 @@ fn bad_sends_fail_at_once_and_name_the_cause() {
     world.say(ada, "@bob", &"x".repeat(65_536));
     assert!(world.now_ms() < 5_000);
 }
+
+#[test]
+fn full_disks_on_a_majority_of_nodes_are_named_and_nothing_unsaved_is_called_saved() {
+    let (mut world, [ada, bob]) = people(12);
+    let fill = |world: &mut World, node, text| {
+        world.disk(node).set_fault(Some(lanternpost_replica::DiskError::Full));
+        let sent = world.send(ada, "@bob", text);
+        world.run_for(5_000);
+        sent
+    };
+    assert_eq!(fill(&mut world, 1, "one full").status, SendStatus::Saved);
+    let doubtful = fill(&mut world, 2, "two full");
+    assert_ne!(doubtful.status, SendStatus::Saved);
+    let status = world.send(bob, "@ada", "refused").status;
+    assert!(matches!(&status, SendStatus::Refused(why) if why.contains("disk")), "{status:?}");
+
+    (1..=2).for_each(|node| world.disk(node).set_fault(None));
+    world.run_for(10_000);
+    world.say(ada, "@bob", "room again");
+    let late = settled(&world, ada).contains(&(doubtful.id, true)).then_some("two full");
+    let expected = [Some("one full"), late, Some("room again")].into_iter().flatten();
+    assert_eq!(world.texts(bob, "@ada"), expected.collect::<Vec<_>>());
+}
