@@ -22,6 +22,9 @@ use crate::{
 
 /// The gap between rounds of housekeeping.
 const SWEEP_MS: u64 = 100;
+/// How long a node stays cut off before it sends all its devices elsewhere. Those in use have left
+/// sooner by themselves. A node that is only slow would start a reconnect storm, and slow the rest.
+const ISOLATED_MS: u64 = 3_000;
 /// A connection that is not signed in is closed after one to two such spells without a call.
 const GUEST_IDLE_MS: u64 = 300_000;
 
@@ -52,7 +55,8 @@ pub struct Node {
     sweep_at_ms: u64,
     guests_checked_ms: u64,
     lost_track: bool,
-    isolated: bool,
+    /// When devices are sent elsewhere, unless this node reaches the cluster again first.
+    go_away_at_ms: Option<u64>,
     stopping: bool,
 }
 
@@ -87,7 +91,7 @@ impl Node {
             sweep_at_ms: 0,
             guests_checked_ms: 0,
             lost_track: false,
-            isolated: true,
+            go_away_at_ms: None,
             stopping: false,
             config,
         }
@@ -349,8 +353,9 @@ impl Node {
         self.send_resyncs();
         self.tell_addresses();
         self.close_idle_guests();
-        let isolated = self.is_isolated();
-        if !std::mem::replace(&mut self.isolated, isolated) && isolated {
+        if !self.is_isolated() {
+            self.go_away_at_ms = Some(self.now.steady_ms + ISOLATED_MS);
+        } else if self.go_away_at_ms.take_if(|at_ms| *at_ms <= self.now.steady_ms).is_some() {
             self.send_all_away();
         }
     }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
-use lanternpost_client::{Failover, Shaping};
-use lanternpost_identity::{Change, Fact, FactId, FactSecrets, FullFact};
+use lanternpost_client::{Failover, Secrets, Shaping};
+use lanternpost_identity::{Change, Fact, FactId, FactSecrets, FullFact, Journal, MemoryKv};
 use lanternpost_store::SavedEntry;
 
 use super::probe::Holder;
@@ -87,7 +87,7 @@ pub(super) async fn run(nodes: &Local, scale: Scale) -> Result<Findings> {
     crowd.drain(&mut fleet).await?;
 
     let (facts, entries) = copy_store(&crowd, nodes).await?;
-    let loot = crowd.puppet(PHONE).client.secrets().await?;
+    let loot = loot(&crowd, &facts).await?;
     let opened = lanternpost_sim::thief::opens(&loot, &facts, &entries);
     let opened: BTreeSet<_> = opened
         .into_iter()
@@ -140,6 +140,18 @@ async fn send_all(crowd: &Crowd, messages: Range<MessageNo>) {
         handed.insert(device, crowd.puppet(device).send(stage, message, stage.clock.now_us()));
     }
     join_all(handed.into_iter().map(|(device, count)| crowd.puppet(device).finished(count))).await;
+}
+
+/// What the phone holds, and every epoch that was sealed to it, whether or not it fetched that.
+async fn loot(crowd: &Crowd, facts: &[FullFact]) -> Result<Secrets> {
+    let mut loot = crowd.puppet(PHONE).client.secrets().await?;
+    let mut journal = Journal::new(loot.account);
+    let own = facts.iter().map(|full| full.fact.clone()).filter(|f| f.account() == loot.account);
+    journal.insert(&mut MemoryKv::new(), own);
+    let mut epochs = crowd.puppet(REMOVER).client.secrets().await?.epochs;
+    epochs.retain(|(epoch, _)| journal.is_member_at(loot.device, *epoch) == Some(true));
+    loot.epochs.extend(epochs);
+    Ok(loot)
 }
 
 /// Every fact and entry in the store, with the seals of every device that is still a member.
