@@ -18,7 +18,7 @@ impl App {
         let label = self.use_cluster(joining).await?;
         let request = SignUp { name: bare(&name), label, recovery: shares.recovery, invitation };
         let made = ask!(self.device, Ask::SignUp(request), Reply::SignedUp(made) => made).await?;
-        self.show_shares(made.shares, shares.recovery.need, kit, out).await
+        self.show_shares(made.shares, &shares, kit, out).await
     }
 
     pub(crate) async fn link(&self, link: Link, out: &Out) -> Result<Outcome, Error> {
@@ -105,14 +105,19 @@ impl App {
         out: &Out,
     ) -> Result<Outcome, Error> {
         let list = || ask!(self.device, Ask::Proposals, Reply::Proposals(all) => all);
-        let ProposalCommand::Sign { id } = command else {
-            return out.finish(list().await?.into_iter().map(|it| Line::Proposal(it.into()))).await;
+        let (id, act): (_, fn(ProposalId) -> Ask) = match command {
+            ProposalCommand::List => {
+                let lines = list().await?.into_iter().map(|it| Line::Proposal(it.into()));
+                return out.finish(lines).await;
+            }
+            ProposalCommand::Sign { id } => (id, Ask::Sign),
+            ProposalCommand::Decline { id } => (id, Ask::Decline),
         };
         let id = match id.parse::<ProposalId>() {
             Ok(id) => id,
             Err(_) => by_part("proposal", &id, list().await?.iter().map(|it| it.proposal))?,
         };
-        self.change(Ask::Sign(id), out).await
+        self.change(act(id), out).await
     }
 
     pub(crate) async fn change(&self, change: Ask, out: &Out) -> Result<Outcome, Error> {

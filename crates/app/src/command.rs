@@ -129,7 +129,7 @@ pub enum Command {
     /// Approve, remove or list the account's devices
     #[command(subcommand, after_help = "Example:\n  lanternpost device remove 9b2e41c7")]
     Device(DeviceCommand),
-    /// List or sign changes that wait for another device
+    /// List, sign or decline changes that wait for another device
     #[command(subcommand)]
     Proposal(ProposalCommand),
     /// Replace the account's keys
@@ -172,6 +172,10 @@ pub struct NewShares {
     #[arg(long, value_name = "FILE")]
     #[serde(skip)]
     pub kit: Option<PathBuf>,
+    /// Whether they are shown once printed. A page says so itself, by [`SharesCommand::Shown`].
+    #[arg(skip = true)]
+    #[serde(skip)]
+    pub printed: bool,
 }
 
 #[derive(Clone, Args, Deserialize)]
@@ -344,6 +348,8 @@ pub enum ProposalCommand {
     List,
     /// Sign one
     Sign { id: String },
+    /// Drop one. A device cannot decline its own removal
+    Decline { id: String },
 }
 
 #[derive(Clone, Subcommand, Deserialize)]
@@ -386,6 +392,9 @@ pub enum SharesCommand {
         /// Their name
         name: String,
     },
+    /// Has the device forget new shares, which the page now shows.
+    #[command(skip)]
+    Shown { shares: Vec<String> },
     /// Lays shares out for printing.
     #[command(skip)]
     Kit { shares: Vec<String>, need: u8 },

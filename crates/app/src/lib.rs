@@ -28,6 +28,7 @@ mod index;
 mod key;
 mod line;
 mod note;
+mod out;
 mod people;
 mod reading;
 mod recovery;
@@ -42,8 +43,7 @@ use std::time::Duration;
 
 pub use lanternpost_client::Error;
 use lanternpost_client::{Command as Ask, Membership, Reply};
-use tokio::sync::{Mutex, OnceCell, mpsc};
-use tokio_util::sync::CancellationToken;
+use tokio::sync::{Mutex, OnceCell};
 
 pub use crate::account::read_cluster_file;
 pub use crate::command::*;
@@ -51,6 +51,7 @@ use crate::device::{Device, ask};
 use crate::index::Index;
 pub use crate::key::{Credentials, Prompt, Protection};
 pub use crate::line::*;
+pub use crate::out::{Lines, Out};
 pub use crate::sending::Input;
 
 /// An open home. Clones share it.
@@ -76,13 +77,6 @@ pub enum Outcome {
     Unconfirmed = 4,
     /// Another device must sign.
     Pending = 5,
-}
-
-/// Where a command's lines go. A command waits for a slow reader.
-#[derive(Clone, Debug)]
-pub struct Out {
-    lines: mpsc::Sender<Line>,
-    stop: CancellationToken,
 }
 
 impl App {
@@ -191,35 +185,6 @@ impl App {
         };
         index.refresh().await?;
         Ok(shared.insert(index).clone())
-    }
-}
-
-impl Out {
-    /// A sink, and the lines that reach it.
-    pub fn channel() -> (Self, mpsc::Receiver<Line>) {
-        let (lines, receiver) = mpsc::channel(256);
-        (Self { lines, stop: CancellationToken::new() }, receiver)
-    }
-
-    /// Cancelling this ends a `watch` at a point where it has shown all that it took.
-    pub fn stopper(&self) -> CancellationToken {
-        self.stop.clone()
-    }
-
-    async fn emit(&self, line: impl Into<Line>) -> Result<(), Error> {
-        self.lines.send(line.into()).await.map_err(|_| Error::Closed)
-    }
-
-    /// Emits a command's last lines.
-    async fn finish(&self, lines: impl IntoIterator<Item = Line>) -> Result<Outcome, Error> {
-        for line in lines {
-            self.emit(line).await?;
-        }
-        Ok(Outcome::Done)
-    }
-
-    async fn stopped(&self) {
-        self.stop.run_until_cancelled(self.lines.closed()).await;
     }
 }
 

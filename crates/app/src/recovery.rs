@@ -11,7 +11,7 @@ use tempfile::NamedTempFile;
 use crate::account::{bare, progress};
 use crate::device::ask;
 use crate::note::Note;
-use crate::{App, Event, Line, Out, Outcome, Recover, SharesCommand, disk_error};
+use crate::{App, Event, Line, NewShares, Out, Outcome, Recover, SharesCommand, disk_error};
 
 /// A kit's file, opened before the shares exist, so that a bad path is found while nothing is lost.
 pub(crate) struct KitFile(NamedTempFile, PathBuf);
@@ -56,7 +56,7 @@ impl App {
                 let kit = KitFile::reserve(new.kit.as_deref())?;
                 let request = Ask::ReplaceShares { shares: vec![shares], quorum: new.recovery };
                 let shares = ask!(self.device, request, Reply::Shares(shares) => shares).await?;
-                self.show_shares(shares, new.recovery.need, kit, out).await
+                self.show_shares(shares, &new, kit, out).await
             }
             SharesCommand::Entrust { name, share } => self.entrust(&name, share, out).await,
             SharesCommand::Held => {
@@ -69,29 +69,31 @@ impl App {
                 out.finish(lines.collect::<Vec<_>>()).await
             }
             SharesCommand::Reveal { name } => self.reveal(&name, out).await,
+            SharesCommand::Shown { shares } => {
+                self.device.call(Ask::SharesShown(shares)).await.map(|_| Outcome::Done)
+            }
             SharesCommand::Kit { shares, need } => {
                 out.finish([Line::Kit { kit: kit(&self.me().await?.name, &shares, need) }]).await
             }
         }
     }
 
+    /// The device keeps new shares until they have been shown, so a kill before that loses nothing.
     pub(crate) async fn show_shares(
         &self,
         shares: Vec<String>,
-        need: u8,
+        new: &NewShares,
         file: Option<KitFile>,
         out: &Out,
     ) -> Result<Outcome, Error> {
-        let me = self.me().await?.clone();
+        let (me, need) = (self.me().await?.clone(), new.recovery.need);
         let written = file.map(|file| file.write(&kit(&me.name, &shares, need)));
-        out.emit(Line::Shares {
-            account: me.account,
-            device: me.device,
-            name: me.name,
-            shares,
-            need,
-        })
-        .await?;
+        let (account, device, name) = (me.account, me.device, me.name);
+        let line = Line::Shares { account, device, name, shares: shares.clone(), need };
+        out.deliver(vec![line]).await?;
+        if new.printed {
+            self.device.call(Ask::SharesShown(shares)).await?;
+        }
         if let Some(Err(error)) = written {
             out.emit(Event::Warning { message: format!("no kit was written: {error}") }).await?;
         }

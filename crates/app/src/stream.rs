@@ -13,8 +13,11 @@ use crate::index::{Index, Row};
 use crate::note::{MarkKind, Note, Target};
 use crate::{Amended, App, Event, Line, Out, Outcome, Resume, signers};
 
-/// The most messages that a process takes before it has printed them.
+/// How many messages are read from the inbox at once.
 const BATCH: usize = 512;
+/// A kill loses what was taken and not yet printed, and each taking costs an fsync. So what waits
+/// is taken in this many parts: one by one if it is little, and 64 at a time in a long backlog.
+const PARTS: usize = 8;
 /// A shorter outage, such as a failover, is not worth a line.
 const OFFLINE_AFTER: Duration = Duration::from_secs(2);
 /// News of the account is not worth holding messages back for.
@@ -176,20 +179,25 @@ impl<'a> Reader<'a> {
     /// print the same message.
     async fn drain(&mut self) -> Result<(), Error> {
         let device = &self.app.device;
-        while !self.out.stop.is_cancelled() {
+        while !self.out.is_stopped() {
             let (mut row, shared) = Row::read::<u64>(device, b"shown").await?;
             let messages = self.inbox(self.own.unwrap_or(shared), BATCH).await?;
-            let Some(last) = messages.last().map(|message| message.position) else { break };
-            let (mut index, mut lines) = (self.app.index().await?, Vec::new());
-            for message in &messages {
-                lines.extend(self.line(&mut index, message).await?);
+            if messages.is_empty() {
+                break;
             }
-            match &mut self.own {
-                Some(own) => *own = last,
-                None if row.replace(device, &last, Vec::new()).await? => {}
-                None => continue,
+            let mut index = self.app.index().await?;
+            for part in messages.chunks(messages.len().div_ceil(PARTS)) {
+                let (mut lines, last) = (Vec::new(), part[part.len() - 1].position);
+                for message in part {
+                    lines.extend(self.line(&mut index, message).await?);
+                }
+                match &mut self.own {
+                    Some(own) => *own = last,
+                    None if row.replace(device, &last, Vec::new()).await? => {}
+                    None => break,
+                }
+                self.out.deliver(lines).await?;
             }
-            self.out.finish(lines).await?;
         }
         if self.own.is_none() {
             let settled = ask_chat!(device, ChatCommand::TakeSettled => Unsettled).await?;
@@ -226,12 +234,20 @@ impl<'a> Reader<'a> {
         }
         let page = index.page(chat, message.seq).await?;
         let Some(post) = page.post(Target { seq: message.seq, id }) else { return Ok(None) };
-        if !self.titles.contains_key(&chat) {
-            self.titles.insert(chat, self.app.chat_info(&chat.to_string()).await?.title);
-        }
         let mut shown = index.show(chat, post).await?;
-        (shown.position, shown.title) = (position, self.titles.get(&chat).cloned());
+        (shown.position, shown.title) = (position, Some(self.title(chat).await?));
         Ok(Some(shown.into()))
+    }
+
+    /// A pushed message can arrive before its conversation's members. The id then stands in.
+    async fn title(&mut self, chat: ChatId) -> Result<String, Error> {
+        if let Some(title) = self.titles.get(&chat) {
+            return Ok(title.clone());
+        }
+        match self.app.chat_info(&chat.to_string()).await {
+            Err(Error::NotFound(_)) => Ok(chat.to_string()),
+            info => Ok(self.titles.entry(chat).or_insert(info?.title).clone()),
+        }
     }
 
     /// Tells, once per home, of changes that other devices made and of proposals that wait.

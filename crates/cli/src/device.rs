@@ -148,7 +148,7 @@ fn confirmed(runtime: &Runtime, app: &App, command: &Command) -> Result<bool> {
     let (out, mut lines) = Out::channel();
     runtime.block_on(app.run(preview, out))?;
     let mut voids = false;
-    while let Ok(line) = lines.try_recv() {
+    while let Some(line) = lines.blocking_recv() {
         voids |= matches!(&line, Line::RemovalPreview { voided, .. } if !voided.is_empty());
         output::note(line);
     }

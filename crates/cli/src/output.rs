@@ -4,14 +4,13 @@ use std::fmt::Display;
 use std::io::{self, BufWriter, IsTerminal, Write};
 
 use lanternpost_app::text::Safe;
-use lanternpost_app::{Event, Line};
-use tokio::sync::mpsc::Receiver;
+use lanternpost_app::{Event, Line, Lines};
 
 /// Returns to the start of a terminal's line, and clears it.
 const CLEAR_LINE: &str = "\r\x1b[K";
 
 /// Prints lines as they come, until there are no more.
-pub(crate) fn print(mut lines: Receiver<Line>, json: bool) -> io::Result<()> {
+pub(crate) fn print(mut lines: Lines, json: bool) -> io::Result<()> {
     let mut stdout = BufWriter::with_capacity(64 * 1024, io::stdout().lock());
     let mut progress_shown = false;
     loop {
@@ -33,7 +32,7 @@ pub(crate) fn print(mut lines: Receiver<Line>, json: bool) -> io::Result<()> {
             Some(line) if json => writeln!(stdout, "{}", line.to_json())?,
             Some(line) => writeln!(stdout, "{line}")?,
         }
-        if lines.is_empty() {
+        if lines.must_flush() {
             stdout.flush()?;
         }
     }

@@ -11,6 +11,9 @@ pub struct Config {
     pub report_history: bool,
     /// How the device learns that its node has fallen silent.
     pub failover: Failover,
+    /// Keeps new recovery shares until [`Client::shares_shown`](crate::Client::shares_shown), not
+    /// just until their reply has left. For callers that may die before they have shown them.
+    pub hold_shares: bool,
     /// Shares contacts' journals with the process's other devices.
     pub journal_pool: Option<JournalPool>,
     /// Plays a thief: once removed, the device keeps listening and really attempts its sends.

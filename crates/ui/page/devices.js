@@ -87,7 +87,12 @@ export function devicesPane() {
     const by = h("small", "", `signed by ${signed_by.map(called).join(" and ")}`);
     const sign = button("Sign", () => change({ proposal: { sign: { id } } }), "primary");
     const text = h("span", "grow lines", h("bdi", "", inWords(what)), by);
-    return h("li", "", text, !signed_by.includes(model.me.device) && sign);
+    const decline = button(
+      "Decline",
+      () => one({ proposal: { decline: { id } } }).then(refresh),
+      "quiet",
+    );
+    return h("li", "", text, decline, !signed_by.includes(model.me.device) && sign);
   };
 
   /** @param {import("./types").Notice} notice */

@@ -1,6 +1,6 @@
 // Recovery shares: showing them once, replacing them, and leaving one with a friend.
 
-import { one, save } from "./api.js";
+import { all, one, save } from "./api.js";
 import { ask, button, dialog, download, field, h, input, sharesInput, toast } from "./dom.js";
 
 /**
@@ -10,6 +10,7 @@ import { ask, button, dialog, download, field, h, input, sharesInput, toast } fr
 export async function sharesView({ shares, need }, done) {
   /** @type {{kit: string}} */
   const { kit } = await one({ shares: { kit: { shares, need } } });
+  await all({ shares: { shown: { shares } } });
   const print = () => {
     const page = h("pre", "kit", kit);
     document.body.append(page);

@@ -40,7 +40,9 @@ impl Owner {
         // With a full disk there may be no socket. Then others wait their turn.
         let listener = rendezvous.listen(home).ok();
         let pulse = pulse.clone();
-        let client = Client::open(Options::home(home, key.clone()), move |event| {
+        let mut options = Options::home(home, key.clone());
+        options.config.hold_shares = true;
+        let client = Client::open(options, move |event| {
             pulse.send_modify(|pulse| pulse.record(&event));
         })?;
         Ok(Self { client, key: key.clone(), listener, rendezvous })

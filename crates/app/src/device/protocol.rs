@@ -98,6 +98,7 @@ impl Repeat {
             | Command::ReplaceShares { .. }
             | Command::Chat(Chat::CreateGroup { .. } | Chat::Send { key: None, .. }) => Self::Never,
             Command::Remove(_)
+            | Command::Decline(_)
             | Command::Rotate
             | Command::SetPolicy { .. }
             | Command::Chat(

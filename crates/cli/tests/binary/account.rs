@@ -20,6 +20,10 @@ fn a_link_waits_for_approval_and_a_fourth_device_takes_two_signatures() -> Resul
     stage.link("alice", "third", &[&alice])?;
 
     let (fourth, offer) = stage.join("fourth", &["link", "alice", "--no-wait"], "")?;
+    let declined = alice.run(&["device", "approve", offer.field("code")?])?;
+    second.run(&["proposal", "decline", declined.field("proposal")?])?.done()?;
+    assert!(alice.run(&["proposal", "list"])?.done()?.lines.is_empty());
+    assert_eq!(second.run(&["proposal", "sign", declined.field("proposal")?])?.code, 1);
     let pending = alice.run(&["device", "approve", offer.field("code")?])?;
     assert_eq!((pending.code, pending.field("status")?), (5, "pending"));
     assert!(fourth.run(&["status"])?.stderr.contains("approve"));

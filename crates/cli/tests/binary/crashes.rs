@@ -1,6 +1,7 @@
 //! Devices that are killed, rewound, or lose their cache.
 
 use std::fs;
+use std::io::Write;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -116,5 +117,51 @@ fn a_disk_that_takes_no_more_is_named_and_nothing_is_lost() -> Result<()> {
     assert_eq!(alice.texts(&["sync"])?, ["waiting"]);
     alice.send("@bob", "after")?;
     assert_eq!(bob.texts(&["sync"])?, ["before", "after"]);
+    Ok(())
+}
+
+/// Runs a command whose output takes nothing.
+fn run_unheard(home: &Home, args: &[&str], input: &str) -> Result<()> {
+    let (reader, mut writer) = std::io::pipe()?;
+    writer.write_all(input.as_bytes())?;
+    drop(writer);
+    let full = fs::File::options().write(true).open("/dev/full")?;
+    let ended = home.command().args(args).stdin(reader).stdout(full).output()?;
+    assert!(String::from_utf8(ended.stderr)?.contains("cannot write the output"));
+    Ok(())
+}
+
+#[test]
+fn shares_that_were_never_printed_come_with_the_repeated_command_and_then_never_again() -> Result<()>
+{
+    let World { stage, .. } = world()?;
+    let (carol, cluster) = (stage.home("carol"), stage.cluster.cluster_file());
+    let shares = |ran: Ran| -> Result<String> {
+        let shares: Vec<String> = serde_json::from_value(ran.done()?.last()?["shares"].clone())?;
+        Ok(shares.join("\n"))
+    };
+    let sign_up = ["signup", "carol", "--cluster", &cluster.to_string_lossy()];
+    run_unheard(&carol, &sign_up, "")?;
+    assert!(carol.run(&["chats"])?.stderr.contains("may not have been shown"));
+    let first = shares(carol.run(&sign_up)?)?;
+    assert_eq!(carol.run(&sign_up)?.code, 1);
+
+    let replace = ["shares", "replace"];
+    run_unheard(&carol, &replace, &first)?;
+    let second = shares(carol.run_with(&replace, &first)?)?;
+    assert!(carol.run_with(&replace, &first)?.stderr.contains("have been replaced"));
+    stage.join("carol-again", &["recover"], &second)?.1.done().map(drop)
+}
+
+#[test]
+fn a_sync_that_cannot_print_costs_only_the_part_that_it_took() -> Result<()> {
+    let World { stage: _stage, alice, bob, .. } = world()?;
+    for (waiting, lost) in [(8, 1), (2000, 64)] {
+        let texts = numbered("waiting", waiting);
+        send_all(&alice, "@bob", &texts)?;
+        bob.run(&["chats"])?.done()?;
+        run_unheard(&bob, &["sync"], "")?;
+        assert_eq!(bob.texts(&["sync"])?, texts[lost..]);
+    }
     Ok(())
 }

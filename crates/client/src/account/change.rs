@@ -65,17 +65,26 @@ pub(super) fn sign(id: ProposalId) -> Flow {
                 let journal = env.journal()?;
                 let latest =
                     journal.ids().rev().take(256).filter_map(|fact| journal.fact(&env.cx.db, fact));
-                let missing = || {
-                    Error::NotFound(format!(
-                        "no proposal {id} is waiting; list the proposals to see which are"
-                    ))
-                };
-                let fact =
-                    { latest }.find(|fact| fact.proposal_id() == Some(id)).ok_or_else(missing)?;
+                let fact = { latest }
+                    .find(|fact| fact.proposal_id() == Some(id))
+                    .ok_or_else(|| not_waiting(id))?;
                 conclude(env, fact.change().is_some_and(|change| !change.removed().is_empty()))
             }),
         }
     })
+}
+
+pub(super) fn decline(id: ProposalId) -> Flow {
+    live_proposals(move |_, proposals| {
+        if proposals.iter().all(|proposal| proposal.id() != id) {
+            return Err(not_waiting(id));
+        }
+        call(Request::Withdraw(id), |_, _| changed(ChangeStatus::Done))
+    })
+}
+
+fn not_waiting(id: ProposalId) -> Error {
+    Error::NotFound(format!("no proposal {id} is waiting; list the proposals to see which are"))
 }
 
 pub(super) fn list_proposals() -> Flow {

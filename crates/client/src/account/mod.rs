@@ -267,7 +267,8 @@ impl Account {
     fn run(&mut self, cx: &mut Ctx, id: u64, chats: ChatsState, wake: Wake) {
         let Some(flow) = self.flows.get_mut(&id) else { return };
         let Some(result) = flow.run(id, (cx, &mut self.own, chats), wake) else { return };
-        self.shares_shown |= matches!(result, Ok(Reply::SignedUp(_) | Reply::Shares(_)));
+        self.shares_shown |=
+            !cx.config.hold_shares && matches!(result, Ok(Reply::SignedUp(_) | Reply::Shares(_)));
         match flow.purpose {
             Purpose::Command(command) => cx.reply(command, result),
             Purpose::Recovery(command) => {
@@ -296,6 +297,7 @@ fn begin(env: &mut Env<'_>, command: Command) -> Flow {
         Command::Notices => synced_if_possible(|env| {
             done(Reply::Notices(describe::notices(env.cx, env.journal()?)))
         }),
+        Command::SharesShown(shares) => recover::forget_shares(env, &shares),
         Command::Unseal(sealed) => people::unseal(&sealed),
         _ if env.cx.standing.out => Err(env.denied(Denial::Removed)),
         Command::Joined => {
@@ -314,6 +316,7 @@ fn begin(env: &mut Env<'_>, command: Command) -> Flow {
         Command::ReplaceShares { shares, quorum } => recover::replace_shares(&shares, quorum),
         Command::Proposals => change::list_proposals(),
         Command::Sign(proposal) => change::sign(proposal),
+        Command::Decline(proposal) => change::decline(proposal),
         Command::Sync => sync(env),
         Command::Contact { name } => people::contact(name),
         Command::SealFor { name, plaintext } => people::seal_for(name, plaintext),

@@ -134,6 +134,16 @@ pub(super) fn replace_shares(shares: &[String], quorum: Quorum) -> Flow {
     })
 }
 
+/// Erases the vault's shares if they are these, and not those of a replacement begun since.
+pub(super) fn forget_shares(env: &mut Env<'_>, shown: &[String]) -> Flow {
+    if let Some(held) = env.cx.db.get::<Vec<String>>(&Table::Unshown.key())
+        && recovery_keys(&held)?.id() == recovery_keys(shown)?.id()
+    {
+        env.cx.db.erase(Table::Unshown.key());
+    }
+    done(Reply::Done)
+}
+
 fn check_holder(env: &Env<'_>, keyring: &Keyring) -> Result<(), Error> {
     match env.journal()? {
         journal if journal.needs_upgrade() => Err(Error::Upgrade),

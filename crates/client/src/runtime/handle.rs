@@ -135,6 +135,11 @@ impl Client {
         ask!(self, Command::ReplaceShares { shares, quorum } => Shares)
     }
 
+    /// Erases these new shares from the device. See [`Config::hold_shares`](crate::Config).
+    pub fn shares_shown(&self, shares: Vec<String>) -> Pending<()> {
+        self.ask(Command::SharesShown(shares), |_| Some(()))
+    }
+
     /// Lists the changes that wait for signatures.
     pub fn proposals(&self) -> Pending<Vec<ProposalInfo>> {
         ask!(self, Command::Proposals => Proposals)
@@ -143,6 +148,11 @@ impl Client {
     /// Signs a proposal, and answers as the command that made it would have.
     pub fn sign(&self, proposal: ProposalId) -> Pending<ChangeStatus> {
         ask!(self, Command::Sign(proposal) => Change)
+    }
+
+    /// Drops a proposal, unless it is another device's proposal to remove this one.
+    pub fn decline(&self, proposal: ProposalId) -> Pending<ChangeStatus> {
+        ask!(self, Command::Decline(proposal) => Change)
     }
 
     /// Lists the account's devices, syncing first if it can.

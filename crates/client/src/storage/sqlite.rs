@@ -5,8 +5,9 @@
 
 use std::fmt::Display;
 use std::fs::{DirBuilder, File, TryLockError};
+use std::io;
 use std::ops::Bound;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use lanternpost_crypto::Secret;
@@ -20,10 +21,12 @@ const FORMAT: i64 = 1;
 /// Sorts below every key that a device uses. Its value ties a cache to its vault.
 const STAMP: &[u8] = b"";
 
-/// One process owns the files, so SQLite needs no shared memory, and every commit is synced.
+/// One process owns the files, so SQLite needs no shared memory, and every commit is synced. On
+/// macOS only `fullfsync` reaches the disk itself.
 const SETUP: &str = "PRAGMA locking_mode = EXCLUSIVE;
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
+    PRAGMA fullfsync = ON;
     PRAGMA cache_size = -16384;";
 
 const SCHEMA: &str = "BEGIN;
@@ -49,6 +52,9 @@ impl HomeStorage {
     pub fn open(dir: &Path, key: &Secret) -> Result<Self, Error> {
         let failed = |cause| Error::disk(dir.display(), cause);
         DirBuilder::new().recursive(true).mode(0o700).create(dir.join("cache")).map_err(failed)?;
+        if !dir.join("vault.db").exists() {
+            sync_path(dir).map_err(failed)?;
+        }
         let lock = File::create(dir.join("vault.lock")).map_err(failed)?;
         lock.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => Error::HomeInUse(dir.display().to_string()),
@@ -66,6 +72,16 @@ impl HomeStorage {
         })?;
         Ok(Self { dir: dir.to_owned(), files: [vault, cache], _lock: lock })
     }
+}
+
+/// SQLite syncs the folder that holds its files, but not the names of the folders above, which may
+/// be just as new. One that can't be opened is not this user's, and so is not new.
+fn sync_path(dir: &Path) -> io::Result<()> {
+    let dir = dir.canonicalize()?;
+    let device = dir.metadata()?.dev();
+    let folders = dir.ancestors().map_while(|folder| File::open(folder).ok());
+    let mut own = folders.take_while(|folder| folder.metadata().is_ok_and(|it| it.dev() == device));
+    own.try_for_each(|folder| folder.sync_all())
 }
 
 impl Storage for HomeStorage {
