@@ -87,3 +87,23 @@ fn a_joiner_is_not_given_a_key_from_before_its_time() {
     world.run_for(2_000);
     assert_eq!(log(&mut world, ada, chat).len(), before.len() + 1);
 }
+
+#[test]
+fn a_device_that_rotates_replaces_its_conversations_keys_before_anyone_needs_them() {
+    let (mut world, [ada, bob], chat) = club(5);
+    world.change(&[ada], Command::Rotate);
+    world.run_for(500);
+    let calls = std::rc::Rc::new(std::cell::Cell::new(0));
+    let count = calls.clone();
+    world.filter(move |who, frame| {
+        let is_call = matches!(frame, Frame::Up(call) if call.request != Request::Ping);
+        count.set(count.get() + usize::from(who == bob && is_call));
+        Verdict::Pass
+    });
+    world.say(bob, "club", "one round trip");
+    assert_eq!(calls.get(), 1);
+    assert!(matches!(
+        log(&mut world, bob, chat)[2].entry.body,
+        Body::Message { generation: 2, .. }
+    ));
+}

@@ -1,0 +1,28 @@
+# Hints that cover what was saved, not what was sent
+
+## The problem
+If a device's message was saved before it began another elsewhere, every reader of both must show them in
+that order. Conversations live on different shards, and a sender must not wait on one to send in another.
+
+## Options
+- **Hint at the latest saved message.** Enough only if sends never overlap. With two in flight at once, the
+  later one's hints don't name the earlier, so a third that names only the later lets the earlier fall behind.
+- **Hint at every conversation's latest.** Right, but each message would store dozens of hints.
+- **Hint at what a reader would not already wait for.** Chosen.
+
+A device keeps one mark for each conversation and set of readers: when its latest message there was sealed,
+and when it was saved. A mark covers, for its own readers, every mark saved before it was sealed. A new
+message names the marks that are not yet covered for some reader. Readers are those of the mark's generation,
+so a later join or leaving can't break the argument.
+
+## What went wrong
+The rule was right, and the marks went missing twice.
+- Chaos runs showed 24 cases of wrong order in two runs, all after a long outage. The guess was that a resent
+  copy claimed the cover of its later hints. In fact the answer had been lost, and the device had learned of
+  the save by reading its own entry back, on a path that left no mark.
+- With a full disk, the vault's commit can succeed and the cache's fail. The send was reported saved and its
+  mark was gone. Marks moved to the vault, into the same write that ends the send's note.
+
+## Limits
+An entry carries at most 64 hints, and a device remembers 1,024 marks. Past either, the oldest are dropped, and
+order against those is not kept.
