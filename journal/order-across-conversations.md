@@ -16,13 +16,19 @@ message names the marks that are not yet covered for some reader. Readers are th
 so a later join or leaving can't break the argument.
 
 ## What went wrong
-The rule was right, and the marks went missing twice.
+The rule was right, and the marks went missing in four ways.
 - Chaos runs showed 24 cases of wrong order in two runs, all after a long outage. The guess was that a resent
   copy claimed the cover of its later hints. In fact the answer had been lost, and the device had learned of
   the save by reading its own entry back, on a path that left no mark.
 - With a full disk, the vault's commit can succeed and the cache's fail. The send was reported saved and its
   mark was gone. Marks moved to the vault, into the same write that ends the send's note.
+- The black-box check deleted a cache between two sends. A mark must carry its own readers, since the roster that
+  it pointed to is gone.
+- A folder put back from a copy has no marks for what was sent since. After a start, the first message now waits
+  for the first catch-up, which finds those. The store could say where each device last wrote, which would be
+  exact, at the price of one more read for every conversation that moved.
 
 ## Limits
 An entry carries at most 64 hints, and a device remembers 1,024 marks. Past either, the oldest are dropped, and
-order against those is not kept.
+order against those is not kept. Nor is it for a rewound folder whose backlog is over 1,024 entries or takes
+over 500 ms, because a sleeper must be able to send at once.

@@ -66,8 +66,8 @@ impl Chats {
             log.learn_tip(signed.tip());
             if text.is_some() && id.lane == Lane::Live {
                 // The device may learn only in this way that its message was saved.
-                let cohort = self.rosters.get(&cx.db, id.chat).cohort;
-                self.marks.seen(&mut cx.db, Position { chat: id.chat, seq: stored.seq }, cohort);
+                let roster = self.rosters.get(&cx.db, id.chat);
+                self.marks.seen(cx, roster, Position { chat: id.chat, seq: stored.seq });
             }
         }
         if let Some(text) = text {

@@ -101,10 +101,8 @@ impl Chats {
         let draft =
             std::mem::take(&mut job.drafts).into_iter().find(|draft| draft.tip == saved.tip);
         if job.is_message() {
-            let cohort = self.rosters.get(&cx.db, chat).cohort;
-            let (cohort, begun) =
-                draft.as_ref().map_or((cohort, 0), |draft| (draft.cohort, draft.begun));
-            self.marks.saved(&mut cx.db, Position { chat, seq: saved.seq }, cohort, begun);
+            let roster = self.rosters.get(&cx.db, chat);
+            self.marks.saved(cx, roster, Position { chat, seq: saved.seq }, draft.as_ref());
         }
         let mut is_done = true;
         match draft {

@@ -6,9 +6,11 @@ use std::collections::BTreeSet;
 use lanternpost_crypto::Hash;
 use lanternpost_identity::AccountId;
 use lanternpost_wire::limits::{MAX_CIPHERTEXT_BYTES, MAX_GROUP_ACCOUNTS, MAX_TEXT_BYTES};
-use lanternpost_wire::{ChatId, Denial, MessageId, Origin};
+use lanternpost_wire::{Body, ChatId, Denial, Member, Members, MessageId, Origin};
 use rand::RngExt;
 
+use super::cipher::Channel;
+use super::generation::Generation;
 use super::job::Task;
 use super::outbox::Founding;
 use super::{
@@ -399,11 +401,19 @@ impl Chats {
         self.read_title(cx, chat);
         let roster = self.rosters.get(&cx.db, chat);
         let members = roster.members(u64::MAX).or_else(|| {
-            let accounts: Vec<_> = BTreeSet::from([me, peer?]).into_iter().collect();
-            lanternpost_wire::Members::founded(Origin::Direct, &me, &accounts).ok()
+            // Messages can show while the first record waits for a fact.
+            if let Some((generation, _)) = Generation::after(&cx.db, chat, 0)
+                && let Some(entry) = self.unverified.get(&cx.db, Channel { chat, generation })
+                && let Body::Key(record) = &entry.body
+            {
+                return Members::stated(&chat, record).ok();
+            }
+            let peer = peer.or((chat == ChatId::direct(&me, &me)).then_some(me))?;
+            let accounts: Vec<_> = BTreeSet::from([me, peer]).into_iter().collect();
+            Members::founded(Origin::Direct, &me, &accounts).ok()
         })?;
-        let left = members.get(&me).is_none();
-        let named = |member: lanternpost_wire::Member| {
+        let (left, group) = (members.get(&me).is_none(), members.origin != Origin::Direct);
+        let named = |member: Member| {
             let name = facts::name(cx, member.account);
             if name.is_empty() {
                 cx.want_facts(member.account);
@@ -411,7 +421,7 @@ impl Chats {
             ChatMember { account: member.account, name, admin: member.admin }
         };
         let members: Vec<_> = members.list.into_iter().map(named).collect();
-        let group = roster.is_group();
+
         let title = match members.iter().find(|member| member.account != me).or(members.first()) {
             Some(other) if !group => format!("@{}", other.name),
             _ => roster.title.clone().unwrap_or_default(),

@@ -68,6 +68,9 @@ impl Chats {
         let (body, seals) = match task {
             Task::Cut { device, tip } => (Body::Cut { device, tip }, Vec::new()),
             Task::Message { envelope, keyed } => {
+                if !self.marks.recalled {
+                    return Err(Stop::Wait);
+                }
                 if keyed || job.maybe {
                     self.check_unsaved(cx, chat, id)?;
                 }
@@ -86,7 +89,7 @@ impl Chats {
                 let at = Ratchet { root, device, n, id };
                 let ciphertext =
                     Channel { chat, generation }.encrypt(&key, &at, &envelope, &mut cx.rng);
-                hints = self.marks.hints(cx, &mut self.rosters, chat);
+                hints = self.marks.hints(cx, self.rosters.get(&cx.db, chat), chat);
                 (Body::Message { generation, ciphertext }, Vec::new())
             }
             Task::Rekey { over } | Task::Renew { over } if generation > over => {

@@ -203,6 +203,7 @@ impl Chats {
         self.release_ready(cx, &mut budget);
         self.digest_pages(cx, &mut budget);
         self.watch_calls(cx);
+        self.recall(cx);
         self.pump_all(cx);
         if cx.online() {
             self.settle_all(cx);
@@ -211,8 +212,9 @@ impl Chats {
             self.renew(cx);
             self.request_keys(cx);
             self.answer_requests(cx);
-            let is_hurried =
-                !self.outboxes.is_empty() && !self.alarm.is_due(cx, self.online_ms + HEAD_START_MS);
+            let is_hurried = self.marks.recalled
+                && !self.outboxes.is_empty()
+                && !self.alarm.is_due(cx, self.online_ms + HEAD_START_MS);
             self.ask_pages(cx, is_hurried);
         }
         // A title that no group has is certain only now.

@@ -4,9 +4,8 @@
 //! not already wait for, through the chain or through another hinted message's own hints.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use lanternpost_identity::{AccountId, DeviceId};
+use lanternpost_identity::DeviceId;
 use lanternpost_wire::limits::MAX_HINTS;
 use lanternpost_wire::{Audience, ChatId, Hint, Position, account_prefix};
 use serde::{Deserialize, Serialize};
@@ -14,7 +13,9 @@ use serde::{Deserialize, Serialize};
 use super::Chats;
 use super::chain::ChainId;
 use super::held::Waiter;
-use super::roster::Rosters;
+use super::job::Draft;
+use super::log::Lane;
+use super::roster::Roster;
 use super::tables::Table;
 use crate::Ctx;
 use crate::storage::{Db, Key};
@@ -22,6 +23,13 @@ use crate::storage::{Db, Key};
 /// How many conversations' latest messages are remembered.
 const MAX_MARKS: usize = 1024;
 const MAX_VOID_HINTS: usize = 1024;
+/// After a start, how long messages wait to learn what the device sent in a run that it has
+/// forgotten, and the longest backlog that they wait for.
+const RECALL_MS: u64 = 500;
+const RECALL_ENTRIES: u64 = 1024;
+
+/// The accounts that can read a message, by prefix and in order.
+type Readers = Vec<[u8; 8]>;
 
 /// This device's latest saved message to one set of readers.
 #[derive(Serialize, Deserialize)]
@@ -32,23 +40,38 @@ struct Mark {
     /// Its hints cover every mark whose `saved` is at most this.
     begun: u64,
     saved: u64,
+    /// Stored apart, since it never changes, and loaded when needed.
     #[serde(skip)]
-    readers: Option<Arc<[AccountId]>>,
+    readers: Option<Readers>,
 }
 
 impl Mark {
-    fn key(&self) -> Key {
-        Table::Marks.of(self.at.chat).u64(self.cohort)
+    fn key(&self, table: Table) -> Key {
+        table.of(self.at.chat).u64(self.cohort)
+    }
+
+    fn readers(&mut self, db: &Db) -> &Readers {
+        let key = self.key(Table::MarkReaders);
+        self.readers.get_or_insert_with(|| db.get(&key).unwrap_or_default())
+    }
+
+    fn delete(&self, db: &mut Db) {
+        db.delete(self.key(Table::Marks));
+        db.delete(self.key(Table::MarkReaders));
     }
 }
 
 /// Marks in the order of their saving, loaded at the first send.
 #[derive(Default)]
-pub(super) struct Marks(Option<Vec<Mark>>);
+pub(super) struct Marks {
+    loaded: Option<Vec<Mark>>,
+    /// Whether the device has had its chance, since it started, to find messages with no mark.
+    pub recalled: bool,
+}
 
 impl Marks {
     fn all(&mut self, db: &Db) -> &mut Vec<Mark> {
-        self.0.get_or_insert_with(|| {
+        self.loaded.get_or_insert_with(|| {
             let mut marks = Table::Marks.all::<Mark>(db);
             marks.sort_by_key(|mark| mark.saved);
             marks
@@ -60,69 +83,80 @@ impl Marks {
         self.all(db).last().map_or(0, |mark| mark.saved)
     }
 
-    pub fn saved(&mut self, db: &mut Db, at: Position, cohort: u64, begun: u64) {
-        let mut mark = Mark { at, cohort, begun, saved: self.now(db) + 1, readers: None };
-        let marks = self.all(db);
-        if let Some(index) =
-            marks.iter().rposition(|old| (old.at.chat, old.cohort) == (at.chat, cohort))
-        {
-            let old = marks.remove(index);
-            (mark.at, mark.begun) = (at.max(old.at), begun.max(old.begun));
-        } else if marks.len() == MAX_MARKS {
-            db.delete(marks.remove(0).key());
+    /// Marks a message that `draft` describes. Without one, it is taken to cover nothing.
+    pub fn saved(&mut self, cx: &mut Ctx, roster: &Roster, at: Position, draft: Option<&Draft>) {
+        let (cohort, begun) = draft.map_or((roster.cohort, 0), |it| (it.cohort, it.begun));
+        let mut mark = Mark { at, cohort, begun, saved: self.now(&cx.db) + 1, readers: None };
+        let marks = self.all(&cx.db);
+        let is_same = |old: &Mark| (old.at.chat, old.cohort) == (at.chat, cohort);
+        if let Some(old) = marks.iter().rposition(is_same).map(|index| marks.remove(index)) {
+            (mark.at, mark.begun, mark.readers) =
+                (at.max(old.at), begun.max(old.begun), old.readers);
+        } else {
+            let mut readers: Readers = roster.readers(cohort).iter().map(account_prefix).collect();
+            if readers.is_empty() {
+                readers.push(account_prefix(&cx.me().account));
+            }
+            // The chain orders this message after earlier ones here, for all who can read both.
+            marks.retain_mut(|old| {
+                let is_implied = old.at.chat == at.chat
+                    && old.at < at
+                    && old.readers(&cx.db).iter().all(|it| readers.binary_search(it).is_ok());
+                if is_implied {
+                    old.delete(&mut cx.db);
+                }
+                !is_implied
+            });
+            if marks.len() == MAX_MARKS {
+                marks.remove(0).delete(&mut cx.db);
+            }
+            cx.db.put(mark.key(Table::MarkReaders), &readers);
         }
-        db.put(mark.key(), &mark);
+        cx.db.put(mark.key(Table::Marks), &mark);
         marks.push(mark);
     }
 
-    /// As [`saved`](Self::saved), for a message that came with no answer to say what it covers.
-    pub fn seen(&mut self, db: &mut Db, at: Position, cohort: u64) {
-        let is_marked = |mark: &Mark| mark.at.chat == at.chat && mark.at.seq >= at.seq;
-        if !self.all(db).iter().rev().any(is_marked) {
-            self.saved(db, at, cohort, 0);
+    /// Marks a message that was read back from the store, unless it has a mark already.
+    pub fn seen(&mut self, cx: &mut Ctx, roster: &Roster, at: Position) {
+        // A mark of cohort 0 was made before its readers were known.
+        let is_marked =
+            |mark: &Mark| mark.at.chat == at.chat && mark.at.seq >= at.seq && mark.cohort > 0;
+        if !self.all(&cx.db).iter().rev().any(is_marked) {
+            self.saved(cx, roster, at, None);
         }
     }
 
     /// The hints for a message to the present members of `chat`.
-    pub fn hints(&mut self, cx: &Ctx, rosters: &mut Rosters, chat: ChatId) -> Vec<Hint> {
-        let roster = rosters.get(&cx.db, chat);
-        let (cohort, readers) = (roster.cohort, roster.accounts.clone());
-        let own: Arc<[AccountId]> = Arc::new([cx.me().account]);
+    pub fn hints(&mut self, cx: &Ctx, roster: &Roster, chat: ChatId) -> Vec<Hint> {
+        let readers: Readers = roster.accounts.iter().map(account_prefix).collect();
+        let me = account_prefix(&cx.me().account);
         let (mut hints, mut covered_for_all) = (Vec::new(), 0);
-        let mut covered: BTreeMap<AccountId, u64> = BTreeMap::new();
+        let mut covered = BTreeMap::new();
         for mark in self.all(&cx.db).iter_mut().rev() {
-            if mark.saved <= covered_for_all || hints.len() == MAX_HINTS {
+            let Mark { at: target, cohort, begun, saved, .. } = *mark;
+            if saved <= covered_for_all || hints.len() == MAX_HINTS {
                 break;
             }
-            if (mark.at.chat, mark.cohort) == (chat, cohort) {
-                covered_for_all = mark.begun;
+            if (target.chat, cohort) == (chat, roster.cohort) {
+                covered_for_all = begun;
                 continue;
             }
-            if mark.readers.is_none() {
-                let roster = rosters.get(&cx.db, mark.at.chat);
-                mark.readers =
-                    (roster.generation >= mark.cohort).then(|| roster.readers(mark.cohort));
-            }
-            // In a rebuilt cache, only this account is known to be a reader at first.
-            let theirs = mark.readers.as_ref().unwrap_or(&own);
+            let theirs = mark.readers(&cx.db);
             let (few, many) =
                 if theirs.len() < readers.len() { (theirs, &readers) } else { (&readers, theirs) };
             let mut needy = Vec::new();
-            for account in few.iter().filter(|account| many.binary_search(account).is_ok()) {
-                let covered = covered.entry(*account).or_default();
-                if *covered < mark.saved {
-                    *covered = mark.begun.max(*covered);
-                    needy.push(account);
+            for &reader in few.iter().filter(|reader| many.binary_search(reader).is_ok()) {
+                let covered = covered.entry(reader).or_insert(0);
+                if *covered < saved {
+                    *covered = begun.max(*covered);
+                    needy.push(reader);
                 }
             }
-            if mark.at.chat != chat && !needy.is_empty() {
-                needy.retain(|account| **account != cx.me().account);
-                let audience = if needy.len() + 1 == readers.len() {
-                    Audience::Everyone
-                } else {
-                    Audience::Only(needy.into_iter().map(account_prefix).collect())
-                };
-                hints.push(Hint { target: mark.at, audience });
+            if target.chat != chat && !needy.is_empty() {
+                needy.retain(|reader| *reader != me);
+                let is_everyone = needy.len() + 1 == readers.len();
+                let audience = if is_everyone { Audience::Everyone } else { Audience::Only(needy) };
+                hints.push(Hint { target, audience });
             }
         }
         hints
@@ -130,6 +164,20 @@ impl Marks {
 }
 
 impl Chats {
+    /// Decides whether messages may be sealed. A device whose folder was put back from a copy has sent
+    /// messages that it has no marks for, so after a start it first reads a short backlog.
+    pub(super) fn recall(&mut self, cx: &Ctx) {
+        if !self.marks.recalled && cx.online() {
+            let logs = self.fetches.keys().filter_map(|&chat| self.logs.get(chat));
+            let unread =
+                logs.map(|log| log.unread(Lane::Live)).map(|(from, to)| to.saturating_sub(from));
+            let unread = unread.fold(0, u64::saturating_add);
+            self.marks.recalled = unread > RECALL_ENTRIES
+                || self.sync.is_done() && unread == 0 && self.held.is_quiet()
+                || self.alarm.is_due(cx, self.online_ms + RECALL_MS);
+        }
+    }
+
     /// Whether `device`'s entry at `target` has been shown, or never will be as a new message.
     pub(super) fn is_met(&mut self, cx: &Ctx, device: DeviceId, target: Position) -> bool {
         let Position { chat, seq } = target;

@@ -175,9 +175,11 @@ impl Chats {
             return Err(self.ask(cx, outbox, Question::Register(outdated)));
         }
         if !outdated.is_empty() {
-            outbox.obstacle = Error::refused(
-                "a member removed a device, and the store has not published its new key",
-            );
+            if outbox.hearsay.opened {
+                outbox.obstacle = Error::refused(
+                    "a member removed a device, and the store has not published its new key",
+                );
+            }
             return Err(self.ask(cx, outbox, Question::State));
         }
         if outbox.awaited.is_empty() { Ok(seats) } else { Err(Stop::Wait) }

@@ -171,8 +171,8 @@ impl Chats {
     }
 
     fn settle_saved(&mut self, cx: &mut Ctx, chat: ChatId, id: MessageId, saved: &Saved) {
-        let cohort = self.rosters.get(&cx.db, chat).cohort;
-        self.marks.saved(&mut cx.db, Position { chat, seq: saved.seq }, cohort, 0);
+        let roster = self.rosters.get(&cx.db, chat);
+        self.marks.saved(cx, roster, Position { chat, seq: saved.seq }, None);
         settled(cx, chat, id, true);
     }
 }

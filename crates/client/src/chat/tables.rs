@@ -50,11 +50,13 @@ pub(super) enum Table {
     Locked = 51,
     /// By chat and generation: whole key records that wait to be verified.
     Unverified = 52,
+    /// In the vault, by chat and cohort: who can read a marked message.
+    MarkReaders = 53,
 }
 
 impl Table {
     /// Those that describe the store's logs, and mean nothing once it has been restored.
-    pub(super) const FROM_THE_STORE: [Self; 12] = {
+    pub(super) const FROM_THE_STORE: [Self; 13] = {
         use Table::*;
         [
             Chains,
@@ -62,6 +64,7 @@ impl Table {
             Generations,
             Held,
             Locked,
+            MarkReaders,
             Marks,
             Parked,
             Repairs,
@@ -74,7 +77,7 @@ impl Table {
 
     pub(super) fn key(self) -> Key {
         let space = match self {
-            Self::Unsettled | Self::Settled | Self::Marks => Space::Vault,
+            Self::Unsettled | Self::Settled | Self::Marks | Self::MarkReaders => Space::Vault,
             _ => Space::Cache,
         };
         Key::new(space, self as u8)

@@ -221,3 +221,25 @@ fn a_bot_that_was_away_resumes_from_its_own_position() {
     world.say(ada, "@bob", "after the rebuild");
     assert_eq!(inbox(&mut world, missed[99].position).len(), 1);
 }
+
+#[test]
+fn order_across_conversations_survives_a_deleted_cache_and_a_rewound_folder() {
+    for rewound in [false, true] {
+        let (mut world, [ada, bob], chat) = club(10);
+        world.say(ada, "@bob", "hello");
+        let copy = world.storage(ada).snapshot();
+        world.say(ada, "club", "first");
+        world.crash(ada);
+        if rewound {
+            *world.storage(ada) = copy;
+        } else {
+            world.storage(ada).clear_cache();
+            // It need not read that conversation again to know.
+            withhold(&mut world, ada, move |stored| stored.entry.chat == chat);
+        }
+        world.restart(ada);
+        let direct = world.say(ada, "@bob", "second").chat;
+        let hints = log(&mut world, bob, direct).pop().expect("it is there").hints;
+        assert_eq!(hints, [lanternpost_wire::Position { chat, seq: 2 }]);
+    }
+}
