@@ -103,6 +103,7 @@ impl Chats {
     /// twice.
     pub(super) fn start_over(&mut self, cx: &mut Ctx) {
         self.save(cx);
+        self.logs.chats().into_iter().for_each(|chat| self.keep_sponsors(cx, chat));
         for table in Table::FROM_THE_STORE {
             table.clear(&mut cx.db);
         }

@@ -52,6 +52,8 @@ pub(super) enum Table {
     Unverified = 52,
     /// In the vault, by chat and cohort: who can read a marked message.
     MarkReaders = 53,
+    /// By chat: who may let this account in again once the store has been restored.
+    Sponsors = 54,
 }
 
 impl Table {

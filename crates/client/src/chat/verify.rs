@@ -3,19 +3,30 @@
 //! This runs apart from the senders' chains, so that a gap in the chain of a record's author holds
 //! back no one else.
 
+use lanternpost_crypto::Hash;
+use lanternpost_identity::AccountId;
 use lanternpost_identity::sabotage::{Rule, broken};
 use lanternpost_wire::{Body, ChatId, KeyRecord, Members, Origin};
+use serde::{Deserialize, Serialize};
 
 use super::cipher::Channel;
 use super::facts::{self, Author, Safety, Standing};
 use super::generation::{Generation, NoKey};
 use super::held::{Wait, Waiter};
 use super::roster::{Change, Roster};
+use super::tables::Table;
 use super::{ChatEvent, Chats};
 use crate::{Ctx, Event};
 
 /// The facts of a conversation this small are fetched at once, so that no message waits for them.
 const PREFETCH_ACCOUNTS: usize = 32;
+
+/// The record by which this account first joined a group, and the admins that it last knew.
+#[derive(Serialize, Deserialize)]
+struct Sponsors {
+    first: Hash,
+    admins: Vec<AccountId>,
+}
 
 impl Chats {
     /// Verifies as many of the records at hand as it can, and arranges to fetch what stops it.
@@ -134,6 +145,7 @@ impl Chats {
             let by_admin = |members: Members| members.get(&author).is_some_and(|by| by.admin);
             is_first
                 && self.is_surely_outside(cx, chat, record)
+                && self.is_sponsored(cx, chat, row)
                 && record.added.contains(&me)
                 && Members::stated(&chat, record).is_ok_and(by_admin)
         };
@@ -163,6 +175,32 @@ impl Chats {
         }
         let removal = Generation::load(&cx.db, Channel { chat, generation: roster.generation });
         removal.is_some_and(|row| row.chained || row.author.standing(cx) == Standing::Member)
+    }
+
+    /// Notes what must be believed of a group when its log is read afresh. Otherwise the store could
+    /// claim a restore, and anyone could then offer this account a roster of their choosing.
+    pub(super) fn keep_sponsors(&mut self, cx: &mut Ctx, chat: ChatId) {
+        let roster = self.rosters.get(&cx.db, chat);
+        let first = Generation::load(&cx.db, Channel { chat, generation: roster.first });
+        if let Some((first, members)) =
+            first.zip(roster.members(u64::MAX)).filter(|_| roster.is_group())
+        {
+            let admins =
+                members.list.iter().filter(|member| member.admin).map(|member| member.account);
+            cx.db.put(
+                Table::Sponsors.of(chat),
+                &Sponsors { first: first.hash, admins: admins.collect() },
+            );
+        }
+    }
+
+    fn is_sponsored(&mut self, cx: &mut Ctx, chat: ChatId, row: &Generation) -> bool {
+        self.rosters.get(&cx.db, chat).generation > 0
+            || cx.db.get::<Sponsors>(&Table::Sponsors.of(chat)).is_none_or(|known| {
+                known.first == row.hash
+                    || known.admins.contains(&row.author.account)
+                        && row.author.standing(cx) == Standing::Member
+            })
     }
 
     /// Opens a group's title. Every record repeats it, and the first that opens counts.

@@ -105,3 +105,42 @@ fn a_strangers_group_cannot_capture_a_title() {
     let ticket = world.start_send(ada, "Club", "for the club");
     assert!(world.finish(ticket).is_err_and(|error| error.to_string().contains("several groups")));
 }
+
+#[test]
+fn a_store_that_claims_a_restore_cannot_put_a_stranger_in_a_group() {
+    let (mut world, [ada, bob], chat) = club(6);
+    let (cyd, _) = world.sign_up("cyd");
+    let real = log(&mut world, ada, chat).remove(0);
+    let Body::Key(mut record) = real.entry.body.clone() else { panic!("no record") };
+    let ((account, keys), epoch) = (world.keys(cyd), journal(&mut world, cyd).heads()[0]);
+    record.roster[0] = lanternpost_wire::Seat { account, epoch, admin: true };
+    (record.generation, record.added) = (2, vec![record.roster[1].account]);
+    let mut entry = Entry {
+        account,
+        device: keys.id(),
+        epoch,
+        body: Body::Key(record),
+        ..(*real.entry).clone()
+    };
+    entry.sign(keys.signing());
+    let invitation = Stored { entry: entry.into(), ..real };
+    world.filter(move |who, frame| {
+        match frame {
+            Frame::Up(call) => {
+                assert!(!matches!(call.request, Request::Append(_)), "bob sent something")
+            }
+            Frame::Down(FromNode::Answer { result: Ok(answer), .. }, _) if who == bob => {
+                match answer {
+                    Answer::Welcome(welcome) => welcome.era += 1,
+                    Answer::Page(page) => page.entries = vec![invitation.clone()],
+                    _ => {}
+                }
+            }
+            Frame::Down(..) => {}
+        }
+        Verdict::Pass
+    });
+    world.restart(bob);
+    world.run_for(1_000);
+    assert!(matches!(world.send(bob, &chat.to_string(), "secret").status, SendStatus::Refused(_)));
+}
