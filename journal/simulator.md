@@ -14,7 +14,8 @@ The checks compare what users were told with logs that the simulator reads over 
 Each story turns on only some kinds of bad weather, so that one kind does not mask another.
 
 **What it found.** The first 200 seeds failed 7 times. A run of 112,800 failed 151 times, and the
-next, after fixes, 10 times. Every kind is listed.
+next, after fixes, 10 times. At `6c1b559` all passed: 60,000 `devices`, 40,800 `liar` and 12,000
+`cluster` seeds, with 23.0 s the longest time to agree. The kinds that were diagnosed:
 
 | Where | Fault |
 |---|---|
@@ -30,6 +31,7 @@ next, after fixes, 10 times. Every kind is listed.
 | Device | A silently dead link took 29 s to notice, of the 30 s promised. |
 | Gateway | No push went to any connection of the sender's key, though the answer had gone to a closed one. |
 | Replication | A shard stayed without a leader after repeated power cuts while a node was joining. |
+| Replication | After one rollback and two restarts, a whole replica waited for good for an entry that only the rolled-back one had held. |
 | Protocol | K2 had a holder rotate if the *sending* epoch did not open. A thief can spoil an epoch and then add a device: the add opens, publishes nothing, and conversations and repairs keep sealing to the spoiled one. The rule now looks behind adds and policy changes. |
 
 **Checks of mine that were wrong.** I expected secrecy of what the thief's own device sends or
