@@ -1,0 +1,78 @@
+# Model review of the protocol code
+
+A model that had written none of it read `crypto`, `identity`, `wire`, `store`, `node` and the client's
+`account/` and `chat/` against the promises, [the protocol](../docs/protocol.md),
+[the journal format](../docs/journal-format.md) and [the security page](../docs/security.md). It also read the
+backup path and the app's folding of settings and shares. It did not read the client's sessions, history
+tables or storage, the word scanner, TLS, or encryption at rest. This is not an audit.
+
+It found no fault in the primitives, contexts, nonces or the reducer. The serious findings were all at
+seams: two rules that are each right, and wrong together. The simulator had passed over them because its
+thief never writes entries by hand and its lying store has no accomplice account.
+
+## Found and fixed
+
+"Shown" means that a test failed before the fix, or with the fix taken out.
+
+| Who could do what | Cause | Fix | Shown |
+|---|---|---|---|
+| Any member could stop its group for good, with an honest store. | Contacts get facts only up to the last settled state, but the store took a key record or a leaving that named a later epoch. Everyone waited for that fact, the admin too. | The store denies an epoch that contacts can't fetch. | `a_member_cannot_stall_a_group_by_naming_an_epoch_that_no_one_can_fetch` |
+| A removed device and the store could read what was sent by someone who knew of the removal. | The removed device put the victim out of the group. Any stranger could then "add" the victim, since a joiner trusts its record. | A rejoining needs a leaving or removal that counts. | `a_removed_device_cannot_put_someone_out_for_a_stranger_to_invite_back` |
+| The store and any account could seat a stranger. | A claimed restore made every member a joiner again. This went round the fix above. | A device remembers its first record and the admins across a restore. | `a_store_that_claims_a_restore_cannot_put_a_stranger_in_a_group` |
+| A removed device and the store could have forgeries shown on a new device. | Chains were kept by device. The same key, enrolled in a second account, vouched for old history. | A chain belongs to one account. | `a_removed_device_cannot_vouch_for_its_forgeries_from_another_account` |
+| Under `revoke 2`, a thief could hold off its own removal. | It could withdraw the proposal, or bring it first and then crowd it out. | The target can do neither. | `a_thief_can_neither_withdraw_nor_crowd_out_the_proposal_that_removes_it` |
+| A stranger could receive a message meant for a group. | Of `Family` and the stranger's `family`, the exact letter case won. | Two matches are an error. | Tested after the fix |
+| A sender could make each replica read 256 entries for one append. | Ids were folded by XOR, so collisions were free. | A hash, and at most six alike. | Tested after the fix |
+| An account could keep its contacts from fetching its facts. | A fact could have enough parents to overfill a frame. | Facts are at most 64 KiB. | The missing limit only |
+| After a restore, a contact could take the claim to someone's new recovery key. | The claim came before the check of the fact's account. | It comes after. | `a_recovery_key_cannot_be_claimed_for_another_account` |
+| A sign-up that stopped halfway kept its name and invitation for good. | Claims were never released. | See below. | `a_name_whose_sign_up_never_finished_is_free_and_that_sign_up_never_will` |
+| A connection could take the answer to its earlier sign-in as another account's. | A pushed removal let a second sign-in start while the first was open. It needs a stale replica to gain anything. | One sign-in at a time, and checks name the account. | No |
+| Any account could pass the node's limits on load. | Every submission, proposal and fetch of facts was exempt, for the sake of removals. Hints were not counted in the ring of changes. | Submissions and proposals are exempt at 20 a second for each connection; only one's own facts are. | No |
+| Whoever sealed junk could block each repair with more junk, and any member could rename a group for new devices. | Members stood down for any answer. The latest record's title counted. | Not for the sealer's answer. The first title counts. | No |
+
+For abandoned claims, a lease was the first idea. It fails when the step that makes a claim permanent is
+lost: a live account would lose its name. So the newcomer asks the old claimant's shard to abandon that
+account. That shard either holds the account or will never create it, and no clock is involved.
+
+## Left as they are
+
+All but the last two are on the security page.
+
+- **Offers can be flooded out.** Refusing when full, or sparing young offers, lets a slower flood stop all
+  linking. Eviction needs 4,096 offers at one shard while a person types the code.
+- **One account can load its shard.** `apply` replays a long branching journal, checks the signatures of
+  every waiting proposal at each fact, and visits all of an account's conversations at a rotation. One
+  `Register` can cause 1,000 commands. None of this was measured.
+- **A lost removal whose author is gone** can't be given back to a restored store, since no one else has
+  its seals. The way out that the security page gives follows from the code, and was not tried.
+- **A lying store has more room than the design said:** with a new or rebuilt device, with a former member
+  of a group, and by rolling a roster back.
+- **A fence on an unknown conversation leaves a row.** It has to: the fenced entry may be the one that
+  founds it. It costs less than founding one, which any member may do.
+- **While a group's first record is unverified, its stated roster is listed.** Nothing is sealed to it.
+
+## The backup is one cut
+
+Every core has stopped before any is asked to pin, and one that has thawed fails the attempt. So there is
+an instant at which all pins held. A shard comes from a leader that has applied an entry of its own term,
+with a majority in that term, so no answer given before that instant is missing. One shard acts on another
+only after such an answer. The test checks each person's messages; no test checks the cut across shards.
+
+## Tests that their authors changed
+
+| Change | Verdict |
+|---|---|
+| No secrecy is expected of what a thief's device sends, or against its unsaved copies. | Right: it could hand over the text. Saved entries and confirmed removals are still checked. |
+| With a lying store, a device that lost its cache may show a message again. | Right: it has no memory. The check stands with an honest store. |
+| A placeholder is allowed where a thief spoiled the epoch and no one can repair it. | Narrow, and a real limit of P5, now stated with the promises. |
+| Devices sync before the store offers forgeries. | Right only because a lying store can keep a device from the facts anyway. Now stated. |
+| Recovery happens inside the 30 s for agreement. | Stricter than before. |
+| Replication's stories scrub every 4 s. | Right: hidden damage and a lost disk are two faults. The default is weekly, so in service that window is a week. |
+| Two tests that must fail accept a stale read as well as differing replicas. | Right: both are the loss of a committed command, and no other panic is accepted. |
+| The race sends more messages over longer delays. | Right: only the precondition was affected. But its thief lacked the crossing add's epoch, which is sealed to it. It has that now. |
+| The crossing test counts facts, not opened epochs. | Right: the count shows only that the changes crossed. Other tests check that every used epoch opens. |
+| Ids in the store's window test no longer share a fingerprint. | Changed by this review. A new test compares colliding ids in full. |
+
+All 19 crossed changes and 19 faults in [the promises](../docs/promises.md) have a test. Full disks on a
+majority had none that reached the user's error; it has now. Two are covered in part: no test upgrades a
+device to read a kept placeholder, and none measures memory during a reconnect storm.
