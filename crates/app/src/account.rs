@@ -158,7 +158,10 @@ impl App {
         known.extend(former.flatten().map(|device| (device, String::new())));
         let find = |text: &String| {
             let by_id = by_part("device", text, known.iter().map(|(id, _)| *id));
-            let mut named = known.iter().filter(|(_, label)| !label.is_empty() && label == text);
+            let folded = |label: &str| label.trim().to_lowercase();
+            let mut named = known
+                .iter()
+                .filter(|(_, label)| !label.is_empty() && folded(label) == folded(text));
             match (by_id, named.next(), named.next()) {
                 (Err(_), Some((id, _)), None) => Ok(*id),
                 (Err(_), Some(_), Some(_)) => {

@@ -1,7 +1,7 @@
 //! Recovery shares: using them, printing them, and leaving one with a friend.
 
 use std::fmt::Write as _;
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use lanternpost_client::{ChatRef, Command as Ask, Error, Reply};
@@ -24,7 +24,11 @@ impl KitFile {
             return Err(unusable("it exists; name a new file".to_owned()));
         }
         let draft = NamedTempFile::new_in(path.parent().unwrap_or(path));
-        Ok(Some(Self(draft.map_err(|cause| unusable(cause.kind().to_string()))?, path.to_owned())))
+        let draft = draft.map_err(|cause| match cause.kind() {
+            ErrorKind::NotFound => unusable("its folder does not exist".to_owned()),
+            kind => unusable(kind.to_string()),
+        })?;
+        Ok(Some(Self(draft, path.to_owned())))
     }
 
     fn write(mut self, kit: &str) -> Result<(), Error> {

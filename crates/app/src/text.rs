@@ -66,7 +66,7 @@ impl Display for Line {
                 writeln!(f, "Your recovery shares follow. They are shown only once.")?;
                 writeln!(
                     f,
-                    "Any {need} of them give full control, so keep each in its own place."
+                    "Whoever has {need} of them has full control, so keep each in its own place."
                 )?;
                 (1..).zip(shares).try_for_each(|(n, share)| write!(f, "\n  {n}: {share}\n"))
             }
@@ -188,7 +188,8 @@ impl Display for Chat {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         Safe(&self.title).fmt(f)?;
         if self.group {
-            write!(f, "  ({} members, id {})", self.members.len(), self.chat)?;
+            let (count, chat) = (self.members.len(), self.chat);
+            write!(f, "  ({count} member{}, id {chat})", if count == 1 { "" } else { "s" })?;
         }
         f.write_str(if self.left { "  left" } else { "" })?;
         f.write_str(if self.request { "  request" } else { "" })?;

@@ -87,7 +87,10 @@ pub(crate) struct Ui {
 impl Options {
     pub(crate) fn home(&self) -> anyhow::Result<PathBuf> {
         let default = || Some(dirs::data_local_dir()?.join("lanternpost"));
-        self.home.clone().or_else(default).context("you have no data folder; pass --home DIR")
+        let home = self.home.clone().or_else(default);
+        let home = home.context("you have no data folder; pass --home DIR")?;
+        anyhow::ensure!(!home.is_file(), "{} is a file; --home takes a folder", home.display());
+        Ok(home)
     }
 }
 

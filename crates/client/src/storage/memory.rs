@@ -36,13 +36,6 @@ impl MemoryStorage {
         self.disk().commits_left = commits;
     }
 
-    /// The bytes of keys and values held.
-    pub fn len_bytes(&self) -> usize {
-        let disk = self.disk();
-        let rows = disk.spaces.iter().flatten();
-        rows.map(|(key, value)| key.len() + value.len()).sum()
-    }
-
     fn disk(&self) -> MutexGuard<'_, Disk> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
