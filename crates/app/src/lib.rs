@@ -39,6 +39,7 @@ pub mod text;
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 pub use lanternpost_client::Error;
@@ -61,6 +62,8 @@ pub struct App {
     home: PathBuf,
     me: Arc<OnceCell<Membership>>,
     index: Arc<Mutex<Option<Index>>>,
+    /// The number of the last warning that was passed on.
+    warned: Arc<AtomicU64>,
     syncs: bool,
 }
 
@@ -91,8 +94,8 @@ impl App {
             unlocking.await.unwrap_or(Err(Error::Closed))
         };
         let device = Device::open(home, unlock, timeout).await?;
-        let (me, index) = Default::default();
-        Ok(Self { device, home: home.to_owned(), me, index, syncs: true })
+        let (me, index, warned) = Default::default();
+        Ok(Self { device, home: home.to_owned(), me, index, warned, syncs: true })
     }
 
     /// The same home, with commands that read showing what it holds without syncing first.
@@ -103,13 +106,9 @@ impl App {
 
     /// Runs one command. Its lines end when it does.
     pub async fn run(&self, command: Command, out: Out) -> Result<Outcome, Error> {
-        let warned = self.device.pulse().borrow().warning.clone();
-        let streams = command.runs_until_stopped();
         let outcome = self.dispatch(command, &out).await;
-        let warning = self.device.pulse().borrow().warning.clone();
-        if let Some((_, message)) = warning.filter(|now| !streams && Some(now) != warned.as_ref()) {
-            out.emit(Event::Warning { message }).await?;
-        }
+        // A reader that has gone can't be warned, and the command's outcome stands.
+        self.warn(&out).await.ok();
         outcome
     }
 
@@ -156,6 +155,17 @@ impl App {
             Command::Block { name } => self.set_standing(&name, Standing::Blocked, out).await,
             Command::Unblock { name } => self.unblock(&name, out).await,
             Command::Safety { name, verify } => self.safety(&name, verify, out).await,
+        }
+    }
+
+    /// Passes on the device's latest warning, if this process has not yet done so.
+    async fn warn(&self, out: &Out) -> Result<(), Error> {
+        let warning = self.device.pulse().borrow().warning.clone();
+        match warning {
+            Some((id, message)) if self.warned.swap(id, Ordering::Relaxed) != id => {
+                out.emit(Event::Warning { message }).await
+            }
+            _ => Ok(()),
         }
     }
 

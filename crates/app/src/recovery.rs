@@ -3,8 +3,9 @@
 use std::fmt::Write as _;
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering;
 
-use lanternpost_client::{ChatRef, Command as Ask, Error, Reply};
+use lanternpost_client::{ChatRef, Command as Ask, Error, Reply, Warning};
 use lanternpost_crypto::{RecoverySecret, ShareError};
 use tempfile::NamedTempFile;
 
@@ -95,6 +96,12 @@ impl App {
         let (account, device, name) = (me.account, me.device, me.name);
         let line = Line::Shares { account, device, name, shares: shares.clone(), need };
         out.deliver(vec![line]).await?;
+        // The warning that these very shares were still to be shown is now out of date.
+        let warning = self.device.pulse().borrow().warning.clone();
+        if let Some((id, _)) = warning.filter(|(_, it)| *it == Warning::SharesNotShown.to_string())
+        {
+            self.warned.store(id, Ordering::Relaxed);
+        }
         if new.printed {
             self.device.call(Ask::SharesShown(shares)).await?;
         }

@@ -63,6 +63,7 @@ impl App {
             }
         }
         reader.news().await?;
+        self.warn(out).await?;
         out.emit(Event::Ready).await?;
         let (mut lost_at, mut offline) = (None, false);
         loop {
@@ -89,10 +90,7 @@ impl App {
                 }
                 reader.news().await?;
             }
-            if let Some((_, message)) = now.warning.clone().filter(|_| now.warning != seen.warning)
-            {
-                out.emit(Event::Warning { message }).await?;
-            }
+            self.warn(out).await?;
             lost_at = if now.current { None } else { lost_at.or(Some(Instant::now())) };
             if now.current && std::mem::take(&mut offline) {
                 out.emit(Event::Online).await?;

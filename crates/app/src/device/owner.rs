@@ -87,6 +87,7 @@ async fn serve(
     let (mut reader, mut writer) = protocol::split(stream);
     writer.write(Hello { version: VERSION.into(), key }).await?;
     pulse.mark_changed();
+    let old_warning = pulse.borrow().warning.clone();
     let mut replies = FuturesUnordered::new();
     while !(leaving.is_cancelled() && replies.is_empty()) {
         let open = !leaving.is_cancelled();
@@ -97,7 +98,11 @@ async fn serve(
                 None
             }
             Some(response) = replies.next() => response,
-            Ok(()) = pulse.changed() => Some(Response::Pulse(pulse.borrow_and_update().clone())),
+            Ok(()) = pulse.changed() => {
+                let mut now = pulse.borrow_and_update().clone();
+                now.warning = now.warning.filter(|warning| Some(warning) != old_warning.as_ref());
+                Some(Response::Pulse(now))
+            }
             () = leaving.cancelled(), if open => None,
         };
         if let Some(response) = response {

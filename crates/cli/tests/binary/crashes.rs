@@ -143,7 +143,9 @@ fn shares_that_were_never_printed_come_with_the_repeated_command_and_then_never_
     let sign_up = ["signup", "carol", "--cluster", &cluster.to_string_lossy()];
     run_unheard(&carol, &sign_up, "")?;
     assert!(carol.run(&["chats"])?.stderr.contains("may not have been shown"));
-    let first = shares(carol.run(&sign_up)?)?;
+    let repeated = carol.run(&sign_up)?;
+    assert_eq!(repeated.stderr, "");
+    let first = shares(repeated)?;
     assert_eq!(carol.run(&sign_up)?.code, 1);
 
     let replace = ["shares", "replace"];
