@@ -1,7 +1,8 @@
 //! Hands changes to the devices that are connected here.
 
+use bytes::Bytes;
 use lanternpost_store::{AccountChange, SavedEntry};
-use lanternpost_wire::{FromNode, NodeId, Notice, Role, encode};
+use lanternpost_wire::{FromNode, NodeId, Notice, Role, Stored, encode, to_bytes};
 
 use crate::{
     ConnId, Node, Output,
@@ -16,6 +17,29 @@ impl User {
     /// A sign-in's answer may still be on its way: what comes before it is covered by `Moved`.
     fn takes_pushes(&self) -> bool {
         self.role == Some(Role::Member) && self.standby.is_none()
+    }
+}
+
+/// Frames one entry for its readers, encoding it once: a key record can have a thousand seats.
+#[derive(Default)]
+struct Pushes {
+    last: Option<Bytes>,
+    /// How much of a frame comes before the reader's own hints and seal, which end it.
+    shared_bytes: usize,
+}
+
+impl Pushes {
+    fn frame(&mut self, stored: Stored) -> Bytes {
+        let own = to_bytes(&(&stored.hints, &stored.seal));
+        let whole = || encode(&FromNode::Notice(Notice::Entry(stored.clone())));
+        let frame = match self.last.take() {
+            Some(last) if last[self.shared_bytes..] == own => last,
+            Some(last) => [&last[..self.shared_bytes], &own].concat().into(),
+            None => whole(),
+        };
+        debug_assert_eq!(frame, whole());
+        self.shared_bytes = frame.len() - own.len();
+        self.last.insert(frame).clone()
     }
 }
 
@@ -41,8 +65,7 @@ impl Node {
     ) {
         // The answer came just before. Any other connection of the author still needs the push.
         let told = self.just_saved.take().filter(|_| answered);
-        // Most readers get the same bytes.
-        let mut last = None;
+        let mut pushes = Pushes::default();
         for reader in readers {
             let wanted =
                 |(conn, user): &(ConnId, &User)| user.takes_pushes() && told != Some(*conn);
@@ -50,17 +73,11 @@ impl Node {
             if conns.peek().is_none() {
                 continue;
             }
-            let stored = saved.for_reader(reader);
-            let own_part = (stored.hints.clone(), stored.seal.is_some());
-            let frame = match last.take() {
-                Some((part, frame)) if part == own_part && !own_part.1 => frame,
-                _ => encode(&FromNode::Notice(Notice::Entry(stored))),
-            };
+            let frame = pushes.frame(saved.for_reader(reader));
             for (conn, _) in conns {
                 self.stats.pushes += 1;
                 self.outputs.push_back(Output::ToDevice { conn, frame: frame.clone() });
             }
-            last = Some((own_part, frame));
         }
     }
 

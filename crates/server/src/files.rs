@@ -25,17 +25,21 @@ pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
 
 /// Writes a file that only its owner can read, durably and all at once.
 pub(crate) fn write(path: &Path, text: &str) -> Result<()> {
-    replace(path, text.as_bytes())?;
-    File::open(path)?.sync_all()?;
+    put(path, text.as_bytes(), File::sync_all)?;
     Ok(File::open(parent(path))?.sync_all()?)
 }
 
 /// Writes a file that only its owner can read, so that a reader sees all of it or none.
 pub(crate) fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
+    put(path, bytes, |_| Ok(()))
+}
+
+fn put(path: &Path, bytes: &[u8], sync: fn(&File) -> std::io::Result<()>) -> Result<()> {
     let attempt = || -> std::io::Result<()> {
         fs::create_dir_all(parent(path))?;
         let mut file = tempfile::NamedTempFile::new_in(parent(path))?;
         file.write_all(bytes)?;
+        sync(file.as_file())?;
         file.persist(path)?;
         Ok(())
     };

@@ -81,7 +81,9 @@ pub enum Denial {
     #[error("that name is taken")]
     NameTaken,
     /// Sign-up needs an invitation that is valid and unused.
-    #[error("this cluster needs a valid, unused invitation to sign up")]
+    #[error(
+        "this cluster needs a valid, unused invitation to sign up; ask its operator for one, and give it with --invitation"
+    )]
     Invitation,
     /// The offer was never made, or has expired.
     #[error("no device is waiting with that code")]

@@ -213,6 +213,7 @@ impl fmt::Display for ClusterStatus {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let header = [
             "NODE",
+            "NUMBER",
             "ADDRESS",
             "ZONE",
             "STATE",
@@ -252,6 +253,7 @@ impl fmt::Display for ClusterStatus {
             let figure = |of: fn(&Report) -> String| node.report.as_ref().map_or("-".into(), of);
             rows.push([
                 node.info.name.clone(),
+                node.info.id.to_string(),
                 node.info.addr.clone(),
                 if node.info.zone.is_empty() { "-".into() } else { node.info.zone.clone() },
                 state.into(),

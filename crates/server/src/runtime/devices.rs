@@ -26,6 +26,9 @@ const SLOT_BITS: u32 = 24;
 const TURN_BYTES: usize = 16 * 1024;
 /// How many calls are checked together. From about a hundred, each costs half of what it would alone.
 const BATCH_CALLS: usize = 256;
+/// A connection with more than this waiting is written to after the others.
+const BULK_BYTES: usize = 32 * 1024;
+const BULK_WRITES: usize = 2;
 /// What a message that is refused for overload is told to wait.
 const RETRY_MS: u32 = 500;
 /// Reading pauses while the core has this much waiting.
@@ -66,11 +69,12 @@ pub(super) struct Device {
     held_bytes: usize,
     /// Since when it has had bytes waiting and taken none.
     stalled: Option<Instant>,
-    _seat: OwnedSemaphorePermit,
+    /// Its seat and its descriptor.
+    _permits: [OwnedSemaphorePermit; 2],
 }
 
 impl Device {
-    pub fn new(stream: Stream, gate: Gate, seat: OwnedSemaphorePermit) -> Box<Self> {
+    pub fn new(stream: Stream, gate: Gate, permits: [OwnedSemaphorePermit; 2]) -> Box<Self> {
         Box::new(Self {
             id: 0,
             stream,
@@ -81,7 +85,7 @@ impl Device {
             closed: false,
             held_bytes: 0,
             stalled: None,
-            _seat: seat,
+            _permits: permits,
         })
     }
 
@@ -140,6 +144,8 @@ struct Thread<'a> {
     /// Each with when it became readable.
     to_read: VecDeque<(usize, Instant)>,
     to_write: Vec<usize>,
+    /// Those with pages or key records waiting, which take turns between rounds of messages.
+    bulk: VecDeque<usize>,
     shedding: Shedding,
     /// When this round began.
     now: Instant,
@@ -161,6 +167,7 @@ pub(super) fn serve(shared: &Shared, index: usize, poll: Poll) -> io::Result<()>
         serial: 0,
         to_read: VecDeque::new(),
         to_write: Vec::new(),
+        bulk: VecDeque::new(),
         shedding: Shedding::default(),
         now: Instant::now(),
         batch: Batch::default(),
@@ -178,6 +185,7 @@ pub(super) fn serve(shared: &Shared, index: usize, poll: Poll) -> io::Result<()>
         let to_read =
             (!thread.to_read.is_empty()).then_some(Duration::from_millis(core_is_behind.into()));
         let to_write = (!thread.to_write.is_empty()).then(|| gathering.left(before));
+        let to_write = if thread.bulk.is_empty() { to_write } else { Some(Duration::ZERO) };
         let timeout =
             to_read.into_iter().chain(to_write).min().filter(|_| !cut_off).unwrap_or(SWEEP_EVERY);
         shared.devices[index].wait(&mut thread.poll, &mut events, timeout, &mut mail)?;
@@ -206,6 +214,7 @@ pub(super) fn serve(shared: &Shared, index: usize, poll: Poll) -> io::Result<()>
                 thread.write();
                 gathering.written(Instant::now());
             }
+            thread.write_bulk();
         }
         if thread.now - swept >= SWEEP_EVERY {
             swept = thread.now;
@@ -333,31 +342,44 @@ impl Thread<'_> {
         self.shared.core.send_all(&mut self.to_core);
     }
 
+    /// Writes to all who have little waiting, and queues the others for [`Thread::write_bulk`].
     fn write(&mut self) {
         let mut slots = std::mem::take(&mut self.to_write);
-        for slot in slots.drain(..) {
-            let Some(device) = self.devices.get_mut(slot).filter(|device| device.to_write) else {
-                continue;
-            };
-            device.to_write = false;
-            let flushed = device.stream.flush(&mut self.scratch, websocket::header);
-            let unsent = device.stream.unsent_bytes();
-            device.stalled = match flushed {
-                _ if unsent == 0 => None,
-                Ok(false) if device.stalled.is_some() => device.stalled,
-                _ => Some(Instant::now()),
-            };
-            let overflows = unsent > self.shared.settings.limits.device_queue_bytes;
-            if overflows {
-                self.shared.counters.dropped.fetch_add(1, Relaxed);
-            }
-            if overflows || flushed.is_err() || (device.closed && unsent == 0) {
-                self.remove(slot);
-            } else {
-                self.count(slot);
-            }
-        }
+        let is_bulk = |slot: &mut usize| {
+            self.devices.get(*slot).is_some_and(|device| device.stream.unsent_bytes() > BULK_BYTES)
+        };
+        self.bulk.extend(slots.extract_if(.., is_bulk));
+        slots.drain(..).for_each(|slot| self.flush(slot));
         self.to_write = slots;
+    }
+
+    fn write_bulk(&mut self) {
+        for _ in 0..BULK_WRITES {
+            self.bulk.pop_front().into_iter().for_each(|slot| self.flush(slot));
+        }
+    }
+
+    fn flush(&mut self, slot: usize) {
+        let Some(device) = self.devices.get_mut(slot).filter(|device| device.to_write) else {
+            return;
+        };
+        device.to_write = false;
+        let flushed = device.stream.flush(&mut self.scratch, websocket::header);
+        let unsent = device.stream.unsent_bytes();
+        device.stalled = match flushed {
+            _ if unsent == 0 => None,
+            Ok(false) if device.stalled.is_some() => device.stalled,
+            _ => Some(Instant::now()),
+        };
+        let overflows = unsent > self.shared.settings.limits.device_queue_bytes;
+        if overflows {
+            self.shared.counters.dropped.fetch_add(1, Relaxed);
+        }
+        if overflows || flushed.is_err() || (device.closed && unsent == 0) {
+            self.remove(slot);
+        } else {
+            self.count(slot);
+        }
     }
 
     /// Past its share of memory, drops the connections that hold the most until a quarter is free.

@@ -4,18 +4,18 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use lanternpost_node::Gate;
 use lanternpost_replica::NodeId;
 use lanternpost_wire::{BINDING_LABEL, SOCKET_PATH};
 use rustix::net::sockopt;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 use tokio_rustls::server::TlsStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -29,6 +29,36 @@ const BACKLOG: u32 = 16_384;
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The kernel probes a connection that has been idle for this long, to find devices that vanished.
 const KEEP_ALIVE: Duration = Duration::from_secs(300);
+/// How long a connection may stay silent while others wait for its place.
+const SILENT_IN_A_CROWD: Duration = Duration::from_secs(1);
+const HTTP_CONNECTIONS: usize = 64;
+
+/// What lets connections in.
+struct Gates {
+    handshakes: Arc<Semaphore>,
+    sockets: Arc<Semaphore>,
+    /// When either last had no permit.
+    crowded_at: Mutex<Option<Instant>>,
+}
+
+impl Gates {
+    fn new(handshakes: usize, sockets: Arc<Semaphore>) -> Arc<Self> {
+        Arc::new(Self {
+            handshakes: Arc::new(Semaphore::new(handshakes)),
+            sockets,
+            crowded_at: Mutex::default(),
+        })
+    }
+
+    /// Whether connections have had to wait for a permit lately.
+    fn is_crowded(&self) -> bool {
+        let mut crowded_at = self.crowded_at.lock().unwrap_or_else(PoisonError::into_inner);
+        if self.handshakes.available_permits().min(self.sockets.available_permits()) == 0 {
+            *crowded_at = Some(Instant::now());
+        }
+        crowded_at.is_some_and(|at| at.elapsed() < SILENT_IN_A_CROWD)
+    }
+}
 
 /// Starts listening. Needs a runtime.
 pub(super) fn start(shared: &Arc<Shared>, credentials: &Credentials) -> Result<Dialler> {
@@ -36,10 +66,15 @@ pub(super) fn start(shared: &Arc<Shared>, credentials: &Credentials) -> Result<D
     let patience = Duration::from_millis(limits.handshake_timeout_ms);
     let acceptor = TlsAcceptor::from(credentials.server_config()?);
     let for_tls = shared.clone();
-    tokio::spawn(accept(listen(shared.settings.listen)?, limits.handshakes, move |socket| {
-        let (shared, acceptor) = (for_tls.clone(), acceptor.clone());
+    let gates = Gates::new(limits.handshakes, shared.sockets.clone());
+    tokio::spawn(accept(listen(shared.settings.listen)?, gates.clone(), move |socket, file| {
+        let (shared, acceptor, gates) = (for_tls.clone(), acceptor.clone(), gates.clone());
         async move {
-            let greeted = timeout(patience, greet(&shared, acceptor, socket)).await;
+            let greeting = async {
+                first_bytes(&socket, &gates).await?;
+                greet(&shared, acceptor, socket, file).await
+            };
+            let greeted = timeout(patience, greeting).await;
             match greeted.map_err(anyhow::Error::from).flatten() {
                 Ok(Some(operator)) => drop(tokio::spawn(orders::serve(shared, operator))),
                 Ok(None) => {}
@@ -52,7 +87,8 @@ pub(super) fn start(shared: &Arc<Shared>, credentials: &Credentials) -> Result<D
     }));
     if let Some(addr) = shared.settings.http {
         let shared = shared.clone();
-        tokio::spawn(accept(listen(addr)?, 64, move |socket| {
+        let gates = Gates::new(HTTP_CONNECTIONS, Arc::new(Semaphore::new(HTTP_CONNECTIONS)));
+        tokio::spawn(accept(listen(addr)?, gates, move |socket, _| {
             let shared = shared.clone();
             async move { drop(timeout(patience, http::serve_plain(&shared, socket)).await) }
         }));
@@ -73,16 +109,21 @@ fn listen(addr: SocketAddr) -> Result<TcpListener> {
         .with_context(|| format!("can't listen on {addr}"))
 }
 
-/// Serves at most `at_once` connections. The rest wait in the kernel's backlog.
-async fn accept<F>(listener: TcpListener, at_once: usize, serve: impl Fn(TcpStream) -> F)
-where
+/// Accepts a connection once there is a permit from each gate; until then it waits in the kernel.
+/// The first permit lasts as long as `serve`, which is given the second.
+async fn accept<F>(
+    listener: TcpListener,
+    gates: Arc<Gates>,
+    serve: impl Fn(TcpStream, OwnedSemaphorePermit) -> F,
+) where
     F: Future<Output = ()> + Send + 'static,
 {
-    let permits = Arc::new(Semaphore::new(at_once));
-    while let Ok(permit) = permits.clone().acquire_owned().await {
+    while let Ok(permit) = gates.handshakes.clone().acquire_owned().await
+        && let Ok(file) = gates.sockets.clone().acquire_owned().await
+    {
         match listener.accept().await {
             Ok((socket, _)) => {
-                let served = serve(socket);
+                let served = serve(socket, file);
                 tokio::spawn(async move {
                     served.await;
                     drop(permit);
@@ -96,11 +137,24 @@ where
     }
 }
 
+/// Waits for a connection to speak. In a storm many have given up by the time they are accepted,
+/// and a handshake with them would be work that the rest wait behind.
+async fn first_bytes(socket: &TcpStream, gates: &Gates) -> Result<()> {
+    loop {
+        if let Ok(ready) = timeout(SILENT_IN_A_CROWD, socket.ready(Interest::READABLE)).await {
+            ensure!(!ready?.is_read_closed(), "it hung up before its handshake");
+            return Ok(());
+        }
+        ensure!(!gates.is_crowded(), "it is silent, and others wait");
+    }
+}
+
 /// Takes a connection through its handshakes and passes it on. Returns it if it is an operator's.
 async fn greet(
     shared: &Shared,
     acceptor: TlsAcceptor,
     socket: TcpStream,
+    file: OwnedSemaphorePermit,
 ) -> Result<Option<TlsStream<TcpStream>>> {
     socket.set_nodelay(true)?;
     let mut tls = acceptor.accept(socket).await?;
@@ -124,12 +178,16 @@ async fn greet(
             let (socket, tls) = tls.into_inner();
             shared.core.send(Input::Link(peer, Box::new(Stream::new(socket, tls, Vec::new())?)));
         }
-        _ => greet_device(shared, tls).await?,
+        _ => greet_device(shared, tls, file).await?,
     }
     Ok(None)
 }
 
-async fn greet_device(shared: &Shared, mut tls: TlsStream<TcpStream>) -> Result<()> {
+async fn greet_device(
+    shared: &Shared,
+    mut tls: TlsStream<TcpStream>,
+    file: OwnedSemaphorePermit,
+) -> Result<()> {
     static NEXT_THREAD: AtomicUsize = AtomicUsize::new(0);
     shared.faults.subscribe().wait_for(|faults| !faults.no_devices).await?;
     let request = http::read_request(&mut tls).await?;
@@ -158,7 +216,7 @@ async fn greet_device(shared: &Shared, mut tls: TlsStream<TcpStream>) -> Result<
     let (socket, tls) = tls.into_inner();
     keep_alive(&socket)?;
     let gate = Gate::new(tls.export_keying_material([0; 32], BINDING_LABEL, None)?);
-    let device = Device::new(Stream::new(socket, tls, request.rest)?, gate, seat);
+    let device = Device::new(Stream::new(socket, tls, request.rest)?, gate, [seat, file]);
     let thread = NEXT_THREAD.fetch_add(1, Relaxed) % shared.devices.len();
     shared.devices[thread].send(devices::Input::Adopt(device));
     Ok(())

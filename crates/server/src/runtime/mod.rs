@@ -17,6 +17,7 @@ mod gathering;
 mod http;
 mod links;
 mod mailbox;
+mod memory;
 mod metrics;
 mod open;
 mod orders;
@@ -45,7 +46,7 @@ use crate::pki::Credentials;
 use crate::settings::Settings;
 
 /// Open files that devices can't take: the disk's, the peers' and the operators'.
-const RESERVED_FILES: u64 = 1024;
+const RESERVED_FILES: usize = 2048;
 /// The memory budget that it takes to put a CPU to use.
 const BYTES_PER_CPU: usize = 32 << 20;
 
@@ -57,6 +58,8 @@ struct Shared {
     devices: Vec<Mailbox<devices::Input>>,
     /// A permit for each device that may yet connect.
     seats: Arc<Semaphore>,
+    /// A permit for each socket that may yet be accepted, so that the disk never lacks a descriptor.
+    sockets: Arc<Semaphore>,
     stopping: AtomicBool,
     faults: watch::Sender<Faults>,
     counters: Counters,
@@ -67,9 +70,12 @@ pub(crate) fn run(dir: &Path) -> Result<()> {
     let settings = Settings::load(dir)?;
     let credentials = Credentials::load(dir)?;
     process::prepare(&settings.cpus)?;
-    let files = raise_open_file_limit();
-    let spare_files = files.saturating_sub(RESERVED_FILES).max(files / 2);
-    let seats = settings.limits.connections.min(usize::try_from(spare_files).unwrap_or(usize::MAX));
+    memory::prepare(&settings.limits)?;
+    let files =
+        usize::try_from(raise_open_file_limit()).unwrap_or(usize::MAX).min(Semaphore::MAX_PERMITS);
+    let sockets = files.saturating_sub(RESERVED_FILES).max(files / 2);
+    // A full node keeps some for the handshakes of peers and operators, and to turn devices away.
+    let seats = settings.limits.connections.min(sockets - sockets / 32);
     // Each thread keeps a heap and buffers of its own, so a small budget allows few of them.
     let cpus = std::thread::available_parallelism()?
         .get()
@@ -78,6 +84,7 @@ pub(crate) fn run(dir: &Path) -> Result<()> {
     let front = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(front_threads)
         .thread_name("front")
+        .on_thread_start(process::yield_to_messages)
         .enable_all()
         .build()?;
     let _entered = front.enter();
@@ -98,6 +105,7 @@ pub(crate) fn run(dir: &Path) -> Result<()> {
         core,
         devices,
         seats: Arc::new(Semaphore::new(seats)),
+        sockets: Arc::new(Semaphore::new(sockets)),
         stopping: AtomicBool::new(false),
         faults: watch::Sender::new(faults),
         counters: Counters::default(),
@@ -110,7 +118,11 @@ pub(crate) fn run(dir: &Path) -> Result<()> {
     let dialler = front::start(&shared, &credentials)?;
     process::watch_for_stop(&shared, signals)?;
     let Settings { node: me, listen, .. } = &shared.settings;
-    tracing::info!("node {} listens on {listen}, with room for {seats} devices", me.name);
+    tracing::info!(
+        "node {} ({}) listens on {listen}, with room for {seats} devices",
+        me.id,
+        me.name
+    );
 
     let driver = Driver::new(shared.clone(), node, core_poll, workers, dialler);
     let core = std::thread::Builder::new().name("core".into()).spawn(|| driver.run())?;

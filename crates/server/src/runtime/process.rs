@@ -14,6 +14,9 @@ use crate::faults::Faults;
 /// the program that started it, and reads its faults again at each line.
 pub(crate) const STOP_WITH_STDIN: &str = "LANTERNPOST_STOP_WITH_STDIN";
 
+/// The log's library warns of "corruption" whenever it drops a write that a crash cut short.
+const DEFAULT_LOG: &str = "warn,lanternpost=info,raft_engine=error";
+
 /// Raises this process's soft limit on open files to its hard limit, and returns the limit in force.
 pub fn raise_open_file_limit() -> u64 {
     let limit = getrlimit(Resource::Nofile);
@@ -41,16 +44,13 @@ impl StopSignals {
 
 /// Sets up logging, and the CPUs that later threads inherit.
 pub(super) fn prepare(cpus: &[usize]) -> anyhow::Result<()> {
-    let filter = EnvFilter::try_from_env("LANTERNPOST_LOG")
-        .unwrap_or_else(|_| "warn,lanternpost=info".into());
+    let filter = EnvFilter::try_from_env("LANTERNPOST_LOG").unwrap_or_else(|_| DEFAULT_LOG.into());
     let log = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_target(false)
         .log_internal_errors(false);
     // The program that embeds the node may have set up its own.
     let _ = log.with_ansi(io::stderr().is_terminal()).with_writer(io::stderr).try_init();
-
-    keep_freed_memory();
 
     #[cfg(target_os = "linux")]
     if !cpus.is_empty() {
@@ -105,13 +105,8 @@ pub(super) fn watch_for_stop(shared: &Arc<Shared>, mut signals: StopSignals) -> 
     })
 }
 
-/// By default mimalloc returns freed pages after a second. Each flush frees tens of mebibytes that
-/// are wanted again at once, and faulting them back in stalls whichever message comes first.
-#[allow(unsafe_code)]
-fn keep_freed_memory() {
-    /// `mi_option_purge_delay` in `mimalloc.h`, which the bindings don't name.
-    const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
-    const KEEP_MS: std::ffi::c_long = 120_000;
-    // SAFETY: this stores an integer in a static table, before the node has started any thread.
-    unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY, KEEP_MS) }
+/// Lowers this thread's share of a busy CPU to a third of another's. Only Linux can, for one thread.
+pub(super) fn yield_to_messages() {
+    #[cfg(target_os = "linux")]
+    rustix::process::nice(5).ok();
 }

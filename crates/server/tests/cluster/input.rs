@@ -11,7 +11,7 @@ use lanternpost_wire::{
 use tungstenite::Message;
 
 use crate::raw::{Guest, exchange, get, metric, tcp, tls};
-use crate::world::{Cluster, People, wait_until};
+use crate::world::{Cluster, PROGRAM, People, wait_until};
 
 /// The start of a masked binary frame of this length.
 fn frame_header(length: usize) -> Vec<u8> {
@@ -135,6 +135,33 @@ fn connections_that_never_read_or_never_finish_hold_bounded_memory() {
     assert!(peak_mib < BUDGET_MIB);
     people.wait_for_saves(8);
     people.assert_no_send_failed();
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn silent_sockets_neither_use_up_the_open_files_nor_keep_others_out() {
+    use std::os::unix::fs::PermissionsExt;
+    const OPEN_FILES: usize = 256;
+    let dir = tempfile::tempdir().unwrap();
+    let program = dir.path().join("limited");
+    std::fs::write(
+        &program,
+        format!("#!/bin/sh\nulimit -n {OPEN_FILES}\nexec '{PROGRAM}' \"$@\"\n"),
+    )
+    .unwrap();
+    std::fs::set_permissions(&program, PermissionsExt::from_mode(0o700)).unwrap();
+    let cluster = Cluster::with(1, |options| {
+        options.program = program;
+        options.tuning.flush_every_ms = 50;
+        options.limits.handshake_timeout_ms = 600_000;
+    });
+    let mut people = People::sign_up(&cluster.cluster_file(), 3);
+    people.start_chatting();
+    let _silent: Vec<_> = (0..OPEN_FILES + 50).map(|_| tcp(&cluster.nodes()[0].addr)).collect();
+    assert_eq!(Guest::connect(&cluster).call(Request::Ping), Ok(Answer::Done));
+    people.wait_for_saves(40);
+    people.assert_no_send_failed();
+    assert!(!cluster.log_tail(0).contains("open files"));
 }
 
 #[test]
