@@ -141,8 +141,11 @@ async fn accept<F>(
 /// and a handshake with them would be work that the rest wait behind.
 async fn first_bytes(socket: &TcpStream, gates: &Gates) -> Result<()> {
     loop {
-        if let Ok(ready) = timeout(SILENT_IN_A_CROWD, socket.ready(Interest::READABLE)).await {
-            ensure!(!ready?.is_read_closed(), "it hung up before its handshake");
+        if let Ok(peeked) = timeout(SILENT_IN_A_CROWD, socket.peek(&mut [0])).await {
+            // Tokio takes a new socket for readable, and learns the truth when it next polls.
+            tokio::task::yield_now().await;
+            let is_open = peeked? > 0 && !socket.ready(Interest::READABLE).await?.is_read_closed();
+            ensure!(is_open, "it hung up before its handshake");
             return Ok(());
         }
         ensure!(!gates.is_crowded(), "it is silent, and others wait");
