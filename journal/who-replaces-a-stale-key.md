@@ -40,3 +40,19 @@ threads show only in the slowest send; the medians differ by less than the noise
 A sender that already knows the key is stale can't learn whose turn it is by sending its message, since that
 would hand the store a ciphertext under a key that a leaver holds. It sends an empty message instead, which an
 honest store always refuses. In a test with 39 senders at once, one record is written.
+
+## A busy large group
+With 50 messages a second to a group of 1,000, other people's p99 rose ninefold on separate machines. Key
+records were suspected. But the nodes' core threads were mostly hashing facts: an account's first message there
+makes every online device of the group fetch the same journal at once. A gateway now fetches a contact's first
+page of facts once, and shares it for 500 ms. Any replica could already answer that call, however old.
+
+`hot-spots.toml` at scale 0.15, its hot phase alone, three nodes on a shared machine, one run each. The
+generator lagged in both, so the delivery times are only a rough guide.
+
+| | Core threads' profile samples | Delivery p50 | p99 |
+|---|---|---|---|
+| A fetch for each device | 36,987 | 23.9 ms | 650 ms |
+| Shared | 15,866 | 2.6 ms | 151 ms |
+
+Each device still receives and checks each member's journal once.

@@ -32,6 +32,7 @@ impl Node {
             };
             match waiter {
                 Waiter::Call(caller) => self.call_done(caller, result, current),
+                Waiter::Journal(account) => self.journal_fetched(account, result, current),
                 Waiter::Plan { plan, step } => self.step_done(plan, step, result),
                 Waiter::SignIn { caller, nodes_version } => {
                     self.signed_in(caller, nodes_version, result, current)
@@ -44,7 +45,7 @@ impl Node {
         }
     }
 
-    fn call_done(&mut self, caller: Caller, result: StepResult, current: bool) {
+    pub(super) fn call_done(&mut self, caller: Caller, result: StepResult, current: bool) {
         let result = result.and_then(|outcome| match outcome {
             Outcome::Answer(Answer::Facts(facts)) => {
                 Ok(Answer::Facts(lanternpost_wire::Facts { current, ..facts }))

@@ -1,10 +1,12 @@
 //! A call's way through its gateway: admitted, checked against its session, started, answered.
 
 mod finish;
+mod journals;
 mod sign_in;
 mod start;
 
 pub(crate) use finish::Running;
+pub(crate) use journals::Journals;
 use lanternpost_crypto::PublicKey;
 use lanternpost_identity::{AccountId, EpochId};
 use lanternpost_wire::{
@@ -41,6 +43,8 @@ pub(crate) enum Waiter {
         caller: Caller,
         nodes_version: u64,
     },
+    /// Everyone who has asked for this account's first facts.
+    Journal(AccountId),
     /// A lapsed session's role.
     Role {
         conn: ConnId,

@@ -1,7 +1,7 @@
 //! Turns a call that its session is ready for into work, if its role allows it.
 
 use lanternpost_crypto::Hash;
-use lanternpost_identity::DeviceId;
+use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_store::{self as store, Claim, Command, Placed, Query};
 use lanternpost_wire::{Answer, Denial, Failure, Request, Role};
 
@@ -17,6 +17,7 @@ enum Start {
     Step(Step),
     Page(Query),
     Plan(Planned),
+    Journal(AccountId),
 }
 
 impl Node {
@@ -34,6 +35,10 @@ impl Node {
                         work: Work::Page { query, call: caller.id, barrier: Barrier::Without },
                         freshness: Freshness::Any,
                     },
+                    Start::Journal(account) => {
+                        self.share_journal(caller, account, shards);
+                        return Ok(());
+                    }
                     Start::Plan(planned) => {
                         self.run_plan(Owner::Call(caller), planned);
                         return Ok(());
@@ -101,11 +106,14 @@ impl Node {
         let holder = member || user.role == Some(Role::Recovery);
 
         Ok(Start::Step(match request {
+            // Facts prove themselves, and a device that holds none of a contact's has nothing to
+            // compare their number with.
+            Request::Facts { account: whose, after: 0 } if member && whose != account => {
+                return Ok(Start::Journal(whose));
+            }
             Request::Facts { account: whose, after } if member || whose == account => Step::Ask(
                 Query::Facts { account: whose, after, own: whose == account },
-                // Facts prove themselves, and a device that holds none of a contact's has nothing
-                // to compare their number with.
-                if whose != account && after == 0 { Freshness::Any } else { Freshness::BestEffort },
+                Freshness::BestEffort,
             ),
             Request::Secrets(epochs) if holder => {
                 Step::Ask(Query::Secrets { account, key, epochs }, Freshness::BestEffort)

@@ -144,3 +144,15 @@ fn a_store_that_claims_a_restore_cannot_put_a_stranger_in_a_group() {
     world.run_for(1_000);
     assert!(matches!(world.send(bob, &chat.to_string(), "secret").status, SendStatus::Refused(_)));
 }
+
+#[test]
+fn a_journal_that_a_gateway_shares_does_not_hide_a_newer_fact() {
+    let mut world = World::new(7, 1);
+    let [ada, bob, cyd] = ["ada", "bob", "cyd"].map(|name| world.sign_up(name).0);
+    world.say(bob, "@ada", "the gateway now holds her journal");
+    world.change(&[ada], Command::Rotate);
+    let began_ms = world.now_ms();
+    world.say(ada, "@cyd", "under the new epoch");
+    assert_eq!(world.texts(cyd, "@ada"), ["under the new epoch"]);
+    assert!(world.now_ms() - began_ms < 200);
+}

@@ -1,0 +1,80 @@
+//! Contacts' journals that were fetched a moment ago.
+//!
+//! An account's first message to a large group makes all of the group's devices ask for its facts
+//! at once. Any replica may answer that, however old, so one answer can serve them all. A device
+//! that finds a fact missing asks for the rest, and that question is never shared.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use lanternpost_identity::AccountId;
+use lanternpost_store::{Outcome, Query};
+use lanternpost_wire::{Answer, Facts};
+
+use super::{Caller, Waiter};
+use crate::{
+    Node,
+    plan::{Step, StepResult},
+    router::Freshness,
+};
+
+const KEEP_MS: u64 = 500;
+/// About 3 KB each.
+const MAX_KEPT_FACTS: usize = 4096;
+
+#[derive(Default)]
+pub(crate) struct Journals {
+    /// Who waits for each fetch that is under way.
+    waiting: BTreeMap<AccountId, Vec<Caller>>,
+    kept: BTreeMap<AccountId, Facts>,
+    /// When each was fetched, oldest first.
+    ages: VecDeque<(u64, AccountId)>,
+    kept_facts: usize,
+}
+
+impl Journals {
+    fn trim(&mut self, now_ms: u64) {
+        while let Some(&(fetched_ms, account)) = self.ages.front()
+            && (fetched_ms + KEEP_MS <= now_ms || self.kept_facts > MAX_KEPT_FACTS)
+        {
+            self.ages.pop_front();
+            self.kept_facts -= self.kept.remove(&account).map_or(0, |page| page.facts.len());
+        }
+    }
+}
+
+impl Node {
+    /// Answers with the first page of another account's facts.
+    pub(super) fn share_journal(&mut self, caller: Caller, account: AccountId, shards: u16) {
+        self.journals.trim(self.now.steady_ms);
+        if let Some(page) = self.journals.kept.get(&account) {
+            return self.answer(caller, Ok(Answer::Facts(page.clone())));
+        }
+        let waiting = self.journals.waiting.entry(account).or_default();
+        waiting.push(caller);
+        if waiting.len() == 1 {
+            let step = Step::Ask(Query::Facts { account, after: 0, own: false }, Freshness::Any);
+            self.route(step.task(shards), Waiter::Journal(account));
+        }
+    }
+
+    pub(super) fn journal_fetched(
+        &mut self,
+        account: AccountId,
+        result: StepResult,
+        current: bool,
+    ) {
+        let callers = self.journals.waiting.remove(&account).unwrap_or_default();
+        if let Ok(Outcome::Answer(Answer::Facts(page))) = &result
+            && !page.facts.is_empty()
+        {
+            let journals = &mut self.journals;
+            journals.kept.insert(account, Facts { current, ..page.clone() });
+            journals.ages.push_back((self.now.steady_ms, account));
+            journals.kept_facts += page.facts.len();
+            journals.trim(self.now.steady_ms);
+        }
+        for caller in callers {
+            self.call_done(caller, result.clone(), current);
+        }
+    }
+}
