@@ -15,7 +15,7 @@ use crate::control::Report;
 pub struct ClusterStatus {
     /// How many shards there are.
     pub shards: usize,
-    /// Shards with no leader that hears a majority. They refuse sends.
+    /// Shards that refuse sends: no leader hears a majority that has room on its disks.
     pub unavailable: usize,
     /// Shards that serve, with fewer healthy replicas than they should have.
     pub degraded: usize,
@@ -48,6 +48,10 @@ pub struct NodeStatus {
 impl NodeStatus {
     pub(crate) fn is_in_cluster(&self) -> bool {
         self.state.is_some_and(|state| state != NodeState::Removed)
+    }
+
+    fn has_full_disk(&self) -> bool {
+        self.report.as_ref().is_some_and(|report| report.status.disk_full)
     }
 
     fn problems(&self) -> Vec<String> {
@@ -143,15 +147,17 @@ impl ClusterStatus {
             for &voter in &shard.voters {
                 nodes.entry(voter).and_modify(|node| node.replicas += 1);
             }
-            if shard.healthy_voters * 2 > shard.voters.len() {
-                let wanted = map
-                    .and_then(|map| map.placement.get(usize::from(shard.shard)))
-                    .map_or(0, Vec::len);
-                status.unavailable = status.unavailable.saturating_sub(1);
-                status.degraded +=
-                    usize::from(shard.healthy_voters < wanted.max(shard.voters.len()));
-                status.moving += usize::from(!shard.in_place);
+            let wanted =
+                map.and_then(|map| map.placement.get(usize::from(shard.shard))).map_or(0, Vec::len);
+            let is_full = |voter: &&NodeId| nodes.get(voter).is_some_and(NodeStatus::has_full_disk);
+            let full = shard.voters.iter().filter(is_full).count();
+            let writing = shard.healthy_voters.min(shard.voters.len() - full);
+            if writing * 2 <= shard.voters.len() {
+                continue;
             }
+            status.unavailable = status.unavailable.saturating_sub(1);
+            status.degraded += usize::from(writing < wanted.max(shard.voters.len()));
+            status.moving += usize::from(!shard.in_place);
         }
         status.nodes = nodes.into_values().collect();
         status
@@ -235,6 +241,7 @@ impl fmt::Display for ClusterStatus {
                 (Some(NodeState::Dead), None) => "dead",
                 (Some(NodeState::Removed), _) => "leaving",
                 (_, None) => "unreachable",
+                _ if node.has_full_disk() => "disk full",
                 (Some(NodeState::Draining), _) => {
                     if node.replicas == 0 {
                         "drained"

@@ -214,3 +214,18 @@ fn health_tells_alive_from_in_reach_of_a_majority() {
     cluster.heal().unwrap();
     wait_until("it is ready again", || is_ok(&cluster, "/health/ready"));
 }
+
+#[test]
+fn status_counts_full_disks_as_missing_replicas() {
+    let mut cluster = Cluster::new(3);
+    for (node, expected) in [(0, (0, 12)), (1, (12, 0))] {
+        cluster.stop(node).unwrap();
+        cluster.configure(node, |settings| settings.tuning.reserve_bytes = 1 << 60).unwrap();
+        cluster.restart(node).unwrap();
+        wait_until("status shows it", || {
+            let status = cluster.status().unwrap();
+            (status.unavailable, status.degraded) == expected
+                && status.to_string().matches("disk full").count() == node + 1
+        });
+    }
+}
