@@ -33,7 +33,8 @@ since rewritten state shared blob files with history and was not collected. Segm
 a replica the removal of a folder, and confine a flipped bit in history to one shard.
 
 ## What it costs
-- A flush syncs one file per shard instead of a few in all.
+- A flush syncs one file per shard instead of a few in all. Flat out on three nodes, flushing took 6 µs a
+  message with 48 shards and 31 with 256 (one run).
 - A quiet conversation has one record per run, so 9.8 B is for skewed traffic; a run of one pays for a
   whole index entry. Read cold, it costs one disk read per message. Nothing regroups old runs.
 - The slower start is the check of up to 64 MiB of tables, described below.

@@ -7,15 +7,15 @@ three nodes they are also a large part of its CPU: the log thread alone took 51 
 ## Fewer writes
 All of a shard's waiting commands become one Raft entry, made only when the log is free, and all groups share
 one write. The leader needs its own write before it applies, so holding commands back until then delays little.
-`write_gap_ms` also keeps writes a millisecond apart. On a quiet machine at 10,000 a second:
+`write_gap_ms` also keeps writes a millisecond apart. Five alternating pairs on a quiet machine, at 10,000 a second:
 
-| Gap | p50 | Server CPU a message | Of that, the log thread |
+| Gap | p50 | p99 | Server CPU a message |
 |---|---|---|---|
-| 0 | 2.1 ms | 426-473 µs | 72 µs |
-| 1 ms | 2.6 ms | 393-436 µs | 51 µs |
+| 0 | 1.9-2.2 ms | 3.7-14.8 ms | 454-486 µs |
+| 1 ms | 2.3-2.9 ms | 4.0-9.2 ms | 393-458 µs |
 
-The two rows are from different commits (the first still kept history in the tree), so only the log thread's
-column compares cleanly.
+The guess was that no gap would take up to 2 ms off p99. It takes 0.6 ms off p50, leaves p99 within the noise,
+and costs 9% more CPU, so the gap stays.
 
 ## Cheaper writes
 The log was first set to small files and an early purge, to keep it small, with `raft-engine`'s file reuse
@@ -31,7 +31,7 @@ file system's journal:
 Raising the threshold until reuse works means about 100 MiB of log on every node, and none reused until that
 much has been written. Instead the log's file system keeps up to five purged files as spares, and writes one
 full of zeros in the background when it has none. The spare also replaced a ballast file as the room for votes
-on a full disk.
+on a full disk. The log thread went from 51-54 to 40-44 µs a message.
 
 ## A lagging replica
 A node that is away pins every log file, and `raft-engine` answers that by copying live entries forward. No
