@@ -71,6 +71,8 @@ pub(crate) struct Standing {
     /// By the facts, this device is out.
     pub(crate) out: bool,
     pub(crate) era: u64,
+    /// Whether a replica with no majority answered the last round.
+    pub(crate) unvouched: bool,
     /// How many of the account's own facts have had their secrets fetched.
     pub(crate) facts_opened: usize,
 }

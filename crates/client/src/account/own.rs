@@ -462,6 +462,7 @@ impl Own {
             return;
         }
         cx.standing.out = out;
+        cx.standing.unvouched = !self.vouched;
         cx.standing.facts_opened = self.progress.secrets;
         if out && !was_out {
             cx.emit(Event::Removed { by: self.removed_by(cx) });

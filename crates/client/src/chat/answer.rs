@@ -27,7 +27,6 @@ pub(crate) struct Sending {
     pub(super) id: MessageId,
     pub(super) round: u64,
     pub(super) hash: Hash,
-    pub(super) sent_ms: u64,
 }
 
 impl Chats {
@@ -68,7 +67,7 @@ impl Chats {
                 };
                 job.maybe |= failure == Some(Failure::Unknown);
                 if is_current {
-                    outbox.on_failure(cx, failure, sending.sent_ms);
+                    outbox.on_failure(cx, failure);
                 }
             }
         }
@@ -97,7 +96,7 @@ impl Chats {
             outbox.new_round();
         }
         outbox.window = (outbox.window + 1).min(MAX_WINDOW);
-        (outbox.retry, outbox.outage_ms) = (Retry::default(), None);
+        (outbox.retry, outbox.outage) = (Retry::default(), Some(false));
         let draft =
             std::mem::take(&mut job.drafts).into_iter().find(|draft| draft.tip == saved.tip);
         if job.is_message() {
@@ -149,7 +148,7 @@ impl Chats {
         }
         outbox.mark_landed(stale.tip);
         outbox.store_generation = stale.generation;
-        outbox.outage_ms = None;
+        outbox.outage = Some(false);
         outbox.new_round();
         outbox.retry.back_off(cx, 3, MAX_RETRY_MS);
         let roster = self.rosters.get(&cx.db, chat);
@@ -287,19 +286,21 @@ impl Outbox {
                 first.into_iter().for_each(|job| job.denied = Some(refusal(&denial)));
                 self.ask_retry = Retry::default();
             }
-            Err(Lost::Failed(failure)) => self.obstacle = Error::refused(failure),
+            Err(Lost::Failed(failure)) => {
+                (self.outage, self.obstacle) = (Some(true), Error::refused(failure))
+            }
             _ => {}
         }
     }
 
-    fn on_failure(&mut self, cx: &mut Ctx, failure: Option<Failure>, sent_ms: u64) {
+    fn on_failure(&mut self, cx: &mut Ctx, failure: Option<Failure>) {
         self.new_round();
         self.retry.back_off(cx, 1, MAX_RETRY_MS);
         match failure {
             Some(Failure::Unavailable { why, retry_ms }) => {
                 self.retry.due_ms =
                     self.retry.due_ms.max(cx.now_ms + u64::from(retry_ms).min(MAX_WAIT_MS));
-                self.outage_ms = Some(cx.now_ms - sent_ms);
+                self.outage = Some(true);
                 self.window = (self.window / 2).max(8);
                 self.obstacle = Error::refused(why);
             }

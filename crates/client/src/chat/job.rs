@@ -6,6 +6,9 @@ use lanternpost_wire::{Append, MessageId, Tip};
 
 use crate::{CommandId, Error};
 
+/// A node holds a call for most of a second before it says that there is no majority.
+const ANSWER_MS: u64 = 1_000;
+
 #[derive(Clone, PartialEq, Eq)]
 pub(super) enum Task {
     /// `keyed` if the caller chose the id, so that it may have been saved long ago.
@@ -59,6 +62,8 @@ pub(super) struct Job {
     pub task: Task,
     pub commands: Vec<CommandId>,
     pub deadline_ms: u64,
+    /// After this, no copy leaves while the store seems to be down.
+    pub last_call_ms: u64,
     pub drafts: Vec<Draft>,
     /// The draft that the store's chain is known to hold, though no answer has said where.
     pub landed: Option<usize>,
@@ -88,7 +93,7 @@ impl Job {
         id: MessageId,
         task: Task,
         command: Option<CommandId>,
-        deadline_ms: u64,
+        (now_ms, deadline_ms): (u64, u64),
     ) -> Self {
         Self {
             serial,
@@ -96,6 +101,7 @@ impl Job {
             task,
             commands: command.into_iter().collect(),
             deadline_ms,
+            last_call_ms: deadline_ms - (deadline_ms.saturating_sub(now_ms) / 2).min(ANSWER_MS),
             drafts: Vec::new(),
             landed: None,
             round: 0,

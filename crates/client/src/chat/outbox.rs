@@ -79,8 +79,8 @@ pub(super) struct Outbox {
     pub ahead: Option<(u64, Secret)>,
     pub window: usize,
     pub retry: Retry,
-    /// How long the store last took to say that it can't take an entry, if it still can't.
-    pub outage_ms: Option<u64>,
+    /// Whether the store's last answer was that it can't take anything.
+    pub outage: Option<bool>,
     /// What stood in the way last.
     pub obstacle: Error,
     /// No job's deadline is earlier.
@@ -104,7 +104,7 @@ impl Outbox {
             ahead: None,
             window: MAX_WINDOW,
             retry: Retry::default(),
-            outage_ms: None,
+            outage: None,
             obstacle: Error::Unreachable,
             deadline_ms: u64::MAX,
         }
@@ -152,13 +152,14 @@ impl Chats {
 
     fn job(
         &mut self,
+        cx: &Ctx,
         id: MessageId,
         task: Task,
         command: Option<CommandId>,
         deadline_ms: u64,
     ) -> Job {
         self.serial += 1;
-        Job::new(self.serial, id, task, command, deadline_ms)
+        Job::new(self.serial, id, task, command, (cx.now_ms, deadline_ms))
     }
 
     pub(super) fn enqueue(
@@ -170,7 +171,7 @@ impl Chats {
         command: Option<CommandId>,
         deadline_ms: u64,
     ) {
-        let job = self.job(id, task, command, deadline_ms);
+        let job = self.job(cx, id, task, command, deadline_ms);
         let outbox = self.outbox(chat);
         if outbox.jobs.len() >= MAX_JOBS {
             let full = Error::refused(format!(
@@ -196,7 +197,7 @@ impl Chats {
         let (id, deadline_ms) = (self.next_id(cx), cx.now_ms + CHORE_MS);
         if let Task::Cut { .. } = task {
             // A removal must not wait behind messages, which may themselves wait for it.
-            let job = self.job(id, task, None, deadline_ms);
+            let job = self.job(cx, id, task, None, deadline_ms);
             let outbox = self.outbox(chat);
             (outbox.retry, outbox.hearsay.wait_until_ms) = (Retry::default(), 0);
             outbox.push_front(job);
@@ -357,7 +358,7 @@ impl Chats {
                     }
                     Err(Stop::Rekey) => {
                         let (id, task) = (self.next_id(cx), Task::Rekey { over: generation });
-                        let job = self.job(id, task, None, outbox.jobs[0].deadline_ms);
+                        let job = self.job(cx, id, task, None, outbox.jobs[0].deadline_ms);
                         outbox.push_front(job);
                         continue;
                     }
@@ -381,8 +382,8 @@ impl Chats {
             return Ok(job.drafts[landed].clone());
         }
         // A copy that is still on its way at the deadline would turn a refusal into a doubt.
-        let margin_ms = outbox.outage_ms.filter(|_| !job.maybe).map(|took_ms| 2 * took_ms + 100);
-        if margin_ms.is_some_and(|margin_ms| cx.now_ms + margin_ms > job.deadline_ms) {
+        let seems_down = outbox.outage.unwrap_or(cx.standing.unvouched);
+        if seems_down && !job.maybe && cx.now_ms > job.last_call_ms {
             return Err(Stop::Denied(outbox.obstacle.clone()));
         }
         let after = outbox.next.unwrap_or(self.logs.edit(outbox.chat).tip);
@@ -411,7 +412,6 @@ impl Chats {
             id: job.id,
             round: outbox.round,
             hash: draft.tip.hash,
-            sent_ms: cx.now_ms,
         };
         cx.request(Tag::Append(sending), Request::Append(append));
     }

@@ -235,3 +235,28 @@ fn full_disks_on_a_majority_of_nodes_are_named_and_nothing_unsaved_is_called_sav
     let expected = [Some("one full"), late, Some("room again")].into_iter().flatten();
     assert_eq!(world.texts(bob, "@ada"), expected.collect::<Vec<_>>());
 }
+
+#[test]
+fn with_no_majority_sends_are_refused_whatever_their_time_limit() {
+    for (restart, timeout_ms) in
+        [false, true].into_iter().flat_map(|it| (1_700..3_000).step_by(130).map(move |ms| (it, ms)))
+    {
+        let (mut world, [ada, _]) = people(12);
+        world.say(ada, "@bob", "before");
+        let others: Vec<_> = (1..=3).filter(|node| *node != world.nodes_of(ada)[0]).collect();
+        others.iter().for_each(|&node| world.kill_node(node));
+        world.run_for(2_000);
+        if restart {
+            world.restart(ada);
+        }
+        world.timeout_ms = timeout_ms;
+        let send = |text: &String| {
+            world.run_for(70);
+            world.start_send(ada, "@bob", text)
+        };
+        for ticket in numbered(20).iter().map(send).collect::<Vec<_>>() {
+            let status = world.finish_send(ticket).status;
+            assert!(matches!(status, SendStatus::Refused(_)), "{status:?} in {timeout_ms} ms");
+        }
+    }
+}
