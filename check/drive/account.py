@@ -28,10 +28,11 @@ class Account:
 
     def persist(self, name: str, attempt: Callable[[], bool]) -> None:
         began = now()
-        while not (done := attempt()) and now() < began + PATIENCE_S:
+        while not (done := attempt()) and now() < began + self._patience_s():
             time.sleep(0.3)
         self.setting.record.add(Task(now(), began, f"{name} ({self.name})", done))
         if not done:
+            self.setting.gave_up.set()
             raise GaveUpError(name)
 
     def insist(self, device: Device, *args: str, stdin: tuple[str, ...] = ()) -> Line:
@@ -124,6 +125,9 @@ class Account:
         for device in devices:
             device.sleep()
         self.removed += devices
+
+    def _patience_s(self) -> float:
+        return 5 if self.setting.gave_up.is_set() else PATIENCE_S
 
     def _quorum(self) -> tuple[str, ...]:
         return tuple(self.rng.sample(self.shares, 2))

@@ -7,7 +7,7 @@ import tempfile
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from check.record import Line, Ran, Recorder, now
@@ -25,6 +25,8 @@ class Setting:
     folder: Path
     record: Recorder
     rate_per_s: float
+    gave_up: threading.Event = field(default_factory=threading.Event)
+    """Set once the run has failed, so that the rest of it need not wait long."""
 
 
 class Command:
