@@ -237,26 +237,26 @@ fn full_disks_on_a_majority_of_nodes_are_named_and_nothing_unsaved_is_called_sav
 }
 
 #[test]
-fn with_no_majority_sends_are_refused_whatever_their_time_limit() {
-    for (restart, timeout_ms) in
-        [false, true].into_iter().flat_map(|it| (1_700..3_000).step_by(130).map(move |ms| (it, ms)))
-    {
-        let (mut world, [ada, _]) = people(12);
+fn sends_begun_with_no_majority_are_refused_and_never_left_unconfirmed() {
+    for seed in 0..40 {
+        let (mut world, [ada, _]) = people(seed);
         world.say(ada, "@bob", "before");
-        let others: Vec<_> = (1..=3).filter(|node| *node != world.nodes_of(ada)[0]).collect();
-        others.iter().for_each(|&node| world.kill_node(node));
-        world.run_for(2_000);
-        if restart {
+        let survivor = 1 + seed as u16 % 3;
+        (1..=3).filter(|node| *node != survivor).for_each(|node| world.kill_node(node));
+        world.run_for(500);
+        if seed % 2 == 1 {
             world.restart(ada);
         }
-        world.timeout_ms = timeout_ms;
+        (world.timeout_ms, world.weather.late, world.weather.late_ms) = (2_000, 0.5, 40);
         let send = |text: &String| {
             world.run_for(70);
             world.start_send(ada, "@bob", text)
         };
-        for ticket in numbered(20).iter().map(send).collect::<Vec<_>>() {
+        for (at, ticket) in
+            numbered(80).iter().map(send).collect::<Vec<_>>().into_iter().enumerate()
+        {
             let status = world.finish_send(ticket).status;
-            assert!(matches!(status, SendStatus::Refused(_)), "{status:?} in {timeout_ms} ms");
+            assert!(matches!(status, SendStatus::Refused(_)), "{status:?}: send {at}, seed {seed}");
         }
     }
 }
