@@ -22,7 +22,7 @@ socket and its `rustls` state, and handed to a thread that runs `mio` directly. 
 reconnect storm off the threads that carry messages, and lets handshakes run at a lower priority.
 
 A mailbox between threads knows whether its owner is asleep, and makes a system call only then. Flat
-out, that is 0.01 to 0.07 wake-ups a message, against about 4 at 10,000 a second.
+out, the nodes wake about 0.1 times a message, against 4 to 5 at 10,000 a second.
 
 WebSocket libraries keep read and write buffers for each connection that never shrink, so only
 `tungstenite`'s header codec is used, over buffers that a whole thread shares. An idle connection that

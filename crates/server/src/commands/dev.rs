@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 
 use crate::runtime::StopSignals;
@@ -35,6 +35,13 @@ impl DevArgs {
     pub fn run(self, _json: bool) -> Result<ExitCode> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let mut signals = runtime.block_on(async { StopSignals::listen() })?;
+        let dir = self.dir.display();
+        std::fs::create_dir_all(&self.dir).with_context(|| format!("can't create {dir}"))?;
+        let lock = std::fs::File::open(&self.dir)?;
+        ensure!(
+            lock.try_lock().is_ok(),
+            "another `dev` is running in {dir}; stop it, or choose another --dir"
+        );
         let mut options = LocalOptions::new(std::env::current_exe()?, self.dir, self.nodes.into());
         options.shards = self.shards.unwrap_or(options.shards);
         options.invitations = self.invitations;

@@ -63,7 +63,7 @@ pub(super) struct Device {
     /// Whether it is in the thread's queue to be read, and in that to be written.
     to_read: bool,
     to_write: bool,
-    /// The core has forgotten it. It lasts until its frames are sent.
+    /// The core has forgotten it. It lasts until the device hangs up too, or a sweep ends it.
     closed: bool,
     /// Its part of the thread's `held_bytes`.
     held_bytes: usize,
@@ -218,7 +218,10 @@ pub(super) fn serve(shared: &Shared, index: usize, poll: Poll) -> io::Result<()>
         }
         if thread.now - swept >= SWEEP_EVERY {
             swept = thread.now;
-            thread.drop_all(|device| device.stalled.is_some_and(|since| swept - since > STALL));
+            let patience = |device: &Device| if device.closed { SWEEP_EVERY } else { STALL };
+            thread.drop_all(|device| {
+                device.stalled.is_some_and(|since| swept - since > patience(device))
+            });
         }
         thread.keep_within_budget();
         thread.hand_over();
@@ -367,7 +370,7 @@ impl Thread<'_> {
         let flushed = device.stream.flush(&mut self.scratch, websocket::header);
         let unsent = device.stream.unsent_bytes();
         device.stalled = match flushed {
-            _ if unsent == 0 => None,
+            _ if unsent == 0 && !device.closed => None,
             Ok(false) if device.stalled.is_some() => device.stalled,
             _ => Some(Instant::now()),
         };
@@ -375,7 +378,10 @@ impl Thread<'_> {
         if overflows {
             self.shared.counters.dropped.fetch_add(1, Relaxed);
         }
-        if overflows || flushed.is_err() || (device.closed && unsent == 0) {
+        if device.closed && unsent == 0 {
+            device.stream.finish();
+        }
+        if overflows || flushed.is_err() {
             self.remove(slot);
         } else {
             self.count(slot);

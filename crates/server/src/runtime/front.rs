@@ -106,7 +106,7 @@ fn listen(addr: SocketAddr) -> Result<TcpListener> {
     socket
         .bind(addr)
         .and_then(|()| socket.listen(BACKLOG))
-        .with_context(|| format!("can't listen on {addr}"))
+        .with_context(|| format!("can't listen on {addr}, which node.toml names"))
 }
 
 /// Accepts a connection once there is a permit from each gate; until then it waits in the kernel.

@@ -153,6 +153,11 @@ impl Stream {
         Ok(progress)
     }
 
+    /// Ends what is written. Closing at once would reset a sender, which then never reads why.
+    pub fn finish(&mut self) {
+        self.socket.shutdown(std::net::Shutdown::Write).ok();
+    }
+
     fn seal(&mut self, plaintext: &mut Vec<u8>, header: Header) -> io::Result<()> {
         plaintext.clear();
         plaintext.shrink_to(2 * WRITE_BYTES);

@@ -161,6 +161,7 @@ fn an_operator_founds_grows_and_shrinks_a_cluster() {
 fn dev_outlives_a_node_and_resumes_its_cluster() {
     let shell = Shell::new();
     let dev = shell.dev();
+    shell.fails("dev --dir dev", "is running in dev");
     let file = shell.path("dev/cluster.json");
     let people = People::sign_up(&file, 3);
     let nodes = |path: &Path| -> Vec<LocalNode> {

@@ -30,6 +30,7 @@ fn bad_frames_are_named_and_harm_no_one_else() {
         (frame(&[9, 1, 0]), "version 9"),
         (frame(&[1, 1, 0xff, 0xff]), "malformed"),
         (frame(&[&ping[..], b"more"].concat()), "bytes follow"),
+        (frame(&vec![0; 4 * MAX_FRAME_BYTES]), "past the limit"),
         (frame_header(MAX_FRAME_BYTES + 1), "past the limit"),
         (frame_header(usize::MAX), "past the limit"),
         (vec![0x81, 0x82, 0, 0, 0, 0, b'h', b'i'], "binary"),
