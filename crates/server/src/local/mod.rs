@@ -4,10 +4,10 @@
 //! which is never reused.
 
 mod faults;
+mod ports;
 mod process;
 
 use std::fs;
-use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -15,6 +15,7 @@ use anyhow::{Context, Result, bail, ensure};
 use lanternpost_replica::{NodeId, Tuning};
 use serde::{Deserialize, Serialize};
 
+use self::ports::Ports;
 use self::process::Process;
 pub use self::process::Usage;
 pub use self::process::measure;
@@ -99,6 +100,7 @@ pub struct LocalCluster {
     operator: Operator,
     nodes: Vec<LocalNode>,
     processes: Vec<Process>,
+    ports: Ports,
 }
 
 impl LocalCluster {
@@ -119,15 +121,18 @@ impl LocalCluster {
     }
 
     fn found(options: LocalOptions) -> Result<Self> {
-        let sites =
-            (0..options.nodes).map(|index| site(&options, index)).collect::<Result<Vec<_>>>()?;
+        let mut ports = Ports::default();
+        let sites = (0..options.nodes)
+            .map(|index| site(&options, index, &mut ports))
+            .collect::<Result<Vec<_>>>()?;
         let plan = Plan {
             shards: options.shards,
             replicas: options.replicas,
             invitations: options.invitations,
         };
         let (operator, tokens) = Operator::init(&options.dir.join("operator"), plan, &sites)?;
-        let mut cluster = Self { options, operator, nodes: Vec::new(), processes: Vec::new() };
+        let mut cluster =
+            Self { options, operator, nodes: Vec::new(), processes: Vec::new(), ports };
         for token in &tokens {
             cluster.install(token)?;
         }
@@ -138,7 +143,8 @@ impl LocalCluster {
         let operator = Operator::open(&options.dir.join("operator"))?;
         let nodes: Vec<LocalNode> = files::read_json(&options.dir.join("nodes.json"))?;
         let processes = nodes.iter().map(|_| Process::default()).collect();
-        let mut cluster = Self { options, operator, nodes, processes };
+        let ports = Ports::held(nodes.iter().flat_map(|node| [&node.addr, &node.http]));
+        let mut cluster = Self { options, operator, nodes, processes, ports };
         for index in 0..cluster.nodes.len() {
             // The folder or the program may have moved.
             let (dir, argv) = (cluster.node_dir(index), cluster.argv(index));
@@ -152,7 +158,7 @@ impl LocalCluster {
     fn install(&mut self, token: &Token) -> Result<usize> {
         let index = self.nodes.len();
         let dir = self.node_dir(index);
-        let http = free_addr()?;
+        let http = self.ports.take()?;
         let mut settings = token.settings("data".into());
         settings.listen = token.node.addr.parse()?;
         settings.http = Some(http.parse()?);
@@ -314,7 +320,8 @@ impl LocalCluster {
 
     /// Starts a new node, which joins the cluster, and returns its index. Does not wait for it.
     pub fn add_node(&mut self) -> Result<usize> {
-        let token = self.operator.token(&site(&self.options, self.nodes.len())?)?;
+        let token =
+            self.operator.token(&site(&self.options, self.nodes.len(), &mut self.ports)?)?;
         let index = self.install(&token)?;
         self.restart(index)?;
         Ok(index)
@@ -346,21 +353,7 @@ fn name(index: usize) -> String {
     format!("n{}", index + 1)
 }
 
-fn site(options: &LocalOptions, index: usize) -> Result<Site> {
+fn site(options: &LocalOptions, index: usize, ports: &mut Ports) -> Result<Site> {
     let zone = index.checked_rem(options.zones).map(|zone| format!("z{}", zone + 1));
-    Ok(Site { name: name(index), addr: free_addr()?, zone: zone.unwrap_or_default() })
-}
-
-/// A free port below the range that systems give to outgoing connections, one of which could
-/// otherwise take it while its node is down.
-fn free_addr() -> Result<String> {
-    static NEXT: std::sync::LazyLock<std::sync::atomic::AtomicU32> =
-        std::sync::LazyLock::new(|| rand::random_range(0..PORTS).into());
-    const FIRST_PORT: u32 = 10_000;
-    const PORTS: u32 = 22_000;
-    (0..PORTS)
-        .map(|_| FIRST_PORT + NEXT.fetch_add(1, std::sync::atomic::Ordering::Relaxed) % PORTS)
-        .map(|port| format!("127.0.0.1:{port}"))
-        .find(|addr| TcpListener::bind(addr).is_ok())
-        .context("no loopback port is free")
+    Ok(Site { name: name(index), addr: ports.take()?, zone: zone.unwrap_or_default() })
 }

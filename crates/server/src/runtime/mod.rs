@@ -89,6 +89,7 @@ pub(crate) fn run(dir: &Path) -> Result<()> {
         .build()?;
     let _entered = front.enter();
     let signals = StopSignals::listen()?;
+    let _lock = open::claim(dir, &settings)?;
     let node = open::node(dir, &settings)?;
 
     let socket_threads = match settings.limits.socket_threads {

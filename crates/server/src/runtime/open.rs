@@ -1,6 +1,10 @@
 //! Opening a node's data within its memory budget, and filling it from a backup.
 
+use std::fs::File;
+use std::io::ErrorKind;
+use std::net::TcpListener;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use lanternpost_crypto::Secret;
@@ -10,6 +14,24 @@ use lanternpost_replica::{Chunks, Config, Disk, DiskError, Host};
 use crate::archive::Manifest;
 use crate::settings::Settings;
 use crate::token::{InvitationKey, Restore};
+
+/// How long a node's last process, just killed, may take to let go of its files and ports.
+const PREDECESSOR: Duration = Duration::from_secs(5);
+
+/// Locks the node's folder, once its ports are free too.
+pub(super) fn claim(dir: &Path, settings: &Settings) -> Result<File> {
+    let (started, lock) = (Instant::now(), File::open(dir)?);
+    let is_taken =
+        |addr| TcpListener::bind(addr).is_err_and(|error| error.kind() == ErrorKind::AddrInUse);
+    while (lock.try_lock().is_err()
+        || settings.http.into_iter().chain([settings.listen]).any(is_taken))
+        && started.elapsed() < PREDECESSOR
+    {
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    ensure!(lock.try_lock().is_ok(), "the node in {} is already running", dir.display());
+    Ok(lock)
+}
 
 pub(super) fn node(dir: &Path, settings: &Settings) -> Result<Node> {
     let invitation_key =

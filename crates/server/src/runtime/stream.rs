@@ -1,7 +1,7 @@
 //! An established TLS connection on a non-blocking socket. An idle one holds no buffer of its own.
 
 use std::collections::VecDeque;
-use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 
 use bytes::Bytes;
 use mio::event::Event;
@@ -145,7 +145,7 @@ impl Stream {
                 }
                 self.seal(&mut scratch.write, header)?;
             }
-            match self.tls.write_tls(&mut self.socket) {
+            match self.tls.write_tls(&mut Sender(&self.socket)) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.writable = false,
                 other => progress |= other? > 0,
             }
@@ -170,6 +170,26 @@ impl Stream {
         }
         self.sealed_bytes = plaintext.len();
         self.tls.writer().write_all(plaintext)
+    }
+}
+
+/// Writes a lone record with `send`, which skips the file layer that `writev` goes through.
+struct Sender<'a>(&'a TcpStream);
+
+impl Write for Sender<'_> {
+    fn write(&mut self, record: &[u8]) -> io::Result<usize> {
+        self.0.write(record)
+    }
+
+    fn write_vectored(&mut self, records: &[IoSlice<'_>]) -> io::Result<usize> {
+        match records {
+            [record] => self.0.write(record),
+            _ => self.0.write_vectored(records),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 

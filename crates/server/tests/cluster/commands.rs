@@ -118,6 +118,7 @@ fn an_operator_founds_grows_and_shrinks_a_cluster() {
     let [first, _second, _third] = ["a", "b", "c"].map(join);
     shell.run("cluster wait --within 60");
     shell.fails("node join operator/b.token --dir a", "belongs to another node");
+    shell.fails("node run --dir a", "already running");
     shell.fails("cluster remove a", "too few nodes");
     assert!(
         shell.run("node unit --dir a").contains(&format!("node run --dir {:?}", shell.path("a")))
