@@ -44,6 +44,8 @@ pub struct OwnSecrets {
     /// As [`FactSecrets::note`].
     #[serde(with = "serde_bytes")]
     pub note: Vec<u8>,
+    /// The other holders' seals, with which this one could submit the fact again; or empty.
+    pub other_seals: Vec<(DeviceId, Seal)>,
 }
 
 /// Both parts of a fact, as its author submits them.
@@ -56,13 +58,14 @@ pub struct FullFact {
 }
 
 impl FactSecrets {
-    /// What `holder` needs of these.
+    /// These as `holder` is given them.
     pub fn for_holder(&self, holder: DeviceId) -> OwnSecrets {
         OwnSecrets {
             seal: self.seals.iter().find(|(id, _)| *id == holder).map(|(_, seal)| seal.clone()),
             seals_hash: self.seals_hash(),
             links: self.links.clone(),
             note: self.note.clone(),
+            other_seals: self.seals.iter().filter(|(id, _)| *id != holder).cloned().collect(),
         }
     }
 
@@ -84,6 +87,15 @@ impl FactSecrets {
 }
 
 impl OwnSecrets {
+    /// `fact` as its author submitted it, if these are `holder`'s share of it with every seal.
+    pub fn whole(&self, holder: DeviceId, fact: Fact) -> Option<FullFact> {
+        let mut seals = self.other_seals.clone();
+        seals.extend(self.seal.clone().map(|seal| (holder, seal)));
+        seals.sort_by_key(|(id, _)| *id);
+        let secrets = FactSecrets { seals, links: self.links.clone(), note: self.note.clone() };
+        (fact.body()?.secrets == secrets.hash()).then_some(FullFact { fact, secrets })
+    }
+
     pub(crate) fn belong_to(&self, fact: &Fact) -> bool {
         fact.body()
             .is_some_and(|body| body.secrets == hash(self.seals_hash, &self.links, &self.note))

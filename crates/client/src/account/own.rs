@@ -4,6 +4,8 @@
 //! *current* if a majority vouched for it. Whoever needs fresh facts asks for the next round and
 //! waits until that one or a later one has ended current.
 
+use std::collections::BTreeSet;
+
 use lanternpost_identity::{
     AccountId, DeviceState, EpochId, HolderKeys, Journal, Keyring, OwnSecrets, ProposalId,
 };
@@ -14,6 +16,7 @@ use super::acting::{Acting, View};
 use super::code::{LinkCode, Note};
 use super::flow::Purpose;
 use super::profile::{Profile, Stage};
+use super::submit::whole_key;
 use super::{Tag, describe};
 use crate::ctx::{self, Me, Signal, backoff_ms};
 use crate::storage::Table;
@@ -60,6 +63,8 @@ pub(super) struct Own {
     pub(super) unapproved_round: u64,
     /// The proposals that the user has been told of.
     pub(super) announced: Vec<ProposalId>,
+    /// The facts that the cluster has been given again since it lost some, and has taken.
+    pub(super) returned: BTreeSet<EpochId>,
     role: Option<Role>,
     /// How many facts the sign-in spoke for, when it said whether a removal was open.
     welcomed: u64,
@@ -94,6 +99,7 @@ impl Own {
             due: Due::default(),
             unapproved_round: 0,
             announced: Vec::new(),
+            returned: BTreeSet::new(),
             role: None,
             welcomed: 0,
             turn: 0,
@@ -291,6 +297,7 @@ impl Own {
     pub(super) fn on_store_behind(&mut self, cx: &mut Ctx) {
         let Some(account) = self.profile.account() else { return };
         cx.rewind_facts(account);
+        self.returned.clear();
         self.want_round();
         cx.emit(Event::Warning(Warning::StoreRestored));
     }
@@ -411,7 +418,12 @@ impl Own {
         let settled =
             asked.iter().take_while(|id| came(id) || keyring.secret(&view, **id).is_some());
         asked.truncate(settled.count());
+        let whole =
+            |(id, own): &(EpochId, OwnSecrets)| own.whole(keyring.id(), journal.fact(&view, *id)?);
+        let has_others = secrets.iter().filter(|(_, own)| !own.other_seals.is_empty());
+        let whole: Vec<_> = has_others.filter_map(whole).collect();
         keyring.learn(&mut view, journal, secrets);
+        whole.iter().for_each(|full| cx.db.put(whole_key(full.fact.id()), full));
         if asked.is_empty() {
             return self.fail(cx, 0);
         }

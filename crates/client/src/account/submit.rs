@@ -26,9 +26,9 @@ impl From<Invalid> for Error {
     }
 }
 
-/// Where a fact is kept whole, if this device wrote it.
-pub(super) fn authored_key(fact: lanternpost_identity::FactId) -> Key {
-    Table::Authored.key().bytes(&fact.0)
+/// Where a fact is kept whole, if this device wrote it or was given all its seals.
+pub(super) fn whole_key(fact: lanternpost_identity::FactId) -> Key {
+    Table::WholeFacts.key().bytes(&fact.0)
 }
 
 /// Submits `full`. `then` gets the verdict once the device has synced past it. If the deadline
@@ -62,7 +62,7 @@ fn attempt(env: &mut Env<'_>, mut submission: Submission) -> Flow {
         let view = View::new(&mut env.cx.db, &mut env.own.recovery);
         batch.push(merger.merge_after(&view, journal, full, &mut env.cx.rng)?);
     }
-    batch.iter().for_each(|full| env.cx.db.put(authored_key(full.fact.id()), full));
+    batch.iter().for_each(|full| env.cx.db.put(whole_key(full.fact.id()), full));
     let batch = batch.into_iter().map(|full| (full.fact, full.secrets)).collect();
     submission.attempts += 1;
     try_call(Request::Submit(batch), |env, answer| {

@@ -1,13 +1,15 @@
 //! What any member device does for its account unasked.
 
 use lanternpost_identity::FullFact;
-use lanternpost_wire::Request;
+use lanternpost_wire::limits::MAX_SUBMITTED_FACTS;
+use lanternpost_wire::{Answer, Request};
 use rand::RngExt;
 
+use super::acting::View;
 use super::change::live_proposals;
 use super::describe;
 use super::flow::{Env, Flow, done, sleep, synced, try_call};
-use super::submit::{authored_key, confirm_removals, submit};
+use super::submit::{confirm_removals, submit, whole_key};
 use crate::{Error, Event, Reply, Signer, Warning};
 
 /// Devices that all see the same crossed changes wait up to this long, so that one usually
@@ -71,13 +73,13 @@ pub(super) fn announce_proposals(_: &mut Env<'_>) -> Flow {
     })
 }
 
-/// Gives a cluster that was restored from a backup the facts of this device's that it lost. Each
-/// device does so for its own, and tries again until the facts before them are back too.
+/// Gives a cluster that was restored from a backup the facts that it lost, whoever wrote them. It
+/// tries again until the facts before them are back too.
 pub(super) fn restore(env: &mut Env<'_>) -> Flow {
     resubmit(env, |_| sleep(RESUBMIT_PAUSE_MS, |_| synced(|_| done(Reply::Done))))
 }
 
-/// Submits again what this device wrote of the facts that the cluster may lack.
+/// Submits again what this device holds whole of the facts that the cluster may lack.
 pub(super) fn resubmit(
     env: &Env<'_>,
     then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
@@ -85,20 +87,50 @@ pub(super) fn resubmit(
     let journal = env.journal()?;
     let lost = journal.len().saturating_sub(env.cx.fact_cursor(journal.account()) as usize);
     let recent = journal.ids().rev().take(if lost == 0 { 0 } else { lost + NEWER_FACTS });
-    resubmit_each(recent.filter_map(|id| env.cx.db.get(&authored_key(id))).collect(), then)
+    let due = recent.filter(|id| !env.own.returned.contains(id));
+    resubmit_each(due.filter_map(|id| env.cx.db.get(&whole_key(id))).collect(), then)
 }
 
-/// `authored` is newest first.
+/// `due` is newest first.
 fn resubmit_each(
-    mut authored: Vec<FullFact>,
+    mut due: Vec<FullFact>,
     then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
 ) -> Flow {
-    let Some(FullFact { fact, secrets }) = authored.pop() else { return sleep(0, then) };
-    // A grant and the rotation that merged it were admitted together, and must be again.
-    let merges = |next: &mut FullFact| {
-        next.fact.parents().len() > 1 && next.fact.parents().contains(&fact.id())
-    };
-    let merge = authored.pop_if(merges).map(|full| (full.fact, full.secrets));
-    let batch = [(fact, secrets)].into_iter().chain(merge).collect();
-    try_call(Request::Submit(batch), |_, _| resubmit_each(authored, then))
+    let Some(full) = due.pop() else { return sleep(0, then) };
+    try_call(submission([full.clone()]), move |env, answer| match answer {
+        Ok(Answer::Missed(_)) => resubmit_merged(env, full, due, then),
+        _ => {
+            env.own.returned.extend(answer.is_ok().then_some(full.fact.id()));
+            resubmit_each(due, then)
+        }
+    })
+}
+
+/// S2: a grant must leave one head. So `grant` goes back with the facts after it, which merged it
+/// before, and with a new rotation if the cluster has gained other heads since.
+fn resubmit_merged(
+    env: &mut Env<'_>,
+    grant: FullFact,
+    mut due: Vec<FullFact>,
+    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
+) -> Flow {
+    let journal = env.cx.contacts.journal(&grant.fact.account()).ok_or(Error::NotCurrent)?;
+    let mut batch = vec![grant];
+    batch.extend(due.iter().rev().take(MAX_SUBMITTED_FACTS - 2).cloned());
+    if batch.len() > due.len() && journal.heads().len() > 1 {
+        let merger = env.own.keyring(journal.account());
+        let view = View::new(&mut env.cx.db, &mut env.own.recovery);
+        batch.push(merger.rotate(&view, journal, &mut env.cx.rng)?);
+    }
+    let taken = batch.len() - 1;
+    try_call(submission(batch), move |_, answer| {
+        if answer == Ok(Answer::Done) {
+            due.truncate(due.len().saturating_sub(taken));
+        }
+        resubmit_each(due, then)
+    })
+}
+
+fn submission(batch: impl IntoIterator<Item = FullFact>) -> Request {
+    Request::Submit(batch.into_iter().map(|full| (full.fact, full.secrets)).collect())
 }

@@ -70,8 +70,8 @@ pub(crate) enum Table {
     Pins = 6,
     /// The application's own.
     App = 7,
-    /// Whole facts that this device wrote, in case the cluster loses them.
-    Authored = 8,
+    /// Facts with all their seals, in case the cluster loses them.
+    WholeFacts = 8,
 }
 
 impl Table {

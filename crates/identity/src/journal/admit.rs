@@ -15,6 +15,9 @@ use crate::{
 /// Past this many heads, a batch that adds another must put a holder out. So a thief can't grow
 /// the next merge without bound, and a removal is never blocked.
 pub const MAX_HEADS: usize = 64;
+/// So many of the latest facts come with every holder's seal. Any holder can then give them back to
+/// a store that was restored from an older backup.
+const WHOLE_FACTS: usize = 64;
 
 /// What [`Journal::admit`] changed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -120,9 +123,12 @@ impl Journal {
         id: FactId,
         holder: DeviceId,
     ) -> Option<OwnSecrets> {
-        Table::Secrets
-            .get::<FactSecrets>(kv, self.account, &id.0)
-            .map(|secrets| secrets.for_holder(holder))
+        let secrets: FactSecrets = Table::Secrets.get(kv, self.account, &id.0)?;
+        let mut own = secrets.for_holder(holder);
+        if self.position(id)? as usize + WHOLE_FACTS < self.len() {
+            own.other_seals = Vec::new();
+        }
+        Some(own)
     }
 
     fn end_for(&self, audience: Audience) -> u32 {

@@ -7,4 +7,5 @@ mod failures;
 mod growth;
 mod input;
 mod raw;
+mod restore;
 mod world;

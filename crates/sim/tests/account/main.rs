@@ -4,6 +4,7 @@ mod changes;
 mod joining;
 mod races;
 mod recovery;
+mod restores;
 mod session;
 
 use lanternpost_client::{ChangeStatus, Command, DeviceId, Error, Event, Reply, Status};

@@ -3,12 +3,11 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use lanternpost_client::{Command, Event, Reply, SendStatus, Warning};
-use lanternpost_replica::MemoryDisk;
+use lanternpost_client::{Command, Reply, SendStatus};
 use lanternpost_sim::{Frame, Verdict, Who, World};
 use lanternpost_wire::{Failure, FromNode, Outage, Request};
 
-use crate::{ada_with, assert_agree, count_events, id};
+use crate::ada_with;
 
 /// Counts the calls of one kind that devices make from now on.
 fn count_calls(world: &mut World, kind: fn(&Request) -> bool) -> Rc<RefCell<usize>> {
@@ -20,21 +19,6 @@ fn count_calls(world: &mut World, kind: fn(&Request) -> bool) -> Rc<RefCell<usiz
         Verdict::Pass
     });
     count
-}
-
-fn back_up(world: &mut World) -> Vec<MemoryDisk> {
-    world.run_for(1_000);
-    world.node_ids().into_iter().map(|node| world.disk(node).copy()).collect()
-}
-
-/// Puts every node back on its old disk, with no new era to announce it.
-fn roll_back(world: &mut World, backup: Vec<MemoryDisk>) {
-    world.node_ids().into_iter().for_each(|node| world.kill_node(node));
-    for (node, disk) in world.node_ids().into_iter().zip(backup) {
-        *world.disk(node) = disk;
-        world.start_node(node);
-    }
-    world.run_for(20_000);
 }
 
 fn is_current(world: &mut World, who: Who) -> bool {
@@ -108,52 +92,6 @@ fn after_two_minutes_of_refusals_devices_come_back_spread_out() {
     assert!(*sign_ins.borrow() < devices.len() / 2, "{sign_ins:?} in the first second");
     world.run_for(14_000);
     assert!(devices.iter().all(|who| is_current(&mut world, *who)));
-}
-
-#[test]
-fn a_store_that_lost_a_removal_gets_it_back_from_its_author() {
-    let (mut world, [a, b, stolen], _) = ada_with(6);
-    let (bob, _) = world.sign_up("bob");
-    world.say(a, "@bob", "kept");
-    let backup = back_up(&mut world);
-    let stolen_id = id(&mut world, stolen);
-    world.crash(stolen);
-    world.change(&[b], Command::Rotate);
-    world.change(&[a], Command::Remove(vec![stolen_id]));
-    world.say(bob, "@ada", "lost by the store");
-    let before = assert_agree(&mut world, &[a, b]);
-
-    roll_back(&mut world, backup);
-    assert!(
-        count_events(&world, a, |event| matches!(event, Event::Warning(Warning::StoreRestored)))
-            > 0
-    );
-    assert_eq!(assert_agree(&mut world, &[a, b]).root, before.root);
-    world.restart(stolen);
-    assert!(world.status(stolen).removed);
-    world.say(bob, "@ada", "after");
-    world.sync(b);
-    assert_eq!(world.shown(b).last().map(String::as_str), Some("after"));
-}
-
-#[test]
-fn a_store_that_lost_a_recovery_gets_it_back_when_the_recovery_is_repeated() {
-    let (mut world, [lost], shares) = ada_with(7);
-    let (bob, _) = world.sign_up("bob");
-    world.say(lost, "@bob", "kept");
-    world.crash(lost);
-    let backup = back_up(&mut world);
-    let heir = world.recover(&shares);
-    world.say(bob, "@ada", "lost by the store");
-    let before = world.status(heir);
-
-    roll_back(&mut world, backup);
-    assert!(!world.status(heir).current);
-    world.call(heir, Command::Recover { shares, label: String::new() }).unwrap();
-    assert_eq!(assert_agree(&mut world, &[heir]).root, before.root);
-    world.say(bob, "@ada", "after");
-    world.sync(heir);
-    assert_eq!(world.shown(heir).last().map(String::as_str), Some("after"));
 }
 
 #[test]

@@ -4,6 +4,7 @@
 mod accounts;
 mod directory;
 mod groups;
+mod load;
 mod model;
 mod people;
 mod reading;

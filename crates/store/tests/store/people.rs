@@ -67,6 +67,11 @@ impl Person {
         self.keyring(by).merge_after(&self.kv, &self.journal, pending, &mut world.rng).unwrap()
     }
 
+    /// Takes a fact into this view, whether or not the store has it.
+    pub fn hold(&mut self, full: &FullFact) {
+        self.journal.insert(&mut self.kv, [full.fact.clone()]);
+    }
+
     /// Submits `batch`, and takes it into this view if it is admitted.
     pub fn submit(&mut self, world: &mut World, batch: &[FullFact]) -> Result<Answer, Denial> {
         let facts = batch.iter().map(|full| (full.fact.clone(), full.secrets.clone())).collect();

@@ -106,8 +106,10 @@ fn ids_with_one_fingerprint_are_compared_in_full_and_only_a_few_are_taken() {
     }
     assert!(matches!(sent.pop(), Some((Err(Denial::TooLarge { .. }), _))));
     for (seq, (answer, append)) in (2..).zip(sent) {
-        assert_eq!((saved(answer).seq, saved(a.post(w, &append)).seq), (seq, seq));
+        let first = saved(answer);
+        assert_eq!((first.seq, saved(a.post(w, &append))), (seq, first));
     }
+    assert_eq!(saved(a.say(w)).seq, 8, "neither the repeats nor the refusal left a trace");
 }
 
 #[test]

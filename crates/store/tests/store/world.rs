@@ -1,5 +1,7 @@
 //! A cluster of shards, each with two replicas that must always agree.
 
+use std::time::{Duration, Instant};
+
 use lanternpost_identity::AccountId;
 use lanternpost_replica::{Kv, Machine, ShardId};
 use lanternpost_store::{Change, Command, Config, Outcome, Placed, Query, Reply, Shard, Telling};
@@ -16,6 +18,8 @@ pub struct World {
     pub now_ms: u64,
     /// What the last command gave for delivery.
     pub change: Option<Change>,
+    /// How long the last command took the replica that never restarts.
+    pub took: Duration,
 }
 
 /// `steady` never flushes. `forgetful` keeps evicting, and restarts every few commands.
@@ -37,15 +41,17 @@ impl World {
             forgetful: replica(&TINY, id),
         };
         let (shards, rng) = ((0..SHARDS).map(pair).collect(), ChaCha8Rng::seed_from_u64(seed));
-        Self { shards, rng, now_ms: 1_800_000_000_000, change: None }
+        Self { shards, rng, now_ms: 1_800_000_000_000, change: None, took: Duration::ZERO }
     }
 
     pub fn apply(&mut self, command: Command) -> Reply {
         let id = command.shard(SHARDS);
         let Pair { index, steady, forgetful } = &mut self.shards[usize::from(id)];
         *index += 1;
-        let [first, second] = [steady, &mut *forgetful].map(|(shard, kv)| {
+        let [second, first] = [&mut *forgetful, steady].map(|(shard, kv)| {
+            let started = Instant::now();
             let applied = shard.apply(*index, &command.encode(), kv);
+            self.took = started.elapsed();
             (applied.work.finish().unwrap(), applied.change)
         });
         assert_eq!(first, second, "the replicas differ");

@@ -1,0 +1,162 @@
+//! A cluster that has lost facts, as after a restore from a backup.
+
+use lanternpost_client::{Command, Event, SendStatus, Warning};
+use lanternpost_replica::MemoryDisk;
+use lanternpost_sim::{Frame, Verdict, Who, World};
+use lanternpost_wire::{Answer, FromNode};
+
+use crate::{ada_with, assert_agree, count_events, id};
+
+fn back_up(world: &mut World) -> Vec<MemoryDisk> {
+    world.run_for(1_000);
+    world.node_ids().into_iter().map(|node| world.disk(node).copy()).collect()
+}
+
+/// Puts every node back on its old disk, with no new era to announce it.
+fn roll_back(world: &mut World, backup: Vec<MemoryDisk>) {
+    world.node_ids().into_iter().for_each(|node| world.kill_node(node));
+    for (node, disk) in world.node_ids().into_iter().zip(backup) {
+        *world.disk(node) = disk;
+        world.start_node(node);
+    }
+    world.run_for(20_000);
+}
+
+#[test]
+fn a_store_that_lost_a_removal_gets_it_back_from_its_author() {
+    let (mut world, [a, b, stolen], _) = ada_with(6);
+    let (bob, _) = world.sign_up("bob");
+    world.say(a, "@bob", "kept");
+    let backup = back_up(&mut world);
+    let stolen_id = id(&mut world, stolen);
+    world.crash(stolen);
+    world.change(&[b], Command::Rotate);
+    world.change(&[a], Command::Remove(vec![stolen_id]));
+    world.say(bob, "@ada", "lost by the store");
+    let before = assert_agree(&mut world, &[a, b]);
+
+    roll_back(&mut world, backup);
+    assert!(
+        count_events(&world, a, |event| matches!(event, Event::Warning(Warning::StoreRestored)))
+            > 0
+    );
+    assert_eq!(assert_agree(&mut world, &[a, b]).root, before.root);
+    world.restart(stolen);
+    assert!(world.status(stolen).removed);
+    world.say(bob, "@ada", "after");
+    world.sync(b);
+    assert_eq!(world.shown(b).last().map(String::as_str), Some("after"));
+}
+
+#[test]
+fn a_store_that_lost_a_recovery_gets_it_back_when_the_recovery_is_repeated() {
+    let (mut world, [lost], shares) = ada_with(7);
+    let (bob, _) = world.sign_up("bob");
+    world.say(lost, "@bob", "kept");
+    world.crash(lost);
+    let backup = back_up(&mut world);
+    let heir = world.recover(&shares);
+    world.say(bob, "@ada", "lost by the store");
+    let before = world.status(heir);
+
+    roll_back(&mut world, backup);
+    assert!(!world.status(heir).current);
+    world.call(heir, Command::Recover { shares, label: String::new() }).unwrap();
+    assert_eq!(assert_agree(&mut world, &[heir]).root, before.root);
+    world.say(bob, "@ada", "after");
+    world.sync(heir);
+    assert_eq!(world.shown(heir).last().map(String::as_str), Some("after"));
+}
+
+/// As [`roll_back`], but with the new era by which a restored cluster says what has happened.
+fn restore(world: &mut World, backup: Vec<MemoryDisk>) {
+    world.filter(|_, frame| {
+        if let Frame::Down(FromNode::Answer { result: Ok(Answer::Welcome(welcome)), .. }, _) = frame
+        {
+            welcome.era += 1;
+        }
+        Verdict::Pass
+    });
+    roll_back(world, backup);
+}
+
+/// Asserts that `stolen` is shut out, and that `bob` and `member` can write to each other.
+fn assert_removal_holds(world: &mut World, stolen: Who, member: Who, bob: Who) {
+    world.restart(stolen);
+    assert!(world.status(stolen).removed);
+    world.say(bob, "@ada", "after");
+    world.say(member, "@bob", "reply");
+    for (who, chat) in [(member, "@bob"), (bob, "@ada")] {
+        let texts = world.texts(who, chat);
+        assert!(texts.ends_with(&["after".into(), "reply".into()]), "{chat}: {texts:?}");
+    }
+}
+
+#[test]
+fn a_lost_removal_whose_author_is_gone_comes_back_from_another_member() {
+    let (mut world, [a, b, stolen], _) = ada_with(8);
+    let (bob, _) = world.sign_up("bob");
+    world.say(stolen, "@bob", "kept");
+    let backup = back_up(&mut world);
+    world.change(&[a], Command::Rotate);
+    world.remove(&[a], stolen);
+    world.say(bob, "@ada", "lost by the store");
+    let before = assert_agree(&mut world, &[a, b]);
+    let gone = id(&mut world, a);
+    [a, b, stolen].into_iter().for_each(|who| world.crash(who));
+
+    restore(&mut world, backup);
+    assert_ne!(world.send(bob, "@ada", "under the old key").status, SendStatus::Saved);
+    world.restart(b);
+    world.run_for(5_000);
+    let after = world.status(b);
+    assert_eq!((after.root, after.removing), (before.root, false));
+    assert_removal_holds(&mut world, stolen, b, bob);
+    world.change(&[b], Command::Remove(vec![gone]));
+    let new = world.link(&[b]);
+    assert_eq!(world.texts(new, "@bob"), ["kept", "after", "reply"]);
+}
+
+#[test]
+fn a_lost_add_and_removal_come_back_although_the_store_has_gained_a_fact() {
+    let (mut world, [a, b, sleeper, stolen], _) = ada_with(9);
+    let (bob, _) = world.sign_up("bob");
+    world.say(a, "@bob", "kept");
+    let backup = back_up(&mut world);
+    world.crash(sleeper);
+    let new = world.link(&[b, a]);
+    world.remove(&[a], stolen);
+    world.say(bob, "@ada", "lost by the store");
+    world.sync(b);
+    [a, b, new, stolen].into_iter().for_each(|who| world.crash(who));
+
+    restore(&mut world, backup);
+    world.restart(sleeper);
+    world.change(&[sleeper], Command::Rotate);
+    world.restart(b);
+    world.run_for(10_000);
+    [a, new].into_iter().for_each(|who| world.restart(who));
+    assert_agree(&mut world, &[a, b, sleeper, new]);
+    assert_removal_holds(&mut world, stolen, new, bob);
+}
+
+#[test]
+fn a_lost_removal_that_no_member_holds_is_made_again() {
+    let (mut world, [a, sleeper, stolen], _) = ada_with(10);
+    let (bob, _) = world.sign_up("bob");
+    world.say(stolen, "@bob", "kept");
+    let backup = back_up(&mut world);
+    let stolen_id = id(&mut world, stolen);
+    [sleeper, stolen].into_iter().for_each(|who| world.crash(who));
+    world.change(&[a], Command::Remove(vec![stolen_id]));
+    world.say(bob, "@ada", "lost by the store");
+    world.crash(a);
+
+    restore(&mut world, backup);
+    world.restart(sleeper);
+    world.change(&[sleeper], Command::Remove(vec![stolen_id]));
+    // The new removal does not descend from the one that bob holds.
+    assert_ne!(world.send(bob, "@ada", "held back").status, SendStatus::Saved);
+    world.rebuild(bob);
+    assert_removal_holds(&mut world, stolen, sleeper, bob);
+}

@@ -1,0 +1,93 @@
+//! How long one account's costliest commands keep a shard from everyone else's.
+//!
+//! The measurements are run by hand:
+//! `cargo test --release -p lanternpost-store -- --ignored --nocapture --test-threads 1`.
+
+use lanternpost_identity::{Change, FullFact, MAX_MEMBERS, Policy};
+use lanternpost_store::Command;
+use lanternpost_wire::Answer;
+use lanternpost_wire::limits::{MAX_PROPOSALS, MAX_SUBMITTED_FACTS};
+
+use crate::people::{Person, group};
+use crate::world::{SHARDS, World};
+
+fn policy(number: usize) -> Change {
+    let policy = Policy { grant: 1 + (number % 2) as u8, revoke: 1 };
+    Change::PolicyChanged { policy, recovery: None }
+}
+
+/// `count` facts in a line on a copy of `view`, which the store has not seen.
+fn branch(w: &mut World, view: &Person, count: usize, signers: usize) -> Vec<FullFact> {
+    let mut view = view.clone();
+    let next = |number| {
+        let signers: Vec<_> = view.devices.iter().take(signers).collect();
+        let full = view.fact(w, &signers, policy(number));
+        view.hold(&full);
+        full
+    };
+    (0..count).map(next).collect()
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn time_of_facts_behind_a_long_journal() {
+    let w = &mut World::new(1);
+    let mut ann = Person::new(w, 1);
+    let early = ann.clone();
+    for length in [1_000, 10_000, 50_000] {
+        while ann.journal.len() < length {
+            let batch = branch(w, &ann, MAX_SUBMITTED_FACTS, 1);
+            assert_eq!(ann.submit(w, &batch), Ok(Answer::Done));
+        }
+        println!("{length} facts: a full batch on the head takes {:?}", w.took);
+        for count in [1, MAX_SUBMITTED_FACTS] {
+            let batch = branch(w, &early, count, 1);
+            let answer = ann.submit(w, &batch).map(|answer| answer == Answer::Done);
+            println!("  {count} dated back to the start: {:?}, admitted {answer:?}", w.took);
+            ann.change(w, policy(0));
+        }
+    }
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn time_of_facts_with_many_signatures() {
+    let w = &mut World::new(2);
+    let mut ann = Person::new(w, MAX_MEMBERS);
+    let batch = branch(w, &ann, MAX_SUBMITTED_FACTS, MAX_MEMBERS);
+    let answer = ann.submit(w, &batch).map(|answer| answer == Answer::Done);
+    println!("a full batch, signed by all: {:?}, admitted {answer:?}", w.took);
+    for by in ann.devices.clone() {
+        for _ in 0..MAX_PROPOSALS {
+            ann.change(w, Change::EpochRotated);
+            let mut proposal = ann.propose(w, &by, policy(0));
+            ann.devices.iter().for_each(|keys| proposal.attest(keys));
+            let (account, by, proposal) = (ann.id, by.id().key(), proposal.into());
+            w.run(Command::Propose { account, by, proposal }).unwrap();
+        }
+    }
+    println!("a proposal while the most are waiting: {:?}", w.took);
+    ann.change(w, Change::EpochRotated);
+    println!("a rotation while the most are waiting: {:?}", w.took);
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn time_of_a_rotation_in_many_conversations() {
+    let w = &mut World::new(3);
+    let mut ann = Person::new(w, 1);
+    let mut groups = 0;
+    for each in [1_000, 10_000] {
+        while groups < each * usize::from(SHARDS) {
+            group(w, [&ann]);
+            groups += 1;
+        }
+        for round in ["a rotation", "the next"] {
+            ann.change(w, Change::EpochRotated);
+            let telling = w.pending().pop().unwrap();
+            w.apply(telling.tell).unwrap();
+            println!("{each} groups at a shard: {round} takes {:?}", w.took);
+        }
+        w.tell();
+    }
+}
