@@ -1,0 +1,78 @@
+# Model review: what the code assumes of its libraries
+
+A model that had written none of it read the replication, disk, TLS and device-storage code beside the
+source of the libraries under them. It is not an audit. The simulators replace these very libraries'
+disks and sockets with memory, so nothing else looks at this seam.
+
+Versions: `raft` 0.7.0, `raft-engine` 0.4.2 and `lsm-tree` 3.1.10, whose source was read. The use of
+`rustls` 0.23, `rcgen`, `tungstenite` and SQLite was judged from the calling code and their known
+behaviour, without reading their source, so those rows are the weaker ones.
+
+## Defects
+
+| Defect | How it was shown | Fix |
+|---|---|---|
+| **A full disk, then a kill, emptied the node.** Out of space, `raft-engine` creates its next file, fails on the header, and later goes on in the old one. At a start the old file is no longer the last, so its preallocated tail counts as damage. | On a 24 MiB tmpfs: 1,994 entries written, none there after a reopening | `457b0ba` removes the unstarted file |
+| **Idle sockets stopped every node.** Up to 8,192 handshakes were allowed, but 1,024 descriptors were reserved. The next flush got `EMFILE`, which counts as a failed disk. | With a limit of 4,096 files and 4,200 silent connections each, all three nodes exited within 36 s. After the fix all three stayed up, and saved a send afterwards. | `175fe5e` |
+| **A reused log file could replay old votes and entries.** After a crash before a file's header, recovery rewrites it in format 1, whose checksums ignore the file's number. The library never reuses such a file; our spares did. | Two staged crashes: 20 was written, 8 was read | `457b0ba` |
+| A failed compaction's files stay until the next start, so it could keep a disk full. A refused thread during recovery counted as damage. | By reading | `457b0ba` |
+| Settings and keys were renamed into place before they were synced. | By reading | `175fe5e` |
+| A new home's name was not synced in its parent, and macOS needs `fullfsync`. | By reading; not tested with a power cut | `05f3b00` |
+
+## Assumptions that held
+
+| Library | Assumption | Checked against |
+|---|---|---|
+| `raft` | Only a leader's messages may leave before the write; votes and acknowledgements wait for it | `RawNode::ready`, `on_persist_ready` |
+| | An answer to a heartbeat may go early | `handle_heartbeat_response` never moves `matched` |
+| | Nothing is applied before it is durable here, so a flush can't outrun the log | `next_entries_since` |
+| | A winner's log is all persisted, which the library asserts | `become_leader`; its vote requests queue behind its entries |
+| | With no ticks there is no lease, and reads don't need one | `step`, `MsgReadIndex` in its safe mode; older terms' answers are dropped, so tokens may restart |
+| | A restart can't be two changes of members behind | `hup`; the commit index is saved with each change |
+| | A hand-over that is given up can only cause an election | `MsgTimeoutNow` |
+| | The log's errors reach no `fatal!`, and a short read is allowed | `slice`, `term`, `maybe_send_append`, `find_conflict_by_term` |
+| `raft-engine` | A batch is atomic, and durable on return; a failed fsync panics | `Engine::write`, `LogFileWriter::sync` |
+| | A new file and its folder are synced, and the old one is cut to length first | `rotate_imp` |
+| | Only the last file's end is forgiven, and the last batch's entries are checked too | `recover_queue_imp` |
+| `lsm-tree` | An ingestion is atomic and durable: tables, their folder, the manifest, then `current` | `Ingestion::finish`, `persist_version` |
+| | The first hit among runs is the newest, as the hidden-interface `get` assumes | `optimize_runs`, `get_internal_entry_from_tables` |
+| | Sequence numbers go on rising after a restart | `get_highest_seqno` includes an ingested table's own |
+| | All of that together | A throwaway test against a `BTreeMap`: 1,440 writes with deletions, 36 openings, concurrent compaction and pinned ranges |
+| Segments | A run and its folder are synced before the index names it, and the index and checkpoint are one write | `Segments::append`, `State::write` |
+| TLS | A peer's number and the operator's role are bound to names in a verified certificate; a device has none | `pki.rs`, `front.rs` |
+| | The exporter is unique to a connection | TLS 1.3 only, with resumption off at both ends |
+| WebSocket | A frame or message over the limit is refused at its header, both ways | `websocket.rs`, `link.rs` |
+| SQLite | A commit survives power loss, and the vault is never behind the cache | WAL with `synchronous = FULL`; the vault commits first |
+
+## Left as it is
+
+- A reused log file's tail is old message bytes, and CRC32 has no key. A sender who guessed a file's number
+  and the very offset of a crash could plant a batch for recovery. `raft-engine`'s own reuse shares this.
+- A read of keys that fails for a passing reason still has its replica rebuilt.
+- Shares are deleted and then scrubbed in two steps. A crash between them leaves an encrypted copy in the
+  vault's free space.
+
+## Following the manual
+
+From a clean clone, the demo, the README's commands and both example bots worked as written. About 70
+careless commands gave no panic; five answers were made plainer. No losing design was left in the tree, one
+unused function was, and the blocks that repeat are signatures and short lists.
+
+Two losses had one cause, a command that forgot something once its line was *queued*:
+
+- New recovery shares were erased before they were printed. With the output on `/dev/full`, the account
+  would be left with shares that no one had seen. They now stay until the printer confirms.
+- `sync` marked 512 messages as shown at a time, ahead of a queue and a buffer. It now waits for each part
+  to be printed, and takes what waits in eighths.
+
+| 40,000 messages by `sync`, release build, busy machine, five runs | Time | A kill loses at most |
+|---|---|---|
+| Parts of 64, one fsync each | 0.86-2.9 s, median 0.89 | 64 |
+| With `--after`, which marks nothing | 0.62-0.80 s | None |
+
+A mark for each message would take 40,000 fsyncs, and a mark without one would show messages twice after a
+power cut. Neither was built.
+
+The test for the shares then failed in about half its runs, and the product was at fault: the warning that
+shares are unshown is raised while the device opens, and a command reported only warnings newer than its own
+start. The browser test failed once in 38 runs, with its output lost, and the cause is not known.
