@@ -152,7 +152,7 @@ class Faults:
 @contextmanager
 def dev_cluster(program: Path, folder: Path, record: Recorder) -> Iterator[Faults]:
     def whole() -> bool:
-        wait = ["--timeout", "60", "cluster", "--operator", str(folder / "operator"), "wait"]
+        wait = ["cluster", "--operator", str(folder / "operator"), "wait", "--within", "60"]
         return subprocess.run([program, *wait], capture_output=True, timeout=90).returncode == 0
 
     nodes: list[Node] = []

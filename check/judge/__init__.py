@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 
 from check.judge import access, saving, showing, timing
 from check.judge.story import Story
-from check.record import Expected, Ran, Read, Task
+from check.record import Expected, Ran, Task
 
 
 def features_as_documented(story: Story) -> Iterator[str]:
@@ -17,14 +17,11 @@ def features_as_documented(story: Story) -> Iterator[str]:
 
 
 def enough_happened(story: Story) -> Iterator[str]:
-    """The run itself: messages were saved and shown live, and every account was read back."""
+    """The run itself: messages were saved, and shown live."""
     if not any(message.status == "saved" for message in story.messages.values()):
         yield "no message was saved"
     if not any(story.known(p.line for p in home.printed) for home in story.homes.values()):
         yield "no stream showed a message"
-    read_back = {story.homes[read.home].account for read in story.all(Read) if read.final}
-    for account in sorted({home.account for home in story.homes.values()} - read_back):
-        yield f"{account}'s history was never read back"
 
 
 JUDGEMENTS: list[Callable[[Story], Iterator[str]]] = [

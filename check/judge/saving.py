@@ -23,6 +23,11 @@ def nothing_lost(story: Story) -> Iterator[str]:
             for message in stored[read.chat]:
                 if message.sent.text not in held and story.may_read(home, message):
                     yield f"{message} is not in the history on {home.name}"
+    # A device that ran during the load may hold what the store has lost.
+    readers = [story.homes[read.home] for read in story.all(Read) if read.final]
+    afresh = {home.account for home in readers if not home.times("awake")}
+    for account in sorted({home.account for home in story.homes.values()} - afresh):
+        yield f"{account}'s history could not be read from the store alone"
 
 
 def refused_never_appears(story: Story) -> Iterator[str]:

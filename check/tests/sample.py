@@ -17,7 +17,7 @@ from check.record import (
     Staged,
 )
 
-HOMES = {"ann.0": "ann", "ann.1": "ann", "bob.0": "bob", "cat.0": "cat"}
+HOMES = {"ann.0": "ann", "ann.1": "ann", "bob.0": "bob", "bob.1": "bob", "cat.0": "cat"}
 
 
 class Sample:
@@ -33,7 +33,7 @@ class Sample:
         for t, chat, text in [(10, "x", "one"), (11, "x", "two"), (30, "y", "three")]:
             self.send(t, "ann.0", chat, text, "saved")
             self.show(t + 0.2, "bob.0", text)
-        for home in ("ann.0", "bob.0"):
+        for home in ("ann.0", "bob.0", "bob.1"):
             self.events.append(Read(900, home, "x", [self.lines["one"], self.lines["two"]], True))
             self.events.append(Read(900, home, "y", [self.lines["three"]], True))
         self.events.append(Read(900, "cat.0", "x", [], True))

@@ -61,6 +61,7 @@ OUTAGE = add(Mark(45, "majority-dead", "outage"), Mark(55, "healed"))
 FAULTS: list[tuple[str, list[Step]]] = [
     ("nothing_lost", [history("bob.0", "one")]),
     ("nothing_lost", [send("saved")]),
+    ("nothing_lost", [add(Staged(1, "bob.1", "awake"))]),
     ("nothing_lost", [send("unconfirmed"), settle("saved")]),
     ("nothing_lost", [send("unconfirmed"), show(51, "bob.0", "new")]),
     ("refused_never_appears", [send("refused"), show(51, "bob.0", "new")]),
