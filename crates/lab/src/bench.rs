@@ -20,6 +20,7 @@ use crate::workload::Churn;
 use crate::{ChatNo, DeviceNo, MessageNo, Micros, NEVER, SECOND_US};
 
 const NODES: usize = 3;
+const TIGHT_BUDGET_MIB: u64 = 128;
 const MESSAGE_BYTES: u32 = 350;
 /// How often a quick measurement is made within one run, and how far apart.
 const REPEATS: usize = 5;
@@ -41,6 +42,8 @@ pub enum Row {
     Group,
     /// The nodes' memory for each of 15,000 idle connections.
     Idle,
+    /// The same with a memory budget of 128 MiB, so that filling caches hardly count.
+    IdleTight,
     /// Bytes stored beyond the plaintext, over a million messages.
     Stored,
 }
@@ -106,7 +109,7 @@ impl Row {
             Self::History | Self::Stored => 1_000_000,
             Self::Removal => 200,
             Self::Group => 1_000,
-            Self::Idle => 15_000,
+            Self::Idle | Self::IdleTight => 15_000,
         }
     }
 
@@ -155,7 +158,7 @@ impl Row {
                     schedule.add_send(at_us + SECOND_US, sender, group, MESSAGE_BYTES);
                 }
             }
-            Self::Idle => {
+            Self::Idle | Self::IdleTight => {
                 schedule = pairs(size, Start::Offline);
                 for device in 0..schedule.devices.len() as DeviceNo {
                     schedule.add_step(
@@ -191,10 +194,15 @@ impl Row {
             .iter()
             .map(|d| matches!(d.start, Start::Asleep | Start::Later))
             .collect();
-        let mut nodes = Local::start(program, None, NODES, |options| options.cpus = cpus.to_vec())?;
+        let mut nodes = Local::start(program, None, NODES, |options| {
+            options.cpus = cpus.to_vec();
+            if self == Self::IdleTight {
+                options.limits.memory_mib = TIGHT_BUDGET_MIB;
+            }
+        })?;
+        let idle = matches!(self, Self::Idle | Self::IdleTight);
         let options = |device: DeviceNo| {
-            let failover =
-                if self == Self::Idle { Failover::Background } else { Failover::default() };
+            let failover = if idle { Failover::Background } else { Failover::default() };
             let usual = driver::device_options(&nodes.file, failover);
             if !durable[device as usize] {
                 return usual;
@@ -210,7 +218,7 @@ impl Row {
         let mut fleet = Fleet::solo();
         let crowd = Crowd::new(schedule, Default::default(), &mut fleet, options).await?;
         crowd.set_up(&mut fleet).await?;
-        if self == Self::Idle {
+        if idle {
             // Fresh processes, or connections would reuse memory that setup has freed, and seem to cost less.
             nodes.cluster.stop_all()?;
             nodes.cluster.restart_all()?;
@@ -244,7 +252,7 @@ impl Row {
             Self::History => {
                 Some(("memory_growth_mib", growth(own_before, own_peak) / f64::from(1 << 20)))
             }
-            Self::Idle => {
+            Self::Idle | Self::IdleTight => {
                 let bytes = growth(before.node_memory_bytes, after.node_memory_bytes);
                 Some(("kib_per_connection", bytes / 1024.0 / record.devices.len() as f64))
             }
@@ -294,7 +302,7 @@ impl Row {
                 both("shown_by_all_median_ms", "shown_by_all_max_ms", &report.phases[0].delivery),
             ]
             .concat(),
-            Self::Idle | Self::Stored => Vec::new(),
+            Self::Idle | Self::IdleTight | Self::Stored => Vec::new(),
         };
         Some(figures.into_iter().collect())
     }

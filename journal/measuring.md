@@ -1,0 +1,69 @@
+# Measuring without fooling ourselves
+
+## The problem
+Every figure in this project comes from the lab, and a load generator has many ways to flatter. These are the
+choices that mattered, and the mistakes that were caught.
+
+## One record, one checker
+The driver only writes down what happened. The checker and the report read that record and import nothing from the
+product. The same record is made of a run on NATS, so one piece of code times both systems. Each of the nine kinds of
+violation is planted in a test, and another test deletes one line from a real run's record and expects exactly one loss.
+
+A message may be one byte long, so its number can't ride in its text. Padding would have changed the workload, and
+joining ids afterwards would have left a receiver unable to check the bytes. The client lets its caller choose the
+message id instead, and the bytes follow from the number in it.
+
+`everyday.toml` was clean on its first run, which says little about a checker. `restless.toml` (slow links, two nodes
+of five cut off) found two misordered messages among 481,487 shows on the same commit. The likely cause was a send
+whose answer was lost and which the device then read back as saved: it left no hint for the next message. That bug
+has since been fixed. Workloads of our own were worth more than repeats of the given one.
+
+## Where the generator gives out
+Devices do their real cryptography. Flat out, over half of the generator's profile is Curve25519: one signature and
+four verifications a message. On 22 cores it stopped at 45,000 to 48,000 messages a second while the servers used 7.7
+of their 10 cores. Sharing verdicts between devices would lift that, but would also shorten the delivery times that
+are reported, so it was not done. Flat-out figures are therefore given per server core-second, and count only messages
+that were both saved and shown. Contacts' journals are shared between the devices of a process, to save memory; the
+devices timed by `bench sleeper` and `bench history` don't share them.
+
+Lag is taken when the device's own task picks a send up, not when the pacing thread releases it. That is what voided a
+run of `workplace.toml` on a machine at a load average of 111 (lag p99 252 ms, delivery p99 16 s). At half the scale,
+on a calmer machine, delivery p99 was 74 ms. The overloaded run still had no violation.
+
+## Is the driver fair to NATS?
+The design's reference figures for NATS were 77,000 to 80,000 a second flat out, at 120 to 124 µs. Under this lab it
+did 46,000 to 48,000 at 197 to 204 µs on a quiet machine, so the driver was suspected. One run each, on a busy machine:
+
+| NATS, flat out | µs a message |
+|---|---|
+| A subject for each sender, and all 8,000 connections send (kept) | 171 |
+| A subject for each conversation | 174 |
+| That, with all sends on 12 connections | 139 |
+
+The guess was that 32,000 subscriptions overflowed its subject cache. They made no difference. Few busy publishers do,
+since their writes batch. Lanternpost's senders are all separate devices, so the first row is like for like, but part
+of the gap is unexplained. `docs/performance.md` gives both sets of figures.
+
+One unfairness was real: NATS connections outlived their servers and kept redialling during the next run. Around a
+fault, NATS's connections ping each second, since at the client's default of a minute they would never leave a frozen
+server.
+
+## Memory for each idle connection
+The goal is 20 KiB. The growth of the nodes' resident memory as 15,000 devices connect gave four answers:
+
+| Nodes | KiB a connection |
+|---|---|
+| As setup left them | 4.7 |
+| Restarted first, default budget of 1 GiB | 27.8 to 33.3 |
+| The same, returning freed memory and without huge pages | 26.4, 27.2 |
+| Restarted first, budget of 64 or 128 MiB | 11.5 to 11.8 |
+
+The first is wrong: connections moved into memory that setup had freed. For the second the allocator was blamed, and the
+third row cleared it. The fourth shows that the rest follows the budget, as caches do: each sign-in reads its
+account. It agrees with the 11,189 bytes measured for a connection that never signs in. So a connection costs about
+12 KiB, and the goal is missed until the caches are full. Both readings stay, as `bench idle` and `bench idle-tight`.
+
+## Stored bytes
+`bench stored` counts all growth of the nodes' folders, the log and its other working files included. That gave 303
+bytes beyond the plaintext over 300,000 messages, and 214 over a million. The goal of 250 holds only once a node has
+stored enough to dilute the fixed part.
