@@ -39,3 +39,14 @@ In the simulator (1-3 ms a hop, 0-3 ms an fsync, 16 shards, 3 to 5 nodes, 10 see
 knows a serving leader for every shard: 25-40 ms after a kill, 310-325 ms after a freeze. With fsyncs of up
 to 400 ms and a 2 s stall of all nodes there was no election. A single node whose core thread stalls for
 300 ms does lose its shards; from outside, that is a freeze.
+
+## A fixed limit fed a collapse
+Six one-core nodes were offered twice what they could carry for 15 s, and were still down four minutes later.
+Starved of CPU, each looked silent to the others; elections ended proposals as unknown, devices reconnected and
+resent, and that starved them further. The wrong guess was that not counting a node's own stalls was enough. It
+covers a stall that all share, not nodes that stall in turn.
+
+The limit now adapts. A node whose rounds keep coming late raises its own and tells its peers in its heartbeat,
+and a false alarm doubles it for that link. One long stall adds at most 200 ms, so a freeze teaches nothing.
+Leadership isn't rebalanced meanwhile. Witnesses still go by the usual limit. In the simulator, with five nodes
+each stalled for about 400 ms at a time, elections in 30 s went from 23 to 0.

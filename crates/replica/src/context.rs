@@ -9,6 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::disk::LogOp;
 use crate::frame::Claim;
 use crate::links::Links;
+use crate::patience::Patience;
 use crate::stored::{Charter, MAP_GROUP};
 use crate::{ClusterMap, Config, Disk, Event, Machine, NodeId, ShardId};
 
@@ -34,6 +35,8 @@ pub(crate) struct Context<M: Machine> {
     pub unflushed_bytes: u64,
     /// Bytes that were proposed here and are not yet applied.
     pub proposed_bytes: u64,
+    /// What this node's own late rounds add to every limit on silence.
+    pub patience: Patience,
     pub disk_full: bool,
     /// This node should not lead: it is stopping, or its disk is full, stalled or damaged.
     pub unfit: bool,
@@ -58,6 +61,11 @@ impl<M: Machine> Context<M> {
 
     pub(crate) fn is_up(&self, node: NodeId) -> bool {
         node == self.me() || self.links.up(node).is_some()
+    }
+
+    /// How much silence this node allows, and asks its peers to allow it.
+    pub(crate) fn silence_ms(&self) -> u64 {
+        self.patience.limit_ms(self.config.tuning.silence_ms)
     }
 
     /// The gap between two rounds of timer work.

@@ -48,6 +48,8 @@ pub(crate) struct Beat {
     pub disk_full: bool,
     /// The sender should not be handed leadership.
     pub unfit: bool,
+    /// How long the sender may fall quiet without having failed. It is longer under overload.
+    pub silence_ms: u64,
     pub claims: Vec<Claim>,
     /// The shards whose replicas on the sender take no part yet, in order.
     pub waiting: Vec<ShardId>,

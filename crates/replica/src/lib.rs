@@ -16,6 +16,7 @@ mod job;
 mod kv;
 mod links;
 mod map;
+mod patience;
 mod placement;
 mod status;
 mod stored;

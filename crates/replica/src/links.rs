@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::frame::{Beat, Item, Sighting};
+use crate::patience::Patience;
 use crate::stored::Mark;
 use crate::{Liveness, NodeId};
 
@@ -20,6 +21,13 @@ pub(crate) struct Peer {
     pub foreign: bool,
     /// When its last frame on this link came.
     pub heard_ms: Option<u64>,
+    /// How long it may stay quiet now, and what its own false alarms add to that.
+    pub limit_ms: u64,
+    pub patience: Patience,
+    /// When it was last heard, if it has since been given up on a link that is still open.
+    given_up: Option<u64>,
+    /// It has been heard within the usual limit, which is what a witness goes by.
+    pub is_prompt: bool,
     pub liveness: Liveness,
     /// When it last became up, or stopped being up.
     pub since_ms: u64,
@@ -43,6 +51,10 @@ impl Links {
             linked: false,
             foreign: false,
             heard_ms: None,
+            limit_ms: 0,
+            patience: Patience::default(),
+            given_up: None,
+            is_prompt: false,
             liveness: Liveness::Down,
             since_ms: now_ms,
             beat: Beat::default(),
@@ -94,6 +106,9 @@ impl Peer {
     /// Notes a frame, and says whether it is the first of a new run.
     pub(crate) fn hear(&mut self, mark: Mark, now_ms: u64) -> bool {
         self.beat_due |= self.heard_ms.replace(now_ms).is_none();
+        if let Some(heard_ms) = self.given_up.take() {
+            self.patience.learn(self.limit_ms, now_ms - heard_ms);
+        }
         let before = self.latest.replace(Sighting { mark, watched_stop: false });
         let restarted = before.is_none_or(|before| before.mark.run != mark.run);
         if restarted {
@@ -105,21 +120,29 @@ impl Peer {
     }
 
     pub(crate) fn close(&mut self) {
-        if let Some(latest) = self.latest.as_mut().filter(|_| self.liveness == Liveness::Up) {
+        if let Some(latest) = self.latest.as_mut().filter(|_| self.is_prompt) {
             latest.watched_stop = true;
         }
         self.linked = false;
+        self.given_up = None;
+        self.is_prompt = false;
         self.heard_ms = None;
         self.beat.hears = None;
         self.outbox.clear();
     }
 
-    /// Works out its liveness, as seen by this node's `run`.
-    pub(crate) fn judge(&mut self, run: u32, now_ms: u64, silence_ms: u64) -> Liveness {
-        if self.heard_ms.take_if(|heard_ms| now_ms - *heard_ms >= silence_ms).is_some() {
-            self.beat.hears = None;
-            self.beat_due = true;
+    /// Works out its liveness, as seen by this node's `run`, which itself allows `own_ms` of silence.
+    pub(crate) fn judge(&mut self, run: u32, now_ms: u64, usual_ms: u64, own_ms: u64) -> Liveness {
+        if let Some(heard_ms) = self.heard_ms {
+            self.limit_ms = self.patience.limit_ms(usual_ms).max(own_ms).max(self.beat.silence_ms);
+            if now_ms - heard_ms >= self.limit_ms {
+                self.given_up = self.heard_ms.take();
+                self.beat.hears = None;
+                self.beat_due = true;
+            }
         }
+        self.is_prompt = self.beat.hears == Some(run)
+            && self.heard_ms.is_some_and(|heard_ms| now_ms - heard_ms < usual_ms);
         match self.linked {
             false => Liveness::Down,
             true if self.beat.hears == Some(run) => Liveness::Up,

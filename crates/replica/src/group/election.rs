@@ -248,7 +248,9 @@ impl<M: Machine> Group<M> {
             else {
                 return false;
             };
-            cx.unfit || rank(node_of(*id)) < rank(cx.me()) && cx.now_ms >= peer.since_ms + SETTLE_MS
+            let is_calm = peer.limit_ms == cx.config.tuning.silence_ms
+                && cx.now_ms >= peer.since_ms + SETTLE_MS;
+            cx.unfit || rank(node_of(*id)) < rank(cx.me()) && is_calm
         };
         let voters = self.applied.members.voters.iter().copied();
         let Some(heir) = voters.filter(is_better).min_by_key(|id| rank(node_of(*id))) else {
@@ -256,7 +258,7 @@ impl<M: Machine> Group<M> {
         };
         self.submit_batch(cx);
         self.raft.transfer_leader(heir);
-        self.election.hand_over_ms = cx.now_ms + cx.config.tuning.silence_ms;
+        self.election.hand_over_ms = cx.now_ms + cx.silence_ms();
         self.review(cx);
         true
     }

@@ -102,6 +102,7 @@ impl<M: Machine> Host<M> {
                 read_budget_bytes: Arc::default(),
                 unflushed_bytes: 0,
                 proposed_bytes: 0,
+                patience: Default::default(),
                 disk_full: false,
                 unfit: false,
                 news: true,
@@ -255,6 +256,9 @@ impl<M: Machine> Host<M> {
         let passed_ms = now_ms.saturating_sub(self.clock_ms);
         self.clock_ms += passed_ms;
         self.cx.now_ms += passed_ms.min(2 * self.cx.tick_ms());
+        self.cx.patience.fade(passed_ms);
+        self.cx.patience.add_lateness(passed_ms.saturating_sub(2 * self.cx.tick_ms()));
+        self.cx.news |= self.beat.silence_ms != self.cx.silence_ms();
         if passed_ms >= self.cx.config.tuning.silence_ms {
             self.cx.links.forget_stops();
         }
@@ -273,8 +277,12 @@ impl<M: Machine> Host<M> {
         if is_tick {
             self.next_tick_ms = self.cx.now_ms + self.cx.tick_ms();
             self.tick();
-            let heard_ms = self.cx.links.peers.values().filter_map(|peer| peer.heard_ms);
-            let silent_ms = heard_ms.map(|heard_ms| heard_ms + self.cx.config.tuning.silence_ms);
+            let silent_ms = self
+                .cx
+                .links
+                .peers
+                .values()
+                .filter_map(|peer| Some(peer.heard_ms? + peer.limit_ms));
             self.next_tick_ms = silent_ms.fold(self.next_tick_ms, u64::min);
         }
         if is_tick || self.must_review {
@@ -318,14 +326,16 @@ impl<M: Machine> Host<M> {
 
     fn tick(&mut self) {
         self.ticks += 1;
+        let tick_ms = self.cx.tick_ms();
+        self.cx.links.peers.values_mut().for_each(|peer| peer.patience.fade(tick_ms));
         self.judge_peers();
         self.must_ask |= self.ticks.is_multiple_of(8);
         self.tick_retired();
         let is_limping = self.groups.values().any(|group| group.limping);
-        let unfit = self.stepping_aside
-            || is_limping
-            || self.cx.disk_full
-            || self.storage.is_stalled(self.cx.now_ms);
+        // Under overload the log's thread is late too, and no other node would do better.
+        let grace_ms = self.cx.silence_ms() - self.cx.config.tuning.silence_ms;
+        let is_stalled = self.storage.is_stalled(self.cx.now_ms.saturating_sub(grace_ms));
+        let unfit = self.stepping_aside || is_limping || self.cx.disk_full || is_stalled;
         self.cx.unfit = unfit;
         self.cx.news |= self.beat.unfit != self.shuns_leadership();
         // Each hand-over pauses its shard for a moment, so those that aren't urgent take turns.

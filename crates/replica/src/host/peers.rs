@@ -131,9 +131,11 @@ impl<M: Machine> Host<M> {
 
     pub(super) fn judge_peers(&mut self) {
         let (now_ms, silence_ms) = (self.cx.now_ms, self.cx.config.tuning.silence_ms);
-        let mut fell_silent = false;
+        let (own_ms, mut fell_quiet) = (self.cx.silence_ms(), false);
         for (&node, peer) in &mut self.cx.links.peers {
-            let liveness = peer.judge(self.mark.run, now_ms, silence_ms);
+            let was_prompt = peer.is_prompt;
+            let liveness = peer.judge(self.mark.run, now_ms, silence_ms, own_ms);
+            fell_quiet |= was_prompt && !peer.is_prompt;
             let before = std::mem::replace(&mut peer.liveness, liveness);
             if before == liveness {
                 continue;
@@ -143,14 +145,13 @@ impl<M: Machine> Host<M> {
                 self.groups.values_mut().for_each(|group| group.reprobe(node, false));
             }
             if (before, liveness) == (Liveness::Up, Liveness::Silent) {
-                tracing::warn!(node, "a peer has gone silent");
-                fell_silent = true;
+                tracing::warn!(node, limit_ms = peer.limit_ms, "a peer has gone silent");
             }
             self.must_ask |= liveness == Liveness::Up;
             self.must_review = true;
             self.cx.events.push_back(Event::Peer { node, liveness });
         }
-        if fell_silent && self.cx.links.peers.values().all(|peer| peer.liveness != Liveness::Up) {
+        if fell_quiet && self.cx.links.peers.values().all(|peer| !peer.is_prompt) {
             self.cx.links.forget_stops();
         }
         // A witness is believed only once other peers have had time to contradict it.
@@ -173,6 +174,7 @@ impl<M: Machine> Host<M> {
             restored: self.restored.filter(|_| self.cx.cluster.is_none()),
             disk_full: self.cx.disk_full,
             unfit: self.shuns_leadership(),
+            silence_ms: self.cx.silence_ms(),
             claims: self.groups.values().filter_map(|group| group.election.claim).collect(),
             waiting: waiting.map(|(shard, _)| *shard).collect(),
         };

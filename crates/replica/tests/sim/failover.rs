@@ -2,6 +2,8 @@
 
 use lanternpost_replica::{Admin, DiskError, MemoryDisk, NodeId, Refusal, Role};
 
+use rand::RngExt;
+
 use crate::world::World;
 
 fn is_served_without(world: &mut World, gone: NodeId) -> bool {
@@ -39,6 +41,29 @@ fn slow_disks_and_shared_stalls_cause_no_election() {
     world.now_ms += 2_000;
     world.run(5_000);
     assert_eq!(elections(&mut world), before);
+}
+
+#[test]
+fn starved_nodes_stop_electing_and_are_quick_again_in_calm() {
+    let mut world = World::serving(1, 5, 16, 3);
+    let mut starve = |ms: u64| {
+        let before = elections(&mut world);
+        // Each node is stalled nearly all the time, for about 400 ms at a stretch.
+        for _ in 0..ms / 10 {
+            for id in 1..=5 {
+                world.node(id).paused = !world.rng.random_bool(0.025);
+            }
+            world.run(10);
+        }
+        elections(&mut world) - before
+    };
+    starve(10_000);
+    assert_eq!(starve(30_000), 0);
+    (1..=5).for_each(|id| world.node(id).paused = false);
+    world.run(30_000);
+    world.settle();
+    world.node(2).paused = true;
+    world.run_until(440, |world| is_served_without(world, 2));
 }
 
 #[test]
