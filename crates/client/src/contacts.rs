@@ -197,7 +197,7 @@ impl Ctx {
                 }
                 Lookup::Name(name) => Request::FindName(canonical_name(name).unwrap_or_default()),
             };
-            self.session.call(Tag::Contact(lookup), request);
+            self.session.call(self.now_ms, Tag::Contact(lookup), request);
         }
     }
 

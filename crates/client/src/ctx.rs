@@ -140,7 +140,7 @@ impl Ctx {
     /// Makes a call for a conversation. Like every output, it leaves only after the commit.
     pub(crate) fn request(&mut self, tag: chat::Tag, request: Request) {
         if self.online() {
-            self.session.call(Tag::Chat(tag), request);
+            self.session.call(self.now_ms, Tag::Chat(tag), request);
         } else {
             self.session.refuse(Tag::Chat(tag));
         }

@@ -272,7 +272,11 @@ impl Wait {
                 let due = call.send_ms.is_some_and(|send_ms| send_ms <= now_ms) && !expired;
                 if due && env.own.can_ask(env.cx, &call.request) {
                     call.send_ms = None;
-                    env.cx.session.call(ctx::Tag::Account(Tag::Flow(id)), (*call.request).clone());
+                    env.cx.session.call(
+                        env.cx.now_ms,
+                        ctx::Tag::Account(Tag::Flow(id)),
+                        (*call.request).clone(),
+                    );
                 }
                 Next::Wait(Self::Call(call))
             }

@@ -496,7 +496,7 @@ impl Own {
 
     fn ask(&mut self, cx: &mut Ctx, request: Request) {
         self.asking = true;
-        cx.session.call(ctx::Tag::Account(Tag::Sync(self.turn)), request);
+        cx.session.call(cx.now_ms, ctx::Tag::Account(Tag::Sync(self.turn)), request);
     }
 
     /// The round is to be tried again after a pause.

@@ -6,6 +6,7 @@
 
 mod calls;
 mod nodes;
+mod overload;
 mod refusals;
 
 use std::collections::VecDeque;
@@ -19,6 +20,7 @@ use lanternpost_wire::{
 use self::calls::Calls;
 pub(crate) use self::calls::Lost;
 use self::nodes::Nodes;
+use self::overload::Overload;
 use self::refusals::Refusals;
 use crate::{Failover, Input, LinkId, Output};
 
@@ -81,6 +83,7 @@ pub(crate) struct Session<T> {
     nodes: Nodes,
     calls: Calls<T>,
     refusals: Refusals,
+    overload: Overload,
     last_link: u64,
     active: Option<Link>,
     spares: Vec<Link>,
@@ -112,6 +115,7 @@ impl<T> Session<T> {
             nodes,
             calls: Calls::new(),
             refusals: Refusals::default(),
+            overload: Overload::default(),
             last_link: 0,
             active: None,
             spares: Vec::new(),
@@ -158,10 +162,13 @@ impl<T> Session<T> {
         self.member = Some((account, key, now_ms + self.nodes.jitter(STANDBY_AFTER_MS)));
     }
 
-    pub(crate) fn call(&mut self, tag: T, request: Request) {
-        match self.active {
-            Some(_) => self.calls.push(tag, request),
-            None => self.refuse(tag),
+    pub(crate) fn call(&mut self, now_ms: u64, tag: T, request: Request) {
+        match (&self.active, self.overload.refusal(now_ms, &request)) {
+            (None, _) => self.refuse(tag),
+            (Some(_), None) => self.calls.push(tag, request),
+            (Some(_), Some(failure)) => {
+                self.happenings.push_back(Happening::Answer(tag, Err(Lost::Failed(failure))));
+            }
         }
     }
 
@@ -198,8 +205,14 @@ impl<T> Session<T> {
             Input::Connected(..) => {}
             Input::Closed(_) => self.reject_node(now_ms),
             Input::Frame(_, FromNode::Answer { id, result }) => {
-                if matches!(result, Err(Failure::Unavailable { why: Outage::NoMajority, .. })) {
-                    self.refusals.note(now_ms);
+                match result {
+                    Err(Failure::Unavailable { why: Outage::NoMajority, .. }) => {
+                        self.refusals.note(now_ms)
+                    }
+                    Err(Failure::Unavailable { why: Outage::Overloaded, .. }) => {
+                        self.overload.note(now_ms, |span_ms| self.nodes.jitter(span_ms));
+                    }
+                    _ => {}
                 }
                 let answer = |tag| Happening::Answer(tag, result.map_err(Lost::Failed));
                 self.happenings.extend(self.calls.answered(id).map(answer));
@@ -388,7 +401,8 @@ impl<T> Session<T> {
         let from_ms = match (self.spares.last(), &self.member) {
             (None, _) if urgent => 0,
             (Some(last), _) if urgent && self.spares.len() < MAX_SPARES => {
-                last.dialled_ms + HEDGE_DIAL_MS * self.spares.len().pow(2) as u64
+                last.dialled_ms
+                    + HEDGE_DIAL_MS * self.nodes.caution() * self.spares.len().pow(2) as u64
             }
             (None, Some((_, _, standby_ms))) if self.wants_spare() => {
                 // A late answer is no proof of silence, but a standby would know.

@@ -84,8 +84,14 @@ impl Nodes {
     }
 
     pub(super) fn next_dial_ms(&self, hurried: bool) -> u64 {
-        self.failed_ms
-            + if hurried { self.backoff_ms.min(HURRIED_BACKOFF_MS) } else { self.backoff_ms }
+        let most_ms = if hurried { HURRIED_BACKOFF_MS * self.caution() } else { MAX_BACKOFF_MS };
+        self.failed_ms + self.backoff_ms.min(most_ms)
+    }
+
+    /// Stretches the short waits between urgent dials once many have failed. If nodes are failing
+    /// because everyone is in a hurry, hurrying keeps them down.
+    pub(super) fn caution(&self) -> u64 {
+        1 << (self.failures / 4).min(2)
     }
 
     /// A time between half of `span_ms` and all of it.
