@@ -63,12 +63,6 @@ pub struct Limits {
     pub device_queue_bytes: usize,
     /// How many threads serve sockets, or 0 to follow the number of CPUs.
     pub socket_threads: usize,
-    /// How long a saturated socket thread may hold frames back.
-    pub hold_ms: u64,
-    /// Whether it then reads in batches too.
-    pub hold_reads: bool,
-    /// How long a thread polls before it sleeps.
-    pub spin_us: u64,
 }
 
 impl Default for Limits {
@@ -80,9 +74,6 @@ impl Default for Limits {
             handshake_timeout_ms: 10_000,
             device_queue_bytes: 16 << 20,
             socket_threads: 0,
-            hold_ms: 40,
-            hold_reads: false,
-            spin_us: 0,
         }
     }
 }

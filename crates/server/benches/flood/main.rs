@@ -56,12 +56,6 @@ struct Args {
     socket_threads: usize,
     #[arg(long)]
     write_gap_ms: Option<u64>,
-    #[arg(long, default_value_t = 40)]
-    hold_ms: u64,
-    #[arg(long)]
-    hold_reads: bool,
-    #[arg(long, default_value_t = 0)]
-    spin_us: u64,
     /// The node program
     #[arg(long, default_value = env!("CARGO_BIN_EXE_lanternpost-node"))]
     program: PathBuf,
@@ -130,9 +124,6 @@ fn main() {
     let mut own = sched_getaffinity(None).unwrap();
     options.cpus = (0..CpuSet::MAX_CPU).filter(|&cpu| own.is_set(cpu)).take(args.cores).collect();
     options.shards = args.shards;
-    options.limits.hold_ms = args.hold_ms;
-    options.limits.hold_reads = args.hold_reads;
-    options.limits.spin_us = args.spin_us;
     options.tuning.write_gap_ms = args.write_gap_ms.unwrap_or(options.tuning.write_gap_ms);
     options.limits.socket_threads = args.socket_threads;
     options.cpus.iter().for_each(|&cpu| own.unset(cpu));

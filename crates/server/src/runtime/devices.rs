@@ -178,10 +178,7 @@ pub(super) fn serve(shared: &Shared, index: usize, poll: Poll) -> io::Result<()>
     };
     let (mut events, mut mail) = (Events::with_capacity(1024), Vec::new());
     let mut cut_off = shared.faults.borrow().no_devices;
-    let (mut swept, mut gathering) = (
-        thread.now,
-        Gathering::new(thread.now, Duration::from_millis(shared.settings.limits.hold_ms)),
-    );
+    let (mut swept, mut gathering) = (thread.now, Gathering::new(thread.now));
     loop {
         let core_is_behind = shared.counters.core_backlog_bytes.load(Relaxed) > CORE_BACKLOG_BYTES;
         let before = Instant::now();
@@ -191,9 +188,7 @@ pub(super) fn serve(shared: &Shared, index: usize, poll: Poll) -> io::Result<()>
         let to_write = if thread.bulk.is_empty() { to_write } else { Some(Duration::ZERO) };
         let timeout =
             to_read.into_iter().chain(to_write).min().filter(|_| !cut_off).unwrap_or(SWEEP_EVERY);
-        if shared.settings.limits.hold_reads && !timeout.is_zero() {
-            std::thread::sleep((gathering.hold / 4).min(timeout));
-        }
+        std::thread::sleep(gathering.read_pause().min(timeout));
         shared.devices[index].wait(&mut thread.poll, &mut events, timeout, &mut mail)?;
         thread.now = Instant::now();
         gathering.note(thread.now, thread.now - before, mail.len());

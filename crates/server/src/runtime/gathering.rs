@@ -7,14 +7,12 @@ use std::time::{Duration, Instant};
 
 const WINDOW: Duration = Duration::from_millis(50);
 const SHORTEST_HOLD: Duration = Duration::from_millis(2);
-#[cfg(test)]
 const LONGEST_HOLD: Duration = Duration::from_millis(40);
 /// With fewer frames than this in a window, writes are not what keeps the thread busy.
 const MANY_FRAMES: usize = 1_000;
 
 pub(super) struct Gathering {
-    pub hold: Duration,
-    longest: Duration,
+    hold: Duration,
     written_at: Instant,
     window_from: Instant,
     waited: Duration,
@@ -22,9 +20,8 @@ pub(super) struct Gathering {
 }
 
 impl Gathering {
-    pub fn new(now: Instant, longest: Duration) -> Self {
+    pub fn new(now: Instant) -> Self {
         Self {
-            longest,
             hold: Duration::ZERO,
             written_at: now,
             window_from: now,
@@ -44,7 +41,7 @@ impl Gathering {
         if self.frames < MANY_FRAMES {
             self.hold = Duration::ZERO;
         } else if self.waited < window / 10 {
-            self.hold = (self.hold * 2).max(SHORTEST_HOLD).min(self.longest);
+            self.hold = (self.hold * 2).clamp(SHORTEST_HOLD, LONGEST_HOLD);
         } else if self.waited > window / 4 {
             self.hold =
                 Some(self.hold * 7 / 8).filter(|hold| *hold >= SHORTEST_HOLD).unwrap_or_default();
@@ -55,6 +52,11 @@ impl Gathering {
     /// How long until the next writes are due.
     pub fn left(&self, now: Instant) -> Duration {
         self.written_at + self.hold - now
+    }
+
+    /// How long to let calls pile up too, so that their signatures are checked in larger batches.
+    pub fn read_pause(&self) -> Duration {
+        self.hold / 4
     }
 
     pub fn written(&mut self, now: Instant) {
@@ -69,7 +71,7 @@ mod tests {
     #[test]
     fn only_a_thread_that_is_saturated_with_frames_holds_them() {
         let mut now = Instant::now();
-        let mut gathering = Gathering::new(now, LONGEST_HOLD);
+        let mut gathering = Gathering::new(now);
         let mut hold_after = |windows, idle_percent, frames| {
             for _ in 0..windows {
                 now += WINDOW;

@@ -13,7 +13,6 @@ pub(super) const MAIL: Token = Token(usize::MAX);
 pub(super) struct Mailbox<T> {
     state: Mutex<State<T>>,
     waker: Waker,
-    spin: Duration,
 }
 
 struct State<T> {
@@ -23,10 +22,10 @@ struct State<T> {
 
 impl<T> Mailbox<T> {
     /// A mailbox, and the poll on which its owner waits.
-    pub fn new(spin: Duration) -> io::Result<(Self, Poll)> {
+    pub fn new() -> io::Result<(Self, Poll)> {
         let poll = Poll::new()?;
         let state = Mutex::new(State { items: Vec::new(), asleep: false });
-        Ok((Self { state, spin, waker: Waker::new(poll.registry(), MAIL)? }, poll))
+        Ok((Self { state, waker: Waker::new(poll.registry(), MAIL)? }, poll))
     }
 
     fn state(&self) -> MutexGuard<'_, State<T>> {
@@ -62,14 +61,6 @@ impl<T> Mailbox<T> {
         timeout: Duration,
         mail: &mut Vec<T>,
     ) -> io::Result<()> {
-        let until = std::time::Instant::now() + self.spin.min(timeout);
-        while std::time::Instant::now() < until {
-            poll.poll(events, Some(Duration::ZERO))?;
-            std::mem::swap(&mut self.state().items, mail);
-            if !events.is_empty() || !mail.is_empty() {
-                return Ok(());
-            }
-        }
         let mut state = self.state();
         state.asleep = state.items.is_empty() && !timeout.is_zero();
         let timeout = if state.asleep { timeout } else { Duration::ZERO };

@@ -96,10 +96,9 @@ pub(crate) fn run(dir: &Path) -> Result<()> {
         0 => (cpus / 4).clamp(1, 8),
         chosen => chosen.min(devices::MAX_THREADS),
     };
-    let spin = std::time::Duration::from_micros(settings.limits.spin_us);
-    let (core, core_poll) = Mailbox::new(spin)?;
+    let (core, core_poll) = Mailbox::new()?;
     let (devices, device_polls): (Vec<_>, Vec<_>) =
-        (0..socket_threads).map(|_| Mailbox::new(spin)).collect::<Result<_, _>>()?;
+        (0..socket_threads).map(|_| Mailbox::new()).collect::<Result<_, _>>()?;
     let faults = settings.faults.as_deref().map(Faults::load).transpose()?.unwrap_or_default();
     let shared = Arc::new(Shared {
         settings,
