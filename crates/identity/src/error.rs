@@ -58,6 +58,9 @@ pub enum Refusal {
     /// A self-removal below the threshold must be on today's heads (S1). Sync and sign a new one.
     #[error("a device can remove itself only when it is up to date; sync and try again")]
     StaleSelfRemoval,
+    /// More of the batch's facts fork or merge than a journal of this length allows at once.
+    #[error("too many of these facts fork or merge; submit them a few at a time")]
+    TooTangled,
 }
 
 /// What the [`Kv`](crate::Kv) holds for an account is damaged, or is from a newer version.

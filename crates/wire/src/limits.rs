@@ -28,6 +28,8 @@ pub const CALL_ID_WINDOW: u64 = 4096;
 pub const MAX_FACT_BYTES: usize = 64 * 1024;
 /// The most facts in one submission.
 pub const MAX_SUBMITTED_FACTS: usize = 64;
+/// The most signatures on the facts of one submission. Every replica checks each of them.
+pub const MAX_SUBMITTED_SIGNATURES: usize = 128;
 /// The most epochs in one request for secrets.
 pub const MAX_SECRETS_ASKED: usize = 512;
 /// The most proposals of one author that wait at an account. A further one replaces its oldest.

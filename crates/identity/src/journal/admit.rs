@@ -15,6 +15,10 @@ use crate::{
 /// Past this many heads, a batch that adds another must put a holder out. So a thief can't grow
 /// the next merge without bound, and a removal is never blocked.
 pub const MAX_HEADS: usize = 64;
+/// A fact that forks or merges may replay the whole journal, on every replica. A batch may always
+/// hold this many such, and more only while they add up to [`MAX_REPLAYED_FACTS`].
+const FREE_CROSSINGS: usize = 4;
+const MAX_REPLAYED_FACTS: usize = 32_768;
 /// So many of the latest facts come with every holder's seal. Any holder can then give them back to
 /// a store that was restored from an older backup.
 const WHOLE_FACTS: usize = 64;
@@ -138,8 +142,12 @@ impl Journal {
     fn try_admit<'a>(&mut self, batch: &'a [FullFact]) -> Result<Vec<&'a FullFact>, Refusal> {
         let (holders, heads) = (self.holders(), self.summary.heads.len());
         let mut new = Vec::new();
+        let mut crossings_left = FREE_CROSSINGS + MAX_REPLAYED_FACTS / self.len().max(1);
         for full in batch {
             if !self.contains(full.fact.id()) {
+                if full.fact.parents().len() > 1 || full.fact.parents() != self.heads() {
+                    crossings_left = crossings_left.checked_sub(1).ok_or(Refusal::TooTangled)?;
+                }
                 self.admit_one(full)?;
                 new.push(full);
             }

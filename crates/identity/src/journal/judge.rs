@@ -19,19 +19,31 @@ impl Journal {
             return Err(Invalid::WrongAccount);
         }
         proposal.check()?;
-        let (change, today) = (&proposal.change, &self.summary.today);
+        let change = &proposal.change;
         let past = self.view_of(&self.positions_of(&proposal.parents)?);
         let signers: Vec<_> =
             also.into_iter().chain(proposal.signers().filter(|id| Some(*id) != also)).collect();
         let then = self.seats(&past, &signers)?;
         self.check_targets(&past, change)?;
         let need_then = self.need(&past, change, &then)?;
-        let now = self.seats_today(&signers)?;
-        self.check_new_today(change)?;
-        let need_now = self.need(today, change, &now)?;
+        let (now, need_now) = self.need_today(change, &signers)?;
         // A removal stands whatever becomes of its signers. A grant counts only sound ones.
         let have_then = if change.removed().is_empty() { now.len() } else { then.len() };
         Ok(need_then.saturating_sub(have_then as u8).max(need_now.saturating_sub(now.len() as u8)))
+    }
+
+    /// Whether a proposal that [`signatures_missing`](Self::signatures_missing) once accepted can
+    /// still succeed. Its signatures and its past can't have changed, so neither is looked at.
+    pub fn still_allows(&self, proposal: &Proposal) -> bool {
+        self.need_today(&proposal.change, &proposal.signers().collect::<Vec<_>>()).is_ok()
+    }
+
+    /// Those of `signers` who are holders today, and how many `change` needs today.
+    fn need_today(&self, change: &Change, signers: &[DeviceId]) -> Result<(Seats, u8), Invalid> {
+        let seats = self.seats_today(signers)?;
+        self.check_new_today(change)?;
+        let need = self.need(&self.summary.today, change, &seats)?;
+        Ok((seats, need))
     }
 
     /// The members that `removal` does not name but would put out, because a device that it names

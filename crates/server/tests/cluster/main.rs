@@ -6,6 +6,7 @@ mod commands;
 mod failures;
 mod growth;
 mod input;
+mod neighbours;
 mod raw;
 mod restore;
 mod world;

@@ -42,6 +42,7 @@ pub(super) struct Connections {
     by_link: BTreeMap<(Who, LinkId), ConnId>,
     filter: Option<Filter>,
     held: Vec<super::Step>,
+    dials: usize,
 }
 
 struct Connection {
@@ -88,6 +89,11 @@ impl World {
             .iter()
             .filter_map(|conn| Some(self.connections.all.get(conn)?.node?.0))
             .collect()
+    }
+
+    /// How often devices have tried to connect, with or without success.
+    pub fn dials(&self) -> usize {
+        self.connections.dials
     }
 
     /// Breaks a device's connections, and tells both ends.
@@ -142,6 +148,7 @@ impl World {
     }
 
     pub(super) fn dial(&mut self, who: Who, run: u64, link: LinkId, node: NodeId) {
+        self.connections.dials += 1;
         let Some((conn, binding)) = self.open(Some((who, run, link)), node) else {
             let delay_ms = self.latency_ms(self.weather.late);
             return self

@@ -201,6 +201,11 @@ fn members_that_settle_at_once_stop_after_one_round() {
     cross(&mut world, commands).into_iter().for_each(|end| drop(end.unwrap()));
 
     // A self-removal unsettles the account for everyone at the same moment.
+    let facts = |world: &mut World| match world.call(a, Command::Notices) {
+        Ok(Reply::Notices(facts)) => facts.len(),
+        other => panic!("{other:?}"),
+    };
+    let facts_before = facts(&mut world);
     let ticket = world.start(d, leave);
     world.finish(ticket).unwrap();
     hold_submissions(&mut world);
@@ -208,6 +213,7 @@ fn members_that_settle_at_once_stop_after_one_round() {
     world.release();
     let settled = assert_agree(&mut world, &[a, b, c]);
     assert_eq!(settled.epoch, before + 3);
+    assert!(facts(&mut world) >= facts_before + 3, "the leaving, and rotations that really met");
     world.run_for(60_000);
     assert_eq!(world.status(c).root, settled.root);
 }

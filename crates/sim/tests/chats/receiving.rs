@@ -1,7 +1,9 @@
 //! Each message shows once and in its sender's order, and no sender waits for another (D1, D4, D5).
 
+use std::ops::Bound;
+
 use lanternpost_client::cipher::{Channel, Ratchet};
-use lanternpost_client::{ChatReply, Command, Content};
+use lanternpost_client::{Batch, ChatReply, Command, Content, Direction, Space, Storage};
 
 use super::*;
 
@@ -242,4 +244,33 @@ fn order_across_conversations_survives_a_deleted_cache_and_a_rewound_folder() {
         let hints = log(&mut world, bob, direct).pop().expect("it is there").hints;
         assert_eq!(hints, [lanternpost_wire::Position { chat, seq: 2 }]);
     }
+}
+
+#[test]
+fn a_placeholder_becomes_readable_offline_once_its_version_is_understood() {
+    let (mut world, [ada, bob]) = people(3);
+    let chat = world.say(ada, "@bob", "one").chat;
+    let (newer, log) = (b"\x09\x00from the future", log(&mut world, ada, chat));
+    let stored = seal(&mut world, ada, &log, Some(newer));
+    save(&mut world, ada, stored);
+    world.say(ada, "@bob", "two");
+    assert_eq!(world.texts(bob, "@ada"), ["one", "?", "two"]);
+
+    // No later version exists. Renumbering the kept envelope is the same as teaching this one 9.
+    world.crash(bob);
+    let everything = (Bound::Unbounded, Bound::Unbounded);
+    let rows = world.storage(bob).scan(Space::Cache, everything, Direction::Forward, usize::MAX);
+    let renumber = |(key, mut value): (Vec<u8>, Vec<u8>)| {
+        let at = value.windows(newer.len()).position(|bytes| bytes == newer)?;
+        value[at] = 1;
+        Some((key, Some(value)))
+    };
+    let kept: Batch = rows.expect("it reads").into_iter().filter_map(renumber).collect();
+    assert_eq!(kept.len(), 1, "the envelope is kept as it was sent");
+    world.storage(bob).commit(Space::Cache, kept).expect("it writes");
+    world.node_ids().into_iter().for_each(|node| world.kill_node(node));
+    world.restart(bob);
+    let contents: Vec<_> = world.history(bob, "@ada").into_iter().map(|it| it.content).collect();
+    assert_eq!(contents, ["one", "from the future", "two"].map(Content::from));
+    assert_eq!(world.shown(bob), ["one", "?", "two"], "it is not news a second time");
 }

@@ -11,7 +11,7 @@ use lanternpost_identity::{
     AccountId, Audience, DeviceId, Fact, FullFact, Invalid, Journal, Proposal, ProposalId, Refusal,
 };
 use lanternpost_replica::{Kv, ShardId};
-use lanternpost_wire::limits::MAX_SUBMITTED_FACTS;
+use lanternpost_wire::limits::{MAX_SUBMITTED_FACTS, MAX_SUBMITTED_SIGNATURES};
 use lanternpost_wire::{Answer, Denial};
 use outbox::Outbox;
 use proposals::Proposals;
@@ -92,6 +92,8 @@ impl Accounts {
         kv: &mut Kv,
     ) -> Result<(Answer, Option<Change>), Denial> {
         Denial::check_limit("the number of facts submitted", batch.len(), MAX_SUBMITTED_FACTS)?;
+        let signatures = batch.iter().map(|full| full.fact.signers().count()).sum();
+        Denial::check_limit("the number of signatures", signatures, MAX_SUBMITTED_SIGNATURES)?;
         self.admit(id, Account::load(id, kv)?, batch, index, kv)
     }
 

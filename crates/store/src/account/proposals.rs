@@ -76,7 +76,7 @@ impl Proposals {
         self.0.retain(|(by, proposal)| {
             journal.is_holder(*by)
                 && !completed.contains(&proposal.id())
-                && journal.signatures_missing(proposal, None).is_ok()
+                && journal.still_allows(proposal)
         });
     }
 }

@@ -3,10 +3,10 @@
 //! The measurements are run by hand:
 //! `cargo test --release -p lanternpost-store -- --ignored --nocapture --test-threads 1`.
 
-use lanternpost_identity::{Change, FullFact, MAX_MEMBERS, Policy};
+use lanternpost_identity::{Change, FullFact, MAX_MEMBERS, Policy, Refusal};
 use lanternpost_store::Command;
-use lanternpost_wire::Answer;
-use lanternpost_wire::limits::{MAX_PROPOSALS, MAX_SUBMITTED_FACTS};
+use lanternpost_wire::limits::{MAX_PROPOSALS, MAX_SUBMITTED_FACTS, MAX_SUBMITTED_SIGNATURES};
+use lanternpost_wire::{Answer, Denial};
 
 use crate::people::{Person, group};
 use crate::world::{SHARDS, World};
@@ -28,17 +28,21 @@ fn branch(w: &mut World, view: &Person, count: usize, signers: usize) -> Vec<Ful
     (0..count).map(next).collect()
 }
 
+fn lengthen(w: &mut World, ann: &mut Person, length: usize) {
+    let count = (length - ann.journal.len()).next_multiple_of(MAX_SUBMITTED_FACTS);
+    for batch in branch(w, ann, count, 2).chunks(MAX_SUBMITTED_FACTS) {
+        assert_eq!(ann.submit(w, batch), Ok(Answer::Done));
+    }
+}
+
 #[test]
 #[ignore = "a measurement"]
 fn time_of_facts_behind_a_long_journal() {
     let w = &mut World::new(1);
     let mut ann = Person::new(w, 1);
     let early = ann.clone();
-    for length in [1_000, 10_000, 50_000] {
-        while ann.journal.len() < length {
-            let batch = branch(w, &ann, MAX_SUBMITTED_FACTS, 1);
-            assert_eq!(ann.submit(w, &batch), Ok(Answer::Done));
-        }
+    for length in [1_000, 10_000] {
+        lengthen(w, &mut ann, length);
         println!("{length} facts: a full batch on the head takes {:?}", w.took);
         for count in [1, MAX_SUBMITTED_FACTS] {
             let batch = branch(w, &early, count, 1);
@@ -89,5 +93,21 @@ fn time_of_a_rotation_in_many_conversations() {
             println!("{each} groups at a shard: {round} takes {:?}", w.took);
         }
         w.tell();
+    }
+}
+
+#[test]
+fn a_batch_may_cause_only_so_much_work_and_its_facts_still_get_in() {
+    let w = &mut World::new(4);
+    let mut ann = Person::new(w, 3);
+    let signed = branch(w, &ann, MAX_SUBMITTED_SIGNATURES / 3 + 1, 3);
+    assert!(matches!(ann.submit(w, &signed), Err(Denial::TooLarge { .. })));
+    let early = ann.clone();
+    lengthen(w, &mut ann, 1_000);
+    let late = branch(w, &early, MAX_SUBMITTED_FACTS, 2);
+    let refusal = Denial::Fact(Refusal::TooTangled.to_string());
+    assert_eq!(ann.submit(w, &late), Err(refusal));
+    for few in signed.chunks(4).chain(late.chunks(4)) {
+        assert_eq!(ann.submit(w, few), Ok(Answer::Done));
     }
 }
