@@ -20,6 +20,7 @@ mod node;
 mod outbox;
 mod plan;
 mod rate;
+mod room;
 mod router;
 mod serve;
 mod sessions;

@@ -13,6 +13,7 @@ use lanternpost_wire::{Failure, NodeId, Outage};
 use crate::{
     Host,
     links::{Barrier, Ended, Links, PeerMessage, Work},
+    room::Room,
 };
 
 /// How long work waits for a shard to find a leader: longer than a failover.
@@ -66,6 +67,7 @@ pub(crate) struct Router<W> {
     retry_at_ms: u64,
     last_ticket: u64,
     command_bytes: usize,
+    pub room: Room,
     done: VecDeque<(W, Result<Got, Failure>)>,
 }
 
@@ -87,6 +89,7 @@ impl<W> Router<W> {
             retry_at_ms: 0,
             last_ticket: 0,
             command_bytes: 0,
+            room: Room::default(),
             done: VecDeque::new(),
         }
     }
@@ -174,6 +177,7 @@ impl<W> Router<W> {
 
     /// Offers held work again, and gives up on work that is overdue.
     pub fn advance(&mut self, now_ms: u64, host: &Host, links: &mut Links) {
+        self.room.advance(now_ms);
         while let Some((&ticket, oldest)) = self.pending.first_key_value()
             && now_ms >= oldest.began_ms + ANSWER_MS
         {
@@ -240,6 +244,7 @@ impl<W> Router<W> {
     fn finish(&mut self, ticket: u64, result: Result<Got, Failure>) {
         if let Some(pending) = self.pending.remove(&ticket) {
             self.command_bytes -= pending.task.command_bytes();
+            self.room.note_ended();
             self.done.push_back((pending.waiter, result));
         }
     }

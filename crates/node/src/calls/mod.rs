@@ -159,8 +159,17 @@ impl Node {
         }
     }
 
+    fn room(&self) -> usize {
+        self.router.room.get().min(self.config.limits.open_calls)
+    }
+
+    /// Whether a message would be refused for load, so that its signature need not be checked.
+    pub fn is_full(&self) -> bool {
+        self.router.len() >= self.room()
+    }
+
     fn within_limits(&mut self, conn: ConnId, call: &Checked) -> Result<(), Outage> {
-        let limits = self.config.limits;
+        let (limits, room) = (self.config.limits, self.room());
         let Some(Session { user, open_calls, guest_rate, .. }) =
             self.sessions.by_conn.get_mut(&conn)
         else {
@@ -191,8 +200,8 @@ impl Node {
                 return Ok(());
             }
             Ok(request) if serves_removal(request, &user.account) => return Ok(()),
-            Ok(Request::Read(_) | Request::Moved { .. }) => limits.open_calls / 2,
-            _ => limits.open_calls,
+            Ok(Request::Read(_) | Request::Moved { .. }) => room / 2,
+            _ => room,
         };
         if self.router.len() >= most_open || self.router.command_bytes() >= limits.open_bytes {
             return Err(Outage::Overloaded);

@@ -30,9 +30,9 @@ const BATCH_CALLS: usize = 256;
 const BULK_BYTES: usize = 32 * 1024;
 const BULK_WRITES: usize = 2;
 /// What a message that is refused for overload is told to wait.
-const RETRY_MS: u32 = 500;
+const RETRY_MS: u32 = 1_000;
 /// Reading pauses while the core has this much waiting.
-const CORE_BACKLOG_BYTES: usize = 4 << 20;
+const CORE_BACKLOG_BYTES: usize = 1 << 20;
 /// A connection that has bytes waiting and takes none for this long is dropped.
 const STALL: Duration = Duration::from_secs(60);
 const SWEEP_EVERY: Duration = Duration::from_secs(10);
@@ -309,7 +309,8 @@ impl Thread<'_> {
                 device.stream.inbound = Vec::new();
                 Ok(false)
             } else {
-                device.parse(&mut self.batch, self.shedding.refuses(since, self.now))
+                let is_late = self.shedding.refuses(since, self.now);
+                device.parse(&mut self.batch, is_late || self.shared.is_full.load(Relaxed))
             };
             if read.is_err() {
                 self.remove(slot);

@@ -103,6 +103,9 @@ impl Driver {
             self.node.advance(self.time(now));
             let again = self.carry_out(now)? || self.links.has_unread();
             let done = Instant::now();
+            if self.shared.is_full.load(Relaxed) != self.node.is_full() {
+                self.shared.is_full.store(self.node.is_full(), Relaxed);
+            }
             self.shared.counters.core_rounds.record(done - now);
             let due_ms = self.node.wake_at_ms().saturating_sub(self.steady_ms(done));
             let wake_at = self.links.write_at().map_or(tend_at, |write_at| write_at.min(tend_at));

@@ -13,20 +13,21 @@ use lanternpost_node::Gate;
 use lanternpost_replica::NodeId;
 use lanternpost_wire::{BINDING_LABEL, SOCKET_PATH};
 use rustix::net::sockopt;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
 use tokio_rustls::server::TlsStream;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use super::acceptor::Acceptor;
 use super::devices::{self, Device};
 use super::stream::Stream;
 use super::{Input, Shared, http, orders};
 use crate::pki::{CONTROL_PROTOCOL, Credentials, Holder, PEER_PROTOCOL};
 
 const BACKLOG: u32 = 16_384;
-const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
+const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
 /// The kernel probes a connection that has been idle for this long, to find devices that vanished.
 const KEEP_ALIVE: Duration = Duration::from_secs(300);
 /// How long a connection may stay silent while others wait for its place.
@@ -61,10 +62,14 @@ impl Gates {
 }
 
 /// Starts listening. Needs a runtime.
-pub(super) fn start(shared: &Arc<Shared>, credentials: &Credentials) -> Result<Dialler> {
+pub(super) fn start(
+    shared: &Arc<Shared>,
+    credentials: &Credentials,
+    threads: usize,
+) -> Result<Dialler> {
     let limits = &shared.settings.limits;
     let patience = Duration::from_millis(limits.handshake_timeout_ms);
-    let acceptor = TlsAcceptor::from(credentials.server_config()?);
+    let acceptor = Arc::new(Acceptor::new(credentials.server_config()?, threads));
     let for_tls = shared.clone();
     let gates = Gates::new(limits.handshakes, shared.sockets.clone());
     tokio::spawn(accept(listen(shared.settings.listen)?, gates.clone(), move |socket, file| {
@@ -72,7 +77,7 @@ pub(super) fn start(shared: &Arc<Shared>, credentials: &Credentials) -> Result<D
         async move {
             let greeting = async {
                 first_bytes(&socket, &gates).await?;
-                greet(&shared, acceptor, socket, file).await
+                greet(&shared, &acceptor, socket, file).await
             };
             let greeted = timeout(patience, greeting).await;
             match greeted.map_err(anyhow::Error::from).flatten() {
@@ -137,25 +142,18 @@ async fn accept<F>(
     }
 }
 
-/// Waits for a connection to speak. In a storm many have given up by the time they are accepted,
-/// and a handshake with them would be work that the rest wait behind.
+/// Waits for a connection to speak.
 async fn first_bytes(socket: &TcpStream, gates: &Gates) -> Result<()> {
-    loop {
-        if let Ok(peeked) = timeout(SILENT_IN_A_CROWD, socket.peek(&mut [0])).await {
-            // Tokio takes a new socket for readable, and learns the truth when it next polls.
-            tokio::task::yield_now().await;
-            let is_open = peeked? > 0 && !socket.ready(Interest::READABLE).await?.is_read_closed();
-            ensure!(is_open, "it hung up before its handshake");
-            return Ok(());
-        }
+    while timeout(SILENT_IN_A_CROWD, socket.peek(&mut [0])).await.is_err() {
         ensure!(!gates.is_crowded(), "it is silent, and others wait");
     }
+    Ok(())
 }
 
 /// Takes a connection through its handshakes and passes it on. Returns it if it is an operator's.
 async fn greet(
     shared: &Shared,
-    acceptor: TlsAcceptor,
+    acceptor: &Acceptor,
     socket: TcpStream,
     file: OwnedSemaphorePermit,
 ) -> Result<Option<TlsStream<TcpStream>>> {
@@ -254,7 +252,7 @@ impl Dialler {
                     tracing::warn!(
                         "what answers at {addr} is not node {peer} of this cluster: {error}"
                     );
-                    tokio::time::sleep(5 * DIAL_TIMEOUT).await;
+                    tokio::time::sleep(DIAL_TIMEOUT).await;
                 }
                 Err(error) => tracing::debug!("can't reach node {peer} at {addr}: {error}"),
             }

@@ -23,7 +23,8 @@ const MAX_FRAME_BYTES: usize = 32 << 20;
 /// What one link may read before the node acts on it.
 const TURN_BYTES: usize = 256 * 1024;
 /// Failover doesn't wait for this. It only rids the link of TCP's long waits between retries.
-const SILENCE: Duration = Duration::from_secs(5);
+/// It is long, since closing a link to a peer that is merely starved would start elections.
+const SILENCE: Duration = Duration::from_secs(15);
 /// How long the node with the higher number waits between dials.
 const REDIAL: Duration = Duration::from_millis(100);
 /// The other node dials too, in case it is unknown to the first, but late, so that they seldom cross.

@@ -9,6 +9,7 @@
 //!
 //! Threads pass each other whole batches, and wake each other only when asleep.
 
+mod acceptor;
 mod backup;
 mod devices;
 mod driver;
@@ -61,6 +62,8 @@ struct Shared {
     /// A permit for each socket that may yet be accepted, so that the disk never lacks a descriptor.
     sockets: Arc<Semaphore>,
     stopping: AtomicBool,
+    /// Whether the core would refuse a message for load.
+    is_full: AtomicBool,
     faults: watch::Sender<Faults>,
     counters: Counters,
 }
@@ -84,7 +87,7 @@ pub(crate) fn run(dir: &Path) -> Result<()> {
     let front = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(front_threads)
         .thread_name("front")
-        .on_thread_start(process::yield_to_messages)
+        .on_thread_start(|| process::yield_cpu(process::FRONT_NICENESS))
         .enable_all()
         .build()?;
     let _entered = front.enter();
@@ -108,15 +111,19 @@ pub(crate) fn run(dir: &Path) -> Result<()> {
         seats: Arc::new(Semaphore::new(seats)),
         sockets: Arc::new(Semaphore::new(sockets)),
         stopping: AtomicBool::new(false),
+        is_full: AtomicBool::new(false),
         faults: watch::Sender::new(faults),
         counters: Counters::default(),
     });
     for (index, poll) in device_polls.into_iter().enumerate() {
         let shared = shared.clone();
-        process::spawn("devices", move || devices::serve(&shared, index, poll))?;
+        process::spawn("devices", move || {
+            process::yield_cpu(process::FEEDER_NICENESS);
+            devices::serve(&shared, index, poll)
+        })?;
     }
     let workers = workers::Workers::start(&shared, cpus.clamp(2, 8))?;
-    let dialler = front::start(&shared, &credentials)?;
+    let dialler = front::start(&shared, &credentials, front_threads)?;
     process::watch_for_stop(&shared, signals)?;
     let Settings { node: me, listen, .. } = &shared.settings;
     tracing::info!(

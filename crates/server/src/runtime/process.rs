@@ -105,8 +105,15 @@ pub(super) fn watch_for_stop(shared: &Arc<Shared>, mut signals: StopSignals) -> 
     })
 }
 
-/// Lowers this thread's share of a busy CPU to a third of another's. Only Linux can, for one thread.
-pub(super) fn yield_to_messages() {
-    #[cfg(target_os = "linux")]
-    rustix::process::nice(5).ok();
+/// Threads that bring the core work get two fifths of its share of a busy CPU. A starved core
+/// misses heartbeats, and the elections that follow only add to the load.
+pub(super) const FEEDER_NICENESS: i32 = 4;
+/// Handshakes get a sixth.
+pub(super) const FRONT_NICENESS: i32 = 8;
+
+/// Lowers this thread's priority. Only Linux can, for one thread.
+pub(super) fn yield_cpu(niceness: i32) {
+    if cfg!(target_os = "linux") {
+        rustix::process::nice(niceness).ok();
+    }
 }

@@ -28,10 +28,12 @@ impl Workers {
             Input::JobDone(done)
         };
         Ok(Self {
-            log: pool(shared, "log", 1, log)?,
-            state: pool(shared, "state", 1, disk)?,
-            bulk: pool(shared, "bulk", 1, disk)?,
-            reads: pool(shared, "read", readers, |_, job: ReadJob| Input::ReadDone(job.run()))?,
+            log: pool(shared, "log", 1, 0, log)?,
+            state: pool(shared, "state", 1, 0, disk)?,
+            bulk: pool(shared, "bulk", 1, 0, disk)?,
+            reads: pool(shared, "read", readers, process::FEEDER_NICENESS, |_, job: ReadJob| {
+                Input::ReadDone(job.run())
+            })?,
         })
     }
 
@@ -53,12 +55,14 @@ fn pool<J: Send + 'static>(
     shared: &Arc<Shared>,
     name: &'static str,
     threads: usize,
+    niceness: i32,
     work: fn(&Shared, J) -> Input,
 ) -> io::Result<Sender<J>> {
     let (sender, jobs) = unbounded();
     for _ in 0..threads {
         let (shared, jobs) = (shared.clone(), jobs.clone());
         process::spawn(name, move || {
+            process::yield_cpu(niceness);
             jobs.iter().for_each(|job| shared.core.send(work(&shared, job)));
             Ok(())
         })?;
