@@ -48,6 +48,8 @@ pub(super) enum Purpose {
     FinishRemoval,
     Proposals,
     Resubmit,
+    /// The cluster has lost the facts that made this device a member.
+    Rejoin,
 }
 
 pub(super) struct Running {

@@ -229,18 +229,21 @@ impl Account {
                 matches!(flow.purpose, Purpose::Command(_) | Purpose::Recovery(_))
             });
         }
-        if !cx.online() || cx.now_ms < self.rest_until_ms {
+        if cx.now_ms < self.rest_until_ms {
             return;
         }
         type Begin = fn(&mut Env<'_>) -> Flow;
-        let chores: [(Purpose, Begin); 4] = [
+        let chores: [(Purpose, Begin); 5] = [
             (Purpose::Settle, upkeep::settle),
             (Purpose::FinishRemoval, upkeep::finish_removal),
             (Purpose::Proposals, upkeep::announce_proposals),
             (Purpose::Resubmit, upkeep::restore),
+            (Purpose::Rejoin, upkeep::rejoin),
         ];
         for (purpose, begin) in chores {
-            if self.flows.values().all(|flow| flow.purpose != purpose) && self.own.take_due(purpose)
+            if (cx.online() || purpose == Purpose::Rejoin)
+                && self.flows.values().all(|flow| flow.purpose != purpose)
+                && self.own.take_due(purpose)
             {
                 self.start(cx, purpose, u64::MAX, begin);
             }

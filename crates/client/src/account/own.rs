@@ -50,6 +50,7 @@ pub(super) struct Due {
     pub(super) settle: bool,
     pub(super) proposals: bool,
     pub(super) resubmit: bool,
+    pub(super) rejoin: bool,
 }
 
 pub(super) struct Own {
@@ -66,6 +67,8 @@ pub(super) struct Own {
     /// The facts that the cluster has been given again since it lost some, and has taken.
     pub(super) returned: BTreeSet<EpochId>,
     role: Option<Role>,
+    /// Whether the cluster's last word was that it does not know this member.
+    forgotten: bool,
     /// How many facts the sign-in spoke for, when it said whether a removal was open.
     welcomed: u64,
     /// Answers to calls made under another number are out of date.
@@ -101,6 +104,7 @@ impl Own {
             announced: Vec::new(),
             returned: BTreeSet::new(),
             role: None,
+            forgotten: false,
             welcomed: 0,
             turn: 0,
             asking: false,
@@ -184,7 +188,7 @@ impl Own {
         let open_to_guests = matches!(
             request,
             SignUp(_) | FindName(_) | FindRecovery(_) | PutOffer { .. } | GetOffer(_)
-        );
+        ) || (self.forgotten && matches!(request, Request::Submit(_)));
         self.role.is_some() || (open_to_guests && cx.session.link().is_some())
     }
 
@@ -225,6 +229,7 @@ impl Own {
             Purpose::Settle => std::mem::take(&mut self.due.settle),
             Purpose::Proposals => std::mem::take(&mut self.due.proposals),
             Purpose::Resubmit => std::mem::take(&mut self.due.resubmit),
+            Purpose::Rejoin => std::mem::take(&mut self.due.rejoin),
             Purpose::FinishRemoval => self.removing,
             Purpose::Command(_) | Purpose::Recovery(_) => false,
         }
@@ -282,6 +287,10 @@ impl Own {
                 self.fail(cx, 0);
             }
             Err(Lost::Failed(Failure::Denied(denial))) => {
+                self.forgotten = self.role.is_none()
+                    && cx.member().is_some()
+                    && matches!(denial, Denial::NotAMember | Denial::NoSuchAccount);
+                self.due.rejoin = self.forgotten;
                 if self.failures == SIGN_INS_PER_NODE {
                     cx.emit(Event::Warning(Warning::Failed(Error::refused(denial))));
                 }
@@ -340,6 +349,7 @@ impl Own {
 
     fn on_welcome(&mut self, cx: &mut Ctx, account: AccountId, welcome: Welcome) {
         self.role = Some(welcome.role);
+        (self.forgotten, self.due.rejoin) = (false, false);
         self.removing |= welcome.removing;
         self.welcomed = welcome.facts;
         self.due.proposals |= welcome.proposals > 0;

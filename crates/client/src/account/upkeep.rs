@@ -2,7 +2,7 @@
 
 use lanternpost_identity::FullFact;
 use lanternpost_wire::limits::MAX_SUBMITTED_FACTS;
-use lanternpost_wire::{Answer, Request};
+use lanternpost_wire::{Answer, Facts, Request, SignUp};
 use rand::RngExt;
 
 use super::acting::View;
@@ -19,6 +19,8 @@ const SETTLE_SPREAD_MS: u64 = 150;
 const HELP_AFTER_MS: u64 = 1_000;
 /// How many facts may have come after the ones that a restored cluster lost, and hide them.
 const NEWER_FACTS: usize = 64;
+/// How many facts a device offers when it does not know how many were lost.
+const REJOIN_FACTS: usize = 256;
 const RESUBMIT_PAUSE_MS: u64 = 2_000;
 
 /// K2: rotates if the account is unsettled, or if an epoch in use does not open.
@@ -79,6 +81,16 @@ pub(super) fn restore(env: &mut Env<'_>) -> Flow {
     resubmit(env, |_| sleep(RESUBMIT_PAUSE_MS, |_| synced(|_| done(Reply::Done))))
 }
 
+/// As [`restore`], for a device that can't sign in because its own joining was lost. It can't ask
+/// what else was, so it offers all the latest facts.
+pub(super) fn rejoin(env: &mut Env<'_>) -> Flow {
+    let latest = env.journal()?.ids().rev().take(REJOIN_FACTS);
+    resubmit_each(latest.filter_map(|id| env.cx.db.get(&whole_key(id))).collect(), |env| {
+        env.own.hurry();
+        sleep(RESUBMIT_PAUSE_MS, |_| done(Reply::Done))
+    })
+}
+
 /// Submits again what this device holds whole of the facts that the cluster may lack.
 pub(super) fn resubmit(
     env: &Env<'_>,
@@ -87,7 +99,7 @@ pub(super) fn resubmit(
     let journal = env.journal()?;
     let lost = journal.len().saturating_sub(env.cx.fact_cursor(journal.account()) as usize);
     let recent = journal.ids().rev().take(if lost == 0 { 0 } else { lost + NEWER_FACTS });
-    let due = recent.filter(|id| !env.own.returned.contains(id));
+    let due = recent.filter(|id| !env.own.returned.contains(id) && id.0 != journal.account().0);
     resubmit_each(due.filter_map(|id| env.cx.db.get(&whole_key(id))).collect(), then)
 }
 
@@ -97,8 +109,18 @@ fn resubmit_each(
     then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
 ) -> Flow {
     let Some(full) = due.pop() else { return sleep(0, then) };
-    try_call(submission([full.clone()]), move |env, answer| match answer {
-        Ok(Answer::Missed(_)) => resubmit_merged(env, full, due, then),
+    let FullFact { fact, secrets } = full.clone();
+    let request = match fact.parents() {
+        [] => Request::SignUp(Box::new(SignUp { fact, secrets, invitation: None })),
+        _ => Request::Submit(vec![(fact, secrets)]),
+    };
+    try_call(request, move |env, answer| match answer {
+        Ok(Answer::Missed(facts)) => {
+            // A device that can't sign in has no other way to learn of them.
+            let missed = Facts { facts, next: 0, more: false, current: false };
+            env.cx.take_facts(full.fact.account(), missed, None);
+            resubmit_merged(env, full, due, then)
+        }
         _ => {
             env.own.returned.extend(answer.is_ok().then_some(full.fact.id()));
             resubmit_each(due, then)
@@ -123,14 +145,11 @@ fn resubmit_merged(
         batch.push(merger.rotate(&view, journal, &mut env.cx.rng)?);
     }
     let taken = batch.len() - 1;
-    try_call(submission(batch), move |_, answer| {
+    let batch = batch.into_iter().map(|full| (full.fact, full.secrets)).collect();
+    try_call(Request::Submit(batch), move |_, answer| {
         if answer == Ok(Answer::Done) {
             due.truncate(due.len().saturating_sub(taken));
         }
         resubmit_each(due, then)
     })
-}
-
-fn submission(batch: impl IntoIterator<Item = FullFact>) -> Request {
-    Request::Submit(batch.into_iter().map(|full| (full.fact, full.secrets)).collect())
 }

@@ -83,6 +83,9 @@ impl Node {
             Request::GetOffer(id) => {
                 Start::Step(Step::Ask(Query::GetOffer { id, at_ms }, Freshness::Any))
             }
+            Request::Submit(facts) if self.sessions.user(caller.conn).is_none() => {
+                Start::Plan(plan::submit_as_guest(facts))
+            }
             Request::Standby(watched) => {
                 self.stand_by(caller.conn, watched)?;
                 done

@@ -3,7 +3,7 @@
 use lanternpost_crypto::Secret;
 use lanternpost_identity::{AccountId, Fact, FactSecrets, Invalid};
 use lanternpost_store::{Caller, Claim, Command, Outcome, Progress, Query};
-use lanternpost_wire::{Answer, Denial, Failure, Removal, SignUp};
+use lanternpost_wire::{Answer, Denial, Failure, Removal, Role, SignUp};
 
 use super::{Plan, Planned, Step, all, each, unexpected};
 use crate::invitation;
@@ -66,6 +66,17 @@ pub(crate) fn submit(account: AccountId, facts: Vec<(Fact, FactSecrets)>) -> Pla
     let claims = facts.iter().filter_map(|(fact, _)| recovery_claim(fact));
     let claims = claims.map(|claim| Step::Do(Command::Claim { claim, account })).collect();
     all(claims, move |_| Step::Do(Command::Submit { account, facts }).last())
+}
+
+/// A device that joined after a backup can't sign in to the restored cluster until it has given
+/// back the facts that added it. Those prove themselves, but a stranger's must not reach the log.
+pub(crate) fn submit_as_guest(facts: Vec<(Fact, FactSecrets)>) -> Planned {
+    let (first, _) = facts.first().ok_or(Denial::NotSignedIn)?;
+    let (account, key) = (first.account(), first.author().key());
+    Step::current(Query::SignIn { account, key }).then(move |outcome| match outcome {
+        Outcome::Session(session) if session.role != Role::Out => submit(account, facts),
+        _ => Err(Denial::Removed.into()),
+    })
 }
 
 fn recovery_claim(fact: &Fact) -> Option<Claim> {

@@ -31,14 +31,14 @@ fn secrets(world: &mut World, who: Who) -> Secrets {
 }
 
 /// What a thief can build from one device's keys and all that the store gives that device.
-struct Loot {
-    keyring: Keyring,
+pub struct Loot {
+    pub keyring: Keyring,
     journal: Journal,
     kv: MemoryKv,
 }
 
 impl Loot {
-    fn take(world: &mut World, who: Who) -> Self {
+    pub fn take(world: &mut World, who: Who) -> Self {
         let keyring = secrets(world, who).keyring;
         let mut loot =
             Self { journal: Journal::new(keyring.account()), keyring, kv: MemoryKv::new() };
@@ -60,7 +60,7 @@ impl Loot {
         self.keyring.learn(&mut self.kv, &self.journal, own);
     }
 
-    fn sign(&mut self, world: &mut World, keyring: &Keyring, change: Change) -> FullFact {
+    pub fn sign(&mut self, world: &mut World, keyring: &Keyring, change: Change) -> FullFact {
         let full = keyring
             .author_alone(&self.kv, &self.journal, change, &[], &mut world.rng)
             .expect("it may sign");

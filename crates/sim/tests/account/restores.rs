@@ -1,10 +1,15 @@
 //! A cluster that has lost facts, as after a restore from a backup.
 
-use lanternpost_client::{Command, Event, SendStatus, Warning};
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use lanternpost_client::{ChangeStatus, Command, Event, SendStatus, Warning};
+use lanternpost_identity::{Change, FullFact};
 use lanternpost_replica::MemoryDisk;
 use lanternpost_sim::{Frame, Verdict, Who, World};
-use lanternpost_wire::{Answer, FromNode};
+use lanternpost_wire::{Answer, Denial, FromNode, Request};
 
+use crate::races::Loot;
 use crate::{ada_with, assert_agree, count_events, id};
 
 fn back_up(world: &mut World) -> Vec<MemoryDisk> {
@@ -49,7 +54,7 @@ fn a_store_that_lost_a_removal_gets_it_back_from_its_author() {
 }
 
 #[test]
-fn a_store_that_lost_a_recovery_gets_it_back_when_the_recovery_is_repeated() {
+fn a_store_that_lost_a_recovery_gets_it_back_and_repeating_it_changes_nothing() {
     let (mut world, [lost], shares) = ada_with(7);
     let (bob, _) = world.sign_up("bob");
     world.say(lost, "@bob", "kept");
@@ -60,7 +65,7 @@ fn a_store_that_lost_a_recovery_gets_it_back_when_the_recovery_is_repeated() {
     let before = world.status(heir);
 
     roll_back(&mut world, backup);
-    assert!(!world.status(heir).current);
+    assert_eq!(assert_agree(&mut world, &[heir]).root, before.root);
     world.call(heir, Command::Recover { shares, label: String::new() }).unwrap();
     assert_eq!(assert_agree(&mut world, &[heir]).root, before.root);
     world.say(bob, "@ada", "after");
@@ -159,4 +164,86 @@ fn a_lost_removal_that_no_member_holds_is_made_again() {
     assert_ne!(world.send(bob, "@ada", "held back").status, SendStatus::Saved);
     world.rebuild(bob);
     assert_removal_holds(&mut world, stolen, sleeper, bob);
+}
+
+#[test]
+fn a_device_linked_after_the_backup_gets_back_in_by_itself() {
+    let (mut world, [a, stolen], _) = ada_with(11);
+    let (bob, _) = world.sign_up("bob");
+    world.say(stolen, "@bob", "kept");
+    let backup = back_up(&mut world);
+    let new = world.link(&[a]);
+    world.remove(&[a], stolen);
+    world.say(bob, "@ada", "lost by the store");
+    let before = assert_agree(&mut world, &[a, new]);
+    [a, stolen].into_iter().for_each(|who| world.crash(who));
+
+    restore(&mut world, backup);
+    assert_eq!(world.status(new).root, before.root);
+    assert_removal_holds(&mut world, stolen, new, bob);
+    assert_eq!(world.change(&[new], Command::Rotate), ChangeStatus::Done);
+}
+
+#[test]
+fn a_lost_recovery_stands_although_the_thief_writes_first_after_the_restore() {
+    let (mut world, [stolen], shares) = ada_with(12);
+    let (bob, _) = world.sign_up("bob");
+    world.say(stolen, "@bob", "kept");
+    let backup = back_up(&mut world);
+    world.crash(stolen);
+    let heir = world.recover(&shares);
+    world.say(bob, "@ada", "lost by the store");
+    world.crash(heir);
+
+    restore(&mut world, backup);
+    world.restart(stolen);
+    world.change(&[stolen], Command::Rotate);
+    let accomplice = world.link(&[stolen]);
+    world.restart(heir);
+    world.run_for(10_000);
+    assert_agree(&mut world, &[heir]);
+    assert!(world.status(accomplice).removed);
+    assert_removal_holds(&mut world, stolen, heir, bob);
+}
+
+#[test]
+fn an_account_made_after_the_backup_signs_up_again_by_itself() {
+    let (mut world, [ada], _) = ada_with(13);
+    let backup = back_up(&mut world);
+    let (bob, _) = world.sign_up("bob");
+    world.change(&[bob], Command::Rotate);
+    world.say(bob, "@ada", "lost by the store");
+    let before = world.status(bob);
+
+    restore(&mut world, backup);
+    assert_eq!(assert_agree(&mut world, &[bob]).root, before.root);
+    world.say(bob, "@ada", "after");
+    assert_eq!(world.texts(ada, "@bob").last().map(String::as_str), Some("after"));
+}
+
+#[test]
+fn without_signing_in_a_removed_device_still_gets_no_fact_in() {
+    let (mut world, [ada, stolen], _) = ada_with(14);
+    let mut loot = Loot::take(&mut world, stolen);
+    world.remove(&[ada], stolen);
+    let (before, thief) = (world.status(ada).root, loot.keyring.clone());
+    let FullFact { fact, secrets } = loot.sign(&mut world, &thief, Change::EpochRotated);
+    let answer = Rc::new(RefCell::new(None));
+    let seen = answer.clone();
+    world.filter(move |_, frame| {
+        match frame {
+            Frame::Up(call) if matches!(call.request, Request::PutOffer { .. }) => {
+                call.request = Request::Submit(vec![(fact.clone(), secrets.clone())]);
+            }
+            Frame::Down(FromNode::Answer { result, .. }, Some(Request::Submit(_))) => {
+                *seen.borrow_mut() = Some(result.clone());
+            }
+            _ => {}
+        }
+        Verdict::Pass
+    });
+    let guest = world.add_device();
+    world.call(guest, Command::Link { name: "ada".into(), label: String::new() }).unwrap_err();
+    assert_eq!(answer.take(), Some(Err(Denial::Removed.into())));
+    assert_eq!(world.status(ada).root, before);
 }
