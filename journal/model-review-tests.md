@@ -1,0 +1,25 @@
+# Model review of the tests behind the promises
+
+A model that had written none of them read every test in the tables of crossed changes and of faults in
+[the promises](../docs/promises.md), against its row.
+
+| Test | Finding | Now |
+|---|---|---|
+| Members that settle at once | It passed whether or not two rotations met. | It counts them. |
+| Reconnect storm | It looked only at sign-ins in the first second, and at no messages or memory. | A new test, below. |
+| Unknown content | Nothing showed that a placeholder could be read later. | The kept envelope is renumbered to a known version, and reads as text with every node down. The app's index is folded anew only when a release changes its prefix; no test covers that. |
+
+The others check what their rows say.
+
+In the storm, 200 simulated devices keep sending through two minutes with no node. Each tries to connect
+12 times a minute, and at most 12 of them try in any 100 ms. The heap grows by 16 bytes a device during
+the outage. Its peak on return is 20 KB a device above the calm level, nodes and simulator included. The
+real nodes' socket buffers are not part of that.
+
+## The store's id window
+
+An earlier review changed the window test, whose 256 ids had shared one fingerprint, when it limited such
+ids to six. The change is right: the old ids can no longer be saved, by design. The window's edges are
+checked as before, and the new test repeats each of six colliding ids. It fails when ids are not compared
+in full. It was looser in two ways, both now closed: it compared only the place in a repeat's answer, and
+did not check that the refused seventh id left nothing behind.
