@@ -78,11 +78,6 @@ first version held writes only while calls were queued to be read (db847ec), and
   are the cost. Presence notes, cursors and routine heartbeats now wait up to 20 ms for a frame that can't.
   Counting calls also showed one request for a contact's facts for every message sent, each behind a read
   barrier; a first request now needs none.
-- **Overload.** The node's own limits come after the signature check, so a saturated socket thread just let
-  sockets fill. It now refuses messages unchecked once they have waited 100 ms to be read for 250 ms on end.
-  Offered 120,000 a second by senders that resend their whole window at each refusal, nodes that could carry
-  52,700 still saved 35,000, which is 66% and short of the 80% wanted. The entry's hash has since been moved
-  behind the refusal; that has not been measured.
 
 ## What would get further
 Flat out: a core thread for each part of the shards, and `io_uring` for the writes. At a steady rate the
