@@ -29,8 +29,17 @@ backup repeats its sign-up, which works only where no invitation is needed.
 A lost grant may now meet heads that the store has gained since. It then goes back in one batch with the
 facts after it and a new rotation. A guest learns of those heads from the store's refusal.
 
+## Edits after a restore
+
+A device numbers the messages that it reads after a restore from 2^40, so that they sort after the lost
+ones. A device linked later has seen no restore, and does not. Edits, deletions, reactions and replies
+name their target by that number, so between such devices they missed it for good. The app now looks for
+the target's id at the same place under each count of restores. Read marks have no id, and still differ.
+
 ## Checks
 
+- The independent check's three restores under churn no longer strand a device. Three account changes
+  failed for missing facts, all within a second of the restore.
 - With the other seals withheld, the test whose author is gone fails, and the rest of that day's pass.
 - The backup's cut is tested on real nodes. One sender counts through 24 groups, each number saved before
   the next is sent, while another account rotates. What is restored must be 0 to n with no gap. With the

@@ -216,6 +216,7 @@ impl<'a> Reader<'a> {
             return Ok(None);
         }
         if let Some(Note::Mark { on, kind, value }) = Note::parse(&message.content) {
+            let on = index.locate(chat, message.seq, on).await?;
             let page = index.page(chat, on.seq).await?;
             let Some(post) = page.post(on) else { return Ok(None) };
             let by_author = post.author().account == message.account;

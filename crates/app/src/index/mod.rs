@@ -135,6 +135,25 @@ impl Index {
         Ok(page)
     }
 
+    /// Where this device holds what its message at `from_seq` refers to. The sender may have counted
+    /// the cluster's restores differently. A target that has yet to come will be counted as now.
+    pub(crate) async fn locate(
+        &mut self,
+        chat: ChatId,
+        from_seq: u64,
+        target: Target,
+    ) -> Result<Target, Error> {
+        let (shift, now) = (Message::RESTORE_SHIFT, from_seq >> Message::RESTORE_SHIFT);
+        let after =
+            |restores| Target { seq: (restores << shift) | (target.seq % (1 << shift)), ..target };
+        for earlier in (0..now).map(after) {
+            if self.page(chat, earlier.seq).await?.post(earlier).is_some() {
+                return Ok(earlier);
+            }
+        }
+        Ok(after(now))
+    }
+
     /// A message's line, with what it replies to.
     pub(crate) async fn show(&mut self, chat: ChatId, post: View<'_>) -> Result<Shown, Error> {
         let mut shown = post.show(chat, |account| self.settings().blocks(account));
@@ -158,8 +177,11 @@ impl Index {
         };
         let said = match (Note::parse(&content), content) {
             (_, Content::Text(text)) => Some(Said::Text { text, reply_to: None }),
-            (Some(Note::Reply { to, text }), _) => Some(Said::Text { text, reply_to: Some(to) }),
+            (Some(Note::Reply { to, text }), _) => {
+                Some(Said::Text { text, reply_to: Some(self.locate(chat, at.seq, to).await?) })
+            }
             (Some(Note::Mark { on, kind, value }), _) => {
+                let on = self.locate(chat, at.seq, on).await?;
                 self.edit(chat, on.seq).await?.add_mark(&message, on, kind, value);
                 None
             }

@@ -6,6 +6,7 @@ mod crashes;
 mod fixtures;
 mod page;
 mod processes;
+mod restore;
 mod terminal;
 
 use std::path::Path;

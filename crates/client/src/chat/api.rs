@@ -122,7 +122,8 @@ pub struct Message {
     pub id: MessageId,
     /// Its conversation.
     pub chat: ChatId,
-    /// Its place in the conversation, the same on every device. Not every place holds a message.
+    /// Its place in the conversation. Not every place holds a message. It is the same on every
+    /// device, but for the bits from [`Message::RESTORE_SHIFT`] up.
     pub seq: u64,
     /// Who sent it.
     pub account: AccountId,
@@ -139,6 +140,12 @@ pub struct Message {
     /// Its place in this device's inbox, which only grows. Zero for history and for this device's
     /// own messages.
     pub position: u64,
+}
+
+impl Message {
+    /// The bits of `seq` from here up count the restores of the cluster that this device had seen
+    /// when it read the message, so that later messages still sort later.
+    pub const RESTORE_SHIFT: u32 = 40;
 }
 
 /// A member of a conversation.

@@ -14,8 +14,6 @@ use super::{ChatEvent, Content, Message, facts};
 use crate::storage::{Db, Key};
 use crate::{Ctx, Event};
 
-/// Places of a store that was restored are numbered above all earlier ones.
-const RESTORE_SHIFT: u32 = 40;
 const FEED_BLOCK: usize = 512;
 
 /// What a message said.
@@ -139,7 +137,10 @@ impl History {
         if indexed && !self.ids.insert(&mut cx.db, entry.chat, entry.device, entry.id) {
             return;
         }
-        let at = Position { chat: entry.chat, seq: self.restores << RESTORE_SHIFT | stored.seq };
+        let at = Position {
+            chat: entry.chat,
+            seq: self.restores << Message::RESTORE_SHIFT | stored.seq,
+        };
         let is_history = log.boundary >= Some(stored.seq);
         log.last_message = log.last_message.max(at.seq);
         log.at_ms = log.at_ms.max(stored.at_ms);
