@@ -40,7 +40,7 @@ the target's id at the same place under each count of restores. Read marks have 
 
 - The independent check's three restores under churn no longer strand a device. Three account changes
   failed for missing facts, all within a second of the restore.
-- With the other seals withheld, the test whose author is gone fails, and the rest of that day's pass.
+- With the other seals withheld, the test whose author is gone fails. With them it passes.
 - The backup's cut is tested on real nodes. One sender counts through 24 groups, each number saved before
   the next is sent, while another account rotates. What is restored must be 0 to n with no gap. With the
   nodes pinned 100 ms apart, the test fails.
