@@ -38,8 +38,9 @@ the target's id at the same place under each count of restores. Read marks have 
 
 ## Checks
 
-- The independent check's three restores under churn no longer strand a device. Three account changes
-  failed for missing facts, all within a second of the restore.
+- The independent check's restores under churn no longer strand a device. A fourth run showed an account
+  stuck all the same: its commands each ran in a new process, which ended before the background work got
+  to the lost fact. Now `sync` and every change give the facts back first.
 - With the other seals withheld, the test whose author is gone fails. With them it passes.
 - The backup's cut is tested on real nodes. One sender counts through 24 groups, each number saved before
   the next is sent, while another account rotates. What is restored must be 0 to n with no gap. With the

@@ -335,7 +335,8 @@ fn begin(env: &mut Env<'_>, command: Command) -> Flow {
 fn sync(env: &mut Env<'_>) -> Flow {
     *env.at_deadline = Err(Error::NotCurrent);
     env.cx.signals.extend(env.cx.online().then_some(Signal::Refresh));
-    synced(|_| when(|env| env.cx.standing.out || (env.cx.online() && env.chats.current), caught_up))
+    let is_current = |env: &Env<'_>| env.cx.standing.out || (env.cx.online() && env.chats.current);
+    synced(move |env| upkeep::after_resubmitting(env, move |_| when(is_current, caught_up)))
 }
 
 /// A process may end with its sync, so it first finishes any removal that was left half done.

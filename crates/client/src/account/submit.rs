@@ -5,6 +5,7 @@ use lanternpost_wire::{Answer, Denial, Request};
 
 use super::acting::View;
 use super::flow::{Env, Flow, call, sleep, synced, try_call, unexpected};
+use super::upkeep::after_resubmitting;
 use crate::ctx::Signal;
 use crate::storage::{Key, Table};
 use crate::{ChangeStatus, Error};
@@ -39,7 +40,8 @@ pub(super) fn submit(
     stored: Result<crate::Reply, Error>,
     then: impl FnOnce(&mut Env<'_>, Result<(), Denial>) -> Flow + Send + 'static,
 ) -> Flow {
-    attempt(env, Submission { full, stored, then: Box::new(then), attempts: 0 })
+    let submission = Submission { full, stored, then: Box::new(then), attempts: 0 };
+    after_resubmitting(env, |env| attempt(env, submission))
 }
 
 struct Submission {

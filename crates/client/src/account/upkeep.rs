@@ -91,6 +91,19 @@ pub(super) fn rejoin(env: &mut Env<'_>) -> Flow {
     })
 }
 
+/// Gives back any lost facts before `then`. A process that ends with its command would otherwise
+/// never get through them in the background.
+pub(super) fn after_resubmitting(
+    env: &mut Env<'_>,
+    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
+) -> Flow {
+    let journal = env.journal()?;
+    if journal.len() as u64 <= env.cx.fact_cursor(journal.account()) || env.cx.standing.out {
+        return then(env);
+    }
+    resubmit(env, |_| synced(then))
+}
+
 /// Submits again what this device holds whole of the facts that the cluster may lack.
 pub(super) fn resubmit(
     env: &Env<'_>,

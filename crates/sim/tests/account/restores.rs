@@ -247,3 +247,23 @@ fn without_signing_in_a_removed_device_still_gets_no_fact_in() {
     assert_eq!(answer.take(), Some(Err(Denial::Removed.into())));
     assert_eq!(world.status(ada).root, before);
 }
+
+#[test]
+fn a_process_that_lives_for_one_command_gives_the_lost_facts_back() {
+    for command in [Command::Sync, Command::Rotate] {
+        let (mut world, [ada, stolen], _) = ada_with(15);
+        (0..20).for_each(|_| _ = world.change(&[ada], Command::Rotate));
+        let backup = back_up(&mut world);
+        let stolen_id = id(&mut world, stolen);
+        world.crash(stolen);
+        world.change(&[ada], Command::Remove(vec![stolen_id]));
+        world.crash(ada);
+
+        restore(&mut world, backup);
+        world.restart(ada);
+        world.call(ada, command).unwrap();
+        world.crash(ada);
+        world.restart(stolen);
+        assert!(world.status(stolen).removed);
+    }
+}
