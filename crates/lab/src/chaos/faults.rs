@@ -229,7 +229,10 @@ impl Nemesis {
         self.disturb_a_move()?;
         self.await_health()?;
 
+        // One address in the devices' cluster file has to last, as the operator's guide says. A
+        // device that knows only retired nodes can't find the cluster.
         let leaver = self.pick_one();
+        let leaver = if leaver == 0 { self.note(joiner) } else { leaver };
         self.cluster.operator().drain(&self.cluster.nodes()[leaver].name)?;
         self.disturb_a_move()?;
         self.await_health()?;

@@ -7,7 +7,7 @@ use std::net::{TcpListener, UdpSocket};
 
 use anyhow::{Context, Result};
 
-const RANGE: std::ops::Range<u16> = 10_000..32_000;
+const RANGE: std::ops::Range<u16> = 10_000..16_000;
 const TRIES: usize = 1_000;
 
 #[derive(Default)]
