@@ -49,14 +49,21 @@ impl Nodes {
         taken: &[NodeId],
         desperate: bool,
     ) -> Option<NodeAddress> {
-        self.shunned_until_ms.retain(|_, until_ms| *until_ms > now_ms);
+        self.shunned_until_ms.retain(|id, _| self.list.iter().any(|node| node.id == *id));
+        let until_ms =
+            |node: &NodeAddress| self.shunned_until_ms.get(&node.id).copied().unwrap_or(0);
         let free = self.list.iter().filter(|node| !taken.contains(&node.id));
-        let fit = free.clone().filter(|node| !self.shunned_until_ms.contains_key(&node.id));
+        let least_ms = free.clone().map(until_ms).min().filter(|ms| desperate || *ms <= now_ms)?;
+        // Pauses between dials outlast a shunning, so a device that keeps failing takes the nodes in
+        // turn. Otherwise it would go back to a dead home node every time.
+        let fit_ms = if self.failures > FREE_FAILURES && desperate {
+            least_ms
+        } else {
+            least_ms.max(now_ms)
+        };
+        let fit = free.filter(|node| until_ms(node) <= fit_ms);
         let home = fit.clone().find(|node| Some(node.id) == self.home);
-        let last_resort = || free.min_by_key(|node| self.shunned_until_ms.get(&node.id));
-        home.or_else(|| fit.choose(&mut self.rng))
-            .or_else(|| last_resort().filter(|_| desperate))
-            .cloned()
+        home.or_else(|| fit.choose(&mut self.rng)).cloned()
     }
 
     pub(super) fn shun(&mut self, now_ms: u64, node: NodeId) {
@@ -97,5 +104,26 @@ impl Nodes {
     /// A time between half of `span_ms` and all of it.
     pub(super) fn jitter(&mut self, span_ms: u64) -> u64 {
         self.rng.random_range(span_ms / 2..=span_ms)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_device_that_keeps_failing_tries_every_node() {
+        let mut nodes = Nodes::new(1);
+        nodes.list = (1..=5).map(|id| NodeAddress { id, addr: String::new() }).collect();
+        nodes.home = Some(3);
+        let dial = |attempt: u64| {
+            let now_ms = attempt * MAX_BACKOFF_MS;
+            let node = nodes.pick(now_ms, &[], true).unwrap().id;
+            nodes.failed(now_ms, node);
+            node
+        };
+        let mut later: Vec<_> = (1..=15).map(dial).skip(10).collect();
+        later.sort_unstable();
+        assert_eq!(later, [1, 2, 3, 4, 5]);
     }
 }
