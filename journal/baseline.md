@@ -37,3 +37,26 @@ stored 780 MiB in all.
 | Race | 10 | 624 | 1,722 |
 | Recover | 4 | 495 | 761 |
 | Join or leave a group | 122 | 124 | 674 |
+
+## Against the later code
+`baseline` and `33d5094` were timed alternately, three times each, on an otherwise idle 32-vCPU EPYC VM, each with its
+own lab: `versus steady flat-out --only lanternpost --secs 8`, then `bench sleeper group`. The later build also has
+link-time optimisation and AVX-512 signatures. No run had a violation.
+
+| | `baseline` | `33d5094` |
+|---|---|---|
+| At 10,000/s: p50 until shown | 4.2–4.7 ms | 3.9–4.6 ms |
+| p99 | 14.1–35.4 ms | 10.8–13.3 ms |
+| p99.9 | 48–88 ms | 15–18 ms |
+| Server CPU a message | 397–406 µs | 345–417 µs |
+| Flat out, messages a server core-second | 5,320–5,500 | 5,870–6,060 |
+| Sleeper caught up | 903–946 ms | 695–733 ms |
+| Its first send | 231–247 ms | 91–106 ms |
+| Group of 1,000: first message after a removal, saved | 296–311 ms | 96–133 ms |
+| Shown by all | 314–328 ms | 164–165 ms |
+
+The tails and the devices' work improved. The median and the CPU a message at 10,000/s did not move beyond the noise,
+and flat out gained about 8%.
+
+`everyday.toml` was not timed alternately. One later run, on `8166748` and again on a shared machine, had no violation
+in 4,576,698 shows: p99 91 ms by day and 95 ms in the evening, 132 ms in the worst window, 1,551 µs a message.

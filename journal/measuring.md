@@ -30,6 +30,11 @@ Lag is taken when the device's own task picks a send up, not when the pacing thr
 run of `workplace.toml` on a machine at a load average of 111 (lag p99 252 ms, delivery p99 16 s). At half the scale,
 on a calmer machine, delivery p99 was 74 ms. The overloaded run still had no violation.
 
+With the servers cut to four cores they became the limit, and Lanternpost's cost fell from 165–170 µs a message to
+102–116 µs; NATS's went from 215–266 to 157–217. Both batch better when saturated. The goal of twice NATS's messages a
+core is missed either way, at 1.45 and 1.6 times. At 10,000/s the goal of a third of its CPU is missed at 0.46. The
+attempts on both are in `threads-and-sockets.md` and `log-writes.md`.
+
 ## Is the driver fair to NATS?
 The design's reference figures for NATS were 77,000 to 80,000 a second flat out, at 120 to 124 µs. Under this lab it
 did 46,000 to 48,000 at 197 to 204 µs on a quiet machine, so the driver was suspected. One run each, on a busy machine:
