@@ -38,3 +38,16 @@ every node for two minutes gave 12,180. Neither run had a violation, and devices
 
 With the check for an old disk taken out of the replicas, one `roll-back-cut-off` made devices warn that
 the cluster had lost data, and they had not agreed when the run gave up on them after 60 s.
+
+## The first long runs failed
+Two runs of an hour (seed 1 on five nodes; seed 2 on three, with faults held for 20 s) were started at `ef743e8`.
+Neither passed, and short runs had shown none of the causes.
+
+| When | What was seen | Cause | What was done |
+|---|---|---|---|
+| After 21 and 27 minutes | Some sends were not saved within 60 s of a heal, and later were. | Not proved. Reading the code for it showed a real bug that fits: the pause between dials grows to 8 s but a failed node is shunned for 3 s, so a device went back to a dead or retired home node almost every time. | Devices that keep failing take the nodes in turn (`c073ac5`). |
+| After 35 and 37 minutes | No new device could link or recover again. | `move` had retired every node in the cluster file that the lab's devices were given. That is the product's stated limit, so the test was wrong. | The first node is never the one retired. A second model read the change: as strict on faults, but it no longer covers a cluster with no founder left. Giving new devices the current file would keep both. |
+| After 34 minutes, once | A restarted node's port was in use. | That machine gave outgoing connections ports from 16,384 up, and the local cluster chose from up to 32,000. | Local clusters stay below 16,000. |
+
+The wrong guess was that a hundred faults in short runs say what an hour will. What changes in an hour is the set of
+nodes, and with it how stale a sleeping device's addresses are.

@@ -57,3 +57,19 @@ Three nodes, each pinned to one CPU of a busy machine, 7,968 devices, 4,000 mess
 40,000: 38,400 a second were saved in those 15 s, none was left unconfirmed, and the checker found nothing. The
 p99 was 3.1 s then, 262 ms in the next 10 s, and 43 ms after, against 24 ms before. That load is only just over
 capacity. With 32,000 devices the run was cut off before its report, with no call unconfirmed and no shard leaderless.
+
+## Measured on separate machines, after all of it
+The same run that had collapsed (six nodes of one core, `overload.toml --scale 4`) now ends with no violation in 35
+million shows and every shard in place. It does not meet its goal.
+
+| | Before | After | Goal |
+|---|---|---|---|
+| Saved a second at twice capacity | Collapsed | 26,200: 65% of the 40,600 that a ramp had found | 80% |
+| Back to normal after the load drops | Not in 4 minutes | Between 30 s and 90 s | 10 s |
+| Setting the run up | 190 s | 260 s | |
+
+Part of the second miss is arithmetic: the generator offers every refused send again, so 800,000 were still owed when
+the load dropped, and 17,000 to 22,000 a second of spare capacity needs about 40 s for them. Part of the first is that
+the ramp had a sixth of the devices; the capacity for this population was not
+measured. Admission by delay also made bulk catch-up slower, as the setup shows. The two-million-connection run was
+not repeated.
