@@ -1,0 +1,36 @@
+# The tail at peak load on separate machines
+
+## The problem
+The goal is a p99 of 20 ms at 10,400 sends a second on 24 nodes. The first run gave 51 ms, at a median of 11. A round
+trip between machines takes 1.7 ms, and a send needs about three.
+
+## What the first run showed
+One node, over 90 s: 282,000 calls for 34,000 saved sends, and about four million TCP segments. With 23 peers nothing
+batches, and on this network a packet is the expensive thing. About 4% of sends met a stale roster, so the p99 was simply
+the length of the path that replaces a key.
+
+## Attempts
+Healthy phases at 10,400 a second, one figure for each run.
+
+| Code | Change | p50, ms | p99, ms |
+|---|---|---|---|
+| `0c2d417` | None | 11.1, 7.5, 6.3 | 51, 31, 23 |
+| `898e30e` | Presence, progress marks and heartbeats wait for a packet that is leaving anyway. The device that rotates replaces its conversations' keys at once. Small groups' journals are fetched ahead. | 5.8 | 17.8 |
+| `6c1b559` | The same, with thin in place of fat link-time optimisation | 5.8, 5.7 | 25, 17 |
+| `1bbc17f` | A gateway shares a contact's first page of facts | 6.2, 7.2 | 18, 36 |
+| `1837762`, `c073ac5` | Admission by delay; socket threads at lower priority | 8.6, 8.4, 7.2, 8.0 | 35, 41, 21, 41 |
+
+The goal was met in three runs of the middle builds and in none of the last. We don't know how much of that is the
+overload changes and how much the machines: one build gave both 18 and 36 ms four minutes apart, and during the last runs
+twelve more machines were busy with chaos. The two builds should be run alternately. The lower priority of socket
+threads is the first suspect, since the tunnels compete for the same four vCPUs.
+
+## A busy group
+With 50 messages a second to a group of 1,000, other people's p99 went from 18 to 169 ms. The guess was the 65 KB roster
+in every key record. That was wrong. Each message from an account not seen before made all 1,000 devices fetch that
+account's journal at once: up to 50,000 queries a second on core threads. Sharing that first page at each gateway for
+500 ms brought it to 34 ms against 18, and in a noisier run 50 against 41. The roster is still sent whole.
+
+## Not attempted
+The reconnect storm's 2.6 times was measured once and not worked on. That figure includes the returning devices' own
+sends, so it overstates what others see.
