@@ -1,0 +1,77 @@
+# An independent check of the promises
+
+The lab, the simulators and the tests were written by those who wrote the code, and share its
+assumptions. So a separate model wrote `check/` from the promises, the command reference and the user
+docs, and read nothing under `crates/`. It is a model-written check, not an audit.
+
+## Design
+
+- **Only the command line.** Each device is a real `watch` process, with `send --lines` processes beside
+  it. That is slower than linking the client (150 to 200 sends a second for ten people), but it covers
+  the processes, the shared home and the printing, and the second bug below was there.
+- **Drive, then judge.** The driver writes a record and decides nothing. Each judgement is a function of
+  the record, and has planted faults that it must catch.
+- **Judge only what is certain.** A change takes effect some time between its command's start and its
+  answer. A message that overlaps one may go either way, so long as an account's devices agree.
+- **Read back from the store alone.** Caches hide a loss. Each run ends by recovering every account from
+  its shares and reading all history again.
+- **The time to agree** runs from a heal until every older message has shown on every running device,
+  every older change is done, and the last send has failed.
+
+## What it found
+
+| Finding | Seen | Outcome |
+|---|---|---|
+| P8: after a sender's cache was deleted, a reader that was catching up showed its next message before an earlier one in another chat. | 2 of 5 local runs, both runs on separate machines | Fixed |
+| `watch` on a newly linked device exited with "knows no conversation". | 25 times in two runs on separate machines | Fixed |
+| P2: two sends begun 2 s after the majority died ended unconfirmed, not refused. | 1 local run | Retries now stop before the deadline. The cause is unproven; it has not recurred. |
+| `cluster status` exited 0 with most disks full. | Separate machines | Fixed |
+| After a restore, devices linked or recovered since the backup were stranded, and some accounts could make no change. | 2 of 3 restores under churn | Fixed: 0 of 5 |
+| After a restore, old and new caches numbered messages differently, so edits, deletions and reactions did not cross between them. | 3 of 5 restores under churn | Fixed: 0 of 4. Read marks still don't cross: in 3 of those 4, later devices counted new messages as read. |
+| A restore undoes group changes made since the backup. | Each restore that had one | Stated in the docs |
+| When all replicas lost their last seconds, devices mostly did not notice, and later sends were called saved but never shown. | The build without fsync | Outside the promises. A restore is the remedy. |
+
+A restore of a quiet cluster had passed. Only churn between the backup and the restore showed those bugs.
+Following `docs/operating.md` as a new operator also turned up nine unclear or missing points.
+
+## Where the check was wrong
+
+- It demanded a refusal whenever the majority was gone. A send handed to a frozen node can only be
+  unconfirmed, so it now demands one only when the nodes' links have closed. In both cases nothing may be saved.
+- It reported 20 s and more to agree. Those were removed devices, listing old messages when next run.
+- On the first run without fsync, whole accounts vanished, and the verdict on P1 still read "held":
+  running devices had their caches, and the recoveries that failed left no history to compare. The run
+  failed on other counts. An account that can't be read back now breaks P1.
+
+## Results
+
+At `c073ac5`, in a release build without link-time optimisation. The storage nodes were virtual machines with
+2 cores each. A further one, with 8, ran the devices of 12 people, each device sending 10 messages a second.
+
+| Run | Sends saved | Links, removals, recoveries | Worst time to agree | Broken |
+|---|---|---|---|---|
+| 3 machines, 250 s: power loss on all, one and two; three partitions; an old disk beside a stale one | 31,754 | 221, 116, 77 | 1.4 s | None |
+| 3 machines growing to 5, 280 s: a rolling restart; freezes; wiped, rolled-back, damaged and full disks; clock jumps; a backup; a node retired | 45,161 | 311, 169, 106 | 1.8 s | None |
+| One machine, 8 seeds of `local` | 39,310 | | 1.7 s | None |
+| Nodes without fsync, in the first run's power loss on all (3 nodes on 2 machines, 8 people) | 20,203 | | | P1 (2,493 findings) and six more judgements |
+
+At `8c09a35`, three power losses on top of 3% packet loss, 20 to 60 ms of delay and disks capped at 200
+operations a second broke nothing either. The search of disks for plaintext, and the demand for a refusal
+once a majority is seen to be dead, apply only to `local`. The restores under churn were on one machine,
+last at `1837762`. On separate machines only a quiet restore was tried, at `91498ca`.
+
+## What it can't see
+
+- **Keys.** P6 is checked as "a removed device shows nothing later". Whether its keys would open stolen
+  ciphertext needs the implementation, as does a device that ignores its removal. P3 is checked through
+  `root` and `key_check`, and P11 through recovery.
+- **P9** is checked only as "nothing is late or missing". It can't withhold a single message.
+- **A store that lies,** the browser page, encryption at rest, the systemd unit, five replicas and
+  `trust-disk` were not tried.
+- **Scale.** A dozen people on five nodes says nothing of the race, sleeper and compaction cases at
+  full size, or of overload.
+- **Power loss** was a virtual machine's unsynced writes being dropped. No block was half written, and
+  devices never lost power.
+- **Restores** lose messages by design, so their records were read with the judgements' help rather than
+  passed or failed. They are not part of `check/`.
+- **Replay.** A seed fixes the choices but not the timing, so a finding comes with its record, not a recipe.
