@@ -72,3 +72,24 @@ account. It agrees with the 11,189 bytes measured for a connection that never si
 `bench stored` counts all growth of the nodes' folders, the log and its other working files included. That gave 303
 bytes beyond the plaintext over 300,000 messages, and 214 over a million. The goal of 250 holds only once a node has
 stored enough to dilute the fixed part.
+
+## Superseded figures
+Lanternpost was measured again at `c073ac5`, after the changes to overload handling, on another machine of the same
+kind and without NATS. The ratios of 0.46 and 1.45 above belong to the earlier column.
+
+| Three runs each | Earlier (load at `33d5094`, faults at `6c1b559`) | `c073ac5` |
+|---|---|---|
+| At 10,000/s: p50 until shown | 3.9–4.6 ms | 4.5–5.8 ms |
+| p99 until shown | 10.8–13.3 ms | 13.2–16.0 ms |
+| Server CPU a message | 345–417 µs | 371–379 µs |
+| Flat out: messages a second | 42,300–47,200 | 37,000–41,000 |
+| Messages a server core-second | 5,870–6,060 | 5,980–6,280 |
+| Longest stall, node killed | 156–170 ms | 369, 154 and 381 ms |
+| Longest stall, node frozen | 421–439 ms | 730 ms (one run) |
+
+The lower rate looks like the machine: `baseline`, run in turn with `c073ac5`, did only 31,200–37,900 a second there.
+The stalls are another matter, since both failover goals went from met to missed. With a kill, p99.9 stayed at
+144–167 ms, and with a freeze it was 416 ms, so about eight messages of 8,010 at most took the extra 200 to 300 ms. The
+381 and 730 ms came in the quietest of the three runs, which argues against noise. The earlier commit's fault cases were not
+run on this machine, so a regression is possible but not shown. Two freeze runs were cut off by a 100 s limit on the
+four cases together, which left no time for `bench sleeper` either.
