@@ -51,3 +51,14 @@ Neither passed, and short runs had shown none of the causes.
 
 The wrong guess was that a hundred faults in short runs say what an hour will. What changes in an hour is the set of
 nodes, and with it how stale a sleeping device's addresses are.
+
+## Twenty-four runs of 15 minutes at `c073ac5`
+Twelve on five nodes (seeds 440, 450 ... 550), and twelve on three with `--hold-secs 20` (seeds 441, 451 ... 551), all with
+`--mounts`: about 2,700 faults. Nineteen passed. No run that reported lost, duplicated or leaked a message. Five failed,
+and none of these is fixed. A seed fixes the choices and not the timing, so a rerun may pass.
+
+| Seeds | What was seen | What is known |
+|---|---|---|
+| 440, 540 | 15 messages and 1 message shown out of order across conversations (P8), on one device in each run | In 540, a device of user 47 was linked at 274 s during `kill-map`, went offline 1.4 s later with its history part loaded, and came back at 281 s. It then showed a message saved at 279.25 s in the same microsecond as, and apparently before, one of the same sender's saved at 278.56 s in another conversation. 440 is also on a device that joined during the run. The suspect is the last clause of `is_met` in `chat/order.rs`: `could_read` may be false merely because that conversation's roster has not been loaded yet. Not confirmed. |
+| 451, 551 | Devices took 48 s and 43 s to agree after a heal (P4), with no other violation | Both on three nodes, after faults that stop a majority for up to 20 s. The suspect is a device whose list holds retired addresses: it now tries each in turn, but with up to 8 s between dials. The overload back-off may add to it. Not confirmed. |
+| 471 | One link never finished ("no device is waiting with that code"), so that device's sends stayed due. The run was stopped before its report. | Offers expire by the clock of whichever gateway is asked, and a new offer from a gateway that is days ahead sweeps older ones away. Expiry should not trust one node's clock. That a clock jump caused this case was not confirmed. |

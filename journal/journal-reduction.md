@@ -39,3 +39,13 @@ brought it to 75 ms in the same benchmark.
 keep crossing without ever meeting in one head make each new fact replay all of them, so such a
 ladder is quadratic; it needs a member that can sign policy changes, and any add ends it. After an
 epoch that no one can open, an author walks back to it for every new fact.
+
+## At full size, on real nodes
+`lanternpost-lab scenario compaction` passed three times, the last at `c073ac5`: 2,000,000 facts, 65,748 of them late,
+with every device and replica matching a reduction from scratch. Reducing the largest account from scratch, signatures
+included, took 1.13, 2.33 and 4.80 s for 25,000, 50,000 and 100,000 facts.
+
+The time for a real device to open that account depends on what else the disk is doing. In those three runs it was taken
+once, just after the nodes had written over 30 GB to the same disk: 117, 150 and 149 ms, against a goal of 100. With the
+same account and the other 1,900 left out, 40 openings in a row took 33 to 52 ms (median 42), the first of them 52. Cold
+pages are the likely difference; that was not confirmed.
