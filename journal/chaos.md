@@ -55,7 +55,8 @@ nodes, and with it how stale a sleeping device's addresses are.
 ## Twenty-four runs of 15 minutes at `c073ac5`
 Twelve on five nodes (seeds 440, 450 ... 550), and twelve on three with `--hold-secs 20` (seeds 441, 451 ... 551), all with
 `--mounts`: about 2,700 faults. Nineteen passed. No run that reported lost, duplicated or leaked a message. Five failed,
-and none of these is fixed. A seed fixes the choices and not the timing, so a rerun may pass.
+and none of these is fixed. A seed fixes the choices and not the timing, so a rerun may pass. Seeds 1 and 2, as in the hour
+that failed, passed for 22 minutes each.
 
 | Seeds | What was seen | What is known |
 |---|---|---|

@@ -49,3 +49,5 @@ The time for a real device to open that account depends on what else the disk is
 once, just after the nodes had written over 30 GB to the same disk: 117, 150 and 149 ms, against a goal of 100. With the
 same account and the other 1,900 left out, 40 openings in a row took 33 to 52 ms (median 42), the first of them 52. Cold
 pages are the likely difference; that was not confirmed.
+
+The scenario now opens the device five times. In a fourth full run the first opening took 116 ms and the median 51.

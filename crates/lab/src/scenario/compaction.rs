@@ -24,6 +24,7 @@ use crate::nodes::Local;
 const ALL_FACTS: usize = 2_000_000;
 const LARGEST: usize = 100_000;
 const USUAL: usize = 1_000;
+const OPENINGS: usize = 5;
 /// Journals are folded 64 facts at a time. Late facts come at a step that shares no factor with
 /// that, so in turn they land just before, on and just after a fold.
 const LATE_EVERY: usize = 31;
@@ -58,11 +59,19 @@ pub(super) async fn run(nodes: &mut Local, scale: Scale) -> Result<Findings> {
     let (outcome, facts) = large.await??;
 
     let mut found = Findings::default();
-    let began = Instant::now();
-    let reopened =
-        Client::open(Options { online: false, ..durable }, |_| {})?.local_status().await?;
-    found.time("largest_opens_ms", began.elapsed().as_micros() as Micros);
-    found.check("the largest account opens from its checkpoint", reopened.root == outcome.root);
+    let mut opens_us = Vec::new();
+    for _ in 0..OPENINGS {
+        let began = Instant::now();
+        let device = Client::open(Options { online: false, ..durable.clone() }, |_| {})?;
+        let root = device.local_status().await?.root;
+        opens_us.push(began.elapsed().as_micros() as Micros);
+        found.check("the largest account opens from its checkpoint", root == outcome.root);
+        device.close().await;
+    }
+    // The first may have to wait for a disk that the nodes have just filled.
+    found.time("largest_first_opens_ms", opens_us[0]);
+    opens_us.sort_unstable();
+    found.time("largest_median_opens_ms", opens_us[OPENINGS / 2]);
     for (name, share) in
         [("scratch_quarter_ms", 4), ("scratch_half_ms", 2), ("scratch_whole_ms", 1)]
     {
