@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use lanternpost_client::{Client, Command, Error, Options};
+use lanternpost_client::{ChatCommand, Client, Command, Error, Options};
 use lanternpost_crypto::Secret;
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::watch;
@@ -19,6 +19,9 @@ use super::rendezvous::Rendezvous;
 
 /// How long a leaving owner lets others' sends finish. Longer ones resume under the next owner.
 const GRACE: Duration = Duration::from_millis(300);
+/// How long it then waits for the answers to copies that have left. A node that finds no majority
+/// says so within a second. A send that is handed on without its answer can't be called refused.
+const LAST_ANSWERS: Duration = Duration::from_millis(1_500);
 /// How long a leaving owner waits for a follower that may be frozen.
 const FAREWELL: Duration = Duration::from_secs(10);
 const MAX_IN_FLIGHT: usize = 4096;
@@ -28,6 +31,15 @@ pub(super) struct Owner {
     key: Secret,
     listener: Option<UnixListener>,
     rendezvous: Rendezvous,
+}
+
+/// The steps of an owner's exit.
+#[derive(Clone, Default)]
+struct Exit {
+    /// No more requests are taken.
+    leaving: CancellationToken,
+    /// Those that can be repeated are left to the next owner.
+    handing_on: CancellationToken,
 }
 
 impl Owner {
@@ -49,7 +61,7 @@ impl Owner {
     }
 
     pub(super) async fn run(self, link: &mut Link) {
-        let leaving = CancellationToken::new();
+        let exit = Exit::default();
         let mut followers = JoinSet::new();
         loop {
             tokio::select! {
@@ -60,14 +72,24 @@ impl Owner {
                 }
                 Some(stream) = accept(self.listener.as_ref()) => {
                     let (client, key) = (self.client.clone(), self.key.clone());
-                    followers.spawn(serve(stream, client, key, link.pulse.subscribe(), leaving.clone()));
+                    followers.spawn(serve(stream, client, key, link.pulse.subscribe(), exit.clone()));
                 }
                 Some(_) = followers.join_next() => {}
             }
         }
         drop(self.listener);
-        leaving.cancel();
-        timeout(FAREWELL, followers.join_all()).await.ok();
+        exit.leaving.cancel();
+        let hand_on = async {
+            sleep(GRACE).await;
+            let hold = Command::Chat(ChatCommand::HoldSends);
+            self.client.with_timeout(LAST_ANSWERS).call(hold).await.ok();
+            exit.handing_on.cancel();
+            std::future::pending().await
+        };
+        tokio::select! {
+            _ = timeout(FAREWELL, followers.join_all()) => {}
+            () = hand_on => {}
+        }
         self.client.close().await;
         drop(self.rendezvous);
     }
@@ -82,8 +104,9 @@ async fn serve(
     client: Client,
     key: Secret,
     mut pulse: watch::Receiver<Pulse>,
-    leaving: CancellationToken,
+    exit: Exit,
 ) -> std::io::Result<()> {
+    let leaving = &exit.leaving;
     let (mut reader, mut writer) = protocol::split(stream);
     writer.write(Hello { version: VERSION.into(), key }).await?;
     pulse.mark_changed();
@@ -94,7 +117,7 @@ async fn serve(
         let response = tokio::select! {
             request = reader.read::<Request>(), if open && replies.len() < MAX_IN_FLIGHT => {
                 let Some(request) = request else { return Ok(()) };
-                replies.push(answer(&client, request, &leaving));
+                replies.push(answer(&client, request, exit.clone()));
                 None
             }
             Some(response) = replies.next() => response,
@@ -116,23 +139,27 @@ async fn serve(
 fn answer(
     client: &Client,
     request: Request,
-    leaving: &CancellationToken,
+    exit: Exit,
 ) -> impl Future<Output = Option<Response>> + use<> {
-    let grace = match (&request.command, Repeat::of(&request.command)) {
-        (Command::Joined | Command::Sync, _) => Duration::ZERO,
-        (_, Repeat::Never) => FAREWELL,
-        _ => GRACE,
+    let (given_up, is_final) = match (&request.command, Repeat::of(&request.command)) {
+        (Command::Joined | Command::Sync, _) => (exit.leaving, false),
+        (_, Repeat::Never) => (exit.leaving, true),
+        _ => (exit.handing_on, false),
     };
     let reply = client.with_timeout(request.timeout).call(request.command);
-    let left = leaving.clone().cancelled_owned();
+    let given_up = async move {
+        given_up.cancelled().await;
+        if !is_final {
+            return None;
+        }
+        sleep(FAREWELL).await;
+        Some(Response::Reply(request.id, Box::new(Err(Error::Unconfirmed))))
+    };
     async move {
         tokio::select! {
             biased;
             reply = reply => Some(Response::Reply(request.id, Box::new(reply))),
-            () = async { left.await; sleep(grace).await } => {
-                let unknown = Response::Reply(request.id, Box::new(Err(Error::Unconfirmed)));
-                (grace == FAREWELL).then_some(unknown)
-            }
+            response = given_up => response,
         }
     }
 }

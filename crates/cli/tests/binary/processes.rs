@@ -50,6 +50,23 @@ fn a_pipeline_keeps_its_order_when_the_owner_is_killed_or_leaves() -> Result<()>
 }
 
 #[test]
+fn with_no_majority_a_send_is_refused_even_if_the_owner_leaves_meanwhile() -> Result<()> {
+    let World { mut stage, alice, .. } = world()?;
+    let owner = watch(&alice)?;
+    let mut sending = alice.spawn(&["send", "@bob", "--lines", "--timeout", "8"])?;
+    sending.write("before\n")?;
+    sending.until(|line| line["status"] == "saved")?;
+    stage.cluster.kill_together(&[0, 1])?;
+    // Once this gives up, the last node has long known that it is alone.
+    assert_eq!(alice.run(&["sync", "--timeout", "3"])?.code, 4);
+    sending.write("during\n")?;
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    signal(&owner, "TERM")?;
+    assert_eq!(sending.finish()?.field("status")?, "refused");
+    Ok(())
+}
+
+#[test]
 fn each_message_goes_to_one_reader_and_a_watch_outlives_the_owner() -> Result<()> {
     let World { stage: _stage, alice, bob, .. } = world()?;
     let (owner, other) = (watch(&bob)?, watch(&bob)?);

@@ -66,6 +66,7 @@ impl Chats {
                     Ok(_) | Err(Lost::Link) => Some(Failure::Unknown),
                 };
                 job.maybe |= failure == Some(Failure::Unknown);
+                self.clear_doubt(cx, chat, job);
                 if is_current {
                     outbox.on_failure(cx, failure);
                 }

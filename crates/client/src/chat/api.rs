@@ -35,23 +35,64 @@ pub enum Person {
 #[derive(Clone, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum ChatCommand {
-    Send { chat: ChatRef, content: Content, key: Option<String> },
-    SendWithId { chat: ChatRef, id: MessageId, content: Content },
+    Send {
+        chat: ChatRef,
+        content: Content,
+        key: Option<String>,
+    },
+    SendWithId {
+        chat: ChatRef,
+        id: MessageId,
+        content: Content,
+    },
     Open(ChatRef),
     List,
     Info(ChatRef),
-    History { chat: ChatRef, after: u64, limit: usize },
-    HistoryBefore { chat: ChatRef, before: u64, limit: usize },
-    CreateGroup { title: String, people: Vec<Person> },
-    AddToGroup { chat: ChatRef, people: Vec<Person> },
-    RemoveFromGroup { chat: ChatRef, people: Vec<Person> },
+    History {
+        chat: ChatRef,
+        after: u64,
+        limit: usize,
+    },
+    HistoryBefore {
+        chat: ChatRef,
+        before: u64,
+        limit: usize,
+    },
+    CreateGroup {
+        title: String,
+        people: Vec<Person>,
+    },
+    AddToGroup {
+        chat: ChatRef,
+        people: Vec<Person>,
+    },
+    RemoveFromGroup {
+        chat: ChatRef,
+        people: Vec<Person>,
+    },
     LeaveGroup(ChatRef),
-    Inbox { after: u64, limit: usize },
-    Unread { reader: String, limit: usize, take: bool },
-    MarkRead { reader: String, position: u64 },
-    Recorded { after: u64, limit: usize },
+    Inbox {
+        after: u64,
+        limit: usize,
+    },
+    Unread {
+        reader: String,
+        limit: usize,
+        take: bool,
+    },
+    MarkRead {
+        reader: String,
+        position: u64,
+    },
+    Recorded {
+        after: u64,
+        limit: usize,
+    },
     Unsettled,
     TakeSettled,
+    /// Prepares to hand the device to another process. No message leaves any more, and the answer
+    /// comes once none is on its way, so that the next process inherits no doubt.
+    HoldSends,
 }
 
 /// The answer to a [`ChatCommand`].

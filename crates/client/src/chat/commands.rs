@@ -80,8 +80,8 @@ impl Chats {
     /// Tries the waiting commands again, and sets the alarm for their deadlines.
     pub(super) fn watch_calls(&mut self, cx: &mut Ctx) {
         let by_title = |call: &Call| matches!(chat_of(&call.command), Some(ChatRef::Title(_)));
-        self.calls_due |=
-            self.calls.iter().any(|call| call.deadline_ms <= cx.now_ms || by_title(call));
+        self.calls_due |= self.holds_sends
+            || self.calls.iter().any(|call| call.deadline_ms <= cx.now_ms || by_title(call));
         self.retry_calls(cx);
         self.calls.iter().for_each(|call| self.alarm.set(call.deadline_ms));
     }
@@ -210,6 +210,13 @@ impl Chats {
             }
             ChatCommand::Unsettled => ChatReply::Unsettled(self.unsettled()),
             ChatCommand::TakeSettled => ChatReply::Unsettled(settle::take_settled(&mut cx.db)),
+            ChatCommand::HoldSends => {
+                self.holds_sends = true;
+                if self.has_messages_flying() {
+                    return Err(Halt::Lookup);
+                }
+                ChatReply::Done
+            }
         })
     }
 

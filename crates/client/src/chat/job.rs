@@ -116,8 +116,13 @@ impl Job {
         matches!(self.task, Task::Message { .. })
     }
 
+    /// Whether some copy has been saved, or yet may be.
+    pub fn is_in_doubt(&self) -> bool {
+        self.maybe || self.flying > 0
+    }
+
     /// How it ends if it is given up now (D6).
     pub fn given_up(&self, why: impl FnOnce() -> Error) -> Outcome {
-        if self.maybe || self.flying > 0 { Outcome::Unconfirmed } else { Outcome::Refused(why()) }
+        if self.is_in_doubt() { Outcome::Unconfirmed } else { Outcome::Refused(why()) }
     }
 }

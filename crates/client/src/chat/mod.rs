@@ -89,6 +89,8 @@ pub(crate) struct Chats {
     calls_due: bool,
     failed_name: Option<(String, Error)>,
     outboxes: BTreeMap<ChatId, Box<outbox::Outbox>>,
+    /// Set for good by [`ChatCommand::HoldSends`].
+    holds_sends: bool,
     settling: BTreeMap<ChatId, settle::Settling>,
     renewal: renew::Renewal,
     marks: order::Marks,
@@ -118,6 +120,7 @@ impl Chats {
             calls_due: false,
             failed_name: None,
             outboxes: BTreeMap::new(),
+            holds_sends: false,
             settling: settle::load(&cx.db),
             renewal: Default::default(),
             marks: Default::default(),

@@ -242,6 +242,12 @@ impl Chats {
         })
     }
 
+    /// Whether a copy of any message awaits its answer.
+    pub(super) fn has_messages_flying(&self) -> bool {
+        let mut jobs = self.outboxes.values().flat_map(|outbox| &outbox.jobs);
+        jobs.any(|job| job.is_message() && job.flying > 0)
+    }
+
     /// Ends the jobs that are past their deadline or can't succeed.
     fn expire(&mut self, cx: &mut Ctx, outbox: &mut Outbox) {
         if cx.removed() {
@@ -338,7 +344,8 @@ impl Chats {
         while let Some(job) = outbox.jobs.get(index).filter(|_| index < outbox.window) {
             let goes_alone = !job.is_message();
             if job.round != outbox.round {
-                if job.denied.is_some() || goes_alone && index > 0 {
+                let must_wait = if goes_alone { index > 0 } else { self.holds_sends };
+                if job.denied.is_some() || must_wait {
                     return;
                 }
                 match self.next_draft(cx, outbox, index) {

@@ -1,14 +1,15 @@
 //! Finding out how an unconfirmed send ended, even after a crash (D6).
 //!
-//! Before a message first leaves, the vault notes its id. The note goes once the outcome is
-//! certain. To settle, the device fences, after which no copy can be admitted, and then looks for
-//! the id in its own chain.
+//! Before a message first leaves, the vault notes its id. The note goes once the outcome of
+//! every copy is certain. To settle, the device fences, after which no copy can be admitted, and
+//! then looks for the id in its own chain.
 
 use std::collections::BTreeMap;
 
 use lanternpost_wire::{Answer, ChatId, ChatState, MessageId, Position, Request, Saved};
 use serde::{Deserialize, Serialize};
 
+use super::job::Job;
 use super::log::Log;
 use super::tables::Table;
 use super::timing::Retry;
@@ -91,6 +92,14 @@ impl Chats {
             cx.db.delete(key(chat, id));
         } else if let Some(note) = cx.db.get(&key(chat, id)) {
             self.settling.entry(chat).or_default().unfenced.insert(id, note);
+        }
+    }
+
+    /// Drops the note on a message all of whose copies were turned down, though it may be sent
+    /// again. Whoever opens the device next would otherwise need a majority to refuse it.
+    pub(super) fn clear_doubt(&mut self, cx: &mut Ctx, chat: ChatId, job: &mut Job) {
+        if !job.is_in_doubt() && !self.is_settling(chat, job.id) && job.noted.take().is_some() {
+            cx.db.delete(key(chat, job.id));
         }
     }
 

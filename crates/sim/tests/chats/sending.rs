@@ -260,3 +260,25 @@ fn sends_begun_with_no_majority_are_refused_and_never_left_unconfirmed() {
         }
     }
 }
+
+#[test]
+fn a_send_that_was_turned_down_is_still_refused_after_a_hand_over() {
+    // The first copies wait at the node, and later ones are turned down at once.
+    for after_ms in (100..2_000).step_by(190) {
+        let (mut world, [ada, _]) = people(after_ms);
+        let chat = ChatRef::Id(world.say(ada, "@bob", "before").chat);
+        let others: Vec<_> = (1..=3).filter(|node| *node != world.nodes_of(ada)[0]).collect();
+        others.iter().for_each(|&node| world.kill_node(node));
+        world.run_for(100);
+        let send = ChatCommand::SendWithId { chat, id: MessageId([7; 16]), content: "hi".into() };
+        world.start(ada, Command::Chat(send.clone()));
+        world.run_for(after_ms);
+        world.chat(ada, ChatCommand::HoldSends);
+        world.run_for(after_ms % 400);
+        world.crash(ada);
+        world.restart(ada);
+        let ticket = world.start(ada, Command::Chat(send));
+        let status = world.finish_send(ticket).status;
+        assert!(matches!(status, SendStatus::Refused(_)), "{status:?} after {after_ms} ms");
+    }
+}
