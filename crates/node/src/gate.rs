@@ -151,11 +151,11 @@ fn append_within_limits(Append { entry, seals, hints, .. }: &Append) -> Result<(
         return Err(Denial::Version(entry.version));
     }
     Denial::check_limit("the number of hints", hints.len(), MAX_HINTS)?;
-    for hint in hints {
-        if let lanternpost_wire::Audience::Only(prefixes) = &hint.audience {
-            Denial::check_limit("a hint's audience", prefixes.len(), MAX_GROUP_ACCOUNTS)?;
-        }
-    }
+    let named = hints.iter().map(|hint| match &hint.audience {
+        lanternpost_wire::Audience::Everyone => 0,
+        lanternpost_wire::Audience::Only(prefixes) => prefixes.len(),
+    });
+    Denial::check_limit("the accounts that hints name", named.sum(), MAX_HINT_READERS)?;
     let most_seals = match &entry.body {
         Body::Message { ciphertext, .. } => {
             Denial::check_limit("a message's bytes", ciphertext.len(), MAX_CIPHERTEXT_BYTES)?;

@@ -9,7 +9,9 @@ pub const MAX_INFO_BYTES: usize = 2048;
 /// The most accounts in a group.
 pub const MAX_GROUP_ACCOUNTS: usize = 1000;
 /// The most hints beside one entry.
-pub const MAX_HINTS: usize = 64;
+pub const MAX_HINTS: usize = 1024;
+/// The most accounts that the audiences of one entry's hints name, counting repeats.
+pub const MAX_HINT_READERS: usize = 64 * MAX_GROUP_ACCOUNTS;
 /// The largest frame. A key record for the largest group takes about 1.3 MB.
 pub const MAX_FRAME_BYTES: usize = 4 << 20;
 /// A node stops adding entries or facts to an answer once it has this many bytes.

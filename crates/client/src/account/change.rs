@@ -215,7 +215,7 @@ fn complete(env: &mut Env<'_>, proposal: Proposal, remakes: Option<u32>) -> Flow
     if proposal.change.device().is_none() {
         return author(proposal, Note::default(), remakes);
     }
-    find_heads(BTreeMap::new(), Bytes::new(), 0, move |_, heads| {
+    find_heads(Heads::default(), Bytes::new(), 0, move |_, heads| {
         author(proposal, Note { label, heads }, remakes)
     })
 }
@@ -256,23 +256,39 @@ fn author_now(env: &mut Env<'_>, proposal: Proposal, mut note: Note, remakes: Op
     })
 }
 
+/// Where conversations stand. It is asked twice over, for the reason that `chat::boundary` gives.
+#[derive(Default)]
+struct Heads {
+    /// What the first complete round found.
+    first: Option<BTreeMap<ChatId, u64>>,
+    latest: BTreeMap<ChatId, u64>,
+}
+
 /// Finds where each of the account's conversations stands. If some shard stays out of reach the
 /// grant goes ahead without, and the new device draws the line at its first catch-up instead.
 fn find_heads(
-    mut heads: BTreeMap<ChatId, u64>,
+    mut heads: Heads,
     cursor: Bytes,
     calls: u32,
     then: impl FnOnce(&mut Env<'_>, Option<Vec<(ChatId, u64)>>) -> Flow + Send + 'static,
 ) -> Flow {
     call(Request::Moved { cursor }, move |env, answer| {
         let Answer::Moved(moved) = answer else { return Err(unexpected()) };
-        let pause_ms = if moved.heads.is_empty() { 100 } else { 0 };
-        heads.extend(moved.heads.iter().map(|head| (head.chat, head.seq)));
-        match moved.complete {
-            true => then(env, Some(heads.into_iter().collect())),
-            false if calls >= MAX_HEAD_CALLS => then(env, None),
-            false => sleep(pause_ms, move |_| find_heads(heads, moved.cursor, calls + 1, then)),
+        let pause_ms = if moved.heads.is_empty() && !moved.complete { 100 } else { 0 };
+        heads.latest.extend(moved.heads.iter().map(|head| (head.chat, head.seq)));
+        match &heads.first {
+            Some(first) if moved.complete => {
+                let both =
+                    |(chat, seq)| [(chat, first.get(&chat).copied().unwrap_or(0)), (chat, seq)];
+                let mut listed: Vec<_> = heads.latest.into_iter().flat_map(both).collect();
+                listed.dedup();
+                return then(env, Some(listed));
+            }
+            _ if calls >= MAX_HEAD_CALLS => return then(env, None),
+            None if moved.complete => heads.first = Some(heads.latest.clone()),
+            _ => {}
         }
+        sleep(pause_ms, move |_| find_heads(heads, moved.cursor, calls + 1, then))
     })
 }
 

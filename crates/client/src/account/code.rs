@@ -41,7 +41,8 @@ pub(super) struct Offer {
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Note {
     pub(super) label: String,
-    /// Where each conversation stood, which is where the new device's history ends.
+    /// Where each conversation stood, which is where the new device's history ends. One that moved
+    /// while this was found out is listed twice, with where it stood before.
     pub(super) heads: Option<Vec<(ChatId, u64)>>,
 }
 

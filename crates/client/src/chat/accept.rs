@@ -64,10 +64,15 @@ impl Chats {
         let log = self.logs.edit(id.chat);
         if id.device == cx.me().device {
             log.learn_tip(signed.tip());
-            if text.is_some() && id.lane == Lane::Live {
+            if let (Some(_), Body::Message { generation, .. }) = (&text, &entry.body) {
                 // The device may learn only in this way that its message was saved.
                 let roster = self.rosters.get(&cx.db, id.chat);
-                self.marks.seen(cx, roster, Position { chat: id.chat, seq: stored.seq });
+                self.marks.seen(
+                    cx,
+                    roster,
+                    Position { chat: id.chat, seq: stored.seq },
+                    *generation,
+                );
             }
         }
         if let Some(text) = text {
@@ -108,7 +113,10 @@ impl Chats {
         }
         self.check_cut(cx, id, signed, standing)?;
         match &entry.body {
-            _ if entry.version != ENTRY_VERSION => Ok(Fate::Pass),
+            // It may be a message, and a link in a chain of hints.
+            _ if entry.version != ENTRY_VERSION => {
+                self.await_hints(cx, stored).map(|()| Fate::Pass)
+            }
             // An empty message is a bid to write the next key record.
             Body::Message { generation, ciphertext } if !ciphertext.is_empty() => self.read(
                 cx,
@@ -183,13 +191,7 @@ impl Chats {
             Err(NoKey::Junk) if verified => self.await_repair(cx, channel).map(|()| None)?,
             Err(_) => return Err(Wait::Record),
         };
-        let is_history = self.logs.edit(channel.chat).boundary >= Some(stored.seq);
-        if !is_history && entry.device != cx.me().device {
-            let mut hints = stored.hints.iter().filter(|hint| hint.chat != channel.chat);
-            if let Some(unmet) = hints.find(|hint| !self.is_met(cx, entry.device, **hint)) {
-                return Err(Wait::Hint { device: entry.device, target: *unmet });
-            }
-        }
+        self.await_hints(cx, stored)?;
         let root =
             facts::root_at(cx, entry.account, entry.epoch).ok_or(Wait::Facts(entry.account))?;
         let at = Ratchet { root, device: entry.device, n: entry.n, id: entry.id };

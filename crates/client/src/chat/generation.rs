@@ -6,11 +6,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lanternpost_crypto::{Hash, Seal, Secret};
 use lanternpost_identity::EpochId;
-use lanternpost_wire::{ChatId, Entry, KeyRecord, Stored};
+use lanternpost_wire::{ChatId, Entry, KeyRecord, Position, Stored};
 use serde::{Deserialize, Serialize};
 
 use super::cipher::{self, Channel};
 use super::facts::{self, Author};
+use super::roster::Roster;
 use super::tables::Table;
 use crate::Ctx;
 use crate::storage::{Db, Key};
@@ -107,6 +108,14 @@ impl Generation {
         let from = generation.checked_add(1)?.to_be_bytes();
         let (suffix, found) = db.scan(&Table::Generations.of(chat), &from, 1).pop()?;
         Some((u64::from_be_bytes(suffix.try_into().ok()?), found))
+    }
+
+    /// The verified generation that was current at a place.
+    pub fn at(db: &Db, roster: &Roster, Position { chat, seq }: Position) -> u64 {
+        let is_before = |&generation: &u64| {
+            Self::load(db, Channel { chat, generation }).is_some_and(|row| row.seq < seq)
+        };
+        (roster.first..=roster.generation).rev().find(is_before).unwrap_or(0)
     }
 
     fn opened(&self) -> Option<&Secret> {

@@ -45,16 +45,29 @@ pub(super) struct Log {
     pub attempt: u32,
     pub last_message: u64,
     pub answered: bool,
+    /// How many of the last places of history may follow news elsewhere. Stored apart.
+    #[serde(skip)]
+    fringe: u64,
     /// Places beyond the live cursor that were pushed.
     #[serde(skip)]
     ahead: BTreeSet<u64>,
 }
 
 impl Log {
-    pub fn set_boundary(&mut self, boundary: u64) {
-        self.boundary = Some(boundary);
-        self.split = if boundary > UNSPLIT_ENTRIES { boundary - RECENT_ENTRIES } else { 0 };
+    /// History ends at `boundary`, and nothing up to `old` follows any news.
+    pub fn set_boundary(&mut self, db: &mut Db, old: u64, boundary: u64) {
+        let old = old.min(boundary);
+        (self.boundary, self.fringe) = (Some(boundary), boundary - old);
+        self.split = if old > UNSPLIT_ENTRIES { old - RECENT_ENTRIES } else { 0 };
         self.cursors = [self.split, 0];
+        if self.fringe > 0 {
+            db.put(Table::Fringes.of(self.chat), &(self.chat, self.fringe));
+        }
+    }
+
+    /// Whether the entry at `seq` is history, and so is all that its sender had saved before it.
+    pub fn is_old(&self, seq: u64) -> bool {
+        self.boundary.is_some_and(|boundary| seq <= boundary.saturating_sub(self.fringe))
     }
 
     pub fn lane_of(&self, seq: u64) -> Lane {
@@ -129,7 +142,11 @@ pub(super) struct Logs {
 
 impl Logs {
     pub fn load(db: &Db, default_boundary: Option<u64>) -> Self {
-        let all = Table::Logs.all::<Log>(db).into_iter().map(|log| (log.chat, log)).collect();
+        let logs = Table::Logs.all::<Log>(db).into_iter();
+        let mut all: BTreeMap<_, _> = logs.map(|log| (log.chat, log)).collect();
+        for (chat, fringe) in Table::Fringes.all::<(ChatId, u64)>(db) {
+            all.entry(chat).and_modify(|log| log.fringe = fringe);
+        }
         Self { all, dirty: BTreeSet::new(), default_boundary }
     }
 
@@ -142,6 +159,10 @@ impl Logs {
         self.dirty.insert(chat);
         let boundary = self.default_boundary;
         self.all.entry(chat).or_insert_with(|| Log { chat, boundary, ..Log::default() })
+    }
+
+    pub fn has_any_boundary(&self) -> bool {
+        self.all.values().any(|log| log.boundary.is_some())
     }
 
     pub fn chats(&self) -> Vec<ChatId> {

@@ -10,6 +10,7 @@
 mod accept;
 mod answer;
 pub(crate) mod api;
+mod boundary;
 mod chain;
 pub mod cipher;
 mod commands;
@@ -73,6 +74,7 @@ pub(crate) enum Tag {
 /// A device's conversations.
 pub(crate) struct Chats {
     sync: moved::Sync,
+    survey: boundary::Survey,
     logs: log::Logs,
     fetches: BTreeMap<ChatId, fetch::Fetch>,
     rosters: roster::Rosters,
@@ -106,6 +108,7 @@ impl Chats {
         let sync = moved::Sync::load(&cx.db);
         let mut chats = Self {
             logs: log::Logs::load(&cx.db, sync.knows_boundary.then_some(0)),
+            survey: Default::default(),
             fetches: BTreeMap::new(),
             rosters: Default::default(),
             unverified: Default::default(),
@@ -130,6 +133,7 @@ impl Chats {
             alarm: Default::default(),
             sync,
         };
+        chats.begin_survey();
         chats.logs.chats().into_iter().for_each(|chat| chats.note_backlog(chat, 0));
         chats
     }

@@ -1,7 +1,7 @@
-//! Finding out which conversations have grown, and where history ends.
+//! Finding out which conversations have grown.
 
 use bytes::Bytes;
-use lanternpost_wire::{Answer, ChatId, Moved, Request};
+use lanternpost_wire::{Answer, Moved, Request};
 use serde::{Deserialize, Serialize};
 
 use super::tables::Table;
@@ -18,7 +18,7 @@ pub(super) struct Sync {
     cursor: Bytes,
     era: Option<u64>,
     pub restores: u64,
-    /// False in a new or rebuilt cache, where all that the first round finds is history.
+    /// False in a new or rebuilt cache, until it has been found where history ends.
     pub knows_boundary: bool,
     #[serde(skip)]
     round: Round,
@@ -41,13 +41,18 @@ impl Sync {
         db.get(&Table::Sync.key()).unwrap_or_default()
     }
 
-    fn save(&self, db: &mut Db) {
+    pub fn save(&self, db: &mut Db) {
         db.put(Table::Sync.key(), self);
     }
 
     /// Whether the head of every conversation is known, and kept up by pushes.
     pub fn is_done(&self) -> bool {
         self.round == Round::Done
+    }
+
+    /// Makes the next answer list every conversation, whether or not it has grown.
+    pub fn list_all(&mut self) {
+        self.cursor = Bytes::new();
     }
 
     pub fn begin_round(&mut self) {
@@ -60,33 +65,6 @@ impl Sync {
 }
 
 impl Chats {
-    /// Places up to `heads` are history. With `None`, all that is stored at the first catch-up is.
-    pub(crate) fn set_history_boundary(&mut self, cx: &mut Ctx, heads: Option<Vec<(ChatId, u64)>>) {
-        let Some(heads) = heads.filter(|_| !self.sync.knows_boundary) else { return };
-        for (chat, seq) in heads {
-            self.bound(chat, seq);
-        }
-        self.close_history(cx);
-    }
-
-    fn bound(&mut self, chat: ChatId, seq: u64) {
-        let log = self.logs.edit(chat);
-        if log.boundary.is_none() {
-            log.set_boundary(seq);
-        }
-    }
-
-    /// From here on, whatever else is found is new.
-    fn close_history(&mut self, cx: &mut Ctx) {
-        for chat in self.logs.chats() {
-            self.bound(chat, 0);
-            self.note_backlog(chat, cx.now_ms);
-        }
-        self.logs.default_boundary = Some(0);
-        self.sync.knows_boundary = true;
-        self.sync.save(&mut cx.db);
-    }
-
     pub(super) fn check_era(&mut self, cx: &mut Ctx) {
         let era = Some(cx.era());
         if self.sync.era != era {
@@ -118,7 +96,8 @@ impl Chats {
         self.settling.values_mut().for_each(|settling| settling.start_over());
         self.sync.restores += 1;
         self.history.restores = self.sync.restores;
-        self.sync.cursor = Bytes::new();
+        self.sync.list_all();
+        self.begin_survey();
         self.sync.begin_round();
         self.sync.save(&mut cx.db);
     }
@@ -140,9 +119,20 @@ impl Chats {
         if heads.is_empty() && !complete {
             self.sync.retry.back_off(cx, 1, MAX_RETRY_MS);
         }
-        for head in heads {
-            self.bound(head.chat, head.seq);
+        for head in &heads {
+            if !self.survey.is_open {
+                self.bound(cx, head.chat, head.seq);
+            }
             self.raise_head(cx, head.chat, head.seq, head.at_ms);
+        }
+        if self.survey.is_open {
+            self.survey.take(cx.now_ms, &heads, complete);
+            self.sync.cursor = cursor;
+            if !self.survey.is_open {
+                self.sync.list_all();
+                self.sync.begin_round();
+            }
+            return;
         }
         if complete && !self.sync.knows_boundary {
             self.close_history(cx);

@@ -6,13 +6,14 @@
 use std::collections::BTreeMap;
 
 use lanternpost_identity::DeviceId;
-use lanternpost_wire::limits::MAX_HINTS;
-use lanternpost_wire::{Audience, ChatId, Hint, Position, account_prefix};
+use lanternpost_wire::limits::{MAX_HINT_READERS, MAX_HINTS};
+use lanternpost_wire::{Audience, ChatId, Hint, Position, Stored, account_prefix};
 use serde::{Deserialize, Serialize};
 
 use super::Chats;
 use super::chain::ChainId;
-use super::held::Waiter;
+use super::generation::Generation;
+use super::held::{Wait, Waiter};
 use super::job::Draft;
 use super::log::Lane;
 use super::roster::Roster;
@@ -20,8 +21,8 @@ use super::tables::Table;
 use crate::Ctx;
 use crate::storage::{Db, Key};
 
-/// How many conversations' latest messages are remembered.
-const MAX_MARKS: usize = 1024;
+/// How many conversations' latest messages are remembered. One entry can name them all.
+const MAX_MARKS: usize = MAX_HINTS;
 const MAX_VOID_HINTS: usize = 1024;
 /// After a start, how long messages wait to learn what the device sent in a run that it has
 /// forgotten, and the longest backlog that they wait for.
@@ -35,7 +36,7 @@ type Readers = Vec<[u8; 8]>;
 #[derive(Serialize, Deserialize)]
 struct Mark {
     at: Position,
-    /// The generation that first had these readers.
+    /// A generation that had these readers: the first, unless they had changed when it was marked.
     cohort: u64,
     /// Its hints cover every mark whose `saved` is at most this.
     begun: u64,
@@ -85,7 +86,14 @@ impl Marks {
 
     /// Marks a message that `draft` describes. Without one, it is taken to cover nothing.
     pub fn saved(&mut self, cx: &mut Ctx, roster: &Roster, at: Position, draft: Option<&Draft>) {
-        let (cohort, begun) = draft.map_or((roster.cohort, 0), |it| (it.cohort, it.begun));
+        let (cohort, begun) = match draft {
+            Some(draft) => (draft.cohort, draft.begun),
+            None => (roster.cohort.min(Generation::at(&cx.db, roster, at)), 0),
+        };
+        self.insert(cx, roster, at, cohort, begun);
+    }
+
+    fn insert(&mut self, cx: &mut Ctx, roster: &Roster, at: Position, cohort: u64, begun: u64) {
         let mut mark = Mark { at, cohort, begun, saved: self.now(&cx.db) + 1, readers: None };
         let marks = self.all(&cx.db);
         let is_same = |old: &Mark| (old.at.chat, old.cohort) == (at.chat, cohort);
@@ -116,13 +124,21 @@ impl Marks {
         marks.push(mark);
     }
 
-    /// Marks a message that was read back from the store, unless it has a mark already.
-    pub fn seen(&mut self, cx: &mut Ctx, roster: &Roster, at: Position) {
-        // A mark of cohort 0 was made before its readers were known.
-        let is_marked =
-            |mark: &Mark| mark.at.chat == at.chat && mark.at.seq >= at.seq && mark.cohort > 0;
-        if !self.all(&cx.db).iter().rev().any(is_marked) {
-            self.saved(cx, roster, at, None);
+    /// Marks a message that was read back from the store, unless all its readers are told of it, or
+    /// of a later one in its conversation.
+    pub fn seen(&mut self, cx: &mut Ctx, roster: &Roster, at: Position, generation: u64) {
+        let cohort = roster.cohort.min(generation);
+        let is_marked = self.all(&cx.db).iter_mut().rev().any(|mark| {
+            let is_later = mark.at.chat == at.chat && mark.at.seq >= at.seq;
+            is_later
+                && (mark.cohort == cohort || {
+                    let told = mark.readers(&cx.db);
+                    let readers = roster.readers(cohort);
+                    readers.iter().all(|it| told.binary_search(&account_prefix(it)).is_ok())
+                })
+        });
+        if !is_marked {
+            self.insert(cx, roster, at, cohort, 0);
         }
     }
 
@@ -130,11 +146,11 @@ impl Marks {
     pub fn hints(&mut self, cx: &Ctx, roster: &Roster, chat: ChatId) -> Vec<Hint> {
         let readers: Readers = roster.accounts.iter().map(account_prefix).collect();
         let me = account_prefix(&cx.me().account);
-        let (mut hints, mut covered_for_all) = (Vec::new(), 0);
+        let (mut hints, mut covered_for_all, mut named) = (Vec::new(), 0, 0);
         let mut covered = BTreeMap::new();
         for mark in self.all(&cx.db).iter_mut().rev() {
             let Mark { at: target, cohort, begun, saved, .. } = *mark;
-            if saved <= covered_for_all || hints.len() == MAX_HINTS {
+            if saved <= covered_for_all {
                 break;
             }
             if (target.chat, cohort) == (chat, roster.cohort) {
@@ -155,6 +171,10 @@ impl Marks {
             if target.chat != chat && !needy.is_empty() {
                 needy.retain(|reader| *reader != me);
                 let is_everyone = needy.len() + 1 == readers.len();
+                named += if is_everyone { 0 } else { needy.len() };
+                if named > MAX_HINT_READERS {
+                    break;
+                }
                 let audience = if is_everyone { Audience::Everyone } else { Audience::Only(needy) };
                 hints.push(Hint { target, audience });
             }
@@ -169,6 +189,7 @@ impl Chats {
     pub(super) fn recall(&mut self, cx: &Ctx) {
         if !self.marks.recalled && cx.online() {
             let logs = self.fetches.keys().filter_map(|&chat| self.logs.get(chat));
+            let logs = logs.filter(|log| log.boundary.is_some());
             let unread =
                 logs.map(|log| log.unread(Lane::Live)).map(|(from, to)| to.saturating_sub(from));
             let unread = unread.fold(0, u64::saturating_add);
@@ -178,12 +199,24 @@ impl Chats {
         }
     }
 
-    /// Whether `device`'s entry at `target` has been shown, or never will be as a new message.
+    /// Holds back another device's entry until those that it names have had their turn.
+    pub(super) fn await_hints(&mut self, cx: &Ctx, stored: &Stored) -> Result<(), Wait> {
+        let (chat, device) = (stored.entry.chat, stored.entry.device);
+        if device == cx.me().device || self.logs.edit(chat).is_old(stored.seq) {
+            return Ok(());
+        }
+        let mut hints = stored.hints.iter().filter(|hint| hint.chat != chat);
+        let unmet = hints.find(|hint| !self.is_met(cx, device, **hint));
+        unmet.map_or(Ok(()), |&target| Err(Wait::Hint { device, target }))
+    }
+
+    /// Whether `device`'s entry at `target`, and all that precedes it, has been shown or never will
+    /// be as a new message.
     pub(super) fn is_met(&mut self, cx: &Ctx, device: DeviceId, target: Position) -> bool {
         let Position { chat, seq } = target;
         self.void_hints.contains(&(device, target))
             || self.logs.get(chat).is_some_and(|log| {
-                log.boundary >= Some(seq)
+                log.is_old(seq)
                     || self.chains.get(&cx.db, ChainId::live(chat, device)).seq >= seq
                     || log.has_read(seq)
                         && !self.held.holds(Waiter::Roster(chat))

@@ -54,15 +54,18 @@ pub(super) enum Table {
     MarkReaders = 53,
     /// By chat: who may let this account in again once the store has been restored.
     Sponsors = 54,
+    /// By chat: how many of the last places of its history may follow news elsewhere.
+    Fringes = 55,
 }
 
 impl Table {
     /// Those that describe the store's logs, and mean nothing once it has been restored.
-    pub(super) const FROM_THE_STORE: [Self; 13] = {
+    pub(super) const FROM_THE_STORE: [Self; 14] = {
         use Table::*;
         [
             Chains,
             Cuts,
+            Fringes,
             Generations,
             Held,
             Locked,

@@ -179,6 +179,7 @@ impl Run {
         self.world.note(format_args!("* all is mended"));
         (self.world.weather, self.world.timeout_ms) = (Weather::default(), 10_000);
         self.world.heal();
+        self.actors.values_mut().for_each(|actor| actor.tour = 0);
         for id in self.world.node_ids() {
             self.world.disk(id).set_fault(None);
             self.world.set_frozen(id, false);

@@ -49,6 +49,8 @@ pub(super) struct Actor {
     pub rewinds: Vec<usize>,
     pub backup: Option<MemoryStorage>,
     pub removed: bool,
+    /// How many more messages it sends, each anywhere, as soon as the one before has ended.
+    pub tour: u32,
 }
 
 /// Send number `n` has the text `mn`.
@@ -195,6 +197,10 @@ impl Run {
                 });
                 (self.sends[n].id, self.sends[n].answer) =
                     (Some(sent.id), Some((moment, sent.status)));
+                if self.actors[&who].tour > 0 && self.actors[&who].is_active() {
+                    self.actor(who).tour -= 1;
+                    self.send_burst(who, 1);
+                }
             }
             (Intent::Send(_), Err(Error::Closed)) => self.mark("a device died mid-send"),
             (Intent::Send(n), Err(error)) => {

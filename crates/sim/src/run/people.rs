@@ -44,7 +44,7 @@ impl Run {
     pub(super) fn act(&mut self) {
         let Some(who) = self.pick_actor(Actor::is_active) else { return };
         let person = self.actors[&who].person;
-        match self.world.rng.random_range(0..40) {
+        match self.world.rng.random_range(0..43) {
             0..=20 => self.send_some(who),
             21..=24 => self.link(person),
             25..=28 => self.remove(who),
@@ -78,11 +78,42 @@ impl Run {
                 self.wait(pause_ms);
                 self.remove(who);
             }
-            _ => self.change_group(who),
+            36..=39 => self.change_group(who),
+            _ => self.begin_amid_talk(who),
+        }
+    }
+
+    /// A device draws its line between history and news while `talker` goes from one conversation
+    /// to the next, and while some shards answer later than others.
+    fn begin_amid_talk(&mut self, talker: Who) {
+        let Some(asker) = self.pick_actor(Actor::is_active) else { return };
+        self.mark("a device began amid talk");
+        self.actor(talker).tour = self.world.rng.random_range(5..25);
+        self.send_burst(talker, 1);
+        if let Some(&from) = self.world.nodes_of(asker).first() {
+            let mut others = self.world.node_ids();
+            others.retain(|&id| id != from);
+            if let Some(to) = self.pick(&others) {
+                let after_ms = self.world.rng.random_range(0..20);
+                let until_ms = after_ms + self.world.rng.random_range(40..150);
+                self.world.after(after_ms, move |world| world.set_blocked(from, to, true));
+                self.world.after(until_ms, move |world| world.set_blocked(from, to, false));
+            }
+        }
+        if asker != talker && self.world.chance(0.5) {
+            self.rebuild(asker);
+        } else {
+            self.link(self.actors[&asker].person);
         }
     }
 
     pub(super) fn send_some(&mut self, who: Who) {
+        let burst = if self.world.chance(0.005) { 150 } else { self.pick_of(&[1, 1, 1, 2, 5]) };
+        self.send_burst(who, burst);
+    }
+
+    /// Begins `burst` sends to one conversation.
+    pub(super) fn send_burst(&mut self, who: Who, burst: usize) {
         let (me, other) = (
             self.people[self.actors[&who].person].account,
             self.world.rng.random_range(0..self.people.len()),
@@ -94,7 +125,6 @@ impl Run {
                 ChatRef::Name(self.people[other].name.clone()),
             ),
         };
-        let burst = if self.world.chance(0.005) { 150 } else { self.pick_of(&[1, 1, 1, 2, 5]) };
         for _ in 0..burst {
             let (n, begun) = (self.sends.len(), self.next_moment());
             // A thief's device sends under whatever key it has.

@@ -5,6 +5,7 @@ mod collusion;
 mod groups;
 mod hostile;
 mod keys;
+mod order;
 mod receiving;
 mod removal;
 mod sending;

@@ -1,0 +1,285 @@
+//! A message names only some of its sender's earlier ones, and relies on those to name the rest.
+//! These are the ways in which such a chain of hints could break (D5, P8).
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use lanternpost_client::Command;
+
+use super::*;
+
+/// The ways in which a device comes to have no cache.
+#[derive(Clone, Copy, Debug)]
+enum Start {
+    Link,
+    Recover,
+    Rebuild,
+}
+
+/// Ada and bob share the groups `x`, `y` and `z`. Also returns bob's recovery shares.
+fn three_groups(seed: u64) -> (World, [Who; 2], [ChatId; 3], Vec<String>) {
+    let (mut world, [ada]) = people(seed);
+    let (bob, shares) = world.sign_up("bob");
+    let chats = ["x", "y", "z"].map(|title| world.create_group(ada, title, &["bob"]));
+    world.sync(bob);
+    (world, [ada, bob], chats, shares)
+}
+
+fn kick(chat: ChatId, name: &str) -> ChatCommand {
+    let people = vec![Person::Name(name.into())];
+    ChatCommand::RemoveFromGroup { chat: ChatRef::Id(chat), people }
+}
+
+/// What `reader` shows from now on, if the entries of `late` reach it after all others.
+fn shown_with_late(world: &mut World, reader: Who, late: ChatId) -> Vec<String> {
+    let before = world.shown(reader).len();
+    world.filter(move |who, frame| match frame {
+        Frame::Down(_, Some(Request::Read(read))) if who == reader && read.chat == late => {
+            Verdict::Hold
+        }
+        _ => Verdict::Pass,
+    });
+    world.restart(reader);
+    world.run_for(500);
+    world.release();
+    world.sync(reader);
+    world.shown(reader).split_off(before)
+}
+
+/// Bob's new device, or its approver, asks for the `round`th time where his conversations stand.
+/// The shard of `x` answers at once, and the others after ada has said `a` there and `b` in `y`.
+/// Returns the new device, which has been given nothing of `x`.
+fn begin_across_a_torn_answer(start: Start, round: u32) -> (World, [Who; 2]) {
+    let (mut world, [ada, bob], [x, ..], shares) = three_groups(1);
+    let (asker, reader, command) = match start {
+        Start::Link => {
+            let (new, code) = world.offer("bob");
+            world.start(new, Command::Joined);
+            (bob, new, Command::Approve { code })
+        }
+        Start::Recover => {
+            let new = world.add_device();
+            (new, new, Command::Recover { shares, label: "new".into() })
+        }
+        Start::Rebuild => {
+            world.rebuild(bob);
+            (bob, bob, Command::Sync)
+        }
+    };
+    let asked = Rc::new(Cell::new(0));
+    let count = asked.clone();
+    world.filter(move |who, frame| match frame {
+        Frame::Up(call) if who == asker && matches!(call.request, Request::Moved { .. }) => {
+            count.set(count.get() + 1);
+            if count.get() == round { Verdict::Hold } else { Verdict::Pass }
+        }
+        _ => Verdict::Pass,
+    });
+    world.start(asker, command);
+    assert!(world.run_until(1_000, |_| asked.get() == round), "{start:?} has no round {round}");
+    world.say(ada, "x", "a");
+    world.say(ada, "y", "b");
+    let a_seq = log(&mut world, ada, x).len() as u64;
+    world.release();
+    let mut is_torn = false;
+    world.filter(move |who, frame| match frame {
+        Frame::Down(
+            FromNode::Answer { result: Ok(Answer::Moved(moved)), .. },
+            Some(Request::Moved { cursor }),
+        ) if who == asker && !is_torn => {
+            moved.heads.iter_mut().filter(|it| it.chat == x).for_each(|it| it.seq = a_seq - 1);
+            (moved.cursor, is_torn) = (cursor.clone(), true);
+            Verdict::Pass
+        }
+        Frame::Down(FromNode::Notice(Notice::Entry(_)), _) if who == reader => Verdict::Drop,
+        Frame::Down(_, Some(Request::Read(read))) if who == reader && read.chat == x => {
+            Verdict::Hold
+        }
+        _ => Verdict::Pass,
+    });
+    world.run_for(1_500);
+    world.crash(reader);
+    (world, [ada, reader])
+}
+
+#[test]
+fn order_holds_across_the_line_between_history_and_news() {
+    for round in [1, 2] {
+        for start in [Start::Link, Start::Recover, Start::Rebuild] {
+            // `c` follows `b` by a hint, or by its chain.
+            for last in ["z", "y"] {
+                let (mut world, [ada, reader]) = begin_across_a_torn_answer(start, round);
+                world.say(ada, last, "c");
+                let x = world.history(ada, "x")[0].chat;
+                let shown = shown_with_late(&mut world, reader, x);
+                let expected = if round == 1 { &["c"][..] } else { &["a", "c"] };
+                assert_eq!(shown, expected, "{start:?}, round {round}, in {last}");
+                assert_eq!(
+                    [world.texts(reader, "x")[0].clone(), world.texts(reader, "y")[0].clone()],
+                    ["a", "b"]
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_rebuilt_device_reads_what_it_can_while_a_shard_is_out_of_reach_and_keeps_order() {
+    let (mut world, [ada, bob], [x, y, _], _) = three_groups(2);
+    let cyd = world.sign_up("cyd").0;
+    world.say(ada, "x", "old");
+    world.filter(move |who, frame| match frame {
+        Frame::Down(
+            FromNode::Answer { result: Ok(Answer::Moved(moved)), .. },
+            Some(Request::Moved { cursor }),
+        ) if who == bob => {
+            // The shard of `y` does not answer, and the others have nothing to add.
+            moved.heads.retain(|head| head.chat != y && cursor.is_empty());
+            moved.complete = false;
+            Verdict::Pass
+        }
+        _ => Verdict::Pass,
+    });
+    world.rebuild(bob);
+    let before = world.shown(bob).len();
+    world.run_for(3_000);
+    world.say(ada, "z", "news");
+    world.run_for(100);
+    assert_eq!(world.shown(bob)[before..], ["news"]);
+
+    world.crash(bob);
+    world.say(ada, "x", "a");
+    world.say(ada, "y", "b");
+    world.say(ada, "z", "c");
+    world.say(cyd, "@ada", "elsewhere");
+    assert_eq!(shown_with_late(&mut world, bob, x), ["a", "c"]);
+    assert_eq!(world.texts(bob, "y"), ["b"]);
+}
+
+#[test]
+fn order_holds_whatever_the_reader_has_to_do_with_the_conversation_between() {
+    type Step = fn(&mut World, [Who; 2], ChatId);
+    let nothing: Step = |_, _, _| {};
+    let removed: Step = |world, [ada, _], y| _ = world.chat(ada, kick(y, "bob"));
+    let leaves: Step = |world, [_, bob], y| {
+        world.restart(bob);
+        world.chat(bob, ChatCommand::LeaveGroup(ChatRef::Id(y)));
+        world.crash(bob);
+    };
+    let added: Step = |world, [ada, _], y| _ = world.chat(ada, add(y, "bob"));
+    let cases: [(Step, Step, &[&str]); 4] = [
+        (removed, nothing, &["a", "c"]),
+        (leaves, nothing, &["a", "c"]),
+        (removed, added, &["a", "c"]),
+        (nothing, removed, &["a", "b", "c"]),
+    ];
+    for (before, after, expected) in cases {
+        let (mut world, [ada, bob], [x, y, _], _) = three_groups(3);
+        world.crash(bob);
+        before(&mut world, [ada, bob], y);
+        world.say(ada, "x", "a");
+        world.say(ada, "y", "b");
+        after(&mut world, [ada, bob], y);
+        world.say(ada, "z", "c");
+        assert_eq!(shown_with_late(&mut world, bob, x), expected);
+    }
+}
+
+#[test]
+fn order_holds_through_a_message_that_is_unreadable_refused_or_unconfirmed() {
+    for (verdict, expected) in [(Verdict::Pass, &["a", "?", "c"][..]), (Verdict::Drop, &["a", "c"])]
+    {
+        let (mut world, [ada, bob], [x, y, _], _) = three_groups(4);
+        world.crash(bob);
+        world.say(ada, "x", "a");
+        let keys = world.keys(ada).1;
+        on_appends(&mut world, ada, verdict, move |append| {
+            let entry = std::sync::Arc::make_mut(&mut append.entry);
+            entry.body = Body::Message { generation: 1, ciphertext: vec![7; 60].into() };
+            entry.sign(keys.signing());
+            entry.chat == y
+        });
+        world.timeout_ms = 500;
+        world.send(ada, "y", "b");
+        world.filter(|_, _| Verdict::Pass);
+        world.timeout_ms = 10_000;
+        world.say(ada, "z", "c");
+        assert_eq!(shown_with_late(&mut world, bob, x), expected);
+    }
+}
+
+#[test]
+fn order_holds_for_a_sender_that_has_since_been_removed() {
+    let (mut world, [ada, bob], [x, ..], _) = three_groups(5);
+    let laptop = world.link(&[ada]);
+    world.crash(bob);
+    for (chat, text) in [("x", "a"), ("y", "b"), ("z", "c")] {
+        world.say(ada, chat, text);
+    }
+    world.remove(&[laptop], ada);
+    assert_eq!(shown_with_late(&mut world, bob, x), ["a", "b", "c"]);
+}
+
+#[test]
+fn a_save_that_is_learned_after_a_reader_was_removed_is_still_hinted_to_that_reader() {
+    for is_rewound in [false, true] {
+        let (mut world, [ada, bob], [x, ..], _) = three_groups(6);
+        let laptop = world.link(&[ada]);
+        world.crash(bob);
+        let copy = world.storage(ada).snapshot();
+        lose_answers(&mut world, ada);
+        world.start_send(ada, "x", "a");
+        world.run_for(20);
+        world.crash(ada);
+        world.release();
+        if is_rewound {
+            *world.storage(ada) = copy;
+        }
+        world.chat(laptop, kick(x, "bob"));
+        // Its fence is answered only once it knows the new members, and before it reads `a`.
+        world.filter(move |who, frame| match frame {
+            Frame::Down(_, Some(Request::Fence { .. })) if who == ada => Verdict::Hold,
+            _ => Verdict::Pass,
+        });
+        world.restart(ada);
+        world.run_for(100);
+        world.release();
+        world.sync(ada);
+        world.say(ada, "z", "c");
+        assert_eq!(shown_with_late(&mut world, bob, x), ["a", "c"]);
+    }
+}
+
+#[test]
+fn a_rebuilt_sender_hints_at_a_message_that_it_finds_deep_in_history() {
+    let (mut world, [ada, bob], [x, ..], _) = three_groups(7);
+    let laptop = world.link(&[ada]);
+    world.crash(bob);
+    let copy = world.storage(ada).snapshot();
+    world.say(ada, "x", "a");
+    world.crash(ada);
+    say_all(&mut world, laptop, "x", &numbered(2_200));
+    *world.storage(ada) = copy;
+    world.rebuild(ada);
+    world.sync(ada);
+    world.say(ada, "z", "c");
+    let mut shown = shown_with_late(&mut world, bob, x);
+    shown.retain(|text| text == "a" || text == "c");
+    assert_eq!(shown, ["a", "c"]);
+}
+
+#[test]
+fn order_holds_after_sends_to_a_hundred_conversations_at_once() {
+    let (mut world, [ada, bob]) = people(8);
+    let titles: Vec<_> = (0..100).map(|number| format!("g{number}")).collect();
+    titles.iter().for_each(|title| _ = world.create_group(ada, title, &["bob"]));
+    world.sync(bob);
+    world.crash(bob);
+    let sends: Vec<_> = titles.iter().map(|title| world.start_send(ada, title, "all")).collect();
+    let chats: Vec<_> = sends.into_iter().map(|send| world.finish_send(send).chat).collect();
+    let direct = world.say(ada, "@bob", "last").chat;
+    let hints = log(&mut world, ada, direct).pop().expect("it is there").hints;
+    assert_eq!(hints.len(), chats.len());
+    let oldest = hints.last().expect("there are some").chat;
+    assert_eq!(shown_with_late(&mut world, bob, oldest)[100..], ["last"]);
+}
