@@ -34,6 +34,8 @@ pub enum Input {
     Frame(LinkId, FromNode),
     /// A dial failed, or a connection ended.
     Closed(LinkId),
+    /// Something answered a dial that is not yet complete, or part of a long frame arrived.
+    Progress(LinkId),
 }
 
 /// What a device asks of its surroundings.
@@ -97,7 +99,10 @@ pub struct Device {
 impl Input {
     /// The connection that this is about.
     pub fn link(&self) -> LinkId {
-        let (Self::Connected(link, _) | Self::Frame(link, _) | Self::Closed(link)) = self;
+        let (Self::Connected(link, _)
+        | Self::Frame(link, _)
+        | Self::Closed(link)
+        | Self::Progress(link)) = self;
         *link
     }
 }

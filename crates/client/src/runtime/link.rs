@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt};
@@ -13,21 +14,27 @@ use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, RootCertStore};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::{Sender, UnboundedReceiver};
+use tokio::time::Instant;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use tokio_util::io::InspectReader;
 
 use crate::{Error, Input, LinkId};
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
-type Socket = WebSocketStream<TlsStream<TcpStream>>;
+type Socket = WebSocketStream<TlsStream<InspectReader<TcpStream, OnRead>>>;
+type OnRead = Box<dyn FnMut(&[u8]) + Send + Sync>;
 
 /// Small, because a load generator holds tens of thousands of connections.
 const READ_BUFFER_BYTES: usize = 4096;
 /// Frames that are waiting together leave in one write, up to about this size.
 const WRITE_BUFFER_BYTES: usize = 16 * 1024;
+/// Arriving bytes are reported once there have been this many, and at most this often.
+const PROGRESS_BYTES: usize = 4096;
+const PROGRESS_EVERY: Duration = Duration::from_millis(250);
 
 /// A reason for failed connections that waiting will not cure, if the last one had such a reason.
 #[derive(Clone, Default)]
@@ -90,8 +97,13 @@ pub(super) async fn run(
     obstacle: Obstacle,
 ) {
     let carry = async {
+        let tls = tls.ok_or("no certificate to trust")?;
+        let tcp = TcpStream::connect(&addr).await?;
+        tcp.set_nodelay(true)?;
+        inbound.send(Box::new(Input::Progress(link))).await?;
+        let tcp = InspectReader::new(tcp, report_progress(link, inbound.clone()));
         // Boxed, so that the handshake's state is freed once it is over.
-        let socket = Box::pin(connect(&addr, tls.ok_or("no certificate to trust")?)).await?;
+        let socket = Box::pin(shake_hands(tcp, tls)).await?;
         *obstacle.cause() = None;
         let binding =
             socket.get_ref().get_ref().1.export_keying_material([0; 32], BINDING_LABEL, None)?;
@@ -105,9 +117,23 @@ pub(super) async fn run(
     inbound.send(Box::new(Input::Closed(link))).await.ok();
 }
 
-async fn connect(addr: &str, tls: Arc<ClientConfig>) -> Result<Socket, Failure> {
-    let tcp = TcpStream::connect(addr).await?;
-    tcp.set_nodelay(true)?;
+/// A frame is heard only once it is whole, so without this a slow link would look dead.
+fn report_progress(link: LinkId, inbound: Sender<Box<Input>>) -> OnRead {
+    let (mut bytes, mut reported) = (0, Instant::now());
+    Box::new(move |read| {
+        bytes += read.len();
+        if bytes >= PROGRESS_BYTES && reported.elapsed() >= PROGRESS_EVERY {
+            (bytes, reported) = (0, Instant::now());
+            // A full queue has other news of this link.
+            inbound.try_send(Box::new(Input::Progress(link))).ok();
+        }
+    })
+}
+
+async fn shake_hands(
+    tcp: InspectReader<TcpStream, OnRead>,
+    tls: Arc<ClientConfig>,
+) -> Result<Socket, Failure> {
     let stream =
         TlsConnector::from(tls).connect(ServerName::try_from(TLS_SERVER_NAME)?, tcp).await?;
     let config = WebSocketConfig::default()

@@ -33,12 +33,12 @@ impl Probe {
             inputs,
             link::Obstacle::default(),
         ));
-        match inbound.recv().await.as_deref() {
-            Some(&Input::Connected(_, binding)) => {
-                Ok(Self { outbound, inbound, binding, calls: 0 })
+        while let Some(input) = inbound.recv().await {
+            if let Input::Connected(_, binding) = *input {
+                return Ok(Self { outbound, inbound, binding, calls: 0 });
             }
-            _ => Err(Error::invalid(format!("no node of this cluster answers at {addr}"))),
         }
+        Err(Error::invalid(format!("no node of this cluster answers at {addr}")))
     }
 
     /// Proves `key`, and answers as the node did.

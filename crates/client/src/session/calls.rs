@@ -37,8 +37,8 @@ impl Lost {
 
 pub(super) struct Calls<T> {
     last_id: u64,
-    /// By id: what each call was for, and when it left.
-    sent: BTreeMap<u64, (T, u64)>,
+    /// By id: what each call was for, when it left, and its size in bytes.
+    sent: BTreeMap<u64, (T, u64, u64)>,
     /// Waiting for room in the node's windows.
     queued: VecDeque<(T, Request)>,
 }
@@ -62,7 +62,8 @@ impl<T> Calls<T> {
         }
         let (tag, request) = self.queued.pop_front()?;
         let call = self.untracked(request);
-        self.sent.insert(call.id, (tag, now_ms));
+        let bytes = postcard::experimental::serialized_size(&call).unwrap_or(0);
+        self.sent.insert(call.id, (tag, now_ms, bytes as u64));
         Some(call)
     }
 
@@ -74,17 +75,22 @@ impl<T> Calls<T> {
 
     /// `None` for a repeated answer.
     pub(super) fn answered(&mut self, id: u64) -> Option<T> {
-        self.sent.remove(&id).map(|(tag, _)| tag)
+        self.sent.remove(&id).map(|(tag, ..)| tag)
     }
 
     /// When the longest-waiting call left.
     pub(super) fn oldest_ms(&self) -> Option<u64> {
-        self.sent.values().next().map(|(_, sent_ms)| *sent_ms)
+        self.sent.values().next().map(|(_, sent_ms, _)| *sent_ms)
+    }
+
+    /// Its size.
+    pub(super) fn oldest_bytes(&self) -> Option<u64> {
+        self.sent.values().next().map(|(.., bytes)| *bytes)
     }
 
     /// Ends every call, oldest first.
     pub(super) fn abandon(&mut self) -> impl Iterator<Item = (T, Lost)> + use<T> {
-        let sent = mem::take(&mut self.sent).into_values().map(|(tag, _)| (tag, Lost::Link));
+        let sent = mem::take(&mut self.sent).into_values().map(|(tag, ..)| (tag, Lost::Link));
         sent.chain(mem::take(&mut self.queued).into_iter().map(|(tag, _)| (tag, Lost::NotSent)))
     }
 }

@@ -5,9 +5,12 @@
 //! given up only once a spare is open, so a slow network costs a dial and never an outage.
 
 mod calls;
+mod dialling;
 mod nodes;
 mod overload;
 mod refusals;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 
@@ -24,9 +27,6 @@ use self::overload::Overload;
 use self::refusals::Refusals;
 use crate::{Failover, Input, LinkId, Output};
 
-/// A dial that has not finished by now is raced by another.
-const HEDGE_DIAL_MS: u64 = 300;
-const MAX_SPARES: usize = 3;
 /// A call with no answer for this long is followed by a ping, and a ping by doubt.
 const DOUBT_MS: u64 = 1_000;
 /// A dial or a ping with no answer for this long has failed.
@@ -39,14 +39,15 @@ const IDLE_PING_MS: u64 = 15_000;
 const STANDBY_PING_MS: u64 = 60_000;
 /// The standby is dialled within this long of a sign-in, so that devices don't all dial at once.
 const STANDBY_AFTER_MS: u64 = 2_000;
-/// An answer this late has the standby dialled at once.
-const LATE_MS: u64 = 200;
-const NO_NODE_FIT_MS: u64 = 1_000;
 /// How often a link is pinged while it waits for a standby, and so is the device's only watch.
 const UNGUARDED_PING_MS: u64 = 1_000;
 /// A link that has lasted this long shows that the network is well again.
 const STEADY_MS: u64 = 10_000;
 const MAX_PATIENCE: u64 = 32;
+/// The most patience that a small call gets, which bounds how long a dead link can hold it up.
+const SMALL_CALL_PATIENCE: u64 = 4;
+/// A long call may be on its way up a slow link, unseen. It gets one patience for this much.
+const BYTES_PER_PATIENCE: u64 = 8 * 1024;
 
 /// What the rest of the device hears from the session.
 pub(crate) enum Happening<T> {
@@ -64,11 +65,20 @@ struct Link {
     /// Set once the link is open.
     binding: Option<Binding>,
     dialled_ms: u64,
+    /// When its last [`Input::Progress`] came.
+    progress_ms: Option<u64>,
     heard_ms: u64,
     /// When a ping left that nothing has followed yet.
     pinged_ms: Option<u64>,
     /// The sign-in call that makes this link a standby.
     standby_call: Option<u64>,
+}
+
+impl Link {
+    /// Whether something has answered at its address, so that it may be costing a node work.
+    fn is_reached(&self) -> bool {
+        self.binding.is_some() || self.progress_ms.is_some()
+    }
 }
 
 /// `T` says what a call was for.
@@ -203,6 +213,7 @@ impl<T> Session<T> {
         (link.heard_ms, link.pinged_ms) = (now_ms, None);
         match input {
             Input::Connected(..) => {}
+            Input::Progress(_) => link.progress_ms = Some(now_ms),
             Input::Closed(_) => self.reject_node(now_ms),
             Input::Frame(_, FromNode::Answer { id, result }) => {
                 match result {
@@ -240,6 +251,7 @@ impl<T> Session<T> {
             ) => {
                 self.fail_spare(now_ms, at);
             }
+            Input::Progress(_) => self.reached(now_ms, at),
             Input::Frame(..) => {}
         }
     }
@@ -276,8 +288,8 @@ impl<T> Session<T> {
 
     /// How long silence may last before a ping, and again after it before the link is doubted.
     fn doubt_ms(&self) -> u64 {
-        // Only a long answer on a slow link is a reason to be patient.
-        DOUBT_MS * self.calls.oldest_ms().map_or(1, |_| self.patience)
+        let most = |bytes: u64| (bytes / BYTES_PER_PATIENCE).max(SMALL_CALL_PATIENCE);
+        DOUBT_MS * self.calls.oldest_bytes().map_or(1, most).min(self.patience)
     }
 
     fn unanswered(&self, now_ms: u64) -> bool {
@@ -290,9 +302,8 @@ impl<T> Session<T> {
     }
 
     fn watch_active(&mut self, now_ms: u64) {
-        let Some(&Link { id, heard_ms, pinged_ms, dialled_ms, .. }) = self.active.as_ref() else {
-            return;
-        };
+        let Some(link) = &self.active else { return };
+        let Link { id, heard_ms, pinged_ms, dialled_ms, progress_ms, .. } = *link;
         if heard_ms >= dialled_ms + STEADY_MS * self.patience {
             self.patience = 1;
         }
@@ -309,7 +320,11 @@ impl<T> Session<T> {
             self.due(now_ms, pinged_ms + self.doubt_ms());
         }
         let dead_ms = pinged_ms.map(|pinged_ms| pinged_ms + self.doubt_ms() + DEAD_MS);
-        let stuck_ms = waiting_ms.map(|sent_ms| sent_ms + CALL_MS * self.patience);
+        let stuck_ms = waiting_ms.map(|sent_ms| {
+            let moving_ms =
+                progress_ms.unwrap_or(0).clamp(sent_ms, sent_ms + CALL_MS * MAX_PATIENCE);
+            moving_ms + CALL_MS * self.patience
+        });
         if dead_ms.into_iter().chain(stuck_ms).any(|at_ms| self.due(now_ms, at_ms)) {
             self.reject_node(now_ms);
         }
@@ -355,6 +370,7 @@ impl<T> Session<T> {
         self.close_spares();
         (link.heard_ms, link.pinged_ms) = (now_ms, None);
         self.active = Some(link);
+        self.nodes.drop_sweep();
         self.happenings.push_back(Happening::Up);
     }
 
@@ -367,6 +383,8 @@ impl<T> Session<T> {
         if !self.wants_spare() {
             return self.close_spares();
         }
+        // What is left of a sweep may include dials that nothing will answer.
+        self.spares.sort_by_key(|spare| !spare.is_reached());
         for spare in self.spares.drain(self.spares.len().min(1)..) {
             self.outputs.push_back(Output::Close(spare.id));
         }
@@ -395,73 +413,9 @@ impl<T> Session<T> {
         self.failover == Failover::Standby && self.wants_spare() && !standing_by
     }
 
-    fn dial(&mut self, now_ms: u64) {
-        let refused = self.spares.is_empty() && self.refusals.suggest_moving(now_ms);
-        let urgent = self.active.is_none() || self.doubted(now_ms) || refused;
-        let from_ms = match (self.spares.last(), &self.member) {
-            (None, _) if urgent => 0,
-            (Some(last), _) if urgent && self.spares.len() < MAX_SPARES => {
-                last.dialled_ms
-                    + HEDGE_DIAL_MS * self.nodes.caution() * self.spares.len().pow(2) as u64
-            }
-            (None, Some((_, _, standby_ms))) if self.wants_spare() => {
-                // A late answer is no proof of silence, but a standby would know.
-                let pinged_ms = self.active.as_ref().and_then(|link| link.pinged_ms);
-                let asked = self.calls.oldest_ms().into_iter().chain(pinged_ms);
-                let asked = asked.filter(|asked_ms| *asked_ms > self.spare_sought_ms);
-                asked.map(|asked_ms| asked_ms + LATE_MS).fold(*standby_ms, u64::min)
-            }
-            _ => return,
-        };
-        let paced_ms = self.nodes.next_dial_ms(self.hurried && urgent).max(self.rest_until_ms);
-        if !self.due(now_ms, from_ms.max(paced_ms)) {
-            return;
-        }
-        self.spare_sought_ms = now_ms;
-        let taken: Vec<_> =
-            self.active.iter().chain(&self.spares).map(|link| link.node.id).collect();
-        let Some(node) = self.nodes.pick(now_ms, &taken, self.active.is_none()) else {
-            let pause_ms = self.nodes.jitter(NO_NODE_FIT_MS);
-            match &mut self.member {
-                Some((_, _, standby_ms)) if !urgent => *standby_ms = now_ms + pause_ms,
-                _ => self.rest_until_ms = now_ms + pause_ms,
-            }
-            self.due(now_ms, now_ms + pause_ms);
-            return;
-        };
-        self.last_link += 1;
-        let id = LinkId(self.last_link);
-        self.outputs.push_back(Output::Dial { link: id, node: node.clone() });
-        let (dialled_ms, heard_ms) = (now_ms, now_ms);
-        self.spares.push(Link {
-            id,
-            node,
-            binding: None,
-            dialled_ms,
-            heard_ms,
-            pinged_ms: None,
-            standby_call: None,
-        });
-        self.due(now_ms, now_ms + HEDGE_DIAL_MS);
-    }
-
     fn ping(&mut self, link: LinkId, now_ms: u64) -> u64 {
         self.outputs.push_back(Output::Send { link, frame: self.calls.untracked(Request::Ping) });
         now_ms
-    }
-
-    fn fail_spare(&mut self, now_ms: u64, at: usize) {
-        let link = self.spares.remove(at);
-        self.outputs.push_back(Output::Close(link.id));
-        self.rest_until_ms = 0;
-        match &mut self.member {
-            // A lost standby says nothing of the active link, so it must not slow a failover.
-            Some((_, _, standby_ms)) if !self.leaving => {
-                self.nodes.shun(now_ms, link.node.id);
-                *standby_ms = now_ms + self.nodes.jitter(STANDBY_AFTER_MS);
-            }
-            _ => self.nodes.failed(now_ms, link.node.id),
-        }
     }
 
     fn close_active(&mut self) {

@@ -1,6 +1,9 @@
 //! Which node to dial next, and when.
+//!
+//! A device in need of a link dials in *sweeps*. A sweep tries every address once, and pauses come
+//! only between sweeps, so the time to find a node does not grow with the number of dead addresses.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lanternpost_wire::{NodeAddress, NodeId};
 use rand::rngs::Xoshiro256PlusPlus;
@@ -9,12 +12,12 @@ use rand::{RngExt, SeedableRng};
 
 /// How long a node that failed is passed over while others remain.
 const SHUN_MS: u64 = 3_000;
-/// This many dials in a row may fail before the device starts to wait between them.
+/// This many links in a row may fail before the device starts to wait between them.
 const FREE_FAILURES: u32 = 2;
 const FIRST_BACKOFF_MS: u64 = 100;
-/// Low enough that all devices are back well within 30 s of an outage ending.
-const MAX_BACKOFF_MS: u64 = 8_000;
-/// The longest pause between dials while someone waits on a command.
+/// With a sweep on either side of it, this stays under 10 s.
+const MAX_BACKOFF_MS: u64 = 7_000;
+/// The longest pause while someone waits on a command, for every three addresses just tried.
 const HURRIED_BACKOFF_MS: u64 = 400;
 
 pub(super) struct Nodes {
@@ -22,6 +25,9 @@ pub(super) struct Nodes {
     /// The node that led the account's shard when last heard.
     pub(super) home: Option<NodeId>,
     shunned_until_ms: BTreeMap<NodeId, u64>,
+    /// The nodes that the sweep under way has dialled, and how many the last one did.
+    swept: BTreeSet<NodeId>,
+    last_swept: u64,
     failures: u32,
     failed_ms: u64,
     backoff_ms: u64,
@@ -34,6 +40,8 @@ impl Nodes {
             list: Vec::new(),
             home: None,
             shunned_until_ms: BTreeMap::new(),
+            swept: BTreeSet::new(),
+            last_swept: 0,
             failures: 0,
             failed_ms: 0,
             backoff_ms: 0,
@@ -52,10 +60,11 @@ impl Nodes {
         self.shunned_until_ms.retain(|id, _| self.list.iter().any(|node| node.id == *id));
         let until_ms =
             |node: &NodeAddress| self.shunned_until_ms.get(&node.id).copied().unwrap_or(0);
-        let free = self.list.iter().filter(|node| !taken.contains(&node.id));
+        let is_free = |id: &NodeId| !taken.contains(id) && !self.swept.contains(id);
+        let free = self.list.iter().filter(|node| is_free(&node.id));
         let least_ms = free.clone().map(until_ms).min().filter(|ms| desperate || *ms <= now_ms)?;
-        // Pauses between dials outlast a shunning, so a device that keeps failing takes the nodes in
-        // turn. Otherwise it would go back to a dead home node every time.
+        // Pauses outlast a shunning, so a device that keeps failing takes the nodes in turn.
+        // Otherwise a crowded home node would end every sweep at its first dial.
         let fit_ms = if self.failures > FREE_FAILURES && desperate {
             least_ms
         } else {
@@ -70,14 +79,40 @@ impl Nodes {
         self.shunned_until_ms.insert(node, now_ms + SHUN_MS);
     }
 
-    /// Records a failed connection, and draws the pause before the next.
+    /// Counts `node` as dialled in this sweep, or takes that back.
+    pub(super) fn set_swept(&mut self, node: NodeId, swept: bool) {
+        _ = if swept { self.swept.insert(node) } else { self.swept.remove(&node) };
+    }
+
+    /// How many nodes this sweep has dialled.
+    pub(super) fn swept(&self) -> usize {
+        self.swept.len()
+    }
+
+    /// The sweep has no node left to dial.
+    pub(super) fn end_sweep(&mut self, now_ms: u64) {
+        self.failures = self.failures.max(FREE_FAILURES);
+        self.pause(now_ms);
+    }
+
+    /// The sweep is no longer needed.
+    pub(super) fn drop_sweep(&mut self) {
+        self.last_swept = std::mem::take(&mut self.swept).len() as u64;
+    }
+
+    /// A connection has failed after taking up a node's time. That ends the sweep.
     pub(super) fn failed(&mut self, now_ms: u64, node: NodeId) {
         self.shun(now_ms, node);
+        self.pause(now_ms);
+    }
+
+    fn pause(&mut self, now_ms: u64) {
+        self.drop_sweep();
         self.failures = self.failures.saturating_add(1);
         self.failed_ms = now_ms;
         self.backoff_ms = self.failures.checked_sub(FREE_FAILURES + 1).map_or(0, |doublings| {
             let ceiling_ms = (FIRST_BACKOFF_MS << doublings.min(16)).min(MAX_BACKOFF_MS);
-            self.rng.random_range(ceiling_ms / 4..=ceiling_ms)
+            self.rng.random_range(ceiling_ms / 2..=ceiling_ms)
         });
     }
 
@@ -88,10 +123,15 @@ impl Nodes {
 
     pub(super) fn forgive(&mut self) {
         (self.failures, self.backoff_ms) = (0, 0);
+        self.drop_sweep();
     }
 
     pub(super) fn next_dial_ms(&self, hurried: bool) -> u64 {
-        let most_ms = if hurried { HURRIED_BACKOFF_MS * self.caution() } else { MAX_BACKOFF_MS };
+        if !self.swept.is_empty() {
+            return 0;
+        }
+        let hurried_ms = HURRIED_BACKOFF_MS * self.caution() * self.last_swept.div_ceil(3).max(1);
+        let most_ms = if hurried { hurried_ms } else { MAX_BACKOFF_MS };
         self.failed_ms + self.backoff_ms.min(most_ms)
     }
 

@@ -6,7 +6,7 @@ const STREAK_MS: u64 = 1_000;
 const GAP_MS: u64 = 3_000;
 /// The least time between two moves. It doubles while moving does not help.
 const FIRST_REST_MS: u64 = 2_000;
-const LAST_REST_MS: u64 = 64_000;
+const LAST_REST_MS: u64 = 16_000;
 
 #[derive(Default)]
 pub(super) struct Refusals {

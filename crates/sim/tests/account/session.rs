@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use lanternpost_client::{Command, Reply, SendStatus};
 use lanternpost_sim::{Frame, Verdict, Who, World};
-use lanternpost_wire::{Failure, FromNode, Outage, Request};
+use lanternpost_wire::{Failure, FromNode, NodeAddress, Outage, Request};
 
 use crate::ada_with;
 
@@ -156,5 +156,30 @@ fn a_send_from_a_device_that_has_just_connected_outlasts_a_freeze_within_700_ms(
         let started_ms = world.now_ms();
         world.say(ada, "@bob", "second");
         assert!(world.now_ms() - started_ms < 700, "seed {seed}");
+    }
+}
+
+#[test]
+fn devices_that_know_dozens_of_retired_nodes_catch_up_within_10_s_of_an_outage() {
+    for retired in [3, 45] {
+        let mut world = World::new(retired.into(), 3);
+        let names: Vec<_> = (0..20).map(|number| format!("user{number}")).collect();
+        let devices: Vec<_> = names.iter().map(|name| world.sign_up(name).0).collect();
+        let (bob, _) = world.sign_up("bob");
+        world.node_ids().into_iter().for_each(|node| world.kill_node(node));
+        for who in &devices {
+            let file = world.with_device(*who, |device, _| device.cluster().cloned());
+            let mut file = file.flatten().unwrap();
+            file.nodes.extend((100..100 + retired).map(|id| NodeAddress { id, addr: "-".into() }));
+            world.call(*who, Command::UseCluster(file)).unwrap();
+        }
+        world.run_for(60_000);
+        world.node_ids().into_iter().for_each(|node| world.start_node(node));
+        let healed_ms = world.now_ms();
+        names.iter().for_each(|name| _ = world.start_send(bob, &format!("@{name}"), "back"));
+        world.run_until(600_000, |world| devices.iter().all(|who| world.shown(*who) == ["back"]));
+        let took_ms = world.now_ms() - healed_ms;
+        println!("{retired} retired addresses: {took_ms} ms");
+        assert!(took_ms < 10_000);
     }
 }

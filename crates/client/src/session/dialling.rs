@@ -1,0 +1,133 @@
+//! When to dial, and what a failed dial means.
+//!
+//! A dial that nothing answers costs no node anything, so many may be open and they follow each
+//! other quickly. A dial that has *reached* a server may be queueing there for its handshake, so
+//! few are open, far apart, and one that fails slowly makes the device pause.
+
+use super::{DEAD_MS, Link, STANDBY_AFTER_MS, Session};
+use crate::{LinkId, Output};
+
+/// A dial that has not finished by now is raced by another.
+const HEDGE_DIAL_MS: u64 = 300;
+/// The gap between unanswered dials halves down to this.
+const LEAST_GAP_MS: u64 = 10;
+const MAX_REACHED: usize = 3;
+/// Past this many spares the oldest unanswered dial is given up.
+const MAX_SPARES: usize = 64;
+/// A dial that has gone unanswered this long no longer stands in for a new one.
+const UNANSWERED_MS: u64 = 2_000;
+/// A handshake that fails after this long has waited in a queue.
+const CROWDED_MS: u64 = 1_000;
+/// An answer this late has the standby dialled at once.
+const LATE_MS: u64 = 200;
+const NO_NODE_FIT_MS: u64 = 1_000;
+
+impl<T> Session<T> {
+    pub(super) fn dial(&mut self, now_ms: u64) {
+        let refused = self.spares.is_empty() && self.refusals.suggest_moving(now_ms);
+        let urgent = self.active.is_none() || self.doubted(now_ms) || refused;
+        if !urgent {
+            self.nodes.drop_sweep();
+            // Sweeps that failed while the link was in doubt must not delay its standby.
+            if self.member.is_some() {
+                self.nodes.relent();
+            }
+        }
+        loop {
+            let from_ms = if urgent { self.sweep_due_ms() } else { self.standby_due_ms() };
+            let paced_ms = self.nodes.next_dial_ms(self.hurried && urgent).max(self.rest_until_ms);
+            if !from_ms.is_some_and(|from_ms| self.due(now_ms, from_ms.max(paced_ms))) {
+                return;
+            }
+            self.dial_next(now_ms, urgent);
+        }
+    }
+
+    fn sweep_due_ms(&self) -> Option<u64> {
+        let reached = self.spares.iter().filter(|link| link.is_reached());
+        let count = reached.clone().count();
+        let hedge_ms = HEDGE_DIAL_MS * self.nodes.caution() * count.pow(2) as u64;
+        let gap_ms = HEDGE_DIAL_MS >> self.nodes.swept().saturating_sub(1).min(8);
+        let after = |link: &Link| match link.is_reached() {
+            true => link.dialled_ms + hedge_ms,
+            false if link.dialled_ms < self.spare_sought_ms => 0,
+            false => link.dialled_ms + gap_ms.max(LEAST_GAP_MS),
+        };
+        (count < MAX_REACHED).then(|| self.spares.iter().map(after).max().unwrap_or(0))
+    }
+
+    fn standby_due_ms(&self) -> Option<u64> {
+        let (.., standby_ms) =
+            self.member.as_ref().filter(|_| self.spares.is_empty() && self.wants_spare())?;
+        // A late answer is no proof of silence, but a standby would know.
+        let pinged_ms = self.active.as_ref().and_then(|link| link.pinged_ms);
+        let asked = self.calls.oldest_ms().into_iter().chain(pinged_ms);
+        let asked = asked.filter(|asked_ms| *asked_ms > self.spare_sought_ms);
+        Some(asked.map(|asked_ms| asked_ms + LATE_MS).fold(*standby_ms, u64::min))
+    }
+
+    /// Dials a node, or else puts off the next attempt.
+    fn dial_next(&mut self, now_ms: u64, urgent: bool) {
+        self.spare_sought_ms = now_ms;
+        let hopeful = |link: &&Link| link.is_reached() || now_ms < link.dialled_ms + UNANSWERED_MS;
+        let links = self.active.iter().chain(&self.spares).filter(hopeful);
+        let taken: Vec<_> = links.map(|link| link.node.id).collect();
+        let Some(node) = self.nodes.pick(now_ms, &taken, self.active.is_none()) else {
+            if self.nodes.swept() > 0 {
+                return self.nodes.end_sweep(now_ms);
+            }
+            let until_ms = now_ms + self.nodes.jitter(NO_NODE_FIT_MS);
+            match &mut self.member {
+                Some((_, _, standby_ms)) if !urgent => *standby_ms = until_ms,
+                _ => self.rest_until_ms = until_ms,
+            }
+            return;
+        };
+        if self.spares.len() >= MAX_SPARES
+            && let Some(at) = self.spares.iter().position(|link| !link.is_reached())
+        {
+            self.fail_spare(now_ms, at);
+        }
+        self.nodes.set_swept(node.id, urgent);
+        self.last_link += 1;
+        let id = LinkId(self.last_link);
+        self.outputs.push_back(Output::Dial { link: id, node: node.clone() });
+        self.spares.push(Link {
+            id,
+            node,
+            binding: None,
+            dialled_ms: now_ms,
+            progress_ms: None,
+            heard_ms: now_ms,
+            pinged_ms: None,
+            standby_call: None,
+        });
+        self.due(now_ms, now_ms + DEAD_MS);
+    }
+
+    /// A spare's dial has been answered. If enough others have, it is left for later.
+    pub(super) fn reached(&mut self, now_ms: u64, at: usize) {
+        self.spares[at].progress_ms.get_or_insert(now_ms);
+        if self.spares.iter().filter(|link| link.is_reached()).count() > MAX_REACHED {
+            let link = self.spares.remove(at);
+            self.outputs.push_back(Output::Close(link.id));
+            self.nodes.set_swept(link.node.id, false);
+        }
+    }
+
+    pub(super) fn fail_spare(&mut self, now_ms: u64, at: usize) {
+        let link = self.spares.remove(at);
+        self.outputs.push_back(Output::Close(link.id));
+        self.rest_until_ms = 0;
+        self.nodes.shun(now_ms, link.node.id);
+        let queued = link.progress_ms.is_some_and(|reached_ms| now_ms >= reached_ms + CROWDED_MS);
+        match &mut self.member {
+            // A lost standby says nothing of the active link, so it must not slow a failover.
+            Some((_, _, standby_ms)) if !self.leaving => {
+                *standby_ms = now_ms + self.nodes.jitter(STANDBY_AFTER_MS);
+            }
+            _ if queued || link.binding.is_some() => self.nodes.failed(now_ms, link.node.id),
+            _ => {}
+        }
+    }
+}

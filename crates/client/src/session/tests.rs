@@ -1,0 +1,176 @@
+//! A session against scripted addresses, in virtual time.
+
+use std::collections::BTreeMap;
+
+use lanternpost_wire::{Answer, FromNode, NodeAddress, NodeId, Request};
+
+use super::{Happening, Session};
+use crate::{Failover, Input, LinkId, Output};
+
+const ROUND_TRIP_MS: u64 = 50;
+
+/// What is behind an address.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Behind {
+    Node,
+    ClosedPort,
+    /// Not even a retransmitted packet gets an answer.
+    BlackHole,
+    /// Someone else's server, whose certificate ends the handshake.
+    Stranger,
+    /// A node that drops a handshake once it has queued for 2 s.
+    Crowd,
+    /// A node that opens connections and answers no call.
+    Mute,
+}
+
+struct Bench {
+    session: Session<()>,
+    behind: Vec<Behind>,
+    now_ms: u64,
+    coming: BTreeMap<(u64, usize), Input>,
+    scheduled: usize,
+    links: BTreeMap<LinkId, NodeId>,
+    dials: usize,
+    ups: usize,
+}
+
+impl Bench {
+    fn new(seed: u64, behind: Vec<Behind>) -> Self {
+        let mut session = Session::new(Failover::Background, seed);
+        let address = |id| NodeAddress { id: id as NodeId, addr: String::new() };
+        session.set_nodes((0..behind.len()).map(address).collect());
+        session.set_home(Some(0));
+        let (now_ms, coming, scheduled, links, dials, ups) = Default::default();
+        Self { session, behind, now_ms, coming, scheduled, links, dials, ups }
+    }
+
+    fn after(&mut self, delay_ms: u64, input: Input) {
+        self.scheduled += 1;
+        self.coming.insert((self.now_ms + delay_ms, self.scheduled), input);
+    }
+
+    fn answer_dial(&mut self, link: LinkId, behind: Behind) {
+        let (delay_ms, end) = match behind {
+            Behind::BlackHole => return,
+            Behind::ClosedPort => return self.after(ROUND_TRIP_MS, Input::Closed(link)),
+            Behind::Node | Behind::Mute => (3 * ROUND_TRIP_MS, Input::Connected(link, [0; 32])),
+            Behind::Stranger => (2 * ROUND_TRIP_MS, Input::Closed(link)),
+            Behind::Crowd => (ROUND_TRIP_MS + 2_000, Input::Closed(link)),
+        };
+        self.after(ROUND_TRIP_MS, Input::Progress(link));
+        self.after(delay_ms, end);
+    }
+
+    fn step(&mut self) {
+        while let Some(input) = self.coming.first_entry().filter(|it| it.key().0 <= self.now_ms) {
+            self.session.handle(self.now_ms, input.remove());
+        }
+        self.session.step(self.now_ms);
+        let happenings = self.session.happenings.drain(..);
+        self.ups += happenings.filter(|it| matches!(it, Happening::Up)).count();
+        while let Some(output) = self.session.outputs.pop_front() {
+            match output {
+                Output::Dial { link, node } => {
+                    self.dials += 1;
+                    self.links.insert(link, node.id);
+                    self.answer_dial(link, self.behind[usize::from(node.id)]);
+                }
+                Output::Send { link, frame }
+                    if self.behind[usize::from(self.links[&link])] == Behind::Node =>
+                {
+                    let answer = FromNode::Answer { id: frame.id, result: Ok(Answer::Done) };
+                    self.after(ROUND_TRIP_MS, Input::Frame(link, answer));
+                }
+                Output::Close(link) => _ = self.links.remove(&link),
+                _ => {}
+            }
+        }
+    }
+
+    /// Runs until a new link is up or for `limit_ms`, and says how long that took.
+    fn run_until_up(&mut self, limit_ms: u64) -> u64 {
+        let (began_ms, ups) = (self.now_ms, self.ups);
+        loop {
+            self.step();
+            if self.ups > ups || self.now_ms == began_ms + limit_ms {
+                return self.now_ms - began_ms;
+            }
+            let next = self.coming.keys().next().map(|(at_ms, _)| *at_ms);
+            let next = next.into_iter().chain(self.session.next_wake_ms());
+            self.now_ms = next.fold(began_ms + limit_ms, u64::min);
+        }
+    }
+}
+
+/// The longest that any of many devices takes to find the one node that returns.
+fn worst_return_ms(stale: Behind, addresses: usize) -> u64 {
+    let device = |seed: u64| {
+        let mut bench = Bench::new(seed, vec![stale; addresses]);
+        bench.run_until_up(seed * seed * 3);
+        bench.behind[seed as usize % addresses] = Behind::Node;
+        bench.run_until_up(3_600_000)
+    };
+    let worst_ms = (0..200).map(device).max().unwrap();
+    println!("{addresses} addresses, {stale:?}: {worst_ms} ms");
+    worst_ms
+}
+
+#[test]
+fn after_any_outage_one_live_address_among_dozens_is_found_within_10_s() {
+    let cases = [Behind::ClosedPort, Behind::BlackHole].map(|stale| [3, 6, 48].map(|n| (stale, n)));
+    let worst: Vec<_> =
+        cases.as_flattened().iter().map(|(stale, n)| worst_return_ms(*stale, *n)).collect();
+    assert!(worst.iter().all(|ms| *ms < 10_000), "{worst:?}");
+}
+
+#[test]
+fn addresses_that_strangers_now_hold_cost_a_handshake_each() {
+    assert!(worst_return_ms(Behind::Stranger, 48) < 7_000 + 2 * 48 * 2 * ROUND_TRIP_MS);
+}
+
+#[test]
+fn dials_to_a_crowded_cluster_do_not_grow_with_its_size() {
+    for (hurried, most) in [(false, 25), (true, 50)] {
+        let mut bench = Bench::new(1, vec![Behind::Crowd; 36]);
+        bench.session.hurried = hurried;
+        bench.run_until_up(600_000);
+        println!("hurried {hurried}: {} dials a minute", bench.dials / 10);
+        assert!(bench.dials / 10 <= most, "{} in ten minutes", bench.dials);
+    }
+}
+
+#[test]
+fn a_dead_address_is_dialled_about_every_5_s_and_a_well_cluster_once() {
+    for stale in [Behind::ClosedPort, Behind::BlackHole] {
+        let mut bench = Bench::new(1, vec![stale; 36]);
+        bench.run_until_up(600_000);
+        println!("{stale:?}: {} dials a minute to each address", bench.dials / 360);
+        assert!(bench.dials / 360 <= 13 && bench.links.len() <= 64, "{}", bench.dials);
+    }
+    let mut bench = Bench::new(1, vec![Behind::Node; 36]);
+    bench.run_until_up(1_000);
+    bench.run_until_up(60_000);
+    assert_eq!((bench.dials, bench.ups), (1, 1));
+}
+
+#[test]
+fn however_many_links_fell_silent_the_next_is_given_up_within_10_s() {
+    let mut bench = Bench::new(1, vec![Behind::Mute; 3]);
+    let mut waits = Vec::new();
+    for _ in 0..10 {
+        waits.push(bench.run_until_up(600_000));
+        bench.session.call(bench.now_ms, (), Request::Removal);
+    }
+    assert!(waits.iter().all(|ms| *ms < 10_000), "{waits:?}");
+}
+
+#[test]
+fn a_link_is_kept_while_a_long_answer_trickles_in() {
+    let mut bench = Bench::new(1, vec![Behind::Mute; 3]);
+    bench.run_until_up(1_000);
+    let link = *bench.links.keys().next().unwrap();
+    bench.session.call(bench.now_ms, (), Request::Removal);
+    (1..=100).for_each(|second| bench.after(second * 1_000, Input::Progress(link)));
+    assert!((100_000..104_000).contains(&bench.run_until_up(600_000)));
+}
