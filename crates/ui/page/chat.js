@@ -138,6 +138,7 @@ export function chatPane(name, seq) {
     outbox.draw(timeline.messages);
     if (stay) timeline.node.scrollTop = timeline.node.scrollHeight;
   };
+  outbox.onSettled = drawOutbox;
   outbox.onChange = () => {
     drawOutbox();
     return timeline.toEnd().then(drawOutbox);

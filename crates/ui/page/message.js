@@ -43,9 +43,12 @@ function react({ chat, id, reactions }, emoji) {
 /** @param {Message} message */
 function pickReaction(message) {
   dialog("React", (close) => {
-    const choices = EMOJI.map((emoji) =>
-      button(emoji, () => react(message, emoji).then(close), "quiet"),
-    );
+    // An open dialog would swallow whatever is typed while the reaction is on its way.
+    const choose = (/** @type {string} */ emoji) => {
+      close();
+      return react(message, emoji);
+    };
+    const choices = EMOJI.map((emoji) => button(emoji, () => choose(emoji), "quiet"));
     return [h("div", "row emoji", ...choices)];
   });
 }

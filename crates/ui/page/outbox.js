@@ -1,7 +1,7 @@
 // Messages that are on their way, or that did not get there. They outlive a change of pane.
 
 import { all, one } from "./api.js";
-import { button, h, reconcile } from "./dom.js";
+import { button, h, reconcile, toast } from "./dom.js";
 import { model } from "./model.js";
 
 /** @typedef {import("./types").Message} Message */
@@ -34,6 +34,8 @@ export class Outbox {
   node = h("div", { role: "status" });
   /** @type {() => void} */
   onChange = () => {};
+  /** @type {() => void} */
+  onSettled = () => {};
 
   /** @param {string} chat */
   constructor(chat) {
@@ -59,6 +61,8 @@ export class Outbox {
       const failed = (/** @type {Error} */ error) => ({ status: "failed", reason: error.message });
       Object.assign(item, await one(command).catch(failed));
       this.onChange();
+      // The news that it has settled can overtake its answer.
+      if (item.status === "unconfirmed") this.settle().then(() => this.onSettled(), toast);
     });
     this.onChange();
   }
