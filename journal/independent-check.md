@@ -24,7 +24,7 @@ docs, and read nothing under `crates/`. It is a model-written check, not an audi
 |---|---|---|
 | P8: after a sender's cache was deleted, a reader that was catching up showed its next message before an earlier one in another chat. | 2 of 5 local runs, both runs on separate machines | Fixed |
 | `watch` on a newly linked device exited with "knows no conversation". | 25 times in two runs on separate machines | Fixed |
-| P2: two sends begun 2 s after the majority died ended unconfirmed, not refused. | 1 local run | Retries now stop before the deadline. The cause is unproven; it has not recurred. |
+| P2: sends begun 2 s after the majority died ended unconfirmed, not refused. | 2 local runs | Fixed at the second attempt. In the second run the home had [changed owner](refused-means-never.md#a-refusal-must-survive-a-change-of-owner). |
 | `cluster status` exited 0 with most disks full. | Separate machines | Fixed |
 | After a restore, devices linked or recovered since the backup were stranded, and some accounts could make no change. | 2 of 3 restores under churn | Fixed: 0 of 5 |
 | After a restore, old and new caches numbered messages differently, so edits, deletions and reactions did not cross between them. | 3 of 5 restores under churn | Fixed: 0 of 4. Read marks still don't cross: in 3 of those 4, later devices counted new messages as read. |
@@ -42,6 +42,17 @@ Following `docs/operating.md` as a new operator also turned up nine unclear or m
 - On the first run without fsync, whole accounts vanished, and the verdict on P1 still read "held":
   running devices had their caches, and the recoveries that failed left no history to compare. The run
   failed on other counts. An account that can't be read back now breaks P1.
+
+### A model review of those three corrections
+
+A second model, which wrote none of the check, asked of each whether it let through a record that breaks
+a promise. Two did. Each repair has a planted fault that the corrected check had passed.
+
+| Correction | Verdict | Repair |
+|---|---|---|
+| A refusal is owed only once links have closed | The reason is right, but it excused every send in such an outage. Only a connection from before the fault can lead to a frozen node, since a frozen node finishes no handshake. | A new judgement demands a refusal on any home whose running processes all started during the outage. |
+| Removed devices don't count in the time to agree | Too wide. It dropped all that a device showed once its removal had *begun*, so a message that was 31 s late by then went unreported. | Such a message now counts as late up to the start of the removal. |
+| An account that can't be read back breaks P1 | Stricter than before. Every account that the old rule named is still named, and a read from a cache no longer counts. | None needed |
 
 ## Results
 

@@ -20,3 +20,26 @@ under the same message id, which the shard remembers. It says "refused" when all
 
 The gateway does hold a call for up to 800 ms while a shard has no leader, because nothing has been
 proposed yet. Once a shard has been leaderless for that long, further calls are refused at once.
+
+## A refusal must survive a change of owner
+The [black-box check](independent-check.md) twice saw sends end unconfirmed that were begun 2 s after the
+majority had died. The first guess was a retry still on its way at the deadline, so retries were made to
+stop a second before it. That is needed, but the failure came back.
+
+The second time, the record was kept. A `status` had started together with `watch` and the senders, and
+so could have won the home. Every send that was answered before it exited was refused, the four
+still open in that conversation ended unconfirmed, and later ones waited for a fence. The device notes a
+message in its vault before the first copy leaves, and kept that note while the message waited for its next try. That all
+copies had been turned down was known only in memory. The next owner found a note, which only a fence can
+settle, and a fence needs a majority.
+
+| Option | Verdict |
+|---|---|
+| The leaving owner keeps others' sends until they end | One command's exit would wait out another's timeout. Not built. |
+| It refuses them as it leaves | They may have 9 s left in which to be saved. Not built. |
+| Drop the note whenever no copy is in doubt | Chosen. It also covers an owner that is killed between tries. It costs two vault commits for each try in an outage, and nothing otherwise. |
+| Before handing on, stop sending and wait for the answers still owed | Chosen too, since a node may hold a copy for 800 ms. The wait is at most 1.5 s, and there is none if no one else has a call open. |
+
+Two tests fail without the dropped note: `a_send_that_was_turned_down_is_still_refused_after_a_hand_over`
+in the simulator, and `with_no_majority_a_send_is_refused_even_if_the_owner_leaves_meanwhile` on real processes.
+An owner that is killed with a copy on its way still leaves an unconfirmed send, as it must.

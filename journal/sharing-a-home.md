@@ -23,7 +23,8 @@ kinds of request needed thought:
   them, and after a kill they are reported as unconfirmed.
 
 A leaving owner gives others' sends 300 ms and then hands them on, so that one command's exit does
-not wait out another's timeout.
+not wait out another's timeout. It first [waits for the answers](refused-means-never.md#a-refusal-must-survive-a-change-of-owner)
+to copies that have left.
 
 The socket is not in the home. A home's path can exceed the 108 bytes of a socket address, and a
 socket left by a killed process breaks tools that copy folders. The lock file names the socket

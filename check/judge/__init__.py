@@ -29,6 +29,7 @@ JUDGEMENTS: list[Callable[[Story], Iterator[str]]] = [
     saving.refused_never_appears,
     saving.nothing_saved_without_majority,
     saving.refused_without_majority,
+    saving.refused_on_a_new_connection,
     saving.one_id_for_a_key,
     saving.no_plaintext_on_nodes,
     showing.shown_as_sent,

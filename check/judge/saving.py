@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from math import inf
 
 from check.judge.story import Message, Story
-from check.record import Read, Searched
+from check.record import Ran, Read, Searched
 
 NOTICE_S = 2.0
 """Time to notice closed links. A send to a silent node may stay unconfirmed at any time."""
@@ -49,11 +49,26 @@ def nothing_saved_without_majority(story: Story) -> Iterator[str]:
 def refused_without_majority(story: Story) -> Iterator[str]:
     """P2: once a majority is seen to be dead, a new send is refused, not left unconfirmed."""
     for began, ended, fault in story.phases("majority-dead"):
-        for message in story.messages.values():
-            for answer in message.answers[:1]:
-                within = began + NOTICE_S < message.sent.t and answer.t < ended
-                if within and answer.line["status"] == "unconfirmed":
-                    yield f"{message} was left unconfirmed, though begun well into '{fault}'"
+        for message in _left_unconfirmed(story, began, ended):
+            yield f"{message} was left unconfirmed, though begun well into '{fault}'"
+
+
+def refused_on_a_new_connection(story: Story) -> Iterator[str]:
+    """P2: with a majority silent, a device that has started since then has its sends refused."""
+    for began, ended, fault in story.phases("no-majority"):
+        # Only a process from before the fault can hold a connection to a silent node.
+        older = [ran for ran in story.all(Ran) if ran.began < began < ran.t]
+        for message in _left_unconfirmed(story, began, ended):
+            if not any(ran.home == message.sent.home and ran.t > message.sent.t for ran in older):
+                yield f"{message} was left unconfirmed, though its device started during '{fault}'"
+
+
+def _left_unconfirmed(story: Story, began: float, ended: float) -> Iterator[Message]:
+    for message in story.messages.values():
+        for answer in message.answers[:1]:
+            within = began + NOTICE_S < message.sent.t and answer.t < ended
+            if within and answer.line["status"] == "unconfirmed":
+                yield message
 
 
 def one_id_for_a_key(story: Story) -> Iterator[str]:

@@ -28,14 +28,16 @@ def waits(story: Story) -> Iterator[Wait]:
             yield Wait(task.began, task.t, task.name)
     for home in story.homes.values():
         woke, live_until = [0, *home.times("awake")], home.first("removing")
-        for printed in (p for p in home.printed if p.t < live_until):
+        # What a removed device shows later, it lacked for as long as it was live, if it ran at all.
+        for printed in (p for p in home.printed if p.t < live_until or home.times("awake")):
+            ended = min(printed.t, live_until)
             for message in story.known([printed.line]):
                 # A send that outlives its process waits for the sender's next start.
                 restarts = [0, *story.homes[message.sent.home].times("awake")]
-                began = max(message.sent.t, woke[bisect(woke, printed.t) - 1])
+                began = max(message.sent.t, woke[bisect(woke, ended) - 1])
                 if message.saved_at > printed.t:
                     began = max(began, restarts[bisect(restarts, printed.t) - 1])
-                yield Wait(began, printed.t, message)
+                yield Wait(began, ended, message)
     for message in story.messages.values():
         sender = story.homes[message.sent.home]
         for answer in message.answers:

@@ -57,6 +57,7 @@ def ran(home: str, code: int | None, *args: str) -> Step:
 
 
 OUTAGE = add(Mark(45, "majority-dead", "outage"), Mark(55, "healed"))
+SILENCE = add(Mark(45, "no-majority"), Mark(55, "healed"))
 
 FAULTS: list[tuple[str, list[Step]]] = [
     ("nothing_lost", [history("bob.0", "one")]),
@@ -68,6 +69,7 @@ FAULTS: list[tuple[str, list[Step]]] = [
     ("refused_never_appears", [send("unconfirmed"), settle("refused"), show(61, "bob.0", "new")]),
     ("nothing_saved_without_majority", [add(Mark(29, "no-majority"), Mark(35, "healed"))]),
     ("refused_without_majority", [OUTAGE, send("unconfirmed")]),
+    ("refused_on_a_new_connection", [SILENCE, ran("ann.0", 0, "sync"), send("unconfirmed")]),
     ("one_id_for_a_key", [add(Answered(12, "one", {"id": "other", "status": "saved"}, True))]),
     ("no_plaintext_on_nodes", [add(Searched(999, "n1", ["n1/data/log"]))]),
     ("shown_as_sent", [show(12, "ann.1", "one", device="bob.0")]),
@@ -93,6 +95,10 @@ FAULTS: list[tuple[str, list[Step]]] = [
     ("same_state_and_keys", [lambda sample: sample.poll(members=["ann.0"])]),
     ("agree_in_time", [unshow("three"), show(61, "bob.0", "three")]),
     ("agree_in_time", [add(Mark(2, "fault"), Mark(3, "healed")), send("refused")]),
+    (
+        "agree_in_time",
+        [unshow("three"), add(Staged(61, "bob.0", "removing")), show(62, "bob.0", "three")],
+    ),
     ("agree_in_time", [OUTAGE, add(Task(86, 50, "agree", True))]),
     ("changes_get_done", [add(Task(20, 10, "recover", False))]),
     ("answers_in_time", [OUTAGE, send("refused", took_s=16)]),
@@ -107,12 +113,18 @@ ALLOWED: dict[str, list[Step]] = {
     "nothing amiss": [lambda sample: sample.poll()],
     "refused in an outage": [OUTAGE, send("refused")],
     "unconfirmed on a silent node": [
-        add(Mark(45, "no-majority"), Mark(55, "healed")),
+        SILENCE,
+        add(Ran(51, 40, "ann.0", ["send"], 4, [], "")),
         send("unconfirmed"),
         settle("refused"),
     ],
     "a removed device is refused": [send("refused", home="ann.1"), ran("ann.1", 3, "rotate")],
     "a removed device shows older messages": [show(70, "ann.1", "one")],
+    "a device is removed before a message is late": [
+        unshow("three"),
+        add(Staged(31, "bob.0", "removing")),
+        show(99, "bob.0", "three"),
+    ],
     "a rewound home repeats": [add(Staged(35, "bob.0", "rewound")), show(36, "bob.0", "three")],
     "a killed stream loses its end": [unshow("three"), add(Staged(31, "bob.0", "killed"))],
     "a sleeper is late": [
