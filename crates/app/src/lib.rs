@@ -33,6 +33,7 @@ mod people;
 mod reading;
 mod recovery;
 mod sending;
+mod shown;
 mod stream;
 pub mod text;
 

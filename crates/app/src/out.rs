@@ -1,11 +1,13 @@
 //! The way from a command to whoever shows its lines.
 
+use std::convert::Infallible;
 use std::future::poll_fn;
 use std::task::{Context, Poll, ready};
 
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
+use crate::shown::Claim;
 use crate::{Error, Line, Outcome};
 
 const QUEUED_LINES: usize = 256;
@@ -13,25 +15,35 @@ const QUEUED_LINES: usize = 256;
 /// Tells a command that a line, and so every earlier one, has been shown.
 type Receipt = oneshot::Sender<()>;
 
+struct Item {
+    line: Line,
+    /// Taken at the last moment, so that a reader that dies loses this line at most.
+    claim: Option<Claim>,
+    receipt: Option<Receipt>,
+}
+
 /// Where a command's lines go. A command waits for a slow reader.
 #[derive(Clone, Debug)]
 pub struct Out {
-    lines: mpsc::Sender<(Line, Option<Receipt>)>,
+    lines: mpsc::Sender<Item>,
     stop: CancellationToken,
 }
 
 /// A command's lines. Asking for the next one says that the earlier ones have been shown.
 #[derive(Debug)]
 pub struct Lines {
-    lines: mpsc::Receiver<(Line, Option<Receipt>)>,
+    lines: mpsc::Receiver<Item>,
     owed: Option<Receipt>,
+    /// Whether the last line can't be had again.
+    claimed: bool,
 }
 
 impl Out {
     /// A sink, and the lines that reach it.
     pub fn channel() -> (Self, Lines) {
         let (sender, lines) = mpsc::channel(QUEUED_LINES);
-        (Self { lines: sender, stop: CancellationToken::new() }, Lines { lines, owed: None })
+        let lines = Lines { lines, owed: None, claimed: false };
+        (Self { lines: sender, stop: CancellationToken::new() }, lines)
     }
 
     /// Cancelling this ends a `watch` at a point where it has shown all that it took.
@@ -40,7 +52,11 @@ impl Out {
     }
 
     pub(crate) async fn emit(&self, line: impl Into<Line>) -> Result<(), Error> {
-        self.lines.send((line.into(), None)).await.map_err(|_| Error::Closed)
+        self.send(Item { line: line.into(), claim: None, receipt: None }).await
+    }
+
+    async fn send(&self, item: Item) -> Result<(), Error> {
+        self.lines.send(item).await.map_err(|_| Error::Closed)
     }
 
     /// Emits a command's last lines.
@@ -55,11 +71,13 @@ impl Out {
     }
 
     /// Emits lines that can't be had again, and waits until the reader has shown them.
-    pub(crate) async fn deliver(&self, mut lines: Vec<Line>) -> Result<(), Error> {
-        let Some(last) = lines.pop() else { return Ok(()) };
-        self.finish(lines).await?;
+    pub(crate) async fn deliver(&self, mut lines: Vec<(Line, Option<Claim>)>) -> Result<(), Error> {
+        let Some((line, claim)) = lines.pop() else { return Ok(()) };
+        for (line, claim) in lines {
+            self.send(Item { line, claim, receipt: None }).await?;
+        }
         let (receipt, shown) = oneshot::channel();
-        self.lines.send((last, Some(receipt))).await.map_err(|_| Error::Closed)?;
+        self.send(Item { line, claim, receipt: Some(receipt) }).await?;
         shown.await.map_err(|_| Error::Closed)
     }
 
@@ -80,21 +98,43 @@ impl Lines {
 
     /// As [`Lines::recv`], for a stream.
     pub fn poll_recv(&mut self, context: &mut Context<'_>) -> Poll<Option<Line>> {
-        self.confirm();
-        let next = ready!(self.lines.poll_recv(context));
-        Poll::Ready(self.open(next))
+        loop {
+            self.confirm();
+            let Some(item) = ready!(self.lines.poll_recv(context)) else {
+                return Poll::Ready(None);
+            };
+            if let Some(line) = self.open(item) {
+                return Poll::Ready(Some(line));
+            }
+        }
     }
 
     /// As [`Lines::recv`], for a thread outside the runtime.
     pub fn blocking_recv(&mut self) -> Option<Line> {
-        self.confirm();
-        let next = self.lines.blocking_recv();
-        self.open(next)
+        self.blocking_recv_when(|| Ok::<_, Infallible>(())).unwrap_or_default()
+    }
+
+    /// As [`Lines::blocking_recv`], but a message is marked as shown only once `has_room` has
+    /// returned. That may wait until the line can be written at once, or fail if it never can.
+    pub fn blocking_recv_when<E>(
+        &mut self,
+        mut has_room: impl FnMut() -> Result<(), E>,
+    ) -> Result<Option<Line>, E> {
+        loop {
+            self.confirm();
+            let Some(item) = self.lines.blocking_recv() else { return Ok(None) };
+            if item.claim.is_some() {
+                has_room()?;
+            }
+            if let Some(line) = self.open(item) {
+                return Ok(Some(line));
+            }
+        }
     }
 
     /// Whether a reader that buffers its output must write it out before it asks for more.
     pub fn must_flush(&self) -> bool {
-        self.owed.is_some() || self.lines.is_empty()
+        self.claimed || self.owed.is_some() || self.lines.is_empty()
     }
 
     fn confirm(&mut self) {
@@ -103,9 +143,9 @@ impl Lines {
         }
     }
 
-    fn open(&mut self, next: Option<(Line, Option<Receipt>)>) -> Option<Line> {
-        let (line, receipt) = next?;
-        self.owed = receipt;
-        Some(line)
+    /// `None` if another reader has shown the line.
+    fn open(&mut self, Item { line, claim, receipt }: Item) -> Option<Line> {
+        (self.owed, self.claimed) = (receipt, claim.is_some());
+        claim.is_none_or(Claim::take).then_some(line)
     }
 }

@@ -95,7 +95,7 @@ impl App {
         let written = file.map(|file| file.write(&kit(&me.name, &shares, need)));
         let (account, device, name) = (me.account, me.device, me.name);
         let line = Line::Shares { account, device, name, shares: shares.clone(), need };
-        out.deliver(vec![line]).await?;
+        out.deliver(vec![(line, None)]).await?;
         // The warning that these very shares were still to be shown is now out of date.
         let warning = self.device.pulse().borrow().warning.clone();
         if let Some((id, _)) = warning.filter(|(_, it)| *it == Warning::SharesNotShown.to_string())

@@ -11,12 +11,13 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::device::{ask, ask_chat};
 use crate::index::{Index, Row};
 use crate::note::{MarkKind, Note, Target};
+use crate::shown::Shown;
 use crate::{Amended, App, Event, Line, Out, Outcome, Resume, signers};
 
 /// How many messages are read from the inbox at once.
 const BATCH: usize = 512;
-/// A kill loses what was taken and not yet printed, and each taking costs an fsync. So what waits
-/// is taken in this many parts: one by one if it is little, and 64 at a time in a long backlog.
+/// A power cut loses what was reserved and not yet printed, and each reserving costs an fsync. So what
+/// waits is reserved in this many parts: one by one if it is little, and 64 at a time in a long backlog.
 const PARTS: usize = 8;
 /// A shorter outage, such as a failover, is not worth a line.
 const OFFLINE_AFTER: Duration = Duration::from_secs(2);
@@ -178,8 +179,13 @@ impl<'a> Reader<'a> {
     async fn drain(&mut self) -> Result<(), Error> {
         let device = &self.app.device;
         while !self.out.is_stopped() {
-            let (mut row, shared) = Row::read::<u64>(device, b"shown").await?;
-            let messages = self.inbox(self.own.unwrap_or(shared), BATCH).await?;
+            let (after, mut shown) = match self.own {
+                Some(own) => (own, None),
+                None => {
+                    Shown::read(&self.app.home, device).await.map(|it| (it.position, Some(it)))?
+                }
+            };
+            let messages = self.inbox(after, BATCH).await?;
             if messages.is_empty() {
                 break;
             }
@@ -187,14 +193,19 @@ impl<'a> Reader<'a> {
             for part in messages.chunks(messages.len().div_ceil(PARTS)) {
                 let (mut lines, last) = (Vec::new(), part[part.len() - 1].position);
                 for message in part {
-                    lines.extend(self.line(&mut index, message).await?);
+                    let claim = shown.as_ref().map(|shown| shown.claim(message.position));
+                    lines.extend(self.line(&mut index, message).await?.map(|line| (line, claim)));
                 }
-                match &mut self.own {
-                    Some(own) => *own = last,
-                    None if row.replace(device, &last, Vec::new()).await? => {}
-                    None => break,
+                if let Some(shown) = &mut shown
+                    && !shown.reserve(device, last).await?
+                {
+                    break;
                 }
                 self.out.deliver(lines).await?;
+                match &shown {
+                    Some(shown) => shown.pass(last)?,
+                    None => self.own = Some(last),
+                }
             }
         }
         if self.own.is_none() {

@@ -5,6 +5,7 @@ use std::io::{self, BufWriter, IsTerminal, Write};
 
 use lanternpost_app::text::Safe;
 use lanternpost_app::{Event, Line, Lines};
+use rustix::event::{PollFd, PollFlags, poll};
 
 /// Returns to the start of a terminal's line, and clears it.
 const CLEAR_LINE: &str = "\r\x1b[K";
@@ -14,7 +15,7 @@ pub(crate) fn print(mut lines: Lines, json: bool) -> io::Result<()> {
     let mut stdout = BufWriter::with_capacity(64 * 1024, io::stdout().lock());
     let mut progress_shown = false;
     loop {
-        let line = lines.blocking_recv();
+        let line = lines.blocking_recv_when(await_room)?;
         if std::mem::take(&mut progress_shown) {
             write!(io::stderr(), "{CLEAR_LINE}")?;
         }
@@ -35,6 +36,17 @@ pub(crate) fn print(mut lines: Lines, json: bool) -> io::Result<()> {
         if lines.must_flush() {
             stdout.flush()?;
         }
+    }
+}
+
+/// Waits until standard output takes more, so that no message is marked as shown and then held here.
+fn await_room() -> io::Result<()> {
+    let stdout = io::stdout();
+    let mut polled = [PollFd::new(&stdout, PollFlags::OUT)];
+    rustix::io::retry_on_intr(|| poll(&mut polled, None))?;
+    match polled[0].revents().intersects(PollFlags::ERR | PollFlags::HUP) {
+        true => Err(io::ErrorKind::BrokenPipe.into()),
+        false => Ok(()),
     }
 }
 

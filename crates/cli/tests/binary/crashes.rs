@@ -60,6 +60,7 @@ fn kills_during_catch_up_leave_each_message_in_history_once() -> Result<()> {
         shown.iter().all(|text| in_order.any(|next| next == text)),
         "shown twice or out of order"
     );
+    assert!(texts.len() - shown.len() <= 20, "a kill cost more than one line");
     assert_eq!(bob.texts(&["history", "@alice"])?, texts);
     Ok(())
 }
@@ -156,14 +157,58 @@ fn shares_that_were_never_printed_come_with_the_repeated_command_and_then_never_
 }
 
 #[test]
-fn a_sync_that_cannot_print_costs_only_the_part_that_it_took() -> Result<()> {
+fn a_sync_that_cannot_print_costs_only_the_line_that_it_tried() -> Result<()> {
     let World { stage: _stage, alice, bob, .. } = world()?;
-    for (waiting, lost) in [(8, 1), (2000, 64)] {
+    for waiting in [8, 2000] {
         let texts = numbered("waiting", waiting);
         send_all(&alice, "@bob", &texts)?;
         bob.run(&["chats"])?.done()?;
         run_unheard(&bob, &["sync"], "")?;
-        assert_eq!(bob.texts(&["sync"])?, texts[lost..]);
+        assert_eq!(bob.texts(&["sync"])?, texts[1..]);
     }
+    Ok(())
+}
+
+#[test]
+fn a_watch_that_is_killed_or_cut_off_behind_a_slow_reader_loses_nothing() -> Result<()> {
+    let World { stage: _stage, alice, bob, .. } = world()?;
+    let (texts, mut shown) = (numbered("backlog", 3000), Vec::new());
+    send_all(&alice, "@bob", &texts)?;
+    for _ in 0..3 {
+        let (mut reader, writer) = std::io::pipe()?;
+        let mut watch = bob.command().args(["--json", "watch"]).stdout(writer).spawn()?;
+        // The backlog is many times the pipe's size, so `watch` comes to rest with the pipe full.
+        let mut held = 0;
+        while held == 0 || held != rustix::io::ioctl_fionread(&reader)? {
+            held = rustix::io::ioctl_fionread(&reader)?;
+            std::thread::sleep(Duration::from_millis(500));
+        }
+        watch.kill().and_then(|()| watch.wait())?;
+        for line in std::io::read_to_string(&mut reader)?.lines() {
+            let line: serde_json::Value = serde_json::from_str(line)?;
+            shown.extend(line["text"].as_str().map(str::to_owned));
+        }
+    }
+    let closed = std::io::pipe()?.1;
+    bob.command().arg("watch").stdout(closed).status()?;
+    shown.extend(bob.texts(&["sync"])?);
+    assert!(shown == texts, "{} of {} were shown", shown.len(), texts.len());
+    Ok(())
+}
+
+#[test]
+fn a_place_noted_before_the_computer_restarted_shows_nothing_twice() -> Result<()> {
+    let World { stage: _stage, alice, bob, .. } = world()?;
+    alice.send("@bob", "one")?;
+    assert_eq!(bob.texts(&["sync"])?, ["one"]);
+    let file = bob.dir.join("shown");
+    let mut stale = fs::read(&file)?;
+    alice.send("@bob", "two")?;
+    assert_eq!(bob.texts(&["sync"])?, ["two"]);
+    // The power failed before the later note reached the disk, and the boot id is another.
+    *stale.last_mut().expect("a place was noted") ^= 1;
+    fs::write(&file, stale)?;
+    alice.send("@bob", "three")?;
+    assert_eq!(bob.texts(&["sync"])?, ["three"]);
     Ok(())
 }
