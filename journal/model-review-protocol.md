@@ -46,7 +46,7 @@ All but the last two are on the security page.
 - **A lost removal whose author is gone** can't be given back to a restored store, since no one else has
   its seals. The way out that the security page gives follows from the code, and was not tried.
 - **A lying store has more room than the design said:** with a new or rebuilt device, with a former member
-  of a group, and by rolling a roster back.
+  of a group, and by rolling a roster back. The first was since [narrowed](first-sight-of-a-group.md).
 - **A fence on an unknown conversation leaves a row.** It has to: the fenced entry may be the one that
   founds it. It costs less than founding one, which any member may do.
 - **While a group's first record is unverified, its stated roster is listed.** Nothing is sealed to it.

@@ -202,4 +202,8 @@ pub enum Filter {
     All,
     /// Everything but messages. It costs the store nothing to pass over messages.
     Control,
+    /// What shows that the author of the key record at `until` was the group's admin: each earlier
+    /// admin's last record, and the leavings after it. These may be from before the account joined.
+    /// They are read oldest first, and `limit` does not apply.
+    Succession,
 }

@@ -412,6 +412,8 @@ impl Chats {
             if let Some((generation, _)) = Generation::after(&cx.db, chat, 0)
                 && let Some(entry) = self.unverified.get(&cx.db, Channel { chat, generation })
                 && let Body::Key(record) = &entry.body
+                // Only a one-to-one conversation's id vouches for its members.
+                && record.origin == Origin::Direct
             {
                 return Members::stated(&chat, record).ok();
             }

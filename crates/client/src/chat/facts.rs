@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::Ctx;
 
 /// Who signed an entry, by its own word.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Author {
     pub account: AccountId,
     pub device: DeviceId,

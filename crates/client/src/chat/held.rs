@@ -36,6 +36,8 @@ pub(super) enum Wait {
     Facts(AccountId),
     /// A key record or a leaving.
     Record,
+    /// The line of admins before a joiner's record.
+    Succession,
     /// A repair of its key, until this time.
     Key { until_ms: u64 },
     /// This out device's cut, or an entry on the way to it.
@@ -154,7 +156,7 @@ impl Held {
                 Wait::Facts(of) => of == account,
                 Wait::Cut(author) => author.account == account,
                 Wait::Key { .. } | Wait::Record => is_own,
-                Wait::Gap { .. } | Wait::Hint { .. } => false,
+                Wait::Gap { .. } | Wait::Succession | Wait::Hint { .. } => false,
             };
             hold.answers += u32::from(hold.wait == Wait::Facts(account));
             self.ready.extend(concerned.then_some((hold.seq, waiter)));

@@ -36,6 +36,7 @@ mod renew;
 mod repair;
 mod roster;
 mod settle;
+mod succession;
 mod tables;
 mod timing;
 mod verify;
@@ -79,6 +80,7 @@ pub(crate) struct Chats {
     fetches: BTreeMap<ChatId, fetch::Fetch>,
     rosters: roster::Rosters,
     unverified: generation::Unverified,
+    successions: BTreeMap<ChatId, succession::Succession>,
     keys: generation::Keys,
     chains: chain::Chains,
     cuts: cut::Cuts,
@@ -112,6 +114,7 @@ impl Chats {
             fetches: BTreeMap::new(),
             rosters: Default::default(),
             unverified: Default::default(),
+            successions: BTreeMap::new(),
             keys: Default::default(),
             chains: Default::default(),
             cuts: Default::default(),

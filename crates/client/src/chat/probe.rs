@@ -46,6 +46,11 @@ impl Chats {
                     }
                     false
                 }
+                (Wait::Succession, _) => {
+                    let first = self.begin_succession(cx, chat);
+                    read(cx, waiter, first);
+                    true
+                }
                 (Wait::Key { .. }, _) => false,
                 (Wait::Hint { target, .. }, _) => {
                     match self.logs.get(target.chat).filter(|log| log.head >= target.seq) {
@@ -104,6 +109,12 @@ impl Chats {
         };
         let answered = matches!(answer, Ok(_) | Err(Lost::Failed(Failure::Denied(_))));
         if let Ok(Answer::Page(page)) = answer {
+            if asked.filter == Filter::Succession {
+                return match self.take_succession(cx, asked, page) {
+                    Some(next) => read(cx, waiter, next),
+                    None => self.held.probed(cx, waiter, true),
+                };
+            }
             // A hint that names another device's entry can never be met.
             if let Some((device, target)) = hint.filter(|(_, target)| target.chat == asked.chat)
                 && page.entries.iter().any(|it| it.seq == target.seq && it.entry.device != device)

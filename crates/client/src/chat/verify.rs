@@ -134,7 +134,8 @@ impl Chats {
         let roster = self.rosters.get(&cx.db, chat);
         let joins =
             !roster.is_seated(&me) || roster.left_at(&me).is_some_and(|left| left < row.seq);
-        let follows = if !joins || record.generation == 1 {
+        let is_late_joining = joins && record.generation != 1;
+        let follows = if !is_late_joining {
             record.generation == roster.generation + 1
                 && (roster.keeps_members(record) && roster.is_seated(&author)
                     || Members::after_key(roster.members(row.seq).as_ref(), &chat, &author, record)
@@ -151,6 +152,9 @@ impl Chats {
         };
         if !follows || row.seq <= self.rosters.get(&cx.db, chat).seq {
             return Err(Wait::Record);
+        }
+        if is_late_joining {
+            self.check_succession(cx, chat, (record.origin, record.generation), author)?;
         }
         let in_good_standing = row.author.standing(cx) == Standing::Member;
         let roster = self.rosters.edit(&cx.db, chat);

@@ -9,6 +9,7 @@ mod order;
 mod receiving;
 mod removal;
 mod sending;
+mod succession;
 
 use lanternpost_client::{ChatCommand, ChatEvent, ChatId, ChatRef, Event, Person, SendStatus};
 use lanternpost_identity::Journal;

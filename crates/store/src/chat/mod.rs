@@ -10,6 +10,7 @@ mod reader;
 mod record;
 mod standing;
 mod state;
+mod succession;
 
 use std::collections::VecDeque;
 

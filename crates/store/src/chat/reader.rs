@@ -10,13 +10,17 @@ use lanternpost_replica::{History, HistoryError, Kv};
 use lanternpost_wire::limits::{PAGE_BYTES, PAGE_ENTRIES};
 use lanternpost_wire::{
     Body, ChatId, End, Entry, Filter, MessageId, Page, Read, Saved, Stored, Tip, hints_for,
+    to_bytes,
 };
 
 use super::record::{Author, Authorship, Control, Message, Record, Shelf, seal_position};
+use super::succession::Succession;
 use crate::keys::decode;
 
 /// What an entry takes in a frame beyond its record: the fields that the record leaves out.
 const ELIDED_BYTES: usize = 128;
+/// The most history that one page of a line of admins is picked from.
+const SUCCESSION_SCAN_BYTES: usize = 8 << 20;
 
 pub(super) struct Reader {
     history: History,
@@ -56,6 +60,9 @@ impl Reader {
     ) -> Result<Page, HistoryError> {
         let until = read.until.min(head).max(read.after);
         let mut page = Page { after: read.after, until, head, entries: Vec::new() };
+        if read.filter == Filter::Succession {
+            return self.succession(read, page);
+        }
         let limit = read.limit.clamp(1, PAGE_ENTRIES) as usize;
         let clip = |range: &RangeInclusive<u64>| {
             (read.after.max(range.start() - 1), until.min(*range.end()))
@@ -85,6 +92,29 @@ impl Reader {
         Ok(page)
     }
 
+    /// Fills `page` from all its places, whether or not the account was a member there.
+    fn succession(&mut self, read: &Read, mut page: Page) -> Result<Page, HistoryError> {
+        let read = Read { from: End::Oldest, ..*read };
+        let (mut span, mut line) = ((page.after, page.until), Succession::default());
+        let (mut scanned_bytes, mut picked_bytes) = (0, 0);
+        while span.0 < span.1 && scanned_bytes < SUCCESSION_SCAN_BYTES && picked_bytes < PAGE_BYTES
+        {
+            let (picked, mut width) = (line.entries.len(), span.1 - span.0);
+            for (seq, record) in self.next_run(&read, &mut span, &mut width)? {
+                scanned_bytes += record.len();
+                let Control { prev_seq, at_ms, entry, .. } = decode(&record);
+                line.push(Stored { seq, prev_seq, at_ms, entry, hints: Vec::new(), seal: None });
+            }
+            picked_bytes += to_bytes(&line.entries[picked..]).len();
+        }
+        // The next page won't know what was open here.
+        if span.0 < span.1 {
+            line.entries.append(&mut line.open);
+        }
+        (page.until, page.entries) = (span.0, line.entries);
+        Ok(page)
+    }
+
     /// Takes some records off the wanted end of `low < seq <= high`, nearest that end first.
     ///
     /// History reads only forwards, so the newest end is read in windows. `width` halves when a
@@ -97,7 +127,7 @@ impl Reader {
     ) -> Result<Vec<(u64, Bytes)>, HistoryError> {
         let log = match read.filter {
             Filter::All => self.shelf.entries(),
-            Filter::Control => self.shelf.controls(),
+            Filter::Control | Filter::Succession => self.shelf.controls(),
         };
         let span = (*width).min(*high - *low);
         let (from, to) = match read.from {

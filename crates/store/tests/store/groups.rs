@@ -2,7 +2,8 @@
 
 use lanternpost_identity::Change;
 use lanternpost_store::{self as store, Placed};
-use lanternpost_wire::{Body, Denial, StaleReason};
+use lanternpost_wire::limits::MAX_INFO_BYTES;
+use lanternpost_wire::{Body, Denial, Filter, Read, StaleReason};
 
 use crate::people::{Person, group, saved, stale};
 use crate::world::{SHARDS, World, everything};
@@ -52,6 +53,33 @@ fn only_an_admin_changes_members_and_the_senior_member_succeeds_the_last() {
     let seats: Vec<_> = seats.iter().map(|seat| (seat.account, seat.admin)).collect();
     assert_eq!(seats, [(bob.id, true), (cy.id, false), (di.id, false)]);
     b.rekey(w, &[di.id], &[]);
+}
+
+#[test]
+fn a_joiner_is_shown_each_change_of_admin_and_no_other_earlier_roster() {
+    for (records, pages) in [(1, 1), (5000, 2)] {
+        let w = &mut World::new(5);
+        let [ann, bob, cy, di] = [(); 4].map(|()| Person::new(w, 1));
+        let [mut a, mut b, mut c] = group(w, [&ann, &bob, &cy]);
+        let last_record = a.rekey(w, &[], &[]).seq;
+        let leaving = saved(a.write(w, Body::Leave)).seq;
+        for _ in 0..records {
+            let Body::Key(mut record) = c.next_key(w, &[], &[]) else { panic!("no record") };
+            record.info = vec![0; MAX_INFO_BYTES].into();
+            saved(c.write(w, Body::Key(record)));
+        }
+        b.rekey(w, &[], &[]);
+        let until = b.rekey(w, &[di.id], &[]).seq;
+        let mut read = Read { until, filter: Filter::Succession, ..everything(a.chat) };
+        let mut places = Vec::new();
+        for _ in 0..pages {
+            assert!(read.after < until);
+            let page = w.read(di.id, read).unwrap();
+            places.extend(page.entries.iter().map(|stored| stored.seq));
+            read.after = page.until;
+        }
+        assert_eq!((places, read.after), (vec![last_record, leaving], until));
+    }
 }
 
 #[test]

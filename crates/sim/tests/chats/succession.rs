@@ -1,0 +1,137 @@
+//! A device's first sight of a group needs a signed line of admins back to its creator (D1).
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use lanternpost_client::{ChatReply, Command};
+use lanternpost_wire::{KeyRecord, Seat};
+
+use super::*;
+
+fn leave(world: &mut World, who: Who, chat: ChatId) {
+    world.chat(who, ChatCommand::LeaveGroup(ChatRef::Id(chat)));
+}
+
+/// `body`, signed by `who` as its first entry, in the place of `like`.
+fn signed_by(world: &mut World, who: Who, like: &Stored, body: Body) -> Stored {
+    let ((account, keys), epoch) = (world.keys(who), journal(world, who).heads()[0]);
+    let (n, prev) = (1, Default::default());
+    let mut entry =
+        Entry { account, device: keys.id(), epoch, n, prev, body, ..(*like.entry).clone() };
+    entry.sign(keys.signing());
+    Stored { entry: entry.into(), prev_seq: 0, ..like.clone() }
+}
+
+/// A record in the place of `like`, by which `usurper` makes itself the admin and adds `victim`.
+fn usurping(world: &mut World, usurper: Who, victim: Who, like: &Stored) -> Stored {
+    let Body::Key(real) = like.entry.body.clone() else { panic!("no record") };
+    let roster = [usurper, victim].map(|who| Seat {
+        account: world.keys(who).0,
+        epoch: journal(world, who).heads()[0],
+        admin: who == usurper,
+    });
+    let (added, generation) = (vec![roster[1].account], 9);
+    let record = KeyRecord { generation, roster: roster.to_vec(), added, ..*real };
+    signed_by(world, usurper, like, Body::Key(record.into()))
+}
+
+/// Rebuilds `victim` from a store whose log is `lie`, and whose line of admins is `line`. Returns
+/// whether the victim lists the lie's author as a member, and whether it seals a key to it.
+fn is_fooled(world: &mut World, victim: Who, lie: Stored, line: Vec<Stored>) -> (bool, bool) {
+    let (chat, usurper) = (lie.entry.chat, lie.entry.account);
+    let sealed = Rc::new(Cell::new(false));
+    let seen = sealed.clone();
+    world.filter(move |who, frame| {
+        match frame {
+            Frame::Up(call) if who == victim => {
+                if let Request::Append(append) = &call.request {
+                    seen.set(seen.get() || append.seals.iter().any(|(to, _)| *to == usurper));
+                    return Verdict::Drop;
+                }
+            }
+            Frame::Down(FromNode::Answer { result: Ok(answer), .. }, asked) if who == victim => {
+                match (answer, asked) {
+                    (Answer::Page(page), Some(Request::Read(read))) => {
+                        let is_log = matches!(read.filter, Filter::All | Filter::Control);
+                        page.entries = if is_log { vec![lie.clone()] } else { line.clone() };
+                    }
+                    (Answer::Chat(state), _) => (state.key, state.reseat) = (None, None),
+                    _ => {}
+                }
+            }
+            _ => {}
+        }
+        Verdict::Pass
+    });
+    world.rebuild(victim);
+    world.run_for(1_000);
+    let info = world.call(victim, Command::Chat(ChatCommand::Info(ChatRef::Id(chat))));
+    let lists = matches!(info, Ok(lanternpost_client::Reply::Chat(ChatReply::Info(info)))
+        if info.members.iter().any(|member| member.account == usurper));
+    let ticket = world.start_send(victim, &chat.to_string(), "secret");
+    world.finish(ticket).ok();
+    (lists, sealed.get())
+}
+
+#[test]
+fn a_stranger_and_the_store_cannot_give_a_rebuilt_device_a_false_roster() {
+    let (mut world, [ada, bob], chat) = club(1);
+    let (cyd, _) = world.sign_up("cyd");
+    let real = log(&mut world, ada, chat);
+    let lie = usurping(&mut world, cyd, bob, &real[0]);
+    assert_eq!(is_fooled(&mut world, bob, lie, real), (false, false));
+}
+
+#[test]
+fn a_line_of_admins_counts_only_if_each_link_is_signed_by_its_own_account() {
+    // Ada and bob leave, so cyd is the admin. The store then gives dee a part of that story.
+    let fools = |tell: fn(&mut World, Who, &mut Vec<Stored>)| {
+        let (mut world, [ada, bob, cyd, dee], chat) = club(2);
+        [ada, bob].into_iter().for_each(|who| leave(&mut world, who, chat));
+        let mut line = log(&mut world, cyd, chat);
+        let lie = Stored { seq: 3, ..usurping(&mut world, cyd, dee, &line[0]) };
+        tell(&mut world, cyd, &mut line);
+        is_fooled(&mut world, dee, lie, line)
+    };
+    /// The entry at `at` as the same account's, but from cyd's device.
+    fn impersonate(world: &mut World, cyd: Who, line: &mut [Stored], at: usize) {
+        let keys = world.keys(cyd).1;
+        let mut entry = Entry { device: keys.id(), ..(*line[at].entry).clone() };
+        entry.sign(keys.signing());
+        line[at].entry = entry.into();
+    }
+    assert_eq!(fools(|_, _, _| {}), (true, true), "the whole story is true");
+    let lies: [fn(&mut World, Who, &mut Vec<Stored>); 7] = [
+        |_, _, line| drop(line.remove(0)),
+        |_, _, line| drop(line.remove(1)),
+        |_, _, line| drop(line.remove(2)),
+        |world, cyd, line| impersonate(world, cyd, line, 0),
+        |world, cyd, line| impersonate(world, cyd, line, 2),
+        |world, cyd, line| line[0] = signed_by(world, cyd, &line[0], line[0].entry.body.clone()),
+        |_, _, line| std::sync::Arc::make_mut(&mut line[1].entry).n += 1,
+    ];
+    assert_eq!(lies.map(fools), [(false, false); 7]);
+}
+
+#[test]
+fn a_joiner_follows_several_changes_of_admin_on_any_device() {
+    let (mut world, [ada, bob, cyd, dee], chat) = club(3);
+    let [eve, fay] = ["eve", "fay"].map(|name| world.sign_up(name).0);
+    // A leaving still counts once the device that signed it has been removed.
+    let phone = world.link(&[ada]);
+    leave(&mut world, phone, chat);
+    world.remove(&[ada], phone);
+    world.chat(bob, add(chat, "eve"));
+    world.chat(bob, add(chat, "ada"));
+    // Cyd is the admin for a time, and writes no record.
+    leave(&mut world, bob, chat);
+    world.say(eve, "club", "before");
+    leave(&mut world, cyd, chat);
+    world.chat(dee, add(chat, "fay"));
+    world.say(fay, "club", "after");
+    let laptop = world.link(&[fay]);
+    world.say(laptop, "club", "from the laptop");
+    world.rebuild(ada);
+    assert_eq!(world.texts(laptop, "club"), ["after", "from the laptop"]);
+    assert_eq!(world.texts(ada, "club"), ["before", "after", "from the laptop"]);
+}

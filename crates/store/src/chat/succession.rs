@@ -1,0 +1,33 @@
+//! Picks out the entries that show how a group's admin came to be one.
+
+use lanternpost_identity::AccountId;
+use lanternpost_wire::{Body, Stored};
+
+/// Each earlier admin's last key record, and the leavings between it and the next admin's first.
+#[derive(Default)]
+pub(super) struct Succession {
+    pub entries: Vec<Stored>,
+    /// The present admin's latest record and the leavings since. They matter only if another admin
+    /// follows.
+    pub open: Vec<Stored>,
+    admin: Option<AccountId>,
+}
+
+impl Succession {
+    /// Takes the log's next entry.
+    pub fn push(&mut self, stored: Stored) {
+        let author = stored.entry.account;
+        match &stored.entry.body {
+            Body::Key(record)
+                if record.roster.iter().any(|seat| seat.admin && seat.account == author) =>
+            {
+                if self.admin.replace(author) != Some(author) {
+                    self.entries.append(&mut self.open);
+                }
+                self.open = vec![stored];
+            }
+            Body::Leave => self.open.push(stored),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,41 @@
+# A joiner checks the line of admins
+
+## The problem
+A device that is already in a group checks each roster against the one before. A device that sees a group
+for the first time had nothing to check against, and took any record that added its account and called its
+own author an admin. "First time" includes every newly linked, recovered or rebuilt device of every member
+but the creator. A store can make accounts, so it needed no accomplice. The test rebuilds a member's device
+from a store that offers a stranger's record: the device listed the stranger and sealed a key to it.
+
+## Options
+| Design | Verdict |
+|---|---|
+| Keep the first record's hash in the vault, and pass it in the link note | Does nothing for a joiner or a recovered device, and makes a cache that is not only a cache. Not built. |
+| Give a joiner every earlier key record | Sound, but a record of a 1,000-member group is 65 KB and there is one for each rotation of any member. It also shows every past roster. Not built. |
+| Put a certificate chain in each record that adds someone | Changes the signed format, and groups that exist have none. Not built. |
+| **The store picks the proof out of the log that it has** | Chosen. |
+
+The rule for admins makes the proof small. There is one admin at a time, the id names the first, and the
+post moves only when the admin leaves, to the first remaining seat. So a change of admin is proved by one
+roster that the old admin signed and a few leavings. While the creator is the adder, which is the usual
+case, nothing is fetched. No stored format changed, so existing groups are covered.
+
+The store has no index of admins. It scans the conversation's control log, 8 MiB a page, off the core
+thread. A page that ends early must hand over the record that it was holding, since the next page has no
+memory of it. That is why a very long log reveals more past rosters than the proof needs.
+
+## What it does not prove
+The proof shows that the adder could have been the admin, not that no later entry says otherwise. A store
+can always end a log early, and a device with no memory can't tell. So a past admin can still help it.
+
+That includes a removed device of a past admin. Demanding a cut for each such signature would close this,
+and was the first plan. But a cut can be written only by that account, which has left and owes the group
+nothing: by removing a device and never cutting it, or by losing its last device, it would stop every later
+joiner and every new device for good, under an honest store. A failure that needs only one careless person
+seemed worse than one that needs the store and a stolen key together. Members already accept a removed
+device's leaving on the same terms.
+
+## A second hole
+While a group's first record waited for its author's facts, its roster was listed unverified. The store
+can withhold facts for ever, so that was the same lie without the sealing. Only a one-to-one conversation,
+whose id is a hash of its members, is listed early now.
