@@ -90,8 +90,9 @@ impl Place {
     fn open(path: PathBuf) -> Result<Self, Error> {
         let id = fs::read_to_string(BOOT_ID).map_err(disk_error(BOOT_ID.as_ref()))?;
         let boot = Hash::of("lanternpost boot", &[id.as_bytes()]);
-        let file = OpenOptions::new().read(true).write(true).create(true).mode(0o600).open(&path);
-        let file = file.map_err(disk_error(&path))?;
+        let mut options = OpenOptions::new();
+        options.read(true).write(true).create(true).truncate(false).mode(0o600);
+        let file = options.open(&path).map_err(disk_error(&path))?;
         Ok(Self { file, path, boot, failure: OnceLock::new() })
     }
 
