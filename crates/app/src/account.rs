@@ -11,6 +11,9 @@ use crate::{
     Protection, Signup, Status, by_part, signers,
 };
 
+/// How long `link` waits. Its code stays good after that.
+const APPROVAL_WAIT: std::time::Duration = std::time::Duration::from_secs(24 * 60 * 60);
+
 impl App {
     pub(crate) async fn sign_up(&self, signup: Signup, out: &Out) -> Result<Outcome, Error> {
         let Signup { name, joining, shares, invitation } = signup;
@@ -29,9 +32,7 @@ impl App {
         if link.no_wait {
             return Ok(Outcome::Done);
         }
-        let patient = self.device.with_timeout(std::time::Duration::from_millis(
-            lanternpost_wire::limits::OFFER_LIFETIME_MS,
-        ));
+        let patient = self.device.with_timeout(APPROVAL_WAIT);
         let me = tokio::select! {
             me = ask!(patient, Ask::Joined, Reply::Joined(me) => me) => me?,
             () = out.stopped() => return Ok(Outcome::Pending),

@@ -140,6 +140,6 @@ pub struct Stats {
 pub struct Time {
     /// On a clock that never goes back, and that the host was opened with.
     pub steady_ms: u64,
-    /// Unix time. It only labels entries and expires link offers.
+    /// Unix time. It only labels entries, and only while most peers do not disagree.
     pub unix_ms: u64,
 }

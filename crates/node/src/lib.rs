@@ -10,6 +10,7 @@
 mod addresses;
 mod api;
 mod calls;
+mod clocks;
 mod deliver;
 mod feed;
 mod follow;

@@ -48,6 +48,8 @@ pub(crate) enum PeerMessage {
         id: FollowId,
         news: News,
     },
+    /// The sender's Unix time in milliseconds.
+    Clock(u64),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -176,10 +178,12 @@ impl Links {
 
 impl Link {
     fn push(&mut self, message: &PeerMessage) {
-        // These two matter only to what follows them on the link.
+        // These matter only to what follows them on the link, or can wait.
         self.urgent |= !matches!(
             message,
-            PeerMessage::Presence { .. } | PeerMessage::Feed { news: News::Progress(_), .. }
+            PeerMessage::Presence { .. }
+                | PeerMessage::Clock(_)
+                | PeerMessage::Feed { news: News::Progress(_), .. }
         );
         let frame = self.frames.pop_if(|frame| frame.len() < FRAME_BYTES).unwrap_or_else(|| {
             let mut frame = Vec::with_capacity(2048);

@@ -11,6 +11,7 @@ use crate::{
     Channel, Config, ConnId, Host, Output, ReadDone, Stats, Time,
     addresses::Addresses,
     calls::{Journals, Running, Waiter},
+    clocks::Clocks,
     feed::Feed,
     follow::{Follower, Heard},
     links::{self, Links, PeerMessage},
@@ -35,6 +36,7 @@ pub struct Node {
     pub(crate) config: Config,
     pub(crate) host: Host,
     pub(crate) now: Time,
+    pub(crate) clocks: Clocks,
     pub(crate) addresses: Addresses,
     pub(crate) links: Links,
     pub(crate) router: Router<Waiter>,
@@ -75,6 +77,7 @@ impl Node {
             addresses: Addresses::of(host.map()),
             host,
             now: Time::default(),
+            clocks: Clocks::default(),
             links: Links::new(config.me),
             router: Router::new(),
             sessions: Sessions::default(),
@@ -284,6 +287,8 @@ impl Node {
             PeerMessage::Follow { shard, id, since } => {
                 self.feed.follow((from, id), shard, since, &self.host, &mut self.links);
             }
+            PeerMessage::Clock(_) if from == self.config.me => {}
+            PeerMessage::Clock(unix_ms) => self.clocks.hear(from, unix_ms, self.now),
             PeerMessage::Unfollow { shard } => self.feed.unfollow(from, shard),
             PeerMessage::Feed { shard, id, news } => {
                 match self.follower.hear(from, shard, id, news) {
@@ -352,6 +357,8 @@ impl Node {
         self.feed.sweep(self.now.steady_ms, self.config.limits.ring_bytes, &mut self.links);
         self.follower.align_all(&self.host, &mut self.links);
         self.outbox.retry_failed();
+        self.clocks.sweep(self.now);
+        self.links.broadcast(PeerMessage::Clock(self.now.unix_ms));
         self.send_resyncs();
         self.tell_addresses();
         self.close_idle_guests();

@@ -92,6 +92,8 @@ impl Authority {
         let mut params = CertificateParams::new(names)?;
         params.distinguished_name.push(DnType::CommonName, holder.name().to_str());
         params.extended_key_usages = uses;
+        // A machine whose clock has lost its power believes that it is 1970.
+        params.not_before = rcgen::date_time_ymd(1970, 1, 1);
         let key = new_key()?;
         let cert = params.signed_by(&key, &self.issuer)?.pem();
         Ok(Credentials { authority: self.cert.clone(), cert, key: key.serialize_pem() })
@@ -172,5 +174,25 @@ impl Credentials {
         let cert = CertificateDer::from_pem_slice(self.cert.as_bytes()).context(damaged(CERT))?;
         let key = PrivateKeyDer::from_pem_slice(self.key.as_bytes()).context(damaged(KEY))?;
         Ok((roots, vec![cert], key))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::pki_types::UnixTime;
+
+    use super::*;
+
+    #[test]
+    fn a_certificate_holds_by_a_clock_that_was_reset_or_is_centuries_ahead() -> Result<()> {
+        let dir = tempfile::tempdir()?;
+        let (roots, chain, _) = Authority::create(dir.path())?.issue(Holder::Node(1))?.parse()?;
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(roots.into(), provider()).build()?;
+        for now_s in [0, 1000 * 365 * 24 * 60 * 60] {
+            let now = UnixTime::since_unix_epoch(std::time::Duration::from_secs(now_s));
+            verifier.verify_client_cert(&chain[0], &[], now)?;
+        }
+        Ok(())
     }
 }

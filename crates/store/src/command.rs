@@ -32,8 +32,8 @@ pub enum Command {
     Propose { account: AccountId, by: PublicKey, proposal: Box<Proposal> },
     /// Forgets a proposal, if `by` is a holder.
     Withdraw { account: AccountId, by: PublicKey, proposal: ProposalId },
-    /// Keeps a link offer. The first one under an id stays until it expires.
-    PutOffer { id: OfferId, ciphertext: Bytes, at_ms: u64 },
+    /// Keeps a link offer. The first one under an id stays until it is evicted.
+    PutOffer { id: OfferId, ciphertext: Bytes },
     /// Has `account` tell shard `at` of every later standing. One registration serves all of the
     /// account's conversations there. Answered [`Outcome::Standing`](crate::Outcome::Standing).
     Register { account: AccountId, at: ShardId },
@@ -48,6 +48,8 @@ pub enum Command {
     Abandon { account: AccountId },
     /// Frees `claim` if `account`, which must have been abandoned, has it.
     Release { claim: Claim, account: AccountId },
+    /// Shields the offer under `id` from eviction, in place of the last that `by` reserved here.
+    ReserveOffer { id: OfferId, by: AccountId },
 }
 
 /// A question for one replica. How current the answer is depends on the caller's read barrier.
@@ -62,7 +64,7 @@ pub enum Query {
     /// Answered `Account`.
     Find(Claim),
     /// Answered `Offer`.
-    GetOffer { id: OfferId, at_ms: u64 },
+    GetOffer { id: OfferId },
     /// Answered `Facts`, with `current` set. Unless `own`, they end at the last settled state.
     Facts { account: AccountId, after: u64, own: bool },
     /// Answered `Secrets`, if `key` is a holder.
@@ -122,7 +124,7 @@ impl Placed for Command {
             Self::Append { append, .. } => append.entry.chat.shard(shards),
             Self::Fence { chat, .. } => chat.shard(shards),
             Self::Claim { claim, .. } | Self::Release { claim, .. } => claim.shard(shards),
-            Self::PutOffer { id, .. } => id.shard(shards),
+            Self::PutOffer { id, .. } | Self::ReserveOffer { id, .. } => id.shard(shards),
             Self::SetStandings { shard, .. } | Self::Told { shard, .. } => *shard,
             Self::Create { account, .. }
             | Self::Submit { account, .. }
@@ -139,7 +141,7 @@ impl Placed for Query {
     fn shard(&self, shards: u16) -> ShardId {
         match self {
             Self::Find(claim) => claim.shard(shards),
-            Self::GetOffer { id, .. } => id.shard(shards),
+            Self::GetOffer { id } => id.shard(shards),
             Self::Published { shard, .. }
             | Self::MissingCuts { shard, .. }
             | Self::Moved { shard, .. } => *shard,

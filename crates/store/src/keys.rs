@@ -17,7 +17,7 @@ pub(crate) enum Space {
     Claim = 1,
     /// Offer id: the offer.
     Offer = 2,
-    /// A count of offers: the id and expiry of that one. With no count: the range that is kept.
+    /// A count of offers: the id and stamp of that one. With no count: the range that is kept.
     OfferQueue = 3,
     /// Account: its summary.
     Account = 4,
@@ -45,6 +45,10 @@ pub(crate) enum Space {
     Listing = 15,
     /// Account: true. Its sign-up was overtaken, and it can never be created.
     Abandoned = 16,
+    /// Account: the offer id that it last asked for here in vain.
+    Reservation = 24,
+    /// Such an id: the offer, if it has come since.
+    ReservedOffer = 25,
 }
 
 /// A key, or a prefix of keys.

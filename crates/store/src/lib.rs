@@ -11,6 +11,7 @@ mod chat;
 mod command;
 mod directory;
 mod keys;
+mod offers;
 mod outcome;
 mod placement;
 mod shard;

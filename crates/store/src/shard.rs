@@ -8,7 +8,7 @@ use lanternpost_wire::{Answer, Denial};
 use crate::account::{self, Accounts};
 use crate::chat::{self, Chats, Proposed};
 use crate::keys::Space;
-use crate::{Applied, Change, Command, Outcome, Query, Telling, Work, directory};
+use crate::{Applied, Change, Command, Outcome, Query, Telling, Work, directory, offers};
 
 /// The version of the layout of keys, values and history records.
 const FORMAT: u8 = 1;
@@ -98,8 +98,10 @@ impl Shard {
             Command::Withdraw { account, by, proposal } => {
                 accounts.withdraw(&account, &by, &proposal, kv)?
             }
-            Command::PutOffer { id, ciphertext, at_ms } => {
-                done(directory::put_offer(&id, ciphertext, at_ms, kv)?)
+            Command::PutOffer { id, ciphertext } => done(offers::put(&id, ciphertext, kv)?),
+            Command::ReserveOffer { id, by } => {
+                offers::reserve(&id, &by, kv);
+                (Answer::Done, None)
             }
             Command::Register { account, at } => {
                 let (standing, change) = accounts.register(&account, at, kv)?;
@@ -131,9 +133,7 @@ impl Shard {
                 Outcome::Answer(accounts.member_at(account, device, epoch, kv)?)
             }
             Query::Find(claim) => Outcome::Answer(Answer::Account(directory::find(claim, kv)?)),
-            Query::GetOffer { id, at_ms } => {
-                Outcome::Answer(Answer::Offer(directory::offer(id, *at_ms, kv)?))
-            }
+            Query::GetOffer { id } => Outcome::Answer(Answer::Offer(offers::get(id, kv)?)),
             Query::Facts { account, after, own } => {
                 Outcome::Answer(accounts.facts(account, *after, *own, kv)?)
             }

@@ -85,7 +85,7 @@ pub enum Denial {
         "this cluster needs a valid, unused invitation to sign up; ask its operator for one, and give it with --invitation"
     )]
     Invitation,
-    /// The offer was never made, or has expired.
+    /// The offer was never made, or has been evicted.
     #[error("no device is waiting with that code")]
     NoSuchOffer,
     /// A fact or proposal is not admitted.

@@ -38,5 +38,3 @@ pub const MAX_SECRETS_ASKED: usize = 512;
 pub const MAX_PROPOSALS: usize = 16;
 /// The largest link offer.
 pub const MAX_OFFER_BYTES: usize = 8 * 1024;
-/// How long a link offer is kept.
-pub const OFFER_LIFETIME_MS: u64 = 24 * 60 * 60 * 1000;

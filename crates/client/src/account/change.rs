@@ -8,7 +8,7 @@ use lanternpost_wire::{Answer, ChatId, Denial, Request};
 
 use super::code::{LinkCode, Note};
 use super::describe;
-use super::flow::{Env, Flow, call, done, sleep, synced, unexpected, when};
+use super::flow::{Env, Flow, call, done, sleep, synced, try_call, unexpected, when};
 use super::submit::{confirm_removals, submit};
 use crate::{ChangeStatus, Error, RemovalPreview, Reply};
 
@@ -16,13 +16,28 @@ use crate::{ChangeStatus, Error, RemovalPreview, Reply};
 const MAX_REMAKES: u32 = 3;
 /// How many calls a new device's grant may spend on finding where conversations stand.
 const MAX_HEAD_CALLS: u32 = 24;
+/// A missing offer is asked for this often and this far apart, so that its device can post it again.
+const OFFER_RETRIES: u32 = 6;
+const OFFER_PAUSE_MS: u64 = 500;
 /// Room in a note for everything but the heads.
 const NOTE_MARGIN_BYTES: usize = 128;
 
 pub(super) fn approve(code: &str) -> Flow {
-    let code = LinkCode::parse(code)?;
-    call(Request::GetOffer(code.offer_id()), move |env, answer| {
-        let Answer::Offer(ciphertext) = answer else { return Err(unexpected()) };
+    fetch_offer(LinkCode::parse(code)?, OFFER_RETRIES)
+}
+
+fn fetch_offer(code: LinkCode, retries: u32) -> Flow {
+    try_call(Request::GetOffer(code.offer_id()), move |env, answer| {
+        let ciphertext = match answer.map_err(|denial| env.denied(denial)) {
+            Ok(Answer::Offer(ciphertext)) => ciphertext,
+            Ok(_) => return Err(unexpected()),
+            Err(missing @ Error::NotFound(_)) if retries > 0 => {
+                *env.at_deadline = Err(missing);
+                return sleep(OFFER_PAUSE_MS, move |_| fetch_offer(code, retries - 1));
+            }
+            Err(error) => return Err(error),
+        };
+        *env.at_deadline = Err(Error::Unreachable);
         let offer = code.open(&ciphertext).ok_or_else(|| env.denied(Denial::NoSuchOffer))?;
         if offer.account != env.cx.me().account {
             return Err(Error::refused(

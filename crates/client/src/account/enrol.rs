@@ -5,11 +5,14 @@ use lanternpost_identity::{FullFact, HolderKeys, Policy, create_account};
 use lanternpost_wire::{self as wire, Answer, Denial, Facts, Request};
 
 use super::code::{LinkCode, Note, Offer, checked_label};
-use super::flow::{Env, Flow, call, done, synced, try_call, unexpected};
+use super::flow::{Env, Flow, call, done, sleep, synced, try_call, unexpected};
 use super::profile::Stage;
 use crate::contacts::canonical_name;
 use crate::storage::Table;
 use crate::{Error, Linking, Reply, SignUp, SignedUp};
+
+/// How often a waiting device looks whether the cluster still has its offer.
+const OFFER_CHECK_MS: u64 = 1_000;
 
 /// The shares stay in the vault from before the account can exist until they have been handed
 /// out, so an interrupted sign-up that is repeated ends with the same account and its shares.
@@ -97,8 +100,25 @@ pub(super) fn link(env: &mut Env<'_>, name: &str, label: &str) -> Flow {
         let linking = Linking { device: keys.id(), code: code.spell() };
         let ciphertext =
             code.seal(&Offer { account, enrolment: keys.enrol(account), label }, &mut env.cx.rng);
+        env.cx.db.put(Table::Offer.key(), &ciphertext);
         call(Request::PutOffer { id: code.offer_id(), ciphertext }, |_, _| {
             done(Reply::Linking(linking))
+        })
+    })
+}
+
+/// Posts the offer again if the cluster has lost it, to a flood of others or to a restore.
+pub(super) fn keep_offer(_: &mut Env<'_>) -> Flow {
+    sleep(OFFER_CHECK_MS, |env| {
+        let (Stage::Joining { code: Some(code), .. }, Some(ciphertext)) =
+            (&env.own.profile.stage, env.cx.db.get(&Table::Offer.key()))
+        else {
+            return done(Reply::Done);
+        };
+        let id = code.offer_id();
+        try_call(Request::GetOffer(id), move |_, found| match found {
+            Ok(_) => done(Reply::Done),
+            Err(_) => call(Request::PutOffer { id, ciphertext }, |_, _| done(Reply::Done)),
         })
     })
 }

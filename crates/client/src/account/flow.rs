@@ -50,6 +50,8 @@ pub(super) enum Purpose {
     Resubmit,
     /// The cluster has lost the facts that made this device a member.
     Rejoin,
+    /// The device waits to be approved.
+    KeepOffer,
 }
 
 pub(super) struct Running {

@@ -233,15 +233,16 @@ impl Account {
             return;
         }
         type Begin = fn(&mut Env<'_>) -> Flow;
-        let chores: [(Purpose, Begin); 5] = [
+        let chores: [(Purpose, Begin); 6] = [
             (Purpose::Settle, upkeep::settle),
             (Purpose::FinishRemoval, upkeep::finish_removal),
             (Purpose::Proposals, upkeep::announce_proposals),
             (Purpose::Resubmit, upkeep::restore),
             (Purpose::Rejoin, upkeep::rejoin),
+            (Purpose::KeepOffer, enrol::keep_offer),
         ];
         for (purpose, begin) in chores {
-            if (cx.online() || purpose == Purpose::Rejoin)
+            if (cx.online() || matches!(purpose, Purpose::Rejoin | Purpose::KeepOffer))
                 && self.flows.values().all(|flow| flow.purpose != purpose)
                 && self.own.take_due(purpose)
             {

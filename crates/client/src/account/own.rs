@@ -51,6 +51,7 @@ pub(super) struct Due {
     pub(super) proposals: bool,
     pub(super) resubmit: bool,
     pub(super) rejoin: bool,
+    pub(super) offer: bool,
 }
 
 pub(super) struct Own {
@@ -230,6 +231,7 @@ impl Own {
             Purpose::Proposals => std::mem::take(&mut self.due.proposals),
             Purpose::Resubmit => std::mem::take(&mut self.due.resubmit),
             Purpose::Rejoin => std::mem::take(&mut self.due.rejoin),
+            Purpose::KeepOffer => std::mem::take(&mut self.due.offer),
             Purpose::FinishRemoval => self.removing,
             Purpose::Command(_) | Purpose::Recovery(_) => false,
         }
@@ -279,7 +281,7 @@ impl Own {
             Ok(Answer::Facts(page)) => self.on_facts(cx, account, page),
             Ok(Answer::Secrets(secrets)) => self.on_secrets(cx, account, secrets),
             Err(Lost::Failed(Failure::Denied(Denial::NotAMember))) if cx.member().is_none() => {
-                self.unapproved_round = self.begun;
+                (self.unapproved_round, self.due.offer) = (self.begun, true);
                 self.retry_ms = cx.now_ms + (100 + 20 * self.begun).min(1_000);
             }
             Err(Lost::Failed(Failure::Denied(Denial::Removed))) if self.role.is_some() => {
@@ -320,6 +322,7 @@ impl Own {
     ) {
         let name = cx.journal(&account).map(Journal::name).unwrap_or_default().to_owned();
         self.profile.set_stage(cx, Stage::Member { account, name });
+        cx.db.delete(Table::Offer.key());
         if let Some(membership) = self.take_seat(cx) {
             cx.emit(Event::Joined(membership));
         }

@@ -92,7 +92,7 @@ impl Chats {
     fn arrive(&mut self, cx: &Ctx, stored: &Stored) {
         let log = self.logs.edit(stored.entry.chat);
         let patience_ms = if log.head == 0 { 0 } else { GAP_PATIENCE_MS };
-        (log.head, log.at_ms) = (log.head.max(stored.seq), log.at_ms.max(stored.at_ms));
+        log.reach(stored.seq, stored.at_ms);
         if log.boundary.is_some() {
             log.saw(stored.seq);
         }
@@ -101,8 +101,7 @@ impl Chats {
 
     pub(super) fn raise_head(&mut self, cx: &Ctx, chat: ChatId, head: u64, at_ms: u64) {
         if head > self.logs.get(chat).map_or(0, |log| log.head) {
-            let log = self.logs.edit(chat);
-            (log.head, log.at_ms) = (head, log.at_ms.max(at_ms));
+            self.logs.edit(chat).reach(head, at_ms);
         }
         self.note_backlog(chat, cx.now_ms);
     }

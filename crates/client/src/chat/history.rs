@@ -142,8 +142,11 @@ impl History {
             seq: self.restores << Message::RESTORE_SHIFT | stored.seq,
         };
         let is_history = log.boundary >= Some(stored.seq);
-        log.last_message = log.last_message.max(at.seq);
-        log.at_ms = log.at_ms.max(stored.at_ms);
+        if at.seq > log.last_message {
+            log.last_message = at.seq;
+            let is_head = stored.seq >= log.head;
+            log.at_ms = if is_head { stored.at_ms } else { log.at_ms.max(stored.at_ms) };
+        }
         log.answered |= entry.account == cx.me().account;
         let (id, account, device, n) = (entry.id, entry.account, entry.device, entry.n);
         let mut row = Row { id, account, device, n, at_ms: stored.at_ms, position: 0, text };

@@ -54,6 +54,15 @@ pub(super) struct Log {
 }
 
 impl Log {
+    /// The log has an entry at `seq`, of this time, or zero if that is not known. Its place says
+    /// whether it is the latest, never its time.
+    pub fn reach(&mut self, seq: u64, at_ms: u64) {
+        if seq >= self.head {
+            self.head = seq;
+            self.at_ms = if at_ms == 0 { self.at_ms } else { at_ms };
+        }
+    }
+
     /// History ends at `boundary`, and nothing up to `old` follows any news.
     pub fn set_boundary(&mut self, db: &mut Db, old: u64, boundary: u64) {
         let old = old.min(boundary);

@@ -72,11 +72,13 @@ pub(crate) enum Table {
     App = 7,
     /// Facts with all their seals, in case the cluster loses them.
     WholeFacts = 8,
+    /// The offer that this device has left, while it waits to be approved.
+    Offer = 15,
 }
 
 impl Table {
     pub(crate) fn key(self) -> Key {
-        let in_vault = matches!(self, Self::Profile | Self::Unshown);
+        let in_vault = matches!(self, Self::Profile | Self::Offer | Self::Unshown);
         Key::new(if in_vault { Space::Vault } else { Space::Cache }, self as u8)
     }
 }

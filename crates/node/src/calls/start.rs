@@ -64,7 +64,6 @@ impl Node {
         hash: Hash,
         shards: u16,
     ) -> Result<Start, Failure> {
-        let at_ms = self.now.unix_ms;
         let done = Start::Plan(Ok(Plan::Answer(Answer::Done)));
         Ok(match request {
             Request::Ping => done,
@@ -78,10 +77,12 @@ impl Node {
                 Start::Step(Step::Ask(Query::Find(Claim::Recovery(key)), Freshness::Any))
             }
             Request::PutOffer { id, ciphertext } => {
-                Start::Step(Step::Do(Command::PutOffer { id, ciphertext, at_ms }))
+                Start::Step(Step::Do(Command::PutOffer { id, ciphertext }))
             }
             Request::GetOffer(id) => {
-                Start::Step(Step::Ask(Query::GetOffer { id, at_ms }, Freshness::Any))
+                let user = self.sessions.user(caller.conn);
+                let member = user.filter(|user| user.role == Some(Role::Member));
+                Start::Plan(plan::get_offer(id, member.map(|user| user.account)))
             }
             Request::Submit(facts) if self.sessions.user(caller.conn).is_none() => {
                 Start::Plan(plan::submit_as_guest(facts))
@@ -101,7 +102,8 @@ impl Node {
         hash: Hash,
         shards: u16,
     ) -> Result<Start, Failure> {
-        let (at_ms, era) = (self.now.unix_ms, self.host.map().map_or(0, |map| map.era));
+        let at_ms = self.clocks.unix_ms(self.now);
+        let era = self.host.map().map_or(0, |map| map.era);
         let user = self.sessions.user(caller.conn).ok_or(Denial::NotSignedIn)?;
         let (account, key, voucher) = (user.account, user.key, user.voucher);
         let who = store::Caller { account, device: DeviceId(key.0) };

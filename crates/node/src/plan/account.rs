@@ -3,10 +3,10 @@
 use lanternpost_crypto::Secret;
 use lanternpost_identity::{AccountId, Fact, FactSecrets, Invalid};
 use lanternpost_store::{Caller, Claim, Command, Outcome, Progress, Query};
-use lanternpost_wire::{Answer, Denial, Failure, Removal, Role, SignUp};
+use lanternpost_wire::{Answer, Denial, Failure, OfferId, Removal, Role, SignUp};
 
-use super::{Plan, Planned, Step, all, each, unexpected};
-use crate::invitation;
+use super::{Plan, Planned, Step, all, answer, each, unexpected};
+use crate::{invitation, router::Freshness};
 
 /// Takes the invitation, the name and the recovery key, then creates the account. Every step is
 /// safe to repeat, so a device that is interrupted starts again with the same first fact.
@@ -54,6 +54,18 @@ fn vacate(
         }
         Ok(_) | Err(Failure::Denied(_)) => then(),
         Err(failure) => Err(failure),
+    })
+}
+
+/// Fetches a link offer. If a `member` misses it, the next copy is kept for that member.
+pub(crate) fn get_offer(id: OfferId, member: Option<AccountId>) -> Planned {
+    Step::Ask(Query::GetOffer { id }, Freshness::Any).with_result(move |found| {
+        match (found, member) {
+            (Err(missing @ Failure::Denied(_)), Some(by)) => {
+                Step::Do(Command::ReserveOffer { id, by }).then(|_| Err(missing))
+            }
+            (found, _) => answer(found?),
+        }
     })
 }
 

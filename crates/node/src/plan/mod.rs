@@ -4,7 +4,7 @@
 mod account;
 mod chat;
 
-pub(crate) use account::{removal, sign_up, submit, submit_as_guest};
+pub(crate) use account::{get_offer, removal, sign_up, submit, submit_as_guest};
 pub(crate) use chat::{moved, register};
 use lanternpost_store::{Command, Outcome, Placed, Query};
 use lanternpost_wire::{Answer, Failure};

@@ -32,7 +32,7 @@ impl Run {
             let pause_ms = self.world.rng.random_range(0..12);
             self.wait(pause_ms);
         }
-        match self.world.rng.random_range(0..16) {
+        match self.world.rng.random_range(0..17) {
             0..=3 => {
                 self.mark("a device crashed");
                 self.world.restart(who);
@@ -67,6 +67,11 @@ impl Run {
                 self.mark("a device was lost");
                 self.world.crash(who);
                 self.actor(who).hands = Hands::Lost;
+            }
+            16 => {
+                self.mark("a device's clock jumped");
+                let skew_ms = self.skew_ms();
+                self.world.skew_device_clock(who, skew_ms);
             }
             _ => {}
         }
@@ -153,10 +158,16 @@ impl Run {
                 self.world.after(4 * lasts_ms, move |world| world.admin(other, Admin::Resume(id)));
             }
             _ => {
-                let skew_ms = self.world.rng.random_range(-60_000..60_000);
+                let skew_ms = self.skew_ms();
                 self.world.skew_clock(id, skew_ms);
             }
         }
+    }
+
+    /// Seconds, days or years, either way.
+    fn skew_ms(&mut self) -> i64 {
+        let most_ms = self.pick_of(&[60_000, 500_000_000, 200_000_000_000]);
+        self.world.rng.random_range(-most_ms..most_ms)
     }
 
     /// Once in a story, since three replicas promise to survive the loss of one.

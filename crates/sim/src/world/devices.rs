@@ -30,12 +30,15 @@ struct Slot {
     config: Config,
     process: Option<Process>,
     events: Vec<Event>,
+    clock_skew_ms: i64,
 }
 
 struct Process {
     device: Device,
     run: u64,
     wake_ms: u64,
+    /// The furthest that the clock has been ahead in this run. The runtime's time never goes back.
+    ahead_ms: i64,
     open: Vec<Ticket>,
 }
 
@@ -86,7 +89,7 @@ impl World {
         let address = |id| NodeAddress { id, addr: super::nodes::info(id).addr };
         let nodes = (1..=self.setup.nodes).map(address).collect();
         let cluster = ClusterFile { version: CLUSTER_FILE_VERSION, ca: String::new(), nodes };
-        let (seed, now_ms, run) = (self.rng.random(), self.unix_ms(), self.next_number());
+        let (seed, now_ms, run) = (self.rng.random(), self.device_ms(who), self.next_number());
         let slot = &mut self.devices.slots[who.0];
         let opened = Device::open(
             Box::new(slot.storage.clone()),
@@ -97,7 +100,8 @@ impl World {
         );
         match opened {
             Ok(device) => {
-                slot.process = Some(Process { device, run, wake_ms: u64::MAX, open: Vec::new() })
+                let (ahead_ms, open) = (slot.clock_skew_ms, Vec::new());
+                slot.process = Some(Process { device, run, wake_ms: u64::MAX, ahead_ms, open })
             }
             Err(error) => return self.note(format_args!("d{} can't start: {error}", who.0)),
         }
@@ -111,10 +115,27 @@ impl World {
         who: Who,
         act: impl FnOnce(&mut Device, u64) -> R,
     ) -> Option<R> {
-        let now_ms = self.unix_ms();
+        let now_ms = self.device_ms(who);
         let result = act(&mut self.devices.slots[who.0].process.as_mut()?.device, now_ms);
         self.wake_device(who, self.now_ms);
         Some(result)
+    }
+
+    /// Sets how far a device's wall clock is ahead.
+    pub fn skew_device_clock(&mut self, who: Who, skew_ms: i64) {
+        self.note(format_args!("d{}'s clock is {skew_ms} ms ahead", who.0));
+        let slot = &mut self.devices.slots[who.0];
+        slot.clock_skew_ms = skew_ms;
+        slot.process
+            .iter_mut()
+            .for_each(|process| process.ahead_ms = process.ahead_ms.max(skew_ms));
+        self.wake_device(who, self.now_ms);
+    }
+
+    fn device_ms(&self, who: Who) -> u64 {
+        let slot = &self.devices.slots[who.0];
+        let ahead_ms = slot.process.as_ref().map_or(slot.clock_skew_ms, |process| process.ahead_ms);
+        self.unix_ms().saturating_add_signed(ahead_ms)
     }
 
     /// Has a device close its connections and stay away, or come back.
@@ -178,7 +199,7 @@ impl World {
     }
 
     fn poll_device(&mut self, who: Who) {
-        let (now_ms, unix_ms) = (self.now_ms, self.unix_ms());
+        let (now_ms, unix_ms) = (self.now_ms, self.device_ms(who));
         let process = self.devices.slots[who.0].process.as_mut();
         let Some(process) = process.filter(|process| process.wake_ms == now_ms) else { return };
         process.wake_ms = u64::MAX;

@@ -2,6 +2,7 @@
 
 mod changes;
 mod joining;
+mod offers;
 mod races;
 mod recovery;
 mod restores;

@@ -1,6 +1,7 @@
 //! Conversations, on real nodes in virtual time.
 
 mod catching_up;
+mod clocks;
 mod collusion;
 mod groups;
 mod hostile;

@@ -3,18 +3,21 @@
 use lanternpost_crypto::{Hash, PublicKey};
 use lanternpost_identity::AccountId;
 use lanternpost_store::{Claim, Command, Query};
-use lanternpost_wire::limits::{MAX_OFFER_BYTES, OFFER_LIFETIME_MS};
+use lanternpost_wire::limits::MAX_OFFER_BYTES;
 use lanternpost_wire::{Answer, Denial, OfferId};
 
 use crate::world::World;
 
-fn put(world: &mut World, number: u128, text: &[u8], at_ms: u64) -> Result<Answer, Denial> {
-    let id = OfferId(number.to_be_bytes());
-    world.run(Command::PutOffer { id, ciphertext: text.to_vec().into(), at_ms })
+fn id(number: u128) -> OfferId {
+    OfferId(number.to_be_bytes())
 }
 
-fn get(world: &mut World, number: u128, at_ms: u64) -> Result<Answer, Denial> {
-    world.ask(Query::GetOffer { id: OfferId(number.to_be_bytes()), at_ms })
+fn put(world: &mut World, number: u128, text: &[u8]) -> Result<Answer, Denial> {
+    world.run(Command::PutOffer { id: id(number), ciphertext: text.to_vec().into() })
+}
+
+fn get(world: &mut World, number: u128) -> Result<Answer, Denial> {
+    world.ask(Query::GetOffer { id: id(number) })
 }
 
 #[test]
@@ -34,20 +37,26 @@ fn the_first_claim_wins_and_can_be_repeated() {
 }
 
 #[test]
-fn an_offer_cannot_be_replaced_until_it_expires() {
+fn an_offer_cannot_be_replaced() {
     let w = &mut World::new(2);
-    put(w, 1, b"first", 0).unwrap();
-    put(w, 1, b"second", 5).unwrap();
-    assert_eq!(get(w, 1, OFFER_LIFETIME_MS - 1), Ok(Answer::Offer("first".into())));
-    assert_eq!(get(w, 1, OFFER_LIFETIME_MS), Err(Denial::NoSuchOffer));
-    put(w, 1, b"third", OFFER_LIFETIME_MS).unwrap();
-    assert_eq!(get(w, 1, OFFER_LIFETIME_MS), Ok(Answer::Offer("third".into())));
-    assert!(matches!(put(w, 2, &[0; MAX_OFFER_BYTES + 1], 0), Err(Denial::TooLarge { .. })));
+    put(w, 1, b"first").unwrap();
+    put(w, 1, b"second").unwrap();
+    assert_eq!(get(w, 1), Ok(Answer::Offer("first".into())));
+    assert!(matches!(put(w, 2, &[0; MAX_OFFER_BYTES + 1]), Err(Denial::TooLarge { .. })));
 }
 
 #[test]
-fn a_flood_of_offers_evicts_the_oldest() {
+fn a_flood_evicts_the_oldest_offers_but_not_an_accounts_latest_reservation() {
     let w = &mut World::new(3);
-    (0..=4096).for_each(|number| drop(put(w, number, b"offer", 0).unwrap()));
-    assert_eq!([0, 1, 4096].map(|number| get(w, number, 0).is_ok()), [false, true, true]);
+    let [ann, bob] = [1, 2].map(|byte| AccountId([byte; 32]));
+    put(w, 3, b"offer").unwrap();
+    for (number, by) in [(1, ann), (2, ann), (2, bob), (3, bob)] {
+        w.run(Command::ReserveOffer { id: id(number), by }).unwrap();
+    }
+    assert_eq!(get(w, 2), Err(Denial::NoSuchOffer));
+    (0..=4099).for_each(|number| drop(put(w, number, b"offer").unwrap()));
+    assert_eq!(
+        [0, 1, 2, 3, 4].map(|number| get(w, number).is_ok()),
+        [false, false, true, true, true]
+    );
 }

@@ -1,0 +1,66 @@
+//! The time that labels entries. A label is kept for ever, so one wrong clock must not decide it.
+
+use std::collections::BTreeMap;
+
+use lanternpost_wire::NodeId;
+
+use crate::Time;
+
+/// How far this node's clock may be from most others, as last heard, and still be used.
+const TOLERANCE_MS: u64 = 2_000;
+/// A peer's reading counts for this long.
+const READING_LASTS_MS: u64 = 1_000;
+
+/// What peers have said the time is.
+#[derive(Debug, Default)]
+pub(crate) struct Clocks {
+    /// Each reading, with this node's steady time when it came.
+    readings: BTreeMap<NodeId, Time>,
+    /// The times that a majority of all clocks are at or after, and at or before.
+    bounds_ms: Option<(u64, u64)>,
+}
+
+impl Clocks {
+    pub fn hear(&mut self, peer: NodeId, unix_ms: u64, now: Time) {
+        self.readings.insert(peer, Time { unix_ms, ..now });
+    }
+
+    /// Takes a new vote among the recent readings.
+    pub fn sweep(&mut self, now: Time) {
+        self.readings.retain(|_, heard| now.steady_ms <= heard.steady_ms + READING_LASTS_MS);
+        let mut times: Vec<u64> = self.readings.values().map(|heard| heard.unix_ms).collect();
+        times.sort_unstable();
+        let majority = times.len().div_ceil(2) + 1;
+        let others = times.len().checked_sub(majority);
+        self.bounds_ms = others.map(|others| (times[others], times[majority - 1]));
+    }
+
+    /// This node's own time, unless a majority of clocks say that it is ahead, or that it is behind.
+    pub fn unix_ms(&self, now: Time) -> u64 {
+        let agreed_ms =
+            self.bounds_ms.map_or(now.unix_ms, |(from, to)| now.unix_ms.clamp(from, to));
+        if agreed_ms.abs_diff(now.unix_ms) > TOLERANCE_MS { agreed_ms } else { now.unix_ms }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn label_s(own_s: u64, peers_s: &[u64], age_ms: u64) -> u64 {
+        let (mut clocks, now) =
+            (Clocks::default(), Time { steady_ms: age_ms, unix_ms: own_s * 1000 });
+        (1..).zip(peers_s).for_each(|(peer, at_s)| clocks.hear(peer, at_s * 1000, Time::default()));
+        clocks.sweep(now);
+        clocks.unix_ms(now) / 1000
+    }
+
+    #[test]
+    fn only_a_recent_majority_overrules_a_clock() {
+        assert_eq!([label_s(900, &[50, 51], 0), label_s(1, &[50, 51], 0)], [51, 50]);
+        assert_eq!(label_s(900, &[50, 50, 51, 900], 0), 51);
+        assert_eq!(label_s(52, &[50, 51], 0), 52);
+        assert_eq!([label_s(50, &[900], 0), label_s(50, &[50, 900, 900], 0)], [50, 50]);
+        assert_eq!(label_s(900, &[50, 51], READING_LASTS_MS + 1), 900);
+    }
+}

@@ -1,0 +1,98 @@
+//! A link code, through floods, failovers, lost answers and wrong clocks.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use lanternpost_client::{ChangeStatus, Command, Error};
+use lanternpost_sim::{Frame, Setup, Verdict, Who, World};
+use lanternpost_wire::{OfferId, Request};
+
+use crate::{ada_with, assert_agree, change_status};
+
+const DAY_MS: i64 = 24 * 60 * 60 * 1000;
+
+fn one_shard(seed: u64) -> (World, Who) {
+    let mut world = World::with(seed, Setup { shards: 1, ..Setup::default() });
+    let (ada, _) = world.sign_up("ada");
+    (world, ada)
+}
+
+fn approve(world: &mut World, who: Who, code: &str) -> Result<ChangeStatus, Error> {
+    change_status(world.call(who, Command::Approve { code: code.to_owned() }))
+}
+
+/// Leaves as many offers as a shard keeps.
+fn flood(world: &mut World, by: Who) {
+    let (account, keys) = world.keys(by);
+    for _ in 0..4096 {
+        let id = OfferId(u128::from(world.now_ms()).to_be_bytes());
+        world.ask(1, account, &keys, Request::PutOffer { id, ciphertext: "junk".into() }).unwrap();
+    }
+}
+
+#[test]
+fn no_clock_ends_a_code() {
+    let (mut world, ada) = one_shard(1);
+    let (phone, code) = world.offer("ada");
+    world.crash(phone);
+    world.node_ids().into_iter().for_each(|node| world.skew_clock(node, 3 * DAY_MS));
+    world.run_for(5_000);
+    world.offer("ada");
+    assert_eq!(approve(&mut world, ada, &code), Ok(ChangeStatus::Done));
+    world.restart(phone);
+    assert_agree(&mut world, &[ada, phone]);
+}
+
+#[test]
+fn a_waiting_device_puts_back_an_offer_that_was_evicted() {
+    let (mut world, ada) = one_shard(2);
+    let (phone, code) = world.offer("ada");
+    world.crash(phone);
+    flood(&mut world, ada);
+    world.restart(phone);
+    assert_eq!(approve(&mut world, ada, &code), Ok(ChangeStatus::Done));
+    assert_agree(&mut world, &[ada, phone]);
+}
+
+#[test]
+fn an_offer_that_a_member_has_asked_for_outlasts_any_flood() {
+    let (mut world, ada) = one_shard(3);
+    let (phone, code) = world.offer("ada");
+    world.crash(phone);
+    flood(&mut world, ada);
+    assert!(matches!(approve(&mut world, ada, &code), Err(Error::NotFound(_))));
+    world.restart(phone);
+    world.run_for(2_000);
+    world.crash(phone);
+    flood(&mut world, ada);
+    assert_eq!(approve(&mut world, ada, &code), Ok(ChangeStatus::Done));
+}
+
+#[test]
+fn a_link_ends_with_one_grant_whichever_answer_is_lost() {
+    let ran_out = (0..40).find(|&lost| {
+        let (mut world, [ada], _) = ada_with(4);
+        let answers = Rc::new(Cell::new(0));
+        let count = answers.clone();
+        world.timeout_ms = 60_000;
+        world.filter(move |_, frame| match frame {
+            Frame::Down(_, Some(_)) if count.replace(count.get() + 1) == lost => Verdict::Drop,
+            _ => Verdict::Pass,
+        });
+        let phone = world.link(&[ada]);
+        let was_lost = answers.get() > lost;
+        assert_eq!(assert_agree(&mut world, &[ada, phone]).epoch, 1);
+        !was_lost
+    });
+    assert!(ran_out > Some(5), "{ran_out:?}");
+}
+
+#[test]
+fn a_link_ends_with_one_grant_whenever_a_node_dies() {
+    for (node, after_ms) in (1..=3).flat_map(|node| (0..90).step_by(3).map(move |ms| (node, ms))) {
+        let (mut world, ada) = one_shard(5);
+        world.after(after_ms, move |world| world.cut_power(node));
+        let phone = world.link(&[ada]);
+        assert_eq!(assert_agree(&mut world, &[ada, phone]).epoch, 1);
+    }
+}

@@ -1,0 +1,56 @@
+//! Wall clocks that are wrong.
+
+use lanternpost_client::{ChatCommand, ChatReply};
+use lanternpost_sim::{Who, World};
+
+use crate::people;
+
+const YEAR_MS: i64 = 365 * 24 * 60 * 60 * 1000;
+
+fn last_label_ms(world: &mut World, who: Who) -> u64 {
+    world.say(who, "@bob", "hello");
+    world.history(who, "@bob").last().expect("it was saved").at_ms
+}
+
+#[test]
+fn one_nodes_clock_does_not_date_a_message() {
+    let (mut world, [ada, _]) = people(1);
+    let first_ms = last_label_ms(&mut world, ada);
+    for (node, skew_ms) in (1..=3).flat_map(|node| [(node, YEAR_MS), (node, -YEAR_MS)]) {
+        world.run_for(500);
+        world.skew_clock(node, skew_ms);
+        assert!((first_ms..first_ms + 10_000).contains(&last_label_ms(&mut world, ada)));
+        world.skew_clock(node, 0);
+    }
+}
+
+#[test]
+fn a_message_dated_in_the_future_does_not_stay_a_conversations_latest() {
+    let (mut world, [ada, bob]) = people(2);
+    let mut labels_ms = Vec::new();
+    for skew_ms in [YEAR_MS, 0] {
+        world.node_ids().into_iter().for_each(|node| world.skew_clock(node, skew_ms));
+        world.run_for(500);
+        labels_ms.push(last_label_ms(&mut world, ada));
+    }
+    assert!(labels_ms[0] > labels_ms[1]);
+    let laptop = world.link(&[bob]);
+    for who in [ada, bob, laptop] {
+        world.sync(who);
+        let ChatReply::Chats(chats) = world.chat(who, ChatCommand::List) else { panic!() };
+        assert_eq!(chats[0].last_at_ms, labels_ms[1]);
+    }
+}
+
+#[test]
+fn a_device_works_with_its_clock_years_ahead_and_then_behind() {
+    let (mut world, [ada, bob]) = people(3);
+    for (text, skew_ms) in [("ahead", 30 * YEAR_MS), ("behind", -30 * YEAR_MS)] {
+        world.skew_device_clock(ada, skew_ms);
+        world.restart(ada);
+        world.say(ada, "@bob", text);
+        let phone = world.link(&[ada]);
+        world.remove(&[ada], phone);
+    }
+    assert_eq!(world.texts(bob, "@ada"), ["ahead", "behind"]);
+}
