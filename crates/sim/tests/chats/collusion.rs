@@ -105,7 +105,11 @@ fn a_removed_device_cannot_put_someone_out_for_a_stranger_to_invite_back() {
 
 #[test]
 fn a_removed_device_cannot_vouch_for_its_forgeries_from_another_account() {
-    let (mut world, [ada, bob]) = people(2);
+    (1..=4).for_each(vouch_from_another_account);
+}
+
+fn vouch_from_another_account(seed: u64) {
+    let (mut world, [ada, bob]) = people(seed);
     let phone = world.link(&[ada]);
     let chat = world.say(phone, "@bob", "hello").chat;
     let before = log(&mut world, phone, chat);
@@ -127,6 +131,8 @@ fn a_removed_device_cannot_vouch_for_its_forgeries_from_another_account() {
     let voucher =
         Stored { seq: 2_090, prev_seq: forged.seq, entry: entry.into(), ..forged.clone() };
 
+    // This store hides the cut but not the removal, so no gateway may keep a copy from before it.
+    world.run_for(1_000);
     lie_to(&mut world, bob, vec![forged, voucher]);
     world.rebuild(bob);
     let texts = world.texts(bob, "@ada");
