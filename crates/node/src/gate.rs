@@ -171,8 +171,10 @@ fn append_within_limits(Append { entry, seals, hints, .. }: &Append) -> Result<(
             Denial::check_limit("a conversation's description", bytes, MAX_INFO_BYTES)?;
             record.roster.len()
         }
-        Body::KeyRepair { .. } => 1,
-        Body::Leave | Body::Cut { .. } | Body::KeyRequest { .. } => 0,
+        Body::KeyRepair { .. } | Body::GroupKeyRepair { .. } => 1,
+        Body::Leave | Body::Cut { .. } | Body::KeyRequest { .. } | Body::GroupKeyRequest { .. } => {
+            0
+        }
     };
     Denial::check_limit("the number of seals", seals.len(), most_seals)
 }

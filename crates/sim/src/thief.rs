@@ -68,15 +68,18 @@ fn channel_keys(
         epochs.iter().map(|(id, secret)| (*id, epoch_kem(secret))).collect();
     let (mut found, mut links) = (secrets.channel_keys.clone(), BTreeMap::new());
     for SavedEntry { entry, seals, .. } in entries {
-        let (generation, epoch) = match &entry.body {
-            Body::KeyRepair { generation, epoch, .. } => (*generation, Some(*epoch)),
+        let (chat, generation, epoch) = match &entry.body {
+            Body::KeyRepair { generation, epoch, .. } => (entry.chat, *generation, Some(*epoch)),
+            Body::GroupKeyRepair { group, generation, epoch, .. } => {
+                (*group, *generation, Some(*epoch))
+            }
             Body::Key(record) => {
                 let seat = record.roster.iter().find(|seat| seat.account == secrets.account);
-                (record.generation, seat.map(|seat| seat.epoch))
+                (entry.chat, record.generation, seat.map(|seat| seat.epoch))
             }
             _ => continue,
         };
-        let channel = Channel { chat: entry.chat, generation };
+        let channel = Channel { chat, generation };
         if let Some(kem) = epoch.and_then(|epoch| kems.get(&epoch)) {
             let own = seals.iter().filter(|(account, _)| *account == secrets.account);
             found.extend(own.filter_map(|(_, seal)| channel.unseal(seal, kem)));

@@ -76,6 +76,26 @@ pub enum Body {
         /// The epoch that the key is sealed to.
         epoch: EpochId,
     },
+    /// A key request about a group that one of two accounts has left, in their own conversation.
+    GroupKeyRequest {
+        /// The group.
+        group: ChatId,
+        /// Its generation.
+        generation: u64,
+        /// The account's published epoch, to which the answer is sealed.
+        epoch: EpochId,
+    },
+    /// Answers that. The seal travels beside the entry.
+    GroupKeyRepair {
+        /// The group.
+        group: ChatId,
+        /// Its generation.
+        generation: u64,
+        /// The account that asked.
+        account: AccountId,
+        /// The epoch that the key is sealed to.
+        epoch: EpochId,
+    },
 }
 
 /// Starts a generation of a conversation's channel key.

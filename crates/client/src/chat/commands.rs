@@ -270,9 +270,7 @@ impl Chats {
         task: Task,
     ) -> Result<ChatReply, Halt> {
         if let Some(peer) = target.peer {
-            let accounts = BTreeSet::from([cx.me().account, peer]).into_iter().collect();
-            self.outbox(target.chat).founding =
-                Some(Founding { origin: Origin::Direct, accounts, title: String::new() });
+            self.outbox(target.chat).founding = Some(Founding::direct([cx.me().account, peer]));
         }
         let id = id.unwrap_or_else(|| self.next_id(cx));
         self.enqueue(cx, target.chat, id, task, Some(call.id), call.deadline_ms);

@@ -106,14 +106,21 @@ impl Chats {
                 self.check_members(cx, outbox)?;
                 (Body::Leave, Vec::new())
             }
-            Task::Request { generation } => {
+            Task::Request(Channel { chat: group, generation }) => {
+                if group != chat {
+                    self.check_members(cx, outbox)?;
+                }
                 let Some(&epoch) = outbox.hearsay.epochs.get(&account) else {
                     return Err(self.ask(cx, outbox, Question::State));
                 };
-                (Body::KeyRequest { generation, epoch }, Vec::new())
+                let body = match group == chat {
+                    true => Body::KeyRequest { generation, epoch },
+                    false => Body::GroupKeyRequest { group, generation, epoch },
+                };
+                (body, Vec::new())
             }
-            Task::Repair { generation, account, epoch } => {
-                self.repair(cx, outbox, Channel { chat, generation }, account, epoch)?
+            Task::Repair { channel, account, epoch } => {
+                self.repair(cx, outbox, channel, account, epoch)?
             }
         };
         let (version, prev, signature) = (ENTRY_VERSION, after.hash, Signature::default());
@@ -233,11 +240,13 @@ impl Chats {
     ) -> Result<Parts, Stop> {
         let Channel { chat, generation } = channel;
         let roster = self.rosters.get(&cx.db, chat);
+        let is_aside = chat != outbox.chat;
         let may = self.repairs.is_open(channel, account)
             && generation <= roster.generation
             && roster.held(&account, generation)
-            && [account, cx.me().account].iter().all(|account| roster.is_member(account))
-            && !self.members_await_cut(cx, chat);
+            && (is_aside
+                || roster.are_members([account, cx.me().account])
+                    && !self.members_await_cut(cx, chat));
         let key = self.keys.get(cx, channel).ok().filter(|_| may);
         let safety = facts::safety(cx, account, epoch);
         if key.is_some() && matches!(safety, Safety::NoFacts | Safety::Unknown) {
@@ -250,7 +259,11 @@ impl Chats {
             return Err(Stop::Needless);
         };
         let seal = channel.seal(&key, &to, &mut cx.rng);
-        Ok((Body::KeyRepair { generation, account, epoch }, vec![(account, seal)]))
+        let body = match is_aside {
+            true => Body::GroupKeyRepair { group: chat, generation, account, epoch },
+            false => Body::KeyRepair { generation, account, epoch },
+        };
+        Ok((body, vec![(account, seal)]))
     }
 
     /// Puts a question to the store, unless one is open or was asked a moment ago.

@@ -11,7 +11,7 @@ use super::Chats;
 use super::chain::{ChainId, Signed};
 use super::cipher::Channel;
 use super::facts::Author;
-use super::generation::{self, Generation};
+use super::generation::Generation;
 use super::log::Lane;
 use super::roster::Leaving;
 use crate::Ctx;
@@ -96,18 +96,18 @@ impl Chats {
             &Body::KeyRequest { generation, epoch } => {
                 self.note_request(cx, Channel { chat, generation }, entry.account, epoch);
             }
-            &Body::KeyRepair { generation, account, epoch } => {
-                let channel = Channel { chat, generation };
-                // Whoever sealed junk could answer with more, so others don't stand down for it.
-                let author = Generation::load(&cx.db, channel).map(|row| row.author.account);
-                if entry.account == cx.me().account || author != Some(entry.account) {
-                    self.repairs.answered(&mut cx.db, channel, account);
-                }
-                if let Some(seal) = stored.seal.as_ref().filter(|_| account == cx.me().account) {
-                    generation::keep_repair(&mut cx.db, channel, stored.seq, epoch, seal);
-                }
+            &Body::GroupKeyRequest { group, generation, epoch } => {
+                self.note_request(cx, Channel { chat: group, generation }, entry.account, epoch);
             }
-            Body::Key(_) | Body::Leave | Body::Message { .. } => {}
+            &Body::KeyRepair { generation, account, epoch } => {
+                self.note_repair(cx, stored, Channel { chat, generation }, account, epoch);
+            }
+            &Body::GroupKeyRepair { group, generation, account, epoch }
+                if [account, entry.account].contains(&cx.me().account) =>
+            {
+                self.note_repair(cx, stored, Channel { chat: group, generation }, account, epoch);
+            }
+            Body::Key(_) | Body::Leave | Body::Message { .. } | Body::GroupKeyRepair { .. } => {}
         }
     }
 }

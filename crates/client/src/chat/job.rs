@@ -4,6 +4,7 @@ use bytes::Bytes;
 use lanternpost_identity::{AccountId, DeviceId, EpochId};
 use lanternpost_wire::{Append, MessageId, Tip};
 
+use super::cipher::Channel;
 use crate::{CommandId, Error};
 
 /// A node holds a call for most of a second before it says that there is no majority.
@@ -33,11 +34,10 @@ pub(super) enum Task {
         device: DeviceId,
         tip: Tip,
     },
-    Request {
-        generation: u64,
-    },
+    /// The key is of this conversation, or of a group that one of its two accounts has left.
+    Request(Channel),
     Repair {
-        generation: u64,
+        channel: Channel,
         account: AccountId,
         epoch: EpochId,
     },

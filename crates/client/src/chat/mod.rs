@@ -129,7 +129,7 @@ impl Chats {
             holds_sends: false,
             settling: settle::load(&cx.db),
             renewal: Default::default(),
-            marks: Default::default(),
+            marks: order::Marks::load(cx),
             serial: 0,
             last_id: 0,
             online_ms: 0,

@@ -88,7 +88,7 @@ impl Chats {
         self.logs.start_over();
         self.rosters = Default::default();
         self.held = Default::default();
-        self.marks = Default::default();
+        self.marks = super::order::Marks::lost(cx);
         self.repairs = Default::default();
         self.fetches.clear();
         self.void_hints.clear();

@@ -32,6 +32,14 @@ pub(super) struct Founding {
     pub title: String,
 }
 
+impl Founding {
+    /// That of the conversation of two accounts, or of one with itself.
+    pub fn direct(accounts: [AccountId; 2]) -> Self {
+        let accounts = BTreeSet::from(accounts).into_iter().collect();
+        Self { origin: Origin::Direct, accounts, title: String::new() }
+    }
+}
+
 /// What the store has said of the current generation.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum Turn {

@@ -123,6 +123,10 @@ impl Roster {
         self.is_seated(account) && self.left_at(account).is_none()
     }
 
+    pub fn are_members(&self, accounts: [AccountId; 2]) -> bool {
+        accounts.iter().all(|account| self.is_member(account))
+    }
+
     /// Whether this account, `me`, was a member at the place `seq`.
     pub fn could_read(&self, me: &AccountId, seq: u64) -> bool {
         let open_end = self.left_at(me).unwrap_or(u64::MAX);

@@ -56,6 +56,8 @@ pub(super) enum Table {
     Sponsors = 54,
     /// By chat: how many of the last places of its history may follow news elsewhere.
     Fringes = 55,
+    /// In the vault, one row or none: a restore has voided the marks, and not all are back.
+    MarksLost = 56,
 }
 
 impl Table {
@@ -82,7 +84,9 @@ impl Table {
 
     pub(super) fn key(self) -> Key {
         let space = match self {
-            Self::Unsettled | Self::Settled | Self::Marks | Self::MarkReaders => Space::Vault,
+            Self::Unsettled | Self::Settled | Self::Marks | Self::MarkReaders | Self::MarksLost => {
+                Space::Vault
+            }
             _ => Space::Cache,
         };
         Key::new(space, self as u8)

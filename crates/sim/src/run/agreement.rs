@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use lanternpost_client::{
     ChangeStatus, ChatCommand, ChatEvent, ChatRef, ChatReply, Command, Error, Event, Quorum, Reply,
 };
-use lanternpost_identity::{AccountId, Journal};
+use lanternpost_identity::Journal;
 use lanternpost_wire::{Body, Stored};
 
 use super::audit::{Truth, key_record, while_member};
@@ -173,16 +173,11 @@ impl Run {
         self.holds_every_message(who, truth)
     }
 
-    /// Whether the message's key was sealed to an epoch of `account` that the thief spoiled, and
-    /// repair (K7) is impossible: the account has left, or all the others who had that key have.
-    fn is_beyond_repair(&self, log: &BTreeMap<u64, Stored>, account: AccountId, seq: u64) -> bool {
-        let last = log.keys().next_back().copied();
-        let stays = |account| while_member(log, account).last().map(|stored| stored.seq) == last;
+    /// Whether the message's key was sealed only to epochs that the thief spoiled, so that no one
+    /// can repair it (K7).
+    fn is_beyond_repair(&self, log: &BTreeMap<u64, Stored>, seq: u64) -> bool {
         let record = log.range(..seq).rev().find_map(|(_, stored)| key_record(&stored.entry));
-        let roster = || record.into_iter().flat_map(|record| &record.roster);
-        roster().any(|seat| seat.account == account && self.spoiled.contains(&seat.epoch))
-            && !(stays(account)
-                && roster().any(|seat| seat.account != account && stays(seat.account)))
+        record.is_some_and(|it| it.roster.iter().all(|seat| self.spoiled.contains(&seat.epoch)))
     }
 
     fn holds_every_message(&mut self, who: Who, truth: &Truth) -> Checked {
@@ -212,7 +207,7 @@ impl Run {
             }
             for message in &history {
                 let Some(n) = send_number(message) else {
-                    if self.is_beyond_repair(log, account, message.seq) {
+                    if self.is_beyond_repair(log, message.seq) {
                         self.mark("a message sealed to a spoiled epoch was beyond repair");
                         continue;
                     }

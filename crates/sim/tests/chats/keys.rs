@@ -3,6 +3,7 @@
 use lanternpost_client::Command;
 use lanternpost_crypto::Seal;
 
+use super::receiving::save;
 use super::*;
 
 /// Ada starts a generation whose seal for cyd is junk, while cyd sleeps.
@@ -72,6 +73,45 @@ fn with_no_one_to_repair_it_placeholders_show_until_someone_does() {
 }
 
 #[test]
+fn a_key_is_repaired_after_the_asker_or_all_the_others_have_left() {
+    for asker_leaves in [true, false] {
+        let (mut world, [ada, bob, cyd], chat) = spoiled_for_cyd(6);
+        if asker_leaves {
+            world.chat(ada, remove(chat, "cyd"));
+        } else {
+            for who in [bob, ada] {
+                world.chat(who, ChatCommand::LeaveGroup(ChatRef::Id(chat)));
+            }
+        }
+        world.crash(ada);
+        world.set_online(cyd, true);
+        world.run_for(1_000);
+        assert_eq!(world.texts(cyd, &chat.to_string()), ["spoiler", "honest"]);
+        world.crash(bob);
+        world.rebuild(cyd);
+        assert_eq!(world.texts(cyd, &chat.to_string()), ["spoiler", "honest"]);
+    }
+}
+
+#[test]
+fn someone_who_has_left_is_given_the_keys_of_their_own_time_only() {
+    let (mut world, [ada, bob], group) = club(7);
+    world.chat(ada, remove(group, "bob"));
+    let chat = world.say(bob, "@ada", "hello").chat;
+    for (group, generation, answers) in [(group, 2, 0), (ChatId([9; 16]), 1, 0), (group, 1, 1)] {
+        let before = log(&mut world, ada, chat);
+        let request = forge(&mut world, bob, &before, |entry| Body::GroupKeyRequest {
+            group,
+            generation,
+            epoch: entry.epoch,
+        });
+        save(&mut world, bob, request);
+        world.run_for(2_000);
+        assert_eq!(log(&mut world, ada, chat).len(), before.len() + 1 + answers);
+    }
+}
+
+#[test]
 fn a_joiner_is_not_given_a_key_from_before_its_time() {
     let (mut world, [ada, _], chat) = club(4);
     let (cyd, _) = world.sign_up("cyd");
@@ -82,8 +122,7 @@ fn a_joiner_is_not_given_a_key_from_before_its_time() {
         generation: 1,
         epoch: entry.epoch,
     });
-    let append = Append { attempt: 0, entry: request.entry, seals: Vec::new(), hints: Vec::new() };
-    assert!(matches!(ask_as(&mut world, cyd, Request::Append(append)), Answer::Saved(_)));
+    save(&mut world, cyd, request);
     world.run_for(2_000);
     assert_eq!(log(&mut world, ada, chat).len(), before.len() + 1);
 }

@@ -40,6 +40,13 @@ fn add(chat: ChatId, name: &str) -> ChatCommand {
     ChatCommand::AddToGroup { chat: ChatRef::Id(chat), people: vec![Person::Name(name.into())] }
 }
 
+fn remove(chat: ChatId, name: &str) -> ChatCommand {
+    ChatCommand::RemoveFromGroup {
+        chat: ChatRef::Id(chat),
+        people: vec![Person::Name(name.into())],
+    }
+}
+
 fn numbered(count: usize) -> Vec<String> {
     (0..count).map(|number| number.to_string()).collect()
 }

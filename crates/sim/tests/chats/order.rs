@@ -25,11 +25,6 @@ fn three_groups(seed: u64) -> (World, [Who; 2], [ChatId; 3], Vec<String>) {
     (world, [ada, bob], chats, shares)
 }
 
-fn kick(chat: ChatId, name: &str) -> ChatCommand {
-    let people = vec![Person::Name(name.into())];
-    ChatCommand::RemoveFromGroup { chat: ChatRef::Id(chat), people }
-}
-
 /// What `reader` shows from now on, if the entries of `late` reach it after all others.
 fn shown_with_late(world: &mut World, reader: Who, late: ChatId) -> Vec<String> {
     let before = world.shown(reader).len();
@@ -160,7 +155,7 @@ fn a_rebuilt_device_reads_what_it_can_while_a_shard_is_out_of_reach_and_keeps_or
 fn order_holds_whatever_the_reader_has_to_do_with_the_conversation_between() {
     type Step = fn(&mut World, [Who; 2], ChatId);
     let nothing: Step = |_, _, _| {};
-    let removed: Step = |world, [ada, _], y| _ = world.chat(ada, kick(y, "bob"));
+    let removed: Step = |world, [ada, _], y| _ = world.chat(ada, remove(y, "bob"));
     let leaves: Step = |world, [_, bob], y| {
         world.restart(bob);
         world.chat(bob, ChatCommand::LeaveGroup(ChatRef::Id(y)));
@@ -235,7 +230,7 @@ fn a_save_that_is_learned_after_a_reader_was_removed_is_still_hinted_to_that_rea
         if is_rewound {
             *world.storage(ada) = copy;
         }
-        world.chat(laptop, kick(x, "bob"));
+        world.chat(laptop, remove(x, "bob"));
         // Its fence is answered only once it knows the new members, and before it reads `a`.
         world.filter(move |who, frame| match frame {
             Frame::Down(_, Some(Request::Fence { .. })) if who == ada => Verdict::Hold,
@@ -282,4 +277,35 @@ fn order_holds_after_sends_to_a_hundred_conversations_at_once() {
     assert_eq!(hints.len(), chats.len());
     let oldest = hints.last().expect("there are some").chat;
     assert_eq!(shown_with_late(&mut world, bob, oldest)[100..], ["last"]);
+}
+
+#[test]
+fn after_a_restore_a_sender_finds_its_messages_again_before_it_sends() {
+    for restarts in [false, true] {
+        let (mut world, [ada, bob], [x, ..], _) = three_groups(9);
+        world.crash(bob);
+        world.say(ada, "x", "a");
+        world.filter(move |who, frame| match frame {
+            Frame::Down(FromNode::Answer { result: Ok(Answer::Welcome(welcome)), .. }, _)
+                if who == ada =>
+            {
+                welcome.era += 1;
+                Verdict::Pass
+            }
+            Frame::Down(_, Some(Request::Read(read))) if who == ada && read.chat == x => {
+                Verdict::Hold
+            }
+            _ => Verdict::Pass,
+        });
+        world.disconnect(ada);
+        world.run_for(500);
+        if restarts {
+            world.restart(ada);
+        }
+        let send = world.start_send(ada, "z", "c");
+        world.run_for(1_500);
+        world.release();
+        assert_eq!(world.finish_send(send).status, SendStatus::Saved);
+        assert_eq!(shown_with_late(&mut world, bob, x), ["a", "c"]);
+    }
 }

@@ -26,7 +26,7 @@ pub(super) fn seal(world: &mut World, who: Who, log: &[Stored], envelope: Option
     })
 }
 
-fn save(world: &mut World, who: Who, stored: Stored) {
+pub(super) fn save(world: &mut World, who: Who, stored: Stored) {
     let append = Append { attempt: 0, entry: stored.entry, seals: Vec::new(), hints: Vec::new() };
     assert!(matches!(ask_as(world, who, Request::Append(append)), Answer::Saved(_)));
 }

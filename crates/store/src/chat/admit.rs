@@ -76,14 +76,17 @@ impl Scene<'_> {
                 });
                 require(due && tip.n > 0, StaleReason::Cut)?;
             }
-            Body::KeyRequest { generation, epoch } => {
-                require((1..=log.generation).contains(generation), StaleReason::Generation)?;
+            Body::KeyRequest { generation, .. } | Body::KeyRepair { generation, .. }
+                if !(1..=log.generation).contains(generation) =>
+            {
+                return Err(StaleReason::Generation.into());
+            }
+            Body::KeyRequest { epoch, .. } | Body::GroupKeyRequest { epoch, .. } => {
                 // A device that is out may know any older epoch.
                 let published = held(&entry.account, self.kv).map(|standing| standing.epoch);
                 require(published == Some(*epoch), Denial::WrongEpoch)?;
             }
-            Body::KeyRepair { generation, account, .. } => {
-                require((1..=log.generation).contains(generation), StaleReason::Generation)?;
+            Body::KeyRepair { account, .. } | Body::GroupKeyRepair { account, .. } => {
                 require(circle.holds(account), Denial::BadRoster)?;
                 sealed_to = Some(*account);
             }

@@ -43,7 +43,11 @@ impl Shelf {
 pub(super) fn seal_position(seq: u64, body: &Body, account: &AccountId) -> Option<u64> {
     let seat = match body {
         Body::Key(record) => record.roster.iter().position(|seat| seat.account == *account)?,
-        Body::KeyRepair { account: asker, .. } if asker == account => 0,
+        Body::KeyRepair { account: asker, .. } | Body::GroupKeyRepair { account: asker, .. }
+            if asker == account =>
+        {
+            0
+        }
         _ => return None,
     };
     Some(seq * SEALS_PER_ENTRY + seat as u64)
