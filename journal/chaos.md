@@ -60,6 +60,6 @@ that failed, passed for 22 minutes each.
 
 | Seeds | What was seen | What is known |
 |---|---|---|
-| 440, 540 | 15 messages and 1 message shown out of order across conversations (P8), on one device in each run | Both are on devices that joined during the run. In 540's record, one sender saved A (conversation 39, 279.25 s), B (222, 279.98 s) and C (677, 280.03 s), while a device was being linked during `kill-map`. That device loaded B as history but took A and C as new, and showed C first. So its boundary between history and news was not one cut: it was later in 222 than in 39. C needs no hint to A, since it names B and B names A; but a hint to history is met at once, which breaks that chain. This fits the record and has not been reproduced. A fix must either close the boundary under hints, or have a hint to recent history wait for that entry's own hints. A first guess, that `is_met` consults a roster that has not loaded, was tested in the simulator and was wrong. |
+| 440, 540 | 15 messages and 1 message shown out of order across conversations (P8), on one device in each run | Both are on devices that joined during the run. In 540's record, one sender saved A (conversation 39, 279.25 s), B (222, 279.98 s) and C (677, 280.03 s), while a device was being linked during `kill-map`. That device loaded B as history but took A and C as new, and showed C first. So its boundary between history and news was not one cut: it was later in 222 than in 39. C needs no hint to A, since it names B and B names A; but a hint to history is met at once, which breaks that chain. Since reproduced and fixed: see [the end of history](end-of-history.md). A first guess, that `is_met` consults a roster that has not loaded, was tested in the simulator and was wrong. |
 | 451, 551 | Devices took 48 s and 43 s to agree after a heal (P4), with no other violation | Both on three nodes, after faults that stop a majority for up to 20 s. The suspect is a device whose list holds retired addresses: it now tries each in turn, but with up to 8 s between dials. The overload back-off may add to it. Not confirmed. |
 | 471 | One link never finished ("no device is waiting with that code"), so that device's sends stayed due. The run was stopped before its report. | Offers expire by the clock of whichever gateway is asked, and a new offer from a gateway that is days ahead sweeps older ones away. Expiry should not trust one node's clock. That a clock jump caused this case was not confirmed. |

@@ -28,7 +28,25 @@ The rule was right, and the marks went missing in four ways.
   for the first catch-up, which finds those. The store could say where each device last wrote, which would be
   exact, at the price of one more read for every conversation that moved.
 
+## A search for broken links
+Leaving hints out is sound only if every message that is relied on really makes its reader wait. After
+[the end of history](end-of-history.md) proved to be one place where it did not, each other way of breaking the chain
+from C through B to A was written as a script (`crates/sim/tests/chats/order.rs`).
+
+| Case | Before | Now |
+|---|---|---|
+| The reader had left B's conversation, was removed before or after B, or joined later | Held | |
+| B is garbled, or was never saved; the sender has since been removed | Held | |
+| The sender learned of A's save only after a reader had been removed there | C first: the mark had today's readers | It has those of A's generation |
+| A rebuilt sender found A far back in a long history | C first: only the recent lane left marks | Both lanes do |
+| A hundred sends at once, then C | 36 hints were dropped | An entry can name every mark |
+| A restore, and the sender's reading takes over 500 ms | C first: the marks were void | It reads everything before it sends |
+
+Keeping the marks through a restore looked cheaper, but a mark may name a place that was lost, and so hide the earlier
+message that survived. An entry of an unknown version skipped its hints too; no node admits one yet, and it now waits.
+Blocked, deleted and unshown kinds of message are sorted out above this layer, after they have had their turn.
+
 ## Limits
-An entry carries at most 64 hints, and a device remembers 1,024 marks. Past either, the oldest are dropped, and
-order against those is not kept. Nor is it for a rewound folder whose backlog is over 1,024 entries or takes
+A device remembers 1,024 marks, and one entry's audiences name at most 64,000 accounts. Past either, the oldest are
+dropped, and order against those is not kept. Nor is it for a rewound folder whose backlog is over 1,024 entries or takes
 over 500 ms, because a sleeper must be able to send at once.

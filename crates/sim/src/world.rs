@@ -6,6 +6,7 @@ mod devices;
 mod nodes;
 mod peers;
 mod script;
+mod tears;
 
 use std::collections::BTreeMap;
 use std::fmt::Arguments;
@@ -73,6 +74,8 @@ pub struct Weather {
     pub lost: f64,
     /// The chance that a connection breaks, with this frame lost or still on its way.
     pub broken: f64,
+    /// The chance that some shards answer a `Moved` much later than the others.
+    pub torn: f64,
 }
 
 /// A cluster, some devices, and the network between them.
@@ -95,6 +98,7 @@ pub struct World {
     peers: peers::Peers,
     devices: devices::Devices,
     connections: connections::Connections,
+    tears: tears::Tears,
 }
 
 impl World {
@@ -120,6 +124,7 @@ impl World {
             peers: peers::Peers::default(),
             devices: devices::Devices::default(),
             connections: connections::Connections::default(),
+            tears: tears::Tears::default(),
         };
         (0..world.setup.nodes).for_each(|_| _ = world.add_node());
         world.mend_links();

@@ -11,11 +11,11 @@ use crate::{Weather, Who, World};
 impl Run {
     /// Each story turns on a few kinds of bad weather, so that no kind hides another.
     pub(super) fn start_faults(&mut self) {
-        let [late, late_inside, overtaken, repeated, lost, broken] =
-            [0.1, 0.02, 0.2, 0.1, 0.2, 0.02].map(|most| most * self.pick_of(&[0.0, 0.2, 1.0]));
+        let [late, late_inside, overtaken, repeated, lost, broken, torn] =
+            [0.1, 0.02, 0.2, 0.1, 0.2, 0.02, 1.0].map(|most| most * self.pick_of(&[0.0, 0.2, 1.0]));
         let late_ms = self.pick_of(&[20, 100, 700]);
         self.world.weather =
-            Weather { late, late_inside, late_ms, overtaken, repeated, lost, broken };
+            Weather { late, late_inside, late_ms, overtaken, repeated, lost, broken, torn };
         self.world.timeout_ms = self.pick_of(&[150, 1_000, 3_000, 10_000]);
         if self.mode == Mode::Cluster {
             let id = self.pick_of(&[1, 2, 3]);

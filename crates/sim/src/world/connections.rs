@@ -198,6 +198,7 @@ impl World {
         } else {
             None
         };
+        self.tears.watch(&frame, request.as_ref());
         let mut verdict = filter
             .as_mut()
             .map_or(Verdict::Pass, |filter| filter(who, Frame::Down(&mut frame, request.as_ref())));
@@ -207,6 +208,12 @@ impl World {
         } else if push && self.chance(self.weather.repeated) {
             let delay_ms = self.latency_ms(1.0);
             self.after(delay_ms, arrival(conn, frame.clone()));
+        }
+        if let Some(delay_ms) = self.tear_ms(&frame) {
+            return self.after(delay_ms, move |world| {
+                world.tear(&mut frame);
+                world.transmit(conn, DOWN, verdict, false, arrival(conn, frame));
+            });
         }
         self.transmit(conn, DOWN, verdict, push, arrival(conn, frame));
     }
