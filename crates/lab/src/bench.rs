@@ -61,7 +61,7 @@ struct Gauges {
 impl Gauges {
     fn read(nodes: &mut Local) -> Self {
         let node_memory_bytes = (0..NODES).map(|node| nodes.cluster.usage(node).memory_bytes).sum();
-        Self { node_memory_bytes, stored_bytes: nodes.stored_bytes() }
+        Self { node_memory_bytes, stored_bytes: nodes.stored_bytes().iter().sum() }
     }
 }
 

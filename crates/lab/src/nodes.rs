@@ -34,8 +34,8 @@ pub trait Servers: Send {
     /// Reads each server's use. Empty if that cannot be known.
     fn read(&mut self) -> Vec<Reading>;
 
-    /// The bytes on all their disks.
-    fn stored_bytes(&mut self) -> u64;
+    /// The bytes on each one's disk.
+    fn stored_bytes(&mut self) -> Vec<u64>;
 
     /// Begins a fault on these servers. Returns false if it is left to be injected from outside.
     fn begin(&mut self, kind: EventKind, servers: &[usize]) -> Result<bool>;
@@ -100,8 +100,8 @@ impl Servers for Local {
             .collect()
     }
 
-    fn stored_bytes(&mut self) -> u64 {
-        (0..self.cluster.nodes().len()).map(|index| self.cluster.stored_bytes(index)).sum()
+    fn stored_bytes(&mut self) -> Vec<u64> {
+        (0..self.cluster.nodes().len()).map(|index| self.cluster.stored_bytes(index)).collect()
     }
 
     fn begin(&mut self, kind: EventKind, nodes: &[usize]) -> Result<bool> {
@@ -156,8 +156,12 @@ impl Watched {
     /// Adds it to a record, with what the servers store by now.
     pub fn add_to(self, record: &mut Record, servers: &mut dyn Servers) {
         record.faults = self.faults;
-        record.run.usage =
-            self.usage.map(|usage| record::Usage { stored_bytes: servers.stored_bytes(), ..usage });
+        let stored = servers.stored_bytes();
+        record.run.usage = self.usage.map(|usage| record::Usage {
+            stored_bytes: stored.iter().sum(),
+            least_stored_bytes: stored.iter().copied().min().unwrap_or(0),
+            ..usage
+        });
     }
 }
 
@@ -224,7 +228,7 @@ pub async fn watch(
     watched.usage = servers.read().iter().map(|reading| reading.peak_memory_bytes).max().map(
         |peak_memory_bytes| {
             let phase_cpu_s = cpu_s.windows(2).map(|pair| pair[1] - pair[0]).collect();
-            record::Usage { phase_cpu_s, peak_memory_bytes, stored_bytes: 0 }
+            record::Usage { phase_cpu_s, peak_memory_bytes, ..Default::default() }
         },
     );
     Ok(watched)

@@ -56,6 +56,9 @@ pub struct Usage {
     pub peak_memory_bytes: u64,
     /// Bytes on all nodes' disks at the end.
     pub stored_bytes: u64,
+    /// Bytes on the emptiest node's disk then.
+    #[serde(default)]
+    pub least_stored_bytes: u64,
 }
 
 /// The time in which a change took effect.

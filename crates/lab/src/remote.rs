@@ -55,8 +55,8 @@ impl Servers for Remote {
         self.0.iter().map(|latest| latest.lock().0).collect()
     }
 
-    fn stored_bytes(&mut self) -> u64 {
-        self.0.iter().map(|latest| latest.lock().1).sum()
+    fn stored_bytes(&mut self) -> Vec<u64> {
+        self.0.iter().map(|latest| latest.lock().1).collect()
     }
 
     fn begin(&mut self, _: EventKind, _: &[usize]) -> Result<bool> {

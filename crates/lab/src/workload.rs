@@ -56,6 +56,8 @@ pub struct Workload {
     #[serde(default)]
     pub sleeper_epochs: u32,
     #[serde(default)]
+    pub sleeper_bytes: Dist,
+    #[serde(default)]
     pub delay_ms: Dist,
     #[serde(default)]
     pub duplicate_share: f64,
@@ -230,6 +232,7 @@ impl Workload {
         self.contacts.validate("contacts", true, 0, u32::MAX)?;
         self.group_size.validate("group_size", self.groups > 0, 1, MAX_GROUP_USERS)?;
         self.message_bytes.validate("message_bytes", true, 0, MAX_MESSAGE_BYTES)?;
+        self.sleeper_bytes.validate("sleeper_bytes", false, 0, MAX_MESSAGE_BYTES)?;
         self.delay_ms.validate("delay_ms", false, 0, 60_000)?;
         within("hot_size", f64::from(self.hot_size.min(self.users)), f64::from(MAX_GROUP_USERS))?;
         for (key, value, most) in [

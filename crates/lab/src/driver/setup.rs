@@ -1,5 +1,6 @@
 //! Setup: accounts, devices, conversations and the sleepers' backlogs.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,13 +12,15 @@ use super::Crowd;
 use super::operate::{catch_up, persist};
 use crate::fleet::Fleet;
 use crate::record::Arrival;
-use crate::schedule::{Add, Backlog, ChatKind, Start};
-use crate::{ChatNo, DeviceNo, NEVER, User};
+use crate::schedule::{Add, Backlog, ChatKind, Message, Start};
+use crate::{ChatNo, DeviceNo, MessageNo, NEVER, User};
 
 /// How many users or devices are worked on at once.
 const AT_ONCE: usize = 128;
 /// How long setup may spend on one user, device or round of a backlog.
 const ITEM_TIMEOUT: Duration = Duration::from_secs(300);
+/// How much of the backlogs' text one generator has on its way at once.
+const UNSAVED_BYTES: u32 = 16 << 20;
 
 impl Crowd {
     /// Runs `work` on each item, [`AT_ONCE`] at a time, and returns the results in any order.
@@ -32,10 +35,7 @@ impl Crowd {
     {
         let tasks = stream::iter(items).map(|item| {
             let task = tokio::spawn(tokio::time::timeout(ITEM_TIMEOUT, work(self.clone(), item)));
-            async {
-                task.await?
-                    .with_context(|| format!("the cluster made no progress in {ITEM_TIMEOUT:?}"))
-            }
+            async { task.await?.with_context(no_progress) }
         });
         tasks.buffer_unordered(AT_ONCE).try_collect().await
     }
@@ -165,7 +165,7 @@ impl Crowd {
         let rounds = schedule.backlogs.iter().map(|backlog| backlog.epochs + 1).max().unwrap_or(0);
         for round in 0..rounds {
             fleet.barrier().await?;
-            let mut rotators = Vec::new();
+            let (mut shares, mut rotators) = (Vec::new(), Vec::new());
             for Backlog { rotator, messages, epochs, .. } in
                 schedule.backlogs.iter().filter(|b| round <= b.epochs)
             {
@@ -173,18 +173,15 @@ impl Crowd {
                     messages.start
                         + (messages.len() as u64 * u64::from(round) / u64::from(epochs + 1)) as u32
                 };
-                for message in edge(round)..edge(round + 1) {
-                    if let Some(puppet) =
-                        self.puppets.get(&schedule.messages[message as usize].device)
-                    {
-                        puppet.send(&self.stage, message, self.stage.clock.now_us());
-                    }
-                }
+                shares.extend((edge(round)..edge(round + 1)).enumerate());
                 rotators.extend(
                     Some(*rotator)
                         .filter(|device| round < *epochs && self.puppets.contains_key(device)),
                 );
             }
+            // Backlogs take turns, so that each is scattered over the disk as real history is.
+            shares.sort_unstable();
+            self.hand_out(shares.into_iter().map(|(_, message)| message)).await?;
             let flush = |crowd: Arc<Self>, device| async move {
                 crowd.puppet(device).finished(crowd.puppet(device).handed()).await;
             };
@@ -194,4 +191,28 @@ impl Crowd {
         }
         fleet.barrier().await
     }
+
+    /// Hands this generator's part of `messages` to their senders, as fast as they are saved.
+    async fn hand_out(&self, messages: impl Iterator<Item = MessageNo>) -> Result<()> {
+        let (mut unsaved, mut unsaved_bytes) = (VecDeque::new(), 0);
+        for message in messages {
+            let Message { device, bytes, .. } = self.stage.schedule.messages[message as usize];
+            let Some(puppet) = self.puppets.get(&device) else { continue };
+            let handed = puppet.send(&self.stage, message, self.stage.clock.now_us());
+            unsaved.push_back((puppet, handed, bytes));
+            unsaved_bytes += bytes;
+            while let Some((puppet, handed, bytes)) =
+                unsaved.pop_front_if(|_| unsaved_bytes > UNSAVED_BYTES)
+            {
+                let saved = tokio::time::timeout(ITEM_TIMEOUT, puppet.finished(handed));
+                saved.await.with_context(no_progress)?;
+                unsaved_bytes -= bytes;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn no_progress() -> String {
+    format!("the cluster made no progress in {ITEM_TIMEOUT:?}")
 }

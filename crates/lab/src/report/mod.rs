@@ -49,8 +49,12 @@ pub struct Report {
     pub server_peak_memory_bytes: Option<u64>,
     /// Bytes on all nodes' disks.
     pub stored_bytes: Option<u64>,
+    /// Bytes on the emptiest node's disk.
+    pub least_stored_bytes: Option<u64>,
     /// Each phase, the warm-up too.
     pub phases: Vec<Phase>,
+    /// The same, second by second.
+    pub timeline: Timeline,
     /// Catch-up times, by why the device came online.
     pub catch_up: BTreeMap<Arrival, Spread>,
     /// From due until confirmed, by operation.
@@ -98,8 +102,38 @@ pub struct Phase {
     pub delivery: Spread,
     /// The same for ordinary sends alone.
     pub ordinary: Spread,
+    /// The same for ordinary sends from devices that had been online for 5 s, and so were no part of a storm.
+    pub bystanders: Spread,
     /// All nodes' CPU time during it, for each message saved.
     pub server_cpu_us_per_message: Option<f64>,
+}
+
+/// Figures for each second of the phases.
+#[derive(Debug, Serialize)]
+pub struct Timeline {
+    /// Sends saved during it.
+    pub saved: Vec<u32>,
+    /// The p99 delivery time of the sends that fell due in it.
+    pub p99_ms: Vec<f64>,
+    /// The same for bystanders' sends.
+    pub bystanders_p99_ms: Vec<f64>,
+}
+
+impl Timeline {
+    fn of(sends: &[&Send], all: &[Delivery], bystanders: &[Delivery], until_us: Micros) -> Self {
+        let count = until_us / SECOND_US;
+        let mut saved = vec![0; count as usize];
+        for at_us in sends.iter().filter_map(|send| send.saved_us) {
+            if (0..count * SECOND_US).contains(&at_us) {
+                saved[(at_us / SECOND_US) as usize] += 1;
+            }
+        }
+        let p99s = |deliveries| {
+            let p99 = |s| Spread::between(deliveries, s * SECOND_US, (s + 1) * SECOND_US).p99_ms;
+            (0..count).map(p99).collect()
+        };
+        Self { saved, p99_ms: p99s(all), bystanders_p99_ms: p99s(bystanders) }
+    }
 }
 
 fn seconds(time_us: Micros) -> f64 {
@@ -112,7 +146,11 @@ fn spreads<K: Ord>(times: impl Iterator<Item = (K, Micros)>) -> BTreeMap<K, Spre
     groups.into_iter().map(|(key, times)| (key, Spread::of(times))).collect()
 }
 
-fn phases(record: &Record, sends: &[&Send], all: &[Delivery], ordinary: &[Delivery]) -> Vec<Phase> {
+fn phases(
+    record: &Record,
+    sends: &[&Send],
+    [all, ordinary, bystanders]: [&[Delivery]; 3],
+) -> Vec<Phase> {
     let ends = &record.run.phase_ends_us;
     let bounds = std::iter::once(&0).chain(ends).zip(ends).enumerate();
     let phase = |(nth, (&from_us, &until_us)): (usize, (&Micros, &Micros))| {
@@ -127,9 +165,7 @@ fn phases(record: &Record, sends: &[&Send], all: &[Delivery], ordinary: &[Delive
             .iter()
             .flat_map(|device| &device.shows)
             .filter(|show| during.contains(&show.at_us));
-        let spread = |deliveries| {
-            Spread::of(between(deliveries, from_us, until_us).iter().map(|d| d.took_us))
-        };
+        let spread = |deliveries| Spread::between(deliveries, from_us, until_us);
         let cpu_s = record.run.usage.as_ref().and_then(|usage| usage.phase_cpu_s.get(nth));
         Phase {
             warm_up: nth == 0 && ends.len() > 1,
@@ -141,6 +177,7 @@ fn phases(record: &Record, sends: &[&Send], all: &[Delivery], ordinary: &[Delive
             shows_per_s: shows.count() as f64 / secs,
             delivery: spread(all),
             ordinary: spread(ordinary),
+            bystanders: spread(bystanders),
             server_cpu_us_per_message: cpu_s.map(|cpu_s| cpu_s * 1e6 / saved as f64),
         }
     };
@@ -151,14 +188,14 @@ impl Report {
     /// Checks and summarises a record.
     pub fn of(record: &Record) -> Self {
         let (run, verdict, index) = (&record.run, check(record), Index::new(record));
-        let Timings { deliveries, catch_ups } = Timings::of(&index);
+        let Timings { deliveries, bystanders, catch_ups } = Timings::of(&index);
         let ordinary: Vec<_> =
             deliveries.iter().copied().filter(|delivery| !delivery.hot).collect();
         let sends: Vec<_> = record.sends.iter().filter(|send| !index.is_forbidden(send)).collect();
         let warm_ups = usize::from(run.phase_ends_us.len() > 1);
         let from_us = run.phase_ends_us[..warm_ups].last().copied().unwrap_or(0);
         let until_us = run.phase_ends_us.last().copied().unwrap_or(0);
-        let phases = phases(record, &sends, &deliveries, &ordinary);
+        let phases = phases(record, &sends, [&deliveries, &ordinary, &bystanders]);
         let lags = sends
             .iter()
             .filter(|send| send.due_us >= from_us)
@@ -187,7 +224,9 @@ impl Report {
             server_cpu_s,
             server_peak_memory_bytes: run.usage.as_ref().map(|usage| usage.peak_memory_bytes),
             stored_bytes: run.usage.as_ref().map(|usage| usage.stored_bytes),
+            least_stored_bytes: run.usage.as_ref().map(|usage| usage.least_stored_bytes),
             phases,
+            timeline: Timeline::of(&sends, &deliveries, &bystanders, until_us),
             catch_up: spreads(
                 catch_ups.into_iter().filter(|c| c.1 >= from_us).map(|(why, _, took)| (why, took)),
             ),
@@ -229,6 +268,7 @@ impl fmt::Display for Report {
                 "{saved_per_s:.0} saved/s, {shows_per_s:.0} shows/s\n  delivery  {}",
                 phase.delivery
             )?;
+            writeln!(f, "  bystanders  {}", phase.bystanders)?;
         }
         for Fault { kind, nodes, from_us, until_us } in &self.faults {
             writeln!(
@@ -255,9 +295,11 @@ impl fmt::Display for Report {
             (self.server_cpu_us_per_message, self.server_peak_memory_bytes, self.stored_bytes)
         {
             let (memory, stored) = (memory >> 20, stored >> 20);
+            let least = self.least_stored_bytes.unwrap_or(0) >> 20;
             writeln!(
                 f,
-                "servers: {cpu_us:.0} µs of CPU a message, {memory} MiB at most in one, {stored} MiB stored"
+                "servers: {cpu_us:.0} µs of CPU a message, {memory} MiB at most in one, \
+                 {stored} MiB stored, at least {least} in each"
             )?;
         }
         writeln!(

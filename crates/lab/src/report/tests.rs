@@ -51,3 +51,13 @@ fn the_slowest_message_is_named_first() {
     let slowest = report(|r| r.devices[3].shows[0].at_us += 100_000).slowest;
     assert_eq!((slowest[0].message, slowest[0].saved_ms, slowest[0].shown_ms), (6, 5.0, 108.0));
 }
+
+#[test]
+fn a_sender_just_arrived_is_no_bystander() {
+    assert_eq!(report(|_| {}).phases[1].bystanders.count, 4);
+    let storm = Stay { arrival: Arrival::Storm, from_us: 3 * SECOND_US, until_us: None };
+    let report = report(|r| r.devices.iter_mut().for_each(|device| device.stays = vec![storm]));
+    assert_eq!((report.phases[1].delivery.count, report.phases[1].bystanders.count), (4, 0));
+    let saved: usize = report.phases.iter().map(|phase| phase.saved).sum();
+    assert_eq!(report.timeline.saved.iter().sum::<u32>() as usize, saved);
+}

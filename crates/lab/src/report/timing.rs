@@ -1,5 +1,6 @@
 //! Delivery and catch-up times, worked out from a record.
 
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicI64, Ordering};
 
 use rayon::prelude::*;
@@ -31,6 +32,8 @@ pub struct Delivery {
 pub struct Timings {
     /// Each message of the phases, by due time.
     pub deliveries: Vec<Delivery>,
+    /// Those that were not hot, and whose sender had been online for long enough to be in audiences.
+    pub bystanders: Vec<Delivery>,
     /// Each arrival that had something to catch up on: why, when, and how long that took.
     pub catch_ups: Vec<(Arrival, Micros, Micros)>,
 }
@@ -60,6 +63,11 @@ impl Spread {
         };
         Self { count, p50_ms: at(500), p99_ms: at(990), p999_ms: at(999), max_ms: at(1_000) }
     }
+
+    /// The times of those `deliveries` that fell due in `from_us..until_us`.
+    pub fn between(deliveries: &[Delivery], from_us: Micros, until_us: Micros) -> Self {
+        Self::of(between(deliveries, from_us, until_us).iter().map(|delivery| delivery.took_us))
+    }
 }
 
 impl std::fmt::Display for Spread {
@@ -84,13 +92,7 @@ pub fn worst_window(deliveries: &[Delivery], from_us: Micros, until_us: Micros) 
         ((until_us - from_us - WINDOW_US).max(0) as u64).div_ceil(SECOND_US as u64) as Micros;
     let windows = (0..=last).into_par_iter().map(|nth| {
         let start_us = from_us + nth * SECOND_US;
-        (
-            start_us,
-            Spread::of(
-                between(deliveries, start_us, start_us + WINDOW_US).iter().map(|d| d.took_us),
-            )
-            .p99_ms,
-        )
+        (start_us, Spread::between(deliveries, start_us, start_us + WINDOW_US).p99_ms)
     });
     windows.max_by(|a, b| a.1.total_cmp(&b.1)).unwrap_or((from_us, 0.0))
 }
@@ -148,6 +150,8 @@ impl Timings {
             catch_ups
         });
         let catch_ups = catch_ups.collect();
+        let devices = index.users.iter().flat_map(|(_, devices)| devices);
+        let stays: HashMap<_, _> = devices.map(|it| (it.device, &it.stays[..])).collect();
         let timed = sends
             .iter()
             .zip(last_shown)
@@ -158,15 +162,20 @@ impl Timings {
                 (Some(saved_us), NO_AUDIENCE) => saved_us,
                 (Some(_), shown_us) => shown_us,
             };
-            Delivery {
+            let delivery = Delivery {
                 message: send.message,
                 due_us: send.due_us,
                 took_us: elapsed(send.due_us, done_us),
                 hot: send.hot,
-            }
+            };
+            let stays = stays.get(&send.device).copied().unwrap_or_default();
+            let stay = stays.iter().rfind(|stay| stay.from_us <= send.due_us);
+            let settled = stay.is_some_and(|stay| stay.from_us <= send.due_us - SETTLE_US);
+            (delivery, settled && !send.hot)
         });
-        let mut deliveries: Vec<_> = deliveries.collect();
-        deliveries.par_sort_by_key(|delivery| delivery.due_us);
-        Self { deliveries, catch_ups }
+        let mut all: Vec<_> = deliveries.collect();
+        all.par_sort_by_key(|(delivery, _)| delivery.due_us);
+        let bystanders = all.iter().filter(|it| it.1).map(|it| it.0).collect();
+        Self { deliveries: all.into_iter().map(|it| it.0).collect(), bystanders, catch_ups }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use lanternpost_client::Probe;
 use lanternpost_identity::{AccountId, EpochId, Fact, HolderKeys, OwnSecrets};
 use lanternpost_wire::limits::{MAX_SECRETS_ASKED, PAGE_ENTRIES};
@@ -56,10 +56,11 @@ impl Holder {
                 bail!("not a page of facts");
             };
             facts.extend(page.facts);
-            after = page.next;
             if !page.more {
                 return Ok(facts);
             }
+            ensure!(page.next > after, "a page of facts does not advance past {after}");
+            after = page.next;
         }
     }
 
@@ -91,10 +92,11 @@ impl Holder {
                 bail!("not a page")
             };
             entries.extend(page.entries);
-            after = page.until;
-            if after >= page.head {
+            if page.until >= page.head {
                 return Ok(entries);
             }
+            ensure!(page.until > after, "a page of {chat} does not advance past {after}");
+            after = page.until;
         }
     }
 }

@@ -136,6 +136,8 @@ impl<'a> World<'a> {
         self.schedule.skipped +=
             (self.workload.sleepers as usize).saturating_sub(eligible.len()) as u64;
         eligible.truncate(self.workload.sleepers as usize);
+        let Workload { sleeper_bytes, message_bytes, .. } = self.workload;
+        let sizes = if sleeper_bytes.0.is_empty() { message_bytes } else { sleeper_bytes };
         for user in eligible {
             self.people[user].has_sleeper = true;
             let Person { devices, contacts, .. } = self.people[user].clone();
@@ -146,7 +148,8 @@ impl<'a> World<'a> {
             for &chat in contacts.iter().cycle().take(self.workload.sleeper_messages as usize) {
                 let pair = &self.schedule.chats[chat as usize].users;
                 let contact = if pair[0] as usize == user { pair[1] } else { pair[0] };
-                self.add_message(self.people[contact as usize].devices[0], chat);
+                let bytes = draw::dist(&mut self.rng, sizes);
+                self.schedule.add_message(self.people[contact as usize].devices[0], chat, bytes);
             }
             let messages = first..self.schedule.messages.len() as MessageNo;
             self.schedule.backlogs.push(Backlog {

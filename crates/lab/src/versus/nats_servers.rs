@@ -112,10 +112,10 @@ impl Servers for NatsServers {
         self.servers.iter_mut().map(read).collect()
     }
 
-    fn stored_bytes(&mut self) -> u64 {
+    fn stored_bytes(&mut self) -> Vec<u64> {
         (0..self.servers.len())
             .map(|index| lanternpost_server::bytes_under(&self.file(index, "data")))
-            .sum()
+            .collect()
     }
 
     fn begin(&mut self, kind: EventKind, servers: &[usize]) -> Result<bool> {
