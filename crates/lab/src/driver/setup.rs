@@ -1,11 +1,10 @@
 //! Setup: accounts, devices, conversations and the sleepers' backlogs.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use lanternpost_client::{ChatId, Shaping};
 
 use super::Crowd;
@@ -194,19 +193,16 @@ impl Crowd {
 
     /// Hands this generator's part of `messages` to their senders, as fast as they are saved.
     async fn hand_out(&self, messages: impl Iterator<Item = MessageNo>) -> Result<()> {
-        let (mut unsaved, mut unsaved_bytes) = (VecDeque::new(), 0);
+        let (mut unsaved, mut unsaved_bytes) = (stream::FuturesUnordered::new(), 0);
         for message in messages {
             let Message { device, bytes, .. } = self.stage.schedule.messages[message as usize];
             let Some(puppet) = self.puppets.get(&device) else { continue };
             let handed = puppet.send(&self.stage, message, self.stage.clock.now_us());
-            unsaved.push_back((puppet, handed, bytes));
+            unsaved.push(puppet.finished(handed).map(move |()| bytes));
             unsaved_bytes += bytes;
-            while let Some((puppet, handed, bytes)) =
-                unsaved.pop_front_if(|_| unsaved_bytes > UNSAVED_BYTES)
-            {
-                let saved = tokio::time::timeout(ITEM_TIMEOUT, puppet.finished(handed));
-                saved.await.with_context(no_progress)?;
-                unsaved_bytes -= bytes;
+            while unsaved_bytes > UNSAVED_BYTES {
+                let saved = tokio::time::timeout(ITEM_TIMEOUT, unsaved.next());
+                unsaved_bytes -= saved.await.with_context(no_progress)?.unwrap_or(0);
             }
         }
         Ok(())
