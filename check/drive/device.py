@@ -87,9 +87,11 @@ class Device:
             self._watch = None
 
     def kill(self) -> None:
-        self.note("killed")
         self._quiet.set()
-        for command in list(self._running):
+        # A command that began after the note would look as if it had crashed.
+        doomed = list(self._running)
+        self.note("killed")
+        for command in doomed:
             command.process.kill()
         self.sleep()
 

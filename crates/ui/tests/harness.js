@@ -31,7 +31,9 @@ export class Stage {
   async start() {
     const executablePath =
       process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
-    this.#browser = await chromium.launch({ executablePath });
+    // Chromium itself crashes on about one start in a thousand, before it has seen any page.
+    const launch = () => chromium.launch({ executablePath });
+    this.#browser = await launch().catch(launch);
     await this.#firstLine(["dev", "--dir", join(this.folder, "dev")]);
   }
 
