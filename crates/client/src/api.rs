@@ -125,6 +125,16 @@ pub enum Warning {
     /// Background work failed.
     #[error("{0}")]
     Failed(crate::Error),
+    /// A restore undid a change of a group's members, and this device has no right to repeat it.
+    #[error("nothing is sent to {title:?} for now: {why}")]
+    GroupUndone {
+        /// The group.
+        chat: crate::ChatId,
+        /// Its title.
+        title: String,
+        /// What was undone, and what will mend it.
+        why: String,
+    },
 }
 
 /// A request for a new account.

@@ -21,4 +21,4 @@ pub mod thief;
 mod world;
 
 pub use run::{Marks, Mode, Passed, run};
-pub use world::{Frame, Setup, Ticket, Verdict, Weather, Who, World};
+pub use world::{Backup, Frame, Setup, Ticket, Verdict, Weather, Who, World};

@@ -1,6 +1,7 @@
 //! The clock and the queue of things that are due. The modules below add nodes, devices and the
 //! network between them.
 
+mod backup;
 mod connections;
 mod devices;
 mod nodes;
@@ -12,6 +13,7 @@ use std::collections::BTreeMap;
 use std::fmt::Arguments;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
+pub use backup::Backup;
 pub use connections::{Frame, Verdict};
 pub use devices::{Ticket, Who};
 use lanternpost_replica::Tuning;
@@ -89,6 +91,8 @@ pub struct World {
     /// The source of all chance.
     pub rng: ChaCha8Rng,
     setup: Setup,
+    /// How often the cluster has been restored.
+    era: u64,
     now_ms: u64,
     due: BTreeMap<(u64, u64), Step>,
     last_number: u64,
@@ -115,6 +119,7 @@ impl World {
             trace: std::env::var_os("SIM_TRACE").is_some(),
             rng: ChaCha8Rng::seed_from_u64(seed),
             setup,
+            era: 0,
             now_ms: 0,
             due: BTreeMap::new(),
             last_number: 0,

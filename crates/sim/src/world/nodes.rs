@@ -72,14 +72,7 @@ impl World {
             return;
         }
         self.note(format_args!("node {id} starts"));
-        let config = lanternpost_replica::Config {
-            me: info(id),
-            founders: (1..=self.setup.nodes).map(info).collect(),
-            shards: self.setup.shards,
-            replicas: self.setup.replicas,
-            seed: self.rng.random(),
-            tuning: self.setup.tuning.clone(),
-        };
+        let config = self.node_config(id);
         let disk: Disk = self.slot(id).disk.disk();
         let host = match Host::open(config, self.setup.store, disk, self.now_ms) {
             Ok(host) => host,
@@ -145,6 +138,17 @@ impl World {
         self.note(format_args!("node {via} is asked {request:?}"));
         self.operate(via, |node| _ = node.host_mut().admin(request));
     }
+
+    pub(super) fn node_config(&mut self, id: NodeId) -> lanternpost_replica::Config {
+lanternpost_replica::Config {
+            me: info(id),
+            founders: (1..=self.setup.nodes).map(info).collect(),
+            shards: self.setup.shards,
+            replicas: self.setup.replicas,
+            seed: self.rng.random(),
+            tuning: self.setup.tuning.clone(),
+        }
+}
 
     pub(super) fn process(&self, id: NodeId) -> Option<&Process> {
         self.nodes.get(&id)?.process.as_ref()

@@ -8,14 +8,10 @@ use super::*;
 fn a_member_reads_from_each_joining_to_each_leaving_on_any_device() {
     let (mut world, [ada, bob], chat) = club(1);
     let (cyd, _) = world.sign_up("cyd");
-    let remove = ChatCommand::RemoveFromGroup {
-        chat: ChatRef::Id(chat),
-        people: vec![Person::Name("cyd".into())],
-    };
     world.say(bob, "club", "out 1");
     world.chat(ada, add(chat, "cyd"));
     world.say(bob, "club", "in 1");
-    world.chat(ada, remove);
+    world.chat(ada, remove(chat, "cyd"));
     world.say(bob, "club", "out 2");
     assert!(matches!(world.send(cyd, "club", "no").status, SendStatus::Refused(_)));
     world.chat(ada, add(chat, "cyd"));

@@ -9,6 +9,7 @@ mod keys;
 mod order;
 mod receiving;
 mod removal;
+mod restores;
 mod sending;
 mod succession;
 
@@ -45,6 +46,7 @@ fn remove(chat: ChatId, name: &str) -> ChatCommand {
         chat: ChatRef::Id(chat),
         people: vec![Person::Name(name.into())],
     }
+    ChatCommand::RemoveFromGroup { chat: ChatRef::Id(chat), people: vec![Person::Name(name.into())] }
 }
 
 fn numbered(count: usize) -> Vec<String> {

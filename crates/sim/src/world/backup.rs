@@ -1,0 +1,46 @@
+//! Backing the cluster up, and founding it anew from a backup.
+
+use bytes::Bytes;
+use lanternpost_replica::{DiskError, MemoryDisk};
+
+use super::World;
+
+/// Every shard as of one instant.
+#[derive(Clone)]
+pub struct Backup(Vec<Vec<Result<Bytes, DiskError>>>);
+
+impl World {
+    /// Takes a backup at the first instant at which every shard's leader can give one.
+    pub fn back_up(&mut self) -> Backup {
+        let mut backup = None;
+        self.run_until(20_000, |world| {
+            backup = (0..world.setup.shards).map(|shard| world.export(shard)).collect();
+            backup.is_some()
+        });
+        Backup(backup.expect("every shard has a leader"))
+    }
+
+    /// Loses every node, and founds the cluster from `backup` in a new era. No time passes.
+    pub fn restore(&mut self, backup: &Backup) {
+        self.era += 1;
+        self.note(format_args!("the cluster is restored, in era {}", self.era));
+        self.node_ids().into_iter().for_each(|id| self.kill_node(id));
+        for id in self.node_ids() {
+            let disk = MemoryDisk::new();
+            if id <= self.setup.nodes {
+                let chunks = |shard: u16| backup.0[usize::from(shard)].clone().into_iter();
+                disk.disk()
+                    .restore(&self.node_config(id), self.era, &mut |shard| Box::new(chunks(shard)))
+                    .expect("memory does not fail");
+            }
+            *self.disk(id) = disk;
+            self.start_node(id);
+        }
+    }
+
+    fn export(&mut self, shard: u16) -> Option<Vec<Result<Bytes, DiskError>>> {
+        let leads = |id: &u16| self.node(*id).is_some_and(|it| it.host().leader(shard) == Some(*id));
+        let leader = self.node_ids().into_iter().find(leads)?;
+        Some(self.slot(leader).process.as_mut()?.node.host_mut().export(shard)?.collect())
+    }
+}

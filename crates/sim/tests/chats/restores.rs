@@ -1,0 +1,215 @@
+//! Groups and places after the cluster has been restored from a backup.
+
+use lanternpost_client::{ChatReply, Warning};
+use lanternpost_sim::Backup;
+
+use super::*;
+
+fn leave(chat: ChatId) -> ChatCommand {
+    ChatCommand::LeaveGroup(ChatRef::Id(chat))
+}
+
+/// Lets all devices hear what has happened, switches `asleep` off, and restores the cluster.
+fn restore(world: &mut World, backup: &Backup, asleep: &[Who]) {
+    world.run_for(500);
+    asleep.iter().for_each(|&who| world.crash(who));
+    world.restore(backup);
+    world.run_for(8_000);
+}
+
+fn wake(world: &mut World, who: Who) {
+    world.restart(who);
+    world.sync(who);
+    world.run_for(2_000);
+}
+
+/// The members' names as `who` has them, longest-standing first.
+fn members(world: &mut World, who: Who, chat: ChatId) -> String {
+    world.sync(who);
+    let ChatReply::Info(info) = world.chat(who, ChatCommand::Info(ChatRef::Id(chat))) else {
+        panic!("no info")
+    };
+    info.members.iter().map(|member| member.name.as_str()).collect::<Vec<_>>().join(" ")
+}
+
+fn reads(world: &mut World, who: Who, text: &str) -> bool {
+    world.texts(who, "club").iter().any(|held| held == text)
+}
+
+#[test]
+fn the_admin_puts_back_a_removal_a_leaving_and_a_joining() {
+    let (mut world, [ada, bob, cyd, dee], chat) = club(1);
+    let (eve, _) = world.sign_up("eve");
+    let backup = world.back_up();
+    world.chat(ada, remove(chat, "cyd"));
+    world.chat(dee, leave(chat));
+    world.chat(ada, add(chat, "eve"));
+    restore(&mut world, &backup, &[cyd, dee]);
+    world.say(bob, "club", "after");
+    world.say(eve, "club", "back");
+    assert_eq!(members(&mut world, bob, chat), "ada bob eve");
+    assert_eq!(world.texts(eve, "club"), ["after", "back"]);
+    for who in [cyd, dee] {
+        wake(&mut world, who);
+        assert!(!reads(&mut world, who, "after"));
+    }
+}
+
+#[test]
+fn a_member_who_saw_a_removal_sends_nothing_until_it_is_back_and_says_why() {
+    let (mut world, [ada, bob, cyd], chat) = club(2);
+    let backup = world.back_up();
+    world.chat(ada, remove(chat, "cyd"));
+    restore(&mut world, &backup, &[ada, cyd]);
+    let is_told = |event: &Event| matches!(event, Event::Warning(Warning::GroupUndone { .. }));
+    assert!(world.events(bob).iter().any(is_told));
+    on_appends(&mut world, bob, Verdict::Pass, |_| panic!("bob sent something"));
+    for _ in 0..2 {
+        let status = world.send(bob, "club", "secret").status;
+        assert!(matches!(&status, SendStatus::Refused(why) if why.contains("@cyd")), "{status:?}");
+        world.restart(bob);
+    }
+    world.filter(|_, _| Verdict::Pass);
+    wake(&mut world, ada);
+    world.say(bob, "club", "after");
+    wake(&mut world, cyd);
+    assert!(!reads(&mut world, cyd, "after"));
+}
+
+#[test]
+fn a_send_that_is_the_first_thing_after_a_restore_follows_the_changes() {
+    let (mut world, [ada, bob, cyd], chat) = club(3);
+    let (dee, _) = world.sign_up("dee");
+    let backup = world.back_up();
+    world.chat(ada, remove(chat, "cyd"));
+    world.chat(ada, add(chat, "dee"));
+    restore(&mut world, &backup, &[ada, cyd]);
+    world.restart(ada);
+    world.say(ada, "club", "at once");
+    wake(&mut world, cyd);
+    assert_eq!([bob, cyd, dee].map(|who| reads(&mut world, who, "at once")), [true, false, true]);
+}
+
+#[test]
+fn the_latest_change_wins_whichever_device_returns_first() {
+    for stale_first in [true, false] {
+        let (mut world, [ada, bob, cyd], chat) = club(4);
+        let (dee, _) = world.sign_up("dee");
+        let tablet = world.link(&[ada]);
+        let backup = world.back_up();
+        world.chat(ada, remove(chat, "cyd"));
+        world.chat(ada, add(chat, "dee"));
+        world.run_for(500);
+        [tablet, cyd, dee].into_iter().for_each(|who| world.crash(who));
+        world.chat(ada, add(chat, "cyd"));
+        world.chat(ada, remove(chat, "dee"));
+        restore(&mut world, &backup, &[ada]);
+        let order = if stale_first { [tablet, cyd, dee, ada] } else { [ada, cyd, dee, tablet] };
+        for who in order {
+            wake(&mut world, who);
+            world.send(bob, "club", "meanwhile");
+        }
+        for who in [ada, tablet, bob, cyd] {
+            assert_eq!(members(&mut world, who, chat), "ada bob cyd");
+        }
+        assert!(!reads(&mut world, dee, "meanwhile"));
+        world.say(bob, "club", "after");
+        assert!(reads(&mut world, cyd, "after"));
+    }
+}
+
+#[test]
+fn a_change_made_after_the_restore_outranks_every_lost_one() {
+    let (mut world, [ada, bob, cyd], chat) = club(5);
+    world.sign_up("dee");
+    let tablet = world.link(&[ada]);
+    let backup = world.back_up();
+    world.chat(ada, remove(chat, "cyd"));
+    world.chat(ada, add(chat, "dee"));
+    restore(&mut world, &backup, &[tablet, bob]);
+    world.chat(ada, add(chat, "cyd"));
+    world.chat(ada, remove(chat, "dee"));
+    [tablet, bob].into_iter().for_each(|who| wake(&mut world, who));
+    world.say(bob, "club", "welcome back");
+    assert!(reads(&mut world, cyd, "welcome back"));
+    assert_eq!(members(&mut world, tablet, chat), "ada bob cyd");
+
+    restore(&mut world, &backup, &[]);
+    assert_eq!(members(&mut world, bob, chat), "ada bob cyd");
+}
+
+#[test]
+fn an_admin_who_left_leaves_again_and_the_successor_repeats_its_changes() {
+    let (mut world, [ada, bob, cyd], chat) = club(6);
+    let (dee, _) = world.sign_up("dee");
+    let backup = world.back_up();
+    world.chat(ada, leave(chat));
+    world.chat(bob, remove(chat, "cyd"));
+    world.chat(bob, add(chat, "dee"));
+    restore(&mut world, &backup, &[cyd]);
+    world.say(dee, "club", "after");
+    assert_eq!(members(&mut world, dee, chat), "bob dee");
+    assert!(reads(&mut world, bob, "after") && !reads(&mut world, ada, "after"));
+}
+
+#[test]
+fn conversations_newer_than_the_backup_stay_listed_and_come_back() {
+    let (mut world, [ada, bob, cyd]) = people(7);
+    let backup = world.back_up();
+    let (dee, _) = world.sign_up("dee");
+    let chat = world.create_group(ada, "club", &["dee", "bob", "cyd"]);
+    world.say(bob, "club", "lost");
+    world.chat(ada, remove(chat, "cyd"));
+    let direct = world.say(bob, "@cyd", "lost too").chat.to_string();
+    restore(&mut world, &backup, &[ada, dee]);
+    assert_eq!(members(&mut world, bob, chat), "ada dee bob");
+    let status = world.send(bob, "club", "early").status;
+    assert!(matches!(&status, SendStatus::Refused(why) if why.contains("restore")), "{status:?}");
+    world.say(cyd, &direct, "by its id");
+    assert_eq!(world.texts(bob, "@cyd"), ["lost too", "by its id"]);
+
+    // The account that has not come back yet holds up no one else.
+    wake(&mut world, ada);
+    world.say(bob, "club", "after");
+    wake(&mut world, dee);
+    world.run_for(10_000);
+    world.say(dee, "club", "late");
+    assert_eq!(world.texts(ada, "club"), ["lost", "after", "late"]);
+    assert_eq!(world.texts(cyd, "club"), ["lost"]);
+}
+
+#[test]
+fn removing_someone_who_is_not_back_yet_keeps_them_out() {
+    let (mut world, [ada, _], chat) = club(8);
+    let backup = world.back_up();
+    let (cyd, _) = world.sign_up("cyd");
+    world.chat(ada, add(chat, "cyd"));
+    restore(&mut world, &backup, &[cyd]);
+    world.chat(ada, remove(chat, "cyd"));
+    wake(&mut world, cyd);
+    wake(&mut world, ada);
+    assert_eq!(members(&mut world, ada, chat), "ada bob");
+}
+
+#[test]
+fn a_message_has_one_seq_on_every_device() {
+    let (mut world, [ada, bob], _) = club(9);
+    let sleeper = world.link(&[bob]);
+    world.crash(sleeper);
+    world.say(ada, "club", "kept");
+    let backup = world.back_up();
+    for round in ["first", "second"] {
+        world.say(ada, "club", &format!("before the {round}"));
+        restore(&mut world, &backup, &[]);
+    }
+    world.say(ada, "club", "after");
+    let laptop = world.link(&[bob]);
+    wake(&mut world, sleeper);
+    let all = world.texts(bob, "club");
+    assert_eq!(all, ["kept", "before the first", "before the second", "after"]);
+    let mut places = |who| Vec::from_iter(world.history(who, "club").iter().map(|it| it.seq));
+    let all = places(bob);
+    for who in [laptop, sleeper] {
+        assert_eq!(places(who), [all[0], all[3]]);
+    }
+}
