@@ -32,6 +32,7 @@ mod out;
 mod people;
 mod reading;
 mod recovery;
+mod restore;
 mod sending;
 mod shown;
 mod stream;

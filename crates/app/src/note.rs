@@ -1,11 +1,12 @@
 //! What this app says inside a message, beyond plain text.
 
 use bytes::Bytes;
-use lanternpost_client::{ChatId, Content, MessageId};
+use lanternpost_client::{ChatId, Content, Message, MessageId};
 use lanternpost_identity::AccountId;
 use serde::{Deserialize, Serialize};
 
 use crate::Standing;
+use crate::index::HeldShare;
 
 const KIND: u8 = Content::FIRST_APP_KIND;
 /// Room for the longest emoji sequences.
@@ -30,6 +31,21 @@ pub(crate) enum Note {
         keeper: AccountId,
         sealed: Bytes,
     },
+    /// Sent to the account's conversation with itself, after a restore of the cluster.
+    Kept(Vec<Kept>),
+}
+
+/// Something that the account's devices share, and that a restore may have lost. It has its first
+/// place with it, so it overrides nothing later.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Kept {
+    Setting { seq: u64, setting: Setting },
+    Share { owner: AccountId, share: HeldShare },
+}
+
+/// A message's place at the store, which is the same for every device.
+pub(crate) fn place(seq: u64) -> u64 {
+    seq % (1 << Message::RELAPSE_SHIFT)
 }
 
 /// A message of the same conversation. Its place finds it, and its id confirms it.

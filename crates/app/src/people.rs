@@ -104,7 +104,7 @@ impl App {
         // No sync first: that would mark messages which no one has seen.
         let (index, info) = (self.index().await?, self.chat_info(chat).await?);
         let seq = info.last_seq.min(seq.unwrap_or(u64::MAX));
-        if index.settings().read.get(&info.chat).is_none_or(|read| *read < seq) {
+        if !index.settings().has_read(info.chat, seq) {
             self.store(Setting::Read { chat: info.chat, seq }).await?;
         }
         out.finish([Line::Change { status: Progress::Done, proposal: None }]).await
@@ -146,8 +146,12 @@ impl App {
     }
 
     async fn store(&self, setting: Setting) -> Result<(), Error> {
+        self.note_to_self(Note::Setting(setting)).await
+    }
+
+    pub(crate) async fn note_to_self(&self, note: Note) -> Result<(), Error> {
         let own = self.me().await?.account.into();
-        let sent = self.submit(own, Note::Setting(setting).into(), None).await?;
+        let sent = self.submit(own, note.into(), None).await?;
         match sent.status {
             SendStatus::Saved => Ok(()),
             SendStatus::Refused => Err(Error::Refused(sent.reason.unwrap_or_default())),

@@ -25,7 +25,8 @@ impl App {
                 Ok(Err(Error::NotCurrent)) if std::mem::take(&mut progressed) => {
                     syncing = Box::pin(self.device.call(Ask::Sync));
                 }
-                Ok(ended) => return ended.map(drop),
+                Ok(Err(error)) => return Err(error),
+                Ok(Ok(_)) => return self.give_back(out).await,
                 Err(_) => {
                     let messages = self.index().await?.cursor();
                     if seen.replace(messages).is_some_and(|before| before < messages) {
@@ -173,14 +174,13 @@ async fn summarise(
     let ChatInfo { chat, title, group, members, left, last_at_ms, .. } = info;
     let mut summary =
         Chat { chat, title, group, members, left, request, unread: 0, last: None, last_at_ms };
-    let read = index.settings().read.get(&chat).copied().unwrap_or_default();
     let mut walk = Walk::newest_first(chat);
     while let Some(page) = walk.next(index).await? {
         for post in page.posts().rev().filter(|post| !index.hides(*post)) {
             if summary.last.is_none() {
                 (summary.last, summary.last_at_ms) = (Some(post.quote()), post.at_ms());
             }
-            if post.at().seq <= read || post.author().account == me || summary.unread == MAX_UNREAD
+            if index.settings().has_read(chat, post.at().seq) || post.author().account == me || summary.unread == MAX_UNREAD
             {
                 return Ok(summary);
             }

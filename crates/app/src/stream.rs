@@ -91,6 +91,9 @@ impl App {
                 }
                 reader.news().await?;
             }
+            if now.warning != seen.warning || now.current && !seen.current {
+                self.give_back(out).await?;
+            }
             self.warn(out).await?;
             lost_at = if now.current { None } else { lost_at.or(Some(Instant::now())) };
             if now.current && std::mem::take(&mut offline) {
@@ -102,7 +105,7 @@ impl App {
 
     pub(crate) async fn follow(&self, out: &Out) -> Result<Outcome, Error> {
         let mut pulse = self.device.pulse();
-        let mut warned = None;
+        let (mut warned, mut was_current) = (None, false);
         loop {
             let now = pulse.borrow_and_update().clone();
             let member = self.me.initialized()
@@ -111,6 +114,10 @@ impl App {
             let loaded = if member { self.index().await?.cursor() } else { 0 };
             let (chats, account) = (format!("{}.{loaded}", now.chats), now.account.to_string());
             out.emit(Event::Changed { chats, account, current: now.current, member }).await?;
+            if member && now.current && (now.warning != warned || !was_current) {
+                self.give_back(out).await?;
+            }
+            was_current = now.current;
             if let Some((_, message)) = now.warning.clone().filter(|_| now.warning != warned) {
                 out.emit(Event::Warning { message }).await?;
             }

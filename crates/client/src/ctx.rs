@@ -71,6 +71,7 @@ pub(crate) struct Standing {
     /// By the facts, this device is out.
     pub(crate) out: bool,
     pub(crate) era: u64,
+    pub(crate) cluster_era: u64,
     /// Whether a replica with no majority answered the last round.
     pub(crate) unvouched: bool,
     /// How many of the account's own facts have had their secrets fetched.
@@ -130,6 +131,11 @@ impl Ctx {
     /// Rises when the cluster is restored from a backup, or is found to have lost facts.
     pub(crate) fn era(&self) -> u64 {
         self.standing.era
+    }
+
+    /// How often the cluster says that it has been restored.
+    pub(crate) fn restores(&self) -> u64 {
+        self.standing.cluster_era >> lanternpost_wire::ERA_SHIFT
     }
 
     /// Reports that the cluster holds less than this device has seen.

@@ -8,6 +8,10 @@ use crate::job::{pack_chunk, unpack_chunk};
 use crate::stored::{self, Checkpoint, Members, NODE_SLOT, ORIGIN, RESTORED_KEY};
 use crate::{ClusterMap, Config, Disk, DiskError, ShardId};
 
+/// The high half of an era counts the cluster's restores, and so do the bits of a shard's index from
+/// here up. So no index is used twice, and a state machine can tell the count from any of them.
+pub const INDEX_ERA_SHIFT: u32 = 48;
+
 /// One shard as it was at one moment, in chunks of about a mebibyte. Reading it blocks.
 pub struct Export {
     commands: Option<u64>,
@@ -64,7 +68,7 @@ impl Disk {
                 .ok_or_else(|| DiskError::Damaged(format!("shard {shard}'s backup is empty")))?;
             let checkpoint = Checkpoint {
                 at: ORIGIN,
-                commands: stored::decode(&first?)?,
+                commands: stored::decode::<u64>(&first?)?.max(era >> 32 << INDEX_ERA_SHIFT),
                 members: Members::default(),
             };
             for pieces in chunks {

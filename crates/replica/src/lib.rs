@@ -22,7 +22,7 @@ mod status;
 mod stored;
 
 pub use api::{Event, Fate, Liveness, Machine, NodeId, Refusal, ShardId, Token};
-pub use backup::{Chunks, Export};
+pub use backup::{Chunks, Export, INDEX_ERA_SHIFT};
 pub use config::{Config, Tuning};
 pub use disk::{Disk, DiskError, MemoryDisk};
 pub use host::Host;

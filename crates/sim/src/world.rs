@@ -91,7 +91,6 @@ pub struct World {
     /// The source of all chance.
     pub rng: ChaCha8Rng,
     setup: Setup,
-    /// How often the cluster has been restored.
     era: u64,
     now_ms: u64,
     due: BTreeMap<(u64, u64), Step>,

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use lanternpost_identity::FullFact;
-use lanternpost_replica::{Kv, Machine, ShardId};
+use lanternpost_replica::{INDEX_ERA_SHIFT, Kv, Machine, ShardId};
 use lanternpost_wire::{Answer, Denial};
 
 use crate::account::{self, Accounts};
@@ -46,7 +46,7 @@ impl Machine for Shard {
     }
 
     fn apply(&mut self, index: u64, command: &Bytes, kv: &mut Kv) -> Applied {
-        if std::mem::replace(&mut self.applied, index) == 0 {
+        if std::mem::replace(&mut self.applied, index).trailing_zeros() >= INDEX_ERA_SHIFT {
             Space::Format.key().put(kv, &FORMAT);
         }
         let result = Command::decode(command).and_then(|command| self.execute(command, kv));

@@ -110,8 +110,8 @@ pub struct Welcome {
     pub node: NodeId,
     /// The node that leads the account's shard, if known.
     pub home: Option<NodeId>,
-    /// Rises when the cluster is restored from a backup. Cursors and positions from another era
-    /// mean nothing.
+    /// Changes when the cluster is restored from a backup: see [`ERA_SHIFT`](crate::ERA_SHIFT).
+    /// Cursors from another era mean nothing, and its entries may be gone.
     pub era: u64,
     /// The version of the node list.
     pub nodes_version: u64,

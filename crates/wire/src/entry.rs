@@ -14,6 +14,10 @@ pub const ENTRY_VERSION: u8 = 1;
 /// The signing context of an entry's hash.
 pub const ENTRY_CONTEXT: &str = "lanternpost 1 entry signature";
 
+/// The bits of an era from here up count the cluster's restores. So do those of a place, so that a
+/// restore uses none again.
+pub const ERA_SHIFT: u32 = 32;
+
 /// One link of a device's hash chain in one conversation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
@@ -158,7 +162,7 @@ pub struct Tip {
 pub struct Position {
     /// The conversation.
     pub chat: ChatId,
-    /// From 1, with no gaps.
+    /// From 1, with no gaps but at a restore: see [`ERA_SHIFT`].
     pub seq: u64,
 }
 

@@ -23,7 +23,7 @@ pub(crate) use self::settings::Settings;
 pub(crate) use self::table::Row;
 use crate::Shown;
 use crate::device::{Device, ask_chat};
-use crate::note::{Note, Target};
+use crate::note::{Kept, Note, Target, place};
 
 /// Begins every key. A release that folds differently changes it, and so folds everything anew.
 const PREFIX: &[u8] = b"index1";
@@ -136,16 +136,16 @@ impl Index {
     }
 
     /// Where this device holds what its message at `from_seq` refers to. The sender may have counted
-    /// the cluster's restores differently. A target that has yet to come will be counted as now.
+    /// the cluster's relapses differently. A target that has yet to come will be counted as now.
     pub(crate) async fn locate(
         &mut self,
         chat: ChatId,
         from_seq: u64,
         target: Target,
     ) -> Result<Target, Error> {
-        let (shift, now) = (Message::RESTORE_SHIFT, from_seq >> Message::RESTORE_SHIFT);
+        let (shift, now) = (Message::RELAPSE_SHIFT, from_seq >> Message::RELAPSE_SHIFT);
         let after =
-            |restores| Target { seq: (restores << shift) | (target.seq % (1 << shift)), ..target };
+            |relapses| Target { seq: (relapses << shift) | (target.seq % (1 << shift)), ..target };
         for earlier in (0..now).map(after) {
             if self.page(chat, earlier.seq).await?.post(earlier).is_some() {
                 return Ok(earlier);
@@ -193,9 +193,16 @@ impl Index {
             }
             (Some(Note::Share { keeper, sealed }), _) => {
                 if keeper == self.me {
-                    self.keep_share(&message, sealed);
+                    let (from, at_ms, seq) = (message.from.clone(), message.at_ms, message.seq);
+                    self.keep_share(message.account, HeldShare { from, at_ms, sealed, seq });
                 }
                 Some(Said::Share)
+            }
+            (Some(Note::Kept(all)), _) => {
+                if message.account == self.me {
+                    all.into_iter().for_each(|kept| self.take_back(message.seq, kept));
+                }
+                None
             }
             (None, _) => Some(Said::Unreadable),
         };
@@ -209,11 +216,27 @@ impl Index {
         Ok(())
     }
 
-    fn keep_share(&mut self, message: &Message, sealed: Bytes) {
-        let (from, at_ms, seq) = (message.from.clone(), message.at_ms, message.seq);
-        if self.shares().get(&message.account).is_none_or(|held| held.seq < seq) {
-            let shares = &mut Arc::make_mut(&mut self.head).shares;
-            shares.insert(message.account, HeldShare { from, at_ms, sealed, seq });
+    /// All that the account's devices share.
+    pub(crate) fn kept(&self) -> Vec<Kept> {
+        let shares = self.shares().iter().map(|(&owner, held)| Kept::Share {
+            owner,
+            share: HeldShare { seq: place(held.seq), ..held.clone() },
+        });
+        self.settings().kept().chain(shares).collect()
+    }
+
+    fn take_back(&mut self, note_seq: u64, kept: Kept) {
+        match kept {
+            Kept::Setting { seq, setting } => {
+                Arc::make_mut(&mut self.head).settings.apply(seq.min(place(note_seq)), setting);
+            }
+            Kept::Share { owner, share } => self.keep_share(owner, share),
+        }
+    }
+
+    fn keep_share(&mut self, owner: AccountId, share: HeldShare) {
+        if self.shares().get(&owner).is_none_or(|held| held.seq < share.seq) {
+            Arc::make_mut(&mut self.head).shares.insert(owner, share);
         }
     }
 

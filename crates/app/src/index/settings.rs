@@ -7,11 +7,11 @@ use lanternpost_identity::AccountId;
 use serde::{Deserialize, Serialize};
 
 use crate::Standing;
-use crate::note::Setting;
+use crate::note::{Kept, Setting, place};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Settings {
-    pub read: BTreeMap<ChatId, u64>,
+    read: BTreeMap<ChatId, u64>,
     pub accepted: BTreeSet<ChatId>,
     pub people: BTreeMap<AccountId, Person>,
 }
@@ -29,7 +29,7 @@ impl Settings {
         match setting {
             Setting::Read { chat, seq } => {
                 let read = self.read.entry(chat).or_default();
-                *read = seq.max(*read);
+                *read = place(seq).max(place(*read));
             }
             Setting::Accept(chat) => drop(self.accepted.insert(chat)),
             Setting::Person { account, name, standing } => {
@@ -38,6 +38,21 @@ impl Settings {
                 }
             }
         }
+    }
+
+    /// Everything, in a form that [`Settings::apply`] takes again.
+    pub(crate) fn kept(&self) -> impl Iterator<Item = Kept> {
+        let people = self.people.iter().map(|(&account, Person { name, standing, seq })| {
+            (place(*seq), Setting::Person { account, name: name.clone(), standing: *standing })
+        });
+        let accepted = self.accepted.iter().map(|&chat| (0, Setting::Accept(chat)));
+        let read = self.read.iter().map(|(&chat, &seq)| (0, Setting::Read { chat, seq }));
+        people.chain(accepted).chain(read).map(|(seq, setting)| Kept::Setting { seq, setting })
+    }
+
+    /// Whether the message at `seq` is at or before the read mark of `chat`.
+    pub(crate) fn has_read(&self, chat: ChatId, seq: u64) -> bool {
+        self.read.get(&chat).is_some_and(|read| place(seq) <= place(*read))
     }
 
     pub(crate) fn standing(&self, account: &AccountId) -> Standing {

@@ -1,15 +1,19 @@
 //! Conversations after the cluster has been restored from a backup.
 
+use std::collections::BTreeSet;
 use std::process::Command;
 
 use anyhow::Result;
 use lanternpost::stage::{Running, Stage};
 use lanternpost_server::Settings;
 
-use crate::{PROGRAM, World, shell, world};
+use crate::{PROGRAM, World, numbered, send_all, shell, world};
 
-/// Takes a backup, loses the cluster, and founds it again on the same addresses.
-fn back_up_and_restore(stage: &mut Stage) -> Result<Vec<Running>> {
+/// Takes a backup, does `lost`, loses the cluster, and founds it again on the same addresses.
+fn restore_after(
+    stage: &mut Stage,
+    lost: impl FnOnce() -> Result<()>,
+) -> Result<Vec<Running>> {
     let dir = stage.cluster.dir().to_owned();
     let command = |line: &str| {
         let mut command = Command::new(PROGRAM);
@@ -17,6 +21,7 @@ fn back_up_and_restore(stage: &mut Stage) -> Result<Vec<Running>> {
         command
     };
     shell(&mut command("cluster backup kept"))?;
+    lost()?;
     stage.cluster.kill_together(&[0, 1, 2])?;
     let nodes = stage.cluster.nodes();
     let sites: Vec<_> = nodes.iter().map(|node| format!("{}={}", node.name, node.addr)).collect();
@@ -39,7 +44,7 @@ fn edits_deletions_and_replies_reach_devices_from_before_and_after_a_restore() -
     let World { mut stage, alice, bob, .. } = world()?;
     let old = alice.send("@bob", "old")?;
     bob.run(&["sync"])?.done()?;
-    let _nodes = back_up_and_restore(&mut stage)?;
+    let _nodes = restore_after(&mut stage, || Ok(()))?;
 
     let (typo, regret) = (alice.send("@bob", "tpyo")?, alice.send("@bob", "regret")?);
     let laptop = stage.link("alice", "laptop", &[&alice])?;
@@ -54,6 +59,71 @@ fn edits_deletions_and_replies_reach_devices_from_before_and_after_a_restore() -
         let history = home.run(&["history", chat])?.done()?;
         assert_eq!(history.texts(), ["older", "typo", "which?"], "{}", home.name);
         assert_eq!(history.last()?["reply_to"]["excerpt"], "typo", "{}", home.name);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_removal_from_a_group_outlasts_a_restore() -> Result<()> {
+    let World { mut stage, alice, bob, .. } = world()?;
+    let (carol, _) = stage.sign_up("carol", "carol")?;
+    alice.run(&["group", "create", "club", "@bob", "@carol"])?.done()?;
+    let _nodes = restore_after(&mut stage, || {
+        alice.run(&["group", "remove", "club", "@carol"])?.done()?;
+        alice.run(&["group", "create", "new", "@bob"])?.done()?;
+        bob.run(&["sync"])?.done().map(drop)
+    })?;
+
+    let refused = bob.run(&["--timeout", "3", "send", "club", "too early"])?;
+    assert_eq!(refused.code, 3);
+    assert!(refused.column("reason").concat().contains("let @carol back into this group"));
+    alice.run(&["sync"])?.done()?;
+    bob.send("club", "without carol")?;
+    bob.send("new", "here again")?;
+    assert_eq!(alice.texts(&["history", "club"])?, ["without carol"]);
+    assert_eq!(alice.texts(&["history", "new"])?, ["here again"]);
+    assert_eq!(carol.texts(&["history", "club"])?, [""; 0]);
+    Ok(())
+}
+
+#[test]
+fn blocks_read_marks_and_seq_agree_on_devices_from_before_and_after_a_restore() -> Result<()> {
+    let World { mut stage, alice, bob, .. } = world()?;
+    stage.sign_up("pest", "pest")?;
+    let tablet = stage.link("alice", "tablet", &[&alice])?;
+    bob.send("@alice", "kept")?;
+    let _nodes = restore_after(&mut stage, || {
+        send_all(&bob, "@alice", &numbered("lost", 5))?;
+        alice.run(&["block", "@bob"])?.done()?;
+        tablet.run(&["sync"])?.done()?;
+        alice.run(&["unblock", "@bob"])?.done()?;
+        alice.run(&["block", "@pest"])?.done()?;
+        alice.run(&["read", "@bob"])?.done().map(drop)
+    })?;
+
+    // The tablet, which missed the unblocking, has the last word.
+    alice.run(&["sync"])?.done()?;
+    tablet.run(&["sync"])?.done()?;
+    let laptop = stage.link("alice", "laptop", &[&alice, &tablet])?;
+    let all_have = |unread: usize| -> Result<()> {
+        let mut seqs = BTreeSet::new();
+        for home in [&alice, &tablet, &laptop] {
+            let chats = home.run(&["chats"])?.done()?;
+            assert_eq!(chats.last()?["unread"], unread, "{}", home.name);
+            seqs.insert(chats.last()?["last"]["seq"].as_u64());
+            let people = home.run(&["contact", "list"])?.done()?;
+            assert_eq!((people.field("name")?, people.field("standing")?), ("pest", "blocked"));
+        }
+        assert!(seqs.len() == 1 && !seqs.contains(&None), "{seqs:?}");
+        Ok(())
+    };
+    bob.send("@alice", "new")?;
+    all_have(1)?;
+    for reader in [&alice, &laptop] {
+        reader.run(&["read", "@bob"])?.done()?;
+        all_have(0)?;
+        bob.send("@alice", "newer")?;
+        all_have(1)?;
     }
     Ok(())
 }

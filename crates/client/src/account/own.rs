@@ -91,7 +91,7 @@ impl Own {
     pub(super) fn open(cx: &mut Ctx) -> Result<Self, Error> {
         let profile = Profile::open(cx)?;
         let last: LastSession = cx.db.get(&Table::Session.key()).unwrap_or_default();
-        cx.standing.era = last.era + last.relapses;
+        (cx.standing.era, cx.standing.cluster_era) = (last.era + last.relapses, last.era);
         cx.session.set_home(last.home);
         cx.session
             .set_nodes(profile.cluster.iter().flat_map(|cluster| cluster.nodes.clone()).collect());
@@ -365,7 +365,7 @@ impl Own {
         if last != Some(this) {
             cx.db.put(Table::Session.key(), &this);
         }
-        cx.standing.era = this.era + this.relapses;
+        (cx.standing.era, cx.standing.cluster_era) = (this.era + this.relapses, this.era);
         if behind || was.era != this.era {
             self.on_store_behind(cx);
         }

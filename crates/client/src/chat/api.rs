@@ -90,6 +90,8 @@ pub enum ChatCommand {
     },
     Unsettled,
     TakeSettled,
+    /// A number that is 0 until this device sees the cluster lose data, and changes each time.
+    Era,
     /// Prepares to hand the device to another process. No message leaves any more, and the answer
     /// comes once none is on its way, so that the next process inherits no doubt.
     HoldSends,
@@ -107,6 +109,7 @@ pub enum ChatReply {
     Messages(Vec<Message>),
     Recorded(Vec<(u64, Message)>),
     Unsettled(Vec<Sent>),
+    Era(u64),
 }
 
 /// Something that happened in a conversation. It is on disk by the time it is reported.
@@ -163,8 +166,8 @@ pub struct Message {
     pub id: MessageId,
     /// Its conversation.
     pub chat: ChatId,
-    /// Its place in the conversation. Not every place holds a message. It is the same on every
-    /// device, but for the bits from [`Message::RESTORE_SHIFT`] up.
+    /// Its place in the conversation. Not every place holds a message, and a restore of the cluster
+    /// leaves a wide gap. It is the same on every device, but see [`Message::RELAPSE_SHIFT`].
     pub seq: u64,
     /// Who sent it.
     pub account: AccountId,
@@ -184,9 +187,10 @@ pub struct Message {
 }
 
 impl Message {
-    /// The bits of `seq` from here up count the restores of the cluster that this device had seen
-    /// when it read the message, so that later messages still sort later.
-    pub const RESTORE_SHIFT: u32 = 40;
+    /// The bits of `seq` from here up are zero, unless this device has seen the cluster lose data
+    /// with no restore and use its places again. They count those times, so that later messages
+    /// still sort later.
+    pub const RELAPSE_SHIFT: u32 = 40;
 }
 
 /// A member of a conversation.

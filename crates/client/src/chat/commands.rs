@@ -13,6 +13,7 @@ use super::cipher::Channel;
 use super::generation::Generation;
 use super::job::Task;
 use super::outbox::Founding;
+use super::put_back::last_members;
 use super::{
     ChatCommand, ChatInfo, ChatMember, ChatRef, ChatReply, Chats, Content, Person, SendStatus,
     Sent, facts, history, settle,
@@ -208,6 +209,7 @@ impl Chats {
             ChatCommand::Recorded { after, limit } => {
                 ChatReply::Recorded(self.history.recorded.read(cx, *after, *limit))
             }
+            ChatCommand::Era => ChatReply::Era(cx.era()),
             ChatCommand::Unsettled => ChatReply::Unsettled(self.unsettled()),
             ChatCommand::TakeSettled => ChatReply::Unsettled(settle::take_settled(&mut cx.db)),
             ChatCommand::HoldSends => {
@@ -271,6 +273,11 @@ impl Chats {
     ) -> Result<ChatReply, Halt> {
         if let Some(peer) = target.peer {
             self.outbox(target.chat).founding = Some(Founding::direct([cx.me().account, peer]));
+        } else if self.rosters.get(&cx.db, target.chat).generation == 0
+            && let Some(Members { origin: Origin::Direct, list }) = last_members(&cx.db, target.chat)
+            && let Some((first, last)) = list.first().zip(list.last())
+        {
+            self.outbox(target.chat).founding = Some(Founding::direct([first.account, last.account]));
         }
         let id = id.unwrap_or_else(|| self.next_id(cx));
         self.enqueue(cx, target.chat, id, task, Some(call.id), call.deadline_ms);
@@ -414,6 +421,9 @@ impl Chats {
                 && record.origin == Origin::Direct
             {
                 return Members::stated(&chat, record).ok();
+            }
+            if let Some(lost) = last_members(&cx.db, chat) {
+                return Some(lost);
             }
             let peer = peer.or((chat == ChatId::direct(&me, &me)).then_some(me))?;
             let accounts: Vec<_> = BTreeSet::from([me, peer]).into_iter().collect();

@@ -74,6 +74,7 @@ impl Chats {
                 if keyed || job.maybe {
                     self.check_unsaved(cx, chat, id)?;
                 }
+                self.doubts.check(outbox)?;
                 let key;
                 (generation, key) = match outbox.ahead.clone() {
                     Some(ahead) => ahead,
@@ -98,6 +99,7 @@ impl Chats {
             Task::Renew { .. } => self.renewal_record(cx, outbox)?,
             Task::Rekey { .. } => self.rekey(cx, outbox)?,
             Task::Change { added, removed } => self.change(cx, outbox, added, removed)?,
+            Task::PutBack(step) => self.repeat(cx, outbox, step)?,
             Task::Leave => {
                 let roster = self.rosters.get(&cx.db, chat);
                 if !job.drafts.is_empty() && !roster.is_member(&account) {

@@ -113,19 +113,19 @@ pub(super) struct History {
     pub inbox: Feed,
     /// All messages.
     pub recorded: Feed,
-    /// How often the store has been seen to lose data.
-    pub restores: u64,
+    /// How often the store has been seen to use its places again.
+    pub relapses: u64,
 }
 
 impl History {
-    pub fn load(cx: &Ctx, restores: u64) -> Self {
+    pub fn load(cx: &Ctx, relapses: u64) -> Self {
         // The inbox of a rebuilt cache starts above the old one, whose positions readers may hold.
         let inbox = Feed::load(&cx.db, Table::Inbox, cx.now_ms.saturating_mul(1000));
         Self {
             ids: Ids::default(),
             inbox,
             recorded: Feed::load(&cx.db, Table::Recorded, 0),
-            restores,
+            relapses,
         }
     }
 
@@ -137,10 +137,15 @@ impl History {
         if indexed && !self.ids.insert(&mut cx.db, entry.chat, entry.device, entry.id) {
             return;
         }
-        let at = Position {
-            chat: entry.chat,
-            seq: self.restores << Message::RESTORE_SHIFT | stored.seq,
-        };
+        let seq = self.relapses << Message::RELAPSE_SHIFT | stored.seq;
+        let mut at = Position { chat: entry.chat, seq };
+        // A store that announces an era and uses places again must not displace what is held.
+        while cx.era() > 0
+            && at.seq <= log.last_message
+            && cx.db.get::<Row>(&Row::key(at)).is_some_and(|row| row.id != entry.id)
+        {
+            at.seq = at.seq.wrapping_add(1 << Message::RELAPSE_SHIFT);
+        }
         let is_history = log.boundary >= Some(stored.seq);
         if at.seq > log.last_message {
             log.last_message = at.seq;

@@ -12,6 +12,7 @@ use super::chain::{ChainId, Signed};
 use super::cipher::Channel;
 use super::facts::Author;
 use super::generation::Generation;
+use super::ledger;
 use super::log::Lane;
 use super::roster::Leaving;
 use crate::Ctx;
@@ -68,6 +69,7 @@ impl Chats {
     fn note(&mut self, cx: &mut Ctx, chat: ChatId, signed: &Signed) {
         let Signed { stored, hash } = signed;
         let entry = &stored.entry;
+        ledger::note_repeat(&mut cx.db, chat, entry.id, hash, stored.seq);
         let roster = self.rosters.get(&cx.db, chat);
         match &entry.body {
             Body::Key(record) if record.generation > roster.generation => {

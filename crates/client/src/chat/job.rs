@@ -30,6 +30,8 @@ pub(super) enum Task {
         over: u64,
     },
     Leave,
+    /// Repeats a change of members that a restore lost.
+    PutBack(super::put_back::Step),
     Cut {
         device: DeviceId,
         tip: Tip,

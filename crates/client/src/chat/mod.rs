@@ -6,6 +6,8 @@
 //!
 //! A command goes through `commands` to a conversation's `outbox`, is signed in `compose` or
 //! `rekey`, and ends in `answer`, or in `settle` if no answer came.
+//!
+//! Changes of members also go to `ledger`, from which `put_back` repeats those that a restore lost.
 
 mod accept;
 mod answer;
@@ -26,11 +28,13 @@ mod history;
 mod ids;
 mod intake;
 mod job;
+mod ledger;
 mod log;
 mod moved;
 mod order;
 mod outbox;
 mod probe;
+mod put_back;
 mod rekey;
 mod renew;
 mod repair;
@@ -97,6 +101,7 @@ pub(crate) struct Chats {
     holds_sends: bool,
     settling: BTreeMap<ChatId, settle::Settling>,
     renewal: renew::Renewal,
+    doubts: put_back::Doubts,
     marks: order::Marks,
     serial: u64,
     last_id: u128,
@@ -120,7 +125,7 @@ impl Chats {
             cuts: Default::default(),
             held: held::Held::load(&cx.db),
             void_hints: VecDeque::new(),
-            history: history::History::load(cx, sync.restores),
+            history: history::History::load(cx, sync.relapses),
             repairs: repair::Repairs::load(&cx.db),
             calls: Vec::new(),
             calls_due: false,
@@ -129,6 +134,7 @@ impl Chats {
             holds_sends: false,
             settling: settle::load(&cx.db),
             renewal: Default::default(),
+            doubts: put_back::Doubts::load(&cx.db),
             marks: order::Marks::load(cx),
             serial: 0,
             last_id: 0,
@@ -158,6 +164,7 @@ impl Chats {
     pub(crate) fn refresh(&mut self, cx: &mut Ctx) {
         self.sync.begin_round();
         self.held.renew(cx.now_ms);
+        self.doubts.hurry();
     }
 
     /// Whether all that the store had, and would hand over, has been taken in.
@@ -166,7 +173,7 @@ impl Chats {
             && self.fetches.is_empty()
             && self.held.is_quiet()
             && self.settling.is_empty()
-            && !self.outboxes.values().any(|outbox| outbox.is_repairing())
+            && !self.outboxes.values().any(|it| it.is_repairing() || it.is_putting_back())
     }
 
     /// Whether it is known where history ends and new messages begin.
@@ -220,6 +227,7 @@ impl Chats {
             self.ask_moved(cx);
             self.probe(cx);
             self.renew(cx);
+            self.put_back(cx);
             self.request_keys(cx);
             self.answer_requests(cx);
             let is_hurried = self.marks.recalled

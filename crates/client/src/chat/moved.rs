@@ -17,6 +17,10 @@ const MAX_RETRY_MS: u64 = 2_000;
 pub(super) struct Sync {
     cursor: Bytes,
     era: Option<u64>,
+    /// How often the store has lost data with no new era, and so has used places again.
+    pub relapses: u64,
+    /// How often the device has started over since it was opened.
+    #[serde(skip)]
     pub restores: u64,
     /// False in a new or rebuilt cache, until it has been found where history ends.
     pub knows_boundary: bool,
@@ -71,6 +75,7 @@ impl Chats {
             if self.sync.era.is_some() {
                 self.start_over(cx);
             }
+            cx.db.put(Table::Restores.key(), &cx.restores());
             self.sync.era = era;
             self.sync.save(&mut cx.db);
         }
@@ -81,12 +86,21 @@ impl Chats {
     /// twice.
     pub(super) fn start_over(&mut self, cx: &mut Ctx) {
         self.save(cx);
-        self.logs.chats().into_iter().for_each(|chat| self.keep_sponsors(cx, chat));
+        let mut titles = Vec::new();
+        for chat in self.logs.chats() {
+            self.read_title(cx, chat);
+            self.keep_sponsors(cx, chat);
+            self.remember_members(cx, chat);
+            titles.extend(self.rosters.get(&cx.db, chat).title.take().map(|title| (chat, title)));
+        }
         for table in Table::FROM_THE_STORE {
             table.clear(&mut cx.db);
         }
         self.logs.start_over();
         self.rosters = Default::default();
+        for (chat, title) in titles {
+            self.rosters.edit(&cx.db, chat).title = Some(title);
+        }
         self.held = Default::default();
         self.marks = super::order::Marks::lost(cx);
         self.repairs = Default::default();
@@ -95,7 +109,10 @@ impl Chats {
         self.outboxes.values_mut().for_each(|outbox| outbox.start_over());
         self.settling.values_mut().for_each(|settling| settling.start_over());
         self.sync.restores += 1;
-        self.history.restores = self.sync.restores;
+        if cx.db.get(&Table::Restores.key()).unwrap_or(0) >= cx.restores() {
+            self.sync.relapses += 1;
+            self.history.relapses = self.sync.relapses;
+        }
         self.sync.list_all();
         self.begin_survey();
         self.sync.begin_round();

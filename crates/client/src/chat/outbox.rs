@@ -138,6 +138,11 @@ impl Outbox {
         self.new_round();
     }
 
+    pub fn is_putting_back(&self) -> bool {
+        let mut first = self.jobs.iter().take_while(|job| !job.is_message());
+        first.any(|job| matches!(job.task, Task::PutBack(_)))
+    }
+
     /// Whether a key request or a repair is on its way.
     pub fn is_repairing(&self) -> bool {
         let first = self.jobs.front().map(|job| &job.task);
@@ -158,7 +163,7 @@ impl Chats {
         MessageId(self.last_id.to_be_bytes())
     }
 
-    fn job(
+    pub(super) fn job(
         &mut self,
         cx: &Ctx,
         id: MessageId,

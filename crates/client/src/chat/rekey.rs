@@ -21,10 +21,10 @@ const SMALL_GROUP_ACCOUNTS: usize = 16;
 const SEALS_PER_THREAD: usize = 250;
 
 /// A key record's effect on the members.
-struct Plan {
-    members: Members,
-    added: Vec<AccountId>,
-    removed: Vec<AccountId>,
+pub(super) struct Plan {
+    pub members: Members,
+    pub added: Vec<AccountId>,
+    pub removed: Vec<AccountId>,
 }
 
 impl Chats {
@@ -79,7 +79,10 @@ impl Chats {
         let before = roster.members(u64::MAX).ok_or(Denial::NoSuchChat)?;
         let present: BTreeSet<_> = before.list.iter().map(|member| member.account).collect();
         added.retain(|account| !present.contains(account));
-        removed.retain(|account| present.contains(account));
+        let absent: Vec<_> = removed.extract_if(.., |account| !present.contains(account)).collect();
+        if before.get(&cx.me().account).is_some_and(|me| me.admin) {
+            self.keep_out(cx, outbox.chat, &absent);
+        }
         let after = before.changed(&cx.me().account, &added, &removed);
         let verdict = match after {
             Ok(members) if members != before => {
@@ -96,7 +99,7 @@ impl Chats {
         Err(if is_current { verdict } else { self.ask(cx, outbox, Question::Records) })
     }
 
-    fn record(&mut self, cx: &mut Ctx, outbox: &mut Outbox, plan: Plan) -> Result<Parts, Stop> {
+    pub(super) fn record(&mut self, cx: &mut Ctx, outbox: &mut Outbox, plan: Plan) -> Result<Parts, Stop> {
         let (chat, me) = (outbox.chat, cx.me().account);
         if self.members_await_cut(cx, chat) {
             outbox.obstacle = Error::refused(

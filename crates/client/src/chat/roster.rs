@@ -87,8 +87,14 @@ impl Roster {
         if generation >= self.cohort {
             return self.accounts.clone();
         }
-        let ever: BTreeSet<_> = self.accounts.iter().chain(self.former.keys()).collect();
+        let ever: BTreeSet<_> = self.everyone().collect();
         ever.into_iter().filter(|account| self.held(account, generation)).copied().collect()
+    }
+
+    /// Every account that has been seated: the present ones in their order, then the others.
+    pub fn everyone(&self) -> impl Iterator<Item = &AccountId> {
+        let gone = self.former.keys().filter(|account| !self.is_seated(account));
+        self.seats.iter().map(|seat| &seat.account).chain(gone)
     }
 
     /// The members just before the place `before`: the seats, less those who had left by then.

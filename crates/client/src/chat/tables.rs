@@ -54,6 +54,16 @@ pub(super) enum Table {
     MarkReaders = 53,
     /// By chat: who may let this account in again once the store has been restored.
     Sponsors = 54,
+    /// By chat and account: its latest joining or going.
+    Ledger = 60,
+    /// By chat and entry hash: changes that the ledger has counted, and the dates of repeats.
+    Dates = 61,
+    /// By chat: its members before a restore.
+    LastMembers = 62,
+    /// By chat: groups that may differ from their ledgers.
+    Doubts = 63,
+    /// One row: the cluster's count of restores, when the logs were last read afresh.
+    Restores = 64,
     /// By chat: how many of the last places of its history may follow news elsewhere.
     Fringes = 55,
     /// In the vault, one row or none: a restore has voided the marks, and not all are back.

@@ -21,7 +21,8 @@ use crate::{Ctx, Event};
 /// The facts of a conversation this small are fetched at once, so that no message waits for them.
 const PREFETCH_ACCOUNTS: usize = 32;
 
-/// The record by which this account first joined a group, and the admins that it last knew.
+/// The record by which this account first joined a group, and who may be its admin after a restore:
+/// that record's author, and the members that it last knew.
 #[derive(Serialize, Deserialize)]
 struct Sponsors {
     first: Hash,
@@ -94,6 +95,11 @@ impl Chats {
                 Standing::Out => !self.is_past_cut(cx, chat, &leaving.author, leaving.n),
                 standing => standing == Standing::Member,
             };
+            if counts && self.rosters.get(&cx.db, chat).is_group() {
+                let account = leaving.author.account;
+                self.ledger(cx, chat).count_leaving(&mut cx.db, account, &leaving.hash, seq);
+                self.doubts.raise(&mut cx.db, chat);
+            }
             let leavings = &mut self.rosters.edit(&cx.db, chat).leavings;
             leavings.remove(&seq);
             leavings.extend(counts.then_some((seq, leaving)));
@@ -156,6 +162,10 @@ impl Chats {
         if is_late_joining {
             self.check_succession(cx, chat, (record.origin, record.generation), author)?;
         }
+        if record.origin != Origin::Direct && record.added.len() + record.removed.len() > 0 {
+            self.ledger(cx, chat).count_record(&mut cx.db, row, record, joins.then_some(&me));
+            self.doubts.raise(&mut cx.db, chat);
+        }
         let in_good_standing = row.author.standing(cx) == Standing::Member;
         let roster = self.rosters.edit(&cx.db, chat);
         // This device builds on a change only after it has seen that the change counts.
@@ -190,7 +200,7 @@ impl Chats {
             first.zip(roster.members(u64::MAX)).filter(|_| roster.is_group())
         {
             let admins =
-                members.list.iter().filter(|member| member.admin).map(|member| member.account);
+                members.list.iter().map(|member| member.account).chain([first.author.account]);
             cx.db.put(
                 Table::Sponsors.of(chat),
                 &Sponsors { first: first.hash, admins: admins.collect() },
@@ -200,6 +210,7 @@ impl Chats {
 
     fn is_sponsored(&mut self, cx: &mut Ctx, chat: ChatId, row: &Generation) -> bool {
         self.rosters.get(&cx.db, chat).generation > 0
+            || super::ledger::has_counted(&cx.db, chat, &row.hash)
             || cx.db.get::<Sponsors>(&Table::Sponsors.of(chat)).is_none_or(|known| {
                 known.first == row.hash
                     || known.admins.contains(&row.author.account)

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use lanternpost_replica::{Admin, NodeId, NodeInfo, NodeState};
-use lanternpost_wire::{CLUSTER_FILE_VERSION, ClusterFile, NodeAddress};
+use lanternpost_wire::{ERA_SHIFT, CLUSTER_FILE_VERSION, ClusterFile, NodeAddress};
 use rustls::ClientConfig;
 use serde::{Deserialize, Serialize};
 
@@ -261,9 +261,10 @@ impl Operator {
         let mut roster = self.roster()?;
         (0..roster.plan.shards).try_for_each(|shard| manifest.verify(backup, shard))?;
         roster.found(sites)?;
-        // The time keeps it rising even if this folder has come from a backup too.
+        // The time keeps it new even if this folder has come from a backup too.
         let now_s = std::time::UNIX_EPOCH.elapsed()?.as_secs();
-        roster.era = now_s.max(roster.era.max(manifest.era) + 1);
+        let restores = (roster.era.max(manifest.era) >> ERA_SHIFT) + 1;
+        roster.era = restores << ERA_SHIFT | now_s;
         self.save(&roster)?;
         let restore = Some(Restore { backup: manifest.id(), era: roster.era });
         roster

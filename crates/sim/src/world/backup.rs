@@ -22,8 +22,8 @@ impl World {
 
     /// Loses every node, and founds the cluster from `backup` in a new era. No time passes.
     pub fn restore(&mut self, backup: &Backup) {
-        self.era += 1;
-        self.note(format_args!("the cluster is restored, in era {}", self.era));
+        self.era += 1 << lanternpost_wire::ERA_SHIFT;
+        self.note(format_args!("the cluster is restored"));
         self.node_ids().into_iter().for_each(|id| self.kill_node(id));
         for id in self.node_ids() {
             let disk = MemoryDisk::new();

@@ -46,7 +46,6 @@ fn remove(chat: ChatId, name: &str) -> ChatCommand {
         chat: ChatRef::Id(chat),
         people: vec![Person::Name(name.into())],
     }
-    ChatCommand::RemoveFromGroup { chat: ChatRef::Id(chat), people: vec![Person::Name(name.into())] }
 }
 
 fn numbered(count: usize) -> Vec<String> {

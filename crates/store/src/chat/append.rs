@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, DeviceId};
-use lanternpost_replica::Kv;
+use lanternpost_replica::{INDEX_ERA_SHIFT, Kv};
 use lanternpost_wire::{
-    Answer, Append, Body, ChatId, Denial, Entry, Members, Saved, Stale, StaleReason, Tip,
+    Answer, Append, Body, ChatId, Denial, ERA_SHIFT, Entry, Members, Saved, Stale, StaleReason, Tip,
 };
 
 use super::Chats;
@@ -178,7 +178,9 @@ impl Chats {
 /// `log` once an entry has been added to it.
 fn grown(log: Log, body: &Body, index: u64, at_ms: u64) -> Log {
     let shelf = if log.seq == 0 { Shelf(index) } else { log.shelf };
-    let log = Log { shelf, seq: log.seq + 1, at_ms, index, ..log };
+    // Devices may hold entries that a restore lost, so their places are skipped.
+    let seq = log.seq.max(index >> INDEX_ERA_SHIFT << ERA_SHIFT) + 1;
+    let log = Log { shelf, seq, at_ms, index, ..log };
     match body {
         Body::Key(record) => Log {
             generation: record.generation,

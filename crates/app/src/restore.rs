@@ -1,0 +1,52 @@
+//! Giving a restored cluster back what the account's devices share: blocks, contacts, accepted
+//! requests, read marks and entrusted shares.
+
+use lanternpost_client::{ChatCommand, Error};
+use lanternpost_wire::limits::MAX_TEXT_BYTES;
+
+use crate::device::ask_chat;
+use crate::index::Row;
+use crate::note::{Kept, Note};
+use crate::{App, Event, Out};
+
+impl App {
+    /// Does so once after each restore. A failure is only a warning, and the next sync tries again.
+    pub(crate) async fn give_back(&self, out: &Out) -> Result<(), Error> {
+        let Err(error) = self.send_kept().await else { return Ok(()) };
+        let message = format!("blocks, contacts and read marks are not yet saved again: {error}");
+        out.emit(Event::Warning { message }).await
+    }
+
+    async fn send_kept(&self) -> Result<(), Error> {
+        let era = ask_chat!(self.device, ChatCommand::Era => Era).await?;
+        if era == 0 {
+            return Ok(());
+        }
+        let (mut row, done_in_era) = Row::read::<u64>(&self.device, b"given back").await?;
+        if done_in_era != era {
+            for part in in_parts(self.index().await?.kept()) {
+                self.note_to_self(Note::Kept(part)).await?;
+            }
+            row.replace(&self.device, &era, Vec::new()).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Each part fits in a message. Only a stranger's oversized share fits in none, and is left out.
+fn in_parts(all: Vec<Kept>) -> Vec<Vec<Kept>> {
+    let (mut parts, mut room_bytes) = (Vec::<Vec<Kept>>::new(), 0);
+    for kept in all {
+        let bytes = postcard::to_stdvec(&kept).map_or(usize::MAX, |encoded| encoded.len());
+        match parts.last_mut() {
+            _ if bytes > MAX_TEXT_BYTES => continue,
+            Some(part) if bytes <= room_bytes => part.push(kept),
+            _ => {
+                parts.push(vec![kept]);
+                room_bytes = MAX_TEXT_BYTES;
+            }
+        }
+        room_bytes -= bytes;
+    }
+    parts
+}
