@@ -180,7 +180,9 @@ async fn summarise(
             if summary.last.is_none() {
                 (summary.last, summary.last_at_ms) = (Some(post.quote()), post.at_ms());
             }
-            if index.settings().has_read(chat, post.at().seq) || post.author().account == me || summary.unread == MAX_UNREAD
+            if index.settings().has_read(chat, post.at().seq)
+                || post.author().account == me
+                || summary.unread == MAX_UNREAD
             {
                 return Ok(summary);
             }

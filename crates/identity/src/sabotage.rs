@@ -17,6 +17,8 @@ pub enum Rule {
     S4,
     /// Devices show an out device's entries without waiting for its cut.
     D2,
+    /// Devices forget the changes of members that a restore lost.
+    D7,
 }
 
 #[cfg(feature = "sabotage")]

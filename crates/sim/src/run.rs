@@ -7,6 +7,7 @@ mod faults;
 mod ledger;
 mod liar;
 mod people;
+mod restores;
 mod safety;
 mod thief;
 
@@ -33,6 +34,8 @@ pub enum Mode {
     /// The same as `devices`, on three to five nodes that crash, freeze, lose power or disks, are
     /// cut off, join and drain.
     Cluster,
+    /// Groups change while devices sleep, and the cluster is restored from backups.
+    Restores,
 }
 
 /// How often each notable thing happened, to show that the stories reach them.
@@ -54,7 +57,11 @@ type Checked<T = ()> = Result<T, String>;
 
 /// Plays the story of `seed`. An error names the broken promise, or holds a panic's message.
 pub fn run(mode: Mode, seed: u64) -> Result<Passed, String> {
-    std::panic::catch_unwind(|| Run::new(mode, seed).play()).unwrap_or_else(|panic| {
+    let play = || match mode {
+        Mode::Restores => restores::play(seed),
+        _ => Run::new(mode, seed).play(),
+    };
+    std::panic::catch_unwind(play).unwrap_or_else(|panic| {
         let text =
             panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
         Err(format!("panic: {}", text.unwrap_or("no message")))

@@ -39,8 +39,14 @@ fn every_promise_holds_through_node_faults() {
 }
 
 #[test]
+fn changes_of_members_outlast_restores() {
+    let reached = ["a change of members was repeated", "a witness of a going sent a message"];
+    all_pass(Mode::Restores, 50, &reached);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
-    for mode in [Mode::Devices, Mode::Liar, Mode::Cluster] {
+    for mode in [Mode::Devices, Mode::Liar, Mode::Cluster, Mode::Restores] {
         for seed in 0..10 {
             assert_eq!(run(mode, seed), run(mode, seed), "{mode:?} seed {seed}");
         }
@@ -88,4 +94,10 @@ fn a_store_that_admits_stale_sends_is_noticed() {
 #[test]
 fn a_device_that_does_not_wait_for_cuts_is_noticed() {
     is_noticed(Rule::D2, Mode::Liar, &["P7"]);
+}
+
+#[test]
+fn a_device_that_forgets_lost_changes_of_members_is_noticed() {
+    is_noticed(Rule::D7, Mode::Restores, &["P6"]);
+    is_noticed(Rule::D7, Mode::Restores, &["P4"]);
 }

@@ -10,10 +10,7 @@ use lanternpost_server::Settings;
 use crate::{PROGRAM, World, numbered, send_all, shell, world};
 
 /// Takes a backup, does `lost`, loses the cluster, and founds it again on the same addresses.
-fn restore_after(
-    stage: &mut Stage,
-    lost: impl FnOnce() -> Result<()>,
-) -> Result<Vec<Running>> {
+fn restore_after(stage: &mut Stage, lost: impl FnOnce() -> Result<()>) -> Result<Vec<Running>> {
     let dir = stage.cluster.dir().to_owned();
     let command = |line: &str| {
         let mut command = Command::new(PROGRAM);
@@ -76,7 +73,8 @@ fn a_removal_from_a_group_outlasts_a_restore() -> Result<()> {
 
     let refused = bob.run(&["--timeout", "3", "send", "club", "too early"])?;
     assert_eq!(refused.code, 3);
-    assert!(refused.column("reason").concat().contains("let @carol back into this group"));
+    let why = refused.column("reason").concat();
+    assert!(why.contains("let @carol back into this group"), "{why}");
     alice.run(&["sync"])?.done()?;
     bob.send("club", "without carol")?;
     bob.send("new", "here again")?;

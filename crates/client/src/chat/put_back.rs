@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternpost_identity::AccountId;
+use lanternpost_identity::sabotage::{Rule, broken};
 use lanternpost_wire::{Body, ChatId, Denial, ERA_SHIFT, Members, Origin};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
@@ -97,7 +98,11 @@ impl Doubts {
         if let Some(why) = &doubt.obstacle {
             outbox.obstacle = Error::refused(why);
         }
-        if doubt.progress.is_examined && doubt.obstacle.is_none() { Ok(()) } else { Err(Stop::Wait) }
+        if doubt.progress.is_examined && doubt.obstacle.is_none() {
+            Ok(())
+        } else {
+            Err(Stop::Wait)
+        }
     }
 }
 
@@ -144,7 +149,7 @@ impl Chats {
     /// The user has removed accounts that are not in the group. If they have yet to be put back,
     /// they now never are.
     pub(super) fn keep_out(&mut self, cx: &mut Ctx, chat: ChatId, accounts: &[AccountId]) {
-        if self.doubts.0.contains_key(&chat) {
+        if last_members(&cx.db, chat).is_some() {
             let ledger = self.ledger(cx, chat);
             let date = self.logs.edit(chat).head.max(cx.restores() << ERA_SHIFT);
             accounts.iter().for_each(|&account| ledger.count_going(&mut cx.db, account, date));
@@ -209,6 +214,14 @@ impl Chats {
         }
         progress.is_examined = true;
         progress.reading = Retry::default();
+        // The user is to be told by name who is back.
+        let goings = lost.iter().filter(|line| line.is_out).take(MAX_NAMES);
+        for Line { account, .. } in goings {
+            if facts::name(cx, *account).is_empty() {
+                cx.want_facts(*account);
+                is_stuck = true;
+            }
+        }
         if is_stuck || lost.iter().any(|line| progress.failed.contains(&line.account)) {
             let rest_ms = (FIRST_REST_MS << progress.rests.min(20)).min(MAX_REST_MS);
             (progress.rests, progress.again_ms) = (progress.rests + 1, Some(cx.now_ms + rest_ms));
@@ -230,7 +243,7 @@ impl Chats {
     fn lost_changes(&mut self, cx: &mut Ctx, chat: ChatId) -> Vec<Line> {
         let mut lines = self.ledger(cx, chat).lines(&cx.db);
         let roster = self.rosters.get(&cx.db, chat);
-        lines.retain(|line| line.is_out == roster.is_member(&line.account));
+        lines.retain(|line| line.is_out == roster.is_member(&line.account) && !broken(Rule::D7));
         lines
     }
 
@@ -262,9 +275,11 @@ impl Chats {
             let origin = last_members(&cx.db, chat)?.origin;
             let is_creator = matches!(origin, Origin::Group { creator, .. } if creator == me);
             let found = of_others(Act::Found(origin)).or_else(|| alone(Act::Found(origin)));
-            return found.filter(|_| is_creator && self.logs.get(chat).is_none_or(|it| it.head == 0));
+            return found
+                .filter(|_| is_creator && self.logs.get(chat).is_none_or(|it| it.head == 0));
         };
-        let as_admin = members.get(&me)?.admin.then(|| of_others(Act::Remove).or(of_others(Act::Add)));
+        let as_admin =
+            members.get(&me)?.admin.then(|| of_others(Act::Remove).or(of_others(Act::Add)));
         as_admin.flatten().or_else(|| alone(Act::Leave))
     }
 

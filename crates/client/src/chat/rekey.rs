@@ -99,7 +99,12 @@ impl Chats {
         Err(if is_current { verdict } else { self.ask(cx, outbox, Question::Records) })
     }
 
-    pub(super) fn record(&mut self, cx: &mut Ctx, outbox: &mut Outbox, plan: Plan) -> Result<Parts, Stop> {
+    pub(super) fn record(
+        &mut self,
+        cx: &mut Ctx,
+        outbox: &mut Outbox,
+        plan: Plan,
+    ) -> Result<Parts, Stop> {
         let (chat, me) = (outbox.chat, cx.me().account);
         if self.members_await_cut(cx, chat) {
             outbox.obstacle = Error::refused(

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use lanternpost_replica::{Admin, NodeId, NodeInfo, NodeState};
-use lanternpost_wire::{ERA_SHIFT, CLUSTER_FILE_VERSION, ClusterFile, NodeAddress};
+use lanternpost_wire::{CLUSTER_FILE_VERSION, ClusterFile, ERA_SHIFT, NodeAddress};
 use rustls::ClientConfig;
 use serde::{Deserialize, Serialize};
 

@@ -39,7 +39,8 @@ impl World {
     }
 
     fn export(&mut self, shard: u16) -> Option<Vec<Result<Bytes, DiskError>>> {
-        let leads = |id: &u16| self.node(*id).is_some_and(|it| it.host().leader(shard) == Some(*id));
+        let leads =
+            |id: &u16| self.node(*id).is_some_and(|it| it.host().leader(shard) == Some(*id));
         let leader = self.node_ids().into_iter().find(leads)?;
         Some(self.slot(leader).process.as_mut()?.node.host_mut().export(shard)?.collect())
     }

@@ -140,7 +140,7 @@ impl World {
     }
 
     pub(super) fn node_config(&mut self, id: NodeId) -> lanternpost_replica::Config {
-lanternpost_replica::Config {
+        lanternpost_replica::Config {
             me: info(id),
             founders: (1..=self.setup.nodes).map(info).collect(),
             shards: self.setup.shards,
@@ -148,7 +148,7 @@ lanternpost_replica::Config {
             seed: self.rng.random(),
             tuning: self.setup.tuning.clone(),
         }
-}
+    }
 
     pub(super) fn process(&self, id: NodeId) -> Option<&Process> {
         self.nodes.get(&id)?.process.as_ref()
