@@ -274,10 +274,12 @@ impl Chats {
         if let Some(peer) = target.peer {
             self.outbox(target.chat).founding = Some(Founding::direct([cx.me().account, peer]));
         } else if self.rosters.get(&cx.db, target.chat).generation == 0
-            && let Some(Members { origin: Origin::Direct, list }) = last_members(&cx.db, target.chat)
+            && let Some(Members { origin: Origin::Direct, list }) =
+                last_members(&cx.db, target.chat)
             && let Some((first, last)) = list.first().zip(list.last())
         {
-            self.outbox(target.chat).founding = Some(Founding::direct([first.account, last.account]));
+            self.outbox(target.chat).founding =
+                Some(Founding::direct([first.account, last.account]));
         }
         let id = id.unwrap_or_else(|| self.next_id(cx));
         self.enqueue(cx, target.chat, id, task, Some(call.id), call.deadline_ms);

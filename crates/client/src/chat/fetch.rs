@@ -78,6 +78,8 @@ impl Load {
 
 impl Chats {
     pub(crate) fn on_push(&mut self, cx: &mut Ctx, stored: Stored) {
+        // Pushes come as soon as the device has signed in, which is before it is online.
+        self.check_era(cx);
         let chat = stored.entry.chat;
         self.arrive(cx, &stored);
         self.take_in(cx, chat, vec![stored]);

@@ -142,8 +142,8 @@ impl Chats {
     }
 
     pub(super) fn ledger(&mut self, cx: &mut Ctx, chat: ChatId) -> Ledger {
-        let (me, roster) = (cx.me().account, self.rosters.get(&cx.db, chat));
-        Ledger::open(&mut cx.db, chat, &me, roster)
+        let roster = self.rosters.get(&cx.db, chat);
+        Ledger::open(cx, chat, roster)
     }
 
     /// The user has removed accounts that are not in the group. If they have yet to be put back,
@@ -242,7 +242,15 @@ impl Chats {
     /// The lines that the store's log contradicts, oldest first.
     fn lost_changes(&mut self, cx: &mut Ctx, chat: ChatId) -> Vec<Line> {
         let mut lines = self.ledger(cx, chat).lines(&cx.db);
-        let roster = self.rosters.get(&cx.db, chat);
+        let (me, roster) = (cx.me().account, self.rosters.get(&cx.db, chat));
+        if roster.members(u64::MAX).is_some_and(|it| it.get(&me).is_some_and(|me| me.admin)) {
+            // Whoever went and came back does so again, for the devices that only saw them go.
+            for line in lines.iter_mut().filter(|line| !line.is_out && line.account != me) {
+                if line.logged_in < cx.restores() && roster.is_member(&line.account) {
+                    (line.date, line.is_out) = (line.date.saturating_sub(1), true);
+                }
+            }
+        }
         lines.retain(|line| line.is_out == roster.is_member(&line.account) && !broken(Rule::D7));
         lines
     }

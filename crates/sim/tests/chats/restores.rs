@@ -119,6 +119,20 @@ fn the_latest_change_wins_whichever_device_returns_first() {
 }
 
 #[test]
+fn a_member_who_slept_through_someones_return_is_not_left_waiting() {
+    let (mut world, [ada, bob, cyd], chat) = club(10);
+    let backup = world.back_up();
+    world.chat(ada, remove(chat, "cyd"));
+    world.sync(bob);
+    world.crash(bob);
+    world.chat(ada, add(chat, "cyd"));
+    restore(&mut world, &backup, &[]);
+    wake(&mut world, bob);
+    world.say(bob, "club", "after");
+    assert!(reads(&mut world, cyd, "after"));
+}
+
+#[test]
 fn a_change_made_after_the_restore_outranks_every_lost_one() {
     let (mut world, [ada, bob, cyd], chat) = club(5);
     world.sign_up("dee");
