@@ -3,7 +3,8 @@
 //!
 //! A change is dated by its place, and places are never used twice. An entry that repeats a lost
 //! change carries the original's date in its id. So the latest change wins on every device, in
-//! whatever order they are repeated.
+//! whatever order they are repeated. A device that saw someone go, and finds them seated, may have
+//! missed their return. It asks, and the admin answers if it knows of a later joining.
 
 use std::collections::BTreeSet;
 
@@ -19,8 +20,8 @@ use super::tables::Table;
 use crate::Ctx;
 use crate::storage::{Db, Key};
 
-/// Begins the id of an entry that repeats a change.
-const REPEAT: [u8; 4] = [0xff; 4];
+/// Begins an id that is a [`Stamp`].
+const STAMPED: [u8; 3] = [0xff; 3];
 /// The date of a joining that came before this account's own.
 const LONG_AGO: u64 = 1;
 
@@ -33,7 +34,29 @@ pub(super) struct Line {
     rank: usize,
     pub account: AccountId,
     /// The cluster's count of restores when the store's log last showed it.
-    pub logged_in: u64,
+    logged_in: u64,
+    /// The same for an open question that bears on it.
+    pub asked_in: Option<u64>,
+}
+
+/// What an entry's id says of a change of members.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Stamp {
+    pub claim: Claim,
+    /// The seat in the entry's roster that a question or an answer is about.
+    pub seat: u16,
+    pub date: u64,
+}
+
+/// The numbers are part of the protocol.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Claim {
+    /// The entry's own change was first made at that date.
+    Repeat = 0xff,
+    /// The author saw that seat's account go at that date.
+    Question = 0xfe,
+    /// That seat's account last joined at that date.
+    Answer = 0xfd,
 }
 
 /// What is known of an entry that changes members.
@@ -50,16 +73,29 @@ pub(super) struct Ledger {
     restores: u64,
 }
 
-/// The id for an entry that repeats a change of `date`.
-pub(super) fn repeat_id(date: u64, random: [u8; 4]) -> MessageId {
-    let head = u64::from(u32::from_be_bytes(REPEAT)) << 32 | u64::from(u32::from_be_bytes(random));
-    MessageId((u128::from(head) << 64 | u128::from(date)).to_be_bytes())
+impl Stamp {
+    pub fn id(self, random: [u8; 2]) -> MessageId {
+        let (claim, seat, date) =
+            ([self.claim as u8], self.seat.to_be_bytes(), self.date.to_be_bytes());
+        let bytes = [&STAMPED[..], &claim, &seat, &random, &date].concat();
+        MessageId(std::array::from_fn(|at| bytes[at]))
+    }
+
+    /// That of the entry at the place `seq`, which can't speak of anything later.
+    pub fn of(id: MessageId, seq: u64) -> Option<Self> {
+        let &[claim, high, low, ..] = id.0.strip_prefix(&STAMPED)? else { return None };
+        let claims = [Claim::Repeat, Claim::Question, Claim::Answer];
+        let claim = claims.into_iter().find(|known| *known as u8 == claim)?;
+        let date = seq.min(u128::from_be_bytes(id.0) as u64);
+        Some(Self { claim, seat: u16::from_be_bytes([high, low]), date })
+    }
 }
 
 /// Notes the date of a key record or leaving, if its id says that it is a repeat.
 pub(super) fn note_repeat(db: &mut Db, chat: ChatId, id: MessageId, hash: &Hash, seq: u64) {
-    if id.0.starts_with(&REPEAT) && db.get::<Dated>(&date_key(chat, hash)).is_none() {
-        let date = seq.min(u128::from_be_bytes(id.0) as u64);
+    if let Some(Stamp { claim: Claim::Repeat, date, .. }) = Stamp::of(id, seq)
+        && db.get::<Dated>(&date_key(chat, hash)).is_none()
+    {
         db.put(date_key(chat, hash), &Dated { date, is_counted: false });
     }
 }
@@ -82,7 +118,8 @@ impl Ledger {
             for (rank, &account) in roster.everyone().enumerate() {
                 let date = roster.left_at(&account).unwrap_or(roster.seq);
                 let is_out = !roster.is_member(&account);
-                ledger.put(db, Line { date, is_out, rank, account, logged_in: u64::MAX });
+                ledger
+                    .put(db, Line { logged_in: 0, ..ledger.new_line(date, is_out, rank, account) });
             }
             for generation in roster.first..=roster.generation {
                 if let Some(row) = Generation::load(db, Channel { chat, generation }) {
@@ -101,25 +138,12 @@ impl Ledger {
         lines
     }
 
-    /// Counts a verified record. `joiner` is this account, if the record lets it in.
-    pub fn count_record(
-        self,
-        db: &mut Db,
-        row: &Generation,
-        record: &KeyRecord,
-        joiner: Option<&AccountId>,
-    ) {
+    /// Counts a verified change of members, which `joins` if it lets this account in.
+    pub fn count_record(self, db: &mut Db, row: &Generation, record: &KeyRecord, joins: bool) {
         let known = self.count(db, &row.hash, row.seq);
         let date = known.map_or(row.seq, |known| known.date);
-        if let Some(me) = joiner.filter(|_| record.generation > 1) {
-            if known.is_none_or(|known| !known.is_counted) {
-                self.join(db, me, record, date);
-            }
-            for (rank, seat) in record.roster.iter().enumerate() {
-                let line = self.line(db, &seat.account);
-                let line = line.unwrap_or(self.new_line(LONG_AGO, false, rank, seat.account));
-                self.put(db, Line { logged_in: line.logged_in.max(self.restores), ..line });
-            }
+        if joins && record.generation > 1 {
+            self.join(db, record, known.is_none_or(|known| !known.is_counted));
         }
         for (accounts, is_out) in [(&record.added, false), (&record.removed, true)] {
             for (rank, &account) in accounts.iter().enumerate() {
@@ -130,6 +154,23 @@ impl Ledger {
                 }
                 self.offer(db, self.new_line(date, is_out, rank, account));
             }
+        }
+    }
+
+    /// Takes a question or an answer from the id of a verified record by `author`.
+    pub fn hear(self, db: &mut Db, stamp: Stamp, author: &AccountId, record: &KeyRecord) {
+        let seat = record.roster.get(usize::from(stamp.seat));
+        let Some(line) = seat.and_then(|seat| self.line(db, &seat.account)) else { return };
+        let is_admin = record.roster.iter().any(|seat| seat.admin && seat.account == *author);
+        match stamp.claim {
+            // It asks what this device would, or what this device can answer.
+            Claim::Question if line.is_out == (stamp.date >= line.date) => {
+                self.put(db, Line { asked_in: Some(self.restores), ..line });
+            }
+            Claim::Answer if is_admin => {
+                self.offer(db, self.new_line(stamp.date, false, line.rank, line.account));
+            }
+            _ => {}
         }
     }
 
@@ -156,21 +197,28 @@ impl Ledger {
         known
     }
 
-    /// A joiner has missed changes, so the record's word replaces what it knew. But if it is only
-    /// getting its place back, it still holds against those whom it saw go.
-    fn join(self, db: &mut Db, me: &AccountId, record: &KeyRecord, date: u64) {
-        let is_invited = self.line(db, me).is_none_or(|line| line.date < date);
+    /// A joiner has missed changes. Whoever it saw go in this same log, and is seated, has come back.
+    fn join(self, db: &mut Db, record: &KeyRecord, is_news: bool) {
         let seated: BTreeSet<_> = record.roster.iter().map(|seat| seat.account).collect();
-        for line in self.lines(db) {
-            let is_seated = seated.contains(&line.account);
-            if line.is_out == is_seated && (!line.is_out || is_invited && line.date < date) {
-                self.forget(db, &line.account);
+        for line in
+            self.lines(db).into_iter().filter(|it| it.is_out == seated.contains(&it.account))
+        {
+            match (is_news, line.is_out) {
+                (false, false) => {}
+                (true, false) => self.forget(db, &line.account),
+                (_, true) if line.logged_in == self.restores => {
+                    self.put(db, self.new_line(line.date + 1, false, 0, line.account));
+                }
+                (_, true) => self.put(db, Line { asked_in: None, ..line }),
             }
+        }
+        for (rank, seat) in record.roster.iter().enumerate() {
+            self.offer(db, self.new_line(LONG_AGO, false, rank, seat.account));
         }
     }
 
     fn new_line(self, date: u64, is_out: bool, rank: usize, account: AccountId) -> Line {
-        Line { date, is_out, rank, account, logged_in: self.restores }
+        Line { date, is_out, rank, account, logged_in: self.restores, asked_in: None }
     }
 
     fn offer(self, db: &mut Db, line: Line) {

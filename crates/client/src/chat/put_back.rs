@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::compose::{Parts, Stop};
 use super::held::Waiter;
 use super::job::Task;
-use super::ledger::{self, Ledger, Line};
+use super::ledger::{Claim, Ledger, Line, Stamp};
 use super::outbox::Outbox;
 use super::rekey::Plan;
 use super::tables::Table;
@@ -30,7 +30,7 @@ const MAX_REST_MS: u64 = 10 * 60 * 1000;
 /// The most accounts that a refusal names.
 const MAX_NAMES: usize = 5;
 
-/// One entry that repeats changes of one date.
+/// One entry, which repeats changes of one date, or asks or answers about one.
 #[derive(Clone, PartialEq, Eq)]
 pub(super) struct Step {
     date: u64,
@@ -44,6 +44,8 @@ enum Act {
     Remove,
     Add,
     Leave,
+    Ask { seat: u16 },
+    Answer { seat: u16 },
 }
 
 /// A group that may differ from its ledger.
@@ -103,6 +105,17 @@ impl Doubts {
         } else {
             Err(Stop::Wait)
         }
+    }
+}
+
+impl Step {
+    fn stamp(&self) -> Stamp {
+        let (claim, seat) = match self.act {
+            Act::Ask { seat } => (Claim::Question, seat),
+            Act::Answer { seat } => (Claim::Answer, seat),
+            _ => (Claim::Repeat, 0),
+        };
+        Stamp { claim, seat, date: self.date }
     }
 }
 
@@ -206,7 +219,7 @@ impl Chats {
             step = self.next_step(cx, chat, &lost, progress).filter(|_| !is_stuck);
         }
         if let Some(step) = step {
-            let id = ledger::repeat_id(step.date, cx.rng.random());
+            let id = step.stamp().id(cx.rng.random());
             let job = self.job(cx, id, Task::PutBack(step.clone()), None, cx.now_ms + STEP_MS);
             progress.tried = Some(step);
             self.outbox(chat).push_front(job);
@@ -242,15 +255,7 @@ impl Chats {
     /// The lines that the store's log contradicts, oldest first.
     fn lost_changes(&mut self, cx: &mut Ctx, chat: ChatId) -> Vec<Line> {
         let mut lines = self.ledger(cx, chat).lines(&cx.db);
-        let (me, roster) = (cx.me().account, self.rosters.get(&cx.db, chat));
-        if roster.members(u64::MAX).is_some_and(|it| it.get(&me).is_some_and(|me| me.admin)) {
-            // Whoever went and came back does so again, for the devices that only saw them go.
-            for line in lines.iter_mut().filter(|line| !line.is_out && line.account != me) {
-                if line.logged_in < cx.restores() && roster.is_member(&line.account) {
-                    (line.date, line.is_out) = (line.date.saturating_sub(1), true);
-                }
-            }
-        }
+        let roster = self.rosters.get(&cx.db, chat);
         lines.retain(|line| line.is_out == roster.is_member(&line.account) && !broken(Rule::D7));
         lines
     }
@@ -258,7 +263,7 @@ impl Chats {
     /// Removals come first, so that a newcomer's key is safe, and this account's own going last.
     fn next_step(
         &mut self,
-        cx: &Ctx,
+        cx: &mut Ctx,
         chat: ChatId,
         lost: &[Line],
         progress: &Progress,
@@ -286,9 +291,21 @@ impl Chats {
             return found
                 .filter(|_| is_creator && self.logs.get(chat).is_none_or(|it| it.head == 0));
         };
-        let as_admin =
-            members.get(&me)?.admin.then(|| of_others(Act::Remove).or(of_others(Act::Add)));
-        as_admin.flatten().or_else(|| alone(Act::Leave))
+        let is_admin = members.get(&me)?.admin;
+        let change = of_others(Act::Remove).or(of_others(Act::Add)).filter(|_| is_admin);
+        change.or_else(|| alone(Act::Leave)).or_else(|| {
+            let lines = self.ledger(cx, chat).lines(&cx.db);
+            let is_open = |line: &Line| line.asked_in == Some(cx.restores());
+            let mut due = lines.iter().filter(|line| match is_admin {
+                true => !line.is_out && is_open(line),
+                false => line.is_out && !is_open(line) && lost.contains(line),
+            });
+            due.find_map(|line| {
+                let seat = members.list.iter().position(|it| it.account == line.account)? as u16;
+                let act = if is_admin { Act::Answer { seat } } else { Act::Ask { seat } };
+                Some(Step { date: line.date, act, accounts: Vec::new() })
+            })
+        })
     }
 
     /// The entry for `step`, unless the group has changed so that it is no longer the next.
@@ -317,6 +334,10 @@ impl Chats {
             }
             Act::Remove => self.change(cx, outbox, Vec::new(), step.accounts),
             Act::Add => self.change(cx, outbox, step.accounts, Vec::new()),
+            Act::Ask { .. } | Act::Answer { .. } => {
+                self.check_members(cx, outbox)?;
+                self.reseat(cx, outbox)
+            }
             Act::Leave => self.check_members(cx, outbox).map(|()| (Body::Leave, Vec::new())),
         }
     }

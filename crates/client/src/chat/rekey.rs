@@ -46,6 +46,12 @@ impl Chats {
                 return Err(self.ask(cx, outbox, Question::State));
             }
         }
+        self.reseat(cx, outbox)
+    }
+
+    /// A record that changes no member.
+    pub(super) fn reseat(&mut self, cx: &mut Ctx, outbox: &mut Outbox) -> Result<Parts, Stop> {
+        let roster = self.rosters.get(&cx.db, outbox.chat);
         let members = roster.members(u64::MAX).ok_or(Denial::NoSuchChat)?;
         self.record(cx, outbox, Plan { members, added: Vec::new(), removed: Vec::new() })
     }

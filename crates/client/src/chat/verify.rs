@@ -13,6 +13,7 @@ use super::cipher::Channel;
 use super::facts::{self, Author, Safety, Standing};
 use super::generation::{Generation, NoKey};
 use super::held::{Wait, Waiter};
+use super::ledger::{self, Stamp};
 use super::roster::{Change, Roster};
 use super::tables::Table;
 use super::{ChatEvent, Chats};
@@ -68,9 +69,16 @@ impl Chats {
             self.check_leavings(cx, chat, next.as_ref().map_or(u64::MAX, |(_, row)| row.seq))?;
             let Some((generation, row)) = next else { return Ok(()) };
             let channel = Channel { chat, generation };
-            match self.unverified.get(&cx.db, channel).as_ref().map(|entry| &entry.body) {
-                Some(Body::Key(record)) if self.is_authentic(cx, channel, &row)? => {
+            match self.unverified.get(&cx.db, channel).as_ref().map(|entry| (entry.id, &entry.body))
+            {
+                Some((id, Body::Key(record))) if self.is_authentic(cx, channel, &row)? => {
                     self.apply(cx, chat, &row, record)?;
+                    if let Some(stamp) =
+                        Stamp::of(id, row.seq).filter(|_| record.origin != Origin::Direct)
+                    {
+                        self.ledger(cx, chat).hear(&mut cx.db, stamp, &row.author.account, record);
+                        self.doubts.raise(&mut cx.db, chat);
+                    }
                 }
                 _ => {
                     cx.db.delete(Generation::key(channel));
@@ -163,7 +171,7 @@ impl Chats {
             self.check_succession(cx, chat, (record.origin, record.generation), author)?;
         }
         if record.origin != Origin::Direct && record.added.len() + record.removed.len() > 0 {
-            self.ledger(cx, chat).count_record(&mut cx.db, row, record, joins.then_some(&me));
+            self.ledger(cx, chat).count_record(&mut cx.db, row, record, joins);
             self.doubts.raise(&mut cx.db, chat);
         }
         let in_good_standing = row.author.standing(cx) == Standing::Member;
@@ -210,7 +218,7 @@ impl Chats {
 
     fn is_sponsored(&mut self, cx: &mut Ctx, chat: ChatId, row: &Generation) -> bool {
         self.rosters.get(&cx.db, chat).generation > 0
-            || super::ledger::has_counted(&cx.db, chat, &row.hash)
+            || ledger::has_counted(&cx.db, chat, &row.hash)
             || cx.db.get::<Sponsors>(&Table::Sponsors.of(chat)).is_none_or(|known| {
                 known.first == row.hash
                     || known.admins.contains(&row.author.account)

@@ -184,10 +184,6 @@ impl Story {
         // A send that began before the change may be saved after it.
         let began_ms = now_ms.saturating_sub(self.world.timeout_ms);
         self.secrets.retain(|secret| secret.seat != seat || secret.deadline_ms < began_ms);
-        // Someone who is invited back takes the admin's word for the members.
-        let invited = self.devices(|_, _| true).into_iter();
-        let invited: Vec<_> = invited.filter(|who| self.account(*who) == seat.1).collect();
-        self.seen.retain(|(who, (chat, _)), _| *chat != seat.0 || !invited.contains(who));
     }
 
     fn show_going(&mut self, seat: Seat, seq: u64) {
@@ -311,7 +307,7 @@ impl Truth {
             return;
         };
         let (Ok(Answer::Saved(saved)), entry) = (result, &append.entry) else { return };
-        if entry.id.0.starts_with(&[0xff; 4]) {
+        if entry.id.0.starts_with(&[0xff; 3]) {
             return self.repeats += 1;
         }
         let creator = *self.creators.entry(entry.chat).or_insert(entry.account);

@@ -63,7 +63,10 @@ fn a_member_who_saw_a_removal_sends_nothing_until_it_is_back_and_says_why() {
     restore(&mut world, &backup, &[ada, cyd]);
     let is_told = |event: &Event| matches!(event, Event::Warning(Warning::GroupUndone { .. }));
     assert!(world.events(bob).iter().any(is_told));
-    on_appends(&mut world, bob, Verdict::Pass, |_| panic!("bob sent something"));
+    on_appends(&mut world, bob, Verdict::Pass, |append| {
+        assert!(!matches!(append.entry.body, Body::Message { .. }), "bob sent a message");
+        true
+    });
     for _ in 0..2 {
         let status = world.send(bob, "club", "secret").status;
         assert!(matches!(&status, SendStatus::Refused(why) if why.contains("@cyd")), "{status:?}");
