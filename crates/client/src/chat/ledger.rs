@@ -33,10 +33,10 @@ pub(super) struct Line {
     /// Its order among those of the same date.
     rank: usize,
     pub account: AccountId,
-    /// The cluster's count of restores when the store's log last showed it.
-    logged_in: u64,
-    /// The same for an open question that bears on it.
-    pub asked_in: Option<u64>,
+    /// The reading of the store's log that last showed it, and the place.
+    logged: (u64, u64),
+    /// The reading in which there is an open question that bears on it.
+    asked_in: Option<u64>,
 }
 
 /// What an entry's id says of a change of members.
@@ -70,7 +70,10 @@ struct Dated {
 #[derive(Clone, Copy)]
 pub(super) struct Ledger {
     chat: ChatId,
-    restores: u64,
+    /// Changes each time the store loses data.
+    reading: u64,
+    /// Whether it has done so with no new era, so that a place may have been used twice.
+    has_relapsed: bool,
 }
 
 impl Stamp {
@@ -111,15 +114,15 @@ fn date_key(chat: ChatId, hash: &Hash) -> Key {
 
 impl Ledger {
     /// A cache that an earlier version filled has rosters but no ledgers, and gets one here.
-    pub fn open(cx: &mut Ctx, chat: ChatId, roster: &Roster) -> Self {
-        let (ledger, me) = (Self { chat, restores: cx.restores() }, cx.me().account);
-        let db = &mut cx.db;
+    pub fn open(cx: &mut Ctx, chat: ChatId, roster: &Roster, relapses: u64) -> Self {
+        let ledger = Self { chat, reading: cx.restores() + relapses, has_relapsed: relapses > 0 };
+        let (me, db) = (cx.me().account, &mut cx.db);
         if roster.generation > 0 && ledger.line(db, &me).is_none() {
             for (rank, &account) in roster.everyone().enumerate() {
                 let date = roster.left_at(&account).unwrap_or(roster.seq);
                 let is_out = !roster.is_member(&account);
-                ledger
-                    .put(db, Line { logged_in: 0, ..ledger.new_line(date, is_out, rank, account) });
+                let line = ledger.new_line((date, date), is_out, rank, account);
+                ledger.put(db, Line { logged: (0, date), ..line });
             }
             for generation in roster.first..=roster.generation {
                 if let Some(row) = Generation::load(db, Channel { chat, generation }) {
@@ -143,32 +146,45 @@ impl Ledger {
         let known = self.count(db, &row.hash, row.seq);
         let date = known.map_or(row.seq, |known| known.date);
         if joins && record.generation > 1 {
-            self.join(db, record, known.is_none_or(|known| !known.is_counted));
+            self.join(db, record, row.seq, known.is_none_or(|known| !known.is_counted));
         }
         for (accounts, is_out) in [(&record.added, false), (&record.removed, true)] {
             for (rank, &account) in accounts.iter().enumerate() {
-                // If disks were put back by hand, a new change can have a lower place in its era.
-                let is_of_era = |line: Line| line.date >> ERA_SHIFT == date >> ERA_SHIFT;
-                if known.is_none() && self.line(db, &account).is_some_and(is_of_era) {
+                let is_outdone =
+                    |line| self.may_be_reused(&line, date) && line.logged.0 != self.reading;
+                if known.is_none() && self.line(db, &account).is_some_and(is_outdone) {
                     self.forget(db, &account);
                 }
-                self.offer(db, self.new_line(date, is_out, rank, account));
+                self.offer(db, self.new_line((date, row.seq), is_out, rank, account));
             }
         }
     }
 
-    /// Takes a question or an answer from the id of a verified record by `author`.
-    pub fn hear(self, db: &mut Db, stamp: Stamp, author: &AccountId, record: &KeyRecord) {
+    /// Whether a change at the place `seq` may be later than `line`, whatever their numbers.
+    pub fn may_be_reused(self, line: &Line, seq: u64) -> bool {
+        self.has_relapsed && line.date >> ERA_SHIFT == seq >> ERA_SHIFT
+    }
+
+    pub fn is_asked(self, line: &Line) -> bool {
+        line.asked_in == Some(self.reading)
+    }
+
+    /// Takes a question or an answer from the id of a verified record.
+    pub fn hear(self, db: &mut Db, stamp: Stamp, row: &Generation, record: &KeyRecord) {
         let seat = record.roster.get(usize::from(stamp.seat));
         let Some(line) = seat.and_then(|seat| self.line(db, &seat.account)) else { return };
-        let is_admin = record.roster.iter().any(|seat| seat.admin && seat.account == *author);
+        let is_admin =
+            record.roster.iter().any(|seat| seat.admin && seat.account == row.author.account);
         match stamp.claim {
             // It asks what this device would, or what this device can answer.
             Claim::Question if line.is_out == (stamp.date >= line.date) => {
-                self.put(db, Line { asked_in: Some(self.restores), ..line });
+                self.put(db, Line { asked_in: Some(self.reading), ..line });
             }
             Claim::Answer if is_admin => {
-                self.offer(db, self.new_line(stamp.date, false, line.rank, line.account));
+                self.offer(
+                    db,
+                    self.new_line((stamp.date, row.seq), false, line.rank, line.account),
+                );
             }
             _ => {}
         }
@@ -176,12 +192,12 @@ impl Ledger {
 
     /// Notes that `account` went at `date`, unless it is known to have joined since.
     pub fn count_going(self, db: &mut Db, account: AccountId, date: u64) {
-        self.offer(db, self.new_line(date, true, 0, account));
+        self.offer(db, self.new_line((date, u64::MAX), true, 0, account));
     }
 
     pub fn count_leaving(self, db: &mut Db, account: AccountId, hash: &Hash, seq: u64) {
         let date = self.count(db, hash, seq).map_or(seq, |known| known.date);
-        self.count_going(db, account, date);
+        self.offer(db, self.new_line((date, seq), true, 0, account));
     }
 
     pub fn forget(self, db: &mut Db, account: &AccountId) {
@@ -197,28 +213,37 @@ impl Ledger {
         known
     }
 
-    /// A joiner has missed changes. Whoever it saw go in this same log, and is seated, has come back.
-    fn join(self, db: &mut Db, record: &KeyRecord, is_news: bool) {
+    /// A joiner has missed changes, so the record at `seq` overrides what came before it in the log.
+    /// Of the changes that the log lacks, the goings still hold.
+    fn join(self, db: &mut Db, record: &KeyRecord, seq: u64, is_news: bool) {
         let seated: BTreeSet<_> = record.roster.iter().map(|seat| seat.account).collect();
-        for line in
-            self.lines(db).into_iter().filter(|it| it.is_out == seated.contains(&it.account))
-        {
-            match (is_news, line.is_out) {
-                (false, false) => {}
-                (true, false) => self.forget(db, &line.account),
-                (_, true) if line.logged_in == self.restores => {
-                    self.put(db, self.new_line(line.date + 1, false, 0, line.account));
-                }
-                (_, true) => self.put(db, Line { asked_in: None, ..line }),
+        for line in self.lines(db) {
+            if line.is_out != seated.contains(&line.account) {
+                continue;
+            }
+            let is_overridden = match line.logged {
+                (reading, place) if reading == self.reading => place < seq,
+                _ => is_news && !line.is_out,
+            };
+            if is_overridden {
+                self.forget(db, &line.account);
+            } else {
+                self.put(db, Line { asked_in: None, ..line });
             }
         }
         for (rank, seat) in record.roster.iter().enumerate() {
-            self.offer(db, self.new_line(LONG_AGO, false, rank, seat.account));
+            self.offer(db, self.new_line((LONG_AGO, seq), false, rank, seat.account));
         }
     }
 
-    fn new_line(self, date: u64, is_out: bool, rank: usize, account: AccountId) -> Line {
-        Line { date, is_out, rank, account, logged_in: self.restores, asked_in: None }
+    fn new_line(
+        self,
+        (date, seq): (u64, u64),
+        is_out: bool,
+        rank: usize,
+        account: AccountId,
+    ) -> Line {
+        Line { date, is_out, rank, account, logged: (self.reading, seq), asked_in: None }
     }
 
     fn offer(self, db: &mut Db, line: Line) {

@@ -156,7 +156,7 @@ impl Chats {
 
     pub(super) fn ledger(&mut self, cx: &mut Ctx, chat: ChatId) -> Ledger {
         let roster = self.rosters.get(&cx.db, chat);
-        Ledger::open(cx, chat, roster)
+        Ledger::open(cx, chat, roster, self.sync.relapses)
     }
 
     /// The user has removed accounts that are not in the group. If they have yet to be put back,
@@ -269,8 +269,8 @@ impl Chats {
         progress: &Progress,
     ) -> Option<Step> {
         let me = cx.me().account;
-        // With no new era places are used twice, and the date of a joining proves nothing.
-        let is_due = |line: &&Line| line.is_out || line.date >> ERA_SHIFT < cx.restores();
+        let (ledger, now) = (self.ledger(cx, chat), cx.restores() << ERA_SHIFT);
+        let is_due = |line: &&Line| line.is_out || !ledger.may_be_reused(line, now);
         let own = lost.iter().filter(is_due).find(|line| line.account == me);
         let alone = |act| own.map(|line| Step { date: line.date, act, accounts: Vec::new() });
         let of_others = |act| {
@@ -294,11 +294,10 @@ impl Chats {
         let is_admin = members.get(&me)?.admin;
         let change = of_others(Act::Remove).or(of_others(Act::Add)).filter(|_| is_admin);
         change.or_else(|| alone(Act::Leave)).or_else(|| {
-            let lines = self.ledger(cx, chat).lines(&cx.db);
-            let is_open = |line: &Line| line.asked_in == Some(cx.restores());
+            let lines = ledger.lines(&cx.db);
             let mut due = lines.iter().filter(|line| match is_admin {
-                true => !line.is_out && is_open(line),
-                false => line.is_out && !is_open(line) && lost.contains(line),
+                true => !line.is_out && ledger.is_asked(line),
+                false => line.is_out && !ledger.is_asked(line) && lost.contains(line),
             });
             due.find_map(|line| {
                 let seat = members.list.iter().position(|it| it.account == line.account)? as u16;

@@ -76,7 +76,7 @@ impl Chats {
                     if let Some(stamp) =
                         Stamp::of(id, row.seq).filter(|_| record.origin != Origin::Direct)
                     {
-                        self.ledger(cx, chat).hear(&mut cx.db, stamp, &row.author.account, record);
+                        self.ledger(cx, chat).hear(&mut cx.db, stamp, &row, record);
                         self.doubts.raise(&mut cx.db, chat);
                     }
                 }
@@ -103,7 +103,7 @@ impl Chats {
                 Standing::Out => !self.is_past_cut(cx, chat, &leaving.author, leaving.n),
                 standing => standing == Standing::Member,
             };
-            if counts && self.rosters.get(&cx.db, chat).is_group() {
+            if counts {
                 let account = leaving.author.account;
                 self.ledger(cx, chat).count_leaving(&mut cx.db, account, &leaving.hash, seq);
                 self.doubts.raise(&mut cx.db, chat);
