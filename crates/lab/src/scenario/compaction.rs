@@ -3,6 +3,8 @@
 //! Each account has one real device, which follows all of it. The facts are written with the
 //! account's recovery key, which can sign any change on any old view.
 
+use std::fs::File;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -14,6 +16,7 @@ use lanternpost_identity::{
 };
 use lanternpost_wire::limits::MAX_SUBMITTED_FACTS;
 use lanternpost_wire::{Answer, ClusterFile, Request};
+use rustix::fs::{Advice, fadvise};
 
 use super::probe::Holder;
 use super::{Findings, NODES, Scale};
@@ -43,9 +46,13 @@ struct Outcome {
     device_matches: bool,
 }
 
-pub(super) async fn run(nodes: &mut Local, scale: Scale) -> Result<Findings> {
+pub(super) async fn run(
+    nodes: &mut Local,
+    scale: Scale,
+    others: Option<usize>,
+) -> Result<Findings> {
     let largest = scale.of(LARGEST).max(USUAL);
-    let others = scale.of(ALL_FACTS).saturating_sub(largest).div_ceil(USUAL);
+    let others = others.unwrap_or(scale.of(ALL_FACTS).saturating_sub(largest).div_ceil(USUAL));
     let home = tempfile::TempDir::with_prefix("lanternpost-lab-device-")?;
     let durable =
         Options::home(home.path(), Secret::generate(&mut rand::rng())).cluster(nodes.file.clone());
@@ -60,7 +67,11 @@ pub(super) async fn run(nodes: &mut Local, scale: Scale) -> Result<Findings> {
 
     let mut found = Findings::default();
     let mut opens_us = Vec::new();
-    for _ in 0..OPENINGS {
+    for round in 0..2 * OPENINGS {
+        if round >= OPENINGS {
+            evict(&home.path().join("cache/cache.db"))?;
+            evict(&home.path().join("vault.db"))?;
+        }
         let began = Instant::now();
         let device = Client::open(Options { online: false, ..durable.clone() }, |_| {})?;
         let root = device.local_status().await?.root;
@@ -70,8 +81,12 @@ pub(super) async fn run(nodes: &mut Local, scale: Scale) -> Result<Findings> {
     }
     // The first may have to wait for a disk that the nodes have just filled.
     found.time("largest_first_opens_ms", opens_us[0]);
-    opens_us.sort_unstable();
-    found.time("largest_median_opens_ms", opens_us[OPENINGS / 2]);
+    let (warm_us, cold_us) = opens_us.split_at_mut(OPENINGS);
+    warm_us.sort_unstable();
+    cold_us.sort_unstable();
+    found.time("largest_median_opens_ms", warm_us[OPENINGS / 2]);
+    found.time("largest_cold_median_opens_ms", cold_us[OPENINGS / 2]);
+    found.time("largest_cold_slowest_opens_ms", cold_us[OPENINGS - 1]);
     for (name, share) in
         [("scratch_quarter_ms", 4), ("scratch_half_ms", 2), ("scratch_whole_ms", 1)]
     {
@@ -85,6 +100,8 @@ pub(super) async fn run(nodes: &mut Local, scale: Scale) -> Result<Findings> {
     outcomes.push(outcome);
 
     found.count("facts", outcomes.iter().map(|outcome| outcome.facts).sum());
+    let stored_bytes: u64 = (0..NODES).map(|node| nodes.cluster.stored_bytes(node)).sum();
+    found.count("nodes_stored_mib", (stored_bytes >> 20) as usize);
     found.count("facts_in_largest", facts.len());
     found.count("late_facts", outcomes.iter().map(|outcome| outcome.late).sum());
     for outcome in &outcomes {
@@ -119,6 +136,11 @@ async fn check_replicas(
         }
     }
     Ok(())
+}
+
+/// Drops a file, which has been synced, from the system's page cache.
+fn evict(path: &Path) -> Result<()> {
+    Ok(fadvise(File::open(path)?, 0, None, Advice::DontNeed)?)
 }
 
 fn from_scratch(account: AccountId, facts: impl IntoIterator<Item = Fact>) -> Journal {

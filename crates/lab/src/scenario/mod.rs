@@ -32,6 +32,9 @@ pub struct ScenarioArgs {
     /// Multiplies the scenario's sizes.
     #[arg(long, default_value_t = 1.0)]
     scale: f64,
+    /// For `compaction`: how many accounts of 1,000 facts there are beside the largest.
+    #[arg(long)]
+    other_accounts: Option<usize>,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -53,7 +56,7 @@ impl ScenarioArgs {
         let findings = match self.scenario {
             Scenario::Race => race::run(&nodes, scale).await?,
             Scenario::Sleeper => sleeper::run(&nodes, scale).await?,
-            Scenario::Compaction => compaction::run(&mut nodes, scale).await?,
+            Scenario::Compaction => compaction::run(&mut nodes, scale, self.other_accounts).await?,
         };
         out.print(&findings)?;
         Ok(findings.violations == 0)
