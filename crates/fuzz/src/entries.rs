@@ -71,6 +71,14 @@ fn read_back(shard: &mut Shard, kv: &Kv, log: &[(SavedEntry, Arc<[AccountId]>)])
             chat: chat(),
             caller: Caller { account, device: DeviceId(account.0) },
         });
+        let (from, filter) = (End::Oldest, Filter::Succession);
+        let read = Read { chat: chat(), after: 0, until: u64::MAX, from, filter, limit: 1 };
+        if let Ok(Outcome::Answer(Answer::Page(page))) = ask(Query::Read { account, read }) {
+            for stored in page.entries {
+                assert!(matches!(stored.entry.body, Body::Key(_) | Body::Leave));
+                assert_eq!(stored.entry, log[stored.seq as usize - 1].0.entry);
+            }
+        }
         for (from, filter) in [(End::Oldest, Filter::All), (End::Newest, Filter::Control)] {
             let read = Read { chat: chat(), after: 0, until: u64::MAX, from, filter, limit: 4096 };
             let entries = match ask(Query::Read { account, read }) {
@@ -89,7 +97,7 @@ fn read_back(shard: &mut Shard, kv: &Kv, log: &[(SavedEntry, Arc<[AccountId]>)])
     }
 }
 
-/// A group's life: founded, joined, repaired, left.
+/// A group's life: founded, joined, repaired, left, and taken over.
 pub(crate) fn script() -> Vec<Append> {
     let [a, b, c] = ACCOUNTS;
     let seal = Seal::junk(&mut crate::rng());
@@ -99,7 +107,7 @@ pub(crate) fn script() -> Vec<Append> {
             origin: Origin::Group { creator: a, nonce: NONCE },
             roster: roster
                 .iter()
-                .map(|&account| Seat { account, epoch: EPOCH, admin: account == a })
+                .map(|&account| Seat { account, epoch: EPOCH, admin: account == roster[0] })
                 .collect(),
             added: added.to_vec(),
             removed: removed.to_vec(),
@@ -107,7 +115,7 @@ pub(crate) fn script() -> Vec<Append> {
             previous: None,
             info: Bytes::new(),
         };
-        (a, Body::Key(Box::new(record)), roster[1..].to_vec())
+        (roster[0], Body::Key(Box::new(record)), roster[1..].to_vec())
     };
     let message = |by, generation| {
         (by, Body::Message { generation, ciphertext: Bytes::from_static(b"xyz") }, vec![])
@@ -122,6 +130,16 @@ pub(crate) fn script() -> Vec<Append> {
         (b, Body::Leave, vec![]),
         key(3, &[a], &[], &[c]),
         message(a, 3),
+        key(4, &[a, b], &[b], &[]),
+        (a, Body::Leave, vec![]),
+        key(5, &[b, c], &[c], &[]),
+        (c, Body::GroupKeyRequest { group: chat(), generation: 2, epoch: EPOCH }, vec![]),
+        (
+            b,
+            Body::GroupKeyRepair { group: chat(), generation: 2, account: c, epoch: EPOCH },
+            vec![c],
+        ),
+        (b, Body::Cut { device: DeviceId(a.0), tip: Tip::default() }, vec![]),
     ];
     let append =
         |(id, (account, body, sealed_to)): (u8, (AccountId, Body, Vec<AccountId>))| Append {

@@ -3,14 +3,16 @@
 use std::sync::LazyLock;
 
 use lanternpost_identity::{
-    Change, Fact, FullFact, HolderKeys, Journal, Keyring, MemoryKv, Policy, create_account,
+    Change, Fact, FullFact, HolderKeys, Journal, Keyring, MemoryKv, Policy, Proposal,
+    create_account,
 };
 
 pub(crate) struct Fixture {
     /// The device, then the recovery key.
-    signers: [HolderKeys; 2],
+    pub signers: [HolderKeys; 2],
     pub history: Vec<FullFact>,
-    journal: Journal,
+    pub proposal: Proposal,
+    pub journal: Journal,
     kv: MemoryKv,
     /// Valid facts that are not in the journal, and which signer wrote each.
     next: Vec<(u8, FullFact)>,
@@ -52,7 +54,15 @@ fn fixture() -> Result<Fixture, lanternpost_identity::Invalid> {
             keyrings[usize::from(signer)].author_alone(&kv, &journal, change, b"", rng)?,
         ));
     }
-    Ok(Fixture { signers: [device, recovery], history: vec![first, added], journal, kv, next })
+    let proposal = keyrings[0].propose(&kv, &journal, Change::remove([second.id()]), b"", rng);
+    Ok(Fixture {
+        signers: [device, recovery],
+        history: vec![first, added],
+        proposal,
+        journal,
+        kv,
+        next,
+    })
 }
 
 /// The first byte picks the signer. Whatever the fact, the state must not depend on whether it
@@ -74,6 +84,7 @@ pub fn check(input: &[u8]) -> bool {
     first.insert(&mut MemoryKv::new(), facts);
     assert_eq!((first.root(), first.sending_epoch()), (last.root(), last.sending_epoch()));
     assert_eq!(first.out_devices(), last.out_devices());
+    assert_eq!(Journal::load(&kv, before.account()).map(|it| it.root()).ok(), Some(last.root()));
     taken
 }
 

@@ -2,11 +2,11 @@
 
 use lanternpost_node::Gate;
 use lanternpost_wire::{
-    Answer, Call, ChatId, ClusterFile, End, Facts, Filter, FromNode, Notice, Read, Request, SignUp,
-    Stored, decode, encode,
+    Answer, Call, ChatId, ClusterFile, End, Facts, Filter, FromNode, Notice, Page, Read, Request,
+    SignIn, SignUp, Stored, decode, encode,
 };
 
-use crate::{entries, facts};
+use crate::{device, entries, facts};
 
 /// What parses must mean the same once written again, and the gate must agree that it parses.
 pub fn check(input: &[u8]) -> bool {
@@ -14,6 +14,9 @@ pub fn check(input: &[u8]) -> bool {
     assert_eq!(Gate::new([0; 32]).check(input).is_ok(), call.is_ok());
     if let Ok(call) = &call {
         assert_eq!(decode::<Call>(&encode(call)).as_ref(), Ok(call));
+        if let Request::Propose(proposal) = &call.request {
+            _ = facts::FIXTURE.journal.signatures_missing(proposal, None);
+        }
     }
     let from_node = decode::<FromNode>(input);
     if let Ok(frame) = &from_node {
@@ -37,11 +40,25 @@ pub fn seeds() -> Vec<Vec<u8>> {
         seal: append.seals.first().map(|(_, seal)| seal.clone()),
     });
     let page = Facts { facts: vec![first.fact.clone()], next: 1, more: false, current: true };
+    let (account, epoch) = (first.fact.account(), first.fact.id());
+    let entries = stored.clone().take(2).collect();
+    let answers = [
+        Answer::Facts(page),
+        Answer::Secrets(vec![(epoch, first.secrets.for_holder(first.fact.author()))]),
+        Answer::Proposals(vec![facts::FIXTURE.proposal.clone()]),
+        Answer::Page(Page { after: 0, until: 2, head: 2, entries }),
+        device::welcome(),
+    ];
     let down = stored
         .map(|stored| FromNode::Notice(Notice::Entry(stored)))
-        .chain([FromNode::Answer { id: 1, result: Ok(Answer::Facts(page)) }]);
+        .chain(answers.map(|answer| FromNode::Answer { id: 1, result: Ok(answer) }));
     let up = appends.iter().cloned().map(Request::Append).chain([
         Request::FindName("ada".into()),
+        Request::SignIn(SignIn::new(account, facts::FIXTURE.signers[0].signing(), &[0; 32])),
+        Request::Propose(Box::new(facts::FIXTURE.proposal.clone())),
+        Request::Secrets(vec![epoch]),
+        Request::Register { chat, accounts: vec![account] },
+        Request::Moved { cursor: vec![1, 2, 3].into() },
         Request::Submit(vec![(first.fact.clone(), first.secrets.clone())]),
         Request::SignUp(Box::new(SignUp {
             fact: first.fact,

@@ -6,6 +6,7 @@
 //! cargo fuzz run --fuzz-dir crates/fuzz --features libfuzzer --sanitizer none entries
 //! ```
 
+pub mod device;
 pub mod entries;
 pub mod facts;
 pub mod frames;
@@ -24,10 +25,11 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 3] = [
+pub const TARGETS: [Target; 4] = [
     Target { name: "frames", check: frames::check, seeds: frames::seeds },
     Target { name: "facts", check: facts::check, seeds: facts::seeds },
     Target { name: "entries", check: entries::check, seeds: entries::seeds },
+    Target { name: "device", check: device::check, seeds: device::seeds },
 ];
 
 fn rng() -> ChaCha8Rng {
