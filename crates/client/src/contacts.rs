@@ -113,11 +113,17 @@ impl Ctx {
 
     /// Fetches an account's new facts, and then signals [`Signal::Journal`].
     pub(crate) fn want_facts(&mut self, account: AccountId) {
-        if self.member().is_some_and(|me| me.account == account) {
+        let at_ms = self.contacts.known.get(&account).map_or(0, |known| known.rest_until_ms);
+        if self.is_own(account) && at_ms <= self.now_ms {
+            // This round counts as fruitless until it brings a fact.
+            self.rest(account, false);
             return self.signals.push_back(Signal::WantOwnFacts);
         }
-        let at_ms = self.contacts.known.get(&account).map_or(0, |known| known.rest_until_ms);
         self.contacts.ask(at_ms, Lookup::Facts(account));
+    }
+
+    fn is_own(&self, account: AccountId) -> bool {
+        self.member().is_some_and(|me| me.account == account)
     }
 
     /// The account that `name` is pinned to. If there is none yet, [`Signal::Name`] follows.
@@ -178,6 +184,9 @@ impl Ctx {
         if held == 0 {
             self.pin(account);
         }
+        if grew {
+            self.rest(account, true);
+        }
         Taken { grew, whole }
     }
 
@@ -191,6 +200,11 @@ impl Ctx {
             }
             let Some((_, lookup)) = self.contacts.queue.pop_first() else { return };
             let request = match &lookup {
+                &Lookup::Facts(account) if self.is_own(account) => {
+                    self.contacts.open.remove(&lookup);
+                    self.want_facts(account);
+                    continue;
+                }
                 Lookup::Facts(account) => {
                     self.load_journal(account);
                     Request::Facts { account: *account, after: self.fact_cursor(*account) }
@@ -236,6 +250,18 @@ impl Ctx {
 
     fn end_fetch(&mut self, account: AccountId, grew: bool) {
         self.load_journal(&account);
+        self.rest(account, grew);
+        for name in self.contacts.unproven.remove(&account).unwrap_or_default() {
+            let pinned = canonical_name(&name).map(|canonical| self.db.get(&pin_key(&canonical)));
+            let found =
+                pinned.and_then(|pinned| pinned.ok_or_else(|| Error::NoSuchName(name.clone())));
+            self.signals.push_back(Signal::Name(name, found));
+        }
+        self.signals.push_back(Signal::Journal(account));
+    }
+
+    /// Puts the next fetch off, by more the longer that fetches have brought nothing.
+    fn rest(&mut self, account: AccountId, grew: bool) {
         if let Some(known) = self.contacts.known.get_mut(&account) {
             let lapsed = self.now_ms > known.rest_until_ms + STREAK_GAP_MS;
             known.fruitless = if grew {
@@ -252,13 +278,6 @@ impl Ctx {
                 .map_or(0, |failures| backoff_ms(failures, &mut self.rng));
             known.rest_until_ms = self.now_ms + pause_ms;
         }
-        for name in self.contacts.unproven.remove(&account).unwrap_or_default() {
-            let pinned = canonical_name(&name).map(|canonical| self.db.get(&pin_key(&canonical)));
-            let found =
-                pinned.and_then(|pinned| pinned.ok_or_else(|| Error::NoSuchName(name.clone())));
-            self.signals.push_back(Signal::Name(name, found));
-        }
-        self.signals.push_back(Signal::Journal(account));
     }
 
     fn pin(&mut self, account: AccountId) {

@@ -138,3 +138,25 @@ fn vouch_from_another_account(seed: u64) {
     let texts = world.texts(bob, "@ada");
     assert!(texts.len() >= 2_100 && !texts.contains(&"forged".to_owned()));
 }
+
+/// Found by the `device` fuzz target.
+#[test]
+fn an_entry_that_names_an_unknown_epoch_of_ones_own_account_starts_no_busy_loop() {
+    let (mut world, [ada, bob], chat) = club(3);
+    let before = log(&mut world, ada, chat);
+    let mut lie = forge(&mut world, ada, &before, |_| Body::Leave);
+    let entry = std::sync::Arc::make_mut(&mut lie.entry);
+    entry.account = world.keys(bob).0;
+    entry.sign(world.keys(ada).1.signing());
+    let asked = std::rc::Rc::new(std::cell::Cell::new(0));
+    let count = asked.clone();
+    world.filter(move |_, frame| {
+        if let Frame::Up(call) = frame {
+            count.set(count.get() + usize::from(matches!(call.request, Request::Facts { .. })));
+        }
+        Verdict::Pass
+    });
+    push(&mut world, bob, &lie);
+    world.run_for(10_000);
+    assert!((3..30).contains(&asked.get()), "it asked {} times", asked.get());
+}
