@@ -34,7 +34,8 @@ facts after it and a new rotation. A guest learns of those heads from the store'
 A device numbers the messages that it reads after a restore from 2^40, so that they sort after the lost
 ones. A device linked later has seen no restore, and does not. Edits, deletions, reactions and replies
 name their target by that number, so between such devices they missed it for good. The app now looks for
-the target's id at the same place under each count of restores. Read marks have no id, and still differ.
+the target's id at the same place under each count of restores. Read marks have no id, and still differed.
+[Places now jump at the store](groups-after-a-restore.md), and this is needed only after disks are rolled back by hand.
 
 ## Checks
 
@@ -55,5 +56,5 @@ test failed with unreadable messages: a device whose account lost nothing can't 
 for a generation whose number is used again. A real restore always has a new era, and the new tests give
 one. Rolling every disk back by hand remains unsafe.
 
-Changes to groups are not given back. A lost removal is refused for good if its author has been put out
+Changes to groups are given back [in another way](groups-after-a-restore.md). A device's lost removal is refused for good if its author has been put out
 at the restored store, and it stays lost if only contacts hold it.

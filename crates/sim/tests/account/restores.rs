@@ -6,13 +6,13 @@ use std::rc::Rc;
 use lanternpost_client::{ChangeStatus, Command, Event, SendStatus, Warning};
 use lanternpost_identity::{Change, FullFact};
 use lanternpost_replica::MemoryDisk;
-use lanternpost_sim::{Frame, Verdict, Who, World};
-use lanternpost_wire::{Answer, Denial, FromNode, Request};
+use lanternpost_sim::{Backup, Frame, Verdict, Who, World};
+use lanternpost_wire::{Denial, FromNode, Request};
 
 use crate::races::Loot;
 use crate::{ada_with, assert_agree, count_events, id};
 
-fn back_up(world: &mut World) -> Vec<MemoryDisk> {
+fn copy_disks(world: &mut World) -> Vec<MemoryDisk> {
     world.run_for(1_000);
     world.node_ids().into_iter().map(|node| world.disk(node).copy()).collect()
 }
@@ -32,7 +32,7 @@ fn a_store_that_lost_a_removal_gets_it_back_from_its_author() {
     let (mut world, [a, b, stolen], _) = ada_with(6);
     let (bob, _) = world.sign_up("bob");
     world.say(a, "@bob", "kept");
-    let backup = back_up(&mut world);
+    let backup = copy_disks(&mut world);
     let stolen_id = id(&mut world, stolen);
     world.crash(stolen);
     world.change(&[b], Command::Rotate);
@@ -59,7 +59,7 @@ fn a_store_that_lost_a_recovery_gets_it_back_and_repeating_it_changes_nothing() 
     let (bob, _) = world.sign_up("bob");
     world.say(lost, "@bob", "kept");
     world.crash(lost);
-    let backup = back_up(&mut world);
+    let backup = copy_disks(&mut world);
     let heir = world.recover(&shares);
     world.say(bob, "@ada", "lost by the store");
     let before = world.status(heir);
@@ -73,16 +73,9 @@ fn a_store_that_lost_a_recovery_gets_it_back_and_repeating_it_changes_nothing() 
     assert_eq!(world.shown(heir).last().map(String::as_str), Some("after"));
 }
 
-/// As [`roll_back`], but with the new era by which a restored cluster says what has happened.
-fn restore(world: &mut World, backup: Vec<MemoryDisk>) {
-    world.filter(|_, frame| {
-        if let Frame::Down(FromNode::Answer { result: Ok(Answer::Welcome(welcome)), .. }, _) = frame
-        {
-            welcome.era += 1;
-        }
-        Verdict::Pass
-    });
-    roll_back(world, backup);
+fn restore(world: &mut World, backup: &Backup) {
+    world.restore(backup);
+    world.run_for(20_000);
 }
 
 /// Asserts that `stolen` is shut out, and that `bob` and `member` can write to each other.
@@ -102,7 +95,7 @@ fn a_lost_removal_whose_author_is_gone_comes_back_from_another_member() {
     let (mut world, [a, b, stolen], _) = ada_with(8);
     let (bob, _) = world.sign_up("bob");
     world.say(stolen, "@bob", "kept");
-    let backup = back_up(&mut world);
+    let backup = world.back_up();
     world.change(&[a], Command::Rotate);
     world.remove(&[a], stolen);
     world.say(bob, "@ada", "lost by the store");
@@ -110,7 +103,7 @@ fn a_lost_removal_whose_author_is_gone_comes_back_from_another_member() {
     let gone = id(&mut world, a);
     [a, b, stolen].into_iter().for_each(|who| world.crash(who));
 
-    restore(&mut world, backup);
+    restore(&mut world, &backup);
     assert_ne!(world.send(bob, "@ada", "under the old key").status, SendStatus::Saved);
     world.restart(b);
     world.run_for(5_000);
@@ -127,7 +120,7 @@ fn a_lost_add_and_removal_come_back_although_the_store_has_gained_a_fact() {
     let (mut world, [a, b, sleeper, stolen], _) = ada_with(9);
     let (bob, _) = world.sign_up("bob");
     world.say(a, "@bob", "kept");
-    let backup = back_up(&mut world);
+    let backup = world.back_up();
     world.crash(sleeper);
     let new = world.link(&[b, a]);
     world.remove(&[a], stolen);
@@ -135,7 +128,7 @@ fn a_lost_add_and_removal_come_back_although_the_store_has_gained_a_fact() {
     world.sync(b);
     [a, b, new, stolen].into_iter().for_each(|who| world.crash(who));
 
-    restore(&mut world, backup);
+    restore(&mut world, &backup);
     world.restart(sleeper);
     world.change(&[sleeper], Command::Rotate);
     world.restart(b);
@@ -150,14 +143,14 @@ fn a_lost_removal_that_no_member_holds_is_made_again() {
     let (mut world, [a, sleeper, stolen], _) = ada_with(10);
     let (bob, _) = world.sign_up("bob");
     world.say(stolen, "@bob", "kept");
-    let backup = back_up(&mut world);
+    let backup = world.back_up();
     let stolen_id = id(&mut world, stolen);
     [sleeper, stolen].into_iter().for_each(|who| world.crash(who));
     world.change(&[a], Command::Remove(vec![stolen_id]));
     world.say(bob, "@ada", "lost by the store");
     world.crash(a);
 
-    restore(&mut world, backup);
+    restore(&mut world, &backup);
     world.restart(sleeper);
     world.change(&[sleeper], Command::Remove(vec![stolen_id]));
     // The new removal does not descend from the one that bob holds.
@@ -171,14 +164,14 @@ fn a_device_linked_after_the_backup_gets_back_in_by_itself() {
     let (mut world, [a, stolen], _) = ada_with(11);
     let (bob, _) = world.sign_up("bob");
     world.say(stolen, "@bob", "kept");
-    let backup = back_up(&mut world);
+    let backup = world.back_up();
     let new = world.link(&[a]);
     world.remove(&[a], stolen);
     world.say(bob, "@ada", "lost by the store");
     let before = assert_agree(&mut world, &[a, new]);
     [a, stolen].into_iter().for_each(|who| world.crash(who));
 
-    restore(&mut world, backup);
+    restore(&mut world, &backup);
     assert_eq!(world.status(new).root, before.root);
     assert_removal_holds(&mut world, stolen, new, bob);
     assert_eq!(world.change(&[new], Command::Rotate), ChangeStatus::Done);
@@ -189,13 +182,13 @@ fn a_lost_recovery_stands_although_the_thief_writes_first_after_the_restore() {
     let (mut world, [stolen], shares) = ada_with(12);
     let (bob, _) = world.sign_up("bob");
     world.say(stolen, "@bob", "kept");
-    let backup = back_up(&mut world);
+    let backup = world.back_up();
     world.crash(stolen);
     let heir = world.recover(&shares);
     world.say(bob, "@ada", "lost by the store");
     world.crash(heir);
 
-    restore(&mut world, backup);
+    restore(&mut world, &backup);
     world.restart(stolen);
     world.change(&[stolen], Command::Rotate);
     let accomplice = world.link(&[stolen]);
@@ -209,13 +202,13 @@ fn a_lost_recovery_stands_although_the_thief_writes_first_after_the_restore() {
 #[test]
 fn an_account_made_after_the_backup_signs_up_again_by_itself() {
     let (mut world, [ada], _) = ada_with(13);
-    let backup = back_up(&mut world);
+    let backup = world.back_up();
     let (bob, _) = world.sign_up("bob");
     world.change(&[bob], Command::Rotate);
     world.say(bob, "@ada", "lost by the store");
     let before = world.status(bob);
 
-    restore(&mut world, backup);
+    restore(&mut world, &backup);
     assert_eq!(assert_agree(&mut world, &[bob]).root, before.root);
     world.say(bob, "@ada", "after");
     assert_eq!(world.texts(ada, "@bob").last().map(String::as_str), Some("after"));
@@ -253,13 +246,13 @@ fn a_process_that_lives_for_one_command_gives_the_lost_facts_back() {
     for command in [Command::Sync, Command::Rotate] {
         let (mut world, [ada, stolen], _) = ada_with(15);
         (0..20).for_each(|_| _ = world.change(&[ada], Command::Rotate));
-        let backup = back_up(&mut world);
+        let backup = world.back_up();
         let stolen_id = id(&mut world, stolen);
         world.crash(stolen);
         world.change(&[ada], Command::Remove(vec![stolen_id]));
         world.crash(ada);
 
-        restore(&mut world, backup);
+        restore(&mut world, &backup);
         world.restart(ada);
         world.call(ada, command).unwrap();
         world.crash(ada);

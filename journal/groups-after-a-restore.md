@@ -1,0 +1,66 @@
+# Groups and places after a restore
+
+## The problem
+
+A restore took every group back to the backup, with no notice, so a removed member read new messages
+again. Groups, blocks and read marks newer than the backup were gone for later devices. And a device
+that had seen the restore numbered later messages from 2^40 while one linked afterwards did not, so one
+read mark from the first made the second count everything as read.
+
+The simulator could not restore: its tests put old disks back and edited the era in `Welcome`. With a real
+restore in it, 7 of the first 9 tests written for this failed.
+
+## Places
+
+| Option | Verdict |
+|---|---|
+| Each device renumbers what survived | Lost messages would sort before the ones that they followed. |
+| The store sends each entry's era beside it | Changes a wire type that devices also store, and two numbers must then travel everywhere. |
+| A key record states its era | Signed, but any member could then choose where messages sort. |
+| **The store skips to `restores << 32`** | Chosen. Readers already cross ranges that they may not see, and nothing else changed. |
+
+A shard learns the count from its index, which a restore raises, so no command or row has a new field.
+
+I first took the era for a count. It was the Unix time, so that an operator's folder from a backup still
+gives a new one. It is now the count in the high half and the time in the low. If the count fails to rise,
+devices treat that as disks put back by hand.
+
+## Members
+
+| Option | Verdict |
+|---|---|
+| Give the signed entries back, as with facts | Their generations and chains collide with whatever was written since. |
+| At a restore, note the members and restore that list | A tablet that saw an add but not the later removal lets the removed member in again. |
+| **Keep each account's latest change with its date, always** | Chosen. It is a last-writer-wins register, and places give it a clock for free. |
+
+A repeat carries the original's date in its entry id, which is signed and the author's to choose. So the
+store judges it as any other change, and no format changed. Settings use the same idea one level up: each
+device sends its whole state again, with first places.
+
+## What the random stories found
+
+The nine scripted tests passed before any of these was known.
+
+| Seen in | Cause | Fix |
+|---|---|---|
+| 2 of 300 seeds | A push came between sign-in and starting over. It was opened with a lost key of the same generation number, and stayed unreadable for good. This was older than the change. | Check the era before any push. |
+| 3 of 300 | A member saw a removal and slept through the re-add. The restore lost both, so the admin had nothing to repeat, and the member refused to send for ever. | See below. |
+| 11 of 1,500 | Three slips. A leaving was pushed before the records that it follows, and was not counted. A rejoiner re-added someone who had gone while it was away. A guard for hand rollbacks also stopped a re-add after a late repeated leaving. | Count every leaving, let a joining override only what is earlier in the same log, and guard only after a relapse. |
+
+For the second I first had the admin remove and add such a person again. That made it worse, 23 of 555:
+a member who is itself out at that moment sees the removal and not the add. Now the blocked device asks,
+with a key record that changes no one, and the admin answers with the date of the joining. One question
+serves the whole group.
+
+With D7 switched off, the stories fail on both secrecy and agreement.
+
+## What is left
+
+- A device that never saw a removal can't know of it, and sends to that person until a device that did
+  see it has connected. A member could show the admin's signed record as proof, but devices keep only a
+  digest of it.
+- Only the admin at the restored store can repeat a change. If the admin changed after the backup and its
+  devices are gone, members who saw a going stay silent in that group.
+- Lost messages, edits and deletions are not sent again.
+- The stories have no device changes, thieves or node faults between their restores.
+- Read marks are compared in 40 bits, which leaves room for 255 restores.
