@@ -177,7 +177,8 @@ async fn greet(
             tls.write_u16(shared.settings.node.id).await?;
             tls.flush().await?;
             let (socket, tls) = tls.into_inner();
-            shared.core.send(Input::Link(peer, Box::new(Stream::new(socket, tls, Vec::new())?)));
+            let stream = Stream::new(socket, tls, Vec::new())?.closing_first(shared.peers_fd);
+            shared.core.send(Input::Link(peer, Box::new(stream)));
         }
         _ => greet_device(shared, tls, file).await?,
     }
@@ -269,6 +270,6 @@ impl Dialler {
         // The certificate has already proved who answers. This says that it takes the link.
         tls.read_u16().await?;
         let (socket, tls) = tls.into_inner();
-        Stream::new(socket, tls, Vec::new())
+        Ok(Stream::new(socket, tls, Vec::new())?.closing_first(self.shared.peers_fd))
     }
 }

@@ -28,6 +28,7 @@ mod stream;
 mod websocket;
 mod workers;
 
+use std::os::fd::RawFd;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -61,6 +62,8 @@ struct Shared {
     seats: Arc<Semaphore>,
     /// A permit for each socket that may yet be accepted, so that the disk never lacks a descriptor.
     sockets: Arc<Semaphore>,
+    /// Where peers' descriptors begin: above those that devices get.
+    peers_fd: RawFd,
     stopping: AtomicBool,
     /// Whether the core would refuse a message for load.
     is_full: AtomicBool,
@@ -110,6 +113,7 @@ pub(crate) fn run(dir: &Path) -> Result<()> {
         devices,
         seats: Arc::new(Semaphore::new(seats)),
         sockets: Arc::new(Semaphore::new(sockets)),
+        peers_fd: RawFd::try_from(seats + (files - sockets) / 2).unwrap_or(0),
         stopping: AtomicBool::new(false),
         is_full: AtomicBool::new(false),
         faults: watch::Sender::new(faults),

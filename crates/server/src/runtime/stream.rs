@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
+use std::os::fd::RawFd;
 
 use bytes::Bytes;
 use mio::event::Event;
@@ -64,6 +65,17 @@ impl Stream {
             writable: true,
             closing: false,
         })
+    }
+
+    /// Renumbers its descriptor to `least` or above, if one is free. Call it before registering.
+    ///
+    /// Linux closes a dead process's sockets from the highest down, about 80 a millisecond. So this
+    /// is how a peer hears of a crash, and starts elections, before thousands of devices have.
+    pub fn closing_first(mut self, least: RawFd) -> Self {
+        if let Ok(copy) = rustix::io::fcntl_dupfd_cloexec(&self.socket, least) {
+            self.socket = TcpStream::from_std(copy.into());
+        }
+        self
     }
 
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
