@@ -20,6 +20,8 @@ pub(crate) struct Election {
     /// Too few voters have room on their disks.
     disks_full: bool,
     campaign_at_ms: Option<u64>,
+    /// When it first stood since there was a leader or a new term.
+    stood_ms: Option<u64>,
     /// A pre-vote that came while the leader was still heard here, and when it goes stale.
     early: Option<(Box<Message>, u64)>,
     /// The term last seen, and how many terms have begun since there was a leader.
@@ -110,6 +112,9 @@ impl<M: Machine> Group<M> {
             self.raft.step(*message).ok();
         }
         let term_is_new = std::mem::replace(&mut self.election.term, term) < term;
+        if term_is_new || self.claimant(cx).is_some() {
+            self.election.stood_ms = None;
+        }
         if self.claimant(cx).is_some() {
             self.election.fruitless_terms = 0;
             self.election.campaign_at_ms = None;
@@ -157,8 +162,20 @@ impl<M: Machine> Group<M> {
         {
             self.election.campaign_at_ms =
                 Some(cx.now_ms + cx.rng.random_range(1..=turn_ms.max(1)));
+            self.election.stood_ms.get_or_insert(cx.now_ms);
             self.raft.campaign().ok();
         }
+    }
+
+    /// Whether an equal rival's pre-vote has crossed this replica's own, and should give way. If
+    /// both were granted, the vote would split. It holds only briefly, in case this one can't win.
+    fn goes_before(&self, cx: &Context<M>, rival: NodeId) -> bool {
+        let first = cx.homes(self.shard()).iter().find(|node| [cx.me(), rival].contains(node));
+        let lately = |stood_ms| cx.now_ms < stood_ms + cx.config.tuning.silence_ms;
+        self.raft.raft.state == StateRole::PreCandidate
+            && first == Some(&cx.me())
+            && !cx.unfit
+            && self.election.stood_ms.is_some_and(lately)
     }
 
     /// Whether Raft may see a message, if it is about an election.
@@ -169,6 +186,12 @@ impl<M: Machine> Group<M> {
                 if self.claimant(cx).is_some_and(|leader| leader != node_of(message.from)) {
                     self.election.early =
                         Some((Box::new(message.clone()), cx.now_ms + cx.config.tuning.silence_ms));
+                    return false;
+                }
+                if candidate == self.last()
+                    && message.term == self.term() + 1
+                    && self.goes_before(cx, node_of(message.from))
+                {
                     return false;
                 }
                 if candidate < self.last()

@@ -308,3 +308,14 @@ fn a_cluster_grows_shrinks_and_replaces_the_dead() {
     world.run(5_000);
     world.settle();
 }
+
+/// A split vote would add 100 ms or more.
+#[test]
+fn replicas_that_stand_at_the_same_moment_do_not_split_the_vote() {
+    for seed in 60..210 {
+        let mut world = World::serving(seed, 5, 16, 3);
+        world.run(500 + seed * 7 % 200);
+        world.node(2).paused = true;
+        world.run_until(410, |world| is_served_without(world, 2));
+    }
+}
