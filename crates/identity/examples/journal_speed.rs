@@ -55,8 +55,11 @@ fn main() {
         open_ms.sort_by(f64::total_cmp);
         let mut opened = open().0;
         assert_eq!(opened.root(), journal.root());
-        let bytes: usize =
-            kv.iter().filter(|(key, _)| key[32] < 2).map(|(_, value)| value.len()).sum();
+        let bytes: usize = kv
+            .iter()
+            .filter(|(key, _)| matches!(key[32], 0 | 1 | 5))
+            .map(|(_, value)| value.len())
+            .sum();
         let (_, late_ms) = ms(|| opened.insert(&mut kv, [late]));
         assert_eq!(opened.members().len(), 1, "the last guest is void");
         println!(

@@ -9,10 +9,13 @@ mod checkpoint;
 mod judge;
 mod query;
 mod view;
+mod volume;
 
 use std::collections::{BTreeMap, HashMap};
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
+use hashbrown::{DefaultHashBuilder, HashTable};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -39,7 +42,9 @@ type Seats = SmallVec<[Seat; 2]>;
 pub struct Journal {
     account: AccountId,
     records: Vec<Record>,
-    positions: HashMap<FactId, Position>,
+    /// By the id in each one's record, which a map would hold a second time.
+    positions: HashTable<Position>,
+    hasher: DefaultHashBuilder,
     /// The grants of every key that ever joined.
     grants: HashMap<DeviceId, Seats>,
     summary: Summary,
@@ -89,7 +94,8 @@ impl Journal {
         Self {
             account,
             records: Vec::new(),
-            positions: HashMap::new(),
+            positions: HashTable::new(),
+            hasher: DefaultHashBuilder::default(),
             grants: HashMap::new(),
             summary: Summary::default(),
             waiting: BTreeMap::new(),
@@ -169,7 +175,8 @@ impl Journal {
 
     fn index(&mut self, record: Record) {
         let at = self.end();
-        self.positions.insert(record.id, at);
+        let hash = |at: &Position| self.hasher.hash_one(self.records[*at as usize].id);
+        self.positions.insert_unique(self.hasher.hash_one(record.id), at, hash);
         for (seat, grant) in record.effect.iter().flat_map(|effect| effect.grants(at)) {
             self.grants.entry(grant.key).or_default().push(seat);
         }
@@ -189,7 +196,7 @@ impl Journal {
     }
 
     pub(crate) fn position(&self, id: FactId) -> Option<Position> {
-        self.positions.get(&id).copied()
+        self.positions.find(self.hasher.hash_one(id), |at| self.id_at(*at) == id).copied()
     }
 
     pub(crate) fn id_at(&self, at: Position) -> FactId {
@@ -212,6 +219,10 @@ impl Journal {
 
     pub(crate) fn positions_of(&self, ids: &[FactId]) -> Result<Positions, Invalid> {
         ids.iter().map(|id| self.position(*id).ok_or(Invalid::MissingParent)).collect()
+    }
+
+    fn depth_after(&self, parents: &[Position]) -> u32 {
+        parents.iter().map(|parent| self.record(*parent).depth + 1).max().unwrap_or(0)
     }
 
     /// Facts rank by depth, then id (J5).

@@ -53,6 +53,7 @@ pub(crate) enum Table {
     Fact = 2,
     Secrets = 3,
     Epoch = 4,
+    Volume = 5,
 }
 
 impl Table {

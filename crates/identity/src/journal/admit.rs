@@ -1,6 +1,9 @@
 //! The store's side: which facts get in (S1, S2), and who is given which (S3).
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+
+use hashbrown::hash_table::OccupiedEntry;
 
 use super::judge::capped;
 use super::view::Role;
@@ -215,8 +218,9 @@ impl Journal {
     }
 
     fn roll_back(&mut self, len: usize, summary: &Summary) {
-        for record in self.records.drain(len..) {
-            self.positions.remove(&record.id);
+        for (at, record) in (len as u32..).zip(self.records.drain(len..)) {
+            let entry = self.positions.find_entry(self.hasher.hash_one(record.id), |it| *it == at);
+            entry.map(OccupiedEntry::remove).ok();
             // S1 admits only keys that never joined before, so these had no other grant.
             for (_, grant) in record.effect.iter().flat_map(|effect| effect.grants(0)) {
                 self.grants.remove(&grant.key);

@@ -7,6 +7,7 @@
 
 use std::borrow::Cow;
 
+use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 
 use super::{Journal, Record, Summary};
@@ -37,10 +38,18 @@ impl Journal {
         // The count is bounded, so that a damaged one fails below and not for want of memory.
         let expected = (segments as usize).min(1 << 14) * SEGMENT_RECORDS + tail.len() + 1;
         journal.records.reserve(expected);
-        journal.positions.reserve(expected);
-        for number in 0..segments {
+        journal.positions = HashTable::with_capacity(expected);
+        let folded = segments as usize * SEGMENT_RECORDS;
+        while journal.len() < folded {
+            if journal.load_volume(kv, folded)? {
+                continue;
+            }
+            let number = (journal.len() / SEGMENT_RECORDS) as u32;
             let segment: Vec<Record> =
                 Table::Segment.get(kv, account, &number.to_be_bytes()).ok_or(Corrupt)?;
+            if segment.len() != SEGMENT_RECORDS {
+                return Err(Corrupt);
+            }
             segment.into_iter().for_each(|record| journal.index(record));
         }
         tail.into_owned().into_iter().for_each(|record| journal.index(record));
@@ -54,6 +63,7 @@ impl Journal {
         for (number, segment) in segments.iter().enumerate().skip(saved_len / SEGMENT_RECORDS) {
             Table::Segment.put(kv, self.account, &(number as u32).to_be_bytes(), &&segment[..]);
         }
+        self.save_volumes(kv, saved_len);
         let checkpoint = Checkpoint {
             format: FORMAT,
             segments: segments.len() as u32,

@@ -145,7 +145,7 @@ impl Journal {
         past: Arc<View>,
         effect: Option<Effect>,
     ) -> Record {
-        let depth = parents.iter().map(|parent| self.record(*parent).depth + 1).max().unwrap_or(0);
+        let depth = self.depth_after(&parents);
         let view =
             effect.as_ref().map(|effect| Arc::new(self.view_after(&past, effect))).unwrap_or(past);
         Record { id, depth, parents, author, effect: effect.map(Box::new), view }

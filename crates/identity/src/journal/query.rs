@@ -61,7 +61,7 @@ impl Journal {
 
     /// Whether the fact is in the set.
     pub fn contains(&self, id: FactId) -> bool {
-        self.positions.contains_key(&id)
+        self.position(id).is_some()
     }
 
     /// Every fact's id, parents first.

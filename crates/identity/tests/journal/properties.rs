@@ -240,3 +240,38 @@ fn late_facts_behind_a_checkpoint_give_the_same_state() {
     }
     assert!(folded > 10, "too few journals filled a segment");
 }
+
+#[test]
+fn a_long_journal_opens_alike_from_its_volumes_and_from_its_segments() {
+    const SEGMENT: u8 = 1;
+    const VOLUME: u8 = 5;
+    for seed in seeds(3) {
+        // Rotations on any old views, around a schedule with every kind of change.
+        let mut schedule = Schedule::new(seed, 170, 0.25);
+        let (mut journal, mut kv) = (Journal::new(schedule.account), MemoryKv::new());
+        let mut changes = std::mem::take(&mut schedule.facts).into_iter();
+        while journal.len() < 4096 + 512 + 70 {
+            journal.insert(&mut kv, changes.next());
+            let (ids, rng) = (Vec::from_iter(journal.ids()), &mut schedule.rng);
+            let mut rotation = |_| {
+                let count = rng.random_range(1..=2);
+                let parents: Vec<_> = ids.sample(rng, count).copied().collect();
+                let member = journal.members_at(parents[0]).unwrap().pop();
+                let author = KEYS.iter().find(|keys| Some(keys.id()) == member)?;
+                let change = Change::EpochRotated;
+                Some(forge::fact(schedule.account, &parents, change, &[author], rng.random()))
+            };
+            let rotations: Vec<_> = (0..30).filter_map(&mut rotation).collect();
+            journal.insert(&mut kv, rotations);
+        }
+        let without = |unwanted: &dyn Fn(u8, &[u8]) -> bool| {
+            let mut kv = kv.clone();
+            kv.retain(|key, _| !unwanted(key[32], &key[33..]));
+            observe(&Journal::load(&kv, schedule.account).unwrap())
+        };
+        let in_volumes = ((4096 + 512) / 64u32).to_be_bytes();
+        let expected = observe(&journal);
+        assert!(without(&|table, name| table == SEGMENT && name < &in_volumes[..]) == expected);
+        assert!(without(&|table, _| table == VOLUME) == expected);
+    }
+}
