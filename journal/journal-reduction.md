@@ -45,9 +45,41 @@ epoch that no one can open, an author walks back to it for every new fact.
 with every device and replica matching a reduction from scratch. Reducing the largest account from scratch, signatures
 included, took 1.13, 2.33 and 4.80 s for 25,000, 50,000 and 100,000 facts.
 
-The time for a real device to open that account depends on what else the disk is doing. In those three runs it was taken
-once, just after the nodes had written over 30 GB to the same disk: 117, 150 and 149 ms, against a goal of 100. With the
-same account and the other 1,900 left out, 40 openings in a row took 33 to 52 ms (median 42), the first of them 52. Cold
-pages are the likely difference; that was not confirmed.
+## Opening it cold
+A real device's first opening of that account took 116 to 150 ms in four full runs, and later ones 51. The guess was cold
+pages, since the nodes had just pushed 30 GB through the page cache. The scenario now also drops the device's files from
+the cache before five more openings, and that took 368 ms: the first openings had been only partly cold.
 
-The scenario now opens the device five times. In a fourth full run the first opening took 116 ms and the median 51.
+The cause was layout. A segment is written when it fills, so the 1,562 segments lie evenly spread through a 690 MB file of
+facts, and each costs its own small reads. Then every record decoded and allocated its own copy of a view that nearly all
+share, and went into a map that held its 32-byte id a second time.
+
+| Option | Verdict |
+|---|---|
+| Read segments only when asked for | Every question about an epoch would need the storage and could fail, and "is this fact new?" needs all the ids anyway. Not built. |
+| Larger segments | The partial one is rewritten with every fact. Not built. |
+| **Write runs of 512 and 4,096 records again, packed** | Chosen. 24 large reads and at most 14 small ones. A record names the parent whose view it shares, depth is recomputed, and the index holds positions only. |
+
+Volumes are extra rows, so the format is the same: a journal written before them opens from its segments, at the old speed
+for that part. Larger volumes would save little, and each is one value that a shard must write within one command.
+
+| `scenario compaction`, largest account, ms | Before | After |
+|---|---|---|
+| First opening | 98 | 31 |
+| Median of five, warm | 61 | 27 |
+| Median of five, cold | 368 | 50 |
+| Slowest of five, cold | 385 | 103 |
+
+One run each, with few or no other accounts, on 32 cores at a load of 80 to 120. Opened again by itself at a load of about
+80, the same home took 14 to 26 ms warm and 31 to 45 ms cold (eight times each). The largest share of what is left is the
+kernel clearing fresh pages for the records. Opening is still linear.
+
+## Why the full run needs 30 GB
+It is the data. A rotation carries a 1,216-byte X-Wing public key and a 1,168-byte seal for each of two holders, so 3.55 KB
+of every fact is key material that can't be compressed. A run of 120,000 facts left 1,635 MiB on three nodes, which is
+4.8 KB for each fact and replica, the log included. Two million come to 29 GB.
+
+Each node wrote 1.97 GB to keep those 0.57 GB: once to the log, once in a flush, and the rest in the tree's compaction,
+where facts have random keys. The ratio will be higher at full size, and was not measured there. Facts could go to the
+append-only segments that messages use, but that changes the stored format to speed up something that a real account does a
+few times a year, so it was left.

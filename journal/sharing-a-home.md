@@ -40,3 +40,28 @@ failed at once. Two end-to-end tests caught it on their first run.
 
 **What it costs.** A suspended owner (Ctrl-Z) blocks the others until their timeout. Taking the
 device from it would be unsafe, since it may wake in the middle of a write.
+
+## Marking each line as shown
+"At most once" means marking a message before printing it, and a durable mark costs an fsync. So a
+backlog was marked 64 messages at a time, and a kill lost the rest of those. The worst case was the
+likeliest: a `watch` behind a slow reader spends nearly all its time blocked with a part in hand. Three
+kills and a closed pipe lost 251 of 3,000 messages.
+
+| Option | Verdict |
+|---|---|
+| Mark after printing | A kill shows a message twice, which is the one thing promised not to happen. |
+| An fsync for each message | 40,000 fsyncs for a long backlog. Not built. |
+| Each reader notes what it has taken, and others reclaim it when it dies | Needs a liveness test and a list of holes. Not built. |
+| **Reserve durably in parts, and mark each line in a file that is never synced** | Chosen. |
+
+A write that is never synced survives its process, and is lost only with the kernel. So the file
+carries the boot id. After a restart it is ignored and the durable reservation counts, which can lose
+messages but never repeat one. Taking a message is "raise the number if it is lower" under a file lock,
+so several readers need nothing more. The printer first waits until its output has room, so a kill
+behind a full pipe, or a closed one, costs nothing. The same test now loses none.
+
+It costs six system calls a line. A `sync` that fetches and prints 40,000 messages into a pipe went from
+0.77 to 0.95 s of CPU (medians of five, alternated; the machine was too busy for wall times).
+
+What remains is one line, between its mark and its write, and the rest of a part if the computer
+restarts before the next reader runs.
