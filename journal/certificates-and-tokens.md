@@ -18,6 +18,10 @@ may be: one numbered node, or the operator. Certificates don't expire, since a c
 stop a cluster. The price is that a removed node's certificate is refused by other nodes but still passes
 with devices.
 
+No renewal was built, because nothing runs out: every certificate, the authority's too, ends in the year
+4096, which is rcgen's default. To change one node's key, add a node and remove the old one. The authority's
+key can't be changed.
+
 ## A wrong first version
 `remove` first marked a node as removed and then waited for its replicas to move. But peers refuse new
 links from a removed node. With 19 of 24 nodes leaving at once, many shards lie wholly on leaving nodes,

@@ -70,6 +70,8 @@ pub fn run(mode: Mode, seed: u64) -> Result<Passed, String> {
 
 struct Run {
     mode: Mode,
+    /// Whether it begins with a restore that loses nothing, and leaves a gap in every log.
+    is_restored: bool,
     world: World,
     people: Vec<Person>,
     actors: BTreeMap<Who, Actor>,
@@ -112,6 +114,7 @@ impl Run {
         }
         Self {
             mode,
+            is_restored: seed % 8 == 7,
             world: World::with(rng.random(), setup),
             people: Vec::new(),
             actors: BTreeMap::new(),
@@ -130,6 +133,12 @@ impl Run {
     fn play(mut self) -> Checked<Passed> {
         self.watch_wire();
         self.introduce_people();
+        if self.is_restored {
+            self.mark("the story was played on a restored cluster");
+            let backup = self.world.back_up();
+            self.world.restore(&backup);
+            self.world.run_for(3_000);
+        }
         let lies_throughout = self.mode == Mode::Liar && self.world.chance(0.5);
         if lies_throughout {
             self.start_lying();

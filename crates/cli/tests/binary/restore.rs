@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use lanternpost::stage::{Running, Stage};
 use lanternpost_server::Settings;
 
-use crate::{PROGRAM, World, numbered, send_all, shell, world};
+use crate::{PROGRAM, World, numbered, send_all, shell, watch, world};
 
 /// Takes a backup, does `lost`, loses the cluster, and founds it again on the same addresses.
 fn restore_after(stage: &mut Stage, lost: impl FnOnce() -> Result<()>) -> Result<Vec<Running>> {
@@ -122,6 +123,19 @@ fn blocks_read_marks_and_seq_agree_on_devices_from_before_and_after_a_restore() 
         all_have(0)?;
         bob.send("@alice", "newer")?;
         all_have(1)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_device_that_stays_connected_gives_a_lost_block_back() -> Result<()> {
+    let World { mut stage, alice, .. } = world()?;
+    let tablet = stage.link("alice", "tablet", &[&alice])?;
+    let _watching = watch(&alice)?;
+    let _nodes = restore_after(&mut stage, || alice.run(&["block", "@bob"])?.done().map(drop))?;
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while tablet.run(&["contact", "list"])?.done()?.column("standing") != ["blocked"] {
+        assert!(Instant::now() < deadline, "the block has not come back");
     }
     Ok(())
 }

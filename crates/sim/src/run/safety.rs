@@ -81,7 +81,11 @@ impl Run {
     pub(super) fn check_answers(&self, truth: &Truth) -> Checked {
         let mut saved = BTreeSet::new();
         for (chat, log) in &truth.logs {
-            if !log.keys().copied().eq(1..=log.len() as u64) && self.everyone_can_read(log) {
+            let restored_at =
+                if self.is_restored { 1 << lanternpost_wire::ERA_SHIFT } else { u64::MAX };
+            let before = log.range(..=restored_at).count() as u64;
+            let after = (1..=log.len() as u64 - before).map(|place| restored_at + place);
+            if !log.keys().copied().eq((1..=before).chain(after)) && self.everyone_can_read(log) {
                 return Err(format!("P1: a log has a gap: {chat:?}"));
             }
             let messages =

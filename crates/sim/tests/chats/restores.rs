@@ -1,6 +1,8 @@
 //! Groups and places after the cluster has been restored from a backup.
 
-use lanternpost_client::{ChatReply, Warning};
+use std::ops::Bound::{Excluded, Included};
+
+use lanternpost_client::{ChatReply, Direction, Space, Storage, Warning};
 use lanternpost_sim::Backup;
 
 use super::*;
@@ -229,4 +231,49 @@ fn a_message_has_one_seq_on_every_device() {
     for who in [laptop, sleeper] {
         assert_eq!(places(who), [all[0], all[3]]);
     }
+}
+
+#[test]
+fn a_long_history_is_read_across_the_gap_that_a_restore_leaves() {
+    for later in [3, 2_500] {
+        let (mut world, [ada, bob], _) = club(11);
+        let sleeper = world.link(&[bob]);
+        world.crash(sleeper);
+        let texts = numbered(2_500 + later);
+        say_all(&mut world, ada, "club", &texts[..2_500]);
+        let backup = world.back_up();
+        restore(&mut world, &backup, &[]);
+        say_all(&mut world, ada, "club", &texts[2_500..]);
+        let laptop = world.link(&[bob]);
+        wake(&mut world, sleeper);
+        for who in [bob, laptop, sleeper] {
+            assert!(world.texts(who, "club") == texts);
+        }
+        assert!(world.shown(sleeper) == texts);
+    }
+}
+
+#[test]
+fn a_cache_from_before_there_were_ledgers_still_knows_who_went() {
+    let (mut world, [ada, bob, cyd], chat) = club(12);
+    world.sign_up("dee");
+    let backup = world.back_up();
+    world.chat(ada, remove(chat, "cyd"));
+    world.chat(ada, add(chat, "dee"));
+    world.sync(bob);
+    for who in [ada, bob] {
+        world.crash(who);
+        let (storage, tables) = (world.storage(who), (Included(&[60][..]), Excluded(&[65][..])));
+        let rows = storage.scan(Space::Cache, tables, Direction::Forward, usize::MAX).unwrap();
+        assert!(!rows.is_empty());
+        storage
+            .commit(Space::Cache, rows.into_iter().map(|(key, _)| (key, None)).collect())
+            .unwrap();
+    }
+    restore(&mut world, &backup, &[cyd]);
+    wake(&mut world, bob);
+    assert!(matches!(world.send(bob, "club", "secret").status, SendStatus::Refused(_)));
+    wake(&mut world, ada);
+    world.say(bob, "club", "after");
+    assert_eq!(members(&mut world, bob, chat), "ada bob dee");
 }
