@@ -26,7 +26,9 @@ fn flood(world: &mut World, by: Who) {
     let (account, keys) = world.keys(by);
     for _ in 0..4096 {
         let id = OfferId(u128::from(world.now_ms()).to_be_bytes());
-        world.ask(1, account, &keys, Request::PutOffer { id, ciphertext: "junk".into() }).unwrap();
+        world
+            .ask(1, account, &keys, Request::PutOffer { id, ciphertext: "junk".into() })
+            .expect("it is stored");
     }
 }
 
