@@ -24,6 +24,27 @@ does, except in a read of key records alone, where no two entries are neighbours
 
 Most of what remains of the first send is the account's own 300 facts and their secrets, which come before it.
 
+## Getting clear of 100 ms
+On an idle machine the first send took 91 to 106 ms, which is no margin. A trace of the device's thread, with its CPU time at
+each frame, showed where it went. The guess had been round trips and commits; most was arithmetic.
+
+| Step | CPU before | After | Change |
+|---|---|---|---|
+| 300 facts | 15 ms | 4 ms | Their authors' signatures are checked in one batch |
+| Their secrets | 18 ms | 9 ms | Each secret is checked by making its X-Wing key pair. Links are now followed ahead, and the key pairs made on several threads. One call fetches them all, not two |
+| Key records | 5 ms | 5 ms | Asked for beside the first copy of the send, not after its refusal, if the account has a new epoch |
+| All, with commits | 52 ms | 31 ms | |
+
+The threads move work off the device's own, and save none. Checking old epochs only when they are used would save it, but
+the keyring's record of which links are good rests on that check, and so does every link that the device later writes.
+
+Three alternating pairs of `bench sleeper`, at a load average of 55 to 75 on 32 cores:
+
+| | First send | Caught up |
+|---|---|---|
+| Before | 161, 124, 107 ms | 1,457, 784, 739 ms |
+| After | 75, 75, 81 ms | 706, 692, 777 ms |
+
 ## A million messages
 `lanternpost-lab bench history`, 200 conversations, one run each.
 
@@ -34,3 +55,5 @@ Most of what remains of the first send is the account's own 300 facts and their 
 
 The load differs and other changes came between, so the two lines do not isolate the lane's length. Memory is
 bounded by construction: at most 12 reads are open, 8 of them long, and what must wait is parked on disk.
+
+With the heads [taken twice](end-of-history.md), one run at a load average near 75 took 111 ms and 13.3 s, and grew by 5 MiB.

@@ -38,6 +38,20 @@ so a chain's fixed cost (its state, its entry in the account's list of writers, 
 some 350 B by the sizes of the fields) is spread over too few. Key records are not in any row: one costs
 about 1.1 kB for each other member.
 
+## The fixed cost
+`lanternpost-lab bench stored` gives 214 B over a million messages and 303 B over 300,000. Watching the folders during the
+shorter run found the difference. The Raft log grows to 51 MiB in the first ten seconds and then stays there, whatever is
+sent: it is the 32 MiB between two flushes, in files that are kept and written over because that halves the cost of a sync.
+
+| Flush after | The row at 300,000 | Log at the end | State at the end |
+|---|---|---|---|
+| 32 MiB | 303 B | 50 MiB | 161 MiB |
+| 8 MiB | 194 B | 26 MiB | 164 MiB |
+
+One run each. The second line meets the goal, and was not kept. It saves 24 MiB once on each node, and pays for ever with
+four times the flushes and 2% more state, since each conversation's runs are shorter. The row would have improved, and no
+cluster would.
+
 ## Left as it is
 
 - **The previous hash is stored, though it can be derived.** Deriving it means hashing the device's chain

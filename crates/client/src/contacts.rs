@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use lanternpost_crypto::Hash;
-use lanternpost_identity::{AccountId, Invalid, Journal, is_valid_name};
+use lanternpost_identity::{AccountId, Fact, Invalid, Journal, is_valid_name};
 use lanternpost_wire::{Answer, Facts, Failure, Request};
 
 use crate::ctx::{Signal, Tag, backoff_ms};
@@ -165,7 +165,11 @@ impl Ctx {
         match &pool {
             _ if page.facts.is_empty() => {}
             Some(pool) => known.journal = pool.insert(&known.journal, page.facts),
-            None => drop(Arc::make_mut(&mut known.journal).insert(&mut self.db, page.facts)),
+            None => {
+                let new = page.facts.iter().filter(|fact| !known.journal.contains(fact.id()));
+                Fact::check_together(&new.collect::<Vec<_>>(), &mut self.rng);
+                Arc::make_mut(&mut known.journal).insert(&mut self.db, page.facts);
+            }
         }
         let grew = known.journal.len() > held;
         let whole = known.journal.len() as u64 >= page.next && !known.journal.is_waiting();

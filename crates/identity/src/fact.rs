@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use lanternpost_crypto::{Hash, KemPublic, Signature};
+use lanternpost_crypto::{BatchVerifier, CryptoRng, Hash, KemPublic, Signature};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_bytes::{ByteBuf, Bytes};
 
@@ -125,9 +125,24 @@ impl Fact {
     /// Checks its form and every signature. The verdict is remembered, so calling this on another
     /// thread first takes the work off the journal's.
     pub fn check(&self) -> Result<(), Invalid> {
+        self.check_given(|| self.author().key().verify(AUTHORSHIP, &self.id().0, &self.0.signature))
+    }
+
+    /// Does [`check`](Self::check) for each of `facts`, at a third of the cost if few keys wrote them.
+    pub fn check_together(facts: &[&Self], rng: &mut (impl CryptoRng + ?Sized)) {
+        let mut batch = BatchVerifier::new();
+        for fact in facts {
+            batch.push(&fact.author().key(), AUTHORSHIP, &fact.id().0, &fact.0.signature);
+        }
+        for (fact, is_signed) in facts.iter().zip(batch.verdicts(rng)) {
+            fact.check_given(|| is_signed).ok();
+        }
+    }
+
+    fn check_given(&self, is_signed_by_author: impl FnOnce() -> bool) -> Result<(), Invalid> {
         *self.0.verdict.get_or_init(|| {
-            let Parsed { header, id, signature, .. } = &*self.0;
-            if !header.author.key().verify(AUTHORSHIP, &id.0, signature) {
+            let header = &self.0.header;
+            if !is_signed_by_author() {
                 return Err(Invalid::BadSignature);
             }
             let Body { change, attestations, .. } = self.body().ok_or(Invalid::UnknownVersion)?;

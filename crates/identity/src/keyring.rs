@@ -1,6 +1,7 @@
 //! Opening an account's epochs through seals and links (K1).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::thread;
 
 use lanternpost_crypto::{Hash, KemPublic, KemSecret, Secret};
 use serde::{Deserialize, Serialize};
@@ -10,6 +11,9 @@ use crate::kv::Table;
 use crate::{AccountId, DeviceId, EpochId, HolderKeys, Journal, Kv, Link, OwnSecrets};
 
 pub(crate) const SEAL: &str = "lanternpost epoch seal";
+/// A longer run of epochs is checked against its public keys on several threads.
+const EPOCHS_PER_THREAD: usize = 64;
+const MAX_THREADS: usize = 8;
 
 /// One holder's way into one account's epochs. What it opens is cached in the [`Kv`], and can be
 /// rebuilt from the stored facts (K5).
@@ -77,6 +81,7 @@ impl Keyring {
             .into_iter()
             .filter_map(|(id, own)| Some((journal.position(id)?, Some(own))))
             .collect();
+        let proved = self.prove_ahead(kv, journal, &due);
         let (mut opened, mut followed) = (Vec::new(), Vec::new());
         // Newest first, because following a link is far cheaper than opening a seal.
         while let Some((at, own)) = due.pop_last() {
@@ -88,13 +93,9 @@ impl Keyring {
                 && own.belong_to(&fact)
             {
                 if epoch.secret.is_none()
-                    && let (Some(seal), Some(key)) = (&own.seal, fact.epoch_key())
+                    && let Some(key) = fact.epoch_key()
                 {
-                    epoch.secret = self
-                        .keys
-                        .kem()
-                        .open(SEAL, key.as_bytes(), seal)
-                        .filter(|secret| fits(secret, key));
+                    epoch.secret = self.unseal(&own, key).filter(|secret| fits(secret, key));
                     opened.extend(epoch.secret.as_ref().map(|_| id));
                 }
                 (epoch.received, epoch.links, epoch.note) = (true, own.links, own.note);
@@ -107,13 +108,15 @@ impl Keyring {
                     else {
                         continue;
                     };
-                    let Some(found) = link_key(secret).open_wrapped(&link.epoch.0, &link.wrapped)
-                    else {
+                    let Some(found) = follow(secret, &link) else {
                         continue;
                     };
                     let mut older = self.epoch(kv, link.epoch);
                     if older.secret.is_none()
-                        && journal.epoch_key(kv, link.epoch).is_some_and(|key| fits(&found, &key))
+                        && (proved.get(&link.epoch) == Some(&found)
+                            || journal
+                                .epoch_key(kv, link.epoch)
+                                .is_some_and(|key| fits(&found, &key)))
                     {
                         older.secret = Some(found.clone());
                         self.put(kv, link.epoch, &older);
@@ -131,6 +134,47 @@ impl Keyring {
         followed.into_iter().rev().for_each(|at| self.mark_if_complete(kv, journal, at));
         opened.reverse();
         opened
+    }
+
+    fn unseal(&self, own: &OwnSecrets, key: &KemPublic) -> Option<Secret> {
+        self.keys.kem().open(SEAL, key.as_bytes(), own.seal.as_ref()?)
+    }
+
+    /// Follows the links of a long run from its newest epoch, and returns the secrets that fit their
+    /// public keys. Finding that out is nearly all the work of [`learn`](Self::learn), and unlike the
+    /// rest it can be shared among threads.
+    fn prove_ahead(
+        &self,
+        kv: &(impl Kv + ?Sized),
+        journal: &Journal,
+        due: &BTreeMap<Position, Option<OwnSecrets>>,
+    ) -> BTreeMap<EpochId, Secret> {
+        if due.len() <= EPOCHS_PER_THREAD {
+            return BTreeMap::new();
+        }
+        let (mut offered, mut claims) = (BTreeMap::new(), Vec::new());
+        for (&at, own) in due.iter().rev() {
+            let id = journal.id_at(at);
+            let Some((own, key)) = own.as_ref().zip(journal.epoch_key(kv, id)) else { continue };
+            let unsealed = || claims.is_empty().then(|| self.unseal(own, &key)).flatten();
+            let Some(secret) = offered.remove(&id).or_else(unsealed) else { continue };
+            offered.extend(
+                own.links.iter().filter_map(|link| Some((link.epoch, follow(&secret, link)?))),
+            );
+            claims.push((id, secret, key));
+        }
+        let prove = |share: &[(EpochId, Secret, KemPublic)]| -> Vec<_> {
+            let good = share.iter().filter(|(_, secret, key)| fits(secret, key));
+            good.map(|(id, secret, _)| (*id, secret.clone())).collect()
+        };
+        let shares = claims.chunks(EPOCHS_PER_THREAD.max(claims.len().div_ceil(MAX_THREADS)));
+        thread::scope(|scope| {
+            // What a thread does not prove, `learn` checks for itself.
+            let start =
+                |share| thread::Builder::new().spawn_scoped(scope, move || prove(share)).ok();
+            let threads: Vec<_> = shares.filter_map(start).collect();
+            threads.into_iter().flat_map(|thread| thread.join().unwrap_or_default()).collect()
+        })
     }
 
     /// The secret of `epoch`, if it is open.
@@ -238,6 +282,11 @@ impl Keyring {
     fn put(&self, kv: &mut (impl Kv + ?Sized), id: EpochId, epoch: &Epoch) {
         Table::Epoch.put(kv, self.account, &id.0, epoch);
     }
+}
+
+/// The secret that `link` offers for its epoch.
+fn follow(secret: &Secret, link: &Link) -> Option<Secret> {
+    link_key(secret).open_wrapped(&link.epoch.0, &link.wrapped)
 }
 
 fn fits(secret: &Secret, key: &KemPublic) -> bool {

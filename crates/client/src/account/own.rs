@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use lanternpost_identity::{
     AccountId, DeviceState, EpochId, HolderKeys, Journal, Keyring, OwnSecrets, ProposalId,
 };
+use lanternpost_wire::limits::MAX_SECRETS_ASKED;
 use lanternpost_wire::{Answer, Denial, Facts, Failure, NodeId, Request, Role, SignIn, Welcome};
 use serde::{Deserialize, Serialize};
 
@@ -22,7 +23,6 @@ use crate::ctx::{self, Me, Signal, backoff_ms};
 use crate::storage::Table;
 use crate::{Ctx, Error, Event, Lost, Membership, Signer, Warning};
 
-const SECRETS_PER_CALL: usize = 256;
 /// After this many failed sign-ins in a row, another node is tried.
 const SIGN_INS_PER_NODE: u32 = 4;
 
@@ -408,7 +408,7 @@ impl Own {
     /// The next epochs whose secrets have not been fetched.
     fn lacking(&self, cx: &Ctx) -> Vec<EpochId> {
         let ids = self.journal(cx).into_iter().flat_map(Journal::ids);
-        ids.skip(self.secrets_fetched()).take(SECRETS_PER_CALL).collect()
+        ids.skip(self.secrets_fetched()).take(MAX_SECRETS_ASKED).collect()
     }
 
     fn ask_secrets(&mut self, cx: &mut Ctx, account: AccountId) {

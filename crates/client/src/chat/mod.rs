@@ -154,6 +154,14 @@ impl Chats {
         for outbox in self.outboxes.values_mut() {
             outbox.retry.due_ms = 0;
         }
+        // If the account has a new epoch, a waiting send will probably need new key records too.
+        let (me, epoch) = (cx.me().account, facts::own_epoch(cx));
+        for chat in self.outboxes.keys().copied().collect::<Vec<_>>() {
+            let seats = &self.rosters.get(&cx.db, chat).seats;
+            if seats.iter().any(|seat| seat.account == me && Some(seat.epoch) != epoch) {
+                self.want_control(cx, chat);
+            }
+        }
     }
 
     pub(crate) fn on_offline(&mut self, _: &mut Ctx) {

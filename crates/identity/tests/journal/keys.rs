@@ -1,6 +1,6 @@
 //! Who can open which epochs (K1, K2, K5).
 
-use lanternpost_crypto::Seal;
+use lanternpost_crypto::{Seal, Secret};
 use lanternpost_identity::*;
 use rand::prelude::*;
 
@@ -15,6 +15,10 @@ fn spoiled(
 ) -> FullFact {
     let FullFact { fact, mut secrets } = store.sign(&[thief], Change::EpochRotated);
     spoil(&mut secrets, store);
+    signed_again(&fact, secrets, thief)
+}
+
+fn signed_again(fact: &Fact, secrets: FactSecrets, thief: &Actor) -> FullFact {
     let bytes = [&fact.bytes()[..fact.bytes().len() - 32], &secrets.hash().0].concat();
     FullFact { fact: Fact::sign_bytes(bytes, thief.ring.keys()).expect("it is canonical"), secrets }
 }
@@ -42,6 +46,41 @@ fn junk_links_do_not_cut_a_new_device_off_from_history() {
         1,
         "the gap is mended once"
     );
+}
+
+#[test]
+fn a_long_run_of_epochs_takes_no_false_secret_from_a_link() {
+    let (mut store, [mut a, mut t], _) = Store::with_members(5, Policy::default());
+    for number in 0..150 {
+        let mut full = store.sign(&[&t], Change::EpochRotated);
+        if number == 100 {
+            let mut trial = store.rebuilt(&t);
+            trial.take(std::slice::from_ref(&full));
+            let secret = trial.ring.secret(&trial.kv, full.fact.id()).unwrap();
+            let (link, lie) = (&mut full.secrets.links[0], Secret::generate(&mut store.rng));
+            let key = secret.derive("lanternpost epoch link key", &[]);
+            assert!(key.open_wrapped(&link.epoch.0, &link.wrapped).is_some());
+            link.wrapped = key.wrap(&link.epoch.0, &lie, &mut store.rng);
+            full = signed_again(&full.fact, full.secrets, &t);
+        }
+        store.admit(&[full]).unwrap();
+        t.sync(&store);
+    }
+    a.sync(&store);
+    for epoch in store.journal.ids() {
+        let key = a.ring.kem(&a.kv, epoch).map(|kem| kem.public().clone());
+        assert_eq!(key, store.journal.epoch_key(&store.kv, epoch));
+    }
+}
+
+#[test]
+fn facts_that_are_checked_together_get_their_own_verdicts() {
+    let (mut store, [a, t], _) = Store::with_members(6, Policy::default());
+    let sign = |by: &Actor, fact: Fact| Fact::sign_bytes(fact.bytes().to_vec(), by.ring.keys());
+    let facts =
+        [&a, &t, &a].map(|by| sign(by, store.sign(&[&a], Change::EpochRotated).fact).unwrap());
+    Fact::check_together(&facts.each_ref(), &mut store.rng);
+    assert_eq!(facts.map(|fact| fact.check()), [Ok(()), Err(Invalid::BadSignature), Ok(())]);
 }
 
 #[test]
