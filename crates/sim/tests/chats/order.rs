@@ -309,3 +309,27 @@ fn after_a_restore_a_sender_finds_its_messages_again_before_it_sends() {
         assert_eq!(shown_with_late(&mut world, bob, x), ["a", "c"]);
     }
 }
+
+#[test]
+fn hints_past_their_limits_are_refused() {
+    use lanternpost_wire::limits::{MAX_HINT_READERS, MAX_HINTS};
+    use lanternpost_wire::{Audience, Failure, Hint, Position};
+    let (mut world, [ada, _], [x, y, _], _) = three_groups(10);
+    let (log, (account, keys)) = (log(&mut world, ada, x), world.keys(ada));
+    let entry = forge(&mut world, ada, &log, |_| Body::Leave).entry;
+    let each = MAX_HINT_READERS / MAX_HINTS;
+    for (count, named, fits) in
+        [(MAX_HINTS + 1, 0, false), (MAX_HINTS, each + 1, false), (MAX_HINTS, each, true)]
+    {
+        let audience = Audience::Only(vec![[0; 8]; named]);
+        let hints = vec![Hint { target: Position { chat: y, seq: 1 }, audience }; count];
+        let append = Append { attempt: 0, entry: entry.clone(), seals: Vec::new(), hints };
+        match world.ask(1, account, &keys, Request::Append(append)) {
+            Ok(Answer::Saved(_)) if fits => {}
+            Err(Failure::Denied(why)) if !fits => {
+                assert!(why.to_string().contains("hints"), "{why}")
+            }
+            other => panic!("{count} hints for {named} accounts each: {other:?}"),
+        }
+    }
+}
