@@ -11,7 +11,7 @@ use lanternpost_wire::{BINDING_LABEL, ClusterFile, Denial, SOCKET_PATH, TLS_SERV
 use rustls::client::Resumption;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
-use rustls::{ClientConfig, RootCertStore};
+use rustls::{ClientConfig, NamedGroup, RootCertStore};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::{Sender, UnboundedReceiver};
 use tokio::time::Instant;
@@ -72,8 +72,11 @@ pub(super) fn trust(cluster: &ClusterFile) -> Result<Arc<ClientConfig>, Error> {
         let mut roots = RootCertStore::empty();
         roots.add(CertificateDer::from_pem_slice(cluster.ca.as_bytes())?)?;
         #[allow(deprecated, reason = "the other provider needs more than a C compiler to build")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let mut config = ClientConfig::builder_with_provider(provider)
+        let mut provider = rustls::crypto::ring::default_provider();
+        // Offered P-384, a node takes it. That costs more than all the rest of a handshake, and adds
+        // nothing to the strength of a P-256 certificate.
+        provider.kx_groups.retain(|group| group.name() == NamedGroup::X25519);
+        let mut config = ClientConfig::builder_with_provider(provider.into())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(roots)
             .with_no_client_auth();
