@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use lanternpost_replica::{Fate, Liveness, Refusal, ShardId};
-use lanternpost_store::Outcome;
+use lanternpost_store::{Outcome, Query};
 use lanternpost_wire::{Failure, NodeId, Outage};
 
 use crate::{
@@ -67,6 +67,7 @@ pub(crate) struct Router<W> {
     retry_at_ms: u64,
     last_ticket: u64,
     command_bytes: usize,
+    catch_ups: usize,
     pub room: Room,
     done: VecDeque<(W, Result<Got, Failure>)>,
 }
@@ -89,6 +90,7 @@ impl<W> Router<W> {
             retry_at_ms: 0,
             last_ticket: 0,
             command_bytes: 0,
+            catch_ups: 0,
             room: Room::default(),
             done: VecDeque::new(),
         }
@@ -100,6 +102,11 @@ impl<W> Router<W> {
 
     pub fn command_bytes(&self) -> usize {
         self.command_bytes
+    }
+
+    /// How much of the open work is for devices that are catching up.
+    pub fn catch_ups(&self) -> usize {
+        self.catch_ups
     }
 
     pub fn next_done(&mut self) -> Option<(W, Result<Got, Failure>)> {
@@ -114,6 +121,7 @@ impl<W> Router<W> {
         self.last_ticket += 1;
         let (ticket, shard) = (self.last_ticket, task.shard);
         self.command_bytes += task.command_bytes();
+        self.catch_ups += usize::from(task.is_catch_up());
         let pending = Pending { task, waiter, began_ms: now_ms, sent_to: None, unable: Vec::new() };
         self.pending.insert(ticket, pending);
         // Work that is held goes first, so that a device's entries stay in order.
@@ -177,7 +185,7 @@ impl<W> Router<W> {
 
     /// Offers held work again, and gives up on work that is overdue.
     pub fn advance(&mut self, now_ms: u64, host: &Host, links: &mut Links) {
-        self.room.advance(now_ms);
+        self.room.advance(now_ms, self.pending.len());
         while let Some((&ticket, oldest)) = self.pending.first_key_value()
             && now_ms >= oldest.began_ms + ANSWER_MS
         {
@@ -244,6 +252,7 @@ impl<W> Router<W> {
     fn finish(&mut self, ticket: u64, result: Result<Got, Failure>) {
         if let Some(pending) = self.pending.remove(&ticket) {
             self.command_bytes -= pending.task.command_bytes();
+            self.catch_ups -= usize::from(pending.task.is_catch_up());
             self.room.note_ended();
             self.done.push_back((pending.waiter, result));
         }
@@ -253,6 +262,13 @@ impl<W> Router<W> {
 impl Task {
     fn is_command(&self) -> bool {
         matches!(self.work, Work::Command(_))
+    }
+
+    fn is_catch_up(&self) -> bool {
+        matches!(
+            self.work,
+            Work::Page { .. } | Work::Query(Query::Shards { .. } | Query::Moved { .. }, _)
+        )
     }
 
     fn command_bytes(&self) -> usize {

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use lanternpost_crypto::Hash;
 use lanternpost_wire::{
-    Answer, Body, ChatId, ChatState, Denial, Failure, MessageId, Position, Request, Saved, Stale,
-    StaleReason, Stored, Tip,
+    Answer, Body, ChatId, ChatState, Denial, Failure, MessageId, Outage, Position, Request, Saved,
+    Stale, StaleReason, Stored, Tip,
 };
 
 use super::chain::Signed;
@@ -18,6 +18,8 @@ use crate::{Ctx, Error, Lost};
 /// A new leader takes tens of milliseconds, so retries stay close together at first.
 const MAX_RETRY_MS: u64 = 400;
 const MAX_WAIT_MS: u64 = 2_000;
+/// What an overloaded store is offered, so that its refusals don't grow with the backlog.
+const CROWDED_WINDOW: usize = 2;
 
 /// One copy of a job, on its way.
 #[derive(Clone, Copy, Debug)]
@@ -302,7 +304,8 @@ impl Outbox {
                 self.retry.due_ms =
                     self.retry.due_ms.max(cx.now_ms + u64::from(retry_ms).min(MAX_WAIT_MS));
                 self.outage = Some(true);
-                self.window = (self.window / 2).max(8);
+                self.crowded = why == Outage::Overloaded;
+                self.window = if self.crowded { CROWDED_WINDOW } else { (self.window / 2).max(8) };
                 self.obstacle = Error::refused(why);
             }
             Some(Failure::Denied(denial)) => {

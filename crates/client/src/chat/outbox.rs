@@ -89,6 +89,8 @@ pub(super) struct Outbox {
     pub retry: Retry,
     /// Whether the store's last answer was that it can't take anything.
     pub outage: Option<bool>,
+    /// Set by a refusal for load: the next round waits for the copies that are still on their way.
+    pub crowded: bool,
     /// What stood in the way last.
     pub obstacle: Error,
     /// No job's deadline is earlier.
@@ -113,6 +115,7 @@ impl Outbox {
             window: MAX_WINDOW,
             retry: Retry::default(),
             outage: None,
+            crowded: false,
             obstacle: Error::Unreachable,
             deadline_ms: u64::MAX,
         }
@@ -213,6 +216,7 @@ impl Chats {
             let job = self.job(cx, id, task, None, deadline_ms);
             let outbox = self.outbox(chat);
             (outbox.retry, outbox.hearsay.wait_until_ms) = (Retry::default(), 0);
+            outbox.crowded = false;
             outbox.push_front(job);
         } else {
             self.enqueue(cx, chat, id, task, None, deadline_ms);
@@ -350,7 +354,10 @@ impl Chats {
             outbox.awaited.clear();
             (outbox.retry.due_ms, outbox.ask_retry) = (0, Retry::default());
         }
-        if !self.alarm.is_due(cx, outbox.retry.due_ms.max(outbox.hearsay.wait_until_ms)) {
+        outbox.crowded &= outbox.jobs.iter().take(MAX_WINDOW).any(|job| job.flying > 0);
+        if outbox.crowded
+            || !self.alarm.is_due(cx, outbox.retry.due_ms.max(outbox.hearsay.wait_until_ms))
+        {
             return;
         }
         let mut index = 0;

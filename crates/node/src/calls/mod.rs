@@ -200,8 +200,13 @@ impl Node {
                 return Ok(());
             }
             Ok(request) if serves_removal(request, &user.account) => return Ok(()),
-            Ok(Request::Read(_) | Request::Moved { .. }) => room / 2,
-            _ => room,
+            // Catching up yields to messages, but for a share that no flood of them can take.
+            Ok(Request::Read(_) | Request::Moved { .. }) if self.router.catch_ups() > room / 16 => {
+                room / 2
+            }
+            // The runtime stops messages once the room is full. Those that it had let in by then
+            // have been paid for, and refusing one would void the rest of its chain.
+            _ => limits.open_calls.min(2 * room),
         };
         if self.router.len() >= most_open || self.router.command_bytes() >= limits.open_bytes {
             return Err(Outage::Overloaded);
