@@ -9,6 +9,8 @@ use crate::{CommandId, Error};
 
 /// A node holds a call for most of a second before it says that there is no majority.
 const ANSWER_MS: u64 = 1_000;
+/// An overloaded store may take this long over a call that it has let in.
+const CROWDED_ANSWER_MS: u64 = 3_000;
 
 #[derive(Clone, PartialEq, Eq)]
 pub(super) enum Task {
@@ -66,6 +68,8 @@ pub(super) struct Job {
     pub deadline_ms: u64,
     /// After this, no copy leaves while the store seems to be down.
     pub last_call_ms: u64,
+    /// After this, none leaves while it is overloaded.
+    pub last_crowded_call_ms: u64,
     pub drafts: Vec<Draft>,
     /// The draft that the store's chain is known to hold, though no answer has said where.
     pub landed: Option<usize>,
@@ -97,13 +101,15 @@ impl Job {
         command: Option<CommandId>,
         (now_ms, deadline_ms): (u64, u64),
     ) -> Self {
+        let half_ms = deadline_ms.saturating_sub(now_ms) / 2;
         Self {
             serial,
             id,
             task,
             commands: command.into_iter().collect(),
             deadline_ms,
-            last_call_ms: deadline_ms - (deadline_ms.saturating_sub(now_ms) / 2).min(ANSWER_MS),
+            last_call_ms: deadline_ms - half_ms.min(ANSWER_MS),
+            last_crowded_call_ms: deadline_ms - half_ms.min(CROWDED_ANSWER_MS),
             drafts: Vec::new(),
             landed: None,
             round: 0,

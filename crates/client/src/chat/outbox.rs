@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use lanternpost_crypto::Secret;
 use lanternpost_identity::{AccountId, EpochId};
 use lanternpost_wire::limits::PIPELINE_WINDOW;
-use lanternpost_wire::{ChatId, MessageId, MissingCut, Origin, Request, Tip};
+use lanternpost_wire::{ChatId, MessageId, MissingCut, Origin, Outage, Request, Tip};
 use rand::RngExt;
 
 use super::compose::Stop;
@@ -412,6 +412,11 @@ impl Chats {
         let seems_down = outbox.outage.unwrap_or(cx.standing.unvouched);
         if seems_down && !job.maybe && cx.now_ms > job.last_call_ms {
             return Err(Stop::Denied(outbox.obstacle.clone()));
+        }
+        // In a backlog the oldest job is always near its deadline, and each doubt costs the store a fence.
+        let is_late = job.is_message() && cx.now_ms > job.last_crowded_call_ms;
+        if is_late && !job.is_in_doubt() && cx.session.is_crowded(cx.now_ms) {
+            return Err(Stop::Denied(Error::refused(Outage::Overloaded)));
         }
         let after = outbox.next.unwrap_or(self.logs.edit(outbox.chat).tip);
         let draft = self.compose(cx, outbox, index, after)?;

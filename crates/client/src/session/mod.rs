@@ -182,6 +182,11 @@ impl<T> Session<T> {
         }
     }
 
+    /// Whether the store has lately refused calls for load, and so answers slowly.
+    pub(crate) fn is_crowded(&self, now_ms: u64) -> bool {
+        self.overload.is_recent(now_ms)
+    }
+
     /// Ends a call without sending it.
     pub(crate) fn refuse(&mut self, tag: T) {
         self.happenings.push_back(Happening::Answer(tag, Err(Lost::NotSent)));

@@ -18,10 +18,14 @@ impl Overload {
         if now_ms < self.until_ms {
             return;
         }
-        let recurring = now_ms < self.until_ms + LAST_PAUSE_MS / 2;
-        self.pause_ms =
-            if recurring { self.pause_ms * 2 } else { 0 }.clamp(FIRST_PAUSE_MS, LAST_PAUSE_MS);
+        let doubled_ms = if self.is_recent(now_ms) { self.pause_ms * 2 } else { 0 };
+        self.pause_ms = doubled_ms.clamp(FIRST_PAUSE_MS, LAST_PAUSE_MS);
         self.until_ms = now_ms + jitter(self.pause_ms);
+    }
+
+    /// Whether a pause is on, or has just ended.
+    pub(super) fn is_recent(&self, now_ms: u64) -> bool {
+        self.pause_ms > 0 && now_ms < self.until_ms + LAST_PAUSE_MS / 2
     }
 
     /// The answer that `request` gets without being sent, if any. Changes to the account, and cuts,
