@@ -115,6 +115,11 @@ impl Parsed {
         self.append().is_some_and(|append| matches!(append.entry.body, Body::Message { .. }))
     }
 
+    /// Whether this starts catching up, which leads to more work than any other call.
+    pub fn is_catch_up(&self) -> bool {
+        matches!(self.0.request, Ok(Request::Moved { .. }))
+    }
+
     /// The call's id, for a runtime that refuses it unchecked when overloaded.
     pub fn id(&self) -> u64 {
         self.0.id

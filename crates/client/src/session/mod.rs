@@ -228,6 +228,7 @@ impl<T> Session<T> {
                     Err(Failure::Unavailable { why: Outage::Overloaded, .. }) => {
                         self.overload.note(now_ms, |span_ms| self.nodes.jitter(span_ms));
                     }
+                    Ok(_) => self.overload.note_served(),
                     _ => {}
                 }
                 let answer = |tag| Happening::Answer(tag, result.map_err(Lost::Failed));

@@ -90,13 +90,17 @@ impl Device {
     }
 
     /// Parses every whole frame that has arrived. Returns whether the device has said goodbye.
-    fn parse(&mut self, batch: &mut Batch, overloaded: bool) -> Result<bool, Denial> {
+    fn parse(
+        &mut self,
+        batch: &mut Batch,
+        mut refuses: impl FnMut(&Parsed) -> bool,
+    ) -> Result<bool, Denial> {
         let mut at = 0;
         while let Some((message, length)) = self.decoder.next(&mut self.stream.inbound[at..])? {
             at += length;
             match message {
                 Message::Binary(frame) => match self.gate.parse(&frame)? {
-                    Some(call) if overloaded && call.is_message() => {
+                    Some(call) if refuses(&call) => {
                         let result = Err(Failure::Unavailable {
                             why: Outage::Overloaded,
                             retry_ms: RETRY_MS,
@@ -131,7 +135,7 @@ struct Batch {
     conns: Vec<ConnId>,
     calls: Vec<Parsed>,
     bytes: usize,
-    /// How many messages were refused unchecked.
+    /// How many calls were refused unchecked.
     shed: u64,
 }
 
@@ -310,7 +314,14 @@ impl Thread<'_> {
                 Ok(false)
             } else {
                 let is_late = self.shedding.refuses(since, self.now);
-                device.parse(&mut self.batch, is_late || self.shared.is_full.load(Relaxed))
+                let overloaded = is_late || self.shared.is_full.load(Relaxed);
+                device.parse(&mut self.batch, |call| {
+                    if overloaded && call.is_message() {
+                        self.shedding.note_refused(self.now);
+                        return true;
+                    }
+                    call.is_catch_up() && self.shedding.defers_catch_up(self.now)
+                })
             };
             if read.is_err() {
                 self.remove(slot);

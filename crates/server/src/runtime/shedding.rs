@@ -8,11 +8,17 @@ const TARGET: Duration = Duration::from_millis(100);
 const PERSISTENCE: Duration = Duration::from_millis(250);
 /// For this long after refusing, a wait above the target is refused at once.
 const MEMORY: Duration = Duration::from_secs(1);
+/// Once messages have been refused for this long, one device in so long may start catching up.
+const LASTING: Duration = Duration::from_secs(1);
+const CATCH_UP_GAP: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(super) struct Shedding {
     above_since: Option<Instant>,
     refused_at: Option<Instant>,
+    /// When the present run of refused messages began, and when its latest was.
+    streak: Option<(Instant, Instant)>,
+    caught_up_at: Option<Instant>,
 }
 
 impl Shedding {
@@ -29,6 +35,24 @@ impl Shedding {
             self.refused_at = Some(now);
         }
         refuses
+    }
+
+    /// A message was refused, for this reason or another.
+    pub fn note_refused(&mut self, now: Instant) {
+        let ongoing = self.streak.filter(|(_, last)| now - *last < MEMORY);
+        self.streak = Some((ongoing.map_or(now, |(first, _)| first), now));
+    }
+
+    /// Whether to put off a device that wants to catch up. That costs as much as dozens of messages,
+    /// so in a lasting overload it would otherwise crowd them out.
+    pub fn defers_catch_up(&mut self, now: Instant) -> bool {
+        let lasts = |(first, last)| last - first >= LASTING && now - last < MEMORY;
+        let defers = self.streak.is_some_and(lasts)
+            && self.caught_up_at.is_some_and(|at| now - at < CATCH_UP_GAP);
+        if !defers {
+            self.caught_up_at = Some(now);
+        }
+        defers
     }
 }
 
@@ -47,5 +71,22 @@ mod tests {
         assert!(!refuses(2_000, 150) && refuses(2_250, 150));
         assert!(!refuses(2_260, 90) && refuses(2_270, 110));
         assert!(!refuses(3_000, 1) && !refuses(4_000, 150));
+    }
+
+    #[test]
+    fn catching_up_slows_to_a_trickle_only_while_an_overload_lasts() {
+        let (start, mut shedding) = (Instant::now(), Shedding::default());
+        let mut admitted_in_second = |second: u64, overloaded| {
+            let times = (0..100).map(|at| start + Duration::from_millis(second * 1_000 + at * 10));
+            let admits = |now: &Instant| {
+                if overloaded {
+                    shedding.note_refused(*now);
+                }
+                !shedding.defers_catch_up(*now)
+            };
+            times.filter(admits).count()
+        };
+        let admitted = [(0, true), (1, true), (3, false)].map(|(s, on)| admitted_in_second(s, on));
+        assert_eq!(admitted, [100, 5, 100]);
     }
 }
