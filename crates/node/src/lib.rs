@@ -25,6 +25,7 @@ mod room;
 mod router;
 mod serve;
 mod sessions;
+mod turns;
 
 pub use api::*;
 pub use gate::{Checked, Gate, Parsed};

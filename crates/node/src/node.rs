@@ -79,7 +79,7 @@ impl Node {
             now: Time::default(),
             clocks: Clocks::default(),
             links: Links::new(config.me),
-            router: Router::new(),
+            router: Router::new(config.limits.open_calls),
             sessions: Sessions::default(),
             plans: BTreeMap::new(),
             journals: Journals::default(),
@@ -204,7 +204,7 @@ impl Node {
         Stats {
             connections: self.sessions.by_conn.len() as u64,
             accounts_online: self.sessions.accounts_online() as u64,
-            open_calls: self.router.len() as u64,
+            open_calls: (self.router.len() + self.router.turns.waiting()) as u64,
             ..self.stats
         }
     }

@@ -7,13 +7,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use lanternpost_replica::{Fate, Liveness, Refusal, ShardId};
-use lanternpost_store::{Outcome, Query};
+use lanternpost_store::Outcome;
 use lanternpost_wire::{Failure, NodeId, Outage};
 
 use crate::{
     Host,
     links::{Barrier, Ended, Links, PeerMessage, Work},
     room::Room,
+    turns::{Line, Turns},
 };
 
 /// How long work waits for a shard to find a leader: longer than a failover.
@@ -68,7 +69,10 @@ pub(crate) struct Router<W> {
     last_ticket: u64,
     command_bytes: usize,
     catch_ups: usize,
-    pub room: Room,
+    room: Room,
+    most_open: usize,
+    /// Arrivals' questions, which are not pending until they have their turn.
+    pub turns: Turns<(Task, W)>,
     done: VecDeque<(W, Result<Got, Failure>)>,
 }
 
@@ -82,7 +86,7 @@ pub(crate) fn unavailable(why: Outage) -> Failure {
 }
 
 impl<W> Router<W> {
-    pub fn new() -> Self {
+    pub fn new(most_open: usize) -> Self {
         Self {
             pending: BTreeMap::new(),
             held: BTreeMap::new(),
@@ -92,6 +96,8 @@ impl<W> Router<W> {
             command_bytes: 0,
             catch_ups: 0,
             room: Room::default(),
+            most_open,
+            turns: Turns::new(),
             done: VecDeque::new(),
         }
     }
@@ -100,11 +106,16 @@ impl<W> Router<W> {
         self.pending.len()
     }
 
+    /// How many pieces of work may be open.
+    pub fn room(&self) -> usize {
+        self.room.get().min(self.most_open)
+    }
+
     pub fn command_bytes(&self) -> usize {
         self.command_bytes
     }
 
-    /// How much of the open work is for devices that are catching up.
+    /// How much of the open work is pages, for devices that are catching up.
     pub fn catch_ups(&self) -> usize {
         self.catch_ups
     }
@@ -118,6 +129,25 @@ impl<W> Router<W> {
     }
 
     pub fn start(&mut self, task: Task, waiter: W, now_ms: u64, host: &Host, links: &mut Links) {
+        match Line::of(&task.work) {
+            Some(line) => {
+                self.turns.join(line, now_ms, (task, waiter));
+                self.give_turns(now_ms, host, links);
+            }
+            None => self.begin(task, waiter, now_ms, host, links),
+        }
+    }
+
+    /// Arrivals get a quarter of the room, or a sixteenth while it is more than half full.
+    fn give_turns(&mut self, now_ms: u64, host: &Host, links: &mut Links) {
+        let room = self.room();
+        let most = room.div_ceil(if self.len() > room / 2 { 16 } else { 4 });
+        while let Some((task, waiter)) = self.turns.next(most) {
+            self.begin(task, waiter, now_ms, host, links);
+        }
+    }
+
+    fn begin(&mut self, task: Task, waiter: W, now_ms: u64, host: &Host, links: &mut Links) {
         self.last_ticket += 1;
         let (ticket, shard) = (self.last_ticket, task.shard);
         self.command_bytes += task.command_bytes();
@@ -194,6 +224,11 @@ impl<W> Router<W> {
                 if maybe_proposed { Failure::Unknown } else { unavailable(Outage::Overloaded) };
             self.finish(ticket, Err(failure));
         }
+        while let Some((_, waiter)) =
+            now_ms.checked_sub(ANSWER_MS).and_then(|came_ms| self.turns.next_overdue(came_ms))
+        {
+            self.done.push_back((waiter, Err(unavailable(Outage::Overloaded))));
+        }
         if now_ms >= self.retry_at_ms {
             self.retry_at_ms = now_ms + RETRY_MS;
             for (shard, tickets) in std::mem::take(&mut self.held) {
@@ -204,6 +239,7 @@ impl<W> Router<W> {
                 }
             }
         }
+        self.give_turns(now_ms, host, links);
     }
 
     /// Sends the work or ends it. False if it has to wait.
@@ -253,6 +289,9 @@ impl<W> Router<W> {
         if let Some(pending) = self.pending.remove(&ticket) {
             self.command_bytes -= pending.task.command_bytes();
             self.catch_ups -= usize::from(pending.task.is_catch_up());
+            if Line::of(&pending.task.work).is_some() {
+                self.turns.give_back();
+            }
             self.room.note_ended();
             self.done.push_back((pending.waiter, result));
         }
@@ -265,10 +304,7 @@ impl Task {
     }
 
     fn is_catch_up(&self) -> bool {
-        matches!(
-            self.work,
-            Work::Page { .. } | Work::Query(Query::Shards { .. } | Query::Moved { .. }, _)
-        )
+        matches!(self.work, Work::Page { .. })
     }
 
     fn command_bytes(&self) -> usize {

@@ -18,6 +18,7 @@ use crate::{
     outbox::Debt,
     router::unavailable,
     sessions::{Session, Trust},
+    turns::Line,
 };
 
 /// A call that is owed an answer.
@@ -159,17 +160,13 @@ impl Node {
         }
     }
 
-    fn room(&self) -> usize {
-        self.router.room.get().min(self.config.limits.open_calls)
-    }
-
     /// Whether a message would be refused for load, so that its signature need not be checked.
     pub fn is_full(&self) -> bool {
-        self.router.len() >= self.room()
+        self.router.len() >= self.router.room()
     }
 
     fn within_limits(&mut self, conn: ConnId, call: &Checked) -> Result<(), Outage> {
-        let (limits, room) = (self.config.limits, self.room());
+        let (limits, room) = (self.config.limits, self.router.room());
         let Some(Session { user, open_calls, guest_rate, .. }) =
             self.sessions.by_conn.get_mut(&conn)
         else {
@@ -182,7 +179,8 @@ impl Node {
         let signed_in = user.as_ref().filter(|user| user.role != Some(Role::Out));
         let Some(user) = signed_in else {
             let fits = guest_rate.take(now_ms, limits.guest_calls_per_s, limits.burst_s);
-            let room = self.router.len() < limits.open_calls;
+            let room = self.router.len() < limits.open_calls
+                && self.router.turns.is_moving(Line::SignIn, now_ms);
             return if !fits {
                 Err(Outage::RateLimited)
             } else if room {
@@ -201,8 +199,12 @@ impl Node {
             }
             Ok(request) if serves_removal(request, &user.account) => return Ok(()),
             // Catching up yields to messages, but for a share that no flood of them can take.
-            Ok(Request::Read(_) | Request::Moved { .. }) if self.router.catch_ups() > room / 16 => {
-                room / 2
+            Ok(Request::Read(_)) if self.router.catch_ups() > room / 16 => room / 2,
+            Ok(Request::Moved { .. }) => {
+                let turns = &self.router.turns;
+                let fits = turns.is_moving(Line::Shards, now_ms)
+                    && turns.waiting() < 4 * limits.open_calls;
+                if fits { limits.open_calls } else { 0 }
             }
             // The runtime stops messages once the room is full. Those that it had let in by then
             // have been paid for, and refusing one would void the rest of its chain.
