@@ -43,7 +43,7 @@ The nine scripted tests passed before any of these was known.
 
 | Seen in | Cause | Fix |
 |---|---|---|
-| 2 of 300 seeds | A push came between sign-in and starting over. It was opened with a lost key of the same generation number, and stayed unreadable for good. This was older than the change. | Check the era before any push. |
+| 2 of 300 seeds | A push came between sign-in and starting over. It was opened with a lost key of the same generation number, and stayed unreadable for good. This was older than the change. | Check the era before any push. In 1 of 4,000 later seeds the push even overtook `Welcome`, so one from an unknown restore is dropped. |
 | 3 of 300 | A member saw a removal and slept through the re-add. The restore lost both, so the admin had nothing to repeat, and the member refused to send for ever. | See below. |
 | 11 of 1,500 | Three slips. A leaving was pushed before the records that it follows, and was not counted. A rejoiner re-added someone who had gone while it was away. A guard for hand rollbacks also stopped a re-add after a late repeated leaving. | Count every leaving, let a joining override only what is earlier in the same log, and guard only after a relapse. |
 

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use lanternpost_wire::limits::PAGE_ENTRIES;
-use lanternpost_wire::{Answer, ChatId, End, Filter, Page, Read, Request, Stored};
+use lanternpost_wire::{Answer, ChatId, ERA_SHIFT, End, Filter, Page, Read, Request, Stored};
 
 use super::chain::Signed;
 use super::held::Waiter;
@@ -78,7 +78,11 @@ impl Load {
 
 impl Chats {
     pub(crate) fn on_push(&mut self, cx: &mut Ctx, stored: Stored) {
-        // Pushes come as soon as the device has signed in, which is before it is online.
+        // A push can come before the device is online, and even before it has heard of a restore.
+        // The round that follows that news finds the entry.
+        if stored.seq >> ERA_SHIFT > cx.restores() {
+            return;
+        }
         self.check_era(cx);
         let chat = stored.entry.chat;
         self.arrive(cx, &stored);

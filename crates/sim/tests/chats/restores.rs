@@ -277,3 +277,27 @@ fn a_cache_from_before_there_were_ledgers_still_knows_who_went() {
     world.say(bob, "club", "after");
     assert_eq!(members(&mut world, bob, chat), "ada bob dee");
 }
+
+#[test]
+fn a_push_that_overtakes_the_news_of_a_restore_is_not_opened_with_a_lost_key() {
+    let (mut world, [ada, bob, cyd, _], chat) = club(13);
+    world.sign_up("eve");
+    let backup = world.back_up();
+    world.chat(ada, add(chat, "eve"));
+    restore(&mut world, &backup, &[ada, bob]);
+    // The second generation is now another.
+    world.rebuild(ada);
+    world.sync(ada);
+    world.chat(ada, remove(chat, "dee"));
+    world.filter(move |who, frame| match frame {
+        Frame::Down(_, Some(Request::SignIn(_))) if who == bob => Verdict::Hold,
+        _ => Verdict::Pass,
+    });
+    world.restart(bob);
+    world.run_for(50);
+    world.say(cyd, "club", "pushed");
+    world.run_for(50);
+    world.filter(|_, _| Verdict::Pass);
+    world.release();
+    assert!(reads(&mut world, bob, "pushed"));
+}
