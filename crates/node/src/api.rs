@@ -28,9 +28,12 @@ pub struct Config {
 pub struct Limits {
     /// Calls a second from one account, on one node. Removal and recovery are not counted.
     pub account_calls_per_s: u32,
+    /// Signatures a second on one account's facts and proposals, on one node. A long journal adds to
+    /// their cost. Each key has a sixteenth besides, which no other can use up.
+    pub account_signatures_per_s: u32,
     /// Calls a second from one connection that is not signed in.
     pub guest_calls_per_s: u32,
-    /// How many seconds' worth of either may come at once.
+    /// How many seconds' worth of calls may come at once.
     pub burst_s: u32,
     /// Connections of one key to one node. A further one closes the oldest.
     pub connections_per_key: usize,
@@ -48,6 +51,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             account_calls_per_s: 10_000,
+            account_signatures_per_s: 500,
             guest_calls_per_s: 20,
             burst_s: 5,
             connections_per_key: 8,

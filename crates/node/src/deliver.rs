@@ -85,6 +85,7 @@ impl Node {
         let conns: Vec<_> = self.sessions.of(&change.account).map(|(conn, _)| conn).collect();
         for conn in conns {
             let Some(user) = self.sessions.user(conn) else { continue };
+            user.facts = change.facts;
             if change.out.contains(&user.key) {
                 self.put_out(conn);
             } else if user.role.is_some_and(|role| role != Role::Out) && user.standby.is_none() {

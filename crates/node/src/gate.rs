@@ -8,15 +8,18 @@ use lanternpost_wire::{
 };
 use rand::CryptoRng;
 
+use crate::{allowance::Change, rate::Bucket};
+
 /// One connection's checks.
 #[derive(Debug)]
 pub struct Gate {
     binding: Binding,
     ids: IdWindow,
+    signatures: Bucket,
     verifier: Option<(DeviceId, Verifier)>,
 }
 
-/// A call that has passed every check but that of its entry's signature.
+/// A call that has passed every check but those of its entry's or facts' signatures.
 #[derive(Debug)]
 pub struct Parsed(Checked);
 
@@ -32,7 +35,7 @@ pub struct Checked {
 impl Gate {
     /// For the connection with this binding.
     pub fn new(binding: Binding) -> Self {
-        Self { binding, ids: IdWindow::default(), verifier: None }
+        Self { binding, ids: IdWindow::default(), signatures: Bucket::default(), verifier: None }
     }
 
     /// [`Gate::parse`], then [`Gate::verify`].
@@ -51,9 +54,16 @@ impl Gate {
         Ok(Some(Parsed(Checked { id, request, hash: Hash::default() })))
     }
 
-    /// Checks the entry's signature, if the call has one.
+    /// Whether this connection may have the call's facts checked, at `per_s` signatures a second. The
+    /// node limits the account, but only after the checks, and a refusal there invites the next call.
+    pub fn affords(&mut self, call: &Parsed, now_ms: u64, per_s: u32) -> bool {
+        let change = call.0.request.as_ref().ok().and_then(Change::of);
+        change.is_none_or(|change| self.signatures.charge(now_ms, change.signatures, per_s))
+    }
+
+    /// Checks the signatures of the call's entry or facts.
     pub fn verify(&mut self, mut parsed: Parsed) -> Checked {
-        parsed.hash();
+        parsed.prepare();
         let Some(append) = parsed.append() else { return parsed.0 };
         let entry = &append.entry;
         if self.verifier.is_none_or(|(device, _)| device != entry.device) {
@@ -72,7 +82,7 @@ impl Gate {
     ) -> Vec<Checked> {
         let mut batch = BatchVerifier::new();
         for call in &mut calls {
-            call.hash();
+            call.prepare();
             if let Some(Append { entry, .. }) = call.append() {
                 batch.push(&entry.device.key(), ENTRY_CONTEXT, &call.0.hash.0, &entry.signature);
             }
@@ -98,7 +108,12 @@ impl Gate {
             }
             Request::Submit(facts) => {
                 Denial::check_limit("the number of facts", facts.len(), MAX_SUBMITTED_FACTS)?;
-                facts.iter().try_for_each(|(fact, _)| well_signed(fact))
+                let signatures = Change::of(request).map_or(0, |change| change.signatures as usize);
+                Denial::check_limit(
+                    "the number of signatures",
+                    signatures,
+                    MAX_SUBMITTED_SIGNATURES,
+                )
             }
             Request::Register { accounts, .. } if accounts.len() > MAX_GROUP_ACCOUNTS => {
                 Err(Denial::GroupFull)
@@ -133,7 +148,12 @@ impl Parsed {
     }
 
     /// Left until now, so that a call that is refused unchecked costs little.
-    fn hash(&mut self) {
+    fn prepare(&mut self) {
+        if let Ok(Request::Submit(facts)) = &self.0.request
+            && let Err(denial) = facts.iter().try_for_each(|(fact, _)| well_signed(fact))
+        {
+            self.0.request = Err(denial);
+        }
         self.0.hash = self.append().map(|append| append.entry.hash()).unwrap_or_default();
     }
 

@@ -8,6 +8,7 @@
 //! and carries accounts' standings to their conversations (`outbox`).
 
 mod addresses;
+mod allowance;
 mod api;
 mod calls;
 mod clocks;

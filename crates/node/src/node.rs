@@ -10,6 +10,7 @@ use lanternpost_wire::{NodeId, Notice};
 use crate::{
     Channel, Config, ConnId, Host, Output, ReadDone, Stats, Time,
     addresses::Addresses,
+    allowance::Allowances,
     calls::{Journals, Running, Waiter},
     clocks::Clocks,
     feed::Feed,
@@ -41,6 +42,7 @@ pub struct Node {
     pub(crate) links: Links,
     pub(crate) router: Router<Waiter>,
     pub(crate) sessions: Sessions,
+    pub(crate) allowances: Allowances,
     pub(crate) plans: BTreeMap<u64, Running>,
     pub(crate) last_plan: u64,
     pub(crate) journals: Journals,
@@ -81,6 +83,7 @@ impl Node {
             links: Links::new(config.me),
             router: Router::new(config.limits.open_calls),
             sessions: Sessions::default(),
+            allowances: Allowances::default(),
             plans: BTreeMap::new(),
             journals: Journals::default(),
             last_plan: 0,
@@ -357,6 +360,7 @@ impl Node {
         self.feed.sweep(self.now.steady_ms, self.config.limits.ring_bytes, &mut self.links);
         self.follower.align_all(&self.host, &mut self.links);
         self.outbox.retry_failed();
+        self.allowances.sweep(self.now.steady_ms);
         self.clocks.sweep(self.now);
         self.links.broadcast(PeerMessage::Clock(self.now.unix_ms));
         self.send_resyncs();

@@ -21,6 +21,7 @@ pub(crate) struct Session {
     pub waiting: VecDeque<Checked>,
     pub open_calls: usize,
     pub guest_rate: Bucket,
+    pub guest_changes: Bucket,
     pub last_call_ms: u64,
 }
 
@@ -35,6 +36,8 @@ pub(crate) struct User {
     pub role: Option<Role>,
     /// The account's index at which `role` held.
     pub voucher: u64,
+    /// The length of the account's journal, as last heard.
+    pub facts: u64,
     /// The node that this standby connection watches.
     pub standby: Option<NodeId>,
     pub trust: Trust,
@@ -44,6 +47,12 @@ pub(crate) struct User {
     pub checking_epoch: bool,
     /// Whether the device counts on pushes since some answer.
     pub expects_pushes: bool,
+}
+
+impl User {
+    pub fn is_holder(&self) -> bool {
+        matches!(self.role, Some(Role::Member | Role::Recovery))
+    }
 }
 
 /// Whether this node would have heard, had the key gone out.

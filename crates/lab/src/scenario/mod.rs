@@ -51,7 +51,12 @@ impl ScenarioArgs {
     /// Says whether everything held.
     pub async fn run(self, out: Output) -> Result<bool> {
         ensure!((0.001..=10.0).contains(&self.scale), "--scale must be from 0.001 to 10");
-        let mut nodes = Local::start(&std::env::current_exe()?, None, NODES, |_| {})?;
+        let mut nodes = Local::start(&std::env::current_exe()?, None, NODES, |options| {
+            // It writes a lifetime of facts in a minute or two.
+            if matches!(self.scenario, Scenario::Compaction) {
+                options.load.account_signatures_per_s = u32::MAX;
+            }
+        })?;
         let scale = Scale(self.scale);
         let findings = match self.scenario {
             Scenario::Race => race::run(&nodes, scale).await?,

@@ -35,6 +35,7 @@ impl Node {
             signing_in: true,
             role: None,
             voucher: 0,
+            facts: 0,
             standby,
             trust: Trust::Asking,
             epochs: Vec::new(),
@@ -85,7 +86,7 @@ impl Node {
         let user = self.sessions.user(conn).ok_or(Denial::NotSignedIn)?;
         // A removal that was pushed meanwhile is newer than any answer.
         let role = *user.role.get_or_insert(session.role);
-        (user.signing_in, user.voucher) = (false, session.index);
+        (user.signing_in, user.voucher, user.facts) = (false, session.index, session.facts);
         user.epochs.extend(session.epoch);
         let account = user.account;
         self.sessions.announce(&account, &mut self.links);
@@ -196,6 +197,7 @@ impl Node {
         };
         match session(result) {
             Ok(session) => {
+                user.facts = session.facts;
                 if session.role == Role::Out {
                     self.put_out(conn);
                 }

@@ -3,14 +3,15 @@
 use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_store::{self as store, Claim, Command, Placed, Query};
-use lanternpost_wire::{Answer, Denial, Failure, Request, Role};
+use lanternpost_wire::{Answer, Denial, Failure, Outage, Request, Role};
 
 use super::{Caller, Owner, Waiter, not_allowed};
 use crate::{
     Checked, Node,
+    allowance::Change,
     links::{Barrier, Work},
     plan::{self, Plan, Planned, Step},
-    router::{Freshness, Task},
+    router::{Freshness, Task, unavailable},
 };
 
 enum Start {
@@ -64,6 +65,14 @@ impl Node {
         hash: Hash,
         shards: u16,
     ) -> Result<Start, Failure> {
+        if let Some(change) = Change::of(&request)
+            && let Some(session) = self.sessions.by_conn.get_mut(&caller.conn)
+        {
+            let per_s = self.config.limits.account_signatures_per_s;
+            if !self.allowances.spend(session, change, self.now.steady_ms, per_s) {
+                return Err(unavailable(Outage::RateLimited));
+            }
+        }
         let done = Start::Plan(Ok(Plan::Answer(Answer::Done)));
         Ok(match request {
             Request::Ping => done,
@@ -108,7 +117,7 @@ impl Node {
         let (account, key, voucher) = (user.account, user.key, user.voucher);
         let who = store::Caller { account, device: DeviceId(key.0) };
         let member = user.role == Some(Role::Member);
-        let holder = member || user.role == Some(Role::Recovery);
+        let holder = user.is_holder();
 
         Ok(Start::Step(match request {
             // Facts prove themselves, and a device that holds none of a contact's has nothing to

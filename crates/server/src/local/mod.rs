@@ -48,6 +48,8 @@ pub struct LocalOptions {
     pub invitations: bool,
     /// Each node's bounds.
     pub limits: Limits,
+    /// Each node's bounds on what accounts ask of it.
+    pub load: lanternpost_node::Limits,
     /// Each node's replication timings.
     pub tuning: Tuning,
 }
@@ -65,6 +67,7 @@ impl LocalOptions {
             cpus: Vec::new(),
             invitations: false,
             limits: Limits::default(),
+            load: Default::default(),
             tuning: Tuning::default(),
         }
     }
@@ -164,6 +167,7 @@ impl LocalCluster {
         settings.http = Some(http.parse()?);
         settings.cpus.clone_from(&self.options.cpus);
         settings.limits = self.options.limits.clone();
+        settings.load = self.options.load;
         settings.tuning = self.options.tuning.clone();
         settings.faults = Some("faults.json".into());
         token.install(&dir, &settings)?;

@@ -29,7 +29,7 @@ const BATCH_CALLS: usize = 256;
 /// A connection with more than this waiting is written to after the others.
 const BULK_BYTES: usize = 32 * 1024;
 const BULK_WRITES: usize = 2;
-/// What a message that is refused for overload is told to wait.
+/// What a call that is refused unchecked is told to wait.
 const RETRY_MS: u32 = 1_000;
 /// Reading pauses while the core has this much waiting.
 const CORE_BACKLOG_BYTES: usize = 1 << 20;
@@ -93,29 +93,26 @@ impl Device {
     fn parse(
         &mut self,
         batch: &mut Batch,
+        (now_ms, signatures_per_s): (u64, u32),
         mut refuses: impl FnMut(&Parsed) -> bool,
     ) -> Result<bool, Denial> {
         let mut at = 0;
         while let Some((message, length)) = self.decoder.next(&mut self.stream.inbound[at..])? {
             at += length;
             match message {
-                Message::Binary(frame) => match self.gate.parse(&frame)? {
-                    Some(call) if refuses(&call) => {
-                        let result = Err(Failure::Unavailable {
-                            why: Outage::Overloaded,
-                            retry_ms: RETRY_MS,
-                        });
-                        self.stream
-                            .push(BINARY, encode(&FromNode::Answer { id: call.id(), result }));
+                Message::Binary(frame) => {
+                    let Some(call) = self.gate.parse(&frame)? else { continue };
+                    if refuses(&call) {
+                        self.refuse(&call, Outage::Overloaded);
                         batch.shed += 1;
-                    }
-                    Some(call) => {
+                    } else if self.gate.affords(&call, now_ms, signatures_per_s) {
                         batch.bytes += frame.len() + size_of::<Parsed>();
                         batch.conns.push(self.id);
                         batch.calls.push(call);
+                    } else {
+                        self.refuse(&call, Outage::RateLimited);
                     }
-                    None => {}
-                },
+                }
                 Message::Ping(payload) => {
                     let payload = Bytes::copy_from_slice(payload);
                     self.stream.push(PONG, payload);
@@ -126,6 +123,11 @@ impl Device {
         }
         self.stream.consume(at);
         Ok(false)
+    }
+
+    fn refuse(&mut self, call: &Parsed, why: Outage) {
+        let result = Err(Failure::Unavailable { why, retry_ms: RETRY_MS });
+        self.stream.push(BINARY, encode(&FromNode::Answer { id: call.id(), result }));
     }
 }
 
@@ -315,7 +317,9 @@ impl Thread<'_> {
             } else {
                 let is_late = self.shedding.refuses(since, self.now);
                 let overloaded = is_late || self.shared.is_full.load(Relaxed);
-                device.parse(&mut self.batch, |call| {
+                let now_ms = (self.now - self.shared.started).as_millis() as u64;
+                let rate = (now_ms, self.shared.settings.load.account_signatures_per_s);
+                device.parse(&mut self.batch, rate, |call| {
                     if overloaded && call.is_message() {
                         self.shedding.note_refused(self.now);
                         return true;

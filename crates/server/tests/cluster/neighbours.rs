@@ -2,6 +2,8 @@
 //!
 //! Run by hand: `cargo test --release -p lanternpost-server neighbours -- --ignored --nocapture`.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use lanternpost_client::{
@@ -11,7 +13,7 @@ use lanternpost_identity::{
     Change, FullFact, HolderKeys, Journal, Keyring, MAX_MEMBERS, MemoryKv, Policy, Proposal,
 };
 use lanternpost_wire::limits::{MAX_PROPOSALS, MAX_SUBMITTED_FACTS, MAX_TEXT_BYTES, PAGE_ENTRIES};
-use lanternpost_wire::{Answer, ClusterFile, End, Filter, Read, Request};
+use lanternpost_wire::{Answer, ClusterFile, End, Failure, Filter, Read, Request};
 
 use crate::world::{Cluster, PATIENCE, read_cluster_file};
 
@@ -36,6 +38,17 @@ async fn sign_up(cluster: &ClusterFile, name: &str) -> Client {
 
 fn submission(batch: &[FullFact]) -> Request {
     Request::Submit(batch.iter().map(|full| (full.fact.clone(), full.secrets.clone())).collect())
+}
+
+async fn patiently(probe: &mut Probe, request: Request) -> Answer {
+    loop {
+        match probe.call(request.clone()).await {
+            Err(Failure::Unavailable { .. }) => {
+                tokio::time::sleep(Duration::from_millis(100)).await
+            }
+            answer => return answer.unwrap(),
+        }
+    }
 }
 
 fn policy(number: usize) -> Change {
@@ -84,7 +97,7 @@ impl Busy {
 
     async fn commit(&mut self, probe: &mut Probe, changes: impl Iterator<Item = Change>) {
         let batch: Vec<_> = changes.map(|change| self.write(change)).collect();
-        assert_eq!(probe.call(submission(&batch)).await, Ok(Answer::Done));
+        assert_eq!(patiently(probe, submission(&batch)).await, Answer::Done);
     }
 
     /// A batch that is refused only at its last fact, and so costs as much each time.
@@ -104,13 +117,16 @@ struct Bystander {
 impl Bystander {
     /// Sends to every shard in turn, while `busy` makes `requests` as fast as they are answered.
     async fn measure(&self, what: &str, busy: &Busy, requests: Vec<Request>) {
-        let mut floods = Vec::new();
+        let (mut floods, served) = (Vec::new(), Arc::new(AtomicUsize::new(0)));
         for number in 0..CONNECTIONS.min(CONNECTIONS * requests.len()) {
             let (mut probe, requests) =
                 (busy.connect(&self.cluster, number, 0).await, requests.clone());
+            let served = served.clone();
             floods.push(tokio::spawn(async move {
                 for request in requests.into_iter().cycle() {
-                    probe.call(request).await.ok();
+                    let refused =
+                        matches!(probe.call(request).await, Err(Failure::Unavailable { .. }));
+                    served.fetch_add(usize::from(!refused), Relaxed);
                 }
             }));
         }
@@ -123,8 +139,12 @@ impl Bystander {
         }
         floods.iter().for_each(tokio::task::JoinHandle::abort);
         times.sort();
-        let [p50, p99] = [50, 99].map(|percent| times[times.len() * percent / 100]);
-        println!("{what}: {} sends, p50 {p50:.1?}, p99 {p99:.1?}", times.len());
+        let [p50, p99, worst] =
+            [50, 99, 100].map(|percent| times[(times.len() - 1) * percent / 100]);
+        println!(
+            "{what}, {served:?} served: {} sends, p50 {p50:.1?}, p99 {p99:.1?}, worst {worst:.1?}",
+            times.len()
+        );
         tokio::time::sleep(Duration::from_secs(2)).await;
     }
 }
@@ -132,7 +152,7 @@ impl Bystander {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 #[ignore = "a measurement"]
 async fn latency_beside_a_busy_account() {
-    let nodes = Cluster::new(3);
+    let mut nodes = Cluster::new(3);
     let cluster = read_cluster_file(&nodes.cluster_file());
     let client = sign_up(&cluster, "bystander").await;
     let (mut crowded, mut probe) = Busy::new(&cluster, "crowded").await;
@@ -166,22 +186,40 @@ async fn latency_beside_a_busy_account() {
         let what = format!("batches of {count} facts signed by all");
         bystander.measure(&what, &crowded, crowded.clone().flawed_batch(count)).await;
     }
+    let batch = crowded.clone().flawed_batch(10);
+    restart_with_rate(&mut nodes, u32::MAX);
+    bystander.measure("batches of 10, with no limit on signatures", &crowded, batch).await;
+    let mut probe = crowded.connect(&cluster, 0, 0).await;
     for device in 0..MAX_MEMBERS {
         let mut own = crowded.connect(&cluster, device, device).await;
         for _ in 0..MAX_PROPOSALS {
             crowded.commit(&mut probe, [Change::EpochRotated].into_iter()).await;
-            own.call(Request::Propose(crowded.propose(policy(0)).into())).await.unwrap();
+            patiently(&mut own, Request::Propose(crowded.propose(policy(0)).into())).await;
         }
     }
     let rotations = (0..2_000).map(|_| submission(&[crowded.write(Change::EpochRotated)]));
     let rotations = rotations.collect();
+    let usual_per_s = lanternpost_node::Limits::default().account_signatures_per_s;
+    restart_with_rate(&mut nodes, usual_per_s);
     bystander.measure("rotations while the most proposals wait", &crowded, rotations).await;
 
+    restart_with_rate(&mut nodes, u32::MAX);
     let (mut old, mut probe) = Busy::new(&cluster, "old").await;
     let early = old.clone();
     while old.journal.len() < LONG_JOURNAL {
         old.commit(&mut probe, (0..MAX_SUBMITTED_FACTS).map(policy)).await;
     }
     let batch = early.flawed_batch(MAX_SUBMITTED_FACTS);
+    bystander.measure("batches dated back, with no limit on signatures", &old, batch.clone()).await;
+    restart_with_rate(&mut nodes, usual_per_s);
     bystander.measure("batches dated back behind a long journal", &old, batch).await;
+}
+
+fn restart_with_rate(nodes: &mut Cluster, signatures_per_s: u32) {
+    nodes.stop_all().unwrap();
+    for node in 0..3 {
+        nodes.configure(node, |it| it.load.account_signatures_per_s = signatures_per_s).unwrap();
+        nodes.restart(node).unwrap();
+    }
+    std::thread::sleep(Duration::from_secs(5));
 }

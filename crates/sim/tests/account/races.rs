@@ -278,3 +278,33 @@ fn a_thief_cannot_steer_its_own_removal_onto_an_old_view() {
     assert_eq!(world.change(&[a], remove), ChangeStatus::Confirmed);
     assert_agree(&mut world, &[a, b, late]);
 }
+
+#[test]
+fn a_thief_who_drains_the_accounts_rate_is_slowed_and_its_removal_is_not() {
+    let (mut world, [ada, stolen], _) = ada_with(17);
+    let (account, keys) = world.keys(stolen);
+    let mut loot = Loot::take(&mut world, stolen);
+    let thief = loot.keyring.clone();
+    let full = loot.sign(&mut world, &thief, Change::EpochRotated);
+    let batch = Request::Submit(vec![(full.fact, full.secrets); 64]);
+    let flood = |world: &mut World| {
+        (1..=3).filter(|&node| world.ask(node, account, &keys, batch.clone()).is_ok()).count()
+    };
+    // Each call has a new connection, which must not bring a new allowance.
+    let started_ms = world.now_ms();
+    let admitted: usize = (0..100).map(|_| flood(&mut world)).sum();
+    let seconds = 2 + (world.now_ms() - started_ms) as usize / 1_000;
+    assert!((3..=3 * seconds * 600 / 64).contains(&admitted), "{admitted} in {seconds} s");
+
+    let limited = std::rc::Rc::new(std::cell::Cell::new(false));
+    let seen = limited.clone();
+    world.filter(move |_, frame| {
+        if let Frame::Down(lanternpost_wire::FromNode::Answer { result, .. }, _) = frame {
+            seen.set(seen.get() || result.is_err());
+        }
+        Verdict::Pass
+    });
+    while flood(&mut world) > 0 {}
+    world.remove(&[ada], stolen);
+    assert!(!limited.get());
+}

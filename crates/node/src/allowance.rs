@@ -1,0 +1,72 @@
+//! What changes to an account cost, and how much of that each account may cause.
+//!
+//! Every replica checks a change on the thread that serves all its shards. Costs are in signatures.
+
+use std::collections::BTreeMap;
+
+use lanternpost_crypto::PublicKey;
+use lanternpost_identity::AccountId;
+use lanternpost_wire::Request;
+
+use crate::{rate::Bucket, sessions::Session};
+
+/// Replaying this many facts takes as long as checking one signature.
+const FACTS_PER_SIGNATURE: u64 = 300;
+/// How many facts of one submission may each replay a long journal.
+const MOST_REPLAYS: u64 = 4;
+/// The part of an account's rate that each of its keys has besides, and that a guest has.
+const OWN_SHARE: u32 = 16;
+
+/// A call that changes an account.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Change {
+    pub signatures: u64,
+    facts: u64,
+}
+
+impl Change {
+    pub fn of(request: &Request) -> Option<Self> {
+        let (signatures, facts) = match request {
+            Request::Submit(facts) => {
+                (facts.iter().map(|(fact, _)| fact.signers().count()).sum(), facts.len())
+            }
+            Request::Propose(proposal) => (proposal.signers().count(), 1),
+            _ => return None,
+        };
+        Some(Self { signatures: signatures.max(1) as u64, facts: facts as u64 })
+    }
+}
+
+/// The accounts and keys that have spent something lately. A debt outlasts their connections.
+#[derive(Debug, Default)]
+pub(crate) struct Allowances(BTreeMap<(AccountId, Option<PublicKey>), Bucket>);
+
+impl Allowances {
+    /// Whether `session` may make `change` now. If so, it is paid for.
+    pub fn spend(
+        &mut self,
+        session: &mut Session,
+        change: Change,
+        now_ms: u64,
+        per_s: u32,
+    ) -> bool {
+        let own_per_s = per_s.div_ceil(OWN_SHARE);
+        // Anyone can name an account, so only a key that the store has vouched for spends its rate.
+        let Some(user) = session.user.as_ref().filter(|user| user.is_holder()) else {
+            return session.guest_changes.charge(now_ms, change.signatures, own_per_s);
+        };
+        let replayed = change.facts.min(MOST_REPLAYS) * user.facts;
+        let cost = change.signatures + replayed / FACTS_PER_SIGNATURE;
+        // A thief can drain the account's rate and lengthen its journal, but the remover's own
+        // rate still pays for a fact and its merge every second.
+        let own_cost = if change.facts <= 2 { cost.min(own_per_s.into()) } else { cost };
+        let mut charge = |key, cost, per_s| {
+            self.0.entry((user.account, key)).or_default().charge(now_ms, cost, per_s)
+        };
+        charge(None, cost, per_s) || charge(Some(user.key), own_cost, own_per_s)
+    }
+
+    pub fn sweep(&mut self, now_ms: u64) {
+        self.0.retain(|_, bucket| !bucket.is_full(now_ms));
+    }
+}
