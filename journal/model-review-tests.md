@@ -23,3 +23,11 @@ ids to six. The change is right: the old ids can no longer be saved, by design. 
 checked as before, and the new test repeats each of six colliding ids. It fails when ids are not compared
 in full. It was looser in two ways, both now closed: it compared only the place in a repeat's answer, and
 did not check that the refused seventh id left nothing behind.
+
+## A test that passed by its seed
+`a_removed_device_cannot_vouch_for_its_forgeries_from_another_account` began to fail after an unrelated
+change, and on the code before that it showed the forged text in 12 seeds of 24. The first guess was a broken P7.
+In those seeds the victim's gateway had answered from its shared copy of the facts, up to 500 ms old and without
+the removal, while the test hid the cut. That is a store that forges and also withholds the removal, which
+`docs/security.md` lists as a limit. The test now waits out the copy and runs four seeds. Forty pass, and it still
+fails when the check that it is about is taken out. A second model read the change and accepted it.

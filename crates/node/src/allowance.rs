@@ -15,7 +15,11 @@ const FACTS_PER_SIGNATURE: u64 = 300;
 /// How many facts of one submission may each replay a long journal.
 const MOST_REPLAYS: u64 = 4;
 /// The part of an account's rate that each of its keys has besides, and that a guest has.
-const OWN_SHARE: u32 = 16;
+const OWN_SHARE: u32 = 8;
+/// How far ahead of its rate an account may get. Others wait behind all of that at once.
+const ACCOUNT_SLACK_MS: u64 = 100;
+/// The same for a key or a connection: enough for a change and its second attempt.
+pub(crate) const OWN_SLACK_MS: u64 = 1_500;
 
 /// A call that changes an account.
 #[derive(Clone, Copy, Debug)]
@@ -53,17 +57,23 @@ impl Allowances {
         let own_per_s = per_s.div_ceil(OWN_SHARE);
         // Anyone can name an account, so only a key that the store has vouched for spends its rate.
         let Some(user) = session.user.as_ref().filter(|user| user.is_holder()) else {
-            return session.guest_changes.charge(now_ms, change.signatures, own_per_s);
+            return session.guest_changes.charge(
+                now_ms,
+                change.signatures,
+                own_per_s,
+                OWN_SLACK_MS,
+            );
         };
         let replayed = change.facts.min(MOST_REPLAYS) * user.facts;
         let cost = change.signatures + replayed / FACTS_PER_SIGNATURE;
         // A thief can drain the account's rate and lengthen its journal, but the remover's own
         // rate still pays for a fact and its merge every second.
         let own_cost = if change.facts <= 2 { cost.min(own_per_s.into()) } else { cost };
-        let mut charge = |key, cost, per_s| {
-            self.0.entry((user.account, key)).or_default().charge(now_ms, cost, per_s)
+        let mut charge = |key, cost, per_s, slack_ms| {
+            self.0.entry((user.account, key)).or_default().charge(now_ms, cost, per_s, slack_ms)
         };
-        charge(None, cost, per_s) || charge(Some(user.key), own_cost, own_per_s)
+        charge(None, cost, per_s, ACCOUNT_SLACK_MS)
+            || charge(Some(user.key), own_cost, own_per_s, OWN_SLACK_MS)
     }
 
     pub fn sweep(&mut self, now_ms: u64) {

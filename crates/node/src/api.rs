@@ -29,7 +29,7 @@ pub struct Limits {
     /// Calls a second from one account, on one node. Removal and recovery are not counted.
     pub account_calls_per_s: u32,
     /// Signatures a second on one account's facts and proposals, on one node. A long journal adds to
-    /// their cost. Each key has a sixteenth besides, which no other can use up.
+    /// their cost. Each key has an eighth besides, which no other can use up.
     pub account_signatures_per_s: u32,
     /// Calls a second from one connection that is not signed in.
     pub guest_calls_per_s: u32,
@@ -51,7 +51,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             account_calls_per_s: 10_000,
-            account_signatures_per_s: 500,
+            account_signatures_per_s: 200,
             guest_calls_per_s: 20,
             burst_s: 5,
             connections_per_key: 8,

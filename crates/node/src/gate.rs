@@ -8,7 +8,10 @@ use lanternpost_wire::{
 };
 use rand::CryptoRng;
 
-use crate::{allowance::Change, rate::Bucket};
+use crate::{
+    allowance::{Change, OWN_SLACK_MS},
+    rate::Bucket,
+};
 
 /// One connection's checks.
 #[derive(Debug)]
@@ -58,7 +61,9 @@ impl Gate {
     /// node limits the account, but only after the checks, and a refusal there invites the next call.
     pub fn affords(&mut self, call: &Parsed, now_ms: u64, per_s: u32) -> bool {
         let change = call.0.request.as_ref().ok().and_then(Change::of);
-        change.is_none_or(|change| self.signatures.charge(now_ms, change.signatures, per_s))
+        change.is_none_or(|change| {
+            self.signatures.charge(now_ms, change.signatures, per_s, OWN_SLACK_MS)
+        })
     }
 
     /// Checks the signatures of the call's entry or facts.

@@ -19,10 +19,10 @@ impl Bucket {
         fits
     }
 
-    /// Takes `cost` unless over a second's worth is owed, so that no cost is too great ever to fit.
-    pub fn charge(&mut self, now_ms: u64, cost: u64, per_s: u32) -> bool {
+    /// Takes `cost` unless `slack_ms` worth is owed, so that no cost is too great ever to fit.
+    pub fn charge(&mut self, now_ms: u64, cost: u64, per_s: u32, slack_ms: u64) -> bool {
         let now_us = now_ms * 1000;
-        let fits = self.full_at_us < now_us + 1_000_000;
+        let fits = self.full_at_us < now_us + slack_ms * 1000;
         if fits {
             self.full_at_us =
                 self.full_at_us.max(now_us) + cost * 1_000_000 / u64::from(per_s.max(1));

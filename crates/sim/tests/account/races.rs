@@ -294,7 +294,7 @@ fn a_thief_who_drains_the_accounts_rate_is_slowed_and_its_removal_is_not() {
     let started_ms = world.now_ms();
     let admitted: usize = (0..100).map(|_| flood(&mut world)).sum();
     let seconds = 2 + (world.now_ms() - started_ms) as usize / 1_000;
-    assert!((3..=3 * seconds * 600 / 64).contains(&admitted), "{admitted} in {seconds} s");
+    assert!((3..=3 * seconds * 225 / 64).contains(&admitted), "{admitted} in {seconds} s");
 
     let limited = std::rc::Rc::new(std::cell::Cell::new(false));
     let seen = limited.clone();
