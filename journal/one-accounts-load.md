@@ -43,9 +43,34 @@ I expected large reads and many conversations to matter. Reads run off the core 
 case was the proposals. The row with 10 facts is under the new limit and does the same work as before; the
 machine was busier for that run.
 
-## Left
+## Charging for the work
 
-The last two rows show the limit of bounding single commands: an account can still keep a node's core
-busy, and more calls in flight would lengthen the queue. The cure is to charge a submission against the
-account's rate by its signatures. That was not built: it would also slow the lab's journals of 100,000
-facts, and needs a rule that a thief can't use to delay its removal.
+The last two rows show the limit of bounding single commands: the account just keeps the core busy with more
+of them. So a submission or proposal now spends an allowance of 200 signatures a second, for each account
+and node.
+
+- **A long journal costs more.** One fact dated back replays it, for one signature. A gateway can't tell which
+  facts will, so each of a batch's first four pays one signature for every 300 facts of the journal.
+- **A thief can't spend the remover's allowance.** Once the account's is gone, each key draws on an eighth of
+  its own, where a fact with its merge never costs more than a second.
+- **Debts outlast connections,** or reconnecting would clear them. A guest pays for each connection, since
+  charging the account that it names would let strangers block that account's return after a restore.
+- **The socket thread has a limit too.** It checks signatures before the core sees the call, and a quick refusal
+  from the core would only bring the next batch sooner.
+
+The same measurement, with the limit lifted and in force. One run, on a machine with a load average of 60:
+
+| The other account | Its calls served in 4 s | Others' sends in 4 s | p50 | p99 |
+|---|---|---|---|---|
+| Does nothing | | 3,055 | 1.2 ms | 2.9 ms |
+| Submits 10 facts of 12 signatures, no limit | 255 | 175 | 14 ms | 102 ms |
+| The same, limited | 25 | 1,579 | 1.5 ms | 16 ms |
+| Submits 64 facts dated back behind 30,000, no limit | 215 | 73 | 56 ms | 107 ms |
+| The same, limited | 9 | 1,112 | 2.6 ms | 14 ms |
+
+The first attempt allowed 500 a second with a burst of a whole second. It cut p50 from 30 to 8 ms and from 125 to
+9 ms, but left p99 at 148 and 115 ms (load average 90). The likely cause is that three gateways each let a burst
+through at once. The burst is now 100 ms.
+
+What is left is the length of one command, which is paid for but not split. The compaction scenario lifts
+the limit, since it writes 100,000 facts to one account in minutes.
