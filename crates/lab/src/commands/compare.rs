@@ -2,13 +2,14 @@
 
 use std::fmt;
 use std::io::Write;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use serde::Serialize;
 
-use super::{FailoverArg, Output, generate};
+use super::{FailoverArg, Output, generate, generate_on};
 use crate::bench::{Figures, Row};
 use crate::report::plot;
 use crate::versus::{self, Case, Load, Outcome};
@@ -64,6 +65,9 @@ pub struct VersusArgs {
     /// How many times to run each case, alternating the systems.
     #[arg(long, default_value_t = 1)]
     repeats: u16,
+    /// The generator's threads [default: one for each of its cores when flat out, else half as many].
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
     /// How Lanternpost's devices notice a silent node.
     #[arg(long, value_enum, default_value = "standby")]
     failover: FailoverArg,
@@ -97,11 +101,12 @@ impl VersusArgs {
         let (plot_file, cpus) =
             (super::run::create(self.plot.as_deref())?, self.cores.set_aside()?);
         let (program, mut clean, mut svg) = (std::env::current_exe()?, true, String::new());
-        generate(async {
-            for &case in or_all(&self.cases)
-                .iter()
-                .flat_map(|case| std::iter::repeat_n(case, self.repeats.into()))
-            {
+        let cores = std::thread::available_parallelism()?.get();
+        let repeat = |case| std::iter::repeat_n(case, self.repeats.into());
+        for &case in or_all(&self.cases).iter().flat_map(repeat) {
+            // Threads that mostly sleep are slow to wake, which would count against both systems.
+            let threads = if case == Case::FlatOut { cores } else { cores.div_ceil(2) };
+            generate_on(self.threads.map_or(threads, usize::from), async {
                 let (mut ours, mut theirs) = (None, None);
                 if self.only != Some(System::Lanternpost) {
                     let record = versus::jetstream(&self.load, case, &self.nats, &cpus).await?;
@@ -135,9 +140,9 @@ impl VersusArgs {
                         until_us,
                     );
                 }
-            }
-            Ok(())
-        })?;
+                Ok(())
+            })?;
+        }
         plot_file.map(|mut file| file.write_all(svg.as_bytes())).transpose()?;
         Ok(clean)
     }

@@ -90,6 +90,11 @@ impl From<FailoverArg> for Failover {
 
 /// Runs a generator's work, with progress on standard error. Ctrl-C drops the work, and so stops its nodes.
 pub fn generate<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    generate_on(std::thread::available_parallelism()?.get(), work)
+}
+
+/// As [`generate`], on this many threads.
+fn generate_on<T>(threads: usize, work: impl Future<Output = Result<T>>) -> Result<T> {
     let filter = tracing_subscriber::EnvFilter::try_from_default_env();
     let filter = filter.unwrap_or_else(|_| "warn,lanternpost_lab=info,async_nats=off".into());
     tracing_subscriber::fmt()
@@ -97,9 +102,11 @@ pub fn generate<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
         .with_writer(std::io::stderr)
         .with_ansi(false)
         .with_target(false)
-        .init();
+        .try_init()
+        .ok();
     lanternpost_server::raise_open_file_limit();
-    let runtime = tokio::runtime::Runtime::new()?;
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     let result = runtime.block_on(async {
         let mut terminated =
             tokio::signal::unix::signal(tokio::signal::unix::SignalKind::terminate())?;

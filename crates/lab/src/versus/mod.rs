@@ -64,6 +64,9 @@ pub struct Load {
     /// The length of each message.
     #[arg(long, default_value_t = 350, value_parser = clap::value_parser!(u32).range(0..=65_536))]
     pub bytes: u32,
+    /// Sends everything to NATS on this many of the connections, as back-end services would [default: all].
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    pub nats_publishers: Option<u32>,
     /// The timed length of each run, after a 5 s warm-up.
     #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..=300))]
     pub secs: u32,
@@ -173,7 +176,8 @@ pub async fn lanternpost(
 /// Plays a case on three fresh NATS servers that share `cpus`.
 pub async fn jetstream(load: &Load, case: Case, server: &Path, cpus: &[usize]) -> Result<Record> {
     let mut servers = nats_servers::NatsServers::start(server, NODES, cpus)?;
-    let peer = nats::Peer::connect(load.schedule(case), servers.addrs()).await?;
+    let peer =
+        nats::Peer::connect(load.schedule(case), servers.addrs(), load.nats_publishers).await?;
     peer.clock.start_at_age(peer.clock.age_us() + SECOND_US);
     let playing = peer.play();
     peer.clock.sleep_until(0).await;

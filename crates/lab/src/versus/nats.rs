@@ -40,6 +40,8 @@ pub struct Peer {
     /// When things do.
     pub clock: Clock,
     clients: Vec<Client>,
+    /// How many of the clients publish.
+    publishers: u32,
     shows: Vec<Mutex<Vec<Show>>>,
     sends: Mutex<Vec<record::Send>>,
     sending: TaskTracker,
@@ -79,7 +81,11 @@ async fn create_streams(addr: &str) {
 
 impl Peer {
     /// Creates the streams, and connects and subscribes every device.
-    pub async fn connect(schedule: Schedule, addrs: Vec<String>) -> Result<Arc<Self>> {
+    pub async fn connect(
+        schedule: Schedule,
+        addrs: Vec<String>,
+        publishers: Option<u32>,
+    ) -> Result<Arc<Self>> {
         timeout(PATIENCE, create_streams(&addrs[0]))
             .await
             .context("the NATS servers did not form a cluster")?;
@@ -91,7 +97,17 @@ impl Peer {
         let clients: Vec<_> = connections.buffered(64).try_collect().await?;
         let shows = clients.iter().map(|_| Mutex::default()).collect();
         let (clock, sends, sending, listening) = Default::default();
-        let peer = Arc::new(Self { schedule, clock, clients, shows, sends, sending, listening });
+        let publishers = publishers.unwrap_or(u32::MAX);
+        let peer = Arc::new(Self {
+            schedule,
+            clock,
+            clients,
+            publishers,
+            shows,
+            sends,
+            sending,
+            listening,
+        });
         for (device, client) in (0..).zip(&peer.clients) {
             let first = device - device % CHAT_DEVICES;
             let mut subscriptions = Vec::new();
@@ -160,11 +176,9 @@ impl Peer {
                 .payload(payload.clone().into())
                 .timeout(Some(retry))
         };
+        let client = &self.clients[(send.device % self.publishers) as usize];
         let publish = async {
-            while ask(&self.clients[send.device as usize], subject("in", send.device), request())
-                .await
-                .is_err()
-            {
+            while ask(client, subject("in", send.device), request()).await.is_err() {
                 sleep(Duration::from_millis(50)).await;
             }
         };
