@@ -1,8 +1,8 @@
 //! The checks on a device's frames that need no state of the store. They cost most of a call's
 //! CPU time, so the runtime makes them beside the socket, before the node sees the call.
 
-use lanternpost_crypto::{BatchVerifier, Hash, Verifier};
-use lanternpost_identity::{DeviceId, Fact};
+use lanternpost_crypto::{BatchVerifier, Hash};
+use lanternpost_identity::Fact;
 use lanternpost_wire::{
     Append, Binding, Body, Call, Denial, ENTRY_CONTEXT, ENTRY_VERSION, Request, decode, limits::*,
 };
@@ -19,7 +19,6 @@ pub struct Gate {
     binding: Binding,
     ids: IdWindow,
     signatures: Bucket,
-    verifier: Option<(DeviceId, Verifier)>,
 }
 
 /// A call that has passed every check but those of its entry's or facts' signatures.
@@ -38,12 +37,12 @@ pub struct Checked {
 impl Gate {
     /// For the connection with this binding.
     pub fn new(binding: Binding) -> Self {
-        Self { binding, ids: IdWindow::default(), signatures: Bucket::default(), verifier: None }
+        Self { binding, ids: IdWindow::default(), signatures: Bucket::default() }
     }
 
-    /// [`Gate::parse`], then [`Gate::verify`].
+    /// [`Gate::parse`], then the signatures, for one call.
     pub fn check(&mut self, frame: &[u8]) -> Result<Option<Checked>, Denial> {
-        Ok(self.parse(frame)?.map(|parsed| self.verify(parsed)))
+        Ok(self.parse(frame)?.map(Self::verify))
     }
 
     /// `None` for a repeated call, which is dropped. After an error, the runtime sends
@@ -67,20 +66,13 @@ impl Gate {
     }
 
     /// Checks the signatures of the call's entry or facts.
-    pub fn verify(&mut self, mut parsed: Parsed) -> Checked {
+    fn verify(mut parsed: Parsed) -> Checked {
         parsed.prepare();
-        let Some(append) = parsed.append() else { return parsed.0 };
-        let entry = &append.entry;
-        if self.verifier.is_none_or(|(device, _)| device != entry.device) {
-            self.verifier = Verifier::new(&entry.device.key()).map(|key| (entry.device, key));
-        }
-        let signed = self
-            .verifier
-            .is_some_and(|(_, key)| key.verify(ENTRY_CONTEXT, &parsed.0.hash.0, &entry.signature));
+        let signed = parsed.append().is_none_or(|append| append.entry.is_signed(&parsed.0.hash));
         parsed.judged(signed)
     }
 
-    /// As [`Gate::verify`] on each, in order, for calls from any connections, at a lower cost.
+    /// Checks the signatures of calls from any connections together, which costs less.
     pub fn verify_batch(
         mut calls: Vec<Parsed>,
         rng: &mut (impl CryptoRng + ?Sized),

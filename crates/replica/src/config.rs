@@ -29,7 +29,7 @@ pub struct Tuning {
     pub heartbeat_ms: u64,
     /// How long a peer may stay quiet before its shards fail over.
     pub silence_ms: u64,
-    /// The least time between two writes to the log. Under load, more commands then share an fsync.
+    /// The least time between two writes to the log. Under load it is doubled, and more commands share an fsync.
     pub write_gap_ms: u64,
     /// How long a proposal or barrier may stay open before it fails.
     pub request_timeout_ms: u64,

@@ -288,7 +288,7 @@ impl<M: Machine> Host<M> {
         if is_tick || self.must_review {
             self.review();
         }
-        if self.next_write_ms().is_some_and(|due_ms| due_ms <= self.cx.now_ms) {
+        if self.log_keeps_up() {
             for shard in std::mem::take(&mut self.batching) {
                 self.with_group(shard, |group, cx| group.submit_batch(cx));
             }

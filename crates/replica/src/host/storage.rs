@@ -17,6 +17,8 @@ use crate::{DiskError, Done, Event, Job, Machine, ShardId};
 const SURVEY_MS: u64 = 250;
 /// A node whose log takes longer than this over one write gives up leadership.
 const STALL_MS: u64 = 1_000;
+/// A write of more than this many parts shows steady load, so the gap after it is doubled.
+const MANY_OPS: usize = 8;
 /// Room for one step of compaction. One that runs out of space leaves its files until the next start.
 const COMPACTION_BYTES: u64 = 256 << 20;
 /// A damaged replica is opened again once its shard has had no leader for this long.
@@ -167,6 +169,12 @@ impl<M: Machine> Host<M> {
         self.storage.writing.is_none().then_some(self.storage.write_at_ms)
     }
 
+    /// Whether commands should become entries now. Followers can then store them while this node
+    /// waits out the gap between its own writes. Behind a slow write they pile up instead.
+    pub(super) fn log_keeps_up(&self) -> bool {
+        self.storage.writing.is_none() || self.cx.now_ms < self.storage.write_at_ms
+    }
+
     /// Looks after damaged replicas, which are still better than none.
     pub(super) fn tick_retired(&mut self) {
         for (shard, mut retired) in take(&mut self.retired) {
@@ -214,7 +222,8 @@ impl<M: Machine> Host<M> {
             self.cx.ops.push(LogOp::Put(NODE_SLOT, MARK_KEY, stored::encode(&mark)));
             self.cx.next_write += 1;
             self.storage.writing = Some((mark.writes, now_ms));
-            self.storage.write_at_ms = now_ms + self.cx.config.tuning.write_gap_ms;
+            let gaps = if self.cx.ops.len() > MANY_OPS { 2 } else { 1 };
+            self.storage.write_at_ms = now_ms + gaps * self.cx.config.tuning.write_gap_ms;
             let ops = take(&mut self.cx.ops);
             self.start(Work::Log(ops));
         }

@@ -1,7 +1,8 @@
-//! A thread that serves devices' sockets: frames in, checked calls to the core, and frames out.
+//! A set of devices' sockets: frames in, checked calls to the core, and frames out.
 
 use std::collections::VecDeque;
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
@@ -12,14 +13,13 @@ use mio::{Events, Poll, Token};
 use slab::Slab;
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::gathering::Gathering;
 use super::mailbox::MAIL;
 use super::shedding::Shedding;
 use super::stream::{Scratch, Stream};
 use super::websocket::{self, BINARY, CLOSE, Decoder, Message, PONG};
 use super::{Shared, driver};
 
-/// A [`ConnId`] holds a serial number, then 6 bits of thread and 24 of slot.
+/// A [`ConnId`] holds a serial number, then 6 bits of set and 24 of slot.
 pub(super) const MAX_THREADS: usize = 1 << 6;
 const SLOT_BITS: u32 = 24;
 /// What one connection may read before the others have their turn.
@@ -39,7 +39,7 @@ const SWEEP_EVERY: Duration = Duration::from_secs(10);
 /// WebSocket's code for a normal closure.
 const NORMAL_CLOSURE: &[u8] = &1000u16.to_be_bytes();
 
-/// The thread that serves a connection.
+/// The set that a connection is in.
 pub(super) fn thread_of(conn: ConnId) -> usize {
     (conn >> SLOT_BITS) as usize % MAX_THREADS
 }
@@ -60,12 +60,12 @@ pub(super) struct Device {
     stream: Stream,
     decoder: Decoder,
     gate: Gate,
-    /// Whether it is in the thread's queue to be read, and in that to be written.
+    /// Whether it is in the set's queue to be read, and in that to be written.
     to_read: bool,
     to_write: bool,
     /// The core has forgotten it. It lasts until the device hangs up too, or a sweep ends it.
     closed: bool,
-    /// Its part of the thread's `held_bytes`.
+    /// Its part of the set's `held_bytes`.
     held_bytes: usize,
     /// Since when it has had bytes waiting and taken none.
     stalled: Option<Instant>,
@@ -141,10 +141,16 @@ struct Batch {
     shed: u64,
 }
 
-struct Thread<'a> {
-    shared: &'a Shared,
+/// A round is [`Sockets::wait`], [`Sockets::take_in`], [`Sockets::hand_over`] and [`Sockets::give_out`].
+pub(super) struct Sockets {
+    shared: Arc<Shared>,
     index: usize,
     poll: Poll,
+    events: Events,
+    mail: Vec<Input>,
+    /// A fault: nothing is read or written.
+    is_cut_off: bool,
+    swept: Instant,
     devices: Slab<Box<Device>>,
     serial: u64,
     /// Each with when it became readable.
@@ -164,78 +170,110 @@ struct Thread<'a> {
     scratch: Scratch,
 }
 
-pub(super) fn serve(shared: &Shared, index: usize, poll: Poll) -> io::Result<()> {
-    let mut thread = Thread {
-        shared,
-        index,
-        poll,
-        devices: Slab::new(),
-        serial: 0,
-        to_read: VecDeque::new(),
-        to_write: Vec::new(),
-        bulk: VecDeque::new(),
-        shedding: Shedding::default(),
-        now: Instant::now(),
-        batch: Batch::default(),
-        ended: Vec::new(),
-        to_core: Vec::new(),
-        held_bytes: 0,
-        scratch: Scratch::new(TURN_BYTES),
-    };
-    let (mut events, mut mail) = (Events::with_capacity(1024), Vec::new());
-    let mut cut_off = shared.faults.borrow().no_devices;
-    let (mut swept, mut gathering) = (thread.now, Gathering::new(thread.now));
-    loop {
-        let core_is_behind = shared.counters.core_backlog_bytes.load(Relaxed) > CORE_BACKLOG_BYTES;
-        let before = Instant::now();
-        let to_read =
-            (!thread.to_read.is_empty()).then_some(Duration::from_millis(core_is_behind.into()));
-        let to_write = (!thread.to_write.is_empty()).then(|| gathering.left(before));
-        let to_write = if thread.bulk.is_empty() { to_write } else { Some(Duration::ZERO) };
-        let timeout =
-            to_read.into_iter().chain(to_write).min().filter(|_| !cut_off).unwrap_or(SWEEP_EVERY);
-        std::thread::sleep(gathering.read_pause().min(timeout));
-        shared.devices[index].wait(&mut thread.poll, &mut events, timeout, &mut mail)?;
-        thread.now = Instant::now();
-        gathering.note(thread.now, thread.now - before, mail.len());
+impl Sockets {
+    pub fn new(shared: Arc<Shared>, index: usize, poll: Poll) -> Self {
+        let is_cut_off = shared.faults.borrow().no_devices;
+        Self {
+            shared,
+            index,
+            poll,
+            events: Events::with_capacity(1024),
+            mail: Vec::new(),
+            is_cut_off,
+            swept: Instant::now(),
+            devices: Slab::new(),
+            serial: 0,
+            to_read: VecDeque::new(),
+            to_write: Vec::new(),
+            bulk: VecDeque::new(),
+            shedding: Shedding::default(),
+            now: Instant::now(),
+            batch: Batch::default(),
+            ended: Vec::new(),
+            to_core: Vec::new(),
+            held_bytes: 0,
+            scratch: Scratch::new(TURN_BYTES),
+        }
+    }
+
+    fn core_is_behind(&self) -> bool {
+        self.shared.counters.core_backlog_bytes.load(Relaxed) > CORE_BACKLOG_BYTES
+    }
+
+    /// How soon it has work even if nothing arrives, given how soon writes are due.
+    pub fn due_in(&self, write_in: Duration) -> Duration {
+        let read_in = Duration::from_millis(self.core_is_behind().into());
+        let dues = [
+            (!self.to_read.is_empty()).then_some(read_in),
+            (!self.to_write.is_empty()).then_some(write_in),
+            (!self.bulk.is_empty()).then_some(Duration::ZERO),
+        ];
+        dues.into_iter().flatten().min().filter(|_| !self.is_cut_off).unwrap_or(SWEEP_EVERY)
+    }
+
+    /// Waits for a socket or for mail, and returns how much mail came.
+    pub fn wait(&mut self, timeout: Duration) -> io::Result<usize> {
+        let mailbox = &self.shared.devices[self.index];
+        mailbox.wait(&mut self.poll, &mut self.events, timeout, &mut self.mail)?;
+        Ok(self.mail.len())
+    }
+
+    /// Queues the mail's frames, and reads a batch of calls.
+    pub fn take_in(&mut self) {
+        self.now = Instant::now();
+        let events = std::mem::replace(&mut self.events, Events::with_capacity(0));
         for event in events.iter().filter(|event| event.token() != MAIL) {
-            if let Some(device) = thread.devices.get_mut(event.token().0) {
+            if let Some(device) = self.devices.get_mut(event.token().0) {
                 device.stream.note(event);
-                thread.schedule(event.token().0);
+                self.schedule(event.token().0);
             }
         }
+        let mut mail = std::mem::take(&mut self.mail);
         for input in mail.drain(..) {
             match input {
-                Input::Adopt(device) => thread.adopt(device),
-                Input::Send(conn, frame) => thread.send(conn, frame),
-                Input::Close(conn) => thread.close(conn),
-                Input::Faults => cut_off = shared.faults.borrow().no_devices,
+                Input::Adopt(device) => self.adopt(device),
+                Input::Send(conn, frame) => self.send(conn, frame),
+                Input::Close(conn) => self.close(conn),
+                Input::Faults => self.is_cut_off = self.shared.faults.borrow().no_devices,
             }
         }
-        if !cut_off {
-            if !core_is_behind {
-                thread.read();
-            }
-            thread.hand_over();
-            if gathering.left(thread.now).is_zero() {
-                thread.write();
-                gathering.written(Instant::now());
-            }
-            thread.write_bulk();
+        (self.events, self.mail) = (events, mail);
+        if !self.is_cut_off && !self.core_is_behind() {
+            self.read();
         }
-        if thread.now - swept >= SWEEP_EVERY {
-            swept = thread.now;
+    }
+
+    /// Takes over all that `other` has yet to tell the core.
+    pub fn take_news_of(&mut self, other: &mut Self) {
+        let Batch { conns, calls, bytes, shed } = std::mem::take(&mut other.batch);
+        self.batch.conns.extend(conns);
+        self.batch.calls.extend(calls);
+        self.batch.bytes += bytes;
+        self.batch.shed += shed;
+        self.to_core.append(&mut other.to_core);
+        self.ended.append(&mut other.ended);
+    }
+
+    /// Writes, if `writes` are due or are bulky, and drops the connections that have to go.
+    pub fn give_out(&mut self, writes: bool) {
+        if !self.is_cut_off {
+            if writes {
+                self.write();
+            }
+            self.write_bulk();
+        }
+        let now = self.now;
+        if now - self.swept >= SWEEP_EVERY {
+            self.swept = now;
             let patience = |device: &Device| if device.closed { SWEEP_EVERY } else { STALL };
-            thread.drop_all(|device| {
-                device.stalled.is_some_and(|since| swept - since > patience(device))
+            self.drop_all(|device| {
+                device.stalled.is_some_and(|since| now - since > patience(device))
             });
         }
-        thread.keep_within_budget();
-        thread.hand_over();
+        self.keep_within_budget();
+        self.hand_over();
     }
-}
 
-impl Thread<'_> {
     fn adopt(&mut self, mut device: Box<Device>) {
         let slot = self.devices.vacant_key();
         if device.stream.register(self.poll.registry(), Token(slot)).is_ok() {
@@ -344,17 +382,13 @@ impl Thread<'_> {
     }
 
     /// Checks the batch's signatures, and tells the core all that has happened.
-    fn hand_over(&mut self) {
-        let Batch { conns, mut calls, bytes, shed } = std::mem::take(&mut self.batch);
+    pub fn hand_over(&mut self) {
+        let Batch { conns, calls, bytes, shed } = std::mem::take(&mut self.batch);
         if shed > 0 {
             self.shared.counters.shed.fetch_add(shed, Relaxed);
         }
         if !calls.is_empty() {
-            let alone = self.devices.get_mut(slot_of(conns[0])).filter(|_| calls.len() == 1);
-            let checked = match alone {
-                Some(device) => calls.drain(..).map(|call| device.gate.verify(call)).collect(),
-                None => Gate::verify_batch(calls, &mut rand::rng()),
-            };
+            let checked = Gate::verify_batch(calls, &mut rand::rng());
             self.shared.counters.core_backlog_bytes.fetch_add(bytes, Relaxed);
             self.to_core.push(driver::Input::Calls { conns, calls: checked, bytes });
         }
@@ -362,7 +396,7 @@ impl Thread<'_> {
         self.shared.core.send_all(&mut self.to_core);
     }
 
-    /// Writes to all who have little waiting, and queues the others for [`Thread::write_bulk`].
+    /// Writes to all who have little waiting, and queues the others for [`Sockets::write_bulk`].
     fn write(&mut self) {
         let mut slots = std::mem::take(&mut self.to_write);
         let is_bulk = |slot: &mut usize| {

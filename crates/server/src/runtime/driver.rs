@@ -14,6 +14,7 @@ use tokio::sync::oneshot;
 use super::front::Dialler;
 use super::links::Links;
 use super::mailbox::MAIL;
+use super::pace::Pace;
 use super::stream::Stream;
 use super::workers::Workers;
 use super::{Shared, devices};
@@ -80,6 +81,7 @@ impl Driver {
         self.links.refresh(&mut self.node);
         let mut tend_at = Instant::now();
         let mut timeout = Duration::ZERO;
+        let (mut pace, mut round) = (Pace::new(tend_at), Duration::ZERO);
         loop {
             self.shared.core.wait(&mut self.poll, &mut events, timeout, &mut mail)?;
             let now = Instant::now();
@@ -92,6 +94,8 @@ impl Driver {
             if now >= tend_at {
                 tend_at = now + TEND_EVERY;
                 self.links.tend(&mut self.node, now);
+                round = pace.round(self.node.stats().calls, now);
+                self.shared.round_us.store(round.as_micros() as u64, Relaxed);
                 if self.has_stopped(now) {
                     match self.node.host().leading() {
                         0 => tracing::info!("stopped, having handed over all it led"),
@@ -114,6 +118,9 @@ impl Driver {
             } else {
                 Duration::from_millis(due_ms).min(wake_at - done)
             };
+            let rest = (now + round - done).min(timeout);
+            std::thread::sleep(rest);
+            timeout -= rest;
         }
     }
 

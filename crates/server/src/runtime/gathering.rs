@@ -1,6 +1,6 @@
 //! Holds frames for devices back while their thread has no time to spare.
 //!
-//! A write costs about the same whatever it carries. So a saturated thread catches up by letting
+//! A write costs about the same whatever it carries. So a thread that is running out of time lets
 //! frames for one device pile up and leave together, and any other thread writes at once.
 
 use std::time::{Duration, Instant};
@@ -10,8 +10,16 @@ const SHORTEST_HOLD: Duration = Duration::from_millis(2);
 const LONGEST_HOLD: Duration = Duration::from_millis(40);
 /// With fewer frames than this in a window, writes are not what keeps the thread busy.
 const MANY_FRAMES: usize = 1_000;
+/// A thread holds frames for longer above the first of these shares of its time, and for less below
+/// the second. It needs the rest for when a node fails, and that node's devices come.
+const HOLD_ABOVE: f64 = 0.6;
+const RELEASE_BELOW: f64 = 0.45;
+/// One thread serves all sockets while that takes less than this share of its time.
+const COVER_BELOW: f64 = 0.7;
 
 pub(super) struct Gathering {
+    /// The share of the last window that was spent working.
+    busy: f64,
     hold: Duration,
     written_at: Instant,
     window_from: Instant,
@@ -22,6 +30,7 @@ pub(super) struct Gathering {
 impl Gathering {
     pub fn new(now: Instant) -> Self {
         Self {
+            busy: 0.0,
             hold: Duration::ZERO,
             written_at: now,
             window_from: now,
@@ -30,23 +39,31 @@ impl Gathering {
         }
     }
 
-    /// Notes that the thread `waited` until `now`, and then had this many `frames` to send.
-    pub fn note(&mut self, now: Instant, waited: Duration, frames: usize) {
+    /// Notes that the thread `waited` until `now`, and then had this many `frames` to send. One that
+    /// `covers` for others wakes them rather than hold anything.
+    pub fn note(&mut self, now: Instant, waited: Duration, frames: usize, covers: bool) {
         self.waited += waited;
         self.frames += frames;
         let window = now - self.window_from;
         if window < WINDOW {
             return;
         }
-        if self.frames < MANY_FRAMES {
+        self.busy = 1.0 - self.waited.div_duration_f64(window);
+        if self.frames < MANY_FRAMES || covers {
             self.hold = Duration::ZERO;
-        } else if self.waited < window / 10 {
+        } else if self.busy > HOLD_ABOVE {
             self.hold = (self.hold * 2).clamp(SHORTEST_HOLD, LONGEST_HOLD);
-        } else if self.waited > window / 4 {
+        } else if self.busy < RELEASE_BELOW {
             self.hold =
                 Some(self.hold * 7 / 8).filter(|hold| *hold >= SHORTEST_HOLD).unwrap_or_default();
         }
         (self.window_from, self.waited, self.frames) = (now, Duration::ZERO, 0);
+    }
+
+    /// Whether the thread has time for all of several `sets` of sockets, if it `covers` them already
+    /// or serves one.
+    pub fn can_cover(&self, covers: bool, sets: usize) -> bool {
+        sets > 1 && self.busy * if covers { 1.0 } else { sets as f64 } < COVER_BELOW
     }
 
     /// How long until the next writes are due.
@@ -69,20 +86,32 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_thread_that_is_saturated_with_frames_holds_them() {
+    fn only_a_thread_that_is_busy_with_frames_holds_them() {
         let mut now = Instant::now();
         let mut gathering = Gathering::new(now);
         let mut hold_after = |windows, idle_percent, frames| {
             for _ in 0..windows {
                 now += WINDOW;
-                gathering.note(now, WINDOW * idle_percent / 100, frames);
+                gathering.note(now, WINDOW * idle_percent / 100, frames, false);
             }
             gathering.written(now);
             gathering.left(now)
         };
-        assert_eq!(hold_after(20, 15, 5_000), Duration::ZERO);
+        assert_eq!(hold_after(20, 45, 5_000), Duration::ZERO);
         assert_eq!(hold_after(20, 0, 100), Duration::ZERO);
         assert_eq!(hold_after(6, 5, 5_000), LONGEST_HOLD);
-        assert_eq!(hold_after(30, 50, 5_000), Duration::ZERO);
+        assert_eq!(hold_after(30, 60, 5_000), Duration::ZERO);
+    }
+
+    #[test]
+    fn a_thread_covers_for_others_only_with_time_to_spare() {
+        let can_cover = |idle_percent, covers, sets| {
+            let now = Instant::now();
+            let mut gathering = Gathering::new(now);
+            gathering.note(now + WINDOW, WINDOW * idle_percent / 100, 5_000, covers);
+            gathering.can_cover(covers, sets)
+        };
+        assert!(can_cover(75, false, 2) && !can_cover(75, false, 4) && !can_cover(75, false, 1));
+        assert!(can_cover(50, true, 8) && !can_cover(25, true, 2));
     }
 }

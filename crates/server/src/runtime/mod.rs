@@ -7,10 +7,12 @@
 //! | core | The [`Node`](lanternpost_node::Node), and the links to its peers |
 //! | log, state, bulk, read | Whatever waits for the disk |
 //!
-//! Threads pass each other whole batches, and wake each other only when asleep.
+//! Threads pass each other whole batches, and wake each other only when asleep. Under steady load they
+//! keep a beat instead: see [`pace`].
 
 mod acceptor;
 mod backup;
+mod crew;
 mod devices;
 mod driver;
 mod front;
@@ -22,6 +24,7 @@ mod memory;
 mod metrics;
 mod open;
 mod orders;
+mod pace;
 mod process;
 mod shedding;
 mod stream;
@@ -31,7 +34,7 @@ mod workers;
 use std::os::fd::RawFd;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Instant;
 
 use anyhow::Result;
@@ -67,6 +70,8 @@ struct Shared {
     stopping: AtomicBool,
     /// Whether the core would refuse a message for load.
     is_full: AtomicBool,
+    /// The least time between two of the core's rounds.
+    round_us: AtomicU64,
     faults: watch::Sender<Faults>,
     counters: Counters,
 }
@@ -116,16 +121,11 @@ pub(crate) fn run(dir: &Path) -> Result<()> {
         peers_fd: RawFd::try_from(seats + (files - sockets) / 2).unwrap_or(0),
         stopping: AtomicBool::new(false),
         is_full: AtomicBool::new(false),
+        round_us: AtomicU64::new(0),
         faults: watch::Sender::new(faults),
         counters: Counters::default(),
     });
-    for (index, poll) in device_polls.into_iter().enumerate() {
-        let shared = shared.clone();
-        process::spawn("devices", move || {
-            process::yield_cpu(process::FEEDER_NICENESS);
-            devices::serve(&shared, index, poll)
-        })?;
-    }
+    crew::start(&shared, device_polls)?;
     let workers = workers::Workers::start(&shared, cpus.clamp(2, 8))?;
     let dialler = front::start(&shared, &credentials, front_threads)?;
     process::watch_for_stop(&shared, signals)?;
