@@ -17,8 +17,8 @@ use crate::{DiskError, Done, Event, Job, Machine, ShardId};
 const SURVEY_MS: u64 = 250;
 /// A node whose log takes longer than this over one write gives up leadership.
 const STALL_MS: u64 = 1_000;
-/// A write of more than this many parts shows steady load, so the gap after it is doubled.
-const MANY_OPS: usize = 8;
+/// A write of this many appends, and no vote, shows steady load. The gap after it is doubled.
+const MANY_APPENDS: usize = 8;
 /// Room for one step of compaction. One that runs out of space leaves its files until the next start.
 const COMPACTION_BYTES: u64 = 256 << 20;
 /// A damaged replica is opened again once its shard has had no leader for this long.
@@ -219,10 +219,12 @@ impl<M: Machine> Host<M> {
                 uptime_ms: self.clock_ms - self.started_ms,
                 ..self.mark
             };
+            let is_append = |op: &LogOp| matches!(op, LogOp::Append(..));
+            let is_steady = self.cx.ops.len() >= MANY_APPENDS && self.cx.ops.iter().all(is_append);
+            let gaps = if is_steady { 2 } else { 1 };
             self.cx.ops.push(LogOp::Put(NODE_SLOT, MARK_KEY, stored::encode(&mark)));
             self.cx.next_write += 1;
             self.storage.writing = Some((mark.writes, now_ms));
-            let gaps = if self.cx.ops.len() > MANY_OPS { 2 } else { 1 };
             self.storage.write_at_ms = now_ms + gaps * self.cx.config.tuning.write_gap_ms;
             let ops = take(&mut self.cx.ops);
             self.start(Work::Log(ops));
