@@ -54,6 +54,9 @@ a promise. Two did. Each repair has a planted fault that the corrected check had
 | Removed devices don't count in the time to agree | Too wide. It dropped all that a device showed once its removal had *begun*, so a message that was 31 s late by then went unreported. | Such a message now counts as late up to the start of the removal. |
 | An account that can't be read back breaks P1 | Stricter than before. Every account that the old rule named is still named, and a read from a cache no longer counts. | None needed |
 
+A third model read both repairs and accepted them, along with a fix to the driver: it could kill a command
+that began a few milliseconds after the kill was recorded, and the judge then took that for a crash.
+
 ## Results
 
 At `c073ac5`, in a release build without link-time optimisation. The storage nodes were virtual machines with

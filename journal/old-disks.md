@@ -41,3 +41,14 @@ witness waits that long before it takes part. On an overloaded machine this can 
 
 A damaged replica's data is kept until its replacement is in place. Dropping it at once would let two
 flipped bits on two nodes end a shard whose every byte still exists somewhere.
+
+## Healthy too soon after a wipe
+One run of `bad_disks_break_no_promise` called the cluster whole 0.1 s after a wipe, where other wipes took 0.5 to
+0.8 s. It damaged a second disk a second later, and 14 of 48 shards were left without a majority.
+
+Health was the leaders' word alone. A leader counts a voter as soon as its node's heartbeat is back, and
+learns only a round trip later that the replica is gone. No write is affected, since that voter
+acknowledges nothing. But `cluster wait` could return in that moment, and an operator who replaces disks in
+turn would then have destroyed a second copy. Asked without a pause, the status showed a healthy cluster
+with an empty node in 4 of 4 test runs. A replica now counts only if its own node also says that it votes
+there, so a node that doesn't answer the operator leaves its shards short of a replica.

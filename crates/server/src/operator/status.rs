@@ -1,6 +1,6 @@
 //! The whole cluster's state, gathered from its nodes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use anyhow::{Context, Result, bail};
@@ -52,6 +52,13 @@ impl NodeStatus {
 
     fn has_full_disk(&self) -> bool {
         self.report.as_ref().is_some_and(|report| report.status.disk_full)
+    }
+
+    /// The shards that it votes in, by its own word.
+    fn votes(&self) -> impl Iterator<Item = (NodeId, ShardId)> {
+        let shards = self.report.iter().flat_map(|report| &report.status.shards);
+        let voting = shards.filter(|shard| matches!(shard.role, Role::Leader | Role::Follower));
+        voting.map(|shard| (self.info.id, shard.shard))
     }
 
     fn problems(&self) -> Vec<String> {
@@ -142,6 +149,7 @@ impl ClusterStatus {
         let era = map.map_or(0, |map| map.era);
         let mut status =
             Self { shards, unavailable: shards, degraded: 0, moving: 0, era, nodes: Vec::new() };
+        let votes: BTreeSet<_> = nodes.values().flat_map(NodeStatus::votes).collect();
         for (leader, shard) in leaders(nodes.values()).into_values() {
             nodes.entry(leader).and_modify(|node| node.leads += 1);
             for &voter in &shard.voters {
@@ -156,7 +164,10 @@ impl ClusterStatus {
                 continue;
             }
             status.unavailable = status.unavailable.saturating_sub(1);
-            status.degraded += usize::from(writing < wanted.max(shard.voters.len()));
+            // A leader hears from a node with a new disk before it learns what that node has lost.
+            let held = shard.voters.iter().filter(|&&voter| votes.contains(&(voter, shard.shard)));
+            let healthy = writing.min(held.count());
+            status.degraded += usize::from(healthy < wanted.max(shard.voters.len()));
             status.moving += usize::from(!shard.in_place);
         }
         status.nodes = nodes.into_values().collect();

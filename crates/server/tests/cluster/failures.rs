@@ -1,6 +1,6 @@
 //! Nodes die, stop and lose their disks while people send.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use lanternpost_client::SendStatus;
 
@@ -101,4 +101,20 @@ fn the_check_notices_when_every_disk_goes_back() {
     cluster.roll_back_disk(0).unwrap();
     cluster.revive(0);
     people.check(&cluster.cluster_file());
+}
+
+#[test]
+fn a_cluster_is_not_called_healthy_until_a_wiped_node_holds_its_replicas_again() {
+    let mut cluster = Cluster::new(3);
+    for node in (0..3).cycle().take(9) {
+        cluster.wait_settled(PATIENCE).unwrap();
+        cluster.wipe(node).unwrap();
+        cluster.restart(node).unwrap();
+        // Asked without a pause, since the leaders are mistaken only for a moment.
+        let deadline = Instant::now() + PATIENCE;
+        let statuses = std::iter::repeat_with(|| cluster.status().unwrap());
+        let mut statuses = statuses.take_while(|_| Instant::now() < deadline);
+        let status = statuses.find(|status| status.is_healthy()).unwrap();
+        assert_eq!(status.nodes[node].report.as_ref().unwrap().status.shards.len(), status.shards);
+    }
 }
