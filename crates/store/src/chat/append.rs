@@ -11,6 +11,7 @@ use lanternpost_wire::{
 
 use super::Chats;
 use super::admit::{Objection, Scene};
+use super::authors::Authors;
 use super::reader::Reader;
 use super::record::{self, Shelf};
 use super::standing::{enrol, newcomer, seats, writer_key};
@@ -61,7 +62,7 @@ impl Chats {
             return Err(Denial::NotAMember);
         }
         // First, so that a saved entry is never refused, whatever has happened since.
-        if let Some(saved) = earlier_copy(&entry, writer, &before, kv)? {
+        if let Some(saved) = earlier_copy(&entry, writer, &before, &self.authors, kv)? {
             return Ok((Answer::Saved(saved), None));
         }
 
@@ -98,7 +99,7 @@ impl Chats {
         };
         let (seq, tip) = (after.seq, Tip { n: entry.n, hash });
         let saved = SavedEntry { seq, prev_seq: writer.seq, at_ms, entry, hints, seals };
-        record::write(kv, after.shelf, writer, &saved);
+        record::write(kv, &self.authors, after.shelf, writer, &saved);
         writer.advance(&saved.entry.id, tip, seq);
         self.growth.push(index, chat);
 
@@ -199,11 +200,12 @@ fn earlier_copy(
     entry: &Entry,
     writer: &Writer,
     log: &Log,
+    authors: &Authors,
     kv: &Kv,
 ) -> Result<Option<Saved>, Denial> {
     let mut others = 0;
     for seq in writer.candidates(&entry.id) {
-        match Reader::new(kv, entry.chat, log.shelf, entry.account).receipt(seq) {
+        match Reader::new(kv, authors, entry.chat, log.shelf, entry.account).receipt(seq) {
             Ok((id, saved)) if id == entry.id => return Ok(Some(saved)),
             _ => others += 1,
         }

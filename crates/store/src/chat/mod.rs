@@ -5,6 +5,7 @@
 
 mod admit;
 mod append;
+mod authors;
 mod query;
 mod reader;
 mod record;
@@ -18,6 +19,7 @@ use lanternpost_replica::Kv;
 use lanternpost_wire::ChatId;
 
 pub(crate) use append::Proposed;
+use authors::Authors;
 pub(crate) use standing::published;
 use state::{Circle, Log, Writer};
 
@@ -30,6 +32,7 @@ pub(crate) struct Chats {
     logs: Cache<Log>,
     circles: Cache<Circle>,
     writers: Cache<Writer>,
+    authors: Authors,
     growth: Growth,
 }
 
@@ -44,8 +47,9 @@ impl Chats {
     pub(crate) fn new(cache_bytes: usize, applied: u64) -> Self {
         Self {
             logs: Cache::new(cache_bytes / 8),
-            circles: Cache::new(cache_bytes / 8 * 3),
+            circles: Cache::new(cache_bytes / 4),
             writers: Cache::new(cache_bytes / 2),
+            authors: Authors::new(cache_bytes / 8),
             growth: Growth { floor: applied, entries: VecDeque::new() },
         }
     }

@@ -25,7 +25,7 @@ impl Chats {
     pub(crate) fn read(&self, account: &AccountId, read: Read, kv: &Kv) -> Result<ReadJob, Denial> {
         let (log, access) = self.authorise(account, &read.chat, kv)?;
         let (ranges, (_, head)) = (access.ranges(&log), access.head(read.chat, &log));
-        let mut reader = Reader::new(kv, read.chat, log.shelf, *account);
+        let mut reader = Reader::new(kv, &self.authors, read.chat, log.shelf, *account);
         Ok(ReadJob::new(move || Ok(answer(Answer::Page(reader.page(&read, &ranges, head.seq)?)))))
     }
 
@@ -46,7 +46,7 @@ impl Chats {
         let reseat = circle.and_then(|circle| seats(&circle.members, kv).ok());
         let (head, tip, attempt) = (access.head(*chat, &log).1.seq, writer.tip, writer.attempt);
         let places: Vec<_> = writer.recent().collect();
-        let mut reader = Reader::new(kv, *chat, log.shelf, who.account);
+        let mut reader = Reader::new(kv, &self.authors, *chat, log.shelf, who.account);
         ReadJob::new(move || {
             let recent = places.iter().rev().map(|seq| reader.receipt(*seq));
             let recent = recent.collect::<Result<_, _>>()?;
@@ -71,7 +71,8 @@ impl Chats {
             _ => (0, None),
         };
         Denial::check_limit("a proof's number of entries", count as usize, MAX_PROOF_DIGESTS)?;
-        let (mut reader, mut seq) = (Reader::new(kv, chat, log.shelf, *account), writer.seq);
+        let (mut reader, mut seq) =
+            (Reader::new(kv, &self.authors, chat, log.shelf, *account), writer.seq);
         Ok(ReadJob::new(move || {
             let mut digests = Vec::new();
             for _ in 0..count {

@@ -13,6 +13,7 @@ use lanternpost_wire::{
     to_bytes,
 };
 
+use super::authors::Authors;
 use super::record::{Author, Authorship, Control, Message, Record, Shelf, seal_position};
 use super::succession::Succession;
 use crate::keys::decode;
@@ -28,15 +29,17 @@ pub(super) struct Reader {
     shelf: Shelf,
     /// Whose hints and seals to attach.
     account: AccountId,
+    /// Those met so far, by the place that names them, and those that the shard remembers.
     authors: HashMap<u64, Author>,
+    recent_authors: Authors,
     /// Roughly the size of the entries returned so far.
     read_bytes: usize,
 }
 
 impl Reader {
-    pub fn new(kv: &Kv, chat: ChatId, shelf: Shelf, account: AccountId) -> Self {
-        let history = kv.history();
-        Self { history, chat, shelf, account, authors: HashMap::new(), read_bytes: 0 }
+    pub fn new(kv: &Kv, recent: &Authors, chat: ChatId, shelf: Shelf, account: AccountId) -> Self {
+        let (history, authors, recent_authors) = (kv.history(), HashMap::new(), recent.clone());
+        Self { history, chat, shelf, account, authors, recent_authors, read_bytes: 0 }
     }
 
     /// The entry at a place that exists.
@@ -183,6 +186,9 @@ impl Reader {
     fn author(&mut self, seq: u64) -> Result<Author, HistoryError> {
         if let Some(author) = self.authors.get(&seq) {
             return Ok(*author);
+        }
+        if let Some(author) = self.recent_authors.get(self.shelf, seq) {
+            return Ok(*self.authors.entry(seq).or_insert(author));
         }
         match self.record(self.shelf.entries(), seq)?.map(|record| decode(&record)) {
             Some(Record::Message(Message { author: Authorship::Named(author), .. })) => {

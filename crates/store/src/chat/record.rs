@@ -10,6 +10,7 @@ use lanternpost_wire::limits::MAX_GROUP_ACCOUNTS;
 use lanternpost_wire::{Body, Entry, Hint, MessageId};
 use serde::{Deserialize, Serialize};
 
+use super::authors::Authors;
 use super::state::Writer;
 use crate::SavedEntry;
 use crate::keys::encode;
@@ -101,16 +102,26 @@ pub(super) struct Control {
 }
 
 /// Adds `saved` to the history. Its seals must be in the order of their seats.
-pub(super) fn write(kv: &mut Kv, shelf: Shelf, writer: &mut Writer, saved: &SavedEntry) {
+pub(super) fn write(
+    kv: &mut Kv,
+    authors: &Authors,
+    shelf: Shelf,
+    writer: &mut Writer,
+    saved: &SavedEntry,
+) {
     let &SavedEntry { seq, prev_seq, at_ms, ref entry, .. } = saved;
     let hints = saved.hints.clone();
     let record = if let Body::Message { generation, ciphertext } = &entry.body {
         let &Entry { version, account, device, epoch, n, prev, id, signature, .. } = &**entry;
+        let author = Author { account, device, epoch };
         let author = match writer.named {
-            Some((named, at)) if named == epoch => Authorship::As(seq - at),
+            Some((named, at)) if named == epoch => {
+                authors.keep(shelf, at, author);
+                Authorship::As(seq - at)
+            }
             _ => {
                 writer.named = Some((epoch, seq));
-                Authorship::Named(Author { account, device, epoch })
+                Authorship::Named(author)
             }
         };
         let (back, generation, ciphertext) = (seq - prev_seq, *generation, ciphertext.clone());
