@@ -43,3 +43,9 @@ settle, and a fence needs a majority.
 Two tests fail without the dropped note: `a_send_that_was_turned_down_is_still_refused_after_a_hand_over`
 in the simulator, and `with_no_majority_a_send_is_refused_even_if_the_owner_leaves_meanwhile` on real processes.
 An owner that is killed with a copy on its way still leaves an unconfirmed send, as it must.
+
+Reading that code showed a worse, if far rarer, hole. The vault commits before the cache. An owner killed between
+the two has dropped a saved message's note, and not yet put the message in history. If the cluster then went out
+of reach, the next owner would refuse the repeated send. So a send that is repeated after a kill says so, and
+is put in doubt if the vault's latest mark of a save is missing from history. Doubting every such send would be
+simpler, but would bring the unconfirmed sends back. No run has shown this; a simulator test stages it.

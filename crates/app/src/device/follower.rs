@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use lanternpost_client::Error;
+use lanternpost_client::{ChatCommand, Command, Error};
 use lanternpost_crypto::Secret;
 use tokio::sync::mpsc;
 
@@ -63,8 +63,14 @@ impl Follower {
             }
         };
         writing.abort();
-        for call in waiting.into_values().rev().filter(|call| !call.answer.is_closed()) {
+        for mut call in waiting.into_values().rev().filter(|call| !call.answer.is_closed()) {
             if orderly || Repeat::of(&call.command) != Repeat::Never {
+                call.command = match call.command {
+                    Command::Chat(ChatCommand::SendWithId { chat, id, content }) if !orderly => {
+                        Command::Chat(ChatCommand::SendAgain { chat, id, content })
+                    }
+                    command => command,
+                };
                 link.orphans.push_front(call);
             } else {
                 call.answer.send(Err(Error::Unconfirmed)).ok();

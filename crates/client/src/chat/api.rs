@@ -95,6 +95,13 @@ pub enum ChatCommand {
     /// Prepares to hand the device to another process. No message leaves any more, and the answer
     /// comes once none is on its way, so that the next process inherits no doubt.
     HoldSends,
+    /// Repeats a `SendWithId` whose process was killed before it answered. It is not refused if it
+    /// may have been saved then.
+    SendAgain {
+        chat: ChatRef,
+        id: MessageId,
+        content: Content,
+    },
 }
 
 /// The answer to a [`ChatCommand`].

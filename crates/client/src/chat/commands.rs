@@ -108,7 +108,7 @@ impl Chats {
     fn refuse(&mut self, cx: &mut Ctx, command: &ChatCommand) -> Result<ChatReply, Error> {
         let why = if cx.removed() { Error::Removed { by: Vec::new() } } else { Error::Unreachable };
         let id = match command {
-            ChatCommand::SendWithId { id, .. } => *id,
+            ChatCommand::SendWithId { id, .. } | ChatCommand::SendAgain { id, .. } => *id,
             ChatCommand::Send { key: Some(key), .. } => keyed_id(cx, key),
             ChatCommand::Send { .. } => self.next_id(cx),
             _ => return Err(why),
@@ -131,6 +131,14 @@ impl Chats {
             }
             ChatCommand::SendWithId { chat, id, content } => {
                 return self.send(cx, call, chat, Some(*id), content);
+            }
+            ChatCommand::SendAgain { chat, id, content } => {
+                let sent = self.send(cx, call, chat, Some(*id), content);
+                if let Err(Halt::Queued) = sent {
+                    let chat = self.target(cx, chat, true)?.chat;
+                    self.doubt_if_forgotten(cx, chat, *id);
+                }
+                return sent;
             }
             ChatCommand::Open(chat) => {
                 let target = self.target(cx, chat, true)?;
@@ -456,6 +464,7 @@ fn chat_of(command: &ChatCommand) -> Option<&ChatRef> {
     match command {
         ChatCommand::Send { chat, .. }
         | ChatCommand::SendWithId { chat, .. }
+        | ChatCommand::SendAgain { chat, .. }
         | ChatCommand::AddToGroup { chat, .. }
         | ChatCommand::RemoveFromGroup { chat, .. }
         | ChatCommand::LeaveGroup(chat)

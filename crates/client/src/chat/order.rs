@@ -99,6 +99,11 @@ impl Marks {
         self.all(db).last().map_or(0, |mark| mark.saved)
     }
 
+    /// The place of this device's latest saved message in `chat`.
+    pub fn latest(&mut self, db: &Db, chat: ChatId) -> Option<u64> {
+        self.all(db).iter().filter(|mark| mark.at.chat == chat).map(|mark| mark.at.seq).max()
+    }
+
     /// Marks a message that `draft` describes. Without one, it is taken to cover nothing.
     pub fn saved(&mut self, cx: &mut Ctx, roster: &Roster, at: Position, draft: Option<&Draft>) {
         let (cohort, begun) = match draft {

@@ -103,6 +103,21 @@ impl Chats {
         }
     }
 
+    /// Puts a queued message in doubt if the vault knows of a save that history lacks. That save
+    /// ended a note, and may have been this message's.
+    pub(super) fn doubt_if_forgotten(&mut self, cx: &mut Ctx, chat: ChatId, id: MessageId) {
+        let Some(seq) = self.marks.latest(&cx.db, chat) else { return };
+        let found = super::history::after(cx, chat, seq.saturating_sub(1), 1);
+        if found.first().is_some_and(|message| message.seq == seq) || self.is_settling(chat, id) {
+            return;
+        }
+        let attempt = self.logs.edit(chat).attempt;
+        if let Some(job) = self.outbox(chat).jobs.iter_mut().rfind(|job| job.id == id) {
+            (job.maybe, job.noted) = (true, Some(attempt));
+            cx.db.put(key(chat, id), &Note { chat, id, attempt, after_n: 0 });
+        }
+    }
+
     /// Nothing more is sent in a conversation until its fence is in place, so that an unconfirmed
     /// message can only come before later ones.
     pub(super) fn is_fencing(&self, chat: ChatId) -> bool {

@@ -282,3 +282,34 @@ fn a_send_that_was_turned_down_is_still_refused_after_a_hand_over() {
         assert!(matches!(status, SendStatus::Refused(_)), "{status:?} after {after_ms} ms");
     }
 }
+
+#[test]
+fn a_send_that_is_repeated_after_a_kill_is_refused_only_if_it_was_not_saved() {
+    for (was_saved, cache_is_behind) in [(true, true), (false, true), (false, false)] {
+        let (mut world, [ada, _]) = people(13);
+        let chat = ChatRef::Id(world.say(ada, "@bob", "before").chat);
+        let (id, content) = (MessageId([7; 16]), Content::from("hi"));
+        if was_saved {
+            world.chat(
+                ada,
+                ChatCommand::SendWithId { chat: chat.clone(), id, content: "hi".into() },
+            );
+        }
+        (1..=2).for_each(|node| world.kill_node(node));
+        world.crash(ada);
+        if cache_is_behind {
+            world.storage(ada).clear_cache();
+        }
+        world.restart(ada);
+        let ticket = world.start(ada, Command::Chat(ChatCommand::SendAgain { chat, id, content }));
+        let status = world.finish_send(ticket).status;
+        assert_eq!(status == SendStatus::Unconfirmed, cache_is_behind, "{status:?}");
+        (1..=2).for_each(|node| world.start_node(node));
+        world.run_for(20_000);
+        assert_eq!(
+            settled(&world, ada),
+            Vec::from_iter(cache_is_behind.then_some((id, was_saved)))
+        );
+        assert_eq!(world.texts(ada, "@bob").len(), 1 + usize::from(was_saved));
+    }
+}
