@@ -52,3 +52,9 @@ acknowledges nothing. But `cluster wait` could return in that moment, and an ope
 turn would then have destroyed a second copy. Asked without a pause, the status showed a healthy cluster
 with an empty node in 4 of 4 test runs. A replica now counts only if its own node also says that it votes
 there, so a node that doesn't answer the operator leaves its shards short of a replica.
+
+That mends the operator's view of the shards, but not the map group's, nor the nodes' own: a damaged replica gives itself
+up once it believes that two others are there, and followers never hear `Missing`. So heartbeats also list the replicas
+that the map gives a node and that it lacks (`a_wiped_node_never_counts_for_a_replica_that_it_lacks`). The first version
+put them on the list of replicas that take no part yet. That stopped every rebuild, and the report of a lost majority too:
+nobody probes or canvasses a replica on that list.

@@ -53,6 +53,8 @@ pub(crate) struct Beat {
     pub claims: Vec<Claim>,
     /// The shards whose replicas on the sender take no part yet, in order.
     pub waiting: Vec<ShardId>,
+    /// The shards of which the map gives the sender a replica that it doesn't have, in order.
+    pub lacking: Vec<ShardId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

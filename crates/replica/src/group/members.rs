@@ -33,14 +33,15 @@ impl<M: Machine> Group<M> {
             node_of(*id) < cx.me() && self.fellow(cx, *id).is_some_and(|peer| peer.beat.unfit)
         };
         let is_next = || !self.applied.members.voters.iter().any(is_ahead);
-        if self.limping
-            && is_led
-            && voters > 2
-            && self.voters_heard(cx, |_| true) == voters
-            && is_next()
-        {
+        if self.limping && is_led && voters > 2 && self.healthy_voters(cx) == voters && is_next() {
             self.kv.mark_lost();
         }
+    }
+
+    /// How many voters are within reach and have their replicas. A wiped node says what it lacks
+    /// before any probe has found that out.
+    pub(crate) fn healthy_voters(&self, cx: &Context<M>) -> usize {
+        self.voters_heard(cx, |peer| peer.beat.lacking.binary_search(&self.shard()).is_err())
     }
 
     /// Whether so many voters have lost their replicas that no majority can ever form.

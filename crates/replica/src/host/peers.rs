@@ -177,6 +177,7 @@ impl<M: Machine> Host<M> {
             silence_ms: self.cx.silence_ms(),
             claims: self.groups.values().filter_map(|group| group.election.claim).collect(),
             waiting: waiting.map(|(shard, _)| *shard).collect(),
+            lacking: self.lacking().collect(),
         };
         self.cx.links.beat_soon();
         self.rebuild_directory();

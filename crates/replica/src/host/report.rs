@@ -52,9 +52,17 @@ impl<M: Machine> Host<M> {
             term: group.term(),
             applied: group.applied.commands,
             voters: voters.iter().map(|id| node_of(*id)).collect(),
-            healthy_voters: group.voters_heard(&self.cx, |_| true),
+            healthy_voters: group.healthy_voters(&self.cx),
             in_place: group.is_in_place(&self.cx),
         }
+    }
+
+    /// The groups of which the map gives this node a replica that it doesn't have.
+    pub(super) fn lacking(&self) -> impl Iterator<Item = ShardId> {
+        let shards = self.cx.map().map_or(0, |map| map.placement.len() as ShardId);
+        (0..shards).chain([MAP_GROUP]).filter(|shard| {
+            self.cx.homes(*shard).contains(&self.cx.me()) && !self.groups.contains_key(shard)
+        })
     }
 
     fn troubles(&self) -> Vec<String> {
@@ -93,6 +101,10 @@ impl<M: Machine> Host<M> {
             self.retired.len() + self.groups.values().filter(|group| group.limping).count();
         if damaged > 0 {
             troubles.push(format!("{damaged} replicas are damaged, and wait for a copy"));
+        }
+        let lacking = self.lacking().filter(|shard| !self.retired.contains_key(shard)).count();
+        if lacking > 0 {
+            troubles.push(format!("{lacking} of its replicas are yet to be copied to it"));
         }
         if self.cx.disk_full {
             troubles.push("its disk is full, so it takes no writes".into());

@@ -265,6 +265,28 @@ fn a_lost_majority_waits_for_an_operator() {
 }
 
 #[test]
+fn a_wiped_node_never_counts_for_a_replica_that_it_lacks() {
+    for seed in 0..10 {
+        let mut world = World::serving(seed, 3, 6, 3);
+        world.load = 0.0;
+        world.settle();
+        world.kill(1);
+        world.node(1).disk = MemoryDisk::new();
+        world.run(1_000);
+        world.start(1);
+        world.run_until(10_000, |world| {
+            let wiped = world.host(1).status();
+            assert!(wiped.shards.len() == 6 || !wiped.waiting.is_empty(), "it reports no trouble");
+            for seen in [2, 3].into_iter().flat_map(|id| world.host(id).status().shards) {
+                let is_held = wiped.shards.iter().any(|held| held.shard == seen.shard);
+                assert!(is_held || seen.healthy_voters < 3, "shard {} looks whole", seen.shard);
+            }
+            world.is_whole()
+        });
+    }
+}
+
+#[test]
 fn a_failed_fsync_stops_the_node() {
     let mut world = World::serving(1, 3, 6, 3);
     world.node(1).disk.set_fault(Some(DiskError::Failed("fsync".into())));
