@@ -38,3 +38,17 @@ idle 32-core EPYC VM, built without link-time optimisation. The longest time unt
 |---|---|---|
 | Before (`d747380`) | 568, 419, 429 ms | 424, 396, 656 ms |
 | The same with a floor of 20,000, in alternate runs | 165, 158, 138 ms | 414, 420, 402 ms |
+| All three changes (`37783bc`) | 128 (void: the generator lagged), 117, 116 ms | 398, 412, 421 ms |
+| The same with peer links not renumbered, in alternate runs | 141, 129, 121 ms | |
+
+The last two rows are from another machine of the same kind, and include other work on overload, such as cheaper handshakes. With the freeze
+replaced by a cut from all nodes and devices, `37783bc` gives 413, 408 and 414 ms. No run had a violation. In three flat-out runs
+(45,000-47,000 messages a second, without renumbering) no node called a peer silent, so none had cause to stand.
+
+Renumbering gains less than the 60 ms that the experiment suggested. The longest time until saved falls from 105-113 ms to 95-103,
+and until shown the ranges overlap. The likely reason, not measured, is that signing the crowd in takes about as long as the elections were late.
+It stays because the delay that it removes grows with a node's connections.
+
+## What is left
+Pages don't take turns, so enough of them can still be refused after a failure. In the simulator, with 3,600 devices, 3,000 sends a second
+and a room of 1,024, none was. The collapse runs on one-core nodes were not repeated for these changes alone.

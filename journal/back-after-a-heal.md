@@ -76,6 +76,9 @@ link restarts the waits for sign-in, "what moved", sends and held messages. Thre
 | The same with a call open | 9.3 s; 17.3 s for a 64 KiB message |
 | The device's node is still cut off, and moving has not helped lately (the rest was 64 s) | 16 s, then a dial |
 
+The longest times to agree in 1,000 simulator seeds each were 14.0 s with node faults and 21.8 s with device faults. The one run of over 21 s that
+was traced had a single node and a link that died silently.
+
 ## Outside the bound
 - Dozens of addresses that accept TCP and then say nothing. They look like a crowded cluster, and are tried three at a time.
 - An upload of over 100 KiB whose link dies silently, on a device that has just lost five links that way: up to 64 s.

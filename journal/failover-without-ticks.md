@@ -20,7 +20,8 @@ commit index, giving up a hand-over, and ignoring candidates while a leader is h
 
 ## Details that mattered
 - **Order, not chance.** Replicas stand in the map's order, so votes don't split and there is no random
-  wait. The second place in each shard is scattered, so a dead node's load spreads.
+  wait. The second place in each shard is scattered, so a dead node's load spreads. (Votes did still split now and then:
+  see [a-crowd-after-a-failure.md](a-crowd-after-a-failure.md).)
 - **A claim before it serves.** A leader claims as soon as it wins, marked as not yet serving. Otherwise a
   slow first fsync would look like no leader, and elections would chase each other.
 - **Own stalls don't count.** Timers run on time awake, at most 50 ms per round. After a machine-wide stall
