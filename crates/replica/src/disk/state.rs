@@ -195,7 +195,7 @@ impl StateStore for State {
                 .map(|(pos, record)| Ok(Piece::Record(log, pos, record)))
                 .collect())
         };
-        let pairs = self.between(key(slot, KEY, &[]), key(slot + 1, 0, &[]));
+        let pairs = self.tree.sweep(&key(slot, KEY, &[]), &key(slot + 1, 0, &[]));
         Box::new(pairs.flat_map(move |pair| {
             pair.and_then(&mut pieces).unwrap_or_else(|error| vec![Err(error)])
         }))

@@ -5,15 +5,20 @@
 
 use std::fs;
 use std::ops::Bound;
-use std::panic::catch_unwind;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::{Arc, PoisonError, RwLock};
 
 use bytes::Bytes;
 use lsm_tree::compaction::Leveled;
 use lsm_tree::config::{PartitioningPolicy, PinningPolicy};
+use lsm_tree::merge::Merger;
+use lsm_tree::mvcc_stream::MvccStream;
+use lsm_tree::table::Table;
 use lsm_tree::table::filter::standard_bloom;
-use lsm_tree::{AbstractTree, AnyTree, Cache, DescriptorTable, SeqNo, SequenceNumberCounter};
+use lsm_tree::{
+    AbstractTree, AnyTree, Cache, DescriptorTable, SeqNo, SequenceNumberCounter, UserKey,
+};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::DiskError;
@@ -31,6 +36,8 @@ pub(super) type Pairs = Box<dyn Iterator<Item = Result<(Bytes, Bytes), DiskError
 pub(super) struct Tree {
     tree: AnyTree,
     readers: RwLock<Arc<Readers>>,
+    /// Holds nothing.
+    no_cache: Arc<Cache>,
 }
 
 /// Reads of one version of the tree. The tree's own reads wait while it syncs a new version, which
@@ -38,6 +45,8 @@ pub(super) struct Tree {
 struct Readers {
     get: Box<GetFn>,
     range: Box<dyn Fn(Keys) -> Pairs + Send + Sync>,
+    /// The tables of each run, in order. Their files last as long as they do.
+    runs: Vec<Vec<Table>>,
 }
 
 type GetFn = dyn Fn(&[u8]) -> lsm_tree::Result<Option<Bytes>> + Send + Sync;
@@ -55,6 +64,8 @@ impl Readers {
     fn of(tree: &AnyTree) -> Arc<Self> {
         let (tables, version) =
             (tree.current_version(), tree.get_version_history_lock().latest_version());
+        let runs = tables.iter_levels().flat_map(|level| level.iter());
+        let runs = runs.map(|run| run.iter().cloned().collect()).collect();
         let get = move |key: &[u8]| {
             let hash = standard_bloom::Builder::get_hash(key);
             let runs = tables.iter_levels().flat_map(|level| level.iter());
@@ -75,7 +86,7 @@ impl Readers {
                     Ok(item.map(|item| (item.key.user_key.into(), item.value.into()))?)
                 }))
             };
-        Arc::new(Self { get: Box::new(get), range: Box::new(range) })
+        Arc::new(Self { get: Box::new(get), range: Box::new(range), runs })
     }
 }
 
@@ -104,7 +115,8 @@ impl Tree {
                 verify(&path, table.checksum().into_u128())?;
             }
         }
-        Ok(Self { readers: RwLock::new(Readers::of(&tree)), tree })
+        let no_cache = Arc::new(Cache::with_capacity_bytes(0));
+        Ok(Self { readers: RwLock::new(Readers::of(&tree)), no_cache, tree })
     }
 
     pub(super) fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
@@ -114,6 +126,28 @@ impl Tree {
     /// The pairs within `keys` as they are now, however long the iterator is kept.
     pub(super) fn range(&self, keys: Keys) -> Pairs {
         (self.readers().range)(keys)
+    }
+
+    /// As [`Tree::range`], for reading much, once. It goes to the files, and leaves the cache to the
+    /// blocks that are in use.
+    pub(super) fn sweep(&self, from: &[u8], to: &[u8]) -> Pairs {
+        let readers = self.readers();
+        let bounds = (Bound::Included(from), Bound::Excluded(to));
+        let read_run = |run: &Vec<Table>| {
+            let overlaps = |table: &&Table| table.metadata.key_range.overlaps_with_bounds(&bounds);
+            let tables: Vec<_> = run.iter().filter(overlaps).cloned().collect();
+            let (keys, cache) = (UserKey::from(from)..UserKey::from(to), self.no_cache.clone());
+            tables.into_iter().flat_map(move |table| reopen(table, &cache).range(keys.clone()))
+        };
+        let newest = MvccStream::new(Merger::new(readers.runs.iter().map(read_run).collect()));
+        Box::new(newest.filter_map(move |item| {
+            let _files = &readers;
+            match item {
+                Ok(item) if item.is_tombstone() => None,
+                Ok(item) => Some(Ok((item.key.user_key.into(), item.value.into()))),
+                Err(error) => Some(Err(error.into())),
+            }
+        }))
     }
 
     /// Makes all of `sorted` durable, or none. `None` deletes.
@@ -162,6 +196,14 @@ impl Tree {
     }
 }
 
+/// The same table behind another cache. If its file can't be opened again, the table as it is.
+fn reopen(table: Table, cache: &Arc<Cache>) -> Table {
+    let (path, checksum, seqno) =
+        (table.path.to_path_buf(), table.checksum(), table.global_seqno());
+    let open = || Table::recover(path, checksum, seqno, 0, cache.clone(), None, false, false);
+    catch_unwind(AssertUnwindSafe(open)).ok().and_then(Result::ok).unwrap_or(table)
+}
+
 /// `lsm-tree` stores its manifest's checksum but never checks it, and a flipped bit there can bring
 /// old values back.
 fn verify_manifest(dir: &Path) -> Result<(), DiskError> {
@@ -181,4 +223,44 @@ fn verify(path: &Path, checksum: u128) -> Result<(), DiskError> {
     is_whole
         .then_some(())
         .ok_or_else(|| DiskError::Damaged(format!("{} fails its checksum", path.display())))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    #[test]
+    fn a_sweep_reads_one_version_whole_and_caches_nothing() {
+        let (dir, mut rng) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(1));
+        let tree = Tree::open(dir.path(), 64 << 20).unwrap();
+        let (mut model, mut sweeps) = (BTreeMap::new(), Vec::new());
+        // Enough for runs of several tables.
+        for round in 0..20u8 {
+            let mut key = || rng.random_range(0..8_000u16).to_be_bytes().to_vec();
+            let value = |nth: usize| (nth % 5 > 0).then(|| Bytes::from(vec![round; 8_000]));
+            let batch: BTreeMap<_, _> = (0..800).map(|nth| (key(), value(nth))).collect();
+            tree.write(batch.clone().into_iter().collect()).unwrap();
+            model.extend(batch);
+            while tree.compact().unwrap() {}
+
+            let (a, b) = (key(), key());
+            let (from, to) = (a.clone().min(b.clone()), a.max(b));
+            let live = |(key, value): (&Vec<u8>, &Option<Bytes>)| {
+                Some((Bytes::from(key.clone()), value.clone()?))
+            };
+            let expected: Vec<_> = model.range(from.clone()..to.clone()).filter_map(live).collect();
+            sweeps.push((tree.sweep(&from, &to), expected));
+        }
+        assert!(tree.readers().runs.iter().any(|run| run.len() > 1));
+        let cached_bytes = || tree.tree.tree_config().cache.size();
+        let before = cached_bytes();
+        for (sweep, expected) in sweeps {
+            assert!(sweep.map(Result::unwrap).eq(expected));
+        }
+        assert_eq!((cached_bytes(), tree.no_cache.size()), (before, 0));
+    }
 }
