@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use foldhash::HashMap;
+use foldhash::HashSet;
 use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
 use lanternpost_store::{AccountChange, Change, SavedEntry};
@@ -54,30 +54,29 @@ struct ShardFeed {
     index: u64,
 }
 
+/// The prefixes of the accounts with active sessions at each node. One table for all would take
+/// several times the memory, and hold up the node each time that it grew or a peer was lost.
+type Presence = BTreeMap<NodeId, HashSet<[u8; 8]>>;
+
 #[derive(Debug, Default)]
 pub(crate) struct Feed {
-    /// Where each account has active sessions. Never iterated to make output.
-    presence: HashMap<[u8; 8], Vec<NodeId>>,
+    presence: Presence,
     shards: BTreeMap<ShardId, ShardFeed>,
     ring_bytes: usize,
 }
 
 impl Feed {
     pub fn presence(&mut self, node: NodeId, prefix: [u8; 8], online: bool) {
-        let nodes = self.presence.entry(prefix).or_default();
-        nodes.retain(|&other| other != node);
+        let accounts = self.presence.entry(node).or_default();
         if online {
-            nodes.push(node);
-        } else if nodes.is_empty() {
-            self.presence.remove(&prefix);
+            accounts.insert(prefix);
+        } else {
+            accounts.remove(&prefix);
         }
     }
 
     pub fn link_down(&mut self, peer: NodeId) {
-        self.presence.retain(|_, nodes| {
-            nodes.retain(|&node| node != peer);
-            !nodes.is_empty()
-        });
+        self.presence.remove(&peer);
         for feed in self.shards.values_mut() {
             feed.subscribers.remove(&peer);
         }
@@ -99,7 +98,7 @@ impl Feed {
                 let missed =
                     feed.ring.range(feed.ring.partition_point(|kept| kept.index <= since)..);
                 for Kept { index, change, .. } in missed {
-                    if let Some(readers) = readers_by_node(&self.presence, change).remove(&node) {
+                    if let Some(readers) = readers_at(&self.presence, node, change) {
                         say(News::Change {
                             index: *index,
                             delivery: deliver(change, readers, false),
@@ -131,14 +130,12 @@ impl Feed {
         let feed = self.shards.entry(shard).or_insert_with(|| ShardFeed::after(index - 1));
         feed.index = index;
         let Some(change) = change else { return };
-        if !feed.subscribers.is_empty() {
-            for (node, readers) in readers_by_node(&self.presence, &change) {
-                if let Some(subscriber) = feed.subscribers.get_mut(&node) {
-                    subscriber.told_index = index;
-                    let delivery = deliver(&change, readers, gateway == Some(node));
-                    let news = News::Change { index, delivery };
-                    links.send(node, PeerMessage::Feed { shard, id: subscriber.id, news });
-                }
+        for (&node, subscriber) in &mut feed.subscribers {
+            if let Some(readers) = readers_at(&self.presence, node, &change) {
+                subscriber.told_index = index;
+                let delivery = deliver(&change, readers, gateway == Some(node));
+                let news = News::Change { index, delivery };
+                links.send(node, PeerMessage::Feed { shard, id: subscriber.id, news });
             }
         }
         self.ring_bytes += weight(&change);
@@ -184,23 +181,17 @@ impl ShardFeed {
     }
 }
 
-fn readers_by_node(
-    presence: &HashMap<[u8; 8], Vec<NodeId>>,
-    change: &Change,
-) -> BTreeMap<NodeId, Vec<AccountId>> {
+/// Who of its audience is online at `node`, if anyone.
+fn readers_at(presence: &Presence, node: NodeId, change: &Change) -> Option<Vec<AccountId>> {
     let audience = match change {
         Change::Entry { audience, .. } => audience,
         Change::Account(AccountChange { account, .. }) | Change::Registered(account) => {
             std::slice::from_ref(account)
         }
     };
-    let mut readers = BTreeMap::<_, Vec<_>>::new();
-    for account in audience {
-        for &node in presence.get(&account_prefix(account)).into_iter().flatten() {
-            readers.entry(node).or_default().push(*account);
-        }
-    }
-    readers
+    let online = presence.get(&node)?;
+    let readers = audience.iter().filter(|account| online.contains(&account_prefix(account)));
+    Some(readers.copied().collect::<Vec<_>>()).filter(|readers| !readers.is_empty())
 }
 
 /// `readers` are in rising order.
