@@ -241,7 +241,8 @@ mod tests {
         // Enough for runs of several tables.
         for round in 0..20u8 {
             let mut key = || rng.random_range(0..8_000u16).to_be_bytes().to_vec();
-            let value = |nth: usize| (nth % 5 > 0).then(|| Bytes::from(vec![round; 8_000]));
+            let value =
+                |nth: usize| (!nth.is_multiple_of(5)).then(|| Bytes::from(vec![round; 8_000]));
             let batch: BTreeMap<_, _> = (0..800).map(|nth| (key(), value(nth))).collect();
             tree.write(batch.clone().into_iter().collect()).unwrap();
             model.extend(batch);
