@@ -49,3 +49,11 @@ the two has dropped a saved message's note, and not yet put the message in histo
 of reach, the next owner would refuse the repeated send. So a send that is repeated after a kill says so, and
 is put in doubt if the vault's latest mark of a save is missing from history. Doubting every such send would be
 simpler, but would bring the unconfirmed sends back. No run has shown this; a simulator test stages it.
+
+Looping the check then found a third, once in about 80 runs: `watch` printed eight sends as settled and refused,
+and 11 ms later their `send` called them saved. A `rotate` had just exited, so they were probably waiting for a
+new key, with their notes still in place. The next owner fenced and settled those notes, while the sender had already
+repeated the sends under the same ids. Waiting a while before a refusal is reported would only narrow that
+race. Now whichever comes first decides: a repeat that is queued withdraws the refusal, and a refusal that has been
+read ends the repeat. A leaving owner also drops the notes of sends that came back stale. What has been read is
+remembered only by that owner, so a sender that sleeps through a whole owner's life could still be contradicted.

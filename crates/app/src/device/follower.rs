@@ -66,9 +66,15 @@ impl Follower {
         for mut call in waiting.into_values().rev().filter(|call| !call.answer.is_closed()) {
             if orderly || Repeat::of(&call.command) != Repeat::Never {
                 call.command = match call.command {
-                    Command::Chat(ChatCommand::SendWithId { chat, id, content }) if !orderly => {
-                        Command::Chat(ChatCommand::SendAgain { chat, id, content })
-                    }
+                    Command::Chat(
+                        ChatCommand::SendWithId { chat, id, content }
+                        | ChatCommand::SendAgain { was_killed: false, chat, id, content },
+                    ) => Command::Chat(ChatCommand::SendAgain {
+                        was_killed: !orderly,
+                        chat,
+                        id,
+                        content,
+                    }),
                     command => command,
                 };
                 link.orphans.push_front(call);

@@ -95,9 +95,10 @@ pub enum ChatCommand {
     /// Prepares to hand the device to another process. No message leaves any more, and the answer
     /// comes once none is on its way, so that the next process inherits no doubt.
     HoldSends,
-    /// Repeats a `SendWithId` whose process was killed before it answered. It is not refused if it
-    /// may have been saved then.
+    /// Repeats a `SendWithId` that an earlier process left unanswered. It is not refused if that
+    /// one may have saved it, and not sent if `TakeSettled` has already called it refused.
     SendAgain {
+        was_killed: bool,
         chat: ChatRef,
         id: MessageId,
         content: Content,

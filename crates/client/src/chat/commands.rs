@@ -16,7 +16,7 @@ use super::outbox::Founding;
 use super::put_back::last_members;
 use super::{
     ChatCommand, ChatInfo, ChatMember, ChatRef, ChatReply, Chats, Content, Person, SendStatus,
-    Sent, facts, history, settle,
+    Sent, facts, history,
 };
 use crate::{CommandId, Ctx, Error, Reply};
 
@@ -132,9 +132,12 @@ impl Chats {
             ChatCommand::SendWithId { chat, id, content } => {
                 return self.send(cx, call, chat, Some(*id), content);
             }
-            ChatCommand::SendAgain { chat, id, content } => {
+            ChatCommand::SendAgain { was_killed, chat, id, content } => {
+                if let Some(sent) = self.told_refused.iter().find(|sent| sent.id == *id) {
+                    return Ok(ChatReply::Sent(sent.clone()));
+                }
                 let sent = self.send(cx, call, chat, Some(*id), content);
-                if let Err(Halt::Queued) = sent {
+                if *was_killed && matches!(sent, Err(Halt::Queued)) {
                     let chat = self.target(cx, chat, true)?.chat;
                     self.doubt_if_forgotten(cx, chat, *id);
                 }
@@ -219,12 +222,13 @@ impl Chats {
             }
             ChatCommand::Era => ChatReply::Era(cx.era()),
             ChatCommand::Unsettled => ChatReply::Unsettled(self.unsettled()),
-            ChatCommand::TakeSettled => ChatReply::Unsettled(settle::take_settled(&mut cx.db)),
+            ChatCommand::TakeSettled => ChatReply::Unsettled(self.take_settled(&mut cx.db)),
             ChatCommand::HoldSends => {
                 self.holds_sends = true;
                 if self.has_messages_flying() {
                     return Err(Halt::Lookup);
                 }
+                self.clear_doubts(cx);
                 ChatReply::Done
             }
         })

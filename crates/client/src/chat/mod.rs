@@ -100,6 +100,8 @@ pub(crate) struct Chats {
     /// Set for good by [`ChatCommand::HoldSends`].
     holds_sends: bool,
     settling: BTreeMap<ChatId, settle::Settling>,
+    /// The latest sends that [`ChatCommand::TakeSettled`] has called refused.
+    told_refused: VecDeque<Sent>,
     renewal: renew::Renewal,
     doubts: put_back::Doubts,
     marks: order::Marks,
@@ -133,6 +135,7 @@ impl Chats {
             outboxes: BTreeMap::new(),
             holds_sends: false,
             settling: settle::load(&cx.db),
+            told_refused: VecDeque::new(),
             renewal: Default::default(),
             doubts: put_back::Doubts::load(&cx.db),
             marks: order::Marks::load(cx),

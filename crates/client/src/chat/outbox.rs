@@ -187,6 +187,9 @@ impl Chats {
         command: Option<CommandId>,
         deadline_ms: u64,
     ) {
+        if let Task::Message { keyed: true, .. } = task {
+            super::settle::reopen(&mut cx.db, chat, id);
+        }
         let job = self.job(cx, id, task, command, deadline_ms);
         let outbox = self.outbox(chat);
         if outbox.jobs.len() >= MAX_JOBS {

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use lanternpost_wire::limits::PIPELINE_WINDOW;
 use lanternpost_wire::{Answer, ChatId, ChatState, MessageId, Position, Request, Saved};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +19,8 @@ use crate::storage::{Db, Key};
 use crate::{Ctx, Event, Lost};
 
 const MAX_RETRY_MS: u64 = 2_000;
+/// Several conversations' worth of full pipelines.
+const MAX_TOLD_REFUSED: usize = 4 * PIPELINE_WINDOW;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Note {
@@ -73,13 +76,24 @@ pub(super) fn supersede(db: &mut Db, chat: ChatId, id: MessageId) {
     }
 }
 
-pub(super) fn take_settled(db: &mut Db) -> Vec<Sent> {
-    let settled = Table::Settled.all(db);
-    Table::Settled.clear(db);
-    settled
+/// Takes back the refusal of an earlier send under `id`, which no one has read yet.
+pub(super) fn reopen(db: &mut Db, chat: ChatId, id: MessageId) {
+    let key = Table::Settled.of(chat).bytes(&id.0);
+    if db.get::<Sent>(&key).is_some_and(|sent| sent.status != SendStatus::Saved) {
+        db.delete(key);
+    }
 }
 
 impl Chats {
+    pub(super) fn take_settled(&mut self, db: &mut Db) -> Vec<Sent> {
+        let settled: Vec<Sent> = Table::Settled.all(db);
+        Table::Settled.clear(db);
+        let refused = settled.iter().filter(|sent| sent.status != SendStatus::Saved);
+        self.told_refused.extend(refused.cloned());
+        self.told_refused.drain(..self.told_refused.len().saturating_sub(MAX_TOLD_REFUSED));
+        settled
+    }
+
     /// A noted message has left its outbox.
     pub(super) fn close_note(
         &mut self,
@@ -101,6 +115,15 @@ impl Chats {
         if !job.is_in_doubt() && !self.is_settling(chat, job.id) && job.noted.take().is_some() {
             cx.db.delete(key(chat, job.id));
         }
+    }
+
+    /// As [`clear_doubt`](Self::clear_doubt), for every queued message.
+    pub(super) fn clear_doubts(&mut self, cx: &mut Ctx) {
+        let mut outboxes = std::mem::take(&mut self.outboxes);
+        for (&chat, outbox) in &mut outboxes {
+            outbox.jobs.iter_mut().for_each(|job| self.clear_doubt(cx, chat, job));
+        }
+        self.outboxes = outboxes;
     }
 
     /// Puts a queued message in doubt if the vault knows of a save that history lacks. That save
@@ -156,7 +179,7 @@ impl Chats {
             }
             for id in fenced {
                 let saved = self.history.ids.contains(&cx.db, chat, cx.me().device, id);
-                settled(cx, chat, id, saved);
+                self.settled(cx, chat, id, saved);
             }
         }
     }
@@ -173,7 +196,7 @@ impl Chats {
         for (id, note) in ended {
             match recent.iter().find(|(other, _)| *other == id) {
                 Some((_, saved)) => self.settle_saved(cx, chat, id, saved),
-                None if forgotten_n <= note.after_n => settled(cx, chat, id, false),
+                None if forgotten_n <= note.after_n => self.settled(cx, chat, id, false),
                 None => self.settling.entry(chat).or_default().fenced.push(id),
             }
         }
@@ -197,16 +220,24 @@ impl Chats {
     fn settle_saved(&mut self, cx: &mut Ctx, chat: ChatId, id: MessageId, saved: &Saved) {
         let roster = self.rosters.get(&cx.db, chat);
         self.marks.saved(cx, roster, Position { chat, seq: saved.seq }, None);
-        settled(cx, chat, id, true);
+        self.settled(cx, chat, id, true);
     }
-}
 
-fn settled(cx: &mut Ctx, chat: ChatId, id: MessageId, saved: bool) {
-    let status = match saved {
-        true => SendStatus::Saved,
-        false => SendStatus::Refused("it was not saved before its deadline".to_owned()),
-    };
-    cx.db.delete(key(chat, id));
-    cx.db.put(Table::Settled.of(chat).bytes(&id.0), &Sent { id, chat, status: status.clone() });
-    cx.emit(Event::Chat(ChatEvent::Settled { id, chat, status }));
+    fn settled(&self, cx: &mut Ctx, chat: ChatId, id: MessageId, saved: bool) {
+        let status = match saved {
+            true => SendStatus::Saved,
+            false => SendStatus::Refused("it was not saved before its deadline".to_owned()),
+        };
+        let mut jobs = self.outboxes.get(&chat).into_iter().flat_map(|outbox| &outbox.jobs);
+        let repeat = jobs.find(|job| job.id == id);
+        if repeat.is_none_or(|job| job.noted.is_none()) {
+            cx.db.delete(key(chat, id));
+        }
+        // A repeat under the same id may yet be saved, and has the last word.
+        if saved || repeat.is_none() {
+            let sent = Sent { id, chat, status: status.clone() };
+            cx.db.put(Table::Settled.of(chat).bytes(&id.0), &sent);
+        }
+        cx.emit(Event::Chat(ChatEvent::Settled { id, chat, status }));
+    }
 }

@@ -301,7 +301,10 @@ fn a_send_that_is_repeated_after_a_kill_is_refused_only_if_it_was_not_saved() {
             world.storage(ada).clear_cache();
         }
         world.restart(ada);
-        let ticket = world.start(ada, Command::Chat(ChatCommand::SendAgain { chat, id, content }));
+        let ticket = world.start(
+            ada,
+            Command::Chat(ChatCommand::SendAgain { was_killed: true, chat, id, content }),
+        );
         let status = world.finish_send(ticket).status;
         assert_eq!(status == SendStatus::Unconfirmed, cache_is_behind, "{status:?}");
         (1..=2).for_each(|node| world.start_node(node));
@@ -311,5 +314,36 @@ fn a_send_that_is_repeated_after_a_kill_is_refused_only_if_it_was_not_saved() {
             Vec::from_iter(cache_is_behind.then_some((id, was_saved)))
         );
         assert_eq!(world.texts(ada, "@bob").len(), 1 + usize::from(was_saved));
+    }
+}
+
+#[test]
+fn a_send_that_is_repeated_under_a_new_owner_is_never_both_refused_and_saved() {
+    // The repeat comes before the fence, after it, and after a reader has taken its outcome.
+    for (pause_ms, is_read_first) in [(0, false), (1_000, false), (1_000, true)] {
+        let (mut world, [ada, bob]) = people(14);
+        let chat = ChatRef::Id(world.say(ada, "@bob", "before").chat);
+        let (id, content) = (MessageId([7; 16]), Content::from("hi"));
+        on_appends(&mut world, ada, Verdict::Drop, |_| true);
+        let first = ChatCommand::SendWithId { chat: chat.clone(), id, content: content.clone() };
+        world.start(ada, Command::Chat(first));
+        world.run_for(50);
+        world.crash(ada);
+        on_appends(&mut world, ada, Verdict::Hold, |_| true);
+        world.restart(ada);
+        world.run_for(pause_ms);
+        let take = |world: &mut World| match world.chat(ada, ChatCommand::TakeSettled) {
+            ChatReply::Unsettled(sends) => sends.len(),
+            other => panic!("not a list: {other:?}"),
+        };
+        let mut refusals = if is_read_first { take(&mut world) } else { 0 };
+        let again = ChatCommand::SendAgain { was_killed: true, chat, id, content };
+        let ticket = world.start(ada, Command::Chat(again));
+        world.run_for(500);
+        refusals += take(&mut world);
+        world.release();
+        let is_saved = world.finish_send(ticket).status == SendStatus::Saved;
+        assert_eq!((refusals, is_saved), (usize::from(is_read_first), !is_read_first));
+        assert_eq!(world.texts(bob, "@ada").len(), 1 + usize::from(is_saved));
     }
 }
