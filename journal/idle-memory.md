@@ -6,7 +6,7 @@ memory. It gave 28 to 31 KiB against a goal of 20, but 11.5 with a small memory 
 sign-ins filled the caches, and that TLS buffers and the allocator made up the rest.
 
 ## Attempts
-One run each unless two are given, on a machine with a load average of 35 to 100.
+One figure a run, on a machine with a load average of 20 to 100.
 
 | Change | KiB a connection |
 |---|---|
@@ -14,7 +14,7 @@ One run each unless two are given, on a machine with a load average of 35 to 100
 | Freed memory is returned after 0.1 s | 26.8 |
 | No huge pages | 28.4 |
 | Both | 26.9 |
-| **Whole shards are read past the block cache** | 11.2, 13.1 |
+| **Whole shards are read past the block cache** | 11.2, 13.1; with the presence sets below, 11.8, 12.3 |
 
 The allocator's settings left the figure well over the goal, so the memory was live. `heaptrack`, on one node built with
 the system's allocator, put 71 of 155 MiB in cached blocks that the scrub had read. It starts with the node, reads
