@@ -1,10 +1,10 @@
 //! Decoded values in bounded memory, written back only when flushed or evicted.
 
 use std::borrow::Cow;
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::hash::Hash;
 
+use foldhash::HashMap;
 use lanternpost_replica::Kv;
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -65,7 +65,7 @@ impl<T> std::ops::Deref for Slot<T> {
 
 impl<T: Cached> Cache<T> {
     pub(crate) fn new(budget_bytes: usize) -> Self {
-        Self { slots: HashMap::new(), clock: 0, held_bytes: 0, budget_bytes }
+        Self { slots: HashMap::default(), clock: 0, held_bytes: 0, budget_bytes }
     }
 
     /// Reads without displacing anything, so that catching up doesn't evict live conversations.

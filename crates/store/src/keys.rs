@@ -119,10 +119,7 @@ impl Suffix {
 }
 
 pub(crate) fn encode<T: Serialize>(value: &T) -> Bytes {
-    let size = postcard::experimental::serialized_size(value).expect("stored types have a size");
-    let mut bytes = vec![0; size];
-    postcard::to_slice(value, &mut bytes).expect("the buffer has the value's size");
-    bytes.into()
+    lanternpost_wire::to_bytes(value).into_boxed_slice().into()
 }
 
 /// The disk checksums what it returns, so a value that doesn't parse is a bug.

@@ -29,5 +29,10 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Denial> {
 
 /// A value in the postcard format, with no version.
 pub fn to_bytes<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_extend(value, Vec::with_capacity(512)).expect("protocol types serialise to memory")
+    // Most values fit on the stack, and then take one allocation of just their size.
+    match postcard::to_slice(value, &mut [0; 1024]) {
+        Ok(bytes) => bytes.to_vec(),
+        Err(_) => postcard::to_extend(value, Vec::with_capacity(4096))
+            .expect("protocol types serialise to memory"),
+    }
 }

@@ -15,7 +15,7 @@ use super::authors::Authors;
 use super::reader::Reader;
 use super::record::{self, Shelf};
 use super::standing::{enrol, newcomer, seats, writer_key};
-use super::state::{Access, Circle, KeyState, Listing, Log, Status, Writer, sorted};
+use super::state::{Access, Circle, KeyState, Listing, Log, Status, Writer, fingerprint, sorted};
 use crate::keys::Space;
 use crate::{Caller, Change, SavedEntry};
 
@@ -62,7 +62,8 @@ impl Chats {
             return Err(Denial::NotAMember);
         }
         // First, so that a saved entry is never refused, whatever has happened since.
-        if let Some(saved) = earlier_copy(&entry, writer, &before, &self.authors, kv)? {
+        let print = fingerprint(&entry.id);
+        if let Some(saved) = earlier_copy(&entry, print, writer, &before, &self.authors, kv)? {
             return Ok((Answer::Saved(saved), None));
         }
 
@@ -100,7 +101,7 @@ impl Chats {
         let (seq, tip) = (after.seq, Tip { n: entry.n, hash });
         let saved = SavedEntry { seq, prev_seq: writer.seq, at_ms, entry, hints, seals };
         record::write(kv, &self.authors, after.shelf, writer, &saved);
-        writer.advance(&saved.entry.id, tip, seq);
+        writer.advance(print, tip, seq);
         self.growth.push(index, chat);
 
         let mut audience = circle.map_or_else(Arc::default, |circle| circle.sorted.clone());
@@ -198,13 +199,14 @@ fn grown(log: Log, body: &Body, index: u64, at_ms: u64) -> Log {
 /// host discards this replica and its answer.
 fn earlier_copy(
     entry: &Entry,
+    print: [u8; 2],
     writer: &Writer,
     log: &Log,
     authors: &Authors,
     kv: &Kv,
 ) -> Result<Option<Saved>, Denial> {
     let mut others = 0;
-    for seq in writer.candidates(&entry.id) {
+    for seq in writer.candidates(print) {
         match Reader::new(kv, authors, entry.chat, log.shelf, entry.account).receipt(seq) {
             Ok((id, saved)) if id == entry.id => return Ok(Some(saved)),
             _ => others += 1,

@@ -130,11 +130,11 @@ impl Writer {
         Self { account, status, ..Self::default() }
     }
 
-    pub fn advance(&mut self, id: &MessageId, tip: Tip, seq: u64) {
+    pub fn advance(&mut self, print: [u8; 2], tip: Tip, seq: u64) {
         if self.window.len() == PIPELINE_WINDOW {
             self.window.pop_front();
         }
-        self.window.push_back((fingerprint(id), seq - self.seq));
+        self.window.push_back((print, seq - self.seq));
         (self.tip, self.seq) = (tip, seq);
     }
 
@@ -143,9 +143,8 @@ impl Writer {
         self.places().map(|(_, seq)| seq)
     }
 
-    /// The places among [`Writer::recent`] that may hold an entry with this id.
-    pub fn candidates(&self, id: &MessageId) -> impl Iterator<Item = u64> {
-        let wanted = fingerprint(id);
+    /// The places among [`Writer::recent`] that may hold an entry whose id has this [`fingerprint`].
+    pub fn candidates(&self, wanted: [u8; 2]) -> impl Iterator<Item = u64> {
         self.places().filter(move |(print, _)| *print == wanted).map(|(_, seq)| seq)
     }
 
@@ -159,7 +158,7 @@ impl Writer {
 }
 
 /// A hash, so that ids share one only by chance or by a search, whatever pattern they follow.
-fn fingerprint(id: &MessageId) -> [u8; 2] {
+pub(super) fn fingerprint(id: &MessageId) -> [u8; 2] {
     let [a, b, ..] = Hash::of("lanternpost 1 id fingerprint", &[&id.0]).0;
     [a, b]
 }
