@@ -11,9 +11,9 @@ const LONGEST_HOLD: Duration = Duration::from_millis(40);
 /// With fewer frames than this in a window, writes are not what keeps the thread busy.
 const MANY_FRAMES: usize = 1_000;
 /// A thread holds frames for longer above the first of these shares of its time, and for less below
-/// the second. It needs the rest for when a node fails, and that node's devices come.
-const HOLD_ABOVE: f64 = 0.6;
-const RELEASE_BELOW: f64 = 0.45;
+/// the second.
+const HOLD_ABOVE: f64 = 0.9;
+const RELEASE_BELOW: f64 = 0.75;
 /// One thread serves all sockets while that takes less than this share of its time.
 const COVER_BELOW: f64 = 0.7;
 
@@ -86,7 +86,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_thread_that_is_busy_with_frames_holds_them() {
+    fn only_a_thread_that_is_saturated_with_frames_holds_them() {
         let mut now = Instant::now();
         let mut gathering = Gathering::new(now);
         let mut hold_after = |windows, idle_percent, frames| {
@@ -97,10 +97,10 @@ mod tests {
             gathering.written(now);
             gathering.left(now)
         };
-        assert_eq!(hold_after(20, 45, 5_000), Duration::ZERO);
+        assert_eq!(hold_after(20, 15, 5_000), Duration::ZERO);
         assert_eq!(hold_after(20, 0, 100), Duration::ZERO);
         assert_eq!(hold_after(6, 5, 5_000), LONGEST_HOLD);
-        assert_eq!(hold_after(30, 60, 5_000), Duration::ZERO);
+        assert_eq!(hold_after(30, 50, 5_000), Duration::ZERO);
     }
 
     #[test]
