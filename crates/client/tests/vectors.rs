@@ -29,7 +29,8 @@ fn vectors() -> Value {
     ];
 
     let channel = Channel { chat, generation: 2 };
-    let key = channel.derive(&epoch_secret, &root, &cipher::roster_digest(&roster));
+    let roster_digest = cipher::roster_digest(&roster);
+    let key = channel.derive(&epoch_secret, &root, &roster_digest);
     let seal = channel.seal(&key, reader.public(), rng);
     let (previous, info) =
         (channel.link(&key, &previous_key, rng), channel.encrypt_title(&key, "club", rng));
@@ -42,7 +43,7 @@ fn vectors() -> Value {
         roster: roster.clone(),
         added: Vec::new(),
         removed: Vec::new(),
-        commitment: cipher::commitment(&key),
+        commitment: cipher::commitment(&key, &roster_digest),
         previous: Some(previous.clone()),
         info: info.clone(),
     };
@@ -91,9 +92,9 @@ fn vectors() -> Value {
         "device": device,
         "direct_chat": chat,
         "group_chat": group,
-        "roster_digest": cipher::roster_digest(&roster),
+        "roster_digest": roster_digest,
         "channel_key": hex(key.as_bytes()),
-        "commitment": cipher::commitment(&key),
+        "commitment": cipher::commitment(&key, &roster_digest),
         "seal": hex(seal.as_bytes()),
         "previous": hex(previous),
         "info": hex(info),

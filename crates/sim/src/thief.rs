@@ -67,6 +67,7 @@ fn channel_keys(
     let kems: BTreeMap<_, KemSecret> =
         epochs.iter().map(|(id, secret)| (*id, epoch_kem(secret))).collect();
     let (mut found, mut links) = (secrets.channel_keys.clone(), BTreeMap::new());
+    let mut rosters = BTreeSet::new();
     for SavedEntry { entry, seals, .. } in entries {
         let (chat, generation, epoch) = match &entry.body {
             Body::KeyRepair { generation, epoch, .. } => (entry.chat, *generation, Some(*epoch)),
@@ -85,12 +86,10 @@ fn channel_keys(
             found.extend(own.filter_map(|(_, seal)| channel.unseal(seal, kem)));
         }
         if let Body::Key(record) = &entry.body {
+            let roster = roster_digest(&record.roster);
+            rosters.insert(roster);
             let derive = |epoch| {
-                Some(channel.derive(
-                    epochs.get(&epoch)?,
-                    &root(secrets.account, epoch)?,
-                    &roster_digest(&record.roster),
-                ))
+                Some(channel.derive(epochs.get(&epoch)?, &root(secrets.account, epoch)?, &roster))
             };
             found.extend(epoch.and_then(derive));
             links
@@ -101,9 +100,12 @@ fn channel_keys(
     }
     let mut keys = BTreeMap::new();
     while let Some(key) = found.pop() {
-        let links = links.remove(&commitment(&key)).unwrap_or_default();
-        found.extend(links.into_iter().filter_map(|(channel, link)| channel.follow(&key, link)));
-        keys.insert(commitment(&key), key);
+        for commitment in rosters.iter().map(|roster| commitment(&key, roster)) {
+            let Some(links) = links.remove(&commitment) else { continue };
+            found
+                .extend(links.into_iter().filter_map(|(channel, link)| channel.follow(&key, link)));
+            keys.insert(commitment, key.clone());
+        }
     }
     keys
 }

@@ -11,6 +11,8 @@ use lanternpost_wire::{ChatId, MessageId, Seat, to_bytes};
 const ROSTER: &str = "lanternpost 1 roster";
 const CHANNEL_KEY: &str = "lanternpost 1 channel key";
 const COMMITMENT: &str = "lanternpost 1 channel key commitment";
+const ROSTER_KEY: &str = "lanternpost 1 roster key";
+const ROSTER_COMMITMENT: &str = "lanternpost 1 roster key commitment";
 const SEAL: &str = "lanternpost 1 channel key seal";
 const LINK_KEY: &str = "lanternpost 1 link key";
 const INFO_KEY: &str = "lanternpost 1 info key";
@@ -44,8 +46,15 @@ pub fn roster_digest(roster: &[Seat]) -> Hash {
     Hash::of(ROSTER, &[&to_bytes(roster)])
 }
 
-/// What a key record publishes of its key.
-pub fn commitment(key: &Secret) -> Hash {
+/// What a key record publishes of its key. Only someone who holds the key can state it for a roster.
+/// Otherwise a record with other seats could copy it and a seal, and that seal's reader would pass
+/// the key on to them.
+pub fn commitment(key: &Secret, roster_digest: &Hash) -> Hash {
+    key.derive(ROSTER_KEY, &[&roster_digest.0]).commitment(ROSTER_COMMITMENT)
+}
+
+/// What the records of version 0.1 publish. Theirs are still read.
+pub(super) fn bare_commitment(key: &Secret) -> Hash {
     key.commitment(COMMITMENT)
 }
 

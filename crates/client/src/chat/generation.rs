@@ -43,12 +43,18 @@ enum WayIn {
         epoch: EpochId,
         roster_digest: Hash,
     },
+    /// As version 0.1 kept a record that came with a seal.
     Sealed {
         epoch: EpochId,
         seal: Seal,
     },
-    /// This account got no seal, or one that was junk.
+    /// The same, for one that came with none.
     Shut,
+    /// Another account wrote the record.
+    Given {
+        seal: Option<(EpochId, Seal)>,
+        roster_digest: Hash,
+    },
 }
 
 /// Why a channel key is not at hand.
@@ -66,12 +72,10 @@ impl Generation {
     pub fn new(cx: &Ctx, stored: &Stored, record: &KeyRecord, hash: Hash) -> Self {
         let me = cx.me().account;
         let epoch = record.roster.iter().find(|seat| seat.account == me).map(|seat| seat.epoch);
-        let way_in = match (epoch, &stored.seal) {
-            (Some(epoch), _) if stored.entry.account == me => {
-                WayIn::Derive { epoch, roster_digest: cipher::roster_digest(&record.roster) }
-            }
-            (Some(epoch), Some(seal)) => WayIn::Sealed { epoch, seal: seal.clone() },
-            _ => WayIn::Shut,
+        let roster_digest = cipher::roster_digest(&record.roster);
+        let way_in = match epoch {
+            Some(epoch) if stored.entry.account == me => WayIn::Derive { epoch, roster_digest },
+            _ => WayIn::Given { seal: epoch.zip(stored.seal.clone()), roster_digest },
         };
         Self {
             seq: stored.seq,
@@ -125,9 +129,20 @@ impl Generation {
         }
     }
 
+    fn commits_to(&self, key: &Secret) -> bool {
+        let is_bound = match &self.way_in {
+            WayIn::Open(known) => known == key,
+            WayIn::Derive { roster_digest, .. } | WayIn::Given { roster_digest, .. } => {
+                cipher::commitment(key, roster_digest) == self.commitment
+            }
+            WayIn::Sealed { .. } | WayIn::Shut => false,
+        };
+        is_bound || cipher::bare_commitment(key) == self.commitment
+    }
+
     /// Keeps `key` if it is the one that the record commits to.
     fn adopt(&mut self, db: &mut Db, channel: Channel, key: Option<Secret>) -> Option<Secret> {
-        let key = key.filter(|key| cipher::commitment(key) == self.commitment)?;
+        let key = key.filter(|key| self.commits_to(key))?;
         self.way_in = WayIn::Open(key.clone());
         self.save(db, channel);
         Some(key)
@@ -137,13 +152,15 @@ impl Generation {
     fn open(&mut self, cx: &mut Ctx, channel: Channel) -> Result<Secret, NoKey> {
         let key = match &self.way_in {
             WayIn::Open(key) => return Ok(key.clone()),
-            WayIn::Shut => return Err(NoKey::Junk),
+            WayIn::Shut | WayIn::Given { seal: None, .. } => return Err(NoKey::Junk),
             WayIn::Derive { epoch, roster_digest } => {
                 let root = own_root(cx, *epoch)?;
                 let secret = cx.keyring().secret(&cx.db, *epoch).ok_or_else(|| why_shut(cx))?;
                 Some(channel.derive(&secret, &root, roster_digest))
             }
-            WayIn::Sealed { epoch, seal } => unseal(cx, channel, *epoch, seal)?,
+            WayIn::Sealed { epoch, seal } | WayIn::Given { seal: Some((epoch, seal)), .. } => {
+                unseal(cx, channel, *epoch, seal)?
+            }
         };
         self.adopt(&mut cx.db, channel, key).ok_or(NoKey::Junk)
     }

@@ -14,6 +14,7 @@ use lanternpost_wire::{ChatId, ERA_SHIFT, KeyRecord, MessageId};
 use serde::{Deserialize, Serialize};
 
 use super::cipher::Channel;
+use super::facts::Standing;
 use super::generation::Generation;
 use super::roster::Roster;
 use super::tables::Table;
@@ -37,6 +38,8 @@ pub(super) struct Line {
     logged: (u64, u64),
     /// The reading in which there is an open question that bears on it.
     asked_in: Option<u64>,
+    /// The date of the going before it, if it is a return.
+    went: Option<u64>,
 }
 
 /// What an entry's id says of a change of members.
@@ -170,7 +173,8 @@ impl Ledger {
     }
 
     /// Takes a question or an answer from the id of a verified record.
-    pub fn hear(self, db: &mut Db, stamp: Stamp, row: &Generation, record: &KeyRecord) {
+    pub fn hear(self, cx: &mut Ctx, stamp: Stamp, row: &Generation, record: &KeyRecord) {
+        let (is_sound, db) = (row.author.standing(cx) == Standing::Member, &mut cx.db);
         let seat = record.roster.get(usize::from(stamp.seat));
         let Some(line) = seat.and_then(|seat| self.line(db, &seat.account)) else { return };
         let is_admin =
@@ -180,7 +184,11 @@ impl Ledger {
             Claim::Question if line.is_out == (stamp.date >= line.date) => {
                 self.put(db, Line { asked_in: Some(self.reading), ..line });
             }
-            Claim::Answer if is_admin => {
+            // A thief may have written it, so the question is put again.
+            Claim::Answer if is_admin && !is_sound && line.is_out => {
+                self.put(db, Line { asked_in: None, ..line });
+            }
+            Claim::Answer if is_admin && is_sound => {
                 self.offer(
                     db,
                     self.new_line((stamp.date, row.seq), false, line.rank, line.account),
@@ -200,7 +208,15 @@ impl Ledger {
         self.offer(db, self.new_line((date, seq), true, 0, account));
     }
 
-    pub fn forget(self, db: &mut Db, account: &AccountId) {
+    /// Takes back the joining of `account`, which leaves the going before it, if any.
+    pub fn disown(self, db: &mut Db, account: AccountId) {
+        if let Some(line) = self.line(db, &account).filter(|line| !line.is_out) {
+            self.forget(db, &account);
+            line.went.into_iter().for_each(|date| self.count_going(db, account, date));
+        }
+    }
+
+    fn forget(self, db: &mut Db, account: &AccountId) {
         db.delete(self.key(account));
     }
 
@@ -243,13 +259,23 @@ impl Ledger {
         rank: usize,
         account: AccountId,
     ) -> Line {
-        Line { date, is_out, rank, account, logged: (self.reading, seq), asked_in: None }
+        Line {
+            date,
+            is_out,
+            rank,
+            account,
+            logged: (self.reading, seq),
+            asked_in: None,
+            went: None,
+        }
     }
 
     fn offer(self, db: &mut Db, line: Line) {
         let order = |line: Line| (line.date, line.is_out);
-        if self.line(db, &line.account).is_none_or(|known| order(known) <= order(line)) {
-            self.put(db, line);
+        let known = self.line(db, &line.account);
+        if known.is_none_or(|known| order(known) <= order(line)) {
+            let went = known.and_then(|it| if it.is_out { Some(it.date) } else { it.went });
+            self.put(db, Line { went, ..line });
         }
     }
 

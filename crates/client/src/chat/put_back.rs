@@ -139,6 +139,13 @@ impl Chats {
     /// Keeps what must be known of `chat` while its log is read afresh.
     pub(super) fn remember_members(&mut self, cx: &mut Ctx, chat: ChatId) {
         let is_unvouched = self.members_await_cut(cx, chat);
+        if self.rosters.get(&cx.db, chat).is_group() && last_members(&cx.db, chat).is_none() {
+            // Nothing has been lost yet. Someone who left, and dated that back, must not be added again.
+            let ledger = self.ledger(cx, chat);
+            for Line { account, date, .. } in self.lost_changes(cx, chat) {
+                ledger.count_going(&mut cx.db, account, date);
+            }
+        }
         let roster = self.rosters.get(&cx.db, chat);
         if let Some(members) = roster.members(u64::MAX) {
             cx.db.put(Table::LastMembers.of(chat), &members);
@@ -147,7 +154,7 @@ impl Chats {
             // Whoever a thief may have brought in is not brought in again.
             let added: Vec<_> = roster.unratified.iter().flat_map(|it| it.added.clone()).collect();
             let (ledger, me) = (self.ledger(cx, chat), cx.me().account);
-            added.iter().filter(|it| **it != me).for_each(|it| ledger.forget(&mut cx.db, it));
+            added.into_iter().filter(|it| *it != me).for_each(|it| ledger.disown(&mut cx.db, it));
         } else if roster.is_group() {
             self.ledger(cx, chat);
         }

@@ -127,7 +127,8 @@ impl Chats {
             // It is on its way, or spoiled, and then a rotation will publish another.
             return Err(self.ask(cx, outbox, Question::State));
         };
-        let key = channel.derive(&secret, &root, &cipher::roster_digest(&roster));
+        let roster_digest = cipher::roster_digest(&roster);
+        let key = channel.derive(&secret, &root, &roster_digest);
         let others = roster.iter().filter(|seat| seat.account != me);
         let readers = others
             .map(|seat| Some((seat.account, facts::epoch_key(cx, seat.account, seat.epoch)?)));
@@ -143,7 +144,7 @@ impl Chats {
             roster,
             added: plan.added,
             removed: plan.removed,
-            commitment: cipher::commitment(&key),
+            commitment: cipher::commitment(&key, &roster_digest),
             previous: earlier.map(|earlier| channel.link(&key, &earlier, &mut cx.rng)),
             info: channel.encrypt_title(&key, title.map_or("", String::as_str), &mut cx.rng),
         };

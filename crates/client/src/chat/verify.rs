@@ -76,7 +76,7 @@ impl Chats {
                     if let Some(stamp) =
                         Stamp::of(id, row.seq).filter(|_| record.origin != Origin::Direct)
                     {
-                        self.ledger(cx, chat).hear(&mut cx.db, stamp, &row, record);
+                        self.ledger(cx, chat).hear(cx, stamp, &row, record);
                         self.doubts.raise(&mut cx.db, chat);
                     }
                 }

@@ -139,6 +139,53 @@ fn vouch_from_another_account(seed: u64) {
     assert!(texts.len() >= 2_100 && !texts.contains(&"forged".to_owned()));
 }
 
+#[test]
+fn someone_removed_from_a_group_cannot_borrow_its_next_key_for_a_record_of_their_own() {
+    let (mut world, [ada, bob, cyd], chat) = club(4);
+    world.say(cyd, "club", "hello");
+    world.sync(bob);
+    let mut told = log(&mut world, cyd, chat);
+    let (theirs, known) = (world.keys(cyd).0, told.len() as u64);
+    let handed_over = std::rc::Rc::new(std::cell::Cell::new(false));
+    let seen = handed_over.clone();
+    world.filter(move |who, frame| match frame {
+        _ if who != bob => Verdict::Pass,
+        Frame::Down(FromNode::Notice(Notice::Entry(it)), _) if it.entry.account != theirs => {
+            Verdict::Drop
+        }
+        Frame::Down(FromNode::Answer { result: Ok(Answer::Page(page)), .. }, _) => {
+            page.entries.retain(|stored| stored.seq <= known);
+            Verdict::Pass
+        }
+        Frame::Up(call) => {
+            let Request::Append(append) = &call.request else { return Verdict::Pass };
+            let has_key = match &append.entry.body {
+                Body::Key(record) => record.previous.is_some(),
+                body => matches!(body, Body::KeyRepair { .. }),
+            };
+            seen.set(seen.get() || has_key);
+            Verdict::Drop
+        }
+        Frame::Down(..) => Verdict::Pass,
+    });
+    world.chat(ada, remove(chat, "cyd"));
+
+    // Bob gets the real commitment and his real seal, but with cyd still seated. She then asks.
+    let real = log(&mut world, bob, chat).pop().expect("the removal");
+    let (Body::Key(first), Body::Key(second)) = (&told[0].entry.body, &real.entry.body) else {
+        panic!("no records")
+    };
+    let (roster, removed) = (first.roster.clone(), Vec::new());
+    let copy = Body::Key(KeyRecord { roster, removed, ..(**second).clone() }.into());
+    let copy = Stored { seal: real.seal, ..forge(&mut world, cyd, &told, |_| copy) };
+    told.push(copy.clone());
+    let ask = |entry: &Entry| Body::KeyRequest { generation: 2, epoch: entry.epoch };
+    let request = forge(&mut world, cyd, &told, ask);
+    [copy, request].iter().for_each(|lie| push(&mut world, bob, lie));
+    world.run_for(2_000);
+    assert!(!handed_over.get());
+}
+
 /// Found by the `device` fuzz target.
 #[test]
 fn an_entry_that_names_an_unknown_epoch_of_ones_own_account_starts_no_busy_loop() {

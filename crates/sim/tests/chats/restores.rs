@@ -4,6 +4,7 @@ use std::ops::Bound::{Excluded, Included};
 
 use lanternpost_client::{ChatReply, Direction, Space, Storage, Warning};
 use lanternpost_sim::Backup;
+use lanternpost_wire::{KeyRecord, Seat};
 
 use super::*;
 
@@ -300,4 +301,74 @@ fn a_push_that_overtakes_the_news_of_a_restore_is_not_opened_with_a_lost_key() {
     world.filter(|_, _| Verdict::Pass);
     world.release();
     assert!(reads(&mut world, bob, "pushed"));
+}
+
+/// The id that makes `claim` about the account at `seat`.
+fn stamp(claim: u8, seat: u8, date: u64) -> MessageId {
+    let bytes = [[0xff, 0xff, 0xff, claim, 0, seat, 0, 0], date.to_be_bytes()].concat();
+    MessageId(bytes.try_into().expect("16 bytes"))
+}
+
+/// Ada removes her phone, and after a backup cyd. The phone then tells bob that cyd is back: by
+/// adding her before the restore, or else by answering his question after it. Returns how his next
+/// send ends.
+fn after_a_false_return(adds: bool) -> SendStatus {
+    let (mut world, [ada, bob, cyd], chat) = club(14);
+    let phone = world.link(&[ada]);
+    let ((account, keys), epoch) = (world.keys(phone), journal(&mut world, ada).heads()[0]);
+    world.remove(&[ada], phone);
+    world.say(bob, "club", "before");
+    let (backup, theirs) = (world.back_up(), world.keys(cyd).0);
+    let seat = Seat { account: theirs, epoch: journal(&mut world, cyd).heads()[0], admin: false };
+    world.chat(ada, remove(chat, "cyd"));
+    world.sync(bob);
+    if !adds {
+        restore(&mut world, &backup, &[ada, cyd]);
+    }
+    let last = log(&mut world, bob, chat).pop().expect("a record");
+    let Body::Key(record) = last.entry.body.clone() else { panic!("no record") };
+    let (generation, seq) = (record.generation + 1, last.seq + 1);
+    let mut record = KeyRecord { generation, removed: Vec::new(), ..*record };
+    record.roster.extend(adds.then_some(seat));
+    record.added.extend(adds.then_some(theirs));
+    let mut entry = Entry {
+        account,
+        device: keys.id(),
+        epoch,
+        n: 1,
+        prev: Default::default(),
+        id: if adds { MessageId([1; 16]) } else { stamp(0xfd, 2, seq) },
+        body: Body::Key(record.into()),
+        ..(*last.entry).clone()
+    };
+    entry.sign(keys.signing());
+    push(&mut world, bob, &Stored { seq, prev_seq: 0, entry: entry.into(), ..last });
+    if adds {
+        restore(&mut world, &backup, &[ada, cyd]);
+    }
+    world.send(bob, "club", "secret").status
+}
+
+#[test]
+fn an_admins_removed_device_cannot_make_a_member_forget_who_went() {
+    let statuses = [true, false].map(after_a_false_return);
+    let names_her =
+        |it: &SendStatus| matches!(it, SendStatus::Refused(why) if why.contains("@cyd"));
+    assert!(statuses.iter().all(names_her), "{statuses:?}");
+}
+
+#[test]
+fn a_leaving_that_is_dated_back_earns_no_return_at_the_next_restore() {
+    let (mut world, [ada, _, cyd], chat) = club(15);
+    world.say(cyd, "club", "hello");
+    let before = log(&mut world, cyd, chat);
+    let leaving = forge(&mut world, cyd, &before, |_| Body::Leave).entry;
+    let mut entry = Entry { id: stamp(0xff, 0, 0), ..(*leaving).clone() };
+    entry.sign(world.keys(cyd).1.signing());
+    let append = Append { attempt: 0, entry: entry.into(), seals: Vec::new(), hints: Vec::new() };
+    assert!(matches!(ask_as(&mut world, cyd, Request::Append(append)), Answer::Saved(_)));
+    assert_eq!(members(&mut world, ada, chat), "ada bob");
+    let backup = world.back_up();
+    restore(&mut world, &backup, &[cyd]);
+    assert_eq!(members(&mut world, ada, chat), "ada bob");
 }
