@@ -70,8 +70,8 @@ for that part. Larger volumes would save little, and each is one value that a sh
 | Median of five, cold | 368 | 50 |
 | Slowest of five, cold | 385 | 103 |
 
-One run each, with few or no other accounts, on 32 cores at a load of 80 to 120. Opened again by itself at a load of about
-80, the same home took 14 to 26 ms warm and 31 to 45 ms cold (eight times each). The largest share of what is left is the
+One run each, with few or no other accounts, on 32 cores at a load of 80 to 120. Opened again by itself at a load of 55 to
+80, the same home took 14 to 69 ms warm (median 19) and 31 to 72 ms cold (median 44), over 24 openings of each. The largest share of what is left is the
 kernel clearing fresh pages for the records. Opening is still linear.
 
 ## Why the full run needs 30 GB
