@@ -76,3 +76,23 @@ power cut. Neither was built.
 The test for the shares then failed in about half its runs, and the product was at fault: the warning that
 shares are unshown is raised while the device opens, and a command reported only warnings newer than its own
 start. The browser test failed once in 38 runs, with its output lost, and the cause is not known.
+
+## Second review
+
+Another model read the uses of libraries that changed from `6c1b559` to `b17b058`. It is not an audit, and it
+found no defect in them. It ran no test of its own here.
+
+| Library | Assumption | Checked against |
+|---|---|---|
+| `ed25519-zebra` 5.0.1 | A batch accepts just what single checks do | `batch::Verifier::verify` and `verify_prehashed`: both need a canonical `s`, decompress alike, and multiply by the cofactor |
+| `lsm-tree` 3.1.10 | A table can be opened a second time behind an empty cache, keeps its sequence number, and deletes no file when dropped | `Table::recover`, `Table::range`, and `Drop`, which goes by each handle's own `is_deleted` |
+| `tokio-rustls` 0.26.6 | `into_stream` answers the hello before anything is awaited, so a turn covers the costly step | `StartHandshake::into_stream_with`, which calls `into_connection`; the source of `rustls` was not read |
+| `mimalloc` | Option 15 is the purge delay | Both headers in `libmimalloc-sys` 0.1.49 |
+| `raft` | Dropping a pre-vote, or allowing a longer silence, can only delay an election | The calling code only |
+
+Not read: how `replica` counts healthy voters, the server's `local/`, `process.rs` and `mod.rs`, and the end of
+its `devices.rs`.
+
+Two things to know. Whoever offers the peers' protocol name skips the queue for handshakes, since no certificate
+has been seen by then. And marking lines as shown reads Linux's boot id, so `sync` and `watch` need Linux; the
+manual said any Unix, and now says so.

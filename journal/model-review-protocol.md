@@ -10,6 +10,8 @@ It found no fault in the primitives, contexts, nonces or the reducer. The seriou
 seams: two rules that are each right, and wrong together. The simulator had passed over them because its
 thief never writes entries by hand and its lying store has no accomplice account.
 
+A [second review](#second-review) covers what changed after commit `6c1b559`.
+
 ## Found and fixed
 
 "Shown" means that a test failed before the fix, or with the fix taken out.
@@ -76,3 +78,57 @@ only after such an answer. The test checks each person's messages; no test check
 All 19 crossed changes and 19 faults in [the promises](../docs/promises.md) have a test. Full disks on a
 majority had none that reached the user's error; it has now. Two are covered in part: no test upgrades a
 device to read a kept placeholder, and none measures memory during a reconnect storm.
+
+## Second review
+
+Another model, which had written none of the code, read the product's changes from `6c1b559` to `b17b058`.
+It is not an audit either.
+
+| How | What |
+|---|---|
+| Whole files | The client's ledger, putting back, verifying, line of admins, repair, key records, generations, cuts, composing, intake, accepting, fetching, order and boundary; packed volumes; the store's offers, admission and line of admins; a node's allowances, room, turns and clocks |
+| Changes only | The client's `account/` and outbox, `identity`, `wire`, and the rest of `store` and `node`; the app's giving back and marking as shown |
+| In part | The client's sessions and settling |
+| Not read | The page, the command line, the rest of the app, the lab, the fuzz targets, and tests other than those it added to |
+
+### Found and fixed
+
+Each test failed before its fix, which is `b17b058`.
+
+| Who could do what | Cause | Fix | Test |
+|---|---|---|---|
+| The store and someone removed from a group could get its next key, and so read members who knew of the removal. A removed device could do the same. | Neither the commitment nor a seal said which roster a key was for. They copied both into a record of their own, for one member. That member opened the real key, then repaired it for them or linked to it. The flaw was as old as K3, and the first review missed it. | The commitment is keyed over the roster. | `someone_removed_from_a_group_cannot_borrow_its_next_key_for_a_record_of_their_own`, which plays the removed member only |
+| After a restore, the store and an admin's removed device could have a member send to someone whom it saw go. | An answer changes no member, so it waited for no cut. | An out device's answer does not count, and the question is put again. | `an_admins_removed_device_cannot_make_a_member_forget_who_went` |
+| The same, by another way. | The device added that person before the restore. The restore rightly dropped the add, but the add had overwritten the going. | A line keeps the going before it. | The same test |
+| With an honest store, a member could leave and be added again by the admin's device at the next restore, months later. | Its leaving claimed a date before its joining, so the joining looked like a lost change. | At a group's first restore, whoever is no member has gone. | `a_leaving_that_is_dated_back_earns_no_return_at_the_next_restore` |
+
+Binding the seal to the roster would not have been enough: a key also arrives by a link or a repair, and the
+commitment is the one check that all three pass. Old records must still open, so both forms are accepted. That
+is no downgrade, since the old form of a new key can't be computed without the key. A key that version 0.1 made
+stays open to the trick.
+
+The first fix for the leaving was wrong. It dated a leaving no earlier than the joining before it in the log.
+Seed 31 of the `restores` stories then failed: one of a person's two devices repeated a lost leaving just after
+the admin had really added them again. That leaving is rightly the older, and nothing in the log tells it from
+a lie. So in a group that has been through a restore, a leaving that is dated back still has its author added
+again, but at once and for all to see.
+
+### Left as they are
+
+- **Someone who had gone is a member again until the going is repeated,** with a member's powers. An admin can
+  add accounts, or answer that it has itself returned. A witness can't tell that from a true return that it slept
+  through. The security page promised that witnesses would send nothing, and now says this. By reading only.
+- **A guest can get facts into a shard's log,** by putting a holder's public fact first in the batch. The shard
+  refuses them under S1, and the guest's rate limits the cost.
+- **A stranger's key requests for made-up groups** each leave an empty roster in memory until the device
+  restarts, and its made-up repairs each leave a seal in the cache. It can fill a cache with messages anyway.
+
+### Checked, and sound
+
+| Question | Answer |
+|---|---|
+| Do batched and single checks of a fact agree (P3)? | Yes. Both end in the same checks of form, and the [library's two equations](model-review-libraries.md#second-review) are the same. |
+| Can a volume differ from its segments? | No way was found. It is written with them, only over records that never change, and a short or backward one is refused as damage. |
+| Can a repair in a one-to-one conversation reach the wrong account? | No. The holder checks the generation's own roster and D3, whatever the request claims. |
+| Can a stranger forge a line of admins? | No. A past member whose seniors have all left can, which the security page had put too narrowly. |
+| Do old offers, and old commands to leave one, still decode? | Yes. The stamp has the expiry's place, and a command's trailing bytes are ignored. |
