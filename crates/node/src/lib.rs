@@ -16,6 +16,7 @@ mod deliver;
 mod feed;
 mod follow;
 mod gate;
+mod gather;
 mod invitation;
 mod links;
 mod node;
