@@ -16,7 +16,6 @@ mod deliver;
 mod feed;
 mod follow;
 mod gate;
-mod gather;
 mod invitation;
 mod links;
 mod node;

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use lanternpost_replica::{Done, Event, Liveness, NodeState, ShardId};
-use lanternpost_store::{Applied, Change, Query};
+use lanternpost_replica::{Done, Event, Liveness, NodeState};
+use lanternpost_store::{Applied, Change};
 use lanternpost_wire::{NodeId, Notice};
 
 use crate::{
@@ -15,8 +15,7 @@ use crate::{
     clocks::Clocks,
     feed::Feed,
     follow::{Follower, Heard},
-    gather::Gather,
-    links::{self, Asker, Links, PeerMessage, Work},
+    links::{self, Links, PeerMessage},
     outbox::Outbox,
     router::Router,
     serve::{Means, Server},
@@ -56,7 +55,6 @@ pub struct Node {
     /// Calls and peers' messages, which wait for the time that `advance` brings.
     inputs: VecDeque<Input>,
     server: Server,
-    gathered: Gather<(Asker, ShardId, Work)>,
     feed: Feed,
     follower: Follower,
     sweep_at_ms: u64,
@@ -96,7 +94,6 @@ impl Node {
             just_saved: None,
             inputs: VecDeque::new(),
             server: Server::new(config.limits.open_reads),
-            gathered: Gather::new(),
             feed: Feed::default(),
             follower: Follower::default(),
             sweep_at_ms: 0,
@@ -196,7 +193,6 @@ impl Node {
             .wake_at_ms()
             .min(self.sweep_at_ms)
             .min(self.router.wake_at_ms().unwrap_or(u64::MAX))
-            .min(self.gathered.wake_at_ms().unwrap_or(u64::MAX))
     }
 
     /// Hands over leadership and sends devices elsewhere, before a stop.
@@ -263,11 +259,6 @@ impl Node {
             self.finish_done();
             self.carry_standings();
             let mut quiet = true;
-            for (asker, shard, work) in self.gathered.take(self.now.steady_ms) {
-                asked = true;
-                let (server, mut means) = self.serving();
-                server.ask(asker, shard, work, &mut means);
-            }
             while let Some(message) = self.links.next_own() {
                 quiet = false;
                 asked |= matches!(message, PeerMessage::Ask { .. });
@@ -288,9 +279,6 @@ impl Node {
         match message {
             PeerMessage::Ask { ticket, shard, work } => {
                 let asker = self.links.asker(from, ticket);
-                if matches!(work, Work::Query(Query::Moved { .. }, _)) {
-                    return self.gathered.push((asker, shard, work));
-                }
                 let (server, mut means) = self.serving();
                 server.ask(asker, shard, work, &mut means);
             }
