@@ -20,6 +20,7 @@ mod invitation;
 mod links;
 mod node;
 mod outbox;
+mod pages;
 mod plan;
 mod rate;
 mod room;

@@ -13,6 +13,7 @@ use lanternpost_wire::{Failure, NodeId, Outage};
 use crate::{
     Host,
     links::{Barrier, Ended, Links, PeerMessage, Work},
+    pages::Pages,
     room::Room,
     turns::{Line, Turns},
 };
@@ -68,11 +69,12 @@ pub(crate) struct Router<W> {
     retry_at_ms: u64,
     last_ticket: u64,
     command_bytes: usize,
-    catch_ups: usize,
     room: Room,
     most_open: usize,
     /// Arrivals' questions, which are not pending until they have their turn.
     pub turns: Turns<(Task, W)>,
+    /// Nor are pages, until there is room for their bytes.
+    pub pages: Pages<(Task, W)>,
     done: VecDeque<(W, Result<Got, Failure>)>,
 }
 
@@ -94,7 +96,7 @@ impl<W> Router<W> {
             retry_at_ms: 0,
             last_ticket: 0,
             command_bytes: 0,
-            catch_ups: 0,
+            pages: Pages::new(),
             room: Room::default(),
             most_open,
             turns: Turns::new(),
@@ -115,11 +117,6 @@ impl<W> Router<W> {
         self.command_bytes
     }
 
-    /// How much of the open work is pages, for devices that are catching up.
-    pub fn catch_ups(&self) -> usize {
-        self.catch_ups
-    }
-
     pub fn next_done(&mut self) -> Option<(W, Result<Got, Failure>)> {
         self.done.pop_front()
     }
@@ -134,6 +131,10 @@ impl<W> Router<W> {
                 self.turns.join(line, now_ms, (task, waiter));
                 self.give_turns(now_ms, host, links);
             }
+            None if task.is_page() => {
+                self.pages.join(now_ms, (task, waiter));
+                self.give_turns(now_ms, host, links);
+            }
             None => self.begin(task, waiter, now_ms, host, links),
         }
     }
@@ -142,7 +143,7 @@ impl<W> Router<W> {
     fn give_turns(&mut self, now_ms: u64, host: &Host, links: &mut Links) {
         let room = self.room();
         let most = room.div_ceil(if self.len() > room / 2 { 16 } else { 4 });
-        while let Some((task, waiter)) = self.turns.next(most) {
+        while let Some((task, waiter)) = self.turns.next(most).or_else(|| self.pages.next()) {
             self.begin(task, waiter, now_ms, host, links);
         }
     }
@@ -151,7 +152,6 @@ impl<W> Router<W> {
         self.last_ticket += 1;
         let (ticket, shard) = (self.last_ticket, task.shard);
         self.command_bytes += task.command_bytes();
-        self.catch_ups += usize::from(task.is_catch_up());
         let pending = Pending { task, waiter, began_ms: now_ms, sent_to: None, unable: Vec::new() };
         self.pending.insert(ticket, pending);
         // Work that is held goes first, so that a device's entries stay in order.
@@ -288,7 +288,9 @@ impl<W> Router<W> {
     fn finish(&mut self, ticket: u64, result: Result<Got, Failure>) {
         if let Some(pending) = self.pending.remove(&ticket) {
             self.command_bytes -= pending.task.command_bytes();
-            self.catch_ups -= usize::from(pending.task.is_catch_up());
+            if pending.task.is_page() {
+                self.pages.ended(if let Ok(Got::Frame(frame)) = &result { frame.len() } else { 0 });
+            }
             if Line::of(&pending.task.work).is_some() {
                 self.turns.give_back();
             }
@@ -303,7 +305,7 @@ impl Task {
         matches!(self.work, Work::Command(_))
     }
 
-    fn is_catch_up(&self) -> bool {
+    fn is_page(&self) -> bool {
         matches!(self.work, Work::Page { .. })
     }
 

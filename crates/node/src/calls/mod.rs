@@ -198,8 +198,9 @@ impl Node {
                 return Ok(());
             }
             Ok(request) if serves_removal(request, &user.account) => return Ok(()),
+            Ok(Request::Read(_)) if !self.router.pages.is_moving(now_ms, limits.open_calls) => 0,
             // Catching up yields to messages, but for a share that no flood of them can take.
-            Ok(Request::Read(_)) if self.router.catch_ups() > room / 16 => room / 2,
+            Ok(Request::Read(_)) if self.router.pages.open() > room / 16 => room / 2,
             Ok(Request::Moved { .. }) => {
                 let turns = &self.router.turns;
                 let fits = turns.is_moving(Line::Shards, now_ms)
