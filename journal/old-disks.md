@@ -58,3 +58,7 @@ up once it believes that two others are there, and followers never hear `Missing
 that the map gives a node and that it lacks (`a_wiped_node_never_counts_for_a_replica_that_it_lacks`). The first version
 put them on the list of replicas that take no part yet. That stopped every rebuild, and the report of a lost majority too:
 nobody probes or canvasses a replica on that list.
+
+The black-box check then found the same hole one step on. It wiped each disk the moment `cluster status` exited 0, and in
+4 of 7 runs the map group lost its majority for good: the exit code counted the 48 shards, and the map is rebuilt last.
+It now counts the map too, as `cluster wait` always did.

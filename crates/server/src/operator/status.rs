@@ -182,9 +182,17 @@ impl ClusterStatus {
         })
     }
 
-    /// Whether every shard serves with all its replicas.
+    /// Whether every shard serves with all its replicas, and the map has all of its own.
     pub fn is_healthy(&self) -> bool {
-        self.unavailable == 0 && self.degraded == 0
+        self.unavailable == 0 && self.degraded == 0 && self.map_trouble().is_none()
+    }
+
+    fn map_trouble(&self) -> Option<String> {
+        let node =
+            self.nodes.iter().filter(|node| node.is_in_cluster()).find(|node| {
+                node.report.as_ref().is_some_and(|report| !report.status.map_is_whole)
+            })?;
+        Some(format!("the map is moving to or from {}", node.info.name))
     }
 
     /// What has yet to happen before the cluster is at rest, with the `leaving` nodes gone.
@@ -198,10 +206,9 @@ impl ClusterStatus {
             } else if node.report.is_some() && node.state.is_none() {
                 return Some(format!("{name} has not joined"));
             }
-            let moves_map = node.report.as_ref().is_some_and(|report| !report.status.map_is_whole);
-            if moves_map && node.is_in_cluster() {
-                return Some(format!("the map is moving to or from {name}"));
-            }
+        }
+        if let Some(trouble) = self.map_trouble() {
+            return Some(trouble);
         }
         let busy =
             self.unavailable + self.moving + if leaving.is_empty() { self.degraded } else { 0 };
@@ -292,6 +299,7 @@ impl fmt::Display for ClusterStatus {
             writeln!(f, "{}", cells.join("  ").trim_end())?;
         }
         write!(f, "\n{}", self.summary())?;
+        self.map_trouble().iter().try_for_each(|trouble| write!(f, "\n{trouble}"))?;
         for node in shown() {
             node.problems()
                 .iter()

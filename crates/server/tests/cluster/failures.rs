@@ -115,6 +115,8 @@ fn a_cluster_is_not_called_healthy_until_a_wiped_node_holds_its_replicas_again()
         let statuses = std::iter::repeat_with(|| cluster.status().unwrap());
         let mut statuses = statuses.take_while(|_| Instant::now() < deadline);
         let status = statuses.find(|status| status.is_healthy()).unwrap();
-        assert_eq!(status.nodes[node].report.as_ref().unwrap().status.shards.len(), status.shards);
+        let held = &status.nodes[node].report.as_ref().unwrap().status;
+        assert_eq!(held.shards.len(), status.shards);
+        assert!(held.keeps_map && held.map_is_whole);
     }
 }
