@@ -15,7 +15,8 @@ one write. The leader needs its own write before it applies, so holding commands
 | 1 ms | 2.3-2.9 ms | 4.0-9.2 ms | 393-458 µs |
 
 The guess was that no gap would take up to 2 ms off p99. It takes 0.6 ms off p50, leaves p99 within the noise,
-and costs 9% more CPU, so the gap stays.
+and costs 9% more CPU, so the gap stays. It now doubles under load, and entries no longer wait for it to go to
+followers: see [keeping-a-beat.md](keeping-a-beat.md).
 
 ## Cheaper writes
 The log was first set to small files and an early purge, to keep it small, with `raft-engine`'s file reuse

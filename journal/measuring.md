@@ -53,6 +53,26 @@ One unfairness was real: NATS connections outlived their servers and kept redial
 fault, NATS's connections ping each second, since at the client's default of a minute they would never leave a frozen
 server.
 
+### The generator's own share of the p99
+At 10,000 a second whole devices saw a p99 of 12 ms where `flood`'s senders saw 4, and the devices' code was blamed.
+It was the generator's threads. One run each, on idle machines:
+
+| Generator's threads, on 22 cores | Lanternpost: p50, p99 | NATS: p50, p99 |
+|---|---|---|
+| 22 | 4.2, 12.4 ms | 11.0, 70 ms |
+| 21, each pinned to a core | 3.2, 6.6 ms | 10.2, 56 ms |
+| 10 | 2.7, 5.6 ms | 5.8, 30 ms |
+| 11, now the default unless flat out (three and five runs) | 2.6–3.0, 4.6–6.0 ms | 7.1–9.2, 23–42 ms |
+| 11, with all sends on 12 connections (`--nats-publishers 12`) | | 7.7, 20 ms |
+
+The likely cause is that a virtual CPU that has slept longer is slower to wake; that was not measured. NATS's p99
+varies widely between machines (28–41 ms with 22 threads, earlier), so its gain is less sure than Lanternpost's.
+
+No setting brought NATS near the reference's 2.3 and 7–9 ms. In all of them it used 748 to 822 µs a message, which
+keeps about eight of its ten cores busy, so it queues. The same generator, doing far more work for Lanternpost,
+delivers in under 3 ms, which bounds what it can be adding. The rest is therefore in the servers: this machine, or a
+difference in subjects or streams from the reference's driver, which we don't have. Both sets of figures stay.
+
 ## Memory for each idle connection
 The goal is 20 KiB. The growth of the nodes' resident memory as 15,000 devices connect gave four answers:
 

@@ -1,6 +1,8 @@
 # What a message costs the nodes
 
-## The goals, and where they stand
+These were the first attempts. Pacing later came back in another form: see [keeping-a-beat.md](keeping-a-beat.md).
+
+## The goals, and where they stood
 On three nodes and ten cores, at 10,000 messages a second: a p99 of 3.5 ms and 225 µs of CPU a message.
 Flat out: 16,400 messages a core-second. **All three are missed.**
 

@@ -1,0 +1,104 @@
+# Keeping a beat under load
+
+## The problem
+At 10,000 messages a second three nodes spent 376 to 412 µs of CPU on each, against a goal of a third of NATS's.
+Saturated, the same code spent about 115. [server-cpu.md](server-cpu.md) had traced the difference to wake-ups, tried
+pacing, and dropped it because p99 was thought to have no room. That was wrong twice: over half of the p99 was the
+generator's ([measuring.md](measuring.md)), and that attempt had also given up the gap between log writes.
+
+All figures are from an idle 32-core EPYC VM, a fresh one for each table, with the nodes on ten cores.
+
+## What the parts cost
+A 30-line C program with no TLS and no protocol, three runs. It wrote to 8,000 loopback sockets, 17 at a time, with
+readers on other cores.
+
+| Part | CPU | A message needs | µs a message |
+|---|---|---|---|
+| Writing 650 bytes to an idle socket | 18–20 µs | 5 | 90–99 |
+| One sleep and wake-up | 27–34 µs | 3.8 to 4.5, before this change | 100–150 |
+| Writing 14 KB to the log, and its sync | 74–110 µs | At most 0.3 | 22–33 |
+| A signature (on a Xeon) | 16 µs in a large batch, 39 alone | 1 | 16–39 |
+| Applying an entry (on a Xeon) | 3.6–4.1 µs | 3 | 11–12 |
+
+A write to a loopback socket also runs the receiver's side of TCP and wakes it, and that is charged to the writer.
+So writes, signature and applying make a floor of about 120 µs while frames leave singly. Wake-ups are the one large
+part that a design can remove.
+
+## Options
+`flood` at 10,000 a second, with the settings changed every 2 s within one run. "Ship" sends entries to followers at
+once, without waiting for the leader's next write. The unpaced row was measured first and last; differences under
+20 µs are noise.
+
+| Core's round | Sockets' round | Also | µs, two socket threads | One | p50, p99 with one (ms) |
+|---|---|---|---|---|---|
+| None | None | | 386, 419 | 367, 391 | 2.4, 3.6–5.7 |
+| None | 1 ms | | 366 | 327 | 4.1, 9.0 |
+| None | 2 ms | Ship; log gap 2 ms | 316 | 278 | 6.1, 8.2 |
+| 0.5 ms | None | | 324 | 282 | 3.8, 5.6 |
+| 0.5 ms | 0.5 ms | | 335 | 276 | 4.5, 6.3 |
+| 0.5 ms | 1 ms, cut short by frames to send | | 336 | 282 | 4.4, 6.5 |
+| The same | | Ship | 316 | 290 | 4.2, 5.9 |
+| The same | | Ship; gap 2 ms | 332 | 278 | 4.8, 7.4 |
+| The same, on a clock that all nodes share | | Ship; gap 2 ms | 356 | 289 | 4.7, 7.8 |
+| **0.5 ms** | **1 ms** | **Ship; gap 2 ms** | 289 | **249** | **5.5, 7.6** |
+| 1 ms | 1 ms | Ship; gap 2 ms | 266 | 262 | 7.3, 10.7 |
+| 1 ms, cut short by a finished write | 1 ms, cut short | Ship; gap 2 ms | 311 | 313 | 6.1, 22.0 |
+
+The guess was that a thread should sleep out its round but wake early for what a message is waiting on. Every such
+variant gave back much of the saving. Nodes that tick together were no cheaper either. A plain sleep is the best
+and the simplest, since then nobody pays to wake the thread.
+
+## What was built
+- **The round follows the rate of calls**: none below 1,000 a second on a node, and 0.6 ms from 2,500. The peak
+  spread over 24 nodes is under half of that threshold in sends. The rate doesn't depend on the round, as the share
+  of time busy would, so it can't oscillate.
+- **One thread serves all sockets while it has time to spare.** One was 25 to 30 µs cheaper than two in the table,
+  but caps a node, so the others sleep until it is 70% busy. In `versus` that was 272 against 263 µs, one run each.
+- **The log's gap doubles after a write of eight appends.** The log thread went from 40 to 24 µs. The first version
+  counted votes too, and a seeded failover test then passed its 440 ms limit. Writes that hold a vote now keep the
+  short gap. That may only have moved the dice: in 120 other seeds, two took over 440 ms with this change and one without.
+- **Less work to apply**: one exact allocation for an encoded value, one hash of the id, a faster hash for caches.
+  In the store's benchmark, on a busy Xeon, 5.4 and 4.3 µs became 4.1 and 3.6.
+
+A round of 0.5 ms gave 249–255 µs and a p99 of 8.7–12.7 ms, and 0.7 ms gave 221–254 µs and 10.2–12.1 ms (`versus`,
+three runs each). The choice lies between.
+
+## The result
+`lanternpost-lab versus steady flat-out --secs 4`, three runs each, in turn:
+
+| | Before (d4ba2ae) | After (dcd0e50) | NATS 2.15.1 |
+|---|---|---|---|
+| At 10,000/s: µs a message | 376–412 | 217–250 | 748–788 |
+| p50 until shown | 2.6–3.0 ms | 6.3–6.8 ms | 7.1–7.9 ms |
+| p99 until shown | 4.6–6.0 ms | 8.9–9.7 ms | 36–42 ms |
+| Flat out: messages a second | 42,500–44,400 | 45,200–47,100 | 40,900–41,500 † |
+| Messages a core-second | 5,640–5,840 | 6,410–6,530 | 4,290–4,360 † |
+
+† Two runs, on other machines of the same kind.
+
+Two fifths of the CPU went, for 4 ms of delay that only a busy node adds. Beside NATS, the goals for CPU (0.30) and
+p99 (0.23) hold. Against the design's reference figures neither does: 230 µs for 227, and 9.6 ms for 3.5 to 4.5. Those
+two can't be had together here. Unpaced, with senders that cost nothing, p99 was 3.6 to 6.5 ms at 367 µs or more.
+
+## Flat out: still missed
+Twice NATS is 115 µs a message, and the nodes take 153 to 156, which is 1.5 times. On four cores it is 1.6 times
+(115 against 182 µs, one run, with the first attempt below in place). The goal lies under the floor above, so it needs
+several frames in each write, and that means holding them.
+
+**Attempt 1: hold frames from 60% busy, not 90% (5f44bcb, removed).** One or two runs each:
+
+| Holding from | `versus` flat out | `flood` flat out | `flood` at 35,000/s |
+|---|---|---|---|
+| 90% (kept) | 153–156 µs | 69,300/s, 118 µs | p99 25 ms, 218 µs |
+| 60% | 127–129 µs | 61,400/s, 108 µs | p99 115 ms, 155 µs |
+| 45% | 121 µs | | |
+
+It reached 1.8 and 1.9 times NATS by making people wait while cores stood idle, and still missed.
+
+**Attempt 2: longer rounds.** At 45,000 a second in `flood`, rounds of up to 2 and 4 ms took 176 µs to 160–172. The
+threads there already wake only 0.13 times a message. The beat and the cheaper encoding together gave the 13% above.
+
+**Not kept.** Fat LTO with one codegen unit did not finish building in 200 s on 32 cores, so it gave no figure. The
+devices' profile is 55% signature checks, so no cheap change lets the generator saturate ten cores. When `flood` does,
+a message costs 118 µs: 69 on the sockets' threads, 37 on the cores and 12 on the disk's. No function of the core is
+over 5% of the whole.
