@@ -15,7 +15,7 @@ readers on other cores.
 | Part | CPU | A message needs | µs a message |
 |---|---|---|---|
 | Writing 650 bytes to an idle socket | 18–20 µs | 5 | 90–99 |
-| One sleep and wake-up | 27–34 µs | 3.8 to 4.5, before this change | 100–150 |
+| One sleep and wake-up | 27–34 µs | 4.2 to 4.5, before this change | 115–150 |
 | Writing 14 KB to the log, and its sync | 74–110 µs | At most 0.3 | 22–33 |
 | A signature (on a Xeon) | 16 µs in a large batch, 39 alone | 1 | 16–39 |
 | Applying an entry (on a Xeon) | 3.6–4.1 µs | 3 | 11–12 |
@@ -77,7 +77,8 @@ three runs each). The choice lies between.
 † Two runs, on other machines of the same kind.
 
 Two fifths of the CPU went, for 4 ms of delay that only a busy node adds. Beside NATS, the goals for CPU (0.30) and
-p99 (0.23) hold. Against the design's reference figures neither does: 230 µs for 227, and 9.6 ms for 3.5 to 4.5. Those
+p99 (0.23) hold by the medians; the worst CPU run is level with a third of NATS's best.
+Against the design's reference figures neither does: 230 µs for 227, and 9.6 ms for 3.5 to 4.5. Those
 two can't be had together here. Unpaced, with senders that cost nothing, p99 was 3.6 to 6.5 ms at 367 µs or more.
 
 ## Flat out: still missed
@@ -96,9 +97,9 @@ several frames in each write, and that means holding them.
 It reached 1.8 and 1.9 times NATS by making people wait while cores stood idle, and still missed.
 
 **Attempt 2: longer rounds.** At 45,000 a second in `flood`, rounds of up to 2 and 4 ms took 176 µs to 160–172. The
-threads there already wake only 0.13 times a message. The beat and the cheaper encoding together gave the 13% above.
+sockets and cores there already wake only 0.13 times a message. The beat and the cheaper encoding together gave the 13% above.
 
 **Not kept.** Fat LTO with one codegen unit did not finish building in 200 s on 32 cores, so it gave no figure. The
 devices' profile is 55% signature checks, so no cheap change lets the generator saturate ten cores. When `flood` does,
-a message costs 118 µs: 69 on the sockets' threads, 37 on the cores and 12 on the disk's. No function of the core is
-over 5% of the whole.
+a message costs 118 µs: 69 on the sockets' threads, 37 on the cores and 12 on the disk's. In a profile at 10,000 a second, no
+function of the core took over 5% by itself.
