@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use lanternpost_client::{ChatCommand, ChatId, ChatInfo, Command as Ask, Error};
 use lanternpost_identity::AccountId;
@@ -14,6 +14,9 @@ use crate::{App, Chat, Event, History, Line, Out, Outcome, Search, Standing};
 /// Counting stops here.
 pub(crate) const MAX_UNREAD: usize = 1000;
 const PROGRESS_EVERY: Duration = Duration::from_millis(500);
+/// How long to wait for another member's name. A restore can lose an account, whose name never comes.
+const NAME_PATIENCE: Duration = Duration::from_secs(2);
+const NAME_POLL: Duration = Duration::from_millis(10);
 
 impl App {
     /// Syncs, for as long as messages keep coming.
@@ -35,6 +38,25 @@ impl App {
                     }
                 }
             }
+        }
+    }
+
+    /// Waits for the names of members who have not written. Listing them starts their lookups.
+    pub(crate) async fn learn_names(&self) -> Result<(), Error> {
+        let (started, mut fewest, mut progressed) = (Instant::now(), usize::MAX, Instant::now());
+        loop {
+            let infos = self.chat_infos().await?;
+            let members = infos.iter().flat_map(|info| &info.members);
+            let nameless = members.filter(|member| member.name.is_empty()).count();
+            if nameless < fewest {
+                (fewest, progressed) = (nameless, Instant::now());
+            }
+            let is_over =
+                progressed.elapsed() > NAME_PATIENCE || started.elapsed() > self.device.timeout();
+            if nameless == 0 || is_over {
+                return Ok(());
+            }
+            tokio::time::sleep(NAME_POLL).await;
         }
     }
 
@@ -119,7 +141,11 @@ impl App {
     }
 
     pub(crate) async fn list_chats(&self, requests: bool, out: &Out) -> Result<Outcome, Error> {
-        let chats = self.summaries(&self.current_index(out).await?, None).await?;
+        let index = self.current_index(out).await?;
+        if self.syncs {
+            self.learn_names().await?;
+        }
+        let chats = self.summaries(&index, None).await?;
         let chats = chats.into_iter().filter(|chat| chat.request || !requests);
         out.finish(chats.map(|chat| Line::Chat(Box::new(chat)))).await
     }

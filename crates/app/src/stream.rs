@@ -47,6 +47,7 @@ impl App {
         let caught_up = reader.catch_up().await?;
         if caught_up.is_ok() {
             reader.news().await?;
+            self.learn_names().await?;
         }
         reader.end(caught_up).await
     }

@@ -34,6 +34,19 @@ fn members_read_from_their_joining_to_their_leaving() -> Result<()> {
 }
 
 #[test]
+fn a_new_device_knows_the_names_of_members_who_have_never_written() -> Result<()> {
+    let World { stage, alice, .. } = world()?;
+    alice.run(&["group", "create", "quiet", "@bob"])?.done()?;
+    for (label, commands) in [("one", &["sync", "--no-sync chats"][..]), ("two", &["chats"])] {
+        let device = stage.link("alice", label, &[&alice])?;
+        let run = |command: &&str| device.run(&command.split(' ').collect::<Vec<_>>())?.done();
+        let ran = commands.iter().map(run).collect::<Result<Vec<_>>>()?;
+        assert_eq!(ran[commands.len() - 1].last()?["members"][1]["name"], "bob");
+    }
+    Ok(())
+}
+
+#[test]
 fn replies_reactions_edits_and_deletions_end_the_same_everywhere() -> Result<()> {
     let World { stage, alice, bob, .. } = world()?;
     let (typo, regret) = (alice.send("@bob", "lunch at teh pier")?, alice.send("@bob", "regret")?);
