@@ -14,6 +14,7 @@ from pathlib import Path
 
 from check.drive.nodes import dev_cluster
 from check.drive.program import Setting
+from check.drive.restore import restore_under_churn
 from check.drive.world import GROUP_SIZE, World
 from check.judge import report
 from check.judge.story import Story
@@ -24,6 +25,7 @@ def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m check", description=__doc__)
     modes = parser.add_subparsers(dest="mode", required=True)
     local = modes.add_parser("local", help="start a cluster here, and inject faults into it")
+    restore = modes.add_parser("restore", help="start a cluster here, back it up and restore it")
     outside = modes.add_parser("outside", help="use a cluster whose faults someone else injects")
     judge = modes.add_parser("judge", help="judge the record of an earlier run")
     outside.add_argument("cluster", type=Path, help="its cluster.json")
@@ -31,7 +33,7 @@ def parse() -> argparse.Namespace:
     judge.add_argument("dir", type=Path, help="that run's folder")
     for mode in (outside, judge):
         mode.add_argument("--marks", type=Path, help="when the faults were; read after the run")
-    for mode in (local, outside):
+    for mode in (local, restore, outside):
         mode.add_argument("--program", type=Path, default=Path("target/release/lanternpost"))
         mode.add_argument("--dir", type=Path, help="a new folder to keep the record and homes in")
         mode.add_argument("--seconds", type=float, default=60, help="how long the load lasts")
@@ -50,16 +52,22 @@ def parse() -> argparse.Namespace:
 def drive(args: argparse.Namespace, folder: Path) -> None:
     program = args.program.resolve()
     (folder / "homes").mkdir(parents=True)
-    cluster = folder / "dev/cluster.json" if args.mode == "local" else args.cluster
+    cluster = folder / "dev/cluster.json" if args.mode != "outside" else args.cluster
     with closing(Recorder(folder / "record.jsonl")) as record:
-        world = World(Setting(program, cluster, folder, record, args.rate), args.people, args.seed)
-        if args.mode == "local":
-            with dev_cluster(program, folder / "dev", record) as faults:
-                world.run([], lambda: faults.inject(args.seconds, args.seed))
-                faults.search_disks()
-        else:
+        setting = Setting(program, cluster, folder, record, args.rate)
+        world = World(setting, args.people, args.seed)
+        if args.mode == "outside":
             invitations = args.invitations.read_text().split() if args.invitations else []
-            world.run(invitations, lambda: time.sleep(args.seconds))
+            with world.chatting(invitations), world.churning():
+                time.sleep(args.seconds)
+            return
+        with dev_cluster(program, folder / "dev", record) as faults:
+            if args.mode == "restore":
+                restore_under_churn(setting, world, faults, args.seconds)
+            else:
+                with world.chatting([]), world.churning():
+                    faults.inject(args.seconds, args.seed)
+            faults.search_disks()
 
 
 def stop_run(failure: threading.ExceptHookArgs) -> None:

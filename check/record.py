@@ -146,6 +146,26 @@ class Expected:
 
 
 @dataclass(slots=True)
+class Surveyed:
+    """How `cluster status` ended, and which nodes were dead from its start to its end."""
+
+    t: float
+    dead: list[str]
+    code: int
+    replicas: dict[str, int]
+    """For each node, how many replicas it has that are voting members of their shards."""
+    wanted: int
+
+
+@dataclass(slots=True)
+class Restored:
+    """The nodes were stopped, to be founded anew from a backup that was begun at `backup_t`."""
+
+    t: float
+    backup_t: float
+
+
+@dataclass(slots=True)
 class Mark:
     """The cluster's condition from now on."""
 
@@ -167,6 +187,8 @@ Event = (
     | Polled
     | Searched
     | Expected
+    | Surveyed
+    | Restored
     | Mark
 )
 _KINDS = {kind.__name__: kind for kind in get_args(Event)}

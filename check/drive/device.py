@@ -64,9 +64,12 @@ class Device:
 
     def wake(self) -> None:
         self.note("awake")
-        self._quiet.clear()
         watch = self._start("watch")
         self._watch = watch, spawn(lambda: self._show(watch))
+        self.talk()
+
+    def talk(self) -> None:
+        self._quiet.clear()
         # A conversation belongs to one lane, so its sends have one order.
         self._lanes = [self._lane(list(self.chats)[n::_LANES]) for n in range(_LANES)]
 

@@ -4,23 +4,13 @@ import json
 import shutil
 import threading
 
-from check.drive.account import Account
-from check.drive.device import Device, fresh_text
-from check.record import Expected, Line, now
+from check.drive.bystander import Bystander
+from check.drive.codes import held_codes
+from check.drive.device import fresh_text
+from check.drive.pipes import cut_short
+from check.record import Line
 
 TEXT_LIMIT_BYTES = 64 * 1024
-
-
-class Bystander(Account):
-    """An account whose messages the scripts below judge, so it is not enrolled in the record."""
-
-    def enrol(self, device: Device, device_id: str) -> None:
-        device.id = device_id
-
-    def ask(self, device: Device, *args: str) -> list[Line]:
-        """Catches up, and then asks what the device holds."""
-        self.insist(device, "sync")
-        return device.run("--no-sync", *args).lines
 
 
 class Features:
@@ -31,21 +21,14 @@ class Features:
     def run(self, stop: threading.Event) -> None:
         """Plays every script at least once."""
         scripts = [self._revise, self._block, self._read_mark, self._bot, self._limit]
-        scripts += [self._two_to_revoke, self._shares]
-        while True:
-            for script in scripts:
-                script()
-                stop.wait(0.5)
-            if stop.is_set():
-                return
-
-    def _expect(self, promise: str, got: object, want: object) -> None:
-        self._ann.setting.record.add(Expected(now(), promise, json.dumps(got), json.dumps(want)))
-
-    def _say(self, account: Bystander, chat: str, text: str = "") -> tuple[str, str]:
-        text = text or fresh_text(account.rng)
-        line = account.insist(account.live[0], "send", chat, text, "--key", text.split()[0])
-        return line["id"], text
+        scripts += [self._two_to_revoke, self._shares, lambda: cut_short(self._ann)]
+        with held_codes(self._bob):
+            while True:
+                for script in scripts:
+                    script()
+                    stop.wait(0.5)
+                if stop.is_set():
+                    return
 
     def _views(self, message_id: str) -> list[Line]:
         """One message, as each device of both people lists it."""
@@ -58,7 +41,7 @@ class Features:
 
     def _revise(self) -> None:
         ann, bob = self._ann, self._bob
-        target, text = self._say(ann, self._to_bob)
+        target, text = ann.say(self._to_bob)
         edited = fresh_text(ann.rng)
         self._views(target)
         ann.insist(ann.live[1], "edit", self._to_bob, target, edited)
@@ -67,29 +50,29 @@ class Features:
         for emoji in ("👍", "🎉"):
             bob.insist(bob.live[0], "react", self._to_ann, target, emoji)
         views = self._views(target)
-        self._expect("only the author edits", {v.get("text") for v in views} == {edited}, True)
+        ann.expect("only the author edits", {v.get("text") for v in views} == {edited}, True)
         reactions = [json.dumps(view.get("reactions"), ensure_ascii=False) for view in views]
         latest = [("🎉" in shown, "👍" in shown) for shown in reactions]
-        self._expect("one reaction an account", latest, [(True, False)] * len(views))
+        ann.expect("one reaction an account", latest, [(True, False)] * len(views))
         ann.insist(ann.live[0], "delete", self._to_bob, target)
         ann.live[1].run("edit", self._to_bob, target, edited)
         events = [view.get("event") for view in self._views(target)]
-        self._expect("a deletion is final", events, ["deleted"] * len(events))
+        ann.expect("a deletion is final", events, ["deleted"] * len(events))
         exported = json.dumps(bob.ask(bob.live[1], "export"))
         for word in (text.split()[0], edited.split()[0]):
             hits = [line["id"] for line in bob.ask(bob.live[1], "search", word)]
             found = target in hits or f"{word} " in exported
-            self._expect("deleted text is in no search or export", found, False)
+            ann.expect("deleted text is in no search or export", found, False)
 
     def _block(self) -> None:
         ann, bob = self._ann, self._bob
         ann.insist(ann.live[0], "block", bob.name)
-        target, text = self._say(bob, self._to_ann)
+        target, text = bob.say(self._to_ann)
         texts = [view.get("text") for view in self._views(target)]
-        self._expect("a block hides, on all the blocker's devices", texts, [None, None, text, text])
+        ann.expect("a block hides, on all the blocker's devices", texts, [None, None, text, text])
         ann.insist(ann.live[1], "unblock", bob.name)
         texts = [view.get("text") for view in self._views(target)]
-        self._expect("unblocking shows it all", texts, [text] * 4)
+        ann.expect("unblocking shows it all", texts, [text] * 4)
 
     def _read_mark(self) -> None:
         ann = self._ann
@@ -98,10 +81,10 @@ class Features:
             chats = [chat for device in ann.live for chat in ann.ask(device, "chats")]
             return [chat["unread"] > 0 for chat in chats if chat["title"] == self._to_bob]
 
-        self._say(self._bob, self._to_ann)
-        self._expect("a new message is unread", unread(), [True, True])
+        self._bob.say(self._to_ann)
+        ann.expect("a new message is unread", unread(), [True, True])
         ann.insist(ann.live[0], "read", self._to_bob)
-        self._expect("read marks reach every device", unread(), [False, False])
+        ann.expect("read marks reach every device", unread(), [False, False])
 
     def _bot(self) -> None:
         ann, bot = self._ann, self._bob.live[1]
@@ -111,24 +94,24 @@ class Features:
             lines = self._bob.insist_all(bot, "sync", "--after", position)
             return [line for line in lines if "position" in line]
 
-        first, text = self._say(ann, self._to_bob)
+        first, text = ann.say(self._to_bob)
         position = str(since("start")[-1]["position"])
         texts = tuple(fresh_text(ann.rng) for _ in range(100))
         key = texts[0].split()[0]
         for _ in range(2):
             ann.insist(ann.live[0], "send", self._to_bob, "--lines", "--key", key, stdin=texts)
         got = sorted(line.get("text", "") for line in since(position))
-        self._expect("a bot gets all that came while it was away, once", got, sorted(texts))
+        ann.expect("a bot gets all that came while it was away, once", got, sorted(texts))
         shutil.rmtree(ann.live[0].path / "cache")
-        self._expect("a key outlasts the cache", self._say(ann, self._to_bob, text)[0], first)
+        ann.expect("a key outlasts the cache", ann.say(self._to_bob, text)[0], first)
 
     def _limit(self) -> None:
         ann = self._ann
         text = fresh_text(ann.rng).split()[0].ljust(TEXT_LIMIT_BYTES - 1) + "."
-        views = self._views(self._say(ann, self._to_bob, text)[0])
-        self._expect("64 KiB arrive whole", [v.get("text") == text for v in views], [True] * 4)
+        views = self._views(ann.say(self._to_bob, text)[0])
+        ann.expect("64 KiB arrive whole", [v.get("text") == text for v in views], [True] * 4)
         ran = ann.live[0].run("send", self._to_bob, "--lines", stdin=[text + "."])
-        self._expect("a byte more is not saved", ran.code in (3, 4), True)
+        ann.expect("a byte more is not saved", ran.code in (3, 4), True)
 
     def _two_to_revoke(self) -> None:
         ann = self._ann
@@ -138,7 +121,7 @@ class Features:
         ann.insist(spare, "status")
         ran = spare.run("device", "remove", ann.live[0].id)
         members = ann.insist(ann.live[0], "status")["members"]
-        self._expect("one device can't remove another", (ran.code == 0, len(members)), (False, 3))
+        ann.expect("one device can't remove another", (ran.code == 0, len(members)), (False, 3))
         ann.remove(ann.live[0], spare)
         ann.insist(ann.live[0], "policy", "set", "--revoke", "1")
 
@@ -149,16 +132,16 @@ class Features:
         ann.replace_shares()
         for name, shares in (("retired shares", retired), ("too few shares", ann.shares[:1])):
             ran = ann.new_device().run("recover", *ann.cluster(), stdin=shares)
-            self._expect(f"{name} recover nothing", ran.code == 0, False)
+            ann.expect(f"{name} recover nothing", ran.code == 0, False)
         ann.insist(ann.live[0], "shares", "entrust", self._to_bob, stdin=(ann.shares[0],))
         ann.insist(ann.live[0], "block", bob.name)
         held = bob.ask(bob.live[1], "shares", "reveal", self._to_ann)
-        self._expect("a friend holds the share", ann.shares[0] in json.dumps(held), True)
+        ann.expect("a friend holds the share", ann.shares[0] in json.dumps(held), True)
         ann.shares = [f"  {share.upper().replace(' ', '   ')} " for share in ann.shares]
         contacts = ann.ask(ann.recover(), "contact", "list")
         standings = [contact["standing"] for contact in contacts]
-        self._expect("a block survives a recovery", standings, ["blocked"])
+        ann.expect("a block survives a recovery", standings, ["blocked"])
         ann.insist(ann.live[0], "unblock", bob.name)
         ann.link(ann.live[0])
         after = bob.insist(bob.live[0], "safety", ann.name)["safety_number"]
-        self._expect("both see one safety number, as devices come and go", after, before)
+        ann.expect("both see one safety number, as devices come and go", after, before)

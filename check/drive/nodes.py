@@ -3,26 +3,30 @@
 import json
 import os
 import random
+import re
 import select
 import shutil
 import signal
 import subprocess
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
 from check.drive.device import WORD
-from check.record import Line, Mark, Phase, Recorder, Searched, Task, now
+from check.record import Line, Mark, Phase, Recorder, Restored, Searched, Surveyed, Task, now
 
 FAULT_S = 3.0
 OUTAGE_S = 6.0
 CALM_S = 3.0
+WHOLE_S = 60
 
 
 class Node:
     def __init__(self, entry: Line, folder: Path) -> None:
         self.name: str = entry["name"]
+        self.addr: str = entry["addr"]
+        self._http: str = entry["http"]
         self.data = Path(entry["data"])
         self._argv: list[str] = entry["argv"]
         self._log = folder / f"{self.name}.log"
@@ -48,6 +52,21 @@ class Node:
             self._child = subprocess.Popen(self._argv, stdout=log, stderr=log)
         self._pidfd = os.pidfd_open(self._child.pid)
 
+    def wipe(self) -> None:
+        self.kill()
+        shutil.rmtree(self.data)
+        self.data.mkdir()
+
+    def found_anew(self, token: Path, backup: Path) -> None:
+        """Becomes a node of a restored cluster, in a new folder but on the old ports."""
+        program, folder = self._argv[0], self.data.parent.with_name(f"{self.name}-restored")
+        join: list[str | Path] = ["join", token, "--dir", folder, "--backup", backup, "--no-run"]
+        subprocess.run([program, "node", *join], check=True, capture_output=True)
+        settings = folder / "node.toml"
+        rest = re.sub("(?m)^(http|listen) = .*\n", "", settings.read_text())
+        settings.write_text(f'http = "{self._http}"\nlisten = "{self.addr}"\n{rest}')
+        self.data, self._argv = folder / "data", [program, "node", "run", "--dir", str(folder)]
+
     def copy_disk(self) -> None:
         self.signal(signal.SIGSTOP)
         time.sleep(0.1)
@@ -62,8 +81,9 @@ class Node:
 class Faults:
     """Each fault takes the three nodes in a random order, and leaves them all running."""
 
-    def __init__(self, nodes: list[Node], whole: Callable[[], bool], record: Recorder) -> None:
-        self._nodes, self._whole, self._record = nodes, whole, record
+    def __init__(self, nodes: list[Node], program: Path, folder: Path, record: Recorder) -> None:
+        self._nodes, self._program, self._folder, self._record = nodes, program, folder, record
+        self._backup_t = 0.0
 
     def inject(self, seconds: float, seed: int) -> None:
         """Injects every fault once, and goes round again while there is time."""
@@ -75,12 +95,26 @@ class Faults:
                 time.sleep(CALM_S)
                 self._mark("fault", fault.__name__.strip("_").replace("_", " "))
                 fault(*rng.sample(self._nodes, 3))
-                self._mark("healed")
-                began, whole = now(), self._whole()
-                self._record.add(Task(now(), began, "cluster wait", whole))
+                self._heal()
             if now() + len(faults) * (CALM_S + OUTAGE_S) > until:
                 break
         time.sleep(CALM_S)
+
+    def back_up(self) -> None:
+        self._backup_t = now()
+        self._operate("backup", str(self._folder / "backup")).check_returncode()
+
+    def restore(self) -> None:
+        self._mark("fault", "restore")
+        for node in self._nodes:
+            node.kill()
+        self._record.add(Restored(now(), self._backup_t))
+        backup, founders = self._folder / "backup", [f"{n.name}={n.addr}" for n in self._nodes]
+        self._operate("restore", str(backup), *founders).check_returncode()
+        for node in self._nodes:
+            node.found_anew(self._folder / f"operator/{node.name}.token", backup)
+            node.start()
+        self._heal()
 
     def search_disks(self) -> None:
         for node in self._nodes:
@@ -92,6 +126,7 @@ class Faults:
     def _kill(self, a: Node, _b: Node, _c: Node) -> None:
         a.kill()
         time.sleep(FAULT_S)
+        self._survey(dead=[a.name])
         a.start()
 
     def _freeze(self, a: Node, _b: Node, _c: Node) -> None:
@@ -99,11 +134,15 @@ class Faults:
         time.sleep(FAULT_S)
         a.signal(signal.SIGCONT)
 
-    def _wipe(self, a: Node, _b: Node, _c: Node) -> None:
-        a.kill()
-        shutil.rmtree(a.data)
-        a.data.mkdir()
-        a.start()
+    def _wipe(self, a: Node, b: Node, c: Node) -> None:
+        """Wipes every disk, each the moment that `cluster status` calls the cluster whole."""
+        for node in (a, b, c):
+            node.wipe()
+            node.start()
+            began = now()
+            while not (whole := self._survey(dead=[])) and now() < began + WHOLE_S:
+                time.sleep(0.02)
+            self._record.add(Task(now(), began, "cluster wait", whole))
 
     def _roll_back(self, a: Node, _b: Node, _c: Node) -> None:
         a.copy_disk()
@@ -145,16 +184,32 @@ class Faults:
         time.sleep(OUTAGE_S)
         self._mark("mending")
 
+    def _heal(self) -> None:
+        self._mark("healed")
+        began, whole = now(), self._operate("wait", "--within", str(WHOLE_S)).returncode == 0
+        self._record.add(Task(now(), began, "cluster wait", whole))
+
+    def _survey(self, dead: list[str]) -> bool:
+        ran = self._operate("status")
+        status = json.loads(ran.stdout or '{"nodes": [], "shards": 0}')
+        replicas = {
+            node["name"]: sum(node["id"] in s["voters"] for s in node["report"]["status"]["shards"])
+            for node in status["nodes"]
+            if node["report"]
+        }
+        self._record.add(Surveyed(now(), dead, ran.returncode, replicas, 3 * status["shards"]))
+        return ran.returncode == 0
+
+    def _operate(self, *args: str) -> subprocess.CompletedProcess[bytes]:
+        argv = ["--json", "cluster", "--operator", str(self._folder / "operator"), *args]
+        return subprocess.run([self._program, *argv], capture_output=True, timeout=90)
+
     def _mark(self, phase: Phase, name: str = "") -> None:
         self._record.add(Mark(now(), phase, name))
 
 
 @contextmanager
 def dev_cluster(program: Path, folder: Path, record: Recorder) -> Iterator[Faults]:
-    def whole() -> bool:
-        wait = ["cluster", "--operator", str(folder / "operator"), "wait", "--within", "60"]
-        return subprocess.run([program, *wait], capture_output=True, timeout=90).returncode == 0
-
     nodes: list[Node] = []
     argv: list[str | Path] = [program, "dev", "--dir", folder]
     with subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as dev:
@@ -163,7 +218,7 @@ def dev_cluster(program: Path, folder: Path, record: Recorder) -> Iterator[Fault
             if not any(line.startswith(b"ready") for line in dev.stdout):
                 raise RuntimeError("`lanternpost dev` ended before it was ready")
             nodes = [Node(n, folder) for n in json.loads((folder / "nodes.json").read_text())]
-            yield Faults(nodes, whole, record)
+            yield Faults(nodes, program, folder, record)
         finally:
             for node in nodes:
                 node.kill()

@@ -4,14 +4,16 @@ import random
 import secrets
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
+from functools import partial
 
 from check.drive.account import Account, GaveUpError
+from check.drive.bystander import Bystander
 from check.drive.churn import Churn, Group
 from check.drive.device import Device
-from check.drive.features import Bystander, Features
+from check.drive.features import Features
 from check.drive.program import Setting
 from check.record import Membership, now
 
@@ -26,27 +28,60 @@ class World:
         self._pair = [Bystander(setting, f"c{tag}q{n}", rng.random()) for n in range(2)]
         self._groups: list[Group] = []
 
-    def run(self, invitations: Sequence[str], meanwhile: Callable[[], None]) -> None:
-        """Keeps up load and churn until `meanwhile` returns, by when all faults must be over."""
-        stop = threading.Event()
+    @contextmanager
+    def chatting(self, invitations: Sequence[str]) -> Iterator[None]:
+        """Keeps up the load for a block, by the end of which all faults must be over."""
         try:
             self._populate(invitations)
             print("load has started", flush=True)
-            with ThreadPoolExecutor(len(self._accounts) + 1) as pool:
-                churns = [pool.submit(Churn(a, self._groups).run, stop) for a in self._accounts]
-                churns.append(pool.submit(Features(*self._pair).run, stop))
-                try:
-                    meanwhile()
-                finally:
-                    stop.set()
-            for churn in churns:
-                with suppress(GaveUpError):  # It is in the record.
-                    churn.result()
+            yield
             self._read_back()
         finally:
             for account in self._accounts:
                 for device in account.made:
                     device.kill()
+
+    @contextmanager
+    def churning(self) -> Iterator[None]:
+        """Keeps accounts changing and scripts playing for a block."""
+        stop = threading.Event()
+        with ThreadPoolExecutor(len(self._accounts) + 1) as pool:
+            churns = [pool.submit(Churn(a, self._groups).run, stop) for a in self._accounts]
+            churns.append(pool.submit(Features(*self._pair).run, stop))
+            try:
+                yield
+            finally:
+                stop.set()
+        for churn in churns:
+            with suppress(GaveUpError):  # It is in the record.
+                churn.result()
+
+    @contextmanager
+    def restoring(self) -> Iterator[None]:
+        """Every live device has seen every change when the block begins, and sends after it."""
+        self._each(self._hush)
+        self._each(self._settle)
+        began = now()
+        yield
+        for account in self._accounts:
+            for device in account.live:
+                device.talk()
+        self._each(Account.poll)
+        self._each(self._await_groups)
+        # Whoever joined since the backup was out for a moment. Whoever went has no such excuse.
+        for group in self._groups:
+            for name in (name for name, inside in group.inside.items() if inside):
+                self._record.add(Membership(now(), began, group.id, name, True))
+
+    def _await_groups(self, account: Account) -> None:
+        def as_before(group: Group) -> bool:
+            chats = account.live[0].run("chats").lines
+            seated = {m["name"] for c in chats if c["chat"] == group.id for m in c["members"]}
+            return seated == {name for name, inside in group.inside.items() if inside}
+
+        for group in self._groups:
+            if group.admin == account.name:
+                account.persist("regroup", partial(as_before, group))
 
     def _populate(self, invitations: Sequence[str]) -> None:
         accounts = self._accounts

@@ -6,14 +6,22 @@ from collections.abc import Callable, Iterator
 
 from check.judge import access, saving, showing, timing
 from check.judge.story import Story
-from check.record import Expected, Ran, Task
+from check.record import Expected, Ran, Surveyed, Task
 
 
 def features_as_documented(story: Story) -> Iterator[str]:
-    """Docs: edits, deletions, blocks, read marks, bots, limits, policies and shares."""
+    """Docs: edits, deletions, blocks, read marks, bots, limits, shares, pipes, codes, restores."""
     for step in story.all(Expected):
         if step.got != step.want:
             yield f"'{step.promise}' at {step.t:.2f}: got {step.got[:300]}, not {step.want[:300]}"
+
+
+def status_tells_the_truth(story: Story) -> Iterator[str]:
+    """Operating: `cluster status` exits 0 only if every shard has all its replicas, and else 4."""
+    for survey in story.all(Surveyed):
+        whole = not survey.dead and sum(survey.replicas.values()) >= survey.wanted > 0
+        if survey.code != 4 and not (survey.code == 0 and whole):
+            yield f"{survey}"
 
 
 def enough_happened(story: Story) -> Iterator[str]:
@@ -34,9 +42,13 @@ JUDGEMENTS: list[Callable[[Story], Iterator[str]]] = [
     saving.no_plaintext_on_nodes,
     showing.shown_as_sent,
     showing.one_order_for_all,
+    showing.places_rise_after_a_restore,
+    showing.dated_by_most_clocks,
     showing.at_most_once,
     showing.in_send_order,
     showing.streams_miss_nothing,
+    showing.a_kill_costs_one_line,
+    showing.history_is_not_news,
     access.removed_reads_nothing,
     access.removed_writes_nothing,
     access.outsiders_stay_out,
@@ -46,6 +58,7 @@ JUDGEMENTS: list[Callable[[Story], Iterator[str]]] = [
     timing.answers_in_time,
     timing.commands_end_well,
     features_as_documented,
+    status_tells_the_truth,
     enough_happened,
 ]
 

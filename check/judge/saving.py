@@ -15,7 +15,7 @@ def nothing_lost(story: Story) -> Iterator[str]:
     """P1, P5, P10-P12: all that was saved or shown is in each member device's last history."""
     stored: dict[str, list[Message]] = defaultdict(list)
     for message in story.messages.values():
-        if message.stored_by < inf:
+        if message.stored_by < inf and not story.undone(message):
             stored[message.sent.chat].append(message)
     for read in story.all(Read):
         if read.final:

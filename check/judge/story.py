@@ -16,6 +16,7 @@ from check.record import (
     Phase,
     Printed,
     Read,
+    Restored,
     Sent,
     Stage,
     Staged,
@@ -92,6 +93,7 @@ class Story:
         for staged in self.all(Staged):
             if staged.home in self.homes:
                 self.homes[staged.home].stages.append(staged)
+        self._restores = self.all(Restored)
         self._follow_messages()
 
     def all(self, kind: type[E]) -> list[E]:
@@ -121,6 +123,10 @@ class Story:
 
     def may_read(self, home: Home, message: Message) -> bool | None:
         return self.inside(home.account, message.sent.chat, message.sent.t, message.stored_by)
+
+    def undone(self, message: Message) -> bool:
+        """Whether a restore may have taken it from the store, as the docs say it does."""
+        return any(message.sent.t < r.t and r.backup_t < message.stored_by for r in self._restores)
 
     def phases(self, wanted: Phase) -> Iterator[tuple[float, float, str]]:
         """Each stretch of one phase: its start, its end, and the name of the latest fault."""

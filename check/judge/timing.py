@@ -1,11 +1,12 @@
 """How long things may take, and how commands may end."""
 
 from bisect import bisect
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 
 from check.judge.story import Story
-from check.record import Ran, Task
+from check.record import Ran, Staged, Task
 
 AGREE_S = 30.0
 SLACK_S = 5.0
@@ -86,10 +87,13 @@ def answers_in_time(story: Story) -> Iterator[str]:
 
 def commands_end_well(story: Story) -> Iterator[str]:
     """Commands: none hangs or crashes, and `watch` stays until it is stopped or removed."""
+    stops: dict[str, list[float]] = defaultdict(list)
+    for staged in story.all(Staged):
+        if staged.stage in ("asleep", "killed", "removing"):
+            stops[staged.home].append(staged.t)
     for ran in story.all(Ran):
         home = story.homes.get(ran.home)
-        stops = home.times("asleep", "killed", "removing") if home else []
-        stopped = any(ran.began < t <= ran.t for t in stops)
+        stopped = any(ran.began < t <= ran.t for t in stops[ran.home])
         doomed = home is not None and home.first("removing") < ran.t
         signalled = ran.code in (-9, -15) and stopped
         if not signalled and ran.code not in (0, 1, 3, 4, 5):

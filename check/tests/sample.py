@@ -48,6 +48,7 @@ class Sample:
             "device": home,
             "text": text,
             "seq": len(self.lines),
+            "at_ms": t * 1000,
         }
         self.events.append(Sent(t, home, chat, text, 10))
         self.events.append(Answered(t + took_s, text, {"id": text, "status": status}))

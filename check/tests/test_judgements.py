@@ -18,8 +18,10 @@ from check.record import (
     Ran,
     Read,
     Recorder,
+    Restored,
     Searched,
     Staged,
+    Surveyed,
     Task,
     load,
 )
@@ -58,6 +60,14 @@ def ran(home: str, code: int | None, *args: str) -> Step:
 
 OUTAGE = add(Mark(45, "majority-dead", "outage"), Mark(55, "healed"))
 SILENCE = add(Mark(45, "no-majority"), Mark(55, "healed"))
+KILL = add(Staged(9, "bob.0", "killed"), Staged(9.5, "bob.0", "awake"))
+REBUILT = add(Staged(25, "bob.0", "rebuilt"))
+RESTORE = add(Restored(40, backup_t=10.5))
+
+
+def survey(code: int, dead: list[str], *replicas: int) -> Step:
+    return add(Surveyed(9, dead, code, {f"n{n}": count for n, count in enumerate(replicas)}, 6))
+
 
 FAULTS: list[tuple[str, list[Step]]] = [
     ("nothing_lost", [history("bob.0", "one")]),
@@ -85,6 +95,19 @@ FAULTS: list[tuple[str, list[Step]]] = [
     ("in_send_order", [unshow("two"), show(31, "bob.0", "two")]),
     ("streams_miss_nothing", [unshow("three")]),
     ("streams_miss_nothing", [unshow("one"), add(Staged(15, "bob.0", "killed"))]),
+    ("a_kill_costs_one_line", [KILL, unshow("one"), unshow("two")]),
+    ("a_kill_costs_one_line", [unshow("three"), add(Staged(901, "bob.0", "killed"))]),
+    ("history_is_not_news", [REBUILT, unshow("two"), show(26, "bob.0", "two")]),
+    ("history_is_not_news", [ran("bob.1", 0, "link"), show(42, "bob.1", "three")]),
+    ("dated_by_most_clocks", [show(12, "ann.1", "one", at_ms=14_000)]),
+    ("dated_by_most_clocks", [show(12, "ann.1", "one", at_ms=6_000)]),
+    ("places_rise_after_a_restore", [RESTORE, send("saved"), show(51, "bob.0", "new")]),
+    ("nothing_lost", [RESTORE, history("bob.1", "two")]),
+    ("nothing_lost", [RESTORE, send("saved")]),
+    ("one_order_for_all", [RESTORE, history("bob.1", "two")]),
+    ("status_tells_the_truth", [survey(0, [], 2, 2, 1)]),
+    ("status_tells_the_truth", [survey(0, ["n2"], 2, 2, 2)]),
+    ("status_tells_the_truth", [survey(1, ["n2"], 2, 2)]),
     ("removed_reads_nothing", [show(31, "ann.1", "three")]),
     ("removed_writes_nothing", [send("saved", home="ann.1")]),
     ("removed_writes_nothing", [send("unconfirmed", home="ann.1"), show(51, "bob.0", "new")]),
@@ -126,7 +149,12 @@ ALLOWED: dict[str, list[Step]] = {
         show(99, "bob.0", "three"),
     ],
     "a rewound home repeats": [add(Staged(35, "bob.0", "rewound")), show(36, "bob.0", "three")],
-    "a killed stream loses its end": [unshow("three"), add(Staged(31, "bob.0", "killed"))],
+    "a killed stream loses its last line": [
+        unshow("three"),
+        add(Staged(31, "bob.0", "killed"), Staged(32, "bob.0", "awake")),
+    ],
+    "a restore loses what came after the backup": [RESTORE, history("bob.1", "one")],
+    "status waits for an empty disk": [survey(4, [], 2, 2, 0), survey(0, [], 2, 2, 2)],
     "a sleeper is late": [
         unshow("three"),
         add(Staged(20, "bob.0", "asleep"), Staged(99, "bob.0", "awake")),

@@ -1,0 +1,35 @@
+"""A person who plays scripts, each step of which says what the docs promise."""
+
+import json
+
+from check.drive.account import Account
+from check.drive.device import Device, fresh_text
+from check.record import Expected, Line, now
+
+
+class Bystander(Account):
+    """An account whose messages its scripts judge, so it is not enrolled in the record."""
+
+    @property
+    def at(self) -> str:
+        return f"@{self.name}"
+
+    def enrol(self, device: Device, device_id: str) -> None:
+        device.id = device_id
+
+    def expect(self, promise: str, got: object, want: object) -> None:
+        outcomes = (json.dumps(outcome, sort_keys=True) for outcome in (got, want))
+        self.setting.record.add(Expected(now(), promise, *outcomes))
+
+    def do(self, *args: str) -> Line:
+        return self.insist(self.live[0], *args)
+
+    def say(self, chat: str, text: str = "") -> tuple[str, str]:
+        """Sends one message, and gives its id and text."""
+        text = text or fresh_text(self.rng)
+        return self.do("send", chat, text, "--key", text.split()[0])["id"], text
+
+    def ask(self, device: Device, *args: str) -> list[Line]:
+        """Catches up, and then asks what the device holds."""
+        self.insist(device, "sync")
+        return device.run("--no-sync", *args).lines
