@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from math import inf
 
 from check.judge.story import Home, Message, Story
-from check.record import Line, Printed, Ran, Read, Restored, Stage
+from check.record import Line, Ran, Read, Restored, Stage
 
 DRIFT_S = 3.0
 """The 2 s by which a node may differ from most, and 1 s for the checking machine's own clock."""
@@ -100,8 +100,8 @@ def in_send_order(story: Story) -> Iterator[str]:
             latest[home] = max(far, message, key=lambda m: m.number)
 
 
-def _missed(story: Story, *breaks: Stage) -> Iterator[tuple[Home, list[Printed], list[Message]]]:
-    """Each piece of each home's stream, and the messages that it was owed but never showed."""
+def _missed(story: Story, *breaks: Stage) -> Iterator[tuple[Home, float, float, list[Message]]]:
+    """Each piece of a home's stream: when it was ready and ended, and what it never showed."""
     stored: dict[tuple[str, str], list[Message]] = defaultdict(list)
     for message in story.messages.values():
         if message.stored_by < inf:
@@ -122,24 +122,24 @@ def _missed(story: Story, *breaks: Stage) -> Iterator[tuple[Home, list[Printed],
                     owed = m.sent.t > ready and m.number < limit and m.number not in numbers
                     if owed and story.may_read(home, m):
                         missed.append(m)
-            yield home, printed, missed
+            yield home, ready, ended, missed
 
 
 def streams_miss_nothing(story: Story) -> Iterator[str]:
     """The main job, P9: once `watch` is ready, the home is shown every later message for it."""
-    for home, _, missed in _missed(story, "killed", "rebuilt", "rewound"):
+    for home, _, _, missed in _missed(story, "killed", "rebuilt", "rewound"):
         for message in missed:
             yield f"the stream on {home.name} never showed {message}"
 
 
 def a_kill_costs_one_line(story: Story) -> Iterator[str]:
     """Commands: a killed `watch` leaves out one message at most, and the next shows the rest."""
-    for home, printed, missed in _missed(story, "rebuilt", "rewound"):
-        if missed:
-            woke = max(home.times("awake"), default=0)
-            kills = sum(printed[0].t < t < woke for t in home.times("killed"))
-            if len(missed) > kills:
-                yield f"{kills} kills on {home.name} cost {len(missed)} messages, from {missed[0]}"
+    for home, ready, ended, missed in _missed(story, "rebuilt", "rewound"):
+        # Every run ends by killing all devices, which then run no more.
+        woke = max(home.times("awake"), default=0)
+        kills = sum(ready < t < min(ended, woke) for t in home.times("killed"))
+        if len(missed) > kills:
+            yield f"{kills} kills on {home.name} cost {len(missed)} messages, from {missed[0]}"
 
 
 def history_is_not_news(story: Story) -> Iterator[str]:
