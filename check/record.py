@@ -155,6 +155,8 @@ class Surveyed:
     replicas: dict[str, int]
     """For each node, how many replicas it has that are voting members of their shards."""
     wanted: int
+    waiting: list[str]
+    """The nodes that say that they wait for something, or that the cluster's map is not whole."""
 
 
 @dataclass(slots=True)

@@ -192,12 +192,11 @@ class Faults:
     def _survey(self, dead: list[str]) -> bool:
         ran = self._operate("status")
         status = json.loads(ran.stdout or '{"nodes": [], "shards": 0}')
-        replicas = {
-            node["name"]: sum(node["id"] in s["voters"] for s in node["report"]["status"]["shards"])
-            for node in status["nodes"]
-            if node["report"]
-        }
-        self._record.add(Surveyed(now(), dead, ran.returncode, replicas, 3 * status["shards"]))
+        said = {n["name"]: n["report"]["status"] for n in status["nodes"] if n["report"]}
+        replicas = {n: sum(s["node"] in x["voters"] for x in s["shards"]) for n, s in said.items()}
+        waiting = [name for name, s in said.items() if s["waiting"] or not s["map_is_whole"]]
+        wanted = 3 * status["shards"]
+        self._record.add(Surveyed(now(), dead, ran.returncode, replicas, wanted, waiting))
         return ran.returncode == 0
 
     def _operate(self, *args: str) -> subprocess.CompletedProcess[bytes]:

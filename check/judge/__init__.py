@@ -19,7 +19,8 @@ def features_as_documented(story: Story) -> Iterator[str]:
 def status_tells_the_truth(story: Story) -> Iterator[str]:
     """Operating: `cluster status` exits 0 only if every shard has all its replicas, and else 4."""
     for survey in story.all(Surveyed):
-        whole = not survey.dead and sum(survey.replicas.values()) >= survey.wanted > 0
+        ailing = survey.dead + survey.waiting
+        whole = not ailing and sum(survey.replicas.values()) >= survey.wanted > 0
         if survey.code != 4 and not (survey.code == 0 and whole):
             yield f"{survey}"
 

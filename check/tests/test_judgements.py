@@ -66,7 +66,8 @@ RESTORE = add(Restored(40, backup_t=10.5))
 
 
 def survey(code: int, dead: list[str], *replicas: int) -> Step:
-    return add(Surveyed(9, dead, code, {f"n{n}": count for n, count in enumerate(replicas)}, 6))
+    held = {f"n{n}": count for n, count in enumerate(replicas)}
+    return add(Surveyed(9, dead, code, held, 6, []))
 
 
 FAULTS: list[tuple[str, list[Step]]] = [
@@ -107,6 +108,7 @@ FAULTS: list[tuple[str, list[Step]]] = [
     ("one_order_for_all", [RESTORE, history("bob.1", "two")]),
     ("status_tells_the_truth", [survey(0, [], 2, 2, 1)]),
     ("status_tells_the_truth", [survey(0, ["n2"], 2, 2, 2)]),
+    ("status_tells_the_truth", [add(Surveyed(9, [], 0, {"n0": 6}, 6, ["n0"]))]),
     ("status_tells_the_truth", [survey(1, ["n2"], 2, 2)]),
     ("removed_reads_nothing", [show(31, "ann.1", "three")]),
     ("removed_writes_nothing", [send("saved", home="ann.1")]),
