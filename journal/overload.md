@@ -73,3 +73,67 @@ the load dropped, and 17,000 to 22,000 a second of spare capacity needs about 40
 the ramp had a sixth of the devices; the capacity for this population was not
 measured. Admission by delay also made bulk catch-up slower, as the setup shows. The two-million-connection run was
 not repeated.
+
+## The second round
+
+### Reproducing it small
+Three nodes shared one CPU of a very busy machine, with `overload.toml --scale 0.5`: 10,000 a second against a
+capacity of about 4,500. Each row is one run and adds to the one above, so small differences mean nothing.
+
+| Change | Saved a second: overload, next 10 s, next 20 s | Connections at the end, of 3,900 |
+|---|---|---|
+| None | 2,930, 4,650, 3,770 | 2,030 |
+| X25519 listed first | 4,650, 5,150, 2,870 | 2,070 |
+| No refusal after the signature check; a floor that sinks; two messages a conversation | 4,530, 3,510, 3,350 | 1,850 |
+| X25519 alone | 3,430, 2,340, 1,770 | 5,710 |
+| Reads get a sixteenth of the room, down from a quarter | 3,740, 2,040, 2,430 | 5,550 |
+| A send with under 3 s left is refused | 3,280, 1,330, 1,860 | 6,050 |
+| Slow start after a pause; catching up is put off | 4,410, 3,290, 2,920 | 4,720 |
+
+- **The lasting collapse was in handshakes.** Ordinary reconnects failed, a thousand dials a second timed out, and the
+  count of connections kept falling after the load had gone. The profile showed P-384: `rustls` prefers it, and a node
+  takes it whenever it is offered, so listing X25519 first did nothing. Offering nothing else halved the handshake
+  threads' time in calm, and ended the failures.
+- **That made the figure worse.** A cluster that has lost half its devices has fewer to push to, and no one catching
+  up. With them all connected, their reads and refusals took the CPU instead.
+- **Refusals grew with the backlog.** After each pause a device offered every conversation's queue again. Slow start
+  cut refusals from about 11,000 a second to 3,500.
+- **A backlog's head is always near its deadline.** Sent anyway, it ends unconfirmed and costs a fence. Refusing it
+  earlier did not remove the fences here, so that guess was at best part of the cause. On separate machines a node saw
+  five fences in a whole `surge` run.
+
+### The 65% compared two populations
+`overload.toml --scale 4` has six times the devices and five times the reconnects of the ramp that found 40,600.
+`surge.toml` has the ramp's population. Six separate nodes of one core, 80,000 a second between spells of 12,000:
+
+| | Before | After (`5363d71`) | Goal |
+|---|---|---|---|
+| Saved a second, 5 s surge | 41,300 | 52,100 | 32,500: met by both |
+| Back to normal after it | 9 s | 7 s | 10 s: met by both |
+| Saved a second, 15 s surge | 47,200 | 45,100 | 32,500: met by both |
+| Back to normal after it | Not in 40 s | Not in 40 s | 10 s: missed |
+
+Both builds saved more than the ramp's 40,600, so that was not quite the most. Against the best 5 s seen, 45,100 is 87%.
+
+No store can meet the last row while every refused send is offered again. After 15 s at twice its capacity C it owes
+15 C, and it has 0.7 C to spare: 21 s. We take about twice that. The generator waits up to 8 s after a refusal, and
+devices that return meanwhile have thousands of messages to read, which took up to a third of each node's core.
+
+### `overload.toml` itself
+The first three ran side by side on different machines, with four generators each, and all three are void: the
+generators lagged by 41 to 228 ms. None had a violation.
+
+| Build | Saved a second: overload, next 10 s, next 20 s | Slowest 1% of the overload's sends | One node's 5,300 connections became |
+|---|---|---|---|
+| Before | 23,400, 30,600, 30,600 | 75 s | 2,200 |
+| After | 17,600, 20,600, 18,900 | 69 s | 7,900 |
+| After, but one probe and then whole batches | 16,000, 20,000, 18,800 | 71 s | 7,800 |
+| After (`9386c11`), twelve generators, valid | 18,700, 24,900, 19,400 | 71 s | 8,000 |
+
+So the new build saves fewer in the overload, and clears the backlog at about the same time. It stays connected, and
+the generator keeps a device online until its sends are saved, so each message had two to three times the pushes.
+
+A ramp of 10 s steps on that population (`7167b79`, eight generators, valid) saved at most 19,700 a second, and fell
+behind from 16,000. So this workload offers four times what the cluster can carry, and 89 to 95% of that most is saved.
+The old build's capacity for it was not measured, and may be higher. Both builds lose half their rate for about four
+seconds in each such run, when the nodes seem to flush and compact at the same moment. That was not worked on.

@@ -25,12 +25,13 @@ overload changes and how much the machines: one build gave both 18 and 36 ms fou
 twelve more machines were busy with chaos. The two builds should be run alternately. The lower priority of socket
 threads is the first suspect, since the tunnels compete for the same four vCPUs.
 
+That suspect was cleared later. In one run on `9386c11`, the socket and read threads' priority was switched every 10 s.
+Lowered, the p99 was 15.7, 21.1, 17.5 and 17.5 ms; at normal priority 17.6, 15.4, 16.3 and 18.4. By then handshakes and
+short pages had become cheaper ([reconnect-storm.md](reconnect-storm.md)). Twenty minutes later the same machines gave 18.6,
+23.9 and 24.6 ms on `7167b79`, and 21.9, 17.3 and 25.7 on the code before these changes. The goal is within their noise.
+
 ## A busy group
 With 50 messages a second to a group of 1,000, other people's p99 went from 18 to 169 ms. The guess was the 65 KB roster
 in every key record. That was wrong. Each message from an account not seen before made all 1,000 devices fetch that
 account's journal at once: up to 50,000 queries a second on core threads. Sharing that first page at each gateway for
 500 ms brought it to 34 ms against 18, and in a noisier run 50 against 41. The roster is still sent whole.
-
-## Not attempted
-The reconnect storm's 2.6 times was measured once and not worked on. That figure includes the returning devices' own
-sends, so it overstates what others see.

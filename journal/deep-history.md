@@ -1,0 +1,38 @@
+# A history larger than memory
+
+## The run
+`workloads/deep-history.toml` on six machines with one vCPU and 4 GiB each, `--memory-mib 1536`, and six generators.
+The network's tunnels share that one vCPU. The build was `5363d71`, and the generators played other workloads too.
+
+| | |
+|---|---|
+| Stored on the emptiest node | 12.8 GiB, 3.3 times its machine's memory |
+| Most resident memory of any node | 1.05 GB |
+| Filling it | 620 s |
+| Checked | 4.8 million shows, all history among them, with no violation |
+| 2,600 sends a second, with new devices reading history | p50 18 ms, p99 78 ms |
+| The same while 15 sleepers a second read 9 MB each | p50 233 ms, p99 5.1 s; a sleeper took 12 s (p50) |
+
+With a seventh of the history, all in memory, the same machines gave a calm p99 of 84 to 92 ms. So history that lies
+still costs nothing that showed. Half the messages are 32 to 64 KiB, to fill the disks in time. The index is therefore
+small, and this says nothing about an index larger than memory.
+
+## Pages in front of messages
+The sleepers asked for about 135 MB a second, which was more than these machines could move. Each gateway had some 200
+calls open, and a full page is 512 KiB. Pages share the nodes' links with live messages, and the limits counted only calls.
+
+A gateway now keeps about 4 MiB of pages on their way, judging by the latest ones, and the rest wait in line
+(`7167b79`). There was time only to compare on the smaller history, with the same rate of sleepers, one run each:
+
+| | Before | After |
+|---|---|---|
+| Others' p99 while they wake | 647 ms | 297 ms |
+| A sleeper's catching up, p50 and p99 | 0.95 s, 5.3 s | 0.63 s, 2.2 s |
+| One device reading a million messages, on one busy machine | 15.2, 12.4 s | 14.1, 14.0 s |
+
+That is still 3.5 times the calm p99. A second link for bulk traffic would be the next thing to try. One node read
+13 GB from its disk over the run, with the kernel reading 8 MiB ahead; advising it against that was not tried.
+
+## The lab's own mistake
+Setup first waited for the *oldest* unsaved message before handing out another. One refused sender then held up all,
+and the fill ran at half the speed.
