@@ -34,6 +34,31 @@ docs, and read nothing under `crates/`. It is a model-written check, not an audi
 A restore of a quiet cluster had passed. Only churn between the backup and the restore showed those bugs.
 Following `docs/operating.md` as a new operator also turned up nine unclear or missing points.
 
+## A second round
+
+The docs came to promise more, so another model, under the same rule of reading no implementation, added:
+
+| Promise | How it is judged | Shown to fail by |
+|---|---|---|
+| What survives a restore | `restore` puts a backup and a restore into a run with churn, under all the usual judgements. Only messages from between the two may be missing. A script compares groups, blocks, contacts, requests, unread counts and shares before and after, on old and new devices. | Planted faults, and a build from before those fixes: 3,312 findings of differing `seq`, 2,612 of outsiders in groups |
+| A killed `watch` loses one line at most | Losses are counted across kills; before, each kill excused all that was then due. A script ends `watch` three ways behind a full pipe, and allows no loss. | Planted faults, and that build: 4 of 4 rounds |
+| Older messages are not news on a new or rebuilt device | No stream may show what was saved before its `link`, `recover` or rebuild. Order on such devices was judged already. | Planted faults |
+| Link codes don't expire | Two codes, one of a waiting device and one after `--no-wait`, are approved after the last fault. | Only the planted fault that all scripts share |
+| One node's clock dates no message | `at_ms` must lie within 3 s of the time between sending and saving. | Planted faults |
+| `cluster status` exits 0 only when whole | All three disks are wiped in turn, each the moment that it exits 0. | Planted faults, and the first finding below |
+
+| Finding | Seen | Outcome |
+|---|---|---|
+| `cluster status` exited 0 once a wiped node had its 48 shards back, but not yet the cluster's map. The next wipe cost the map its majority for good. `cluster wait` was right. | Only on a busy machine: the early exit in 3 of 9 wipes, the lost map in 4 of the first 5 such runs | Fixed in `33b8e7b`: 0 of 12 runs |
+| P2: after a home changed owner, `watch` printed three sends as refused, and `send` called them saved 8 ms later. | One run at `9386c11`; then 2 of 124 rounds of a race aimed at it | `2389873` had fixed it minutes before: 0 of 124 |
+| After `sync`, a new device listed a member who had never written with an empty name. | 3 of 6 devices linked after a restore | Fixed in `978fef8`: 0 of 9 runs |
+| A new device's sends to a busy group waited 2.3 s, until it was current, so those with `--timeout 2` were refused on a cluster that was serving. | The two longest runs, of 5 minutes each, with a load average of 85 on 32 cores | Open. It counts against P4 when it comes 30 s after a heal. |
+
+Wrong guesses: the empty name looked like a fault of restores, since 14 devices on a quiet cluster had
+the name; it was a lookup that the command did not wait for. And a `dev` node's `faults.json` looked
+like a way to move its clock. A script that set all three clocks ahead and expected a later date showed
+that the shipped program ignores it, so a local clock fault would have passed while testing nothing.
+
 ## Where the check was wrong
 
 - It demanded a refusal whenever the majority was gone. A send handed to a frozen node can only be
@@ -86,6 +111,6 @@ last at `1837762`. On separate machines only a quiet restore was tried, at `9149
   full size, or of overload.
 - **Power loss** was a virtual machine's unsynced writes being dropped. No block was half written, and
   devices never lost power.
-- **Restores** lose messages by design, so their records were read with the judgements' help rather than
-  passed or failed. They are not part of `check/`.
+- **Restores** are checked only on one machine, with every live device up to date and no send under way.
+  The cases in which no device that saw a change is left were not tried.
 - **Replay.** A seed fixes the choices but not the timing, so a finding comes with its record, not a recipe.
