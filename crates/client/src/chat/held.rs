@@ -185,6 +185,15 @@ impl Held {
         self.ready.is_empty() && self.all.values().all(|hold| hold.answers >= FAIR_TRIES)
     }
 
+    /// Starts afresh on the cuts of `chat`: so far the store has been asked the wrong question.
+    pub fn renew_cuts(&mut self, chat: ChatId, now_ms: u64) {
+        for (waiter, hold) in &mut self.all {
+            if waiter.chat() == chat && matches!(hold.wait, Wait::Cut(_)) {
+                (hold.answers, hold.retry) = (0, Retry { tries: 0, due_ms: now_ms });
+            }
+        }
+    }
+
     /// Makes everything that is missing worth asking for again.
     pub fn renew(&mut self, now_ms: u64) {
         for (&waiter, hold) in &mut self.all {

@@ -36,7 +36,8 @@ impl Chats {
         let roster = self.rosters.get(&cx.db, chat);
         let checked = |roster: &Roster| roster.leavings.values().filter(|it| it.checked).count();
         let before = (roster.generation, roster.cohort, checked(roster));
-        let waiter = Waiter::Roster(chat);
+        let (me, waiter) = (cx.me().account, Waiter::Roster(chat));
+        let had_left = roster.has_ever_left(&me);
         match self.verify_all(cx, chat) {
             Ok(()) => self.held.release(&mut cx.db, waiter),
             Err(wait) => self.held.hold(cx, waiter, wait, 0, 0),
@@ -44,6 +45,10 @@ impl Chats {
         self.read_title(cx, chat);
         let roster = self.rosters.get(&cx.db, chat);
         let after = (roster.generation, roster.cohort, checked(roster));
+        // Cuts that lie beyond a leaving can't be read, and must be proved.
+        if !had_left && roster.has_ever_left(&me) {
+            self.held.renew_cuts(chat, cx.now_ms);
+        }
         if after.1 != before.1 || after.2 > before.2 {
             cx.emit(Event::Chat(ChatEvent::Changed(chat)));
         }

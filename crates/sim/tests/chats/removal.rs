@@ -129,6 +129,32 @@ fn someone_who_leaves_removes_a_device_and_restores_still_reads_what_it_sent() {
 }
 
 #[test]
+fn a_sync_waits_for_the_proof_that_a_late_roster_calls_for() {
+    let (mut world, [ada, bob], chat) = club(7);
+    let phone = world.link(&[bob]);
+    world.say(phone, "club", "from the phone");
+    world.chat(bob, ChatCommand::LeaveGroup(ChatRef::Id(chat)));
+    world.remove(&[bob], phone);
+    // Until ada's facts come, the new device can't know that its account has left.
+    let admin = world.keys(ada).0;
+    world.filter(move |_, frame| match frame {
+        Frame::Up(call) if matches!(call.request, Request::Facts { account, .. } if account == admin) => {
+            Verdict::Hold
+        }
+        _ => Verdict::Pass,
+    });
+    let (laptop, code) = world.offer("bob");
+    world.change(&[bob], Command::Approve { code });
+    world.call(laptop, Command::Joined).expect("it joins");
+    let sync = world.start(laptop, Command::Sync);
+    world.run_for(700);
+    world.release();
+    world.finish(sync).expect("it catches up");
+    world.set_online(laptop, false);
+    assert_eq!(world.history(laptop, "club").len(), 1);
+}
+
+#[test]
 fn no_one_seals_to_an_accomplice_that_a_removed_admin_added() {
     let (mut world, [ada, bob], chat) = club(6);
     let (cyd, _) = world.sign_up("cyd");
