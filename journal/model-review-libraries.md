@@ -79,7 +79,7 @@ start. The browser test failed once in 38 runs, with its output lost, and the ca
 
 ## Second review
 
-Another model read the uses of libraries that changed from `6c1b559` to `b17b058`. It is not an audit, and it
+Another model read the uses of libraries that changed from `6c1b559` to `5d0d0ab`. It is not an audit, and it
 found no defect in them. It ran no test of its own here.
 
 | Library | Assumption | Checked against |

@@ -81,12 +81,12 @@ device to read a kept placeholder, and none measures memory during a reconnect s
 
 ## Second review
 
-Another model, which had written none of the code, read the product's changes from `6c1b559` to `b17b058`.
+Another model, which had written none of the code, read the product's changes from `6c1b559` to `5d0d0ab`.
 It is not an audit either.
 
 | How | What |
 |---|---|
-| Whole files | The client's ledger, putting back, verifying, line of admins, repair, key records, generations, cuts, composing, intake, accepting, fetching, order and boundary; packed volumes; the store's offers, admission and line of admins; a node's allowances, room, turns and clocks |
+| Whole files | The client's ledger, putting back, verifying, line of admins, repair, key records, generations, cuts, composing, intake, accepting, fetching, order and boundary; packed volumes; the store's offers, admission and line of admins; a node's allowances, room, turns, pages and clocks |
 | Changes only | The client's `account/` and outbox, `identity`, `wire`, and the rest of `store` and `node`; the app's giving back and marking as shown |
 | In part | The client's sessions and settling |
 | Not read | The page, the command line, the rest of the app, the lab, the fuzz targets, and tests other than those it added to |
@@ -122,6 +122,7 @@ again, but at once and for all to see.
   refuses them under S1, and the guest's rate limits the cost.
 - **A stranger's key requests for made-up groups** each leave an empty roster in memory until the device
   restarts, and its made-up repairs each leave a seal in the cache. It can fill a cache with messages anyway.
+- **A member whose name never comes,** as when a restore lost the account, adds 2 s to every `sync` and `chats`.
 
 ### Checked, and sound
 
