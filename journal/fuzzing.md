@@ -6,13 +6,32 @@ shard see the input. They also assert more than "no panic": a frame means the sa
 same state whether it comes first or last, and every account reads back exactly what was saved for it, also from a
 reopened shard.
 
-Ten minutes of libFuzzer on each, at `fbe2b30`, without a sanitizer:
+A first run at `fbe2b30` took 66 million inputs and found nothing. Its seeds had no sign-in, proposal, page, cut or change
+of admin, and nothing fuzzed what a device does with a frame once it has parsed.
+
+## A whole device
+The `device` target opens a real device from a stored snapshot and plays the store: the input is a run of answers, pushes,
+pauses and sends, and entries are signed afresh with the other members' keys. Building a simulated cluster for each input
+would be far slower, so one is built once, and the seeds are a recording of what it told the device. Facts are always
+answered truthfully, which keeps inputs short. The device must not panic, show a message twice or keep working without
+time passing, and its storage must open again.
+
+It found a fault within three minutes, in ten inputs with one cause. An entry that named an unknown epoch of the reader's
+own account made the device fetch its facts again on every answer, for ever: 1,808 calls in 10 simulated seconds. Fetches
+of a contact's facts backed off, but one's own went by another path. They share the pause now, and
+`an_entry_that_names_an_unknown_epoch_of_ones_own_account_starts_no_busy_loop` is the test. The simulator had missed it
+because its checks are about what is shown, not how much is asked.
+
+## The latest run
+Ten minutes of libFuzzer on two cores each, at `7167b79`, from the corpus of the shorter runs, with overflow checks and no
+sanitizer:
 
 | Target | Inputs | Findings |
 |---|---|---|
-| `frames` | 55.7 million | None |
-| `facts` | 5.4 million | None |
-| `entries` | 4.9 million | None |
+| `frames` | 81.6 million | None |
+| `facts` | 10.3 million | None |
+| `entries` | 7.2 million | None |
+| `device` | 230,000 | None |
 
-The wire format and the store have changed since, and only the seeded mutations in the tests have run on those changes.
-A device's handling of hostile entries is not fuzzed; the simulator's lying store is what covers it.
+`device` manages only about 380 inputs a second, so its search is shallow, and it can't encrypt new messages. Not fuzzed at
+all: frames between nodes, files on disk, the opening of a fact's seals and links, and the app's notes inside a message.
