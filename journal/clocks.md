@@ -48,3 +48,8 @@ offer" is asked again behind a read barrier.
 
 The simulator used to move only nodes' clocks, by a minute at most, which is why it never met the first
 bug. It now moves nodes' and devices' clocks by up to six years.
+
+## With too few peers for a vote
+The black-box check found 87 of 103,038 messages dated three days ahead, by a node that had been restarted with a wrong
+clock and heard only one peer. A node that loses its peers now lets the last vote run on by its steady clock. One that has
+heard at most one peer since it started still has nothing to go by: of two clocks that differ, either may be right.

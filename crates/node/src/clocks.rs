@@ -18,6 +18,8 @@ pub(crate) struct Clocks {
     readings: BTreeMap<NodeId, Time>,
     /// The times that a majority of all clocks are at or after, and at or before.
     bounds_ms: Option<(u64, u64)>,
+    /// The steady time of the last sweep.
+    swept_ms: u64,
 }
 
 impl Clocks {
@@ -25,14 +27,17 @@ impl Clocks {
         self.readings.insert(peer, Time { unix_ms, ..now });
     }
 
-    /// Takes a new vote among the recent readings.
+    /// Takes a new vote among the recent readings. With too few, the last vote runs on.
     pub fn sweep(&mut self, now: Time) {
         self.readings.retain(|_, heard| now.steady_ms <= heard.steady_ms + READING_LASTS_MS);
         let mut times: Vec<u64> = self.readings.values().map(|heard| heard.unix_ms).collect();
         times.sort_unstable();
         let majority = times.len().div_ceil(2) + 1;
         let others = times.len().checked_sub(majority);
-        self.bounds_ms = others.map(|others| (times[others], times[majority - 1]));
+        let passed_ms = now.steady_ms - std::mem::replace(&mut self.swept_ms, now.steady_ms);
+        let run_on = |ms: u64| ms.saturating_add(passed_ms);
+        let vote = others.map(|others| (times[others], times[majority - 1]));
+        self.bounds_ms = vote.or(self.bounds_ms.map(|(from, to)| (run_on(from), run_on(to))));
     }
 
     /// This node's own time, unless a majority of clocks say that it is ahead, or that it is behind.
@@ -62,5 +67,15 @@ mod tests {
         assert_eq!(label_s(52, &[50, 51], 0), 52);
         assert_eq!([label_s(50, &[900], 0), label_s(50, &[50, 900, 900], 0)], [50, 50]);
         assert_eq!(label_s(900, &[50, 51], READING_LASTS_MS + 1), 900);
+    }
+
+    #[test]
+    fn the_last_vote_runs_on_once_peers_are_gone() {
+        let (mut clocks, start) = (Clocks::default(), Time::default());
+        (1..=2).for_each(|peer| clocks.hear(peer, 50_000, start));
+        clocks.sweep(start);
+        let later = Time { steady_ms: 60_000, unix_ms: 900_000 };
+        clocks.sweep(later);
+        assert_eq!(clocks.unix_ms(later), 110_000);
     }
 }
