@@ -54,8 +54,8 @@ nodes, and with it how stale a sleeping device's addresses are.
 
 ## Twenty-four runs of 15 minutes at `c073ac5`
 Twelve on five nodes (seeds 440, 450 ... 550), and twelve on three with `--hold-secs 20` (seeds 441, 451 ... 551), all with
-`--mounts`: about 2,700 faults. Nineteen passed. No run that reported lost, duplicated or leaked a message. Five failed,
-and none of these is fixed. A seed fixes the choices and not the timing, so a rerun may pass. Seeds 1 and 2, as in the hour
+`--mounts`: about 2,700 faults. Nineteen passed. No run that reported lost, duplicated or leaked a message. Five failed.
+A seed fixes the choices and not the timing, so a rerun may pass. Seeds 1 and 2, as in the hour
 that failed, passed for 22 minutes each.
 
 | Seeds | What was seen | What is known |
@@ -63,3 +63,32 @@ that failed, passed for 22 minutes each.
 | 440, 540 | 15 messages and 1 message shown out of order across conversations (P8), on one device in each run | Both are on devices that joined during the run. In 540's record, one sender saved A (conversation 39, 279.25 s), B (222, 279.98 s) and C (677, 280.03 s), while a device was being linked during `kill-map`. That device loaded B as history but took A and C as new, and showed C first. So its boundary between history and news was not one cut: it was later in 222 than in 39. C needs no hint to A, since it names B and B names A; but a hint to history is met at once, which breaks that chain. Since reproduced and fixed: see [the end of history](end-of-history.md). A first guess, that `is_met` consults a roster that has not loaded, was tested in the simulator and was wrong. |
 | 451, 551 | Devices took 48 s and 43 s to agree after a heal (P4), with no other violation | Both on three nodes, after faults that stop a majority for up to 20 s. The suspect is a device whose list holds retired addresses: it now tries each in turn, but with up to 8 s between dials. The overload back-off may add to it. Not confirmed. |
 | 471 | One link never finished ("no device is waiting with that code"), so that device's sends stayed due. The run was stopped before its report. | Offers expire by the clock of whichever gateway is asked, and a new offer from a gateway that is days ahead sweeps older ones away. Expiry should not trust one node's clock. That a clock jump caused this case was not confirmed. |
+
+All three causes were then reproduced and fixed: [the order](order-across-conversations.md),
+[the time to agree](back-after-a-heal.md) and [the link codes](clocks.md).
+
+## What longer runs added
+Each row has equal numbers of five-node runs and of three-node runs with `--hold-secs 20`, all with `--mounts`.
+
+| Code | Runs | Passed | The failures |
+|---|---|---|---|
+| `c073ac5`, before those fixes | 8 of 50 minutes | 4 | Three dead link codes, each first seen during a `clock-jump`, which confirms that cause. One new device took 43 s. |
+| `2cc9f18`, after them | 8 of 15 minutes | 8 | |
+| `e4215f4` | 8 of 25 minutes | 7 | Seed 3031, below |
+
+Two more runs of four minutes at `e4215f4` had 3,000 sends a second, so that nodes [kept a beat](keeping-a-beat.md). Both
+passed. One run at `--scale 20`, on a machine at four times its cores' load and with a void generator, took 56 s to agree.
+
+**Seed 3031: a new device called itself current while it lacked 11 old messages.** The record showed what they had in
+common. All were in a group that the account had left, and all came from two of the account's own devices, removed after
+it left. Such a cut lies beyond what the account may read, so it has to be proved. But until the roster is verified the
+device doesn't know that it has left, and looks for the cut with a plain read. Two fruitless answers count as a fair try.
+Other accounts' removed devices escaped because they waited for their facts, as the roster did; the device's own facts
+were at hand. The messages would have come at the next retry, but `sync` had returned. Tries now start afresh when the
+roster shows a leaving (`a_sync_waits_for_the_proof_that_a_late_roster_calls_for`, which fails without that). The simulator
+had missed it, probably because its devices stay connected after a sync.
+
+**The `agreed` column can overstate.** The next fault begins a second after sends have ended and devices agree, but an
+operation that is still retrying counts until it is confirmed. It may then sit through that whole next fault. That is the
+likely source of figures near 20 s with `--hold-secs 20`, where the agreement timed during the run was under 5 s. The test
+was left as it is, since it errs on the strict side.

@@ -31,3 +31,11 @@ In those seeds the victim's gateway had answered from its shared copy of the fac
 the removal, while the test hid the cut. That is a store that forges and also withholds the removal, which
 `docs/security.md` lists as a limit. The test now waits out the copy and runs four seeds. Forty pass, and it still
 fails when the check that it is about is taken out. A second model read the change and accepted it.
+
+## Two more changes to the simulator's checks
+Each was read by a model that had not written it.
+
+| Change | Verdict |
+|---|---|
+| `76ed7b1`: the check for gaps in a log allows the jump that a restore leaves | As strict. It allows one exact place, and only in the stories that begin with a restore. |
+| `b17b058`: the thief matches keys to the new commitments | As strict. It tries every key that it finds against every roster that was ever stored. |
