@@ -52,7 +52,7 @@ The docs came to promise more, so another model, under the same rule of reading 
 | `cluster status` exited 0 once a wiped node had its 48 shards back, but not yet the cluster's map. The next wipe cost the map its majority for good. `cluster wait` was right. | Only on a busy machine: the early exit in 3 of 9 wipes, the lost map in 4 of the first 5 such runs | Fixed in `33b8e7b`: 0 of 12 runs |
 | P2: after a home changed owner, `watch` printed three sends as refused, and `send` called them saved 8 ms later. | One run at `9386c11`; then 2 of 124 rounds of a race aimed at it | `2389873` had fixed it minutes before: 0 of 124 |
 | After `sync`, a new device listed a member who had never written with an empty name. | 3 of 6 devices linked after a restore | Fixed in `978fef8`: 0 of 9 runs |
-| A new device's sends to a busy group waited 2.3 s, until it was current, so those with `--timeout 2` were refused on a cluster that was serving. | The two longest runs, of 5 minutes each, with a load average of 85 on 32 cores | Open. It counts against P4 when it comes 30 s after a heal. |
+| A new device's sends to a busy group waited 2.3 s, until it was current, so those with `--timeout 2` were refused on a cluster that was serving. | 13 failed sends, in 2 of 3 runs of over 5 minutes at a load average of 85 on 32 cores. Three were traced. | Open. It counts against P4 when it comes 30 s after a heal. |
 
 Wrong guesses: the empty name looked like a fault of restores, since 14 devices on a quiet cluster had
 the name; it was a lookup that the command did not wait for. And a `dev` node's `faults.json` looked

@@ -116,9 +116,9 @@ def _missed(story: Story, *breaks: Stage) -> Iterator[tuple[Home, float, float, 
             reached = {(m.sent.home, m.sent.chat): m.number for m in shown}
             whole = finished.get(home.name, inf) < ended
             missed = []
-            for (sender, chat), messages in stored.items():
-                limit = inf if whole else reached.get((sender, chat), -1)
-                for m in messages if sender != home.name else ():
+            for sender, chat in stored if whole else reached:
+                limit = inf if whole else reached[sender, chat]
+                for m in stored[sender, chat] if sender != home.name else ():
                     owed = m.sent.t > ready and m.number < limit and m.number not in numbers
                     if owed and story.may_read(home, m):
                         missed.append(m)
