@@ -99,6 +99,29 @@ operations a second broke nothing either. The search of disks for plaintext, and
 once a majority is seen to be dead, apply only to `local`. The restores under churn were on one machine,
 last at `1837762`. On separate machines only a quiet restore was tried, at `91498ca`.
 
+### Five machines, ten minutes
+
+Five storage nodes of 2 cores, and one machine of 8 for the devices of 12 people, which it saturated (load
+average 15). In 620 s: one and four nodes killed; one and three frozen; power lost on one, three and all; two
+two-way and two one-way partitions; two wiped disks; one and three full disks; and one clock, later two,
+three days ahead for minutes. The machines' speeds vary, and their traffic goes through tunnels.
+
+At `5d0d0ab` **the run failed two judgements**. It had 103,038 saved sends, 604 links, 335 removals and 189
+recoveries. Nothing was lost, repeated, out of order or shown to the wrong device.
+
+| Broken | What happened |
+|---|---|
+| Dates | 87 messages were dated three days ahead, from the moment when the node with the wrong clock restarted along with three others until the end of the next power loss. A node that did not hear most others used its own clock. |
+| P4: 210 findings, and 42 s and 71 s to agree | 674 sends failed 5 s or more into a calm, 33 of them with the default timeout. All came from devices whose `watch` was not yet ready, and 625 from caches under 10 s old. A new device's median time to be ready rose from 0.3 s to 6.1 s as history grew. |
+
+The first guess for P4 was the saturated machine. It was wrong: once that was idle, a device with about 21,000
+messages and 85 past devices still took 1.8 to 6.8 s to sync from an empty cache, of which under 2 s was CPU,
+and its first send to a group waited as long.
+
+After the run, all five clocks were put 400 days ahead, and a code from before that still linked its device. No
+node's files held plaintext. On one machine, that commit passed 3 of 3 seeds of `local` (16,311 saved sends, 1.3 s
+to agree at worst) and 3 of 3 of `restore` (18,264).
+
 ## What it can't see
 
 - **Keys.** P6 is checked as "a removed device shows nothing later". Whether its keys would open stolen
