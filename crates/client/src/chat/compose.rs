@@ -220,7 +220,7 @@ impl Chats {
             if author != Some(Standing::Member) || self.members_await_cut(cx, chat) {
                 return Err(Stop::Rekey);
             }
-            self.rosters.get(&cx.db, chat).cleared = Some(own_facts);
+            self.rosters.clear(&cx.db, chat, own_facts);
         }
         self.keys.get(cx, channel).map_err(|why| {
             if why != NoKey::Fact {

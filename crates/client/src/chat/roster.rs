@@ -199,6 +199,8 @@ fn sorted_accounts(seats: &[Seat]) -> Arc<[AccountId]> {
 pub(super) struct Rosters {
     loaded: BTreeMap<ChatId, Box<Roster>>,
     dirty: BTreeSet<ChatId>,
+    /// For each account, the conversations that have been cleared with it in a seat.
+    cleared_with: BTreeMap<AccountId, BTreeSet<ChatId>>,
 }
 
 impl Rosters {
@@ -217,12 +219,20 @@ impl Rosters {
         self.get(db, chat)
     }
 
+    /// The current generation is safe to send under, going by this many of the account's own facts.
+    pub fn clear(&mut self, db: &Db, chat: ChatId, own_facts: usize) {
+        let roster = self.get(db, chat);
+        roster.cleared = Some(own_facts);
+        let accounts: Vec<_> = roster.seats.iter().map(|seat| seat.account).collect();
+        for account in accounts {
+            self.cleared_with.entry(account).or_default().insert(chat);
+        }
+    }
+
     /// New facts of `account` may have made a generation unsafe.
     pub fn doubt(&mut self, account: &AccountId) {
-        for roster in self.loaded.values_mut() {
-            if roster.cleared.is_some() && roster.is_seated(account) {
-                roster.cleared = None;
-            }
+        for chat in self.cleared_with.remove(account).unwrap_or_default() {
+            self.loaded.entry(chat).and_modify(|roster| roster.cleared = None);
         }
     }
 
