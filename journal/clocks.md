@@ -42,7 +42,7 @@ offer" is asked again behind a read barrier.
 | Renewing keys early, in chats active within 14 days | A device far ahead renews none, and the next sender does it. | Nothing |
 | Message ids | They begin with the time only to index well; the window of repeated ids counts entries. | Nothing |
 | A restore's era | It is at least one more than the last known, and devices compare eras only for equality. | Nothing |
-| A device's deadlines | Its time never goes back within a run, and none is stored. A jump ahead is a sleep. | Simulated |
+| A device's deadlines | Its time never goes back within a run. A jump ahead is a sleep. We thought that none is stored, but the wait for a key's repair is: one seed in 60,000 (`devices` 49167) set the clock back, restarted, and held a sender for that long. | Stored times are cut back to the present at a start. |
 | Rates, presence, retries, elections | The steady clock, or none | Nothing |
 | Invitations, node tokens, proposals, history | None expires. | Nothing |
 

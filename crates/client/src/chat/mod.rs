@@ -128,7 +128,7 @@ impl Chats {
             held: held::Held::load(&cx.db),
             void_hints: VecDeque::new(),
             history: history::History::load(cx, sync.relapses),
-            repairs: repair::Repairs::load(&cx.db),
+            repairs: repair::Repairs::load(cx),
             calls: Vec::new(),
             calls_due: false,
             failed_name: None,

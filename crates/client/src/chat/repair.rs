@@ -52,6 +52,12 @@ struct Shut {
     due_ms: u64,
 }
 
+impl Shut {
+    fn next_due_ms(&self, now_ms: u64) -> u64 {
+        now_ms + now_ms.saturating_sub(self.since_ms).max(REPEAT_MS)
+    }
+}
+
 fn shut_key(channel: Channel) -> Key {
     Table::Shut.of(channel.chat).u64(channel.generation)
 }
@@ -61,12 +67,17 @@ fn key(channel: Channel, account: AccountId) -> Key {
 }
 
 impl Repairs {
-    pub fn load(db: &Db) -> Self {
+    pub fn load(Ctx { db, now_ms, .. }: &Ctx) -> Self {
         let rows = Table::Requests.all::<(ChatId, u64, AccountId, EpochId)>(db).into_iter();
         let request = |(chat, generation, account, epoch)| {
             ((Channel { chat, generation }, account), (epoch, 0))
         };
-        let ours = Table::Shut.all::<Shut>(db).into_iter();
+        // The clock that gave these times may have been ahead.
+        let ours = Table::Shut.all::<Shut>(db).into_iter().map(|mut shut| {
+            shut.since_ms = shut.since_ms.min(*now_ms);
+            shut.due_ms = shut.due_ms.min(shut.next_due_ms(*now_ms));
+            shut
+        });
         let ours = ours.map(|it| (Channel { chat: it.chat, generation: it.generation }, it));
         Self { theirs: rows.map(request).collect(), ours: ours.collect(), may_open: true }
     }
@@ -177,7 +188,7 @@ impl Chats {
                 && self.alarm.is_due(cx, shut.due_ms)
             {
                 self.ask_for_key(cx, channel, shut.due_ms > 0);
-                shut.due_ms = cx.now_ms + cx.now_ms.saturating_sub(shut.since_ms).max(REPEAT_MS);
+                shut.due_ms = shut.next_due_ms(cx.now_ms);
                 cx.db.put(shut_key(channel), &shut);
             }
             self.repairs.ours.insert(channel, shut);

@@ -73,6 +73,22 @@ fn with_no_one_to_repair_it_placeholders_show_until_someone_does() {
 }
 
 #[test]
+fn a_wait_for_a_key_ends_although_the_clock_has_gone_back() {
+    let (mut world, [ada, bob, cyd], _) = spoiled_for_cyd(3);
+    world.crash(ada);
+    world.crash(bob);
+    world.set_online(cyd, true);
+    world.run_for(1_000);
+    world.skew_device_clock(cyd, -3_600_000);
+    world.restart(cyd);
+    world.run_for(11_000);
+    assert_eq!(world.shown(cyd), ["?", "?"]);
+    world.restart(bob);
+    world.run_for(20_000);
+    assert_eq!(world.texts(cyd, "club"), ["spoiler", "honest"]);
+}
+
+#[test]
 fn a_key_is_repaired_after_the_asker_or_all_the_others_have_left() {
     for asker_leaves in [true, false] {
         let (mut world, [ada, bob, cyd], chat) = spoiled_for_cyd(6);
