@@ -51,5 +51,7 @@ bug. It now moves nodes' and devices' clocks by up to six years.
 
 ## With too few peers for a vote
 The black-box check found 87 of 103,038 messages dated three days ahead, by a node that had been restarted with a wrong
-clock and heard only one peer. A node that loses its peers now lets the last vote run on by its steady clock. One that has
-heard at most one peer since it started still has nothing to go by: of two clocks that differ, either may be right.
+clock and heard only one peer. A node that loses its peers now lets the last vote run on by its steady clock, and one
+that starts is told the result as each link opens. Two nodes that have both just started still have nothing to go by: of
+two clocks that differ, either may be right. Sending only corrected times was rejected, since a cluster could then never
+follow its clocks being set right one by one.

@@ -50,6 +50,8 @@ pub(crate) enum PeerMessage {
     },
     /// The sender's Unix time in milliseconds.
     Clock(u64),
+    /// The same as most nodes have it. It is sent as a link opens.
+    VotedClock(u64),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -235,6 +235,10 @@ impl Node {
             Input::LinkUp(peer) => {
                 self.forget_link(peer);
                 self.links.up(peer);
+                self.links.send(peer, PeerMessage::Clock(self.now.unix_ms));
+                if let Some(unix_ms) = self.clocks.voted_ms(self.now) {
+                    self.links.send(peer, PeerMessage::VotedClock(unix_ms));
+                }
                 self.sessions.announce_all(peer, &mut self.links);
                 self.follower.align_all(&self.host, &mut self.links);
             }
@@ -292,6 +296,7 @@ impl Node {
             }
             PeerMessage::Clock(_) if from == self.config.me => {}
             PeerMessage::Clock(unix_ms) => self.clocks.hear(from, unix_ms, self.now),
+            PeerMessage::VotedClock(unix_ms) => self.clocks.borrow_vote(unix_ms, self.now),
             PeerMessage::Unfollow { shard } => self.feed.unfollow(from, shard),
             PeerMessage::Feed { shard, id, news } => {
                 match self.follower.hear(from, shard, id, news) {

@@ -25,6 +25,26 @@ fn one_nodes_clock_does_not_date_a_message() {
 }
 
 #[test]
+fn a_node_that_restarts_beside_one_peer_goes_by_that_peers_vote() {
+    for (skewed, absent) in [(1, 2), (2, 3), (3, 1)] {
+        let (mut world, [ada, _]) = people(1);
+        let first_ms = last_label_ms(&mut world, ada);
+        world.kill_node(skewed);
+        world.skew_clock(skewed, YEAR_MS);
+        world.start_node(skewed);
+        world.run_for(3_000);
+        world.kill_node(absent);
+        world.kill_node(skewed);
+        world.start_node(skewed);
+        world.run_for(3_000);
+        for _ in 0..10 {
+            world.restart(ada);
+            assert!((first_ms..first_ms + 100_000).contains(&last_label_ms(&mut world, ada)));
+        }
+    }
+}
+
+#[test]
 fn a_message_dated_in_the_future_does_not_stay_a_conversations_latest() {
     let (mut world, [ada, bob]) = people(2);
     let mut labels_ms = Vec::new();
