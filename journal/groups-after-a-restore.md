@@ -64,3 +64,23 @@ With D7 switched off, the stories fail on both secrecy and agreement.
 - Lost messages, edits and deletions are not sent again.
 - The stories have no device changes, thieves or node faults between their restores.
 - Read marks are compared in 40 bits, which leaves room for 255 restores.
+
+## History that came back as news
+
+One `liar` seed in 40,800 (13455) showed a sender's first message as new after its second to fifth. The
+first guess was history that had not loaded yet. The trace said otherwise: the message lay above the
+boundary. The store had pushed the second with a `prev_seq` below the split, so the live chain began there
+and dropped the first. Then the store claimed a loss, the device forgot its chains, and read the first as
+news. The guess was a bug too, with an honest store: starting over set every boundary to zero, so all
+history that had not loaded became news: 2,301 messages in the scripted test.
+
+- A restore with a new era uses no place again, so boundaries now outlast it. Splits don't, since the
+  restored log may end below them.
+- Starting over notes where each live chain began. A message from before that is history. Its number
+  alone can't say so, since senders use numbers again after a loss, so its id must also be below the
+  highest one held. A place in a later era is always news: a sender's wrong clock must not hide what it
+  writes after an honest restore.
+
+Left: after a loss with no new era, unloaded history is still news if its sender had no live chain. A store
+that announces an era and moves a skipped message into it can still have that shown late, and so can one
+whose sender's clock went back between runs.

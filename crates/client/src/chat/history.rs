@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::cipher::{Channel, Ratchet};
 use super::ids::Ids;
 use super::log::Log;
+use super::overtaken::Overtaken;
 use super::tables::Table;
 use super::{ChatEvent, Content, Message, facts};
 use crate::storage::{Db, Key};
@@ -109,6 +110,7 @@ impl Feed {
 
 pub(super) struct History {
     pub ids: Ids,
+    pub overtaken: Overtaken,
     /// New messages from other devices.
     pub inbox: Feed,
     /// All messages.
@@ -123,6 +125,7 @@ impl History {
         let inbox = Feed::load(&cx.db, Table::Inbox, cx.now_ms.saturating_mul(1000));
         Self {
             ids: Ids::default(),
+            overtaken: Overtaken::load(&cx.db),
             inbox,
             recorded: Feed::load(&cx.db, Table::Recorded, 0),
             relapses,
@@ -146,7 +149,7 @@ impl History {
         {
             at.seq = at.seq.wrapping_add(1 << Message::RELAPSE_SHIFT);
         }
-        let is_history = log.boundary >= Some(stored.seq);
+        let is_history = log.boundary >= Some(stored.seq) || self.overtaken.contains(stored);
         if at.seq > log.last_message {
             log.last_message = at.seq;
             let is_head = stored.seq >= log.head;

@@ -69,6 +69,10 @@ impl Log {
         (self.boundary, self.fringe) = (Some(boundary), boundary - old);
         self.split = if old > UNSPLIT_ENTRIES { old - RECENT_ENTRIES } else { 0 };
         self.cursors = [self.split, 0];
+        self.save_fringe(db);
+    }
+
+    fn save_fringe(&self, db: &mut Db) {
         if self.fringe > 0 {
             db.put(Table::Fringes.of(self.chat), &(self.chat, self.fringe));
         }
@@ -178,13 +182,26 @@ impl Logs {
         self.all.keys().copied().collect()
     }
 
-    /// Forgets every position at the store, and keeps what describes local history.
-    pub fn start_over(&mut self) {
+    /// Forgets every position at the store, and keeps what describes local history. Where
+    /// history ends stays true only if the store uses no place again.
+    pub fn start_over(&mut self, db: &mut Db, keeps_boundaries: bool) {
         for chat in self.chats() {
-            let boundary = self.default_boundary;
+            let default = self.default_boundary;
             let log = self.edit(chat);
+            let (boundary, fringe) =
+                if keeps_boundaries { (log.boundary, log.fringe) } else { (default, 0) };
             let Log { at_ms, attempt, last_message, answered, .. } = *log;
-            *log = Log { chat, at_ms, boundary, attempt, last_message, answered, ..Log::default() };
+            *log = Log {
+                chat,
+                at_ms,
+                boundary,
+                attempt,
+                last_message,
+                answered,
+                fringe,
+                ..Log::default()
+            };
+            log.save_fringe(db);
         }
     }
 

@@ -33,6 +33,7 @@ mod log;
 mod moved;
 mod order;
 mod outbox;
+mod overtaken;
 mod probe;
 mod put_back;
 mod rekey;

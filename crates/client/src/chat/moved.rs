@@ -86,8 +86,11 @@ impl Chats {
     /// twice.
     pub(super) fn start_over(&mut self, cx: &mut Ctx) {
         self.save(cx);
+        let restores = cx.db.get(&Table::Restores.key()).unwrap_or(0);
+        let is_relapse = restores >= cx.restores();
         let mut titles = Vec::new();
         for chat in self.logs.chats() {
+            self.history.overtaken.keep(&mut cx.db, chat, restores);
             self.read_title(cx, chat);
             self.keep_sponsors(cx, chat);
             self.remember_members(cx, chat);
@@ -96,7 +99,7 @@ impl Chats {
         for table in Table::FROM_THE_STORE {
             table.clear(&mut cx.db);
         }
-        self.logs.start_over();
+        self.logs.start_over(&mut cx.db, self.sync.knows_boundary && !is_relapse);
         self.rosters = Default::default();
         for (chat, title) in titles {
             self.rosters.edit(&cx.db, chat).title = Some(title);
@@ -109,7 +112,7 @@ impl Chats {
         self.outboxes.values_mut().for_each(|outbox| outbox.start_over());
         self.settling.values_mut().for_each(|settling| settling.start_over());
         self.sync.restores += 1;
-        if cx.db.get(&Table::Restores.key()).unwrap_or(0) >= cx.restores() {
+        if is_relapse {
             self.sync.relapses += 1;
             self.history.relapses = self.sync.relapses;
         }

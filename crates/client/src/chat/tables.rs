@@ -68,6 +68,8 @@ pub(super) enum Table {
     Fringes = 55,
     /// In the vault, one row or none: a restore has voided the marks, and not all are back.
     MarksLost = 56,
+    /// By chat and device: the start of its chain, if that was skipped before starting over.
+    Overtaken = 57,
 }
 
 impl Table {

@@ -11,6 +11,7 @@ mod receiving;
 mod removal;
 mod restores;
 mod sending;
+mod starting_over;
 mod succession;
 
 use lanternpost_client::{ChatCommand, ChatEvent, ChatId, ChatRef, Event, Person, SendStatus};

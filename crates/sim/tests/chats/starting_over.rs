@@ -1,0 +1,82 @@
+//! What is history and what is news, once a new device has had to read the logs afresh.
+
+use lanternpost_client::{Command, Warning};
+
+use super::*;
+
+#[test]
+fn history_that_had_not_loaded_is_still_history_after_a_restore() {
+    let (mut world, [ada, bob, cyd], _) = club(1);
+    world.say(cyd, "club", "old");
+    let texts = numbered(2_500);
+    say_all(&mut world, ada, "club", &texts[..2_300]);
+    let backup = world.back_up();
+    say_all(&mut world, ada, "club", &texts[2_300..]);
+    world.sync(bob);
+    world.filter(|_, frame| match frame {
+        Frame::Down(_, Some(Request::Read(read)))
+            if read.filter == Filter::All && read.until < 2_450 =>
+        {
+            Verdict::Hold
+        }
+        _ => Verdict::Pass,
+    });
+    let (laptop, code) = world.offer("bob");
+    world.change(&[bob], Command::Approve { code });
+    world.call(laptop, Command::Joined).expect("it joins");
+    world.say(ada, "club", "news");
+    world.run_for(200);
+    assert!(world.history(laptop, "club").len() < 100);
+    world.crash(laptop);
+    world.filter(|_, _| Verdict::Pass);
+    world.restore(&backup);
+    world.run_for(8_000);
+    world.say(ada, "club", "after");
+    world.restart(laptop);
+    assert_eq!(
+        world.texts(laptop, "club").iter().filter(|it| texts[..2_300].contains(it)).count(),
+        2_300
+    );
+    let shown = world.shown(laptop);
+    assert!(shown == ["news", "after"], "{} were shown", shown.len());
+}
+
+#[test]
+fn a_message_that_the_store_passed_off_as_history_is_no_news_after_a_false_restore() {
+    let (mut world, [ada, bob, cyd], chat) = club(2);
+    say_all(&mut world, ada, "club", &numbered(2_200));
+    let laptop = world.link(&[bob]);
+    world.sync(laptop);
+    let sender = world.keys(cyd).1.id();
+    withhold(&mut world, laptop, move |stored| {
+        stored.entry.device == sender && stored.prev_seq != 1
+    });
+    world.say(cyd, "club", "first");
+    world.say(cyd, "club", "second");
+    let read =
+        Read { chat, after: 0, until: u64::MAX, from: End::Newest, filter: Filter::All, limit: 1 };
+    let Answer::Page(page) = ask_as(&mut world, cyd, Request::Read(read)) else {
+        panic!("not a page")
+    };
+    push(&mut world, laptop, &Stored { prev_seq: 1, ..page.entries[0].clone() });
+    assert_eq!(world.shown(laptop), ["second"]);
+
+    world.crash(laptop);
+    let mut has_lied = false;
+    world.filter(move |who, frame| {
+        if let Frame::Down(FromNode::Answer { result: Ok(Answer::Welcome(welcome)), .. }, _) = frame
+            && who == laptop
+            && !std::mem::replace(&mut has_lied, true)
+        {
+            (welcome.current, welcome.facts) = (true, 0);
+        }
+        Verdict::Pass
+    });
+    world.restart(laptop);
+    world.sync(laptop);
+    world.say(cyd, "club", "third");
+    assert_eq!(world.texts(laptop, "club").iter().filter(|it| *it == "first").count(), 1);
+    let is_told = |event: &Event| matches!(event, Event::Warning(Warning::StoreRestored));
+    assert!(world.events(laptop).iter().any(is_told));
+    assert_eq!(world.shown(laptop), ["second", "third"]);
+}
