@@ -1,7 +1,7 @@
 //! Sending messages, and replies, reactions, edits and deletions.
 
 use std::sync::{Mutex, PoisonError};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesOrdered;
@@ -13,6 +13,9 @@ use crate::device::ask_chat;
 use crate::index::Walk;
 use crate::note::{MAX_EMOJI_BYTES, MarkKind, Note};
 use crate::{App, Line, MessageRef, Out, Outcome, Send, SendStatus, Sent, by_part};
+
+/// How often a sync is checked for the conversation that a send is waiting for.
+const FIND_POLL: Duration = Duration::from_millis(20);
 
 /// A line to send, or why it cannot be sent.
 pub type Input = Result<String, String>;
@@ -162,7 +165,16 @@ impl App {
             return Ok(chat);
         }
         if let Err(Error::NotFound(_)) = self.chat_info(typed).await {
-            self.device.call(lanternpost_client::Command::Sync).await?;
+            let found = async {
+                while self.chat_info(typed).await.is_err() {
+                    tokio::time::sleep(FIND_POLL).await;
+                }
+            };
+            // A title is certain only after a whole sync, since two groups may share it.
+            tokio::select! {
+                synced = self.device.call(lanternpost_client::Command::Sync) => drop(synced?),
+                () = found, if matches!(chat, ChatRef::Id(_)) => {}
+            }
         }
         Ok(self.chat_info(typed).await?.chat.into())
     }

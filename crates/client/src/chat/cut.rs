@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use lanternpost_crypto::Hash;
 use lanternpost_identity::sabotage::{Rule, broken};
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_wire::{Answer, Body, ChatId, Proof, Request, Tip, chain_hash};
@@ -21,6 +22,7 @@ use crate::{Ctx, Lost};
 const LINK_ROWS: usize = 256;
 /// How many cuts, each by a device that is itself out, are followed for one proof.
 const MAX_PROOF_DEPTH: u32 = 4096;
+const MAX_LEADS: usize = 16_384;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Cut {
@@ -68,6 +70,38 @@ pub(crate) struct ProofStep {
     device: DeviceId,
     from: Tip,
     depth: u32,
+}
+
+/// The cut that an entry has been shown to lead to: who wrote it, and where in that device's chain.
+#[derive(Clone, Copy)]
+struct Lead {
+    by: Author,
+    at: Tip,
+}
+
+/// The steps that have been checked. The proofs of an account's past devices all run through the
+/// same later cuts, and would otherwise each fetch them again.
+#[derive(Default)]
+pub(super) struct Leads(BTreeMap<(ChatId, AccountId, DeviceId, Hash), Lead>);
+
+impl Leads {
+    fn get(&self, step: &ProofStep) -> Option<Lead> {
+        self.0.get(&(step.chain.chat, step.account, step.device, step.from.hash)).copied()
+    }
+
+    fn insert(&mut self, step: &ProofStep, lead: Lead) {
+        if self.0.len() == MAX_LEADS {
+            self.0.clear();
+        }
+        // A first step starts from a waiting entry, which no other proof passes through.
+        if step.depth > 0 {
+            self.0.insert((step.chain.chat, step.account, step.device, step.from.hash), lead);
+        }
+    }
+
+    fn forget(&mut self, step: &ProofStep) {
+        self.0.retain(|&(chat, account, ..), _| (chat, account) != (step.chain.chat, step.account));
+    }
 }
 
 impl Chats {
@@ -173,27 +207,39 @@ impl Chats {
         ProofStep { chain, held, account, device, from: held, depth: 0 }.ask(cx);
     }
 
-    pub(super) fn on_proof(&mut self, cx: &mut Ctx, step: ProofStep, answer: Result<Answer, Lost>) {
+    pub(super) fn on_proof(
+        &mut self,
+        cx: &mut Ctx,
+        mut step: ProofStep,
+        answer: Result<Answer, Lost>,
+    ) {
         let waiter = Waiter::Chain(step.chain);
         let answered = answer.is_ok();
-        let cut = match answer {
+        let mut lead = match answer {
             Ok(Answer::Proof(proof)) => step.check(cx, *proof),
             _ => None,
         };
-        if let Some(cut) = cut {
-            let by = Author::of(&cut.stored.entry);
-            match by.standing(cx) {
-                Standing::Out if step.depth < MAX_PROOF_DEPTH => {
-                    let depth = step.depth + 1;
-                    return ProofStep { device: by.device, from: cut.tip(), depth, ..step }.ask(cx);
+        lead.into_iter().for_each(|lead| self.held.leads.insert(&step, lead));
+        loop {
+            match lead.map(|lead| (lead.by.standing(cx), lead)) {
+                Some((Standing::Out, Lead { by, at })) if step.depth < MAX_PROOF_DEPTH => {
+                    step = ProofStep { device: by.device, from: at, depth: step.depth + 1, ..step };
+                    lead = self.held.leads.get(&step);
+                    if lead.is_none() {
+                        return step.ask(cx);
+                    }
+                    continue;
                 }
-                Standing::Member => {
+                Some((Standing::Member, _)) => {
                     let still = self.held.get(waiter).filter(|held| held.linked == Some(step.held));
                     still.into_iter().for_each(|held| held.proved = step.held.n);
                 }
-                Standing::Unknown => cx.want_facts(by.account),
-                Standing::Out | Standing::Stranger => {}
+                Some((Standing::Unknown, lead)) => cx.want_facts(lead.by.account),
+                // A node may have led the way to a dead end, where another would not.
+                _ if answered => self.held.leads.forget(&step),
+                _ => {}
             }
+            break;
         }
         self.held.probed(cx, waiter, answered);
     }
@@ -206,7 +252,7 @@ impl ProofStep {
     }
 
     /// The cut in `proof`, if it is signed and the digests lead to it.
-    fn check(&self, cx: &mut Ctx, proof: Proof) -> Option<Signed> {
+    fn check(&self, cx: &mut Ctx, proof: Proof) -> Option<Lead> {
         let hash =
             proof.digests.iter().fold(self.from.hash, |hash, digest| chain_hash(&hash, digest));
         let tip = Tip { n: self.from.n.checked_add(proof.digests.len() as u64)?, hash };
@@ -215,6 +261,6 @@ impl ProofStep {
         let fits = entry.account == self.account
             && entry.device != self.device
             && entry.body == Body::Cut { device: self.device, tip };
-        fits.then_some(cut)
+        fits.then(|| Lead { by: Author::of(entry), at: cut.tip() })
     }
 }

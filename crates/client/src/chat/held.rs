@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Chats;
 use super::chain::{ChainId, Signed};
+use super::cut::Leads;
 use super::facts::Author;
 use super::log::Lane;
 use super::tables::Table;
@@ -69,6 +70,8 @@ pub(super) struct Held {
     ready: BTreeSet<(u64, Waiter)>,
     /// Whether a hint may have been met.
     pub chains_moved: bool,
+    /// Kept only while something waits.
+    pub leads: Leads,
 }
 
 impl Waiter {
@@ -99,7 +102,7 @@ impl Held {
         let waiters = Table::Held.all::<Waiter>(db);
         let ready = waiters.iter().map(|&waiter| (0, waiter)).collect();
         let all = waiters.into_iter().map(|waiter| (waiter, Hold::new(Wait::Record))).collect();
-        Self { all, ready, chains_moved: false }
+        Self { all, ready, ..Self::default() }
     }
 
     pub fn get(&mut self, waiter: Waiter) -> Option<&mut Hold> {
@@ -129,6 +132,9 @@ impl Held {
     pub fn release(&mut self, db: &mut Db, waiter: Waiter) {
         if self.all.remove(&waiter).is_some() {
             db.delete(waiter.key());
+        }
+        if self.all.is_empty() {
+            self.leads = Leads::default();
         }
     }
 

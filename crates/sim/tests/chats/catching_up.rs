@@ -1,5 +1,8 @@
 //! Backlogs and history: complete, each message once, and never in the way of new traffic.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use lanternpost_client::Command;
 
 use super::*;
@@ -78,4 +81,35 @@ fn the_end_of_a_long_history_and_new_messages_come_before_the_rest() {
     world.release();
     assert_eq!(world.texts(new, "@ada"), [&texts[..], &["news".to_owned()]].concat());
     assert_eq!(world.shown(new), ["news"]);
+}
+
+#[test]
+fn proofs_of_an_accounts_past_devices_do_not_each_fetch_all_the_later_cuts() {
+    const PAST_DEVICES: usize = 40;
+    let (mut world, [ada, mut bob], chat) = club(4);
+    for round in 0..PAST_DEVICES {
+        let next = world.link(&[bob]);
+        world.say(bob, "club", &round.to_string());
+        let leaves = round % 4 == 0;
+        if leaves {
+            world.chat(bob, ChatCommand::LeaveGroup(ChatRef::Id(chat)));
+        }
+        world.remove(&[next], bob);
+        world.crash(std::mem::replace(&mut bob, next));
+        if leaves {
+            world.chat(ada, add(chat, "bob"));
+            world.sync(bob);
+        }
+    }
+    let proofs = Rc::new(Cell::new(0));
+    let counted = proofs.clone();
+    world.filter(move |_, frame| {
+        let is_proof = matches!(frame, Frame::Down(_, Some(Request::Proof { .. })));
+        counted.set(counted.get() + usize::from(is_proof));
+        Verdict::Pass
+    });
+    world.rebuild(bob);
+    world.say(bob, &chat.to_string(), "cold");
+    assert_eq!(world.texts(bob, "club"), [numbered(PAST_DEVICES), vec!["cold".into()]].concat());
+    assert!(proofs.get() <= 4 * PAST_DEVICES, "{} proofs", proofs.get());
 }
