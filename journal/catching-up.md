@@ -45,6 +45,40 @@ Three alternating pairs of `bench sleeper`, at a load average of 55 to 75 on 32 
 | Before | 161, 124, 107 ms | 1,457, 784, 739 ms |
 | After | 75, 75, 81 ms | 706, 692, 777 ms |
 
+## A cold device in a group that its account has left
+The independent check saw 674 sends fail on a healthy cluster, all from devices that were not yet current. Its accounts
+had about 85 past devices each, and its groups about 25 leavings. A cold `sync` took 6 s, of which under 2 s was CPU.
+
+The guesses were order marks, and history pages queued ahead of the send. Both were wrong. In the simulator, with 60 past
+devices an account and 6,500 messages, the group's admin sent 68 ms after a rebuild. Two members who had each gone and
+come back ten times took 4.5 and 8.2 s, and made 2,600 and 3,211 `Proof` calls.
+
+A device takes the record that adds its account again only once the leaving before it is on its author's chain.
+Otherwise a thief could put the account out, and a past admin could offer it any roster. If that author has since been
+removed, its chain must lead to a cut, written by a device whose chain leads to a cut, and so on to a present member. Cuts from
+the account's absence come only through `Proof`, one round trip each, and every past device walked the whole line again.
+
+Checked steps are now remembered while anything waits. A step is a signature and some hashes, so it stays true, and each
+author's standing is looked up afresh. A dead end forgets the account's steps, since a lying node may have chosen them.
+
+Separately, `send` to a group that the device had not heard of ran a whole sync first. By id, it now goes once the group
+is found. A title still waits, because two groups may share it.
+
+| | Before | After |
+|---|---|---|
+| Cold send of those two members, simulated | 4.5, 8.2 s | 0.8 to 1.3 s |
+| Their `Proof` calls | 2,600, 3,211 | 365 to 412 |
+| `Proof` calls in the regression test, 40 past devices | 476 | 88 |
+| Cold `send` on two of the check's homes (one release run before, three debug runs after) | 1.5, 6.5 s | 0.8 to 0.9, 1.7 to 2.1 s |
+
+Three tunings were tried on top, one simulated run for each member, and left out. No patience before a proof of old history gave
+1.2 s, and earliest place first 1.6 and 1.7 s. Sixteen proofs at once gave 0.3 and 0.8 s, but with up to 1,052 calls.
+
+Two waits remain. Such a send still needs the group's history up to the last leaving, about 1 s of CPU on those homes.
+To skip it, a later record by a present device of the known admin would have to stand in for the proof. That changes a
+security rule, and was not built. And a rebuilt device that has written 64 or more entries in a conversation reads that
+conversation before a send under a caller's id, which is every send of the command line, to be sure that the id is new.
+
 ## A million messages
 `lanternpost-lab bench history`, 200 conversations, one run each.
 
