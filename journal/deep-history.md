@@ -36,3 +36,9 @@ That is still 3.5 times the calm p99. A second link for bulk traffic would be th
 ## The lab's own mistake
 Setup first waited for the *oldest* unsaved message before handing out another. One refused sender then held up all,
 and the fill ran at half the speed.
+
+## At full size, with the bound
+On `5d0d0ab` the whole workload gave, while the sleepers woke, a p50 of 172 ms and a p99 of 13.3 s, against 233 ms and
+5.1 s before. A sleeper took 20 s, against 12. The machines were others, and slower: setup took 761 s, against 679. So the gain
+of the small trial did not carry over to the tail. When the demand for bytes never lets up, the line stays full, and a
+live message that needs one short read probably waits in it or is refused. Short reads need a line of their own.

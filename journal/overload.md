@@ -137,3 +137,15 @@ A ramp of 10 s steps on that population (`7167b79`, eight generators, valid) sav
 behind from 16,000. So this workload offers four times what the cluster can carry, and 89 to 95% of that most is saved.
 The old build's capacity for it was not measured, and may be higher. Both builds lose half their rate for about four
 seconds in each such run, when the nodes seem to flush and compact at the same moment. That was not worked on.
+
+### On `5d0d0ab`
+The ramp, made longer, found 45,400, so `surge.toml` now offers 91,000. The cluster saved 48,900 a second in the short
+surge and 41,400 in the long one. It was normal again 15 s after the first, and over 40 s after the second, so the 10 s
+goal is missed for both. `overload.toml` saved 16,200, 20,000 and 17,600.
+
+What limits recovery is that spare capacity is never all used. In the last seconds of a backlog the cluster saved 14,000
+to 25,000 a second, while the last devices sat out their pauses: up to 4 s in the client and 8 s in the generator. A node
+that told its devices when it had room again would shorten that. It was not built.
+
+With the cheaper handshake, 1,200,000 devices connected to 96 nodes on those same 96 vCPUs in 34 s, 128 at a time from
+each generator. Two million were not tried again.

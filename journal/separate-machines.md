@@ -35,3 +35,29 @@ With 50 messages a second to a group of 1,000, other people's p99 went from 18 t
 in every key record. That was wrong. Each message from an account not seen before made all 1,000 devices fetch that
 account's journal at once: up to 50,000 queries a second on core threads. Sharing that first page at each gateway for
 500 ms brought it to 34 ms against 18, and in a noisier run 50 against 41. The roster is still sent whole.
+
+## The last runs, on `5d0d0ab`
+Healthy p99, in the order run: 50, 49, 49, 35, 24 and 27 ms. During the first four, up to 36 more machines ran other
+loads. The code from before this round gave 69 ms between the third and the fourth. So the limit that we can show is the
+machines: the same code ranges over a factor of two, and at best sits near the goal. A freeze run on `7167b79` a little
+earlier gave 33 ms when healthy, and 69 ms in its worst 10 s.
+
+## A busy account
+500 messages a second go to one account with twelve devices, some 300 of them in new conversations with strangers.
+
+| Code | Others, calm and meanwhile | Everyone meanwhile |
+|---|---|---|
+| `5d0d0ab` | 49, 136 ms | 8.4 s |
+| Before this round | 69, 61 ms | 87 ms |
+| `5d0d0ab` | 24, 53 ms | 68 ms |
+
+Messages to that account were saved in about 0.1 s in the first run, and shown up to 11.7 s later. We took it for a
+regression, but it did not come back, and one machine with one such device gave 116 ms against 72 for the older code. The
+cause is not known. The likeliest is that the twelve devices, which share one generator, ran out of CPU: each opens a
+sealed key and checks a journal for every stranger.
+
+The profile's top entry, at 7%, was a walk over all rosters for each journal fetched. That is now an index (`424cc10`),
+which has not been measured here. Others still suffer because all twelve devices connect to the account's home node,
+which then makes 11,000 pushes a second in place of 1,900; a twenty-fourth of all devices share it, and they set the p99.
+Spreading one account's devices over nodes was not tried. The earlier attempt on this row was the shared first page of
+facts, above. The busy group was at 1.2 and 2.2 times in the same two runs.
