@@ -37,9 +37,9 @@ account's journal at once: up to 50,000 queries a second on core threads. Sharin
 500 ms brought it to 34 ms against 18, and in a noisier run 50 against 41. The roster is still sent whole.
 
 ## The last runs, on `5d0d0ab`
-Healthy p99, in the order run: 50, 49, 49, 35, 24 and 27 ms. During the first four, up to 36 more machines ran other
-loads. The code from before this round gave 69 ms between the third and the fourth. So the limit that we can show is the
-machines: the same code ranges over a factor of two, and at best sits near the goal. A freeze run on `7167b79` a little
+Healthy p99, in the order run: 50, 49, 49, 35, 24, 27 and 45 ms. We blamed the first four on our own other loads, on up to 36
+more machines, but the last run had none of those beside it. The code from before this round gave 69 ms between the third and the fourth. So the likeliest limit is the
+machines, though we can't rule out the code: the same code ranges over a factor of two, and at best sits near the goal. A freeze run on `7167b79` a little
 earlier gave 33 ms when healthy, and 69 ms in its worst 10 s.
 
 ## A busy account
