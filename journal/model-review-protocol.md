@@ -10,7 +10,7 @@ It found no fault in the primitives, contexts, nonces or the reducer. The seriou
 seams: two rules that are each right, and wrong together. The simulator had passed over them because its
 thief never writes entries by hand and its lying store has no accomplice account.
 
-A [second review](#second-review) covers what changed after commit `6c1b559`.
+A [second review](#second-review) covers what changed after commit `6c1b559`, and a [third](#third-review) the last fixes.
 
 ## Found and fixed
 
@@ -133,3 +133,26 @@ again, but at once and for all to see.
 | Can a repair in a one-to-one conversation reach the wrong account? | No. The holder checks the generation's own roster and D3, whatever the request claims. |
 | Can a stranger forge a line of admins? | No. A past member whose seniors have all left can, which the security page had put too narrowly. |
 | Do old offers, and old commands to leave one, still decode? | Yes. The stamp has the expiry's place, and a command's trailing bytes are ignored. |
+
+## Third review
+
+A model that had written none of it read the changes to `crates` from `75b85a5` to `a73d541`, with the code around
+them. It built and ran nothing, so no finding has a test, and none was fixed in this review. It is not an audit.
+
+| Finding | Cause | A possible fix |
+|---|---|---|
+| One false `Proof` can go on holding back a removed device's messages, and a send that waits for them, after the node stops lying. | A step past the first is remembered even if its cut names an epoch that no one has, which a node can sign with a key of its own. Its author stays unknown, and only a dead end forgets steps, so no node is asked again. A restart clears it. | Forget the steps when an author is unknown, too. |
+| After a relapse, a new message can be filed as history: it is stored, but reaches neither `watch` nor a bot. The loss must reach back before where the reader began that sender's chain. | `Overtaken` takes ids to rise, but a send under a caller's key has a hash for its id. One such id is above nearly all ordinary ones. For the same reason, a skipped message with such an id can still show late. | Don't take a hashed id as the highest. |
+| In an upgrade of one node at a time, an older node can lose a newer one's first frame, with the presence and follow requests in it. How long that delays pushes was not traced. | `VotedClock` is a new message under the same version, and a frame that does not parse is dropped whole. | Send it in a frame of its own. |
+| With fewer than three nodes up, a vote on the time never ends. If it was wrong, or the steady clock stood still, setting the clocks right does not mend the dates. | The last vote runs on with no limit, and a restarted node borrows it. It affects only displayed times. | Start a third node, or stop both together. |
+
+The protocol page lacked the new rules for history after a restore, and now has them. No panic, lost stored message, unbounded
+loop or gain for a removed device was found. Remembered steps stop at 16,384 and a walk through them at 4,096. The index of
+cleared rosters doubts every roster that the old walk did.
+
+### Two measurements
+
+| Change | Verdict |
+|---|---|
+| `surge.toml` in place of `overload.toml` | Fair. It has the ramp's population and twice its rate, counts a send when it is saved, and the missed recovery is reported. But 108% shows that the ramp understates the most: the long surge's 41,400 is 85% of 48,900, and 79% of an earlier build's 52,100. |
+| Bystanders in a reconnect storm | A fair reading of "other people", and everyone's figure is given beside it. But the return lasts 1 s of a 25 s phase, and [that second](reconnect-storm.md) was up to three times calm. The published 1.35 times also rests on a noisy calm of 49 ms; quieter runs gave 1.4 to 1.8. So the goal is met over the phase, not during the return. |
