@@ -52,7 +52,7 @@ The docs came to promise more, so another model, under the same rule of reading 
 | `cluster status` exited 0 once a wiped node had its 48 shards back, but not yet the cluster's map. The next wipe cost the map its majority for good. `cluster wait` was right. | Only on a busy machine: the early exit in 3 of 9 wipes, the lost map in 4 of the first 5 such runs | Fixed in `33b8e7b`: 0 of 12 runs |
 | P2: after a home changed owner, `watch` printed three sends as refused, and `send` called them saved 8 ms later. | One run at `9386c11`; then 2 of 124 rounds of a race aimed at it | `2389873` had fixed it minutes before: 0 of 124 |
 | After `sync`, a new device listed a member who had never written with an empty name. | 3 of 6 devices linked after a restore | Fixed in `978fef8`: 0 of 9 runs |
-| A new device's sends to a busy group waited 2.3 s, until it was current, so those with `--timeout 2` were refused on a cluster that was serving. | 13 failed sends, in 2 of 3 runs of over 5 minutes at a load average of 85 on 32 cores. Three were traced. | Open. It counts against P4 when it comes 30 s after a heal. |
+| A new device's sends to a busy group waited 2.3 s, until it was current, so those with `--timeout 2` were refused on a cluster that was serving. | 13 failed sends, in 2 of 3 runs of over 5 minutes at a load average of 85 on 32 cores. Three were traced. | Partly fixed. It breaks P4 [on five machines](#five-machines-ten-minutes). |
 
 Wrong guesses: the empty name looked like a fault of restores, since 14 devices on a quiet cluster had
 the name; it was a lookup that the command did not wait for. And a `dev` node's `faults.json` looked
@@ -121,6 +121,25 @@ and its first send to a group waited as long.
 After the run, all five clocks were put 400 days ahead, and a code from before that still linked its device. No
 node's files held plaintext. On one machine, that commit passed 3 of 3 seeds of `local` (16,311 saved sends, 1.3 s
 to agree at worst) and 3 of 3 of `restore` (18,264).
+
+Both faults were worked on, and the whole run was repeated once, with the same faults, limits, seed and machines.
+**It still fails P4.** The other 26 judgements found nothing, though three of them (restores, `cluster status` and
+the search for plaintext) have nothing to judge in an `outside` run.
+
+| | `5d0d0ab` | `a73d541` |
+|---|---|---|
+| Sends saved | 103,038 | 114,518 |
+| Links, removals, recoveries | 604, 335, 189 | 679, 381, 218 |
+| Messages with a wrong date | 87 | 0 |
+| Sends that failed 5 s or more into a calm (with the default timeout) | 674 (33) | 89 (6) |
+| P4 findings: failures over 30 s after a heal | 210 | 28 |
+| Worst time to agree | 71 s | 60 s |
+| A new device's median time to be ready, in the last 260 s | 6.1 s | 2.1 s |
+
+All 89 were sent from a cache under 10 s old, before `watch` was ready, to a group that the account had left
+before. That is the wait which [catching-up.md](catching-up.md) describes. No send failed in a calm on a device that
+was ready. The time to agree runs to the last failed send, so it measures that wait and not the fault before it: through
+the first 12 heals, while histories were shorter, it was 1.8 s at most. One seed of `restore` passed on this commit.
 
 ## What it can't see
 
