@@ -234,7 +234,11 @@ impl Chats {
                     let still = self.held.get(waiter).filter(|held| held.linked == Some(step.held));
                     still.into_iter().for_each(|held| held.proved = step.held.n);
                 }
-                Some((Standing::Unknown, lead)) => cx.want_facts(lead.by.account),
+                Some((Standing::Unknown, lead)) => {
+                    // The epoch may be one that a node made up.
+                    self.held.leads.forget(&step);
+                    cx.want_facts(lead.by.account);
+                }
                 // A node may have led the way to a dead end, where another would not.
                 _ if answered => self.held.leads.forget(&step),
                 _ => {}
