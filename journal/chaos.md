@@ -75,6 +75,10 @@ Each row has equal numbers of five-node runs and of three-node runs with `--hold
 | `c073ac5`, before those fixes | 8 of 50 minutes | 4 | Three dead link codes, each first seen during a `clock-jump`, which confirms that cause. One new device took 43 s. |
 | `2cc9f18`, after them | 8 of 15 minutes | 8 | |
 | `e4215f4` | 8 of 25 minutes | 7 | Seed 3031, below |
+| `5d0d0ab`, with that fixed | 8 of an hour | 8 | |
+
+The hours were seeds 1, 440, 540 and 1010 on five nodes, and 2, 451, 551 and 3031 on three: all had failed before. Devices
+agreed within 7.3 to 10.0 s on five nodes, and 17.6, 22.0, 29.9 and 20.9 s on three, so seed 551 passed by a hair.
 
 Two more runs of four minutes at `e4215f4` had 3,000 sends a second, so that nodes [kept a beat](keeping-a-beat.md). Both
 passed. One run at `--scale 20`, on a machine at four times its cores' load and with a void generator, took 56 s to agree.
