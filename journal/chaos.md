@@ -76,6 +76,7 @@ Each row has equal numbers of five-node runs and of three-node runs with `--hold
 | `2cc9f18`, after them | 8 of 15 minutes | 8 | |
 | `e4215f4` | 8 of 25 minutes | 7 | Seed 3031, below |
 | `5d0d0ab`, with that fixed | 8 of an hour | 8 | |
+| `a73d541` | 8 of 24 minutes | 8 | |
 
 The hours were seeds 1, 440, 540 and 1010 on five nodes, and 2, 451, 551 and 3031 on three: all had failed before. Devices
 agreed within 7.3 to 10.0 s on five nodes, and 17.6, 22.0, 29.9 and 20.9 s on three, so seed 551 passed by a hair.
