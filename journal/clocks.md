@@ -55,3 +55,12 @@ clock and heard only one peer. A node that loses its peers now lets the last vot
 that starts is told the result as each link opens. Two nodes that have both just started still have nothing to go by: of
 two clocks that differ, either may be right. Sending only corrected times was rejected, since a cluster could then never
 follow its clocks being set right one by one.
+
+A model review then saw that such a vote never ended: if it was wrong, setting the two clocks right did not mend the dates
+(`a_wrong_vote_ends_once_the_two_nodes_that_are_left_agree`). A plain time limit would bring the first bug back whenever a node
+stayed away for longer. So two clocks that agree now replace the vote, and it runs on only while they differ. A node that hears
+no peer at all drops it after an hour, which matters only to a cluster that has shrunk to one node.
+
+Both messages about clocks were added without a new version of the frame, and an older node drops a frame that it can't parse,
+with the calls and pushes in it. A length before each message would let a node skip one, but would not help the nodes that are
+already out. So an addition travels in a frame of its own, and the compiler asks of each new kind whether it is one.

@@ -10,6 +10,8 @@ use crate::Time;
 const TOLERANCE_MS: u64 = 2_000;
 /// A peer's reading counts for this long.
 const READING_LASTS_MS: u64 = 1_000;
+/// How long a vote runs on while no peer is heard, as in a cluster that has shrunk to one node.
+const ALONE_MS: u64 = 3_600_000;
 
 /// What peers have said the time is.
 #[derive(Debug, Default)]
@@ -20,11 +22,14 @@ pub(crate) struct Clocks {
     bounds_ms: Option<(u64, u64)>,
     /// The steady time of the last sweep.
     swept_ms: u64,
+    /// The steady time of the last reading.
+    heard_ms: u64,
 }
 
 impl Clocks {
     pub fn hear(&mut self, peer: NodeId, unix_ms: u64, now: Time) {
         self.readings.insert(peer, Time { unix_ms, ..now });
+        self.heard_ms = now.steady_ms;
         if self.bounds_ms.is_none() {
             self.sweep(now);
         }
@@ -41,7 +46,8 @@ impl Clocks {
         self.bounds_ms.get_or_insert((unix_ms, unix_ms));
     }
 
-    /// Takes a new vote among the recent readings. With too few, the last vote runs on.
+    /// Takes a new vote among the recent readings. With too few, the last vote runs on, until
+    /// this node and its only peer agree on the time.
     pub fn sweep(&mut self, now: Time) {
         self.readings.retain(|_, heard| now.steady_ms <= heard.steady_ms + READING_LASTS_MS);
         let mut times: Vec<u64> = self.readings.values().map(|heard| heard.unix_ms).collect();
@@ -51,7 +57,11 @@ impl Clocks {
         let passed_ms = now.steady_ms - std::mem::replace(&mut self.swept_ms, now.steady_ms);
         let run_on = |ms: u64| ms.saturating_add(passed_ms);
         let vote = others.map(|others| (times[others], times[majority - 1]));
-        self.bounds_ms = vote.or(self.bounds_ms.map(|(from, to)| (run_on(from), run_on(to))));
+        let shared = times.first().filter(|ms| ms.abs_diff(now.unix_ms) <= TOLERANCE_MS);
+        let last = self.bounds_ms.filter(|_| now.steady_ms <= self.heard_ms + ALONE_MS);
+        self.bounds_ms = vote
+            .or(shared.map(|&ms| (ms, ms)))
+            .or(last.map(|(from, to)| (run_on(from), run_on(to))));
     }
 
     /// This node's own time, unless a majority of clocks say that it is ahead, or that it is behind.
@@ -91,5 +101,8 @@ mod tests {
         let later = Time { steady_ms: 60_000, unix_ms: 900_000 };
         clocks.sweep(later);
         assert_eq!(clocks.unix_ms(later), 110_000);
+        let much_later = Time { steady_ms: ALONE_MS + 1, unix_ms: 9_000_000 };
+        clocks.sweep(much_later);
+        assert_eq!(clocks.unix_ms(much_later), 9_000_000);
     }
 }

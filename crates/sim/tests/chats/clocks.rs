@@ -74,3 +74,18 @@ fn a_device_works_with_its_clock_years_ahead_and_then_behind() {
     }
     assert_eq!(world.texts(bob, "@ada"), ["ahead", "behind"]);
 }
+
+#[test]
+fn a_wrong_vote_ends_once_the_two_nodes_that_are_left_agree() {
+    let (mut world, [ada, _]) = people(4);
+    let first_ms = last_label_ms(&mut world, ada);
+    (1..=3).for_each(|node| world.skew_clock(node, YEAR_MS));
+    world.run_for(500);
+    world.kill_node(3);
+    world.run_for(3_000);
+    for node in [1, 2] {
+        world.skew_clock(node, 0);
+        world.run_for(500);
+    }
+    assert!((first_ms..first_ms + 100_000).contains(&last_label_ms(&mut world, ada)));
+}
