@@ -54,6 +54,22 @@ pub(crate) enum PeerMessage {
     VotedClock(u64),
 }
 
+impl PeerMessage {
+    /// Whether some released version can't parse it. Such a node drops the frame, so the message
+    /// gets one to itself. That goes for a new kind of query, reply or news too.
+    fn is_addition(&self) -> bool {
+        match self {
+            Self::Ask { .. }
+            | Self::Answer { .. }
+            | Self::Presence { .. }
+            | Self::Follow { .. }
+            | Self::Unfollow { .. }
+            | Self::Feed { .. } => false,
+            Self::Clock(_) | Self::VotedClock(_) => true,
+        }
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum News {
     /// What the follower's accounts should get of the command at `index`.
@@ -103,10 +119,12 @@ pub(crate) struct Asker {
     ticket: u64,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Link {
     number: u64,
     frames: Vec<Vec<u8>>,
+    /// Whether the last frame takes no more.
+    is_closed: bool,
     urgent: bool,
 }
 
@@ -125,7 +143,7 @@ impl Links {
 
     pub fn up(&mut self, peer: NodeId) {
         self.opened += 1;
-        self.open.insert(peer, Link { number: self.opened, frames: Vec::new(), urgent: false });
+        self.open.insert(peer, Link { number: self.opened, ..Link::default() });
     }
 
     pub fn down(&mut self, peer: NodeId) {
@@ -187,7 +205,10 @@ impl Link {
                 | PeerMessage::Clock(_)
                 | PeerMessage::Feed { news: News::Progress(_), .. }
         );
-        let frame = self.frames.pop_if(|frame| frame.len() < FRAME_BYTES).unwrap_or_else(|| {
+        let goes_alone = message.is_addition();
+        let may_join = !std::mem::replace(&mut self.is_closed, goes_alone) && !goes_alone;
+        let last = self.frames.pop_if(|frame| may_join && frame.len() < FRAME_BYTES);
+        let frame = last.unwrap_or_else(|| {
             let mut frame = Vec::with_capacity(2048);
             frame.push(PEER_VERSION);
             frame
@@ -207,4 +228,25 @@ pub(crate) fn parse(frame: &[u8]) -> Option<Vec<PeerMessage>> {
         messages.push(message);
     }
     Some(messages)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_message_that_older_nodes_do_not_know_shares_its_frame_with_no_other() {
+        let (mut links, mut outputs) = (Links::new(1), VecDeque::new());
+        links.up(2);
+        links.send(2, PeerMessage::Clock(1));
+        links.send(2, PeerMessage::VotedClock(2));
+        links.send(2, PeerMessage::Unfollow { shard: 3 });
+        links.send(2, PeerMessage::Unfollow { shard: 4 });
+        links.flush(&mut outputs);
+        let counts = outputs.iter().map(|output| match output {
+            Output::ToPeer { frame, .. } => parse(frame).map(|messages| messages.len()),
+            _ => None,
+        });
+        assert_eq!(counts.collect::<Vec<_>>(), [Some(1), Some(1), Some(2)]);
+    }
 }
