@@ -48,9 +48,12 @@ behaviour, without reading their source, so those rows are the weaker ones.
 
 - A reused log file's tail is old message bytes, and CRC32 has no key. A sender who guessed a file's number
   and the very offset of a crash could plant a batch for recovery. `raft-engine`'s own reuse shares this.
-- A read of keys that fails for a passing reason still has its replica rebuilt.
-- Shares are deleted and then scrubbed in two steps. A crash between them leaves an encrypted copy in the
-  vault's free space.
+- A read of keys that fails for a passing reason still has its replica rebuilt. The machine has by then taken the key for
+  absent, so what it holds in memory must go in any case. That costs a copy, and loses nothing: the old data is kept until the
+  new is in place, and is opened again if the shard finds no leader without it.
+
+A third has since been fixed. Shares were deleted and then scrubbed in two steps, and a crash between them left an encrypted
+copy in the vault's files. The deletion now carries a note, by which the next start finishes the scrub.
 
 ## Following the manual
 

@@ -72,13 +72,16 @@ pub(crate) enum Table {
     App = 7,
     /// Facts with all their seals, in case the cluster loses them.
     WholeFacts = 8,
+    /// One row or none: a secret has been deleted, and the vault's files may still hold a copy.
+    Unscrubbed = 14,
     /// The offer that this device has left, while it waits to be approved.
     Offer = 15,
 }
 
 impl Table {
     pub(crate) fn key(self) -> Key {
-        let in_vault = matches!(self, Self::Profile | Self::Offer | Self::Unshown);
+        let in_vault =
+            matches!(self, Self::Profile | Self::Offer | Self::Unshown | Self::Unscrubbed);
         Key::new(if in_vault { Space::Vault } else { Space::Cache }, self as u8)
     }
 }
@@ -106,13 +109,18 @@ impl Kv for Db {
 
 impl Db {
     pub(crate) fn new(storage: Box<dyn Storage>) -> Self {
-        Self {
+        let mut db = Self {
             storage,
             writes: Default::default(),
             failure: RefCell::new(None),
             scrub: false,
             pool: None,
+        };
+        // If the disk is too full for it, the device still opens, and tries again at its next start.
+        if db.read(&Table::Unscrubbed.key()).is_some() {
+            db.scrub().ok();
         }
+        db
     }
 
     pub(crate) fn get<T: DeserializeOwned>(&self, key: &Key) -> Option<T> {
@@ -133,6 +141,7 @@ impl Db {
     /// Deletes a secret from the vault, leaving no old copy in its files.
     pub(crate) fn erase(&mut self, key: Key) {
         self.scrub = true;
+        self.put(Table::Unscrubbed.key(), &());
         self.delete(key);
     }
 
@@ -191,7 +200,12 @@ impl Db {
                 self.storage.commit(space, batch)?;
             }
         }
-        if mem::take(&mut self.scrub) { self.storage.scrub() } else { Ok(()) }
+        if mem::take(&mut self.scrub) { self.scrub() } else { Ok(()) }
+    }
+
+    fn scrub(&mut self) -> Result<(), Error> {
+        self.storage.scrub()?;
+        self.storage.commit(Space::Vault, Batch::from([(Table::Unscrubbed.key().bytes, None)]))
     }
 
     fn read(&self, key: &Key) -> Option<Cow<'_, [u8]>> {

@@ -6,7 +6,8 @@ use lanternpost_crypto::Secret;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{Db, HomeStorage, Key, MemoryStorage, Space, Storage};
+use super::{Batch, Db, Direction, HomeStorage, Key, MemoryStorage, Range, Rows, Space, Storage};
+use crate::Error;
 
 fn behaves_like_a_map(storage: impl Storage + 'static) {
     let (mut db, mut rng) = (Db::new(Box::new(storage)), ChaCha8Rng::seed_from_u64(1));
@@ -61,4 +62,49 @@ fn an_unreadable_record_fails_the_commit() {
     assert_eq!(db.get::<String>(&key), None);
     assert!(db.commit().is_err());
     assert_eq!(db.get::<u8>(&key), None);
+}
+
+#[test]
+fn an_erasure_that_a_crash_cut_short_is_finished_at_the_next_start() {
+    /// A home whose process dies as it begins to scrub.
+    struct Doomed(HomeStorage);
+
+    impl Storage for Doomed {
+        fn get(&self, space: Space, key: &[u8]) -> Result<Option<Vec<u8>>, Error> {
+            self.0.get(space, key)
+        }
+
+        fn scan(&self, at: Space, all: Range<'_>, way: Direction, n: usize) -> Result<Rows, Error> {
+            self.0.scan(at, all, way, n)
+        }
+
+        fn commit(&mut self, space: Space, batch: Batch) -> Result<(), Error> {
+            self.0.commit(space, batch)
+        }
+
+        fn scrub(&mut self) -> Result<(), Error> {
+            Err(Error::disk(self.location(), "killed"))
+        }
+
+        fn location(&self) -> String {
+            self.0.location()
+        }
+    }
+
+    const NAME: &[u8] = b"the shares were here";
+    let dir = tempfile::tempdir().unwrap();
+    let open = || HomeStorage::open(dir.path(), &Secret::from_bytes([1; 32])).unwrap();
+    let has_trace = || {
+        let files = ["vault.db", "vault.db-wal"].map(|name| std::fs::read(dir.path().join(name)));
+        files.iter().flatten().any(|bytes| bytes.windows(NAME.len()).any(|part| part == NAME))
+    };
+    let (mut db, key) = (Db::new(Box::new(Doomed(open()))), Key::new(Space::Vault, 1).bytes(NAME));
+    db.put(key.clone(), "secret");
+    db.commit().unwrap();
+    db.erase(key);
+    assert!(db.commit().is_err());
+    drop(db);
+    assert!(has_trace());
+    let _restarted = Db::new(Box::new(open()));
+    assert!(!has_trace());
 }
