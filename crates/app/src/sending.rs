@@ -1,11 +1,11 @@
 //! Sending messages, and replies, reactions, edits and deletions.
 
 use std::sync::{Mutex, PoisonError};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesOrdered;
-use lanternpost_client::{ChatCommand, ChatRef, Content, Error, MessageId};
+use lanternpost_client::{ChatCommand, ChatRef, Command, Content, Error, MessageId};
 use lanternpost_wire::limits::PIPELINE_WINDOW;
 use tokio::sync::mpsc;
 
@@ -13,9 +13,6 @@ use crate::device::ask_chat;
 use crate::index::Walk;
 use crate::note::{MAX_EMOJI_BYTES, MarkKind, Note};
 use crate::{App, Line, MessageRef, Out, Outcome, Send, SendStatus, Sent, by_part};
-
-/// How often a sync is checked for the conversation that a send is waiting for.
-const FIND_POLL: Duration = Duration::from_millis(20);
 
 /// A line to send, or why it cannot be sent.
 pub type Input = Result<String, String>;
@@ -141,7 +138,7 @@ impl App {
         let (id, keyed) = (next_id(), key.is_some());
         let command = match key {
             Some(_) => ChatCommand::Send { chat, content, key },
-            None => ChatCommand::SendWithId { chat, id, content },
+            None => ChatCommand::SendNew { chat, id, content },
         };
         let sending = ask_chat!(self.device, command => Sent);
         async move {
@@ -165,15 +162,12 @@ impl App {
             return Ok(chat);
         }
         if let Err(Error::NotFound(_)) = self.chat_info(typed).await {
-            let found = async {
-                while self.chat_info(typed).await.is_err() {
-                    tokio::time::sleep(FIND_POLL).await;
-                }
-            };
+            let open =
+                async { self.device.call(Command::Chat(ChatCommand::Open(chat.clone()))).await };
             // A title is certain only after a whole sync, since two groups may share it.
             tokio::select! {
-                synced = self.device.call(lanternpost_client::Command::Sync) => drop(synced?),
-                () = found, if matches!(chat, ChatRef::Id(_)) => {}
+                synced = self.device.call(Command::Sync) => drop(synced?),
+                Ok(_) = open, if matches!(chat, ChatRef::Id(_)) => {}
             }
         }
         Ok(self.chat_info(typed).await?.chat.into())

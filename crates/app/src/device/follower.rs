@@ -67,7 +67,7 @@ impl Follower {
             if orderly || Repeat::of(&call.command) != Repeat::Never {
                 call.command = match call.command {
                     Command::Chat(
-                        ChatCommand::SendWithId { chat, id, content }
+                        ChatCommand::SendNew { chat, id, content }
                         | ChatCommand::SendAgain { was_killed: false, chat, id, content },
                     ) => Command::Chat(ChatCommand::SendAgain {
                         was_killed: !orderly,

@@ -104,6 +104,7 @@ impl Repeat {
             | Command::Chat(
                 Chat::Send { .. }
                 | Chat::SendWithId { .. }
+                | Chat::SendNew { .. }
                 | Chat::SendAgain { .. }
                 | Chat::AddToGroup { .. }
                 | Chat::RemoveFromGroup { .. }

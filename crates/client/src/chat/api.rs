@@ -103,6 +103,13 @@ pub enum ChatCommand {
         id: MessageId,
         content: Content,
     },
+    /// As `SendWithId`, for an id that was drawn for this call, so that no earlier send under it
+    /// need be looked for. It is repeated with `SendAgain`.
+    SendNew {
+        chat: ChatRef,
+        id: MessageId,
+        content: Content,
+    },
 }
 
 /// The answer to a [`ChatCommand`].

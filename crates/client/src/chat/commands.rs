@@ -60,6 +60,12 @@ impl Chats {
     ) {
         // Earlier commands go first, if what they waited for has come.
         self.retry_calls(cx);
+        // The push that brings the group may still be on its way.
+        if let Some(ChatRef::Title(title)) = chat_of(&command)
+            && let Err(Halt::Failed(Error::NotFound(_))) = self.titled(cx, title, false)
+        {
+            self.sync.begin_round();
+        }
         self.attempt(cx, Call { id, deadline_ms, command });
     }
 
@@ -108,7 +114,9 @@ impl Chats {
     fn refuse(&mut self, cx: &mut Ctx, command: &ChatCommand) -> Result<ChatReply, Error> {
         let why = if cx.removed() { Error::Removed { by: Vec::new() } } else { Error::Unreachable };
         let id = match command {
-            ChatCommand::SendWithId { id, .. } | ChatCommand::SendAgain { id, .. } => *id,
+            ChatCommand::SendWithId { id, .. }
+            | ChatCommand::SendNew { id, .. }
+            | ChatCommand::SendAgain { id, .. } => *id,
             ChatCommand::Send { key: Some(key), .. } => keyed_id(cx, key),
             ChatCommand::Send { .. } => self.next_id(cx),
             _ => return Err(why),
@@ -129,7 +137,8 @@ impl Chats {
                 let id = key.as_ref().map(|key| keyed_id(cx, key));
                 return self.send(cx, call, chat, id, content);
             }
-            ChatCommand::SendWithId { chat, id, content } => {
+            ChatCommand::SendWithId { chat, id, content }
+            | ChatCommand::SendNew { chat, id, content } => {
                 return self.send(cx, call, chat, Some(*id), content);
             }
             ChatCommand::SendAgain { was_killed, chat, id, content } => {
@@ -266,13 +275,8 @@ impl Chats {
         {
             return Ok(ChatReply::Sent(Sent { id, chat: target.chat, status: SendStatus::Saved }));
         }
-        self.queue(
-            cx,
-            call,
-            &target,
-            id,
-            Task::Message { envelope: envelope.into(), keyed: id.is_some() },
-        )
+        let keyed = id.is_some() && !matches!(call.command, ChatCommand::SendNew { .. });
+        self.queue(cx, call, &target, id, Task::Message { envelope: envelope.into(), keyed })
     }
 
     fn queue(
@@ -468,6 +472,7 @@ fn chat_of(command: &ChatCommand) -> Option<&ChatRef> {
     match command {
         ChatCommand::Send { chat, .. }
         | ChatCommand::SendWithId { chat, .. }
+        | ChatCommand::SendNew { chat, .. }
         | ChatCommand::SendAgain { chat, .. }
         | ChatCommand::AddToGroup { chat, .. }
         | ChatCommand::RemoveFromGroup { chat, .. }

@@ -10,12 +10,13 @@ use lanternpost_wire::{Append, Body, ChatId, Denial, ENTRY_VERSION, Entry, Reque
 use super::answer::refusal;
 use super::chain::ChainId;
 use super::cipher::{Channel, Ratchet};
-use super::facts::{self, Safety, Standing};
+use super::cut::ProofStep;
+use super::facts::{self, Author, Safety, Standing};
 use super::generation::{Generation, NoKey};
 use super::held::Waiter;
 use super::job::{Draft, Task};
 use super::log::Lane;
-use super::outbox::{MAX_WINDOW, Outbox, Turn};
+use super::outbox::{Outbox, Turn};
 use super::{Chats, Tag};
 use crate::{Ctx, Error};
 
@@ -46,6 +47,8 @@ pub(super) enum Question {
     State,
     Records,
     Register(Vec<AccountId>),
+    /// Whether this out device's change of members leads to its cut.
+    Proof(Author, Tip),
 }
 
 impl Chats {
@@ -133,28 +136,6 @@ impl Chats {
         Ok(Draft { append, tip, generation, cohort, begun: self.marks.now(&cx.db) })
     }
 
-    /// Stops unless a message with this id is either unsaved, or recent enough for the store to
-    /// recognise.
-    fn check_unsaved(
-        &mut self,
-        cx: &Ctx,
-        chat: ChatId,
-        id: lanternpost_wire::MessageId,
-    ) -> Result<(), Stop> {
-        let device = cx.me().device;
-        if self.history.ids.contains(&cx.db, chat, device, id) {
-            return Err(Stop::Needless);
-        }
-        let (own, log) =
-            (self.chains.get(&cx.db, ChainId::live(chat, device)), self.logs.edit(chat));
-        let unread = match own.anchor {
-            Some(_) if !log.is_read(Lane::Backfill) => log.tip.n,
-            _ => log.tip.n.saturating_sub(own.tip.n),
-        };
-        let is_known = unread < MAX_WINDOW as u64 / 2 || self.has_read_own_chain(cx, chat);
-        if is_known && !self.is_settling(chat, id) { Ok(()) } else { Err(Stop::Wait) }
-    }
-
     /// Whether every entry that this device has had saved in `chat` has been read back.
     pub(super) fn has_read_own_chain(&self, cx: &Ctx, chat: ChatId) -> bool {
         let own = ChainId::live(chat, cx.me().device);
@@ -172,10 +153,14 @@ impl Chats {
         let roster = self.rosters.get(&cx.db, chat);
         let (generation, is_member) = (roster.generation, roster.is_member(&cx.me().account));
         if let Some(hold) = self.held.get(Waiter::Roster(chat)) {
-            if hold.wait == super::held::Wait::Record {
-                return Err(self.ask(cx, outbox, Question::Records));
+            if hold.wait != super::held::Wait::Record {
+                return Err(Stop::Wait);
             }
-            return Err(Stop::Wait);
+            let question = match self.unproved_going(cx, chat) {
+                Some((by, going)) => Question::Proof(by, going),
+                None => Question::Records,
+            };
+            return Err(self.ask(cx, outbox, question));
         }
         if generation < outbox.store_generation || generation == 0 && exists {
             return Err(self.ask(cx, outbox, Question::Records));
@@ -282,6 +267,7 @@ impl Chats {
         match question {
             Question::Records => self.want_control(cx, chat),
             Question::State => cx.request(self.open_tag(chat, true), Request::Open(chat)),
+            Question::Proof(of, change) => ProofStep::first(chat, &of, change).ask(cx),
             Question::Register(accounts) => {
                 cx.request(Tag::Register(chat), Request::Register { chat, accounts })
             }

@@ -15,7 +15,7 @@ use super::intake::vouched;
 use super::log::Lane;
 use super::tables::Table;
 use super::{Chats, Tag};
-use crate::storage::Db;
+use crate::storage::{Db, Key};
 use crate::{Ctx, Lost};
 
 /// How many waiting entries are read at a time while following a chain to its cut.
@@ -59,11 +59,13 @@ impl Cut {
     }
 }
 
-/// One step of proving a chain to an account that can't read its end.
+/// One step of proving that an entry leads to a cut, without reading the entries between them.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ProofStep {
-    /// The chain that waits, and the last entry of it that is held.
-    chain: ChainId,
+    chat: ChatId,
+    /// The chain that waits, or `None` if an outbox waits for a change of members.
+    chain: Option<ChainId>,
+    /// The last entry of that chain that is held, or that change.
     held: Tip,
     account: AccountId,
     /// The entry to be shown to lead to its device's cut: `held`, or a cut by an out device.
@@ -86,7 +88,7 @@ pub(super) struct Leads(BTreeMap<(ChatId, AccountId, DeviceId, Hash), Lead>);
 
 impl Leads {
     fn get(&self, step: &ProofStep) -> Option<Lead> {
-        self.0.get(&(step.chain.chat, step.account, step.device, step.from.hash)).copied()
+        self.0.get(&(step.chat, step.account, step.device, step.from.hash)).copied()
     }
 
     fn insert(&mut self, step: &ProofStep, lead: Lead) {
@@ -95,12 +97,12 @@ impl Leads {
         }
         // A first step starts from a waiting entry, which no other proof passes through.
         if step.depth > 0 {
-            self.0.insert((step.chain.chat, step.account, step.device, step.from.hash), lead);
+            self.0.insert((step.chat, step.account, step.device, step.from.hash), lead);
         }
     }
 
     fn forget(&mut self, step: &ProofStep) {
-        self.0.retain(|&(chat, account, ..), _| (chat, account) != (step.chain.chat, step.account));
+        self.0.retain(|&(chat, account, ..), _| (chat, account) != (step.chat, step.account));
     }
 }
 
@@ -170,7 +172,10 @@ impl Chats {
         }
         match cut.map(|cut| cut.by.standing(cx)) {
             Some(Standing::Unknown) => Err(Wait::Facts(author.account)),
-            _ => Err(Wait::Cut(author)),
+            _ => {
+                let by_proof = self.rosters.get(&cx.db, id.chat).has_ever_left(&cx.me().account);
+                Err(Wait::Cut { of: author, by_proof })
+            }
         }
     }
 
@@ -203,8 +208,7 @@ impl Chats {
         self.link(cx, chain, first.tip(), &[]);
         let held =
             self.held.get(Waiter::Chain(chain)).and_then(|it| it.linked).unwrap_or(first.tip());
-        let (account, device) = (author.account, author.device);
-        ProofStep { chain, held, account, device, from: held, depth: 0 }.ask(cx);
+        ProofStep { chain: Some(chain), ..ProofStep::first(chain.chat, author, held) }.ask(cx);
     }
 
     pub(super) fn on_proof(
@@ -213,7 +217,6 @@ impl Chats {
         mut step: ProofStep,
         answer: Result<Answer, Lost>,
     ) {
-        let waiter = Waiter::Chain(step.chain);
         let answered = answer.is_ok();
         let mut lead = match answer {
             Ok(Answer::Proof(proof)) => step.check(cx, *proof),
@@ -230,10 +233,7 @@ impl Chats {
                     }
                     continue;
                 }
-                Some((Standing::Member, _)) => {
-                    let still = self.held.get(waiter).filter(|held| held.linked == Some(step.held));
-                    still.into_iter().for_each(|held| held.proved = step.held.n);
-                }
+                Some((Standing::Member, _)) => self.take_proved(cx, &step),
                 Some((Standing::Unknown, lead)) => {
                     // The epoch may be one that a node made up.
                     self.held.leads.forget(&step);
@@ -245,13 +245,40 @@ impl Chats {
             }
             break;
         }
-        self.held.probed(cx, waiter, answered);
+        match step.chain {
+            Some(chain) => self.held.probed(cx, Waiter::Chain(chain), answered),
+            None => self.outboxes.get_mut(&step.chat).into_iter().for_each(|it| it.asking = false),
+        }
+    }
+
+    fn take_proved(&mut self, cx: &mut Ctx, step: &ProofStep) {
+        let Some(chain) = step.chain else {
+            cx.db.put(proved_key(step.chat, &step.held.hash), &());
+            return self.held.wake(Waiter::Roster(step.chat));
+        };
+        let still = self.held.get(Waiter::Chain(chain)).filter(|it| it.linked == Some(step.held));
+        still.into_iter().for_each(|held| held.proved = step.held.n);
     }
 }
 
+/// Whether a proof has shown that the change of members with this hash leads to a cut.
+pub(super) fn is_proved(db: &Db, chat: ChatId, change: &Hash) -> bool {
+    db.get::<()>(&proved_key(chat, change)).is_some()
+}
+
+fn proved_key(chat: ChatId, change: &Hash) -> Key {
+    Table::Proved.of(chat).bytes(&change.0)
+}
+
 impl ProofStep {
-    fn ask(self, cx: &mut Ctx) {
-        let (chat, device, after_n) = (self.chain.chat, self.device, self.from.n);
+    /// The first step from the entry `held` of an out device.
+    pub(super) fn first(chat: ChatId, of: &Author, held: Tip) -> Self {
+        let Author { account, device, .. } = *of;
+        Self { chat, chain: None, held, account, device, from: held, depth: 0 }
+    }
+
+    pub(super) fn ask(self, cx: &mut Ctx) {
+        let (chat, device, after_n) = (self.chat, self.device, self.from.n);
         cx.request(Tag::Proof(Box::new(self)), Request::Proof { chat, device, after_n });
     }
 
@@ -260,7 +287,7 @@ impl ProofStep {
         let hash =
             proof.digests.iter().fold(self.from.hash, |hash, digest| chain_hash(&hash, digest));
         let tip = Tip { n: self.from.n.checked_add(proof.digests.len() as u64)?, hash };
-        let cut = vouched(cx, self.chain.chat, vec![proof.cut?]).pop()?;
+        let cut = vouched(cx, self.chat, vec![proof.cut?]).pop()?;
         let entry = &cut.stored.entry;
         let fits = entry.account == self.account
             && entry.device != self.device

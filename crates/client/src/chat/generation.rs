@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lanternpost_crypto::{Hash, Seal, Secret};
 use lanternpost_identity::EpochId;
-use lanternpost_wire::{ChatId, Entry, KeyRecord, Position, Stored};
+use lanternpost_wire::{ChatId, Entry, KeyRecord, Position, Stored, Tip};
 use serde::{Deserialize, Serialize};
 
 use super::cipher::{self, Channel};
@@ -93,6 +93,10 @@ impl Generation {
 
     pub fn chained(self) -> Self {
         Self { chained: true, ..self }
+    }
+
+    pub fn tip(&self) -> Tip {
+        Tip { n: self.n, hash: self.hash }
     }
 
     pub fn key(channel: Channel) -> Key {

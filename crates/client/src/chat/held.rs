@@ -28,7 +28,7 @@ pub(crate) enum Waiter {
     Chain(ChainId),
 }
 
-/// What is missing.
+/// What is missing. It decides what the store is asked, and the tries start afresh when it changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Wait {
     /// An earlier entry of the same device, at or before this place.
@@ -41,8 +41,9 @@ pub(super) enum Wait {
     Succession,
     /// A repair of its key, until this time.
     Key { until_ms: u64 },
-    /// This out device's cut, or an entry on the way to it.
-    Cut(Author),
+    /// This out device's cut, or an entry on the way to it. Those may lie where this account
+    /// can't read, if it has ever left, and the store is then asked for a proof instead.
+    Cut { of: Author, by_proof: bool },
     /// A message of this device in another conversation.
     Hint { device: DeviceId, target: Position },
 }
@@ -120,7 +121,9 @@ impl Held {
         }
         let hold = self.all.entry(waiter).or_insert_with(|| Hold::new(wait));
         if is_new || (hold.wait, hold.n) != (wait, n) {
-            hold.retry = Retry { tries: 2, due_ms: cx.now_ms + PATIENCE_MS };
+            // A line of admins never comes unasked.
+            let patience_ms = if wait == Wait::Succession { 0 } else { PATIENCE_MS };
+            hold.retry = Retry { tries: 2, due_ms: cx.now_ms + patience_ms };
             hold.answers = 0;
         }
         (hold.wait, hold.n, hold.seq) = (wait, n, seq);
@@ -160,7 +163,7 @@ impl Held {
         for (&waiter, hold) in &mut self.all {
             let concerned = match hold.wait {
                 Wait::Facts(of) => of == account,
-                Wait::Cut(author) => author.account == account,
+                Wait::Cut { of, .. } => of.account == account,
                 Wait::Key { .. } | Wait::Record => is_own,
                 Wait::Gap { .. } | Wait::Succession | Wait::Hint { .. } => false,
             };
@@ -189,15 +192,6 @@ impl Held {
     /// Whether the store has been given a fair chance to supply all that is missing.
     pub fn is_quiet(&self) -> bool {
         self.ready.is_empty() && self.all.values().all(|hold| hold.answers >= FAIR_TRIES)
-    }
-
-    /// Starts afresh on the cuts of `chat`: so far the store has been asked the wrong question.
-    pub fn renew_cuts(&mut self, chat: ChatId, now_ms: u64) {
-        for (waiter, hold) in &mut self.all {
-            if waiter.chat() == chat && matches!(hold.wait, Wait::Cut(_)) {
-                (hold.answers, hold.retry) = (0, Retry { tries: 0, due_ms: now_ms });
-            }
-        }
     }
 
     /// Makes everything that is missing worth asking for again.
@@ -230,7 +224,7 @@ impl Chats {
             (hold.linked, hold.proved) = (None, 0);
         }
         cx.db.put(id.parked_key(n), signed);
-        if n <= hold.n || matches!(hold.wait, Wait::Cut(_)) {
+        if n <= hold.n || matches!(hold.wait, Wait::Cut { .. }) {
             (hold.n, hold.seq) = (hold.n.min(n), hold.seq.min(signed.stored.seq));
             self.held.wake(waiter);
         }

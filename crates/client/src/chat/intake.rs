@@ -78,6 +78,9 @@ impl Chats {
                     Generation::new(cx, stored, record, *hash).save(&mut cx.db, channel);
                     self.unverified.insert(channel, entry.clone());
                     self.keys.clear();
+                    if record.removed.contains(&cx.me().account) {
+                        self.note_going(cx, chat, hash);
+                    }
                 }
             }
             Body::Leave
@@ -92,6 +95,9 @@ impl Chats {
                     let (author, n, hash) = (Author::of(entry), entry.n, *hash);
                     let leaving = Leaving { author, n, hash, chained: false, checked: false };
                     self.rosters.edit(&cx.db, chat).leavings.insert(stored.seq, leaving);
+                    if entry.account == cx.me().account {
+                        self.note_going(cx, chat, &hash);
+                    }
                 }
             }
             Body::Cut { .. } => self.note_cut(cx, signed, false),

@@ -14,7 +14,7 @@ const CROWDED_ANSWER_MS: u64 = 3_000;
 
 #[derive(Clone, PartialEq, Eq)]
 pub(super) enum Task {
-    /// `keyed` if the caller chose the id, so that it may have been saved long ago.
+    /// `keyed` if the caller may have used the id before, so that it was saved long ago.
     Message {
         envelope: Bytes,
         keyed: bool,

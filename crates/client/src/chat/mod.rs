@@ -21,6 +21,7 @@ mod content;
 mod cut;
 mod facts;
 mod fetch;
+mod first_sight;
 mod generation;
 mod handle;
 mod held;
@@ -34,6 +35,7 @@ mod moved;
 mod order;
 mod outbox;
 mod overtaken;
+mod own_ids;
 mod probe;
 mod put_back;
 mod rekey;
@@ -68,6 +70,7 @@ pub(crate) enum Tag {
     Moved { restores: u64 },
     Page { chat: ChatId, lane: log::Lane, after: u64, restores: u64 },
     Control { chat: ChatId, after: u64, restores: u64 },
+    Search { chat: ChatId, until: u64, restores: u64 },
     Probe(held::Waiter, Box<Read>),
     HintHead(held::Waiter, Position),
     Proof(Box<cut::ProofStep>),
@@ -86,6 +89,8 @@ pub(crate) struct Chats {
     rosters: roster::Rosters,
     unverified: generation::Unverified,
     successions: BTreeMap<ChatId, succession::Succession>,
+    /// Whether the table of goings that need no proof may have rows.
+    may_have_excused: bool,
     keys: generation::Keys,
     chains: chain::Chains,
     cuts: cut::Cuts,
@@ -98,6 +103,8 @@ pub(crate) struct Chats {
     calls_due: bool,
     failed_name: Option<(String, Error)>,
     outboxes: BTreeMap<ChatId, Box<outbox::Outbox>>,
+    /// By conversation, and by how often the device had started over.
+    searches: BTreeMap<(ChatId, u64), own_ids::Search>,
     /// Set for good by [`ChatCommand::HoldSends`].
     holds_sends: bool,
     settling: BTreeMap<ChatId, settle::Settling>,
@@ -123,6 +130,7 @@ impl Chats {
             rosters: Default::default(),
             unverified: Default::default(),
             successions: BTreeMap::new(),
+            may_have_excused: true,
             keys: Default::default(),
             chains: Default::default(),
             cuts: Default::default(),
@@ -134,6 +142,7 @@ impl Chats {
             calls_due: false,
             failed_name: None,
             outboxes: BTreeMap::new(),
+            searches: BTreeMap::new(),
             holds_sends: false,
             settling: settle::load(&cx.db),
             told_refused: VecDeque::new(),
@@ -209,9 +218,13 @@ impl Chats {
         let now = self.sync.restores;
         match tag {
             Tag::Moved { restores } => self.on_moved(cx, restores, answer),
-            Tag::Page { restores, .. } | Tag::Control { restores, .. } if restores != now => {}
+            Tag::Page { restores, .. }
+            | Tag::Control { restores, .. }
+            | Tag::Search { restores, .. }
+                if restores != now => {}
             Tag::Page { chat, lane, after, .. } => self.on_page(cx, chat, lane, after, answer),
             Tag::Control { chat, after, .. } => self.on_control(cx, chat, after, answer),
+            Tag::Search { chat, until, .. } => self.on_search(cx, chat, until, answer),
             Tag::Probe(waiter, read) => self.on_probe(cx, waiter, *read, answer),
             Tag::HintHead(waiter, target) => self.on_hint_head(cx, waiter, target, answer),
             Tag::Proof(step) => self.on_proof(cx, *step, answer),
@@ -247,8 +260,10 @@ impl Chats {
                 && !self.alarm.is_due(cx, self.online_ms + HEAD_START_MS);
             self.ask_pages(cx, is_hurried);
         }
-        // A title that no group has is certain only now.
-        if self.is_current() && !self.calls.is_empty() {
+        if self.is_current() {
+            self.end_first_sights(cx);
+            self.searches.retain(|(chat, _), _| self.outboxes.contains_key(chat));
+            // A title that no group has is certain only now.
             self.watch_calls(cx);
         }
         if self.held.has_ready() {

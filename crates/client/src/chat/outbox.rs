@@ -69,8 +69,8 @@ pub(super) struct Hearsay {
 pub(super) struct Outbox {
     pub chat: ChatId,
     pub jobs: VecDeque<Job>,
-    /// The ids of the queued messages that callers chose.
-    keyed: BTreeSet<MessageId>,
+    /// The ids of the queued messages.
+    ids: BTreeSet<MessageId>,
     pub founding: Option<Founding>,
     pub hearsay: Hearsay,
     /// The latest generation that the store has named.
@@ -102,7 +102,7 @@ impl Outbox {
         Self {
             chat,
             jobs: VecDeque::new(),
-            keyed: BTreeSet::new(),
+            ids: BTreeSet::new(),
             founding: None,
             hearsay: Hearsay::default(),
             store_generation: 0,
@@ -198,8 +198,8 @@ impl Chats {
             ));
             return self.finish(cx, chat, job, Outcome::Refused(full));
         }
-        if matches!(job.task, Task::Message { keyed: true, .. })
-            && !outbox.keyed.insert(id)
+        if job.is_message()
+            && !outbox.ids.insert(id)
             && let Some(first) = outbox.jobs.iter_mut().find(|queued| queued.id == id)
         {
             return first.commands.extend(command);
@@ -321,7 +321,7 @@ impl Chats {
         job: Job,
         outcome: Outcome,
     ) {
-        outbox.keyed.remove(&job.id);
+        outbox.ids.remove(&job.id);
         self.finish(cx, outbox.chat, job, outcome);
     }
 

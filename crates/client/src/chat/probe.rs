@@ -26,19 +26,25 @@ impl Chats {
             .collect();
         for (waiter, wait, n, seq) in due {
             let chat = waiter.chat();
+            let is_first = waiter == Waiter::Roster(chat) && self.is_first_reading(cx, chat);
             let Some(log) = self.logs.get(chat).filter(|_| open < MAX_PROBES) else { continue };
             let asked = match (wait, waiter) {
                 (Wait::Gap { until }, Waiter::Chain(id)) if log.has_read(until.min(seq)) => {
                     self.probe_chain(cx, id, until.min(seq));
                     true
                 }
-                (Wait::Cut(author), Waiter::Chain(id))
+                (Wait::Cut { of, by_proof }, Waiter::Chain(id))
                     if log.is_read(id.lane) && log.is_read(Lane::Live) =>
                 {
-                    self.probe_cut(cx, id, &author, n);
+                    match by_proof {
+                        true => self.ask_proof(cx, id, &of, n),
+                        false => self.probe_cut(cx, id, &of),
+                    }
                     true
                 }
-                (Wait::Record, _) if log.is_read(Lane::Live) && !self.is_reading_control(chat) => {
+                (Wait::Record, _)
+                    if (is_first || log.is_read(Lane::Live)) && !self.is_reading_control(chat) =>
+                {
                     // If the records wait for a fact, more of them would not help.
                     let roster = self.held.get(Waiter::Roster(chat));
                     if !roster.is_some_and(|hold| matches!(hold.wait, Wait::Facts(_))) {
@@ -83,10 +89,8 @@ impl Chats {
         read(cx, Waiter::Chain(id), Read { after, ..newest(id.chat, until.max(after)) });
     }
 
-    fn probe_cut(&mut self, cx: &mut Ctx, id: ChainId, author: &Author, n: u64) {
-        if self.rosters.get(&cx.db, id.chat).has_ever_left(&cx.me().account) {
-            self.ask_proof(cx, id, author, n);
-        } else if let Some(cut) = self.counting_cut(cx, id.chat, author) {
+    fn probe_cut(&mut self, cx: &mut Ctx, id: ChainId, author: &Author) {
+        if let Some(cut) = self.counting_cut(cx, id.chat, author) {
             self.probe_chain(cx, id, cut.seq);
         } else {
             let after = self.held.get(Waiter::Chain(id)).map_or(0, |hold| hold.seq);
@@ -128,7 +132,7 @@ impl Chats {
             }
             self.raise_head(cx, asked.chat, page.head, 0);
             // A hole on the way to a cut may be anywhere in the range.
-            if matches!(wait, Some(Wait::Cut(_)))
+            if matches!(wait, Some(Wait::Cut { .. }))
                 && asked.after < page.after
                 && page.after < asked.until
             {

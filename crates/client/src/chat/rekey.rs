@@ -112,11 +112,11 @@ impl Chats {
         plan: Plan,
     ) -> Result<Parts, Stop> {
         let (chat, me) = (outbox.chat, cx.me().account);
-        if self.members_await_cut(cx, chat) {
+        if let Some(change) = self.unvouched_change(cx, chat) {
             outbox.obstacle = Error::refused(
                 "a removed device changed this group, and its removal has not finished",
             );
-            return Err(Stop::Wait);
+            return Err(self.ask(cx, outbox, Question::Proof(change.author, change.tip())));
         }
         let roster = self.seats(cx, outbox, &plan)?;
         let previous = Channel { chat, generation: self.rosters.get(&cx.db, chat).generation };

@@ -147,7 +147,11 @@ impl Roster {
 
     /// Whether some entries after this account's first joining are hidden from it.
     pub fn has_ever_left(&self, me: &AccountId) -> bool {
-        self.spans.len() > 1 || self.generation > 0 && !self.is_member(me)
+        self.has_rejoined() || self.generation > 0 && !self.is_member(me)
+    }
+
+    pub fn has_rejoined(&self) -> bool {
+        self.spans.len() > 1
     }
 
     /// Moves on to `record`, at the place `seq`, which has been verified.

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternpost_identity::AccountId;
-use lanternpost_wire::{Body, ChatId, End, Entry, Filter, Members, Origin, Page, Read};
+use lanternpost_wire::{Body, ChatId, End, Entry, Filter, Members, Origin, Page, Read, Seat};
 
 use super::Chats;
 use super::facts::{Author, Standing};
@@ -79,7 +79,11 @@ impl Chats {
         (origin, generation): (Origin, u64),
         author: AccountId,
     ) -> Result<(), Wait> {
-        if is_creator(origin, author) {
+        // An admin of the verified roster has been traced back to the creator already.
+        let is_its_seat = |seat: &Seat| seat.admin && seat.account == author;
+        if is_creator(origin, author)
+            || self.rosters.get(&cx.db, chat).seats.iter().any(is_its_seat)
+        {
             return Ok(());
         }
         let line = self.successions.get(&chat).filter(|line| line.generation <= generation);

@@ -70,15 +70,20 @@ pub(super) enum Table {
     MarksLost = 56,
     /// By chat and device: the start of its chain, if that was skipped before starting over.
     Overtaken = 57,
+    /// By chat and entry hash: this account's goings that came with the first sight of a group.
+    Excused = 65,
+    /// By chat and entry hash: out devices' changes of members that a proof has led to a cut.
+    Proved = 66,
 }
 
 impl Table {
     /// Those that describe the store's logs, and mean nothing once it has been restored.
-    pub(super) const FROM_THE_STORE: [Self; 14] = {
+    pub(super) const FROM_THE_STORE: [Self; 16] = {
         use Table::*;
         [
             Chains,
             Cuts,
+            Excused,
             Fringes,
             Generations,
             Held,
@@ -86,6 +91,7 @@ impl Table {
             MarkReaders,
             Marks,
             Parked,
+            Proved,
             Repairs,
             Requests,
             Rosters,

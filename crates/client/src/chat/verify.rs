@@ -6,15 +6,16 @@
 use lanternpost_crypto::Hash;
 use lanternpost_identity::AccountId;
 use lanternpost_identity::sabotage::{Rule, broken};
-use lanternpost_wire::{Body, ChatId, KeyRecord, Members, Origin};
+use lanternpost_wire::{Body, ChatId, KeyRecord, Members, Origin, Seat, Tip};
 use serde::{Deserialize, Serialize};
 
 use super::cipher::Channel;
+use super::cut;
 use super::facts::{self, Author, Safety, Standing};
 use super::generation::{Generation, NoKey};
 use super::held::{Wait, Waiter};
 use super::ledger::{self, Stamp};
-use super::roster::{Change, Roster};
+use super::roster::{Change, Leaving, Roster};
 use super::tables::Table;
 use super::{ChatEvent, Chats};
 use crate::{Ctx, Event};
@@ -36,8 +37,7 @@ impl Chats {
         let roster = self.rosters.get(&cx.db, chat);
         let checked = |roster: &Roster| roster.leavings.values().filter(|it| it.checked).count();
         let before = (roster.generation, roster.cohort, checked(roster));
-        let (me, waiter) = (cx.me().account, Waiter::Roster(chat));
-        let had_left = roster.has_ever_left(&me);
+        let waiter = Waiter::Roster(chat);
         match self.verify_all(cx, chat) {
             Ok(()) => self.held.release(&mut cx.db, waiter),
             Err(wait) => self.held.hold(cx, waiter, wait, 0, 0),
@@ -45,22 +45,11 @@ impl Chats {
         self.read_title(cx, chat);
         let roster = self.rosters.get(&cx.db, chat);
         let after = (roster.generation, roster.cohort, checked(roster));
-        // Cuts that lie beyond a leaving can't be read, and must be proved.
-        if !had_left && roster.has_ever_left(&me) {
-            self.held.renew_cuts(chat, cx.now_ms);
-        }
         if after.1 != before.1 || after.2 > before.2 {
             cx.emit(Event::Chat(ChatEvent::Changed(chat)));
         }
-        if after.0 != before.0 && roster.seats.len() <= PREFETCH_ACCOUNTS {
-            for seat in &roster.seats {
-                if matches!(
-                    facts::safety(cx, seat.account, seat.epoch),
-                    Safety::NoFacts | Safety::Unknown
-                ) {
-                    cx.want_facts(seat.account);
-                }
-            }
+        if after.0 != before.0 {
+            prefetch_facts(cx, &roster.seats);
         }
         if after != before {
             self.held.wake_chains(chat);
@@ -149,6 +138,10 @@ impl Chats {
         row: &Generation,
         record: &KeyRecord,
     ) -> Result<(), Wait> {
+        if record.origin != Origin::Direct && self.is_first_reading(cx, chat) {
+            prefetch_facts(cx, &record.roster);
+            return Err(Wait::Record);
+        }
         let (me, author) = (cx.me().account, row.author.account);
         let roster = self.rosters.get(&cx.db, chat);
         let joins =
@@ -197,11 +190,21 @@ impl Chats {
         if roster.generation == 0 {
             return !matches!(record.origin, Origin::Group { creator, .. } if creator == me);
         }
+        self.going(cx, chat)
+            .is_some_and(|(_, at, counts)| counts || self.is_excused(cx, chat, &at.hash))
+    }
+
+    /// The entry that has put this account out, if one has: its author, its place in their chain,
+    /// and whether it is known to count under D2.
+    pub(super) fn going(&mut self, cx: &mut Ctx, chat: ChatId) -> Option<(Author, Tip, bool)> {
+        let (me, roster) = (cx.me().account, self.rosters.get(&cx.db, chat));
         if let Some(left_at) = roster.left_at(&me) {
-            return roster.leavings[&left_at].chained;
+            let Leaving { author, n, hash, chained, .. } = roster.leavings[&left_at];
+            return Some((author, Tip { n, hash }, chained));
         }
-        let removal = Generation::load(&cx.db, Channel { chat, generation: roster.generation });
-        removal.is_some_and(|row| row.chained || row.author.standing(cx) == Standing::Member)
+        let latest = Channel { chat, generation: roster.generation };
+        let row = Generation::load(&cx.db, latest).filter(|_| !roster.is_seated(&me))?;
+        Some((row.author, row.tip(), row.chained || row.author.standing(cx) == Standing::Member))
     }
 
     /// Notes what must be believed of a group when its log is read afresh. Otherwise the store could
@@ -257,22 +260,51 @@ impl Chats {
     /// Whether the members rest on a change by an out device that no cut vouches for yet. Nothing
     /// is sealed to them until one does, or a thief could seat an accomplice.
     pub(super) fn members_await_cut(&mut self, cx: &mut Ctx, chat: ChatId) -> bool {
-        let changes = &self.rosters.get(&cx.db, chat).unratified;
-        let generations: Vec<_> = changes.iter().map(|change| change.generation).collect();
-        let awaits = |generation| {
-            Generation::load(&cx.db, Channel { chat, generation }).is_some_and(|row| {
-                row.author.standing(cx) == Standing::Out
-                    && !(row.chained && self.has_reached_cut(cx, chat, &row.author))
-            })
-        };
-        !broken(Rule::D2) && generations.into_iter().any(awaits)
+        self.unvouched_change(cx, chat).is_some()
+    }
+
+    /// The latest of those changes.
+    pub(super) fn unvouched_change(&mut self, cx: &mut Ctx, chat: ChatId) -> Option<Generation> {
+        let mut earlier = self.rosters.get(&cx.db, chat).unratified.clone();
+        while let Some(Change { generation, .. }) = earlier.pop().filter(|_| !broken(Rule::D2)) {
+            let Some(row) = Generation::load(&cx.db, Channel { chat, generation }) else {
+                continue;
+            };
+            if row.author.standing(cx) != Standing::Out
+                || row.chained && self.has_reached_cut(cx, chat, &row.author)
+            {
+                continue;
+            }
+            if !cut::is_proved(&cx.db, chat, &row.hash) {
+                return Some(row);
+            }
+            // Its author was a member when it built on the earlier ones.
+            if may_vouch(&earlier, &row.author) {
+                break;
+            }
+        }
+        None
+    }
+}
+
+/// Whether `author`'s account is in the group without the help of `changes`.
+fn may_vouch(changes: &[Change], author: &Author) -> bool {
+    !changes.iter().any(|change| change.added.contains(&author.account))
+}
+
+fn prefetch_facts(cx: &mut Ctx, seats: &[Seat]) {
+    for seat in seats.iter().filter(|_| seats.len() <= PREFETCH_ACCOUNTS) {
+        if matches!(facts::safety(cx, seat.account, seat.epoch), Safety::NoFacts | Safety::Unknown)
+        {
+            cx.want_facts(seat.account);
+        }
     }
 }
 
 /// Drops the changes that `record` vouches for by building on them, and notes its own.
 fn ratify(roster: &mut Roster, author: &Author, sound: bool, record: &KeyRecord) {
     let changes = &mut roster.unratified;
-    if sound && !changes.iter().any(|change| change.added.contains(&author.account)) {
+    if sound && may_vouch(changes, author) {
         changes.retain(|change| change.device == author.device);
     }
     if record.origin == Origin::Direct || record.added.is_empty() && record.removed.is_empty() {

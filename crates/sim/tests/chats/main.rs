@@ -3,6 +3,7 @@
 mod catching_up;
 mod clocks;
 mod collusion;
+mod first_sight;
 mod groups;
 mod hostile;
 mod keys;

@@ -1,0 +1,325 @@
+//! A device with no cache sends without reading history, and a lying store gains nothing by that.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use lanternpost_client::{ChatReply, Command, Sent};
+use lanternpost_wire::{KeyRecord, Seat};
+
+use super::*;
+
+fn leave(world: &mut World, who: Who, chat: ChatId) {
+    world.chat(who, ChatCommand::LeaveGroup(ChatRef::Id(chat)));
+}
+
+/// Links a device, which removes `who` and takes its place.
+fn replace(world: &mut World, who: &mut Who) {
+    let next = world.link(&[*who]);
+    world.remove(&[next], *who);
+    world.crash(std::mem::replace(who, next));
+}
+
+/// Rebuilds `who`, whose reads of messages go unanswered if `picked` accepts them.
+fn rebuild_without(world: &mut World, who: Who, picked: fn(&Read) -> bool) {
+    world.filter(move |to, frame| match frame {
+        Frame::Down(_, Some(Request::Read(read)))
+            if to == who && read.filter == Filter::All && picked(read) =>
+        {
+            Verdict::Hold
+        }
+        _ => Verdict::Pass,
+    });
+    world.rebuild(who);
+}
+
+/// Has a rebuilt `who` send before it gets any history, and returns all that it then holds.
+fn after_a_cold_send(world: &mut World, who: Who, chat: ChatId) -> Vec<String> {
+    rebuild_without(world, who, |_| true);
+    world.say(who, &chat.to_string(), "cold");
+    world.release();
+    world.texts(who, "club")
+}
+
+#[test]
+fn a_cold_device_sends_at_once_however_often_its_account_has_gone_and_come_back() {
+    let (mut world, [mut ada, mut bob], chat) = club(1);
+    for round in 0..6 {
+        world.say(bob, "club", &round.to_string());
+        match round % 2 {
+            0 => leave(&mut world, bob, chat),
+            _ => drop(world.chat(ada, remove(chat, "bob"))),
+        }
+        replace(&mut world, &mut bob);
+        replace(&mut world, &mut ada);
+        world.chat(ada, add(chat, "bob"));
+        world.sync(bob);
+    }
+    let expected = [numbered(6), vec!["cold".into()]].concat();
+    assert_eq!(after_a_cold_send(&mut world, bob, chat), expected);
+}
+
+#[test]
+fn a_cold_device_of_a_creator_who_has_come_back_sends_at_once() {
+    let (mut world, [mut ada, bob], chat) = club(2);
+    for round in 0..3 {
+        world.say(ada, "club", &round.to_string());
+        leave(&mut world, ada, chat);
+        replace(&mut world, &mut ada);
+        world.chat(bob, add(chat, "ada"));
+        world.sync(ada);
+    }
+    assert_eq!(after_a_cold_send(&mut world, ada, chat), ["0", "1", "2", "cold"]);
+}
+
+#[test]
+fn a_cold_device_sends_at_once_although_only_removed_devices_have_written_key_records() {
+    let (mut world, [mut ada, bob, _], chat) = club(3);
+    for change in [remove(chat, "cyd"), add(chat, "cyd"), remove(chat, "cyd")] {
+        world.chat(ada, change);
+        replace(&mut world, &mut ada);
+    }
+    world.crash(ada);
+    assert_eq!(after_a_cold_send(&mut world, bob, chat), ["cold"]);
+}
+
+/// Ada has sent 300 messages under the keys 0 to 299, after a long history of bob's.
+fn after_many_keyed_sends() -> (World, Who, Vec<Sent>) {
+    let (mut world, [ada, bob]) = people(4);
+    say_all(&mut world, bob, "@ada", &numbered(200));
+    let sent = numbered(300).iter().map(|key| send_under(&mut world, ada, key)).collect();
+    (world, ada, sent)
+}
+
+fn send_under(world: &mut World, who: Who, key: &str) -> Sent {
+    let (chat, content) = (ChatRef::Name("bob".into()), key.into());
+    let send = ChatCommand::Send { chat, content, key: Some(key.into()) };
+    let ticket = world.start(who, Command::Chat(send));
+    world.finish_send(ticket)
+}
+
+#[test]
+fn a_rebuilt_device_sends_under_a_new_id_without_reading_anything() {
+    let (mut world, ada, _) = after_many_keyed_sends();
+    rebuild_without(&mut world, ada, |_| true);
+    let (chat, id) = (ChatRef::Name("bob".into()), MessageId([7; 16]));
+    let send = ChatCommand::SendNew { chat, id, content: "new".into() };
+    let ticket = world.start(ada, Command::Chat(send));
+    assert_eq!(world.finish_send(ticket).status, SendStatus::Saved);
+}
+
+#[test]
+fn a_rebuilt_device_finds_a_callers_key_in_its_own_chain_before_it_has_read_history() {
+    let (mut world, ada, sent) = after_many_keyed_sends();
+    rebuild_without(&mut world, ada, |read| read.from == End::Oldest);
+    for key in [0, 299] {
+        assert_eq!(send_under(&mut world, ada, &key.to_string()), sent[key]);
+    }
+    assert_eq!(send_under(&mut world, ada, "new").status, SendStatus::Saved);
+    world.release();
+    assert_eq!(log(&mut world, ada, sent[0].chat).len(), 1 + 200 + 300 + 1);
+}
+
+/// A group of three, which `gone` has left. A removed device of `victim`'s account then forges its
+/// leaving, and `gone` lets it in again beside dee, who is a stranger.
+struct Plot {
+    world: World,
+    chat: ChatId,
+    victim: Who,
+    thief: Stored,
+    /// The leaving and the joining.
+    lies: Vec<Stored>,
+}
+
+impl Plot {
+    /// The victim is the creator, or else the creator is the one who has gone.
+    fn new(is_creator: bool) -> Self {
+        let (mut world, [ada, bob, _], chat) = club(5);
+        let (dee, _) = world.sign_up("dee");
+        let (victim, gone) = if is_creator { (ada, bob) } else { (bob, ada) };
+        let phone = world.link(&[victim]);
+        leave(&mut world, gone, chat);
+        world.say(phone, "club", "hello");
+        let (keys, told) = (world.keys(phone).1, log(&mut world, phone, chat));
+        let thief = told.last().expect("its message").clone();
+        world.remove(&[victim], phone);
+        world.run_for(1_000);
+        let told = log(&mut world, victim, chat);
+        let records = told.iter().filter_map(|it| match &it.entry.body {
+            Body::Key(record) => Some(record),
+            _ => None,
+        });
+        let last = records.max_by_key(|record| record.generation).expect("a record").clone();
+
+        let (n, prev, seq) = (thief.entry.n + 1, thief.entry.hash(), told.len() as u64 + 1);
+        let mut entry = Entry { n, prev, body: Body::Leave, ..(*thief.entry).clone() };
+        entry.sign(keys.signing());
+        let out = Stored { seq, prev_seq: thief.seq, entry: entry.into(), ..thief.clone() };
+        let roster = [gone, dee, victim].map(|who| Seat {
+            account: world.keys(who).0,
+            epoch: journal(&mut world, who).sending_epoch().expect("settled"),
+            admin: who == gone,
+        });
+        let (generation, added) = (last.generation + 1, vec![roster[2].account]);
+        let record = KeyRecord { generation, roster: roster.to_vec(), added, ..*last };
+        let back = forge(&mut world, gone, &told, |_| Body::Key(record.into()));
+        let lies = vec![out, Stored { seq: seq + 1, ..back }];
+        Self { world, chat, victim, thief, lies }
+    }
+
+    /// The store hides the cut from the victim, adds `lies` to its log, and claims that there is
+    /// this much more.
+    fn tell(&mut self, lies: Vec<Stored>, more: u64) -> Rc<Cell<bool>> {
+        let Body::Key(record) = &self.lies[1].entry.body else { panic!("no record") };
+        let (victim, dee) = (self.victim, record.roster[1].account);
+        let (line, end) = (self.lies[0].clone(), lies.last().map_or(0, |it| it.seq));
+        let sealed = Rc::new(Cell::new(false));
+        let seen = sealed.clone();
+        self.world.filter(move |who, frame| {
+            match frame {
+                _ if who != victim => {}
+                Frame::Up(call) => {
+                    if let Request::Append(append) = &call.request {
+                        seen.set(seen.get() || append.seals.iter().any(|(to, _)| *to == dee));
+                        return Verdict::Drop;
+                    }
+                }
+                Frame::Down(FromNode::Answer { result: Ok(answer), .. }, asked) => {
+                    match (answer, asked) {
+                        (Answer::Page(page), Some(Request::Read(read))) => {
+                            page.entries.retain(|it| !matches!(it.entry.body, Body::Cut { .. }));
+                            if read.filter == Filter::Succession {
+                                let seated = |it: &Stored| it.seq == 1;
+                                let first = page.entries.iter().position(seated);
+                                page.entries.truncate(first.map_or(0, |at| at + 1));
+                                page.entries.push(line.clone());
+                                return Verdict::Pass;
+                            }
+                            page.until = page.head.max(end).min(read.until).max(page.after);
+                            page.head = page.head.max(end) + more;
+                            let range = page.after + 1..=page.until;
+                            page.entries
+                                .extend(lies.iter().filter(|it| range.contains(&it.seq)).cloned());
+                        }
+                        (Answer::Moved(moved), _) => {
+                            moved.heads.iter_mut().for_each(|it| it.seq = it.seq.max(end));
+                        }
+                        (Answer::Chat(state), _) => {
+                            (state.key, state.head) = (None, state.head.max(end) + more);
+                        }
+                        _ => {}
+                    }
+                }
+                Frame::Down(..) => {}
+            }
+            Verdict::Pass
+        });
+        sealed
+    }
+
+    fn members(&mut self) -> usize {
+        match self.world.chat(self.victim, ChatCommand::Info(ChatRef::Id(self.chat))) {
+            ChatReply::Info(info) => info.members.len(),
+            other => panic!("no conversation: {other:?}"),
+        }
+    }
+
+    /// Starts the victim with an empty cache, and lets it read the true log and `lies`.
+    fn rebuild(&mut self, lies: Vec<Stored>, more: u64) {
+        self.tell(lies, more);
+        self.world.rebuild(self.victim);
+        self.world.run_for(50_000);
+    }
+
+    /// Tells the whole lie. Returns whether the victim lists dee, and whether it seals a key to her.
+    fn is_fooled(&mut self) -> (bool, bool) {
+        let sealed = self.tell(self.lies.clone(), 0);
+        self.world.restart(self.victim);
+        self.world.run_for(1_000);
+        self.lies.clone().iter().for_each(|lie| push(&mut self.world, self.victim, lie));
+        let ticket = self.world.start_send(self.victim, &self.chat.to_string(), "secret");
+        self.world.finish(ticket).ok();
+        (self.members() == 3, sealed.get())
+    }
+}
+
+#[test]
+fn a_false_rejoining_misleads_only_a_first_sight_and_shows_no_forged_history() {
+    let mut plot = Plot::new(false);
+    plot.rebuild(plot.lies.clone(), 0);
+    assert_eq!(plot.is_fooled(), (true, true), "as a false first joining would");
+    // With the cut hidden, not even the removed device's true message is shown.
+    let history = plot.world.history(plot.victim, "club");
+    assert!(history.iter().all(|message| message.device != plot.thief.entry.device));
+}
+
+#[test]
+fn a_first_sight_ends_with_the_first_roster_whatever_head_the_store_claims() {
+    for more in [0, 1_000] {
+        let mut plot = Plot::new(false);
+        plot.rebuild(Vec::new(), more);
+        assert_eq!(plot.members(), 2);
+        assert_eq!(plot.is_fooled(), (false, false));
+    }
+}
+
+#[test]
+fn a_going_that_came_with_the_first_sight_is_not_excused_once_the_device_has_been_current() {
+    let mut plot = Plot::new(false);
+    plot.rebuild(plot.lies[..1].to_vec(), 0);
+    plot.world.sync(plot.victim);
+    assert_eq!(plot.is_fooled(), (false, false));
+}
+
+#[test]
+fn a_restore_brings_no_second_first_sight() {
+    let mut plot = Plot::new(false);
+    plot.rebuild(Vec::new(), 0);
+    plot.world.crash(plot.victim);
+    let backup = plot.world.back_up();
+    plot.world.restore(&backup);
+    assert_eq!(plot.is_fooled(), (false, false));
+}
+
+#[test]
+fn a_relapse_brings_no_second_first_sight() {
+    let mut plot = Plot::new(false);
+    plot.rebuild(Vec::new(), 0);
+    let claim = Rc::new(Cell::new(false));
+    let (claimed, victim) = (claim.clone(), plot.victim);
+    plot.world.filter(move |who, frame| match frame {
+        Frame::Down(FromNode::Answer { result: Ok(Answer::Chat(state)), .. }, _) => {
+            state.head = 0;
+            claimed.set(true);
+            Verdict::Pass
+        }
+        Frame::Down(_, Some(Request::Read(_))) if who == victim => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    // Adding a member again makes the device ask for the head.
+    plot.world.start(victim, Command::Chat(add(plot.chat, "cyd")));
+    plot.world.run_for(1_000);
+    assert!(claim.get());
+    assert_eq!(plot.is_fooled(), (false, false));
+}
+
+#[test]
+fn a_creator_is_not_put_out_by_its_removed_device_even_at_first_sight() {
+    let mut plot = Plot::new(true);
+    plot.rebuild(plot.lies.clone(), 0);
+    assert_eq!(plot.is_fooled(), (false, false));
+}
+
+#[test]
+fn a_rejoining_at_first_sight_needs_the_line_of_admins() {
+    let mut plot = Plot::new(false);
+    let Body::Key(mut record) = plot.lies[1].entry.body.clone() else { panic!("no record") };
+    record.roster.iter_mut().enumerate().for_each(|(at, seat)| seat.admin = at == 1);
+    let Seat { account, epoch, .. } = record.roster[1];
+    let keys = plot.world.keys(Who(3)).1;
+    let entry = std::sync::Arc::make_mut(&mut plot.lies[1].entry);
+    (entry.account, entry.epoch, entry.device) = (account, epoch, keys.id());
+    entry.body = Body::Key(record);
+    entry.sign(keys.signing());
+    plot.rebuild(plot.lies.clone(), 0);
+    assert_eq!(plot.is_fooled(), (false, false));
+}
