@@ -94,7 +94,7 @@ impl Driver {
             if now >= tend_at {
                 tend_at = now + TEND_EVERY;
                 self.links.tend(&mut self.node, now);
-                round = pace.round(self.node.stats().calls, now);
+                round = pace.round(self.node.stats().saved, now);
                 self.shared.round_us.store(round.as_micros() as u64, Relaxed);
                 if self.has_stopped(now) {
                     match self.node.host().leading() {
