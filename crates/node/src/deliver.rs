@@ -1,17 +1,24 @@
 //! Hands changes to the devices that are connected here.
 
 use bytes::Bytes;
-use lanternpost_store::{AccountChange, SavedEntry};
+use lanternpost_identity::AccountId;
+use lanternpost_store::{AccountChange, Placed, SavedEntry};
 use lanternpost_wire::{FromNode, NodeId, Notice, Role, Stored, encode, to_bytes};
 
 use crate::{
     ConnId, Node, Output,
     feed::Delivery,
+    rate::Bucket,
     sessions::{Session, Trust, User},
 };
 
 /// How many devices are told to resync on one sweep, so that their questions are spread out.
 const RESYNCS_PER_SWEEP: usize = 2_000;
+/// An account's devices share a node, so that a message crosses to it once. Past this many further
+/// copies a second, that costs the node's other devices more than it saves.
+const COPIES_PER_S: u32 = 1_000;
+/// How far ahead of that rate a burst may run.
+const COPIES_SLACK_MS: u64 = 2_000;
 
 impl User {
     /// A sign-in's answer may still be on its way: what comes before it is covered by `Moved`.
@@ -57,12 +64,7 @@ impl Node {
         }
     }
 
-    fn push_entry(
-        &mut self,
-        saved: &SavedEntry,
-        readers: &[lanternpost_identity::AccountId],
-        answered: bool,
-    ) {
+    fn push_entry(&mut self, saved: &SavedEntry, readers: &[AccountId], answered: bool) {
         // The answer came just before. Any other connection of the author still needs the push.
         let told = self.just_saved.take().filter(|_| answered);
         let mut pushes = Pushes::default();
@@ -74,11 +76,36 @@ impl Node {
                 continue;
             }
             let frame = pushes.frame(saved.for_reader(reader));
+            let mut pushed = 0;
             for (conn, _) in conns {
-                self.stats.pushes += 1;
+                pushed += 1;
                 self.outputs.push_back(Output::ToDevice { conn, frame: frame.clone() });
             }
+            self.stats.pushes += pushed;
+            if pushed > 1 {
+                self.count_copies(reader, pushed - 1, saved);
+            }
         }
+    }
+
+    /// Sends a busy account's devices to other nodes, but for one. Only the account's home does so,
+    /// or they would never come to rest in a cluster with fewer nodes than it has devices.
+    fn count_copies(&mut self, account: &AccountId, copies: u64, saved: &SavedEntry) {
+        let Some(local) = self.sessions.by_account.get_mut(account) else { return };
+        if local.copies.charge(self.now.steady_ms, copies, COPIES_PER_S, COPIES_SLACK_MS) {
+            return;
+        }
+        local.copies = Bucket::default();
+        let shard = self.host.map().map(|map| account.shard(map.placement.len() as u16));
+        if shard.and_then(|shard| self.host.leader(shard)) != Some(self.config.me) {
+            return;
+        }
+        let mut devices: Vec<_> =
+            self.sessions.of(account).filter(|(_, user)| user.takes_pushes()).collect();
+        // One that is sending stays, since a move would leave its sends in doubt.
+        devices.sort_by_key(|(_, user)| user.key != saved.entry.device.key());
+        let leaving: Vec<_> = devices.into_iter().skip(1).map(|(conn, _)| conn).collect();
+        leaving.into_iter().for_each(|conn| self.notify(conn, Notice::GoAway));
     }
 
     fn push_account(&mut self, change: &AccountChange) {

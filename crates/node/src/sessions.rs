@@ -71,6 +71,8 @@ pub(crate) struct Local {
     /// Oldest first.
     pub conns: Vec<ConnId>,
     pub rate: Bucket,
+    /// Spent by each push to a second or later device.
+    pub copies: Bucket,
     present: bool,
 }
 

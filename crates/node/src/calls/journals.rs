@@ -3,6 +3,9 @@
 //! An account's first message to a large group makes all of the group's devices ask for its facts
 //! at once. Any replica may answer that, however old, so one answer can serve them all. A device
 //! that finds a fact missing asks for the rest, and that question is never shared.
+//!
+//! A device that returns to such a group asks for hundreds of journals at once. They are fetched a
+//! few at a time, so that other people's messages pass between them.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -12,7 +15,7 @@ use lanternpost_wire::{Answer, Facts};
 
 use super::{Caller, Waiter};
 use crate::{
-    Node,
+    ConnId, Node,
     plan::{Step, StepResult},
     router::Freshness,
 };
@@ -20,6 +23,7 @@ use crate::{
 const KEEP_MS: u64 = 500;
 /// About 3 KB each.
 const MAX_KEPT_FACTS: usize = 4096;
+const FETCHES_PER_CONNECTION: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Journals {
@@ -29,6 +33,14 @@ pub(crate) struct Journals {
     /// When each was fetched, oldest first.
     ages: VecDeque<(u64, AccountId)>,
     kept_facts: usize,
+    askers: BTreeMap<ConnId, Asker>,
+}
+
+/// A connection that has begun fetches which have yet to end.
+#[derive(Default)]
+struct Asker {
+    fetches: usize,
+    line: VecDeque<(Caller, AccountId)>,
 }
 
 impl Journals {
@@ -49,11 +61,34 @@ impl Node {
         if let Some(page) = self.journals.kept.get(&account) {
             return self.answer(caller, Ok(Answer::Facts(page.clone())));
         }
-        let waiting = self.journals.waiting.entry(account).or_default();
-        waiting.push(caller);
-        if waiting.len() == 1 {
-            let step = Step::Ask(Query::Facts { account, after: 0, own: false }, Freshness::Any);
-            self.route(step.task(shards), Waiter::Journal(account));
+        if let Some(waiting) = self.journals.waiting.get_mut(&account) {
+            return waiting.push(caller);
+        }
+        let asker = self.journals.askers.entry(caller.conn).or_default();
+        if asker.fetches == FETCHES_PER_CONNECTION {
+            return asker.line.push_back((caller, account));
+        }
+        asker.fetches += 1;
+        self.journals.waiting.insert(account, vec![caller]);
+        let step = Step::Ask(Query::Facts { account, after: 0, own: false }, Freshness::Any);
+        self.route(step.task(shards), Waiter::Journal(account));
+    }
+
+    /// Gives the place of a fetch that has ended to what its connection has in line.
+    fn fetch_next_for(&mut self, conn: ConnId) {
+        self.journals.askers.entry(conn).and_modify(|asker| asker.fetches -= 1);
+        while let Some(asker) = self.journals.askers.get_mut(&conn)
+            && asker.fetches < FETCHES_PER_CONNECTION
+            && let Some((caller, account)) = asker.line.pop_front()
+        {
+            match self.shards() {
+                _ if !self.sessions.by_conn.contains_key(&conn) => {}
+                Ok(shards) => self.share_journal(caller, account, shards),
+                Err(failure) => self.answer(caller, Err(failure)),
+            }
+        }
+        if self.journals.askers.get(&conn).is_some_and(|asker| asker.fetches == 0) {
+            self.journals.askers.remove(&conn);
         }
     }
 
@@ -73,8 +108,11 @@ impl Node {
             journals.kept_facts += page.facts.len();
             journals.trim(self.now.steady_ms);
         }
-        for caller in callers {
+        for &caller in &callers {
             self.call_done(caller, result.clone(), current);
+        }
+        if let Some(first) = callers.first() {
+            self.fetch_next_for(first.conn);
         }
     }
 }
