@@ -1,10 +1,11 @@
 //! Data that earlier versions stored, which every later one must still read.
 //!
 //! Each archive in `tests/fixtures` holds a one-node cluster and a device's home, as the binary left
-//! them. Their keys protect nothing else. Never replace one. When a stored format changes, add one:
+//! them. Their keys protect nothing else. Never replace one. At each release, add one that the
+//! released binary has written. Number 1 is by version 0.1, and 2 by commit `6cc6501`.
 //!
 //! ```sh
-//! FIXTURE=2 cargo test -p lanternpost --test binary -- --ignored write_a_fixture
+//! FIXTURE=3 WRITER=/path/to/lanternpost cargo test -p lanternpost --test binary -- --ignored write_a_fixture
 //! ```
 
 use std::fs;
@@ -27,8 +28,8 @@ fn fixtures() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures")
 }
 
-fn stage(folder: TempDir) -> Result<Stage> {
-    Stage::within(PROGRAM.as_ref(), folder, "ab".repeat(32), |options| {
+fn stage(program: &str, folder: TempDir) -> Result<Stage> {
+    Stage::within(program.as_ref(), folder, "ab".repeat(32), |options| {
         (options.nodes, options.shards, options.tuning.flush_every_ms) = (1, 4, 100);
     })
 }
@@ -69,13 +70,14 @@ fn stored_data_of_every_format_still_opens() -> Result<()> {
         shell(Command::new("tar").arg("-xzf").arg(archive.path()).arg("-C").arg(folder.path()))?;
         move_node(&folder.path().join("cluster"))?;
         let shares = fs::read_to_string(folder.path().join("shares.txt"))?;
-        let stage = stage(folder)?;
+        let stage = stage(PROGRAM, folder)?;
         // The home alone, and then the node alone, through a device that has only the shares.
         check_history(&stage.home("laptop"), &["--no-sync"])?;
         let (recovered, ran) = stage.join("recovered", &["recover"], &shares)?;
         ran.done()?;
         check_history(&recovered, &[])?;
         recovered.send("@bob", "and it goes on")?;
+        recovered.send("garden", "and so does the group")?;
     }
     Ok(())
 }
@@ -84,11 +86,12 @@ fn stored_data_of_every_format_still_opens() -> Result<()> {
 #[ignore = "adds a file to the repository"]
 fn write_a_fixture() -> Result<()> {
     let name = std::env::var("FIXTURE").context("set FIXTURE to the new format's number")?;
+    let writer = std::env::var("WRITER").context("set WRITER to the released binary")?;
     let archive = fixtures().join(format!("{name}.tar.gz"));
     ensure!(!archive.exists(), "{} exists, and must stay as it is", archive.display());
     let folder = TempDir::new()?;
     let root = folder.path().to_owned();
-    let mut stage = stage(folder)?;
+    let mut stage = stage(&writer, folder)?;
     let (phone, shares) = stage.sign_up("alice", "phone")?;
     let (bob, _) = stage.sign_up("bob", "bob")?;
     phone.send("@bob", DIRECT[0])?;
@@ -97,6 +100,8 @@ fn write_a_fixture() -> Result<()> {
     laptop.run(&["device", "remove", &phone.device()?])?.done()?;
     bob.send("@alice", DIRECT[1])?;
     laptop.send("garden", GROUP[0])?;
+    laptop.run(&["rotate"])?.done()?;
+    laptop.run(&["group", "remove", "garden", "@bob"])?.done()?;
 
     stage.cluster.stop(0)?;
     stage.cluster.configure(0, |settings| {
