@@ -61,29 +61,33 @@ fn begin_across_a_torn_answer(start: Start, round: u32) -> (World, [Who; 2]) {
             (bob, bob, Command::Sync)
         }
     };
-    let asked = Rc::new(Cell::new(0));
-    let count = asked.clone();
+    let held_call = Rc::new(Cell::new(None));
+    let (held, mut count) = (held_call.clone(), 0);
     world.filter(move |who, frame| match frame {
         Frame::Up(call) if who == asker && matches!(call.request, Request::Moved { .. }) => {
-            count.set(count.get() + 1);
-            if count.get() == round { Verdict::Hold } else { Verdict::Pass }
+            count += 1;
+            if count != round {
+                return Verdict::Pass;
+            }
+            held.set(Some(call.id));
+            Verdict::Hold
         }
         _ => Verdict::Pass,
     });
     world.start(asker, command);
-    assert!(world.run_until(1_000, |_| asked.get() == round), "{start:?} has no round {round}");
+    let was_asked = world.run_until(1_000, |_| held_call.get().is_some());
+    assert!(was_asked, "{start:?} has no round {round}");
     world.say(ada, "x", "a");
     world.say(ada, "y", "b");
     let a_seq = log(&mut world, ada, x).len() as u64;
     world.release();
-    let mut is_torn = false;
     world.filter(move |who, frame| match frame {
         Frame::Down(
-            FromNode::Answer { result: Ok(Answer::Moved(moved)), .. },
+            FromNode::Answer { id, result: Ok(Answer::Moved(moved)) },
             Some(Request::Moved { cursor }),
-        ) if who == asker && !is_torn => {
+        ) if who == asker && held_call.get() == Some(*id) => {
             moved.heads.iter_mut().filter(|it| it.chat == x).for_each(|it| it.seq = a_seq - 1);
-            (moved.cursor, is_torn) = (cursor.clone(), true);
+            moved.cursor = cursor.clone();
             Verdict::Pass
         }
         Frame::Down(FromNode::Notice(Notice::Entry(_)), _) if who == reader => Verdict::Drop,
