@@ -59,6 +59,10 @@ that the map gives a node and that it lacks (`a_wiped_node_never_counts_for_a_re
 put them on the list of replicas that take no part yet. That stopped every rebuild, and the report of a lost majority too:
 nobody probes or canvasses a replica on that list.
 
+The two checks look like one thing done twice, so the first was taken out to see. The wiped node was still caught, but
+a node that had just frozen left its shards whole by their leaders' word, even though it never answered the operator
+(`a_cluster_is_not_called_healthy_in_the_moment_before_leaders_miss_a_frozen_node`). Both stay.
+
 The black-box check then found the same hole one step on. It wiped each disk the moment `cluster status` exited 0, and in
 4 of 7 runs the map group lost its majority for good: the exit code counted the 48 shards, and the map is rebuilt last.
 It now counts the map too, as `cluster wait` always did.

@@ -164,7 +164,7 @@ impl ClusterStatus {
                 continue;
             }
             status.unavailable = status.unavailable.saturating_sub(1);
-            // A leader hears from a node with a new disk before it learns what that node has lost.
+            // A leader's count is as old as the heartbeats behind it, so each voter must answer too.
             let held = shard.voters.iter().filter(|&&voter| votes.contains(&(voter, shard.shard)));
             let healthy = writing.min(held.count());
             status.degraded += usize::from(healthy < wanted.max(shard.voters.len()));

@@ -120,3 +120,13 @@ fn a_cluster_is_not_called_healthy_until_a_wiped_node_holds_its_replicas_again()
         assert!(held.keeps_map && held.map_is_whole);
     }
 }
+
+#[test]
+fn a_cluster_is_not_called_healthy_in_the_moment_before_leaders_miss_a_frozen_node() {
+    let mut cluster = Cluster::new(5);
+    cluster.wait_settled(PATIENCE).unwrap();
+    cluster.pause(0).unwrap();
+    let status = cluster.status().unwrap();
+    assert!(status.nodes[0].replicas > 0);
+    assert!(status.degraded >= status.nodes[0].replicas, "{status}");
+}
