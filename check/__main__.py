@@ -12,6 +12,7 @@ import time
 from contextlib import closing
 from pathlib import Path
 
+from check.drive.manual import follow_the_manual
 from check.drive.nodes import dev_cluster
 from check.drive.program import Setting
 from check.drive.restore import restore_under_churn
@@ -66,8 +67,11 @@ def drive(args: argparse.Namespace, folder: Path) -> None:
                 restore_under_churn(setting, world, faults, args.seconds)
             else:
                 with world.chatting([]), world.churning():
+                    faults.restart_in_turn()
                     faults.inject(args.seconds, args.seed)
             faults.search_disks()
+        if args.mode == "local":
+            follow_the_manual(setting)
 
 
 def stop_run(failure: threading.ExceptHookArgs) -> None:

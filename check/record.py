@@ -12,7 +12,7 @@ Line = dict[str, Any]
 """One object that the program printed."""
 
 Stage = Literal["awake", "asleep", "killed", "rebuilt", "rewound", "removing", "removed"]
-Phase = Literal["fault", "no-majority", "majority-dead", "mending", "healed"]
+Phase = Literal["fault", "no-majority", "majority-dead", "mending", "healed", "restarting"]
 
 VERSION = 1
 _OFFSET_S = time.time() - time.monotonic()
@@ -128,7 +128,7 @@ class Polled:
 
 @dataclass(slots=True)
 class Searched:
-    """A node's files were searched for the word that every text begins with."""
+    """A node's or a home's files were searched for the word that every text begins with."""
 
     t: float
     node: str
@@ -157,6 +157,38 @@ class Surveyed:
     wanted: int
     waiting: list[str]
     """The nodes that say that they wait for something, or that the cluster's map is not whole."""
+
+
+@dataclass(slots=True)
+class Probed:
+    """A running node's answers on `/health/alive` and `/health/ready`. 0 stands for none."""
+
+    t: float
+    node: str
+    has_majority: bool
+    alive: int
+    ready: int
+
+
+@dataclass(slots=True)
+class Stopped:
+    """A node was sent SIGTERM at `began`, and has ended."""
+
+    t: float
+    began: float
+    node: str
+
+
+@dataclass(slots=True)
+class Barred:
+    """Something that the docs forbid was tried. What the program `said` must hold `cause`."""
+
+    t: float
+    began: float
+    attempt: str
+    code: int | None
+    said: str
+    cause: str
 
 
 @dataclass(slots=True)
@@ -190,6 +222,9 @@ Event = (
     | Searched
     | Expected
     | Surveyed
+    | Probed
+    | Stopped
+    | Barred
     | Restored
     | Mark
 )

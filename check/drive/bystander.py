@@ -4,7 +4,7 @@ import json
 
 from check.drive.account import Account
 from check.drive.device import Device, fresh_text
-from check.record import Expected, Line, now
+from check.record import Barred, Expected, Line, Ran, now
 
 
 class Bystander(Account):
@@ -20,6 +20,10 @@ class Bystander(Account):
     def expect(self, promise: str, got: object, want: object) -> None:
         outcomes = (json.dumps(outcome, sort_keys=True) for outcome in (got, want))
         self.setting.record.add(Expected(now(), promise, *outcomes))
+
+    def barred(self, attempt: str, ran: Ran, cause: str) -> None:
+        said = ran.stderr + "".join(line.get("reason", "") for line in ran.lines)
+        self.setting.record.add(Barred(ran.t, ran.began, attempt, ran.code, said, cause))
 
     def do(self, *args: str) -> Line:
         return self.insist(self.live[0], *args)

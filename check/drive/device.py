@@ -5,14 +5,14 @@ import random
 import shutil
 import threading
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from check.drive.program import Command, Setting, spawn
-from check.record import Answered, Printed, Ran, Read, Sent, Stage, Staged, now
+from check.record import Answered, Printed, Ran, Read, Searched, Sent, Stage, Staged, now
 
 WORD = "plainword"
-"""Every text begins with this, so that a node's disk can be searched for it."""
+"""Every text begins with this, so that a disk can be searched for it."""
 
 _ODD = ["\x1b[2J\x07", "<b>&amp;</b>", "\u202eabc", '"\\n\t', "नमस्ते 你好 👩‍👩‍👧", "x" * 3000]
 _LANES = 2
@@ -21,6 +21,11 @@ _numbers = itertools.count()
 
 def fresh_text(rng: random.Random) -> str:
     return f"{WORD}{next(_numbers)} {rng.choice(_ODD) if rng.random() < 0.05 else ''}."
+
+
+def search(owner: str, paths: Iterable[Path]) -> Searched:
+    hits = [str(path) for path in paths if path.is_file() and WORD.encode() in path.read_bytes()]
+    return Searched(now(), owner, hits)
 
 
 class Device:

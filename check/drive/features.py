@@ -7,10 +7,9 @@ import threading
 from check.drive.bystander import Bystander
 from check.drive.codes import held_codes
 from check.drive.device import fresh_text
+from check.drive.limits import TEXT_BYTES
 from check.drive.pipes import cut_short
 from check.record import Line
-
-TEXT_LIMIT_BYTES = 64 * 1024
 
 
 class Features:
@@ -107,7 +106,7 @@ class Features:
 
     def _limit(self) -> None:
         ann = self._ann
-        text = fresh_text(ann.rng).split()[0].ljust(TEXT_LIMIT_BYTES - 1) + "."
+        text = fresh_text(ann.rng).split()[0].ljust(TEXT_BYTES - 1) + "."
         views = self._views(ann.say(self._to_bob, text)[0])
         ann.expect("64 KiB arrive whole", [v.get("text") == text for v in views], [True] * 4)
         ran = ann.live[0].run("send", self._to_bob, "--lines", stdin=[text + "."])

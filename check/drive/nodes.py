@@ -1,5 +1,6 @@
 """A three-node `lanternpost dev` cluster, and the faults that one machine can inject."""
 
+import http.client
 import json
 import os
 import random
@@ -10,11 +11,12 @@ import signal
 import subprocess
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from pathlib import Path
 
-from check.drive.device import WORD
-from check.record import Line, Mark, Phase, Recorder, Restored, Searched, Surveyed, Task, now
+from check.drive.device import search
+from check.drive.program import operate
+from check.record import Line, Mark, Phase, Probed, Recorder, Restored, Stopped, Surveyed, Task, now
 
 FAULT_S = 3.0
 OUTAGE_S = 6.0
@@ -29,9 +31,9 @@ class Node:
         self._http: str = entry["http"]
         self.data = Path(entry["data"])
         self._argv: list[str] = entry["argv"]
-        self._log = folder / f"{self.name}.log"
+        self.log = folder / f"{self.name}.log"
         self._old = folder / f"{self.name}.old"
-        self._pidfd: int | None = os.pidfd_open(entry["pid"])
+        self._pidfd: int | None = os.pidfd_open(entry["pid"]) if "pid" in entry else None
         self._child: subprocess.Popen[bytes] | None = None
 
     def signal(self, number: int) -> None:
@@ -47,8 +49,30 @@ class Node:
         if self._child:
             self._child.wait()
 
+    def stop(self) -> Stopped:
+        began = now()
+        self.signal(signal.SIGTERM)
+        select.select([self._pidfd] if self._pidfd else [], [], [], WHOLE_S)
+        stopped = Stopped(now(), began, self.name)
+        self.kill()
+        return stopped
+
+    def get(self, path: str) -> tuple[int, str]:
+        """The status and body from the node's HTTP port. The status is 0 if it gives none."""
+        try:
+            with closing(http.client.HTTPConnection(self._http, timeout=5)) as connection:
+                connection.request("GET", path)
+                response = connection.getresponse()
+                return response.status, response.read().decode()
+        except OSError:
+            return 0, ""
+
+    def probe(self, has_majority: bool) -> Probed:
+        alive, ready = (self.get(f"/health/{check}")[0] for check in ("alive", "ready"))
+        return Probed(now(), self.name, has_majority, alive, ready)
+
     def start(self) -> None:
-        with self._log.open("ab") as log:
+        with self.log.open("ab") as log:
             self._child = subprocess.Popen(self._argv, stdout=log, stderr=log)
         self._pidfd = os.pidfd_open(self._child.pid)
 
@@ -100,6 +124,14 @@ class Faults:
                 break
         time.sleep(CALM_S)
 
+    def restart_in_turn(self) -> None:
+        """As the docs say to upgrade. No send may fail from here until the next fault."""
+        self._mark("restarting")
+        for node in self._nodes:
+            self._record.add(node.stop())
+            node.start()
+            self._await_whole()
+
     def back_up(self) -> None:
         self._backup_t = now()
         self._operate("backup", str(self._folder / "backup")).check_returncode()
@@ -119,13 +151,12 @@ class Faults:
     def search_disks(self) -> None:
         for node in self._nodes:
             node.kill()
-            files = (path for path in node.data.parent.rglob("*") if path.is_file())
-            hits = [str(path) for path in files if WORD.encode() in path.read_bytes()]
-            self._record.add(Searched(now(), node.name, hits))
+            self._record.add(search(node.name, [node.log, *node.data.parent.rglob("*")]))
 
-    def _kill(self, a: Node, _b: Node, _c: Node) -> None:
+    def _kill(self, a: Node, b: Node, _c: Node) -> None:
         a.kill()
         time.sleep(FAULT_S)
+        self._record.add(b.probe(has_majority=True))
         self._survey(dead=[a.name])
         a.start()
 
@@ -176,6 +207,8 @@ class Faults:
         for node in nodes:
             node.kill()
         self._outage("majority-dead")
+        for node in set(self._nodes) - set(nodes):
+            self._record.add(node.probe(has_majority=False))
         for node in nodes:
             node.start()
 
@@ -186,6 +219,9 @@ class Faults:
 
     def _heal(self) -> None:
         self._mark("healed")
+        self._await_whole()
+
+    def _await_whole(self) -> None:
         began, whole = now(), self._operate("wait", "--within", str(WHOLE_S)).returncode == 0
         self._record.add(Task(now(), began, "cluster wait", whole))
 
@@ -199,9 +235,8 @@ class Faults:
         self._record.add(Surveyed(now(), dead, ran.returncode, replicas, wanted, waiting))
         return ran.returncode == 0
 
-    def _operate(self, *args: str) -> subprocess.CompletedProcess[bytes]:
-        argv = ["--json", "cluster", "--operator", str(self._folder / "operator"), *args]
-        return subprocess.run([self._program, *argv], capture_output=True, timeout=90)
+    def _operate(self, *args: str) -> subprocess.CompletedProcess[str]:
+        return operate(self._program, self._folder / "operator", *args)
 
     def _mark(self, phase: Phase, name: str = "") -> None:
         self._record.add(Mark(now(), phase, name))

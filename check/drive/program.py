@@ -81,6 +81,12 @@ class Command:
         self.process.kill()
 
 
+def operate(program: Path, operator: Path, *args: str) -> subprocess.CompletedProcess[str]:
+    """Runs a `cluster` command."""
+    argv: list[str | Path] = [program, "--json", "cluster", "--operator", operator, *args]
+    return subprocess.run(argv, capture_output=True, text=True, timeout=HANG_S)
+
+
 def spawn(work: Callable[[], object]) -> threading.Thread:
     thread = threading.Thread(target=work, daemon=True)
     thread.start()

@@ -12,7 +12,7 @@ from functools import partial
 from check.drive.account import Account, GaveUpError
 from check.drive.bystander import Bystander
 from check.drive.churn import Churn, Group
-from check.drive.device import Device
+from check.drive.device import Device, search
 from check.drive.features import Features
 from check.drive.program import Setting
 from check.record import Membership, now
@@ -145,6 +145,7 @@ class World:
         for device in account.live:
             device.sleep()
             device.sync()
+            self._record.add(search(device.home, device.path.rglob("*")))
         self._read_all(account, account.recover())
 
     def _each(self, work: Callable[[Account], object]) -> None:

@@ -4,25 +4,16 @@ import re
 from collections import Counter
 from collections.abc import Callable, Iterator
 
-from check.judge import access, saving, showing, timing
+from check.judge import access, operating, saving, showing, timing
 from check.judge.story import Story
-from check.record import Expected, Ran, Surveyed, Task
+from check.record import Expected, Ran, Task
 
 
 def features_as_documented(story: Story) -> Iterator[str]:
-    """Docs: edits, deletions, blocks, read marks, bots, limits, shares, pipes, codes, restores."""
+    """Docs: each step of the scripts, from edits, blocks and bots to restores and moved shards."""
     for step in story.all(Expected):
         if step.got != step.want:
             yield f"'{step.promise}' at {step.t:.2f}: got {step.got[:300]}, not {step.want[:300]}"
-
-
-def status_tells_the_truth(story: Story) -> Iterator[str]:
-    """Operating: `cluster status` exits 0 only if every shard has all its replicas, and else 4."""
-    for survey in story.all(Surveyed):
-        ailing = survey.dead + survey.waiting
-        whole = not ailing and sum(survey.replicas.values()) >= survey.wanted > 0
-        if survey.code != 4 and not (survey.code == 0 and whole):
-            yield f"{survey}"
 
 
 def enough_happened(story: Story) -> Iterator[str]:
@@ -40,7 +31,7 @@ JUDGEMENTS: list[Callable[[Story], Iterator[str]]] = [
     saving.refused_without_majority,
     saving.refused_on_a_new_connection,
     saving.one_id_for_a_key,
-    saving.no_plaintext_on_nodes,
+    saving.no_plaintext_on_disks,
     showing.shown_as_sent,
     showing.one_order_for_all,
     showing.places_rise_after_a_restore,
@@ -55,11 +46,15 @@ JUDGEMENTS: list[Callable[[Story], Iterator[str]]] = [
     access.outsiders_stay_out,
     access.same_state_and_keys,
     timing.agree_in_time,
+    timing.sends_at_once,
     timing.changes_get_done,
     timing.answers_in_time,
     timing.commands_end_well,
     features_as_documented,
-    status_tells_the_truth,
+    operating.status_tells_the_truth,
+    operating.alive_is_not_ready,
+    operating.restarts_go_unnoticed,
+    operating.refusals_are_quick_and_clear,
     enough_happened,
 ]
 
@@ -78,6 +73,9 @@ def report(story: Story) -> bool:
     _tally("Exit code 1", Counter(repr(re.sub("[0-9a-f]{6,}", "_", e)) for e in errors))
     print(f"Scripted expectations: {len(story.all(Expected))}")
     print(f"Messages shown or listed: {sum(1 for _ in story.sightings())}")
+    if took := sorted(a.t - m.sent.t for m, a in timing.early_sends(story)):
+        spread = f"median {took[len(took) // 2]:.2f} s, slowest {took[-1]:.2f} s"
+        print(f"Sends before `watch` was ready, in a calm: {len(took)}, {spread}")
     for fault, seconds, cut_short in timing.recoveries(story):
         print(f"All agreed {'over ' if cut_short else ''}{seconds:.1f} s after: {fault}")
     held = True

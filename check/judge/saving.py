@@ -79,8 +79,8 @@ def one_id_for_a_key(story: Story) -> Iterator[str]:
             yield f"{message} was saved as {sorted(ids)}"
 
 
-def no_plaintext_on_nodes(story: Story) -> Iterator[str]:
-    """Security: no node's files hold a message's text."""
+def no_plaintext_on_disks(story: Story) -> Iterator[str]:
+    """Security: no message's text is in a node's files or logs, or in a home that has a key."""
     for search in story.all(Searched):
         for path in search.hits:
             yield f"{path} holds plaintext"

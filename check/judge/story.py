@@ -131,6 +131,8 @@ class Story:
     def phases(self, wanted: Phase) -> Iterator[tuple[float, float, str]]:
         """Each stretch of one phase: its start, its end, and the name of the latest fault."""
         marks = [Mark(0, "healed"), *sorted(self.all(Mark), key=lambda mark: mark.t)]
+        # A rolling restart is no fault: the calm in which it begins goes on.
+        marks = [mark for mark in marks if mark.phase != "restarting" or wanted == "restarting"]
         name = ""
         for mark, following in zip(marks, [*marks[1:], Mark(inf, "fault")], strict=True):
             name = mark.name or name

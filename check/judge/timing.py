@@ -4,13 +4,18 @@ from bisect import bisect
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
+from math import inf
 
-from check.judge.story import Story
-from check.record import Ran, Staged, Task
+from check.judge.story import Message, Story
+from check.record import Answered, Ran, Staged, Task
 
 AGREE_S = 30.0
 SLACK_S = 5.0
 """Allowed past a send's timeout, for starting a process on a busy machine."""
+AT_ONCE_S = 2.0
+"""The shortest `--timeout` that the driver gives."""
+SETTLED_S = 5.0
+"""A device that starts this long after a heal has no fault to get over."""
 
 
 @dataclass(slots=True)
@@ -40,11 +45,16 @@ def waits(story: Story) -> Iterator[Wait]:
                     began = max(began, restarts[bisect(restarts, printed.t) - 1])
                 yield Wait(began, ended, message)
     for message in story.messages.values():
-        sender = story.homes[message.sent.home]
         for answer in message.answers:
-            member = story.inside(sender.account, message.sent.chat, message.sent.t, answer.t)
-            if answer.line["status"] != "saved" and member and answer.t < sender.first("removing"):
+            if answer.line["status"] != "saved" and _entitled(story, message, answer):
                 yield Wait(message.sent.t, answer.t, message, failure=True)
+
+
+def _entitled(story: Story, message: Message, answer: Answered) -> bool:
+    """Whether the sender was surely in its account and in the chat until this answer."""
+    sender = story.homes[message.sent.home]
+    member = story.inside(sender.account, message.sent.chat, message.sent.t, answer.t)
+    return bool(member) and answer.t < sender.first("removing")
 
 
 def recoveries(story: Story) -> Iterator[tuple[str, float, bool]]:
@@ -67,6 +77,34 @@ def agree_in_time(story: Story) -> Iterator[str]:
                 yield f"{wait.what} failed at {wait.ended:.2f}, long after '{fault}' healed"
             elif (calm_s := min(wait.ended, next_fault) - max(wait.began, healed)) > AGREE_S:
                 yield f"{wait.what} took {calm_s:.1f} s after '{fault}' healed"
+
+
+def early_sends(story: Story) -> Iterator[tuple[Message, Answered]]:
+    """Sends of devices that had started in a calm and were not yet ready, with their answers."""
+    calms = [(healed + SETTLED_S, ended - AT_ONCE_S) for healed, ended, _ in story.phases("healed")]
+    starts: dict[str, list[tuple[float, float]]] = defaultdict(list)
+    for home in story.homes.values():
+        readies = [p.t for p in home.printed if p.line.get("event") == "ready"]
+        for woke in home.times("awake"):
+            ready = min((t for t in readies if t > woke), default=inf)
+            starts[home.name] += [
+                (woke, min(ready, end)) for start, end in calms if start < woke < end
+            ]
+    for message in story.messages.values():
+        if any(woke < message.sent.t < until for woke, until in starts[message.sent.home]):
+            yield from ((message, a) for a in message.answers[:1] if _entitled(story, message, a))
+
+
+def sends_at_once(story: Story) -> Iterator[str]:
+    """Catching up: a new, rebuilt or returning device sends in 2 s, if others in that chat can."""
+    for message, answer in early_sends(story):
+        sent, due = message.sent, message.sent.t + AT_ONCE_S
+        if answer.line["status"] != "saved" or answer.t > due:
+            others = (m for m in story.messages.values() if m.sent.home != sent.home)
+            if any(
+                m.sent.chat == sent.chat and sent.t < m.sent.t < m.saved_at < due for m in others
+            ):
+                yield f"{message} was {answer.line['status']} after {answer.t - sent.t:.1f} s"
 
 
 def changes_get_done(story: Story) -> Iterator[str]:

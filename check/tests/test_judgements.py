@@ -11,16 +11,20 @@ from check.judge.story import Story
 from check.judge.timing import recoveries
 from check.record import (
     Answered,
+    Barred,
+    Enrolled,
     Event,
     Expected,
     Mark,
     Printed,
+    Probed,
     Ran,
     Read,
     Recorder,
     Restored,
     Searched,
     Staged,
+    Stopped,
     Surveyed,
     Task,
     load,
@@ -63,6 +67,16 @@ SILENCE = add(Mark(45, "no-majority"), Mark(55, "healed"))
 KILL = add(Staged(9, "bob.0", "killed"), Staged(9.5, "bob.0", "awake"))
 REBUILT = add(Staged(25, "bob.0", "rebuilt"))
 RESTORE = add(Restored(40, backup_t=10.5))
+FRESH_READER = Enrolled(0, "ann.2", "ann", "ann.2"), Read(900, "ann.2", "z", [], True)
+WOKE = add(Staged(49, "ann.0", "awake"), *FRESH_READER)
+RESTART = add(Mark(40, "fault"), Mark(41, "healed"), Mark(45, "restarting"))
+
+
+def witness(sample: Sample) -> None:
+    """Bob's send is saved while `send`'s is under way."""
+    sample.send(50.5, "bob.0", "y", "other", "saved")
+    for home in ("ann.0", "bob.0", "bob.1"):
+        sample.rewrite(home, "y", "three", "other")
 
 
 def survey(code: int, dead: list[str], *replicas: int) -> Step:
@@ -82,7 +96,7 @@ FAULTS: list[tuple[str, list[Step]]] = [
     ("refused_without_majority", [OUTAGE, send("unconfirmed")]),
     ("refused_on_a_new_connection", [SILENCE, ran("ann.0", 0, "sync"), send("unconfirmed")]),
     ("one_id_for_a_key", [add(Answered(12, "one", {"id": "other", "status": "saved"}, True))]),
-    ("no_plaintext_on_nodes", [add(Searched(999, "n1", ["n1/data/log"]))]),
+    ("no_plaintext_on_disks", [add(Searched(999, "n1", ["n1/data/log"]))]),
     ("shown_as_sent", [show(12, "ann.1", "one", device="bob.0")]),
     ("shown_as_sent", [show(12, "ann.1", "one", id="other")]),
     ("shown_as_sent", [add(Printed(12, "bob.0", {"event": "unreadable", "seq": 9}))]),
@@ -110,6 +124,17 @@ FAULTS: list[tuple[str, list[Step]]] = [
     ("status_tells_the_truth", [survey(0, ["n2"], 2, 2, 2)]),
     ("status_tells_the_truth", [add(Surveyed(9, [], 0, {"n0": 6}, 6, ["n0"]))]),
     ("status_tells_the_truth", [survey(1, ["n2"], 2, 2)]),
+    ("alive_is_not_ready", [add(Probed(9, "n0", False, 200, 200))]),
+    ("alive_is_not_ready", [add(Probed(9, "n0", False, 503, 503))]),
+    ("alive_is_not_ready", [add(Probed(9, "n0", True, 200, 503))]),
+    ("restarts_go_unnoticed", [RESTART, send("refused")]),
+    ("restarts_go_unnoticed", [add(Stopped(9, 4, "n0"))]),
+    ("refusals_are_quick_and_clear", [add(Barred(9, 8, "a 13th device", 0, "12", "12"))]),
+    ("refusals_are_quick_and_clear", [add(Barred(9, 8, "a 13th device", 3, "no", "12"))]),
+    ("refusals_are_quick_and_clear", [add(Barred(9, 1, "a 13th device", 3, "12", "12"))]),
+    ("sends_at_once", [WOKE, send("saved", took_s=3), witness]),
+    ("sends_at_once", [WOKE, send("refused"), witness]),
+    ("agree_in_time", [add(Mark(45, "restarting")), send("refused")]),
     ("removed_reads_nothing", [show(31, "ann.1", "three")]),
     ("removed_writes_nothing", [send("saved", home="ann.1")]),
     ("removed_writes_nothing", [send("unconfirmed", home="ann.1"), show(51, "bob.0", "new")]),
@@ -157,6 +182,24 @@ ALLOWED: dict[str, list[Step]] = {
     ],
     "a restore loses what came after the backup": [RESTORE, history("bob.1", "one")],
     "status waits for an empty disk": [survey(4, [], 2, 2, 0), survey(0, [], 2, 2, 2)],
+    "a lone node is alive and not ready": [add(Probed(9, "n0", False, 200, 503))],
+    "a limit is named": [add(Barred(9, 8, "a 13th device", 3, "at most 12", "12"))],
+    "a send fails once a fault follows a restart": [
+        RESTART,
+        add(Mark(49, "fault")),
+        send("refused"),
+    ],
+    "a device that starts just after a heal is refused": [
+        add(Mark(40, "fault"), Mark(47, "healed")),
+        WOKE,
+        send("refused"),
+        witness,
+    ],
+    "a starting device is refused in a chat where no one sends": [
+        add(Mark(40, "fault"), Mark(41, "healed")),
+        WOKE,
+        send("refused"),
+    ],
     "a sleeper is late": [
         unshow("three"),
         add(Staged(20, "bob.0", "asleep"), Staged(99, "bob.0", "awake")),

@@ -1,0 +1,147 @@
+"""A quiet cluster that is founded, grown and shrunk as `docs/operating.md` says."""
+
+import json
+import random
+import shutil
+import socket
+import subprocess
+from contextlib import ExitStack, suppress
+from dataclasses import replace
+from pathlib import Path
+
+from check.drive import limits
+from check.drive.account import GaveUpError
+from check.drive.bystander import Bystander
+from check.drive.nodes import WHOLE_S, Node
+from check.drive.program import Setting, operate
+from check.record import Barred, Line, now
+
+PORTS = range(10_000, 32_000, 2)
+"""Below those that the kernel hands out, so that no connection takes one before its node does."""
+ALERTED_METRICS = (
+    *("shards_leaderless", "shards_degraded", "replicas_waiting", "disk_free_bytes"),
+    *("refused_total", "core_round_seconds", "log_write_seconds"),
+)
+
+
+def follow_the_manual(setting: Setting) -> None:
+    with ExitStack() as running, suppress(GaveUpError):  # It is in the record.
+        site = Site(setting, running)
+        site.found()
+        site.try_false_credentials()
+        site.sign_up()
+        limits.try_each(site.ann, site.bob)
+        site.replace_a_node()
+
+
+def _free_ports(count: int) -> list[int]:
+    """Each has the next one free too, for HTTP."""
+    ports: list[int] = []
+    for port in random.sample(PORTS, len(PORTS)):
+        with suppress(OSError), socket.socket() as own, socket.socket() as http:
+            own.bind(("127.0.0.1", port))
+            http.bind(("127.0.0.1", port + 1))
+            ports.append(port)
+        if len(ports) == count:
+            break
+    return ports
+
+
+class Site:
+    def __init__(self, setting: Setting, running: ExitStack) -> None:
+        self._program, self._record, self._running = setting.program, setting.record, running
+        self._folder = setting.folder / "site"
+        self._folder.mkdir()
+        self._operator, self._stranger = self._folder / "operator", self._folder / "stranger"
+        self._ports = {f"n{n}": port for n, port in enumerate(_free_ports(4), 1)}
+        setting = replace(setting, cluster=self._operator / "cluster.json")
+        self.ann, self.bob = Bystander(setting, "ann", 0), Bystander(setting, "bob", 1)
+
+    def found(self) -> None:
+        """Founds the cluster, and makes a second operator's folder for the same addresses."""
+        founders = [self._named(name) for name in ("n1", "n2", "n3")]
+        for operator in (self._operator, self._stranger):
+            operate(self._program, operator, "init", "--shards", "32", *founders).check_returncode()
+        first = self._join("n1")
+        self.ann.persist("start a node", lambda: first.get("/health/alive")[0] != 0)
+        self._record.add(first.probe(has_majority=False))
+        nodes = [first, self._join("n2"), self._join("n3")]
+        self._do("wait", "--within", str(WHOLE_S))
+        for node in nodes:
+            self._record.add(node.probe(has_majority=True))
+        metrics = first.get("/metrics")[1]
+        missing = [name for name in ALERTED_METRICS if f"# HELP lanternpost_{name}" not in metrics]
+        self.ann.expect("each metric to alert on is there, with its help", missing, [])
+
+    def try_false_credentials(self) -> None:
+        """Each folder is the operator's, but for the files that prove it."""
+        holders = [
+            ("no one", None, "tls.key"),
+            ("a stranger", self._stranger, ""),  # All that it can know is that TLS failed.
+            ("a node", self._folder / "n1", "credentials"),
+        ]
+        for holder, source, cause in holders:
+            folder = self._folder / f"as {holder}"
+            shutil.copytree(self._operator, folder, ignore=shutil.ignore_patterns("*.key"))
+            if source:
+                for file in ("tls.crt", "tls.key"):
+                    shutil.copy(source / file, folder)
+            for args in (["status"], ["drain", "n1"], ["remove", "n1"], ["trust-disk", "n1"]):
+                began, ran = now(), operate(self._program, folder, *args)
+                attempt = f"`cluster {args[0]}` as {holder}"
+                self._record.add(Barred(now(), began, attempt, ran.returncode, ran.stderr, cause))
+
+    def sign_up(self) -> None:
+        ann, bob = self.ann, self.bob
+        first, second = (line["invitation"] for line in self._do("invite", "--count", "2"))
+        foreign = json.loads(operate(self._program, self._stranger, "invite").stdout)["invitation"]
+        ann.sign_up(first)
+        for kind, code in (("no", None), ("a used", first), ("another cluster's", foreign)):
+            invited = ("--invitation", code) if code else ()
+            ran = bob.new_device().run("signup", bob.name, *bob.cluster(), *invited)
+            bob.barred(f"signing up with {kind} invitation", ran, "invitation")
+        bob.sign_up(second)
+
+    def replace_a_node(self) -> None:
+        ann, bob = self.ann, self.bob
+        before = ann.say(bob.at)[0]
+        self._do("token", self._named("n4"))
+        self._join("n4")
+        ann.persist("join a node", lambda: self._replicas().get("n4", 0) > 0)
+        self._do("remove", "n1", "--within", str(WHOLE_S))
+        self._do("wait", "--within", str(WHOLE_S))
+        whole = dict.fromkeys(("n2", "n3", "n4"), 32)
+        ann.expect("a new node takes the place of a retired one", self._replicas(), whole)
+        ids = [before, ann.say(bob.at)[0]]
+        got = [line["id"] for line in bob.ask(bob.recover(), "history", ann.at, "--last", "2")]
+        bob.expect("history outlasts a change of nodes", got, ids)
+
+    def _replicas(self) -> dict[str, int]:
+        nodes = json.loads(operate(self._program, self._operator, "status").stdout)["nodes"]
+        held = {n["name"]: len(n["report"]["status"]["shards"]) for n in nodes if n["report"]}
+        return {name: count for name, count in held.items() if count}
+
+    def _named(self, name: str) -> str:
+        return f"{name}=127.0.0.1:{self._ports[name]}"
+
+    def _join(self, name: str) -> Node:
+        folder, port = self._folder / name, self._ports[name]
+        join: list[str | Path] = [self._operator / f"{name}.token", "--dir", folder, "--no-run"]
+        subprocess.run([self._program, "node", "join", *join], check=True, capture_output=True)
+        entry = {
+            "name": name,
+            "addr": f"127.0.0.1:{port}",
+            "http": f"127.0.0.1:{port + 1}",
+            "data": folder / "data",
+            "argv": [self._program, "node", "run", "--dir", folder],
+        }
+        node = Node(entry, self._folder)
+        node.start()
+        self._running.callback(node.kill)
+        return node
+
+    def _do(self, *args: str) -> list[Line]:
+        ran = operate(self._program, self._operator, *args)
+        failure = ran.stderr if ran.returncode else ""
+        self.ann.expect(f"`cluster {args[0]}` works", (ran.returncode, failure), (0, ""))
+        return [json.loads(text) for text in ran.stdout.splitlines()]
