@@ -9,7 +9,7 @@ use super::flow::{Env, Flow, call, done, sleep, synced, try_call, unexpected};
 use super::profile::Stage;
 use crate::contacts::canonical_name;
 use crate::storage::Table;
-use crate::{Error, Linking, Reply, SignUp, SignedUp};
+use crate::{Error, Linking, Quorum, Reply, SignUp, SignedUp};
 
 /// How often a waiting device looks whether the cluster still has its offer.
 const OFFER_CHECK_MS: u64 = 1_000;
@@ -18,8 +18,11 @@ const OFFER_CHECK_MS: u64 = 1_000;
 /// out, so an interrupted sign-up that is repeated ends with the same account and its shares.
 pub(super) fn sign_up(env: &mut Env<'_>, request: SignUp) -> Flow {
     let name = canonical_name(&request.name)?;
+    let quorum = request.recovery;
     let full = match &env.own.profile.stage {
-        Stage::Member { name: own, .. } if *own == name => return synced(hand_out_shares),
+        Stage::Member { name: own, .. } if *own == name => {
+            return synced(move |env| hand_out_shares(env, quorum));
+        }
         Stage::Member { .. } => return Err(Error::HasAccount),
         Stage::SigningUp(full) if full.fact.name() == Some(&name) => (**full).clone(),
         _ => first_fact(env, &name, &request)?,
@@ -49,7 +52,7 @@ pub(super) fn sign_up(env: &mut Env<'_>, request: SignUp) -> Flow {
         keyring.learn(&mut env.cx.db, journal, [own_secrets]);
         env.own.join(env.cx, account, Some(Vec::new()));
         env.own.sign_out(env.cx);
-        hand_out_shares(env)
+        hand_out_shares(env, quorum)
     })
 }
 
@@ -66,10 +69,17 @@ fn first_fact(env: &mut Env<'_>, name: &str, request: &SignUp) -> Result<FullFac
     Ok(full)
 }
 
-fn hand_out_shares(env: &mut Env<'_>) -> Flow {
-    let shares: Vec<String> = env.cx.db.get(&Table::Unshown.key()).ok_or(Error::HasAccount)?;
+fn hand_out_shares(env: &mut Env<'_>, quorum: Quorum) -> Flow {
+    let mut shares: Vec<String> = env.cx.db.get(&Table::Unshown.key()).ok_or(Error::HasAccount)?;
     if Some(super::recover::recovery_keys(&shares)?.id()) != env.journal()?.recovery_key() {
         return Err(Error::HasAccount);
+    }
+    // An earlier attempt may have asked for another quorum than the one that the user will rely on.
+    let combine = |count: usize| RecoverySecret::from_shares(&shares[..count].join("\n"));
+    let need = (1..=shares.len()).find(|count| combine(*count).is_ok());
+    if (need, shares.len()) != (Some(quorum.need.into()), quorum.of.into()) {
+        let split = |secret: RecoverySecret| secret.split(quorum.need, quorum.of, &mut env.cx.rng);
+        shares = combine(shares.len()).and_then(split).map_err(Error::invalid)?;
     }
     done(Reply::SignedUp(SignedUp {
         account: env.cx.me().account,
