@@ -33,7 +33,7 @@ export async function personDetails(name) {
     const choices = h(
       "div",
       "row",
-      standing !== "verified" &&
+      (standing === "stranger" || standing === "contact") &&
         choice("The numbers match", { safety: { name, verify: true } }, "primary"),
       standing === "stranger" && choice("Add to contacts", { contact: { add: { name } } }),
       (standing === "contact" || standing === "verified") &&

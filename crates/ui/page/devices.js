@@ -106,11 +106,13 @@ export function devicesPane() {
 
   const refresh = coalesce(async () => {
     await loadStatus();
-    if (model.me.removing) {
+    // A device that is out, or behind, can't tell whether a removal has been confirmed.
+    if (model.me.removed) return;
+    const awaited = progress.dataset.status === "removing";
+    if (model.me.removing || (awaited && !model.me.current)) {
       report("removing");
       setTimeout(() => node.isConnected && refresh(), RECHECK_MS);
-    } else if (progress.dataset.status === "removing") report("confirmed");
-    if (model.me.removed) return;
+    } else if (awaited) report("confirmed");
     /** @type {[Device[], import("./types").Proposal[], import("./types").Notice[]]} */
     const [devices, waiting, notices] = await Promise.all([
       all({ device: "list" }),

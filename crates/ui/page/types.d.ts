@@ -6,6 +6,7 @@ export interface Status {
   name: string;
   grant: number;
   revoke: number;
+  current: boolean;
   removed: boolean;
   removed_by: string[];
   removing: boolean;

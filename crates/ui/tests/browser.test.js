@@ -227,6 +227,22 @@ test("a send that the cluster does not answer is never shown as saved, and settl
   assert.equal(await message(page, "during").count(), Number(saved));
 });
 
+test("a device that removes itself does not call that confirmed", async () => {
+  stage.run("gus", ["signup", "gus", "--cluster", stage.clusterFile]);
+  const link = ["link", "gus", "--cluster", stage.clusterFile, "--device", "old", "--no-wait"];
+  stage.run("gus", ["device", "approve", JSON.parse(stage.run("gus-old", link)).code]);
+  stage.run("gus-old", ["send", "@gus", "No other device is online to cut this chain."]);
+  const page = await stage.open("gus-old");
+  await page.getByRole("link", { name: "Devices" }).click();
+  await press(page, "Remove old");
+  await press(page, "Remove");
+  await page.getByText("This device was removed").waitFor();
+  await page.getByText(/^Remov(ing…|al confirmed)/).waitFor();
+  // Long enough for the page to ask again how the removal stands.
+  await page.waitForTimeout(1500);
+  assert.equal(await page.getByText("Removal confirmed").count(), 0);
+});
+
 test("the example bot answers each message once, though it is killed", async () => {
   stage.run("bot", ["signup", "bot", "--cluster", stage.clusterFile]);
   stage.run("fay", ["signup", "fay", "--cluster", stage.clusterFile]);
