@@ -158,17 +158,22 @@ impl App {
         });
         known.extend(former.flatten().map(|device| (device, String::new())));
         let find = |text: &String| {
+            if let Ok(id) = text.parse() {
+                return Ok(id);
+            }
             let by_id = by_part("device", text, known.iter().map(|(id, _)| *id));
             let folded = |label: &str| label.trim().to_lowercase();
             let mut named = known
                 .iter()
                 .filter(|(_, label)| !label.is_empty() && folded(label) == folded(text));
+            // A thief may label its device with the start of another's id.
             match (by_id, named.next(), named.next()) {
+                (by_id, None, _) => by_id,
                 (Err(_), Some((id, _)), None) => Ok(*id),
-                (Err(_), Some(_), Some(_)) => {
-                    Err(Error::Invalid(format!("several devices are called {text}; give the id")))
-                }
-                (by_id, ..) => by_id,
+                (Ok(id), Some((same, _)), None) if id == *same => Ok(id),
+                _ => Err(Error::Invalid(format!(
+                    "{text} fits several devices; give the whole id, which `device list --json` shows"
+                ))),
             }
         };
         typed.iter().map(find).collect()

@@ -429,6 +429,12 @@ impl Command {
     pub fn runs_until_stopped(&self) -> bool {
         matches!(self, Self::Watch(_) | Self::Follow)
     }
+
+    /// Whether it takes messages that no later command would show, so that it should be stopped
+    /// through its [`Out`](crate::Out) and not killed.
+    pub fn marks_as_shown(&self) -> bool {
+        matches!(self, Self::Sync(from) | Self::Watch(from) if from.after.is_none())
+    }
 }
 
 fn quorum(text: &str) -> Result<Quorum, String> {

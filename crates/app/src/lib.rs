@@ -34,6 +34,7 @@ mod reading;
 mod recovery;
 mod restore;
 mod sending;
+mod short_id;
 mod shown;
 mod stream;
 pub mod text;
@@ -56,6 +57,7 @@ pub use crate::key::{Credentials, Prompt, Protection};
 pub use crate::line::*;
 pub use crate::out::{Lines, Out};
 pub use crate::sending::Input;
+use crate::short_id::by_part;
 
 /// An open home. Clones share it.
 #[derive(Clone)]
@@ -212,27 +214,4 @@ impl From<&Error> for Outcome {
 
 fn disk_error<E: Display>(path: &Path) -> impl Fn(E) -> Error {
     move |cause| Error::Disk { path: path.display().to_string(), cause: cause.to_string() }
-}
-
-/// The one id that starts or ends with `typed`.
-fn by_part<T: Display + PartialEq>(
-    what: &str,
-    typed: &str,
-    ids: impl IntoIterator<Item = T>,
-) -> Result<T, Error> {
-    let part = typed.trim().to_lowercase();
-    if part.len() < 4 {
-        return Err(Error::Invalid(format!("give at least 4 digits of the {what}'s id")));
-    }
-    let fits = |id: String| id.starts_with(&part) || id.ends_with(&part);
-    let mut matches = ids.into_iter().filter(|id| fits(id.to_string()));
-    let first = matches.next();
-    let first =
-        first.ok_or_else(|| Error::NotFound(format!("no {what} is {typed}; check its id")))?;
-    if matches.any(|other| other != first) {
-        return Err(Error::Invalid(format!(
-            "more than one {what} is {typed}; give more of the id"
-        )));
-    }
-    Ok(first)
 }

@@ -67,12 +67,17 @@ impl App {
         standing: Standing,
         out: &Out,
     ) -> Result<Outcome, Error> {
-        let verified = |now| now == Standing::Verified && standing == Standing::Contact;
-        self.restand(name, |now| if verified(now) { now } else { standing }, false, out).await
+        let change = |now| match (now, standing) {
+            (Standing::Verified, Standing::Contact) | (Standing::Blocked, Standing::Stranger) => {
+                Ok(now)
+            }
+            _ => Ok(standing),
+        };
+        self.restand(name, change, false, out).await
     }
 
     pub(crate) async fn unblock(&self, name: &str, out: &Out) -> Result<Outcome, Error> {
-        let change = |now| if now == Standing::Blocked { Standing::Stranger } else { now };
+        let change = |now| Ok(if now == Standing::Blocked { Standing::Stranger } else { now });
         self.restand(name, change, false, out).await
     }
 
@@ -82,7 +87,12 @@ impl App {
         verify: bool,
         out: &Out,
     ) -> Result<Outcome, Error> {
-        self.restand(name, |now| if verify { Standing::Verified } else { now }, true, out).await
+        let change = |now| match now {
+            _ if !verify => Ok(now),
+            Standing::Blocked => Err(Error::Invalid("they are blocked; unblock them first".into())),
+            _ => Ok(Standing::Verified),
+        };
+        self.restand(name, change, true, out).await
     }
 
     pub(crate) async fn accept(&self, chat: &str, out: &Out) -> Result<Outcome, Error> {
@@ -127,14 +137,14 @@ impl App {
     async fn restand(
         &self,
         name: &str,
-        change: impl FnOnce(Standing) -> Standing,
+        change: impl FnOnce(Standing) -> Result<Standing, Error>,
         with_number: bool,
         out: &Out,
     ) -> Result<Outcome, Error> {
         let index = self.current_index(out).await?;
         let Contact { name, account, safety_number, .. } = self.look_up(name, &index).await?;
         let now = index.settings().standing(&account);
-        let standing = change(now);
+        let standing = change(now)?;
         if standing != now {
             if account == self.me().await?.account {
                 return Err(Error::Invalid("that is your own name".into()));

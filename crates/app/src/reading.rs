@@ -110,13 +110,14 @@ impl App {
 
     pub(crate) async fn search(&self, search: Search, out: &Out) -> Result<Outcome, Error> {
         let mut index = self.current_index(out).await?;
-        let query = search.words.join(" ").to_lowercase();
+        // A capital has one form wherever it stands. A small sigma, for one, has two.
+        let query = search.words.join(" ").to_uppercase();
         let words: Vec<_> = query.split_whitespace().collect();
         if words.is_empty() {
             return Err(Error::Invalid("give a word to look for".into()));
         }
         let matches = |text: &str| {
-            let text = text.to_lowercase();
+            let text = text.to_uppercase();
             words.iter().all(|word| text.contains(word))
         };
         let mut hits = Vec::new();

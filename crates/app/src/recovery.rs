@@ -121,6 +121,10 @@ impl App {
             Err(mistake) => return Err(Error::Invalid(mistake.to_string())),
         }
         let keeper = self.look_up(name, &self.current_index(out).await?).await?;
+        if keeper.account == self.me().await?.account {
+            let why = "any of your devices could read that share; give it to someone else";
+            return Err(Error::Invalid(why.into()));
+        }
         let plaintext = share.split_whitespace().collect::<Vec<_>>().join(" ").into();
         let seal = Ask::SealFor { name: keeper.name, plaintext };
         let sealed = ask!(self.device, seal, Reply::Bytes(sealed) => sealed).await?;

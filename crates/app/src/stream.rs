@@ -45,6 +45,9 @@ impl App {
     pub(crate) async fn sync(&self, from: Resume, out: &Out) -> Result<Outcome, Error> {
         let mut reader = Reader::new(self, from, out).await?;
         let caught_up = reader.catch_up().await?;
+        if out.is_stopped() {
+            return Ok(Outcome::Unconfirmed);
+        }
         if caught_up.is_ok() {
             reader.news().await?;
             self.learn_names().await?;
@@ -198,7 +201,8 @@ impl<'a> Reader<'a> {
                 break;
             }
             let mut index = self.app.index().await?;
-            for part in messages.chunks(messages.len().div_ceil(PARTS)) {
+            let (parts, out) = (messages.chunks(messages.len().div_ceil(PARTS)), self.out);
+            for part in parts.take_while(|_| !out.is_stopped()) {
                 let (mut lines, last) = (Vec::new(), part[part.len() - 1].position);
                 for message in part {
                     let claim = shown.as_ref().map(|shown| shown.claim(message.position));

@@ -113,8 +113,9 @@ fn credentials(options: &Options) -> Result<Credentials, Error> {
 
 fn execute(runtime: &Runtime, app: &App, command: Command, json: bool) -> Result<Outcome> {
     let (app, (out, lines)) = (app.clone(), Out::channel());
-    if command.runs_until_stopped() {
-        let (stopped, stopper) = (stop_signal(runtime)?, out.stopper());
+    let stopper = out.stopper();
+    if command.runs_until_stopped() || command.marks_as_shown() {
+        let (stopped, stopper) = (stop_signal(runtime)?, stopper.clone());
         runtime.spawn(async move {
             stopped.await;
             stopper.cancel();
@@ -128,7 +129,7 @@ fn execute(runtime: &Runtime, app: &App, command: Command, json: bool) -> Result
             command => app.run(command, out).await,
         }
     });
-    let printed = output::print(lines, json);
+    let printed = output::print(lines, json, || stopper.is_cancelled());
     let outcome = runtime.block_on(running)?;
     match printed {
         Err(cause) if cause.kind() == io::ErrorKind::BrokenPipe => {

@@ -5,17 +5,19 @@ use std::io::{self, BufWriter, IsTerminal, Write};
 
 use lanternpost_app::text::Safe;
 use lanternpost_app::{Event, Line, Lines};
-use rustix::event::{PollFd, PollFlags, poll};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 /// Returns to the start of a terminal's line, and clears it.
 const CLEAR_LINE: &str = "\r\x1b[K";
+/// How long a reader may take nothing, once the command has been told to stop.
+const LAST_WAIT: Timespec = Timespec { tv_sec: 0, tv_nsec: 200_000_000 };
 
 /// Prints lines as they come, until there are no more.
-pub(crate) fn print(mut lines: Lines, json: bool) -> io::Result<()> {
+pub(crate) fn print(mut lines: Lines, json: bool, is_stopped: impl Fn() -> bool) -> io::Result<()> {
     let mut stdout = BufWriter::with_capacity(64 * 1024, io::stdout().lock());
     let mut progress_shown = false;
     loop {
-        let line = lines.blocking_recv_when(await_room)?;
+        let line = lines.blocking_recv_when(|| await_room(&is_stopped))?;
         if std::mem::take(&mut progress_shown) {
             write!(io::stderr(), "{CLEAR_LINE}")?;
         }
@@ -40,10 +42,14 @@ pub(crate) fn print(mut lines: Lines, json: bool) -> io::Result<()> {
 }
 
 /// Waits until standard output takes more, so that no message is marked as shown and then held here.
-fn await_room() -> io::Result<()> {
+fn await_room(is_stopped: impl Fn() -> bool) -> io::Result<()> {
     let stdout = io::stdout();
     let mut polled = [PollFd::new(&stdout, PollFlags::OUT)];
-    rustix::io::retry_on_intr(|| poll(&mut polled, None))?;
+    while rustix::io::retry_on_intr(|| poll(&mut polled, Some(&LAST_WAIT)))? == 0 {
+        if is_stopped() {
+            return Err(io::ErrorKind::BrokenPipe.into());
+        }
+    }
     match polled[0].revents().intersects(PollFlags::ERR | PollFlags::HUP) {
         true => Err(io::ErrorKind::BrokenPipe.into()),
         false => Ok(()),

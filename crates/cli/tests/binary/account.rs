@@ -70,6 +70,18 @@ fn a_removed_device_says_who_removed_it_and_repeating_the_removal_is_harmless() 
 }
 
 #[test]
+fn a_device_that_is_named_like_anothers_id_gets_neither_removed() -> Result<()> {
+    let World { stage, alice, .. } = world()?;
+    let laptop = stage.link("alice", "laptop", &[&alice])?.device()?;
+    let twin = stage.link("alice", &laptop[..8], &[&alice])?.device()?;
+    let unclear = alice.run(&["device", "remove", &laptop[..8]])?;
+    assert!(unclear.code == 1 && unclear.stderr.contains("whole id"), "{unclear:?}");
+    alice.run(&["device", "remove", &twin[..8]])?.done()?;
+    assert!(alice.run(&["device", "list"])?.done()?.column("device").contains(&laptop));
+    Ok(())
+}
+
+#[test]
 fn shares_recover_however_they_are_typed_and_mistakes_are_named() -> Result<()> {
     let World { stage, alice, bob, shares } = world()?;
     let account = alice.run(&["status"])?.field("account")?.to_owned();
@@ -111,6 +123,7 @@ fn shares_recover_however_they_are_typed_and_mistakes_are_named() -> Result<()> 
 fn a_friend_keeps_a_share_across_devices_and_its_owner_cannot_read_it_back() -> Result<()> {
     let World { stage, alice, bob, shares } = world()?;
     assert_eq!(alice.run_with(&["shares", "entrust", "@bob"], &shares.join("\n"))?.code, 1);
+    assert_eq!(alice.run_with(&["shares", "entrust", "@alice"], &shares[0])?.code, 1);
     alice.run_with(&["shares", "entrust", "@bob"], &shares[0])?.done()?;
     for command in [&["export"][..], &["shares", "reveal", "@alice"], &["shares", "reveal", "@bob"]]
     {
@@ -149,6 +162,19 @@ fn a_home_at_rest_gives_up_nothing_and_status_says_when_it_would() -> Result<()>
     );
     with(&alice, "LANTERNPOST_PASSPHRASE", "horse", &["protect", "none"])?.done()?;
     assert_eq!(alice.run(&["status"])?.last()?["encrypted"], false);
+    Ok(())
+}
+
+#[test]
+fn a_home_whose_name_reads_as_a_uri_keeps_its_files_to_itself() -> Result<()> {
+    let World { stage, .. } = world()?;
+    let (home, cluster) = (stage.home("file:carol"), stage.cluster.cluster_file());
+    let mut sign_up = home.command();
+    sign_up.current_dir(stage.home("").dir).args(["--json", "--home", "file:carol"]);
+    Running::start(sign_up.args(["signup", "carol", "--cluster"]).arg(cluster))?
+        .finish()?
+        .done()?;
+    assert_eq!(home.run(&["status"])?.done()?.field("name")?, "carol");
     Ok(())
 }
 

@@ -129,6 +129,45 @@ fn read_marks_contacts_and_blocks_reach_other_devices_and_survive_recovery() -> 
     Ok(())
 }
 
+#[test]
+fn only_accepting_adding_or_unblocking_ends_a_block() -> Result<()> {
+    let World { stage: _stage, alice, bob, .. } = world()?;
+    alice.run(&["block", "@bob"])?.done()?;
+    assert_eq!(alice.run(&["contact", "remove", "@bob"])?.done()?.field("standing")?, "blocked");
+    assert!(alice.run(&["safety", "@bob", "--verify"])?.stderr.contains("unblock"));
+    bob.send("@alice", "still blocked?")?;
+    assert!(alice.texts(&["sync"])?.is_empty());
+    assert_eq!(alice.run(&["contact", "add", "@bob"])?.done()?.field("standing")?, "contact");
+    Ok(())
+}
+
+#[test]
+fn search_finds_letters_whose_case_depends_on_their_place() -> Result<()> {
+    let World { stage: _stage, alice, .. } = world()?;
+    send_all(&alice, "@bob", &["το οδόστρωμα".into(), "Hauptstraße".into()])?;
+    assert_eq!(alice.texts(&["search", "ΟΔΌΣ"])?, ["το οδόστρωμα"]);
+    assert_eq!(alice.texts(&["search", "STRASSE"])?, ["Hauptstraße"]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_start_of_an_id_which_messages_share_names_none_of_them() -> Result<()> {
+    use lanternpost_client::{ChatCommand, Client, Command, MessageId, Options, SignUp};
+    let World { stage, alice, .. } = world()?;
+    let cluster = lanternpost_app::read_cluster_file(&stage.cluster.cluster_file())?;
+    let carol = Client::open(Options::memory(cluster), |_| {})?;
+    carol.sign_up(SignUp::new("carol", "device")).await?;
+    // Ids begin with the time. One in 256 also ends as its first eight digits do.
+    for end in [[0x11, 0x11], [0x11, 0x22]] {
+        let mut id = MessageId([0x22; 16]);
+        id.0[14..].copy_from_slice(&end);
+        let send = ChatCommand::SendWithId { chat: "@alice".parse()?, id, content: "hi".into() };
+        carol.call(Command::Chat(send)).await?;
+    }
+    assert_eq!(alice.run(&["react", "@carol", "22222222", "👍"])?.code, 1);
+    alice.run(&["react", "@carol", "22221122", "👍"])?.done().map(drop)
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn content_of_an_unknown_kind_is_a_placeholder_between_texts() -> Result<()> {
     use lanternpost_client::{Client, Content, Options, SendStatus, SignUp};

@@ -1,13 +1,14 @@
 //! Devices that are killed, rewound, or lose their cache.
 
 use std::fs;
-use std::io::Write;
+use std::io::{PipeReader, Write};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use lanternpost::stage::{Home, Ran, Running};
 use rand::{RngExt, SeedableRng};
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{World, copy, numbered, send_all, world};
 
@@ -169,6 +170,27 @@ fn a_sync_that_cannot_print_costs_only_the_line_that_it_tried() -> Result<()> {
     Ok(())
 }
 
+/// Waits until the pipe's writer has come to rest.
+fn await_full(pipe: &PipeReader) -> Result<()> {
+    let (started, mut held) = (Instant::now(), 0);
+    while held == 0 || held != rustix::io::ioctl_fionread(pipe)? {
+        assert!(started.elapsed() < Duration::from_secs(120), "the pipe never filled");
+        held = rustix::io::ioctl_fionread(pipe)?;
+        std::thread::sleep(Duration::from_millis(500));
+    }
+    Ok(())
+}
+
+/// The messages that a command prints into the pipe, up to its end.
+fn texts_in(pipe: &mut PipeReader) -> Result<Vec<String>> {
+    let mut texts = Vec::new();
+    for line in std::io::read_to_string(pipe)?.lines() {
+        let line: serde_json::Value = serde_json::from_str(line)?;
+        texts.extend(line["text"].as_str().map(str::to_owned));
+    }
+    Ok(texts)
+}
+
 #[test]
 fn a_watch_that_is_killed_or_cut_off_behind_a_slow_reader_loses_nothing() -> Result<()> {
     let World { stage: _stage, alice, bob, .. } = world()?;
@@ -178,16 +200,9 @@ fn a_watch_that_is_killed_or_cut_off_behind_a_slow_reader_loses_nothing() -> Res
         let (mut reader, writer) = std::io::pipe()?;
         let mut watch = bob.command().args(["--json", "watch"]).stdout(writer).spawn()?;
         // The backlog is many times the pipe's size, so `watch` comes to rest with the pipe full.
-        let mut held = 0;
-        while held == 0 || held != rustix::io::ioctl_fionread(&reader)? {
-            held = rustix::io::ioctl_fionread(&reader)?;
-            std::thread::sleep(Duration::from_millis(500));
-        }
+        await_full(&reader)?;
         watch.kill().and_then(|()| watch.wait())?;
-        for line in std::io::read_to_string(&mut reader)?.lines() {
-            let line: serde_json::Value = serde_json::from_str(line)?;
-            shown.extend(line["text"].as_str().map(str::to_owned));
-        }
+        shown.extend(texts_in(&mut reader)?);
     }
     let closed = std::io::pipe()?.1;
     bob.command().arg("watch").stdout(closed).status()?;
@@ -210,5 +225,60 @@ fn a_place_noted_before_the_computer_restarted_shows_nothing_twice() -> Result<(
     fs::write(&file, stale)?;
     alice.send("@bob", "three")?;
     assert_eq!(bob.texts(&["sync"])?, ["three"]);
+    Ok(())
+}
+
+#[test]
+fn a_repeated_sign_up_gives_the_quorum_that_it_asks_for() -> Result<()> {
+    let World { stage, .. } = world()?;
+    let (carol, cluster) = (stage.home("carol"), stage.cluster.cluster_file());
+    let sign_up = ["signup", "carol", "--cluster", &cluster.to_string_lossy()];
+    run_unheard(&carol, &[&sign_up[..], &["--recovery", "3/3"]].concat(), "")?;
+    let repeated = carol.run(&sign_up)?.done()?.lines.remove(0);
+    let shares: Vec<String> = serde_json::from_value(repeated["shares"].clone())?;
+    assert_eq!((shares.len(), &repeated["need"]), (3, &2.into()));
+    stage.join("carol-again", &["recover"], &shares[1..].join("\n"))?.1.done().map(drop)
+}
+
+#[test]
+fn a_sync_that_is_asked_to_stop_loses_no_line() -> Result<()> {
+    let World { stage: _stage, alice, bob, .. } = world()?;
+    // Each is longer than a pipe, so `sync` is in the middle of a line when the signal comes.
+    let (texts, mut shown) = (numbered(&"\"".repeat(40_000), 24), Vec::new());
+    send_all(&alice, "@bob", &texts)?;
+    bob.run(&["chats"])?.done()?;
+    for signal in [Signal::INT, Signal::TERM] {
+        let (mut reader, writer) = std::io::pipe()?;
+        let mut sync = bob.command().args(["--json", "sync"]).stdout(writer).spawn()?;
+        await_full(&reader)?;
+        kill_process(Pid::from_child(&sync), signal)?;
+        std::thread::sleep(Duration::from_millis(500));
+        shown.extend(texts_in(&mut reader)?);
+        assert_eq!(sync.wait()?.code(), Some(4));
+    }
+    shown.extend(bob.texts(&["sync"])?);
+    assert!(shown == texts, "{} of {} were shown", shown.len(), texts.len());
+    Ok(())
+}
+
+#[test]
+fn a_reader_that_has_stalled_does_not_keep_a_command_from_stopping() -> Result<()> {
+    let World { stage: _stage, alice, bob, .. } = world()?;
+    let (texts, mut shown) = (numbered("backlog", 2000), Vec::new());
+    send_all(&alice, "@bob", &texts)?;
+    for command in ["sync", "watch"] {
+        let (mut reader, writer) = std::io::pipe()?;
+        let mut running = bob.command().args(["--json", command]).stdout(writer).spawn()?;
+        await_full(&reader)?;
+        kill_process(Pid::from_child(&running), Signal::TERM)?;
+        let deadline = Instant::now() + Duration::from_secs(20);
+        while running.try_wait()?.is_none() {
+            assert!(Instant::now() < deadline, "`{command}` did not stop");
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        shown.extend(texts_in(&mut reader)?);
+    }
+    shown.extend(bob.texts(&["sync"])?);
+    assert!(shown == texts, "{} of {} were shown", shown.len(), texts.len());
     Ok(())
 }

@@ -123,7 +123,8 @@ impl Storage for HomeStorage {
 impl Database {
     fn open(path: PathBuf, key: Secret) -> Result<Self, Error> {
         let prepare = || {
-            let connection = Connection::open(&path)?;
+            // SQLite reads a path that starts with `file:` as a URI.
+            let connection = Connection::open(Path::new(".").join(&path))?;
             connection.execute_batch(SETUP)?;
             let format: i64 =
                 connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
