@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
-use rustls::{ClientConfig, ClientConnection, StreamOwned};
+use rustls::AlertDescription::{DecryptError, UnknownCA};
+use rustls::{ClientConfig, ClientConnection, Error, StreamOwned};
 
 use crate::control::{MAX_LINE_BYTES, Order, Reply};
 use crate::pki::Holder;
@@ -55,9 +56,11 @@ impl Line {
 }
 
 fn explain(error: std::io::Error) -> anyhow::Error {
-    if error.kind() == ErrorKind::WouldBlock {
-        anyhow!("it did not answer in time")
-    } else {
-        error.into()
+    match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+        Some(Error::InvalidCertificate(_) | Error::AlertReceived(DecryptError | UnknownCA)) => {
+            anyhow!("the operator's credentials are for another cluster; check --operator")
+        }
+        _ if error.kind() == ErrorKind::WouldBlock => anyhow!("it did not answer in time"),
+        _ => error.into(),
     }
 }

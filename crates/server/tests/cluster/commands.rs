@@ -117,6 +117,8 @@ fn an_operator_founds_grows_and_shrinks_a_cluster() {
     let join = |name: &str| shell.start(&format!("node join operator/{name}.token --dir {name}"));
     let [first, _second, _third] = ["a", "b", "c"].map(join);
     shell.run("cluster wait --within 60");
+    shell.run(&format!("cluster init --operator other a={a}"));
+    shell.fails("cluster status --operator other", "another cluster");
     shell.fails("node join operator/b.token --dir a", "belongs to another node");
     shell.fails("node run --dir a", "already running");
     shell.fails("cluster remove a", "too few nodes");
