@@ -42,7 +42,15 @@ more machines, but the last run had none of those beside it. The code from befor
 machines, though we can't rule out the code: the same code ranges over a factor of two, and at best sits near the goal. A freeze run on `7167b79` a little
 earlier gave 33 ms when healthy, and 69 ms in its worst 10 s.
 
+## It was the machines
+The released code (`6cc6501`), unchanged, gave 10.3 and 10.1 ms on another set of machines of the same size. A bare TCP
+round trip between them, taken during the run, had a p50 of 0.9 ms and a p99 of 1.8 ms; on the earlier set it averaged 1.7 ms.
+A send needs about three, and waits for the slowest reader. No one had measured the bare network's tail beside a run
+before, and it should have been the first thing.
+
 ## A busy account
+These were the first runs. [The cause was found later](busy-groups-and-accounts.md).
+
 500 messages a second go to one account with twelve devices, some 300 of them in new conversations with strangers.
 
 | Code | Others, calm and meanwhile | Everyone meanwhile |
