@@ -10,7 +10,7 @@ a thief with a device can't touch that key.
 So the share is sealed to the friend's current epoch key, and the sealed bytes travel in the message.
 The sender keeps nothing that opens it. The friend's later devices reach that epoch through the
 ordinary links. The command also refuses input that holds more than one share, or a share that
-recovers the account by itself.
+recovers the account by itself, or one's own name as the keeper.
 
 It does not stop someone from giving two shares to one friend in two commands, or a thief with the
 friend's device from reading the one share.

@@ -99,3 +99,42 @@ its `devices.rs`.
 Two things to know. Whoever offers the peers' protocol name skips the queue for handshakes, since no certificate
 has been seen by then. And marking lines as shown reads Linux's boot id, so `sync` and `watch` need Linux; the
 manual said any Unix, and now says so.
+
+## Third review
+
+A model that had written none of it read what the first two left: the uses of TLS, WebSocket and SQLite, this time beside
+the parts of those libraries' source named below; the server's `local/`, `process.rs` and `mod.rs`, and how `replica` counts
+healthy voters. The end of `devices.rs` is still unread. It is not an audit.
+
+It found one defect. `rusqlite` opens with URIs enabled, and its bundled SQLite is built with `SQLITE_USE_URI`. So
+`--home file:x` looked for its databases in `x`, outside the lock. The path now starts with `./` (`8cedf01`).
+
+| Library | Assumption | Checked against |
+|---|---|---|
+| `rustls` 0.23.49 | `Stream` can feed it a whole read, if it takes the plaintext after each step | `read_tls` fails only on a full plaintext buffer, and returns 0 after `close_notify` |
+| | A link between nodes outlives its traffic keys, though `Stream` never asks for new ones | `send_plaintext` refreshes them between records; data resets the limit of 32 key updates |
+| | A node gives out nothing to resume with | The default ticketer makes no tickets, and storage and tickets are turned off |
+| | `is_behind` may check only the name | `verify_server_name` checks nothing else; `verify_client_cert` has checked the chain and the usage |
+| `rcgen` 0.14.12, `webpki` | No clock can make a certificate invalid | Leaves run from 1970 to 4096. The authority starts in 1975, but a `TrustAnchor` keeps no dates. |
+| `tokio-rustls` 0.26.6 | Taking a stream apart loses no bytes | `into_inner` returns the socket and the session, which holds any buffers |
+| `tungstenite` 0.30 | `FrameHeader::parse` takes any prefix, allocates nothing, and refuses reserved opcodes | `parse_internal`. It does not check masks, reserved bits or control frames' sizes, and `Decoder` does. |
+| `rusqlite` 0.43 | `execute_batch` runs pragmas that return rows | It steps each statement once and ignores the row, which is enough for `VACUUM` and a checkpoint |
+| SQLite 3.54 | A commit syncs the log, and a new log's folder is synced | `walFrames`, and `isNewJrnl` in `unixOpen` |
+| | A log left beside a deleted database does no harm | `pagerOpenWalIfPresent` deletes it |
+| `keyring` 3.6 | The store is not the in-memory mock, which would lose a home's key | On Linux our features choose the Secret Service |
+
+After a kill, a device's newest keys and sends can be in `vault.db-wal` alone. The manual did not name that file, and now does.
+
+### Left as it is
+
+All by reading.
+
+- **Two damaged replicas can give up together.** Each waits until all voters are healthy, and the higher node waits for the
+  lower. If the lower finds its damage after the higher has given up, but before the heartbeat that says so, both go. The shard
+  then waits for an operator.
+- **A voter that is being moved away counts as healthy** after it loses its replica, until a probe finds that out. Nodes report
+  as lacking only what the map gives them.
+- **One address that answers with a foreign certificate** is blamed for an outage, until a handshake succeeds. `sync` then exits 3
+  in place of 4, and a `watch` that is starting gives up.
+- **`dev` takes any node that answers at an address for its own.** If one that was restarted from outside still runs, `nodes.json`
+  gets the id of a process that soon exits.

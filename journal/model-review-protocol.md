@@ -10,7 +10,8 @@ It found no fault in the primitives, contexts, nonces or the reducer. The seriou
 seams: two rules that are each right, and wrong together. The simulator had passed over them because its
 thief never writes entries by hand and its lying store has no accomplice account.
 
-A [second review](#second-review) covers what changed after commit `6c1b559`, and a [third](#third-review) the last fixes.
+A [second review](#second-review) covers what changed after commit `6c1b559`, a [third](#third-review) the last fixes, and a
+[fourth](#fourth-review) what the others left unread.
 
 ## Found and fixed
 
@@ -158,3 +159,59 @@ cleared rosters doubts every roster that the old walk did.
 |---|---|
 | `surge.toml` in place of `overload.toml` | Fair. It has the ramp's population and twice its rate, counts a send when it is saved, and the missed recovery is reported. But 108% shows that the ramp understates the most: the long surge's 41,400 is 85% of 48,900, and 79% of an earlier build's 52,100. |
 | Bystanders in a reconnect storm | A fair reading of "other people", and everyone's figure is given beside it. But the return lasts 1 s of a 25 s phase, and [that second](reconnect-storm.md) was up to three times calm. The published 1.35 times also rests on a noisy calm of 49 ms; quieter runs gave 1.4 to 1.8. So the goal is met over the phase, not during the return. |
+
+## Fourth review
+
+A model that had written none of it read what the first three left, at `6cc6501`, against the protocol, security, app, commands
+and client pages. That is the client's sessions (but not `overload.rs`), settling, history and storage, the word scanner, encryption at rest, and all of
+`app`, the page and the command line but its demo and stage. It is not an audit.
+
+It found no wrong answer in the sessions, settling, the tables or the scanner. Nearly every finding was in the last step, where
+a right answer from the client library is put to a person. The simulator stops below that layer.
+
+### Found and fixed
+
+Each test failed before its fix.
+
+| What went wrong | Cause | Fix | Test |
+|---|---|---|---|
+| Someone could keep two shares of a set that needs three. | A repeated `signup` printed the first attempt's shares with the second's `--recovery`. | The same secret is split again (`0451e1e`). | `a_repeated_sign_up_gives_the_quorum_that_it_asks_for` |
+| The page said "Removal confirmed" on a device that had removed itself. | It took `removing: false` for a confirmation, which a device that is out or behind also reports. | It must be a member, and current (`d94330b`). | The browser's, for a device that is out |
+| SIGINT cost `sync` the line that it was writing. | Only `watch` caught signals. | Both stop between parts (`8cedf01`, as all below). | `a_sync_that_is_asked_to_stop_loses_no_line` |
+| SIGTERM did not stop a `watch` behind a stalled reader. | Its wait for room had no end. | It ends within 200 ms of a signal. | `a_reader_that_has_stalled_does_not_keep_a_command_from_stopping` |
+| The first digits of an id could delete another message. | One matcher took either end of any id, and the search had already narrowed the messages by their last byte. | Each kind of id has one end. | `the_start_of_an_id_which_messages_share_names_none_of_them` |
+| A thief labelled with the start of a good device's id had that one removed in its place. | The id won over the label. | Two matches are an error. | `a_device_that_is_named_like_anothers_id_gets_neither_removed` |
+| `contact remove` and `safety --verify` ended a block. | Blocked is one of four standings, and each command set its own. | They leave it. | `only_accepting_adding_or_unblocking_ends_a_block` |
+| A share entrusted to one's own name was open to one's own devices. | No check. | It is refused. | `a_friend_keeps_a_share_across_devices_and_its_owner_cannot_read_it_back` |
+| Search missed `ΟΔΌΣ` in `οδόστρωμα`, and `STRASSE` in `straße`. | Lower case depends on a letter's place. | It compares capitals. | `search_finds_letters_whose_case_depends_on_their_place` |
+
+The first fix for `sync` only caught the signal. Its test then hung: the stop was looked at once in 512 messages, so the first
+`sync` printed the whole backlog and left none for the second.
+
+A removal can't be resumed by the device's label, since labels name members only. Letting former devices' labels match was
+considered and dropped: `device remove phone` would answer "confirmed" for last year's phone while the stolen one stayed. The
+message now says to repeat it with the id.
+
+### Left as they are
+
+All by reading.
+
+- **A `settled` event is taken before it is printed,** so a closed pipe or a kill loses it. `history` still has the answer.
+- **The page can show "Refused" too early** for a send that timed out behind a suspended owner of the home. The label goes when the
+  message arrives, but a retry before that sends it twice.
+- **`shares entrust` does not check that the share is this account's,** or still in force.
+- **Unblocking forgets that a safety number was verified.**
+
+### The tree
+
+| Question | Answer |
+|---|---|
+| Do dependencies run one way? | Yes. Every crate's manifest follows the table in [the architecture](../docs/architecture.md#crates). |
+| Is a dependency unused? | No. Each is named in its crate's source. |
+| Is there dead code? | No unused function was found. Five methods of `Client` have no caller here, and are its documented interface. |
+| Are there duplicates? | The 40 strongest of 122 reported pairs are lists of fields or constants, signatures, and one short paging loop that the lab and the simulator each have. The app's `Status` repeats the client's fields, since it is a format that scripts rely on. |
+| Do the pages hold? | Every relative link and named test exists, and every flag in 207 quoted commands is in that command's help. One journal entry named a commit that is not in the history. |
+| Has each key decision a file? | Two had none: [shares as words](shares-as-words.md) and [encryption at rest](encryption-at-rest.md). |
+
+The app's `lib.rs` also matched short ids, which now has a file of its own. The client's `account/own.rs` is the longest file, at
+526 lines, and was left.

@@ -39,3 +39,7 @@ Each was read by a model that had not written it.
 |---|---|
 | `76ed7b1`: the check for gaps in a log allows the jump that a restore leaves | As strict. It allows one exact place, and only in the stories that begin with a restore. |
 | `b17b058`: the thief matches keys to the new commitments | As strict. It tries every key that it finds against every roster that was ever stored. |
+
+## Two scripts that depended on the order of calls
+A model that had not written `38dc3b0` read it. One script now tears the very answer that it held back, which is what it meant to
+do. The other syncs before it compares two devices, and still demands one grant. Both are as strict.

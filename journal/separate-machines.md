@@ -14,7 +14,7 @@ Healthy phases at 10,400 a second, one figure for each run.
 
 | Code | Change | p50, ms | p99, ms |
 |---|---|---|---|
-| `0c2d417` | None | 11.1, 7.5, 6.3 | 51, 31, 23 |
+| Before `898e30e` | None | 11.1, 7.5, 6.3 | 51, 31, 23 |
 | `898e30e` | Presence, progress marks and heartbeats wait for a packet that is leaving anyway. The device that rotates replaces its conversations' keys at once. Small groups' journals are fetched ahead. | 5.8 | 17.8 |
 | `6c1b559` | The same, with thin in place of fat link-time optimisation | 5.8, 5.7 | 25, 17 |
 | `1bbc17f` | A gateway shares a contact's first page of facts | 6.2, 7.2 | 18, 36 |

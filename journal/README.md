@@ -1,0 +1,76 @@
+# The journal
+
+One file for each design decision: the problem, what was tried, and what failed. Figures here are those of their day;
+[the manual](../README.md#documentation) has the current ones.
+
+## Accounts and keys
+- [Reducing a journal, and what a checkpoint is](journal-reduction.md)
+- [Which concurrent change wins](winner-rule.md)
+- [Linking a device, and signing at different times](linking-and-proposals.md)
+- [How an account's changes reach its conversations](standings-and-bars.md)
+- [Who replaces a stale key, and when](who-replaces-a-stale-key.md)
+- [Repairing a key after someone has left](keys-after-leaving.md)
+- [A joiner checks the line of admins](first-sight-of-a-group.md)
+- [Shares as words, found in any text](shares-as-words.md)
+- [Leaving a share with a friend](entrusted-shares.md)
+
+## Sending and reading
+- [When a send may be called refused](refused-means-never.md)
+- [Each sender's chain decides what is shown](chains-not-cursors.md)
+- [Hints that cover what was saved, not what was sent](order-across-conversations.md)
+- [Where history ends: the heads are taken twice](end-of-history.md)
+- [Catching up: the send goes first](catching-up.md)
+- [Where a returning device learns what moved](what-moved.md)
+- [Getting a saved entry to the devices that are online](delivery.md)
+
+## The device and the app
+- [Nothing leaves a device before its commit](device-commits.md)
+- [Encrypting a home](encryption-at-rest.md)
+- [Several processes on one home](sharing-a-home.md)
+- [Search, edits and unread counts under encryption at rest](search-and-edits.md)
+- [Keeping the page to its own user](page-access.md)
+
+## Storage
+- [What a shard stores for a message](conversation-storage.md)
+- [History in the LSM tree, or in segments](history-in-segments.md)
+- [A history larger than memory](deep-history.md)
+- [What one write to the log costs](log-writes.md)
+
+## Failures
+- [Failover without Raft's timers](failover-without-ticks.md)
+- [Coming back with a disk that may be an old one](old-disks.md)
+- [No answer rests on one clock](clocks.md)
+- [Moving devices off a silent node](moving-off-a-silent-node.md)
+- [The slowest message after a node fails](a-crowd-after-a-failure.md)
+- [How long a device takes to come back](back-after-a-heal.md)
+
+## Operating and restoring
+- [Certificates, and joining with one token](certificates-and-tokens.md)
+- [A backup that shows one instant](backups.md)
+- [Facts after a restore](facts-after-a-restore.md)
+- [Groups and places after a restore](groups-after-a-restore.md)
+
+## Load
+- [An overloaded cluster that stayed down](overload.md)
+- [What others see of a reconnect storm](reconnect-storm.md)
+- [One account's load on others](one-accounts-load.md)
+- [What a busy group or account costs everyone else](busy-groups-and-accounts.md)
+- [Keeping a node within its memory budget](memory-budget.md)
+- [What an idle connection costs, and what presence does](idle-memory.md)
+
+## Speed
+- [Measuring without fooling ourselves](measuring.md)
+- [The baseline](baseline.md)
+- [The tail at peak load on separate machines](separate-machines.md)
+- [What a message costs the nodes](server-cpu.md)
+- [Which thread does what in a node](threads-and-sockets.md)
+- [Keeping a beat under load](keeping-a-beat.md)
+
+## Checking
+- [One simulator over the real code](simulator.md)
+- [Chaos on real processes](chaos.md)
+- [Fuzzing past the signatures](fuzzing.md)
+- [An independent check of the promises](independent-check.md)
+- [Model review of the protocol code](model-review-protocol.md)
+- [Model review: what the code assumes of its libraries](model-review-libraries.md)
+- [Model review of the tests behind the promises](model-review-tests.md)
