@@ -80,7 +80,7 @@ def one_id_for_a_key(story: Story) -> Iterator[str]:
 
 
 def no_plaintext_on_disks(story: Story) -> Iterator[str]:
-    """Security: no message's text is in a node's files or logs, or in a home that has a key."""
+    """Security: no message's text is in a node's files or logs, or in a device's home."""
     for search in story.all(Searched):
         for path in search.hits:
             yield f"{path} holds plaintext"
