@@ -12,6 +12,7 @@ mod record;
 mod standing;
 mod state;
 mod succession;
+mod window;
 
 use std::collections::VecDeque;
 

@@ -1,17 +1,16 @@
 //! What is stored of a conversation besides its entries.
 
-use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, DeviceId, EpochId};
 use lanternpost_replica::Kv;
-use lanternpost_wire::limits::PIPELINE_WINDOW;
 use lanternpost_wire::{ChatId, Head, Member, Members, MessageId, Tip};
 use serde::{Deserialize, Serialize};
 
 use super::record::Shelf;
+use super::window::Window;
 use crate::cache::Cached;
 use crate::keys::{Key, Space};
 
@@ -109,9 +108,7 @@ pub(super) struct Writer {
     pub status: Status,
     /// The epoch of its last message, and the place of the record that spells out its author.
     pub named: Option<(EpochId, u64)>,
-    /// For each of its latest entries, oldest first: a fingerprint of the id, and the distance
-    /// back to the entry before. A match is checked against the stored entry.
-    window: VecDeque<([u8; 2], u64)>,
+    window: Window,
 }
 
 /// How far a writer's removal has come.
@@ -131,29 +128,18 @@ impl Writer {
     }
 
     pub fn advance(&mut self, print: [u8; 2], tip: Tip, seq: u64) {
-        if self.window.len() == PIPELINE_WINDOW {
-            self.window.pop_front();
-        }
-        self.window.push_back((print, seq - self.seq));
+        self.window.push(print, seq - self.seq);
         (self.tip, self.seq) = (tip, seq);
     }
 
     /// The places of its latest entries, newest first.
     pub fn recent(&self) -> impl Iterator<Item = u64> {
-        self.places().map(|(_, seq)| seq)
+        self.window.places(self.seq)
     }
 
     /// The places among [`Writer::recent`] that may hold an entry whose id has this [`fingerprint`].
     pub fn candidates(&self, wanted: [u8; 2]) -> impl Iterator<Item = u64> {
-        self.places().filter(move |(print, _)| *print == wanted).map(|(_, seq)| seq)
-    }
-
-    fn places(&self) -> impl Iterator<Item = ([u8; 2], u64)> {
-        let step = |seq: &mut u64, &(print, back): &([u8; 2], u64)| {
-            *seq -= back;
-            Some((print, *seq + back))
-        };
-        self.window.iter().rev().scan(self.seq, step)
+        self.window.matches(self.seq, wanted)
     }
 }
 
@@ -171,7 +157,7 @@ impl Cached for Writer {
     }
 
     fn heap_bytes(&self) -> usize {
-        self.window.capacity() * size_of::<([u8; 2], u64)>()
+        self.window.heap_bytes()
     }
 }
 
