@@ -18,6 +18,7 @@ mod kem;
 mod secret;
 mod shares;
 mod sign;
+mod verifier;
 
 pub use hash::Hash;
 pub use id::ParseIdError;
@@ -25,4 +26,5 @@ pub use kem::{KemPublic, KemSecret, Seal};
 pub use rand::CryptoRng;
 pub use secret::Secret;
 pub use shares::{MAX_SHARES, RecoverySecret, SHARE_WORDS, ShareError};
-pub use sign::{BatchVerifier, PublicKey, Signature, SigningKey, Verifier};
+pub use sign::{BatchVerifier, PublicKey, Signature, SigningKey};
+pub use verifier::Verifier;

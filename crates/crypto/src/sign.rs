@@ -59,29 +59,15 @@ impl std::fmt::Debug for SigningKey {
 impl PublicKey {
     /// Whether this key signed `message` for the purpose `context`.
     pub fn verify(&self, context: &str, message: &[u8], signature: &Signature) -> bool {
-        Verifier::new(self).is_some_and(|key| key.verify(context, message, signature))
+        let digest = Hash::of(context, &[message]);
+        VerificationKey::try_from(self.0)
+            .is_ok_and(|key| key.verify(&signature.0.into(), &digest.0).is_ok())
     }
 
     /// Whether the key is fit to enrol: a curve point that is not of small order. Anyone can sign
     /// for a point of small order.
     pub fn is_strong(&self) -> bool {
         CompressedEdwardsY(self.0).decompress().is_some_and(|point| !point.is_small_order())
-    }
-}
-
-/// A public key that has been decompressed once, for checking many signatures.
-#[derive(Clone, Copy, Debug)]
-pub struct Verifier(VerificationKey);
-
-impl Verifier {
-    /// `None` if `key` is not a curve point.
-    pub fn new(key: &PublicKey) -> Option<Self> {
-        key.0.try_into().ok().map(Self)
-    }
-
-    /// As [`PublicKey::verify`].
-    pub fn verify(&self, context: &str, message: &[u8], signature: &Signature) -> bool {
-        self.0.verify(&signature.0.into(), &Hash::of(context, &[message]).0).is_ok()
     }
 }
 

@@ -72,6 +72,28 @@ fn a_batch_names_its_bad_signatures() {
 }
 
 #[test]
+fn a_verifier_gives_the_verdicts_of_its_key() {
+    let key = SigningKey::generate(&mut rng());
+    let good = (key.public(), key.sign("a", b"m"));
+    // Zeros encode a point of order four, so this holds under ZIP 215 and only with the cofactor.
+    let cofactored = (PublicKey([0; 32]), Signature([0; 64]));
+    let (mut unreduced, mut off_curve) = (good, good);
+    unreduced.1.0[63] |= 0x10;
+    off_curve.0 = PublicKey([2; 32]);
+    let cases = [good, cofactored, (key.public(), key.sign("b", b"m")), unreduced, off_curve];
+    let expected = cases.map(|(key, signature)| key.verify("a", b"m", &signature));
+    assert_eq!(expected, [true, true, false, false, false]);
+
+    let signers = cases.map(|(key, _)| Verifier::new(key));
+    for subset in 0..1 << cases.len() {
+        let chosen = (0..cases.len()).filter(|n| subset >> n & 1 == 1);
+        let (batch, expected): (Vec<_>, Vec<_>) =
+            chosen.map(|n| ((&signers[n], &b"m"[..], &cases[n].1), expected[n])).unzip();
+        assert_eq!(Verifier::verdicts("a", &batch), expected);
+    }
+}
+
+#[test]
 fn any_quorum_recovers_and_less_does_not() {
     for (needed, count) in [(1, 1), (1, 3), (2, 3), (3, 5), (15, 15)] {
         let (seed, shares) = shares(needed, count);

@@ -1,12 +1,14 @@
 //! The checks on a device's frames that need no state of the store. They cost most of a call's
 //! CPU time, so the runtime makes them beside the socket, before the node sees the call.
 
-use lanternpost_crypto::{BatchVerifier, Hash};
+use std::sync::Arc;
+
+use lanternpost_crypto::{Hash, Signature, Verifier};
 use lanternpost_identity::Fact;
 use lanternpost_wire::{
-    Append, Binding, Body, Call, Denial, ENTRY_CONTEXT, ENTRY_VERSION, Request, decode, limits::*,
+    Append, Binding, Body, Call, Denial, ENTRY_CONTEXT, ENTRY_VERSION, Entry, Request, decode,
+    limits::*,
 };
-use rand::CryptoRng;
 
 use crate::{
     allowance::{Change, OWN_SLACK_MS},
@@ -19,11 +21,17 @@ pub struct Gate {
     binding: Binding,
     ids: IdWindow,
     signatures: Bucket,
+    /// The author of the last entry, and nearly always of the next.
+    author: Option<Arc<Verifier>>,
 }
 
 /// A call that has passed every check but those of its entry's or facts' signatures.
 #[derive(Debug)]
-pub struct Parsed(Checked);
+pub struct Parsed {
+    call: Checked,
+    /// The author of an appended entry.
+    author: Option<Arc<Verifier>>,
+}
 
 /// A call that has been through a [`Gate`]. Nothing else can make one.
 #[derive(Debug)]
@@ -37,12 +45,12 @@ pub struct Checked {
 impl Gate {
     /// For the connection with this binding.
     pub fn new(binding: Binding) -> Self {
-        Self { binding, ids: IdWindow::default(), signatures: Bucket::default() }
+        Self { binding, ids: IdWindow::default(), signatures: Bucket::default(), author: None }
     }
 
     /// [`Gate::parse`], then the signatures, for one call.
     pub fn check(&mut self, frame: &[u8]) -> Result<Option<Checked>, Denial> {
-        Ok(self.parse(frame)?.map(Self::verify))
+        Ok(Self::verify_batch(self.parse(frame)?.into_iter().collect()).pop())
     }
 
     /// `None` for a repeated call, which is dropped. After an error, the runtime sends
@@ -53,43 +61,38 @@ impl Gate {
             return Ok(None);
         }
         let request = self.well_formed(&request).map(|()| request);
-        Ok(Some(Parsed(Checked { id, request, hash: Hash::default() })))
+        let author = match &request {
+            Ok(Request::Append(append)) => Some(self.author_of(&append.entry)),
+            _ => None,
+        };
+        Ok(Some(Parsed { call: Checked { id, request, hash: Hash::default() }, author }))
     }
 
     /// Whether this connection may have the call's facts checked, at `per_s` signatures a second. The
     /// node limits the account, but only after the checks, and a refusal there invites the next call.
-    pub fn affords(&mut self, call: &Parsed, now_ms: u64, per_s: u32) -> bool {
-        let change = call.0.request.as_ref().ok().and_then(Change::of);
+    pub fn affords(&mut self, parsed: &Parsed, now_ms: u64, per_s: u32) -> bool {
+        let change = parsed.call.request.as_ref().ok().and_then(Change::of);
         change.is_none_or(|change| {
             self.signatures.charge(now_ms, change.signatures, per_s, OWN_SLACK_MS)
         })
     }
 
-    /// Checks the signatures of the call's entry or facts.
-    fn verify(mut parsed: Parsed) -> Checked {
-        parsed.prepare();
-        let signed = parsed.append().is_none_or(|append| append.entry.is_signed(&parsed.0.hash));
-        parsed.judged(signed)
-    }
-
     /// Checks the signatures of calls from any connections together, which costs less.
-    pub fn verify_batch(
-        mut calls: Vec<Parsed>,
-        rng: &mut (impl CryptoRng + ?Sized),
-    ) -> Vec<Checked> {
-        let mut batch = BatchVerifier::new();
-        for call in &mut calls {
-            call.prepare();
-            if let Some(Append { entry, .. }) = call.append() {
-                batch.push(&entry.device.key(), ENTRY_CONTEXT, &call.0.hash.0, &entry.signature);
-            }
-        }
-        let mut verdicts = batch.verdicts(rng).into_iter();
+    pub fn verify_batch(mut calls: Vec<Parsed>) -> Vec<Checked> {
+        calls.iter_mut().for_each(Parsed::prepare);
+        let batch: Vec<_> = calls.iter().filter_map(Parsed::signed).collect();
+        let mut verdicts = Verifier::verdicts(ENTRY_CONTEXT, &batch).into_iter();
         let judge = |call: Parsed| {
             let signed = call.append().is_none() || verdicts.next() == Some(true);
             call.judged(signed)
         };
         calls.into_iter().map(judge).collect()
+    }
+
+    fn author_of(&mut self, entry: &Entry) -> Arc<Verifier> {
+        let key = entry.device.key();
+        self.author.take_if(|author| author.key() != key);
+        self.author.get_or_insert_with(|| Arc::new(Verifier::new(key))).clone()
     }
 
     fn well_formed(&self, request: &Request) -> Result<(), Denial> {
@@ -129,36 +132,40 @@ impl Parsed {
 
     /// Whether this starts catching up, which leads to more work than any other call.
     pub fn is_catch_up(&self) -> bool {
-        matches!(self.0.request, Ok(Request::Moved { .. }))
+        matches!(self.call.request, Ok(Request::Moved { .. }))
     }
 
     /// The call's id, for a runtime that refuses it unchecked when overloaded.
     pub fn id(&self) -> u64 {
-        self.0.id
+        self.call.id
     }
 
     fn append(&self) -> Option<&Append> {
-        match &self.0.request {
+        match &self.call.request {
             Ok(Request::Append(append)) => Some(append),
             _ => None,
         }
     }
 
+    fn signed(&self) -> Option<(&Verifier, &[u8], &Signature)> {
+        Some((self.author.as_ref()?, &self.call.hash.0, &self.append()?.entry.signature))
+    }
+
     /// Left until now, so that a call that is refused unchecked costs little.
     fn prepare(&mut self) {
-        if let Ok(Request::Submit(facts)) = &self.0.request
+        if let Ok(Request::Submit(facts)) = &self.call.request
             && let Err(denial) = facts.iter().try_for_each(|(fact, _)| well_signed(fact))
         {
-            self.0.request = Err(denial);
+            self.call.request = Err(denial);
         }
-        self.0.hash = self.append().map(|append| append.entry.hash()).unwrap_or_default();
+        self.call.hash = self.append().map(|append| append.entry.hash()).unwrap_or_default();
     }
 
     fn judged(mut self, signed: bool) -> Checked {
         if !signed {
-            self.0.request = Err(Denial::BadSignature);
+            self.call.request = Err(Denial::BadSignature);
         }
-        self.0
+        self.call
     }
 }
 

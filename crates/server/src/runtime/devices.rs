@@ -388,7 +388,7 @@ impl Sockets {
             self.shared.counters.shed.fetch_add(shed, Relaxed);
         }
         if !calls.is_empty() {
-            let checked = Gate::verify_batch(calls, &mut rand::rng());
+            let checked = Gate::verify_batch(calls);
             self.shared.counters.core_backlog_bytes.fetch_add(bytes, Relaxed);
             self.to_core.push(driver::Input::Calls { conns, calls: checked, bytes });
         }
