@@ -113,3 +113,33 @@ fn proofs_of_an_accounts_past_devices_do_not_each_fetch_all_the_later_cuts() {
     assert_eq!(world.texts(bob, "club"), [numbered(PAST_DEVICES), vec!["cold".into()]].concat());
     assert!(proofs.get() <= 4 * PAST_DEVICES, "{} proofs", proofs.get());
 }
+
+#[test]
+fn a_cut_that_a_node_made_up_holds_back_no_proof_once_the_node_stops_lying() {
+    let (mut world, [ada, first], chat) = club(5);
+    let [second, third] = [(); 2].map(|()| world.link(&[first]));
+    world.say(first, "club", "hello");
+    world.chat(first, ChatCommand::LeaveGroup(ChatRef::Id(chat)));
+    world.remove(&[second], first);
+    let (liar, middle) = (world.keys(ada).1, world.keys(second).1.id());
+    world.remove(&[third], second);
+    let lies = Rc::new(Cell::new(0));
+    let count = lies.clone();
+    world.filter(move |_, frame| {
+        if let Frame::Down(
+            FromNode::Answer { result: Ok(Answer::Proof(proof)), .. },
+            Some(Request::Proof { device, .. }),
+        ) = frame
+            && let Some(cut) = proof.cut.as_mut().filter(|_| *device == middle && count.get() == 0)
+        {
+            let entry = std::sync::Arc::make_mut(&mut cut.entry);
+            (entry.device, entry.epoch) = (liar.id(), Default::default());
+            entry.sign(liar.signing());
+            count.set(1);
+        }
+        Verdict::Pass
+    });
+    world.rebuild(third);
+    world.run_for(10_000);
+    assert_eq!((lies.get(), world.texts(third, "club")), (1, vec!["hello".to_owned()]));
+}

@@ -2,7 +2,7 @@
 
 use lanternpost_client::{ChatReply, Command};
 use lanternpost_identity::{FullFact, HolderKeys, Policy, create_account};
-use lanternpost_wire::{KeyRecord, Seat, SignUp};
+use lanternpost_wire::{KeyRecord, Seat, SignUp, Tip};
 
 use super::receiving::seal;
 use super::*;
@@ -206,4 +206,54 @@ fn an_entry_that_names_an_unknown_epoch_of_ones_own_account_starts_no_busy_loop(
     push(&mut world, bob, &lie);
     world.run_for(10_000);
     assert!((3..30).contains(&asked.get()), "it asked {} times", asked.get());
+}
+
+#[test]
+fn a_removed_admin_device_cannot_prove_its_own_change_of_members() {
+    // The store offers the true cut, or one that the removed device signs.
+    for signs_cut in [false, true] {
+        let (mut world, [ada, bob], chat) = club(5);
+        let (cyd, _) = world.sign_up("cyd");
+        let phone = world.link(&[ada]);
+        world.say(phone, "club", "hello");
+        let mut told = log(&mut world, phone, chat);
+        let Body::Key(mut record) = told[0].entry.body.clone() else { panic!("no record") };
+        let (theirs, epoch) = (world.keys(cyd).0, journal(&mut world, cyd).heads()[0]);
+        record.roster.push(Seat { account: theirs, epoch, admin: false });
+        (record.generation, record.added) = (2, vec![theirs]);
+        let change = forge(&mut world, phone, &told, |_| Body::Key(record));
+        told.push(change.clone());
+        let tip = Tip { n: change.entry.n, hash: change.entry.hash() };
+        let cut = forge(&mut world, phone, &told, |it| Body::Cut { device: it.device, tip });
+        world.crash(bob);
+        world.remove(&[ada], phone);
+        world.run_for(1_000);
+
+        let counts = std::rc::Rc::new(std::cell::Cell::new((0, 0)));
+        let seen = counts.clone();
+        world.filter(move |who, frame| {
+            let (proofs, appends) = seen.get();
+            match frame {
+                Frame::Up(call) if who == bob && matches!(call.request, Request::Append(_)) => {
+                    seen.set((proofs, appends + 1));
+                }
+                Frame::Down(FromNode::Answer { result: Ok(answer), .. }, _) => match answer {
+                    Answer::Page(page) => {
+                        page.entries.retain(|stored| stored.seq < change.seq);
+                        page.entries.push(change.clone());
+                    }
+                    Answer::Proof(proof) => {
+                        seen.set((proofs + 1, appends));
+                        proof.cut = proof.cut.take().filter(|_| !signs_cut).or(Some(cut.clone()));
+                    }
+                    _ => {}
+                },
+                _ => {}
+            }
+            Verdict::Pass
+        });
+        world.rebuild(bob);
+        world.send(bob, &chat.to_string(), "secret");
+        assert!(matches!(counts.get(), (1.., 0)), "{:?}", counts.get());
+    }
 }

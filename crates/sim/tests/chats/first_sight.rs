@@ -59,6 +59,30 @@ fn a_cold_device_sends_at_once_however_often_its_account_has_gone_and_come_back(
 }
 
 #[test]
+fn goings_are_excused_in_however_many_pages_they_come() {
+    let (mut world, [ada, mut bob], chat) = club(6);
+    for _ in 0..20 {
+        leave(&mut world, bob, chat);
+        replace(&mut world, &mut bob);
+        world.chat(ada, add(chat, "bob"));
+        world.sync(bob);
+    }
+    world.filter(move |who, frame| match frame {
+        Frame::Up(call) if who == bob => match &mut call.request {
+            Request::Read(read) if read.filter == Filter::All => Verdict::Drop,
+            Request::Read(read) => {
+                read.limit = 5;
+                Verdict::Pass
+            }
+            _ => Verdict::Pass,
+        },
+        _ => Verdict::Pass,
+    });
+    world.rebuild(bob);
+    world.say(bob, &chat.to_string(), "cold");
+}
+
+#[test]
 fn a_cold_device_of_a_creator_who_has_come_back_sends_at_once() {
     let (mut world, [mut ada, bob], chat) = club(2);
     for round in 0..3 {
@@ -125,6 +149,7 @@ struct Plot {
     world: World,
     chat: ChatId,
     victim: Who,
+    founding: Stored,
     thief: Stored,
     /// The leaving and the joining.
     lies: Vec<Stored>,
@@ -163,7 +188,7 @@ impl Plot {
         let record = KeyRecord { generation, roster: roster.to_vec(), added, ..*last };
         let back = forge(&mut world, gone, &told, |_| Body::Key(record.into()));
         let lies = vec![out, Stored { seq: seq + 1, ..back }];
-        Self { world, chat, victim, thief, lies }
+        Self { world, chat, victim, founding: told[0].clone(), thief, lies }
     }
 
     /// The store hides the cut from the victim, adds `lies` to its log, and claims that there is
@@ -171,7 +196,8 @@ impl Plot {
     fn tell(&mut self, lies: Vec<Stored>, more: u64) -> Rc<Cell<bool>> {
         let Body::Key(record) = &self.lies[1].entry.body else { panic!("no record") };
         let (victim, dee) = (self.victim, record.roster[1].account);
-        let (line, end) = (self.lies[0].clone(), lies.last().map_or(0, |it| it.seq));
+        let (line, end) =
+            ([self.founding.clone(), self.lies[0].clone()], lies.last().map_or(0, |it| it.seq));
         let sealed = Rc::new(Cell::new(false));
         let seen = sealed.clone();
         self.world.filter(move |who, frame| {
@@ -188,10 +214,7 @@ impl Plot {
                         (Answer::Page(page), Some(Request::Read(read))) => {
                             page.entries.retain(|it| !matches!(it.entry.body, Body::Cut { .. }));
                             if read.filter == Filter::Succession {
-                                let seated = |it: &Stored| it.seq == 1;
-                                let first = page.entries.iter().position(seated);
-                                page.entries.truncate(first.map_or(0, |at| at + 1));
-                                page.entries.push(line.clone());
+                                page.entries = line.to_vec();
                                 return Verdict::Pass;
                             }
                             page.until = page.head.max(end).min(read.until).max(page.after);
@@ -271,6 +294,16 @@ fn a_going_that_came_with_the_first_sight_is_not_excused_once_the_device_has_bee
 }
 
 #[test]
+fn a_going_that_came_with_the_first_sight_is_not_excused_when_it_comes_again() {
+    let mut plot = Plot::new(false);
+    // At this place the first record overrides it.
+    let decoy = Stored { seq: 1, ..plot.lies[0].clone() };
+    plot.rebuild(vec![decoy], 1_000);
+    assert_eq!(plot.members(), 2);
+    assert_eq!(plot.is_fooled(), (false, false));
+}
+
+#[test]
 fn a_restore_brings_no_second_first_sight() {
     let mut plot = Plot::new(false);
     plot.rebuild(Vec::new(), 0);
@@ -292,7 +325,9 @@ fn a_relapse_brings_no_second_first_sight() {
             claimed.set(true);
             Verdict::Pass
         }
-        Frame::Down(_, Some(Request::Read(_))) if who == victim => Verdict::Drop,
+        Frame::Down(_, Some(Request::Read(_) | Request::Moved { .. })) if who == victim => {
+            Verdict::Drop
+        }
         _ => Verdict::Pass,
     });
     // Adding a member again makes the device ask for the head.
