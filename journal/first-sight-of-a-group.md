@@ -39,3 +39,36 @@ device's leaving on the same terms.
 While a group's first record waited for its author's facts, its roster was listed unverified. The store
 can withhold facts for ever, so that was the same lie without the sealing. Only a one-to-one conversation,
 whose id is a hash of its members, is listed early now.
+
+## Past goings need no proof at first sight
+A member takes a record that adds it again only once its going is on its author's chain. Otherwise a thief could put it
+out, and a past admin could then offer it any roster. For a device with no cache, that proof cost the group's whole
+history [before its first send](catching-up.md).
+
+It also bought that device nothing. Take any log in which a false going is followed by a rejoining that passes the
+joiner's check. The store can drop everything before the rejoining, and the device takes the same record as a first
+joining, with the same members and key. The one gain for a liar is that the true history before the going stays on
+show, so the lie is harder to notice. Each message still needs its own cut, so nothing forged is shown.
+
+The argument holds only for a device with no memory, and the hard part was to say when that ends.
+
+| A first sight ends | Verdict |
+|---|---|
+| When the device has read up to the head | The store names the head, so it could keep a first sight open for weeks. |
+| At the first send, or the first message shown | Someone who only reads never sends. And under an honest store, old messages show while a later record waits for a fact. |
+| At a restart, or after a time | `link`, `status` and `watch` are three processes, any time apart. |
+| **With the first verified roster** | Chosen. |
+
+So the goings that are excused are those that came before any roster was verified, by hash and on disk. To make that
+all of them, the first roster waits until the key records of the history have come. A store that claims a far head now gets a
+device that has no roster, which it could always have had. Each edge has a test in `crates/sim/tests/chats/first_sight.rs`:
+
+- A going that comes again later is no longer excused. Otherwise the store could plant it at a place where it has no
+  effect, and use it weeks later.
+- Every excuse lapses once the device is current.
+- After a restore or a relapse, the note of the group's sponsors shows that the device has seen it before.
+- **The creator is an exception,** which the first form of the argument missed. Its devices refuse a late first joining, so the
+  store can't drop its first stay. With an excuse, its own removed device could sign a leaving and name an accomplice as heir.
+  So its first going must be by a present device, or be led to a cut by `Proof`. Later ones are excused.
+
+Each guard was taken out in turn. Three of those tests passed without their guard at first, and were rewritten.

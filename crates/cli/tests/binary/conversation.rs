@@ -34,6 +34,23 @@ fn members_read_from_their_joining_to_their_leaving() -> Result<()> {
 }
 
 #[test]
+fn a_rebuilt_device_finds_a_group_by_its_id_and_sends_there() -> Result<()> {
+    let World { stage: _stage, alice, bob, .. } = world()?;
+    let id = alice.run(&["group", "create", "club", "@bob"])?.done()?.field("chat")?.to_owned();
+    bob.run(&["group", "leave", &id])?.done()?;
+    alice.run(&["group", "add", &id, "@bob"])?.done()?;
+    send_all(&bob, &id, &numbered("before", 300))?;
+    let rebuild = || std::fs::remove_dir_all(bob.dir.join("cache"));
+    rebuild()?;
+    bob.send(&id, "cold")?;
+    assert_eq!(alice.texts(&["history", &id, "--last", "2"])?, ["before 299", "cold"]);
+    rebuild()?;
+    let lost = bob.run(&["send", &"0".repeat(id.len()), "lost"])?;
+    assert!(lost.code == 1 && lost.stderr.contains("knows no conversation"), "{}", lost.stderr);
+    Ok(())
+}
+
+#[test]
 fn a_new_device_knows_the_names_of_members_who_have_never_written() -> Result<()> {
     let World { stage, alice, .. } = world()?;
     alice.run(&["group", "create", "quiet", "@bob"])?.done()?;
