@@ -77,10 +77,28 @@ history that had not loaded became news: 2,301 messages in the scripted test.
 - A restore with a new era uses no place again, so boundaries now outlast it. Splits don't, since the
   restored log may end below them.
 - Starting over notes where each live chain began. A message from before that is history. Its number
-  alone can't say so, since senders use numbers again after a loss, so its id must also be below the
-  highest one held. A place in a later era is always news: a sender's wrong clock must not hide what it
-  writes after an honest restore.
+  alone can't say so, since senders use numbers again after a loss, so at first its id also had to be below the
+  highest one held. A place in a later era is always news.
+
+A model review then saw that ids need not rise: a send under a caller's key has a hash for its id. In the scripted test, two new
+messages went to history and the skipped one was shown. The reader has no hashes below where its chain began, so only the sender or
+the store can tell it which is which.
+
+| A message is new if | Verdict |
+|---|---|
+| Its id is above the highest ordinary one | A keyed message still falls on either side. |
+| The store dated it after all that was held | Simple, but a machine that is rolled back may have its clock rolled back too. |
+| It follows a marker that its sender wrote at the fork | A marker from an earlier loss looks the same. |
+| **Its key is one that the reader did not hold** | Chosen. A sender replaces any key that it held before a relapse. It takes no new format, and no clock. |
+
+The reader can be pushed the new key before it has noticed the loss, so only keys up to its chain's beginning count.
+
+The test failed at first for a larger reason: the reader never noticed the relapse. Only `Open` showed one, and a device that only
+reads calls none, so it dropped each new message as a repeat. It now asks when `Moved` gives a lower head than it knew, or an old
+place is pushed with a new date. Then its backfill got there first, and filed the news as history. So it takes no page from a log that
+ends within its history.
 
 Left: after a loss with no new era, unloaded history is still news if its sender had no live chain. A store
-that announces an era and moves a skipped message into it can still have that shown late, and so can one
-whose sender's clock went back between runs.
+that announces an era and moves a skipped message into it can still have that shown late. A sender that has lost its cache does
+not know to replace the key, so a reader that was still loading history files its messages there until the key changes. A device
+that is away until the shard has passed its cursor, or the log its old head, may never notice the relapse.

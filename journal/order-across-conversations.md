@@ -25,8 +25,7 @@ The rule was right, and the marks went missing in four ways.
 - The black-box check deleted a cache between two sends. A mark must carry its own readers, since the roster that
   it pointed to is gone.
 - A folder put back from a copy has no marks for what was sent since. After a start, the first message now waits
-  for the first catch-up, which finds those. The store could say where each device last wrote, which would be
-  exact, at the price of one more read for every conversation that moved.
+  for the first catch-up, which finds those. That left a hole for long backlogs, which was [closed later](#a-rewound-folder).
 
 ## A search for broken links
 Leaving hints out is sound only if every message that is relied on really makes its reader wait. After
@@ -46,7 +45,34 @@ Keeping the marks through a restore looked cheaper, but a mark may name a place 
 message that survived. An entry of an unknown version skipped its hints too; no node admits one yet, and it now waits.
 Blocked, deleted and unshown kinds of message are sorted out above this layer, after they have had their turn.
 
+## A rewound folder
+A sleeper must send at once, so the wait for the first catch-up was skipped when the backlog was over 1,024 entries, and ended
+after 500 ms. A rewound folder looks just like a sleeper, and its next message then overtook those that it had forgotten.
+
+| Option | Verdict |
+|---|---|
+| Count the device's runs at the store | A copy taken in the middle of a run has the right count. |
+| Hint at the head of every conversation that moved | Every reader of every sleeper would wait and probe, and be told of conversations that it is not in. |
+| `Open` each such conversation | It reads up to 256 entries and a key record, and does not say which are messages. |
+| Put the device's last place in `Moved` | No further round trip, but every connect pays, and older nodes drop a query that they can't parse. |
+| **Ask for one's own latest message, with `Proof`** | Chosen. That call already carries a device and an `n`, and an older node answers "none". |
+
+Only the last was built. The question is put only while a message waits, and only for conversations that are behind. A device
+that has forgotten nothing costs the store one look-up for each. The answer is the last *message*, since a rebuilt device has marks
+only for those, and would otherwise read all its history whenever its last entry was a key record. A device that has forgotten
+something reads up to there: the forgotten messages may have had other readers than the last one.
+
+| First send behind 2,400 entries that don't load, in simulated time | Before | Now |
+|---|---|---|
+| A sleeper | 21 ms | 27 ms |
+| A rebuilt device | 538 ms | 73 ms |
+| That conversation's shard goes silent after `Moved` | 21 ms | 521 ms |
+| A rewound folder | Overtakes | Waits for that conversation |
+
+The rebuilt device gained because the old wait also covered other senders' held messages. The third row is the price. A shard that
+is silent from the start already cost those 500 ms.
+
 ## Limits
 A device remembers 1,024 marks, and one entry's audiences name at most 64,000 accounts. Past either, the oldest are
-dropped, and order against those is not kept. Nor is it for a rewound folder whose backlog is over 1,024 entries or takes
-over 500 ms, because a sleeper must be able to send at once.
+dropped, and order against those is not kept. Nor is it for a rewound folder's messages at a shard that takes over 500 ms
+to answer, because a sender must not wait on another conversation.

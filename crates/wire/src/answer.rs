@@ -258,7 +258,8 @@ pub struct Page {
 pub struct Proof {
     /// The digest of each later entry of that device, in order.
     pub digests: Vec<Hash>,
-    /// The cut, once it is written.
+    /// The cut, once it is written. For a device of the caller's own account that is not barred,
+    /// its latest message, if that is later than the entries held.
     pub cut: Option<Stored>,
 }
 

@@ -10,6 +10,7 @@ use super::generation::{Generation, NoKey};
 use super::held::{Wait, Waiter};
 use super::history::Text;
 use super::log::Lane;
+use super::overtaken::Overtaken;
 use crate::Ctx;
 
 /// What becomes of an entry that need not wait.
@@ -40,6 +41,9 @@ impl Chats {
         if chain.seq == 0 && entry.n > 1 {
             anchor = Some(Tip { n: entry.n - 1, hash: entry.prev });
             self.held.wake_chain(id.in_lane(Lane::Backfill));
+            if id.lane == Lane::Live {
+                Overtaken::begin(&mut cx.db, entry);
+            }
         }
         self.chains
             .set(id, Chain { account: entry.account, tip: signed.tip(), seq: stored.seq, anchor });

@@ -71,7 +71,7 @@ impl Chats {
         let (body, seals) = match task {
             Task::Cut { device, tip } => (Body::Cut { device, tip }, Vec::new()),
             Task::Message { envelope, keyed } => {
-                if !self.marks.recalled {
+                if !self.recall.allows_sending {
                     return Err(Stop::Wait);
                 }
                 if keyed || job.maybe {
@@ -202,7 +202,10 @@ impl Chats {
             }
             // An out device may have chosen the key, whatever epochs it seated.
             let author = Generation::load(&cx.db, channel).map(|row| row.author.standing(cx));
-            if author != Some(Standing::Member) || self.members_await_cut(cx, chat) {
+            if author != Some(Standing::Member)
+                || self.members_await_cut(cx, chat)
+                || self.history.overtaken.is_spent(&cx.db, channel)
+            {
                 return Err(Stop::Rekey);
             }
             self.rosters.clear(&cx.db, chat, own_facts);

@@ -23,6 +23,8 @@ const MAX_LONG_READS: usize = 8;
 const SHORT_RANGE: u64 = 256;
 /// How long a push that was overtaken has to arrive by itself.
 const GAP_PATIENCE_MS: u64 = 20;
+/// A push that is dated so long after a later place that was read is a reason to ask whether the log has shrunk.
+const SUSPECT_MS: u64 = 5_000;
 const MAX_RETRY_MS: u64 = 1_000;
 const LANES: [Lane; 2] = [Lane::Live, Lane::Backfill];
 
@@ -85,6 +87,10 @@ impl Chats {
         }
         self.check_era(cx);
         let chat = stored.entry.chat;
+        let log = self.logs.get(chat).filter(|log| log.unread(Lane::Live).0 > stored.seq);
+        if log.is_some_and(|log| stored.at_ms > log.at_ms.saturating_add(SUSPECT_MS)) {
+            self.ask_head(cx, chat);
+        }
         self.arrive(cx, &stored);
         self.take_in(cx, chat, vec![stored]);
     }
@@ -173,8 +179,13 @@ impl Chats {
     ) {
         let Some(fetch) = self.fetches.get_mut(&chat) else { return };
         let Some(slot) = fetch.reads[lane as usize].get_mut(&after) else { return };
+        // If a log now ends within what was history, its last entries may be news after a relapse.
+        let history = self.logs.get(chat).map_or(0, |log| log.head.min(log.boundary.unwrap_or(0)));
+        let is_usable = |page: &Page| {
+            page.after <= after && page.until.min(page.head) > after && page.head >= history
+        };
         match answer {
-            Ok(Answer::Page(page)) if page.after <= after && page.until.min(page.head) > after => {
+            Ok(Answer::Page(page)) if is_usable(&page) => {
                 slot.state = State::Answered(page);
                 fetch.retry = Retry::default();
             }

@@ -149,7 +149,8 @@ impl History {
         {
             at.seq = at.seq.wrapping_add(1 << Message::RELAPSE_SHIFT);
         }
-        let is_history = log.boundary >= Some(stored.seq) || self.overtaken.contains(stored);
+        let is_history =
+            log.boundary >= Some(stored.seq) || self.overtaken.contains(&cx.db, stored);
         if at.seq > log.last_message {
             log.last_message = at.seq;
             let is_head = stored.seq >= log.head;

@@ -65,11 +65,6 @@ impl Ids {
     }
 }
 
-/// The highest id of `device` that has been saved.
-pub(super) fn highest(db: &Db, chat: ChatId, device: DeviceId) -> Option<MessageId> {
-    db.scan_back::<Vec<MessageId>>(&prefix(chat, device), None, 1).pop()?.1.pop()
-}
-
 fn prefix(chat: ChatId, device: DeviceId) -> Key {
     Table::Ids.of(chat).bytes(&device.0)
 }

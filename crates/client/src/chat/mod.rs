@@ -38,6 +38,7 @@ mod overtaken;
 mod own_ids;
 mod probe;
 mod put_back;
+mod recall;
 mod rekey;
 mod renew;
 mod repair;
@@ -74,6 +75,7 @@ pub(crate) enum Tag {
     Probe(held::Waiter, Box<Read>),
     HintHead(held::Waiter, Position),
     Proof(Box<cut::ProofStep>),
+    Latest(ChatId),
     Open { chat: ChatId, head: u64, restores: u64, for_outbox: bool },
     Register(ChatId),
     Append(answer::Sending),
@@ -113,6 +115,7 @@ pub(crate) struct Chats {
     renewal: renew::Renewal,
     doubts: put_back::Doubts,
     marks: order::Marks,
+    recall: recall::Recall,
     serial: u64,
     last_id: u128,
 
@@ -148,7 +151,8 @@ impl Chats {
             told_refused: VecDeque::new(),
             renewal: Default::default(),
             doubts: put_back::Doubts::load(&cx.db),
-            marks: order::Marks::load(cx),
+            marks: Default::default(),
+            recall: recall::Recall::load(cx),
             serial: 0,
             last_id: 0,
             online_ms: 0,
@@ -228,6 +232,7 @@ impl Chats {
             Tag::Probe(waiter, read) => self.on_probe(cx, waiter, *read, answer),
             Tag::HintHead(waiter, target) => self.on_hint_head(cx, waiter, target, answer),
             Tag::Proof(step) => self.on_proof(cx, *step, answer),
+            Tag::Latest(chat) => self.on_latest(cx, chat, answer),
             Tag::Open { chat, head, restores, for_outbox } => {
                 self.on_open(cx, chat, if restores == now { head } else { 0 }, for_outbox, answer);
             }
@@ -255,7 +260,7 @@ impl Chats {
             self.put_back(cx);
             self.request_keys(cx);
             self.answer_requests(cx);
-            let is_hurried = self.marks.recalled
+            let is_hurried = !self.recall.needs_backlog
                 && !self.outboxes.is_empty()
                 && !self.alarm.is_due(cx, self.online_ms + HEAD_START_MS);
             self.ask_pages(cx, is_hurried);

@@ -1,7 +1,9 @@
 //! Finding out which conversations have grown.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
-use lanternpost_wire::{Answer, Moved, Request};
+use lanternpost_wire::{Answer, ChatId, Moved, Request};
 use serde::{Deserialize, Serialize};
 
 use super::tables::Table;
@@ -28,6 +30,9 @@ pub(super) struct Sync {
     round: Round,
     #[serde(skip)]
     retry: Retry,
+    /// The heads that were known when the open question was asked.
+    #[serde(skip)]
+    known: BTreeMap<ChatId, u64>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -90,7 +95,7 @@ impl Chats {
         let is_relapse = restores >= cx.restores();
         let mut titles = Vec::new();
         for chat in self.logs.chats() {
-            self.history.overtaken.keep(&mut cx.db, chat, restores);
+            self.history.overtaken.keep(&mut cx.db, chat, restores, is_relapse);
             self.read_title(cx, chat);
             self.keep_sponsors(cx, chat);
             self.remember_members(cx, chat);
@@ -105,7 +110,8 @@ impl Chats {
             self.rosters.edit(&cx.db, chat).title = Some(title);
         }
         self.held = Default::default();
-        self.marks = super::order::Marks::lost(cx);
+        self.marks = Default::default();
+        self.recall = super::recall::Recall::after_loss(cx);
         self.repairs = Default::default();
         self.fetches.clear();
         self.void_hints.clear();
@@ -125,6 +131,8 @@ impl Chats {
     pub(super) fn ask_moved(&mut self, cx: &mut Ctx) {
         if self.sync.round == Round::Due && self.alarm.is_due(cx, self.sync.retry.due_ms) {
             self.sync.round = Round::Asked;
+            let head = |chat| Some((chat, self.logs.get(chat)?.head));
+            self.sync.known = self.logs.chats().into_iter().filter_map(head).collect();
             let request = Request::Moved { cursor: self.sync.cursor.clone() };
             cx.request(Tag::Moved { restores: self.sync.restores }, request);
         }
@@ -132,10 +140,16 @@ impl Chats {
 
     pub(super) fn on_moved(&mut self, cx: &mut Ctx, restores: u64, answer: Result<Answer, Lost>) {
         let is_fresh = std::mem::take(&mut self.sync.round) == Round::Asked;
+        let known = std::mem::take(&mut self.sync.known);
         let Moved { heads, cursor, complete } = match answer {
             Ok(Answer::Moved(moved)) if restores == self.sync.restores => moved,
             _ => return self.sync.retry.back_off(cx, 1, MAX_RETRY_MS),
         };
+        // The store may have lost data. The cursor stays until that is known.
+        if let Some(head) = heads.iter().find(|head| known.get(&head.chat) > Some(&head.seq)) {
+            self.ask_head(cx, head.chat);
+            return self.sync.retry.back_off(cx, 0, MAX_RETRY_MS);
+        }
         if heads.is_empty() && !complete {
             self.sync.retry.back_off(cx, 1, MAX_RETRY_MS);
         }

@@ -15,7 +15,6 @@ use super::chain::ChainId;
 use super::generation::Generation;
 use super::held::{Wait, Waiter};
 use super::job::Draft;
-use super::log::Lane;
 use super::roster::Roster;
 use super::tables::Table;
 use crate::Ctx;
@@ -24,12 +23,6 @@ use crate::storage::{Db, Key};
 /// How many conversations' latest messages are remembered. One entry can name them all.
 const MAX_MARKS: usize = MAX_HINTS;
 const MAX_VOID_HINTS: usize = 1024;
-/// After a start, how long messages wait to learn what the device sent in a run that it has
-/// forgotten, and the longest backlog that they wait for.
-const RECALL_MS: u64 = 500;
-const RECALL_ENTRIES: u64 = 1024;
-/// After a restore, how long messages wait for a shard to say which conversations it holds.
-const RESTORED_RECALL_MS: u64 = 5_000;
 
 /// The accounts that can read a message, by prefix and in order.
 type Readers = Vec<[u8; 8]>;
@@ -68,24 +61,9 @@ impl Mark {
 #[derive(Default)]
 pub(super) struct Marks {
     loaded: Option<Vec<Mark>>,
-    /// Whether the device has had its chance, since it started, to find messages with no mark.
-    pub recalled: bool,
-    /// When a restore was noticed, or the device started, if its marks are not all back yet.
-    lost_ms: Option<u64>,
 }
 
 impl Marks {
-    pub fn load(cx: &Ctx) -> Self {
-        let lost_ms = cx.db.get(&Table::MarksLost.key()).map(|()| cx.now_ms);
-        Self { lost_ms, ..Self::default() }
-    }
-
-    /// For a store that has been restored, whose places may not mean what they did.
-    pub fn lost(cx: &mut Ctx) -> Self {
-        cx.db.put(Table::MarksLost.key(), &());
-        Self::load(cx)
-    }
-
     fn all(&mut self, db: &Db) -> &mut Vec<Mark> {
         self.loaded.get_or_insert_with(|| {
             let mut marks = Table::Marks.all::<Mark>(db);
@@ -102,6 +80,11 @@ impl Marks {
     /// The place of this device's latest saved message in `chat`.
     pub fn latest(&mut self, db: &Db, chat: ChatId) -> Option<u64> {
         self.all(db).iter().filter(|mark| mark.at.chat == chat).map(|mark| mark.at.seq).max()
+    }
+
+    /// Whether older marks are being dropped.
+    pub fn is_full(&mut self, db: &Db) -> bool {
+        self.all(db).len() == MAX_MARKS
     }
 
     /// Marks a message that `draft` describes. Without one, it is taken to cover nothing.
@@ -204,33 +187,6 @@ impl Marks {
 }
 
 impl Chats {
-    /// Decides whether messages may be sealed. A device whose folder was put back from a copy has sent
-    /// messages that it has no marks for, so after a start it first reads a short backlog.
-    /// After a restore it has no marks at all, and reads a backlog of any length.
-    pub(super) fn recall(&mut self, cx: &mut Ctx) {
-        if self.marks.recalled && self.marks.lost_ms.is_none() || !cx.online() {
-            return;
-        }
-        let logs = self.fetches.keys().filter_map(|&chat| self.logs.get(chat));
-        let logs = logs.filter(|log| log.boundary.is_some());
-        let unread =
-            logs.map(|log| log.unread(Lane::Live)).map(|(from, to)| to.saturating_sub(from));
-        let unread = unread.fold(0, u64::saturating_add);
-        let is_read = unread == 0 && self.held.is_quiet();
-        if is_read && self.sync.is_done() {
-            self.marks.recalled = true;
-            if self.marks.lost_ms.take().is_some() {
-                cx.db.delete(Table::MarksLost.key());
-            }
-        } else if let Some(lost_ms) = self.marks.lost_ms {
-            let due_ms = lost_ms.max(self.online_ms) + RESTORED_RECALL_MS;
-            self.marks.recalled |= is_read && self.alarm.is_due(cx, due_ms);
-        } else {
-            self.marks.recalled =
-                unread > RECALL_ENTRIES || self.alarm.is_due(cx, self.online_ms + RECALL_MS);
-        }
-    }
-
     /// Holds back another device's entry until those that it names have had their turn.
     pub(super) fn await_hints(&mut self, cx: &Ctx, stored: &Stored) -> Result<(), Wait> {
         let (chat, device) = (stored.entry.chat, stored.entry.device);

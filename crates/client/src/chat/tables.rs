@@ -68,8 +68,11 @@ pub(super) enum Table {
     Fringes = 55,
     /// In the vault, one row or none: a restore has voided the marks, and not all are back.
     MarksLost = 56,
-    /// By chat and device: the start of its chain, if that was skipped before starting over.
-    Overtaken = 57,
+    /// By chat and count: its keys and skipped messages, each time that the device started over.
+    /// Table 57 knew those messages by their ids.
+    Overtaken = 58,
+    /// By chat and device: the generation in which its live chain began, if that was in the middle.
+    Beginnings = 59,
     /// By chat and entry hash: this account's goings that came with the first sight of a group.
     Excused = 65,
     /// By chat and entry hash: out devices' changes of members that a proof has led to a cut.
@@ -78,9 +81,10 @@ pub(super) enum Table {
 
 impl Table {
     /// Those that describe the store's logs, and mean nothing once it has been restored.
-    pub(super) const FROM_THE_STORE: [Self; 16] = {
+    pub(super) const FROM_THE_STORE: [Self; 17] = {
         use Table::*;
         [
+            Beginnings,
             Chains,
             Cuts,
             Excused,

@@ -38,6 +38,22 @@ impl World {
         }
     }
 
+    /// Every node's disk, once all is quiet.
+    pub fn copy_disks(&mut self) -> Vec<MemoryDisk> {
+        self.run_for(1_000);
+        self.node_ids().into_iter().map(|node| self.disk(node).copy()).collect()
+    }
+
+    /// Puts every node back on its old disk, with no new era to announce it.
+    pub fn roll_back(&mut self, disks: Vec<MemoryDisk>) {
+        self.node_ids().into_iter().for_each(|node| self.kill_node(node));
+        for (node, disk) in self.node_ids().into_iter().zip(disks) {
+            *self.disk(node) = disk;
+            self.start_node(node);
+        }
+        self.run_for(20_000);
+    }
+
     fn export(&mut self, shard: u16) -> Option<Vec<Result<Bytes, DiskError>>> {
         let leads =
             |id: &u16| self.node(*id).is_some_and(|it| it.host().leader(shard) == Some(*id));

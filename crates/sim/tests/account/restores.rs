@@ -5,34 +5,18 @@ use std::rc::Rc;
 
 use lanternpost_client::{ChangeStatus, Command, Event, SendStatus, Warning};
 use lanternpost_identity::{Change, FullFact};
-use lanternpost_replica::MemoryDisk;
 use lanternpost_sim::{Backup, Frame, Verdict, Who, World};
 use lanternpost_wire::{Denial, FromNode, Request};
 
 use crate::races::Loot;
 use crate::{ada_with, assert_agree, count_events, id};
 
-fn copy_disks(world: &mut World) -> Vec<MemoryDisk> {
-    world.run_for(1_000);
-    world.node_ids().into_iter().map(|node| world.disk(node).copy()).collect()
-}
-
-/// Puts every node back on its old disk, with no new era to announce it.
-fn roll_back(world: &mut World, backup: Vec<MemoryDisk>) {
-    world.node_ids().into_iter().for_each(|node| world.kill_node(node));
-    for (node, disk) in world.node_ids().into_iter().zip(backup) {
-        *world.disk(node) = disk;
-        world.start_node(node);
-    }
-    world.run_for(20_000);
-}
-
 #[test]
 fn a_store_that_lost_a_removal_gets_it_back_from_its_author() {
     let (mut world, [a, b, stolen], _) = ada_with(6);
     let (bob, _) = world.sign_up("bob");
     world.say(a, "@bob", "kept");
-    let backup = copy_disks(&mut world);
+    let backup = world.copy_disks();
     let stolen_id = id(&mut world, stolen);
     world.crash(stolen);
     world.change(&[b], Command::Rotate);
@@ -40,7 +24,7 @@ fn a_store_that_lost_a_removal_gets_it_back_from_its_author() {
     world.say(bob, "@ada", "lost by the store");
     let before = assert_agree(&mut world, &[a, b]);
 
-    roll_back(&mut world, backup);
+    world.roll_back(backup);
     assert!(
         count_events(&world, a, |event| matches!(event, Event::Warning(Warning::StoreRestored)))
             > 0
@@ -59,12 +43,12 @@ fn a_store_that_lost_a_recovery_gets_it_back_and_repeating_it_changes_nothing() 
     let (bob, _) = world.sign_up("bob");
     world.say(lost, "@bob", "kept");
     world.crash(lost);
-    let backup = copy_disks(&mut world);
+    let backup = world.copy_disks();
     let heir = world.recover(&shares);
     world.say(bob, "@ada", "lost by the store");
     let before = world.status(heir);
 
-    roll_back(&mut world, backup);
+    world.roll_back(backup);
     assert_eq!(assert_agree(&mut world, &[heir]).root, before.root);
     world.call(heir, Command::Recover { shares, label: String::new() }).unwrap();
     assert_eq!(assert_agree(&mut world, &[heir]).root, before.root);

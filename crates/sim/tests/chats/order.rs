@@ -337,3 +337,85 @@ fn hints_past_their_limits_are_refused() {
         }
     }
 }
+
+/// Ada's folder is put back to before she said `a` in `x`, in the middle of a long backlog there.
+/// She is down, and bob has seen none of it.
+fn rewind_behind_a_backlog(seed: u64) -> (World, [Who; 2], ChatId) {
+    let (mut world, [ada, bob], [x, ..], _) = three_groups(seed);
+    let laptop = world.link(&[ada]);
+    world.crash(bob);
+    world.crash(ada);
+    let copy = world.storage(ada).snapshot();
+    say_all(&mut world, laptop, "x", &numbered(1_200));
+    world.restart(ada);
+    world.say(ada, "x", "a");
+    // Her last entry there is no message.
+    world.sign_up("cyd");
+    world.chat(ada, add(x, "cyd"));
+    world.crash(ada);
+    say_all(&mut world, laptop, "x", &numbered(1_200));
+    *world.storage(ada) = copy;
+    (world, [ada, bob], x)
+}
+
+/// Keeps back the answers to `who` about `chat`: those to its reads of messages, or all of them.
+fn stall(world: &mut World, who: Who, chat: ChatId, is_out_of_reach: bool) {
+    world.filter(move |to, frame| {
+        let is_held = match frame {
+            Frame::Down(_, Some(Request::Read(read))) => {
+                read.chat == chat && (is_out_of_reach || read.filter == Filter::All)
+            }
+            Frame::Down(_, Some(Request::Proof { chat: of, .. })) => *of == chat && is_out_of_reach,
+            _ => false,
+        };
+        if to == who && is_held { Verdict::Hold } else { Verdict::Pass }
+    });
+}
+
+#[test]
+fn a_rewound_sender_with_a_long_backlog_does_not_overtake_what_it_has_forgotten() {
+    for (loses_cache, restarts) in [(false, false), (false, true), (true, false)] {
+        let (mut world, [ada, bob], x) = rewind_behind_a_backlog(11);
+        stall(&mut world, ada, x, false);
+        if loses_cache {
+            world.rebuild(ada);
+        } else {
+            world.restart(ada);
+        }
+        if restarts {
+            world.run_for(1_000);
+            world.restart(ada);
+        }
+        let send = world.start_send(ada, "@bob", "c");
+        world.run_for(2_000);
+        world.release();
+        assert_eq!(world.finish_send(send).status, SendStatus::Saved);
+        let mut shown = shown_with_late(&mut world, bob, x);
+        shown.retain(|text| text == "a" || text == "c");
+        assert_eq!(shown, ["a", "c"]);
+    }
+}
+
+#[test]
+fn a_first_send_waits_for_no_backlog_that_holds_nothing_forgotten_nor_for_a_silent_shard() {
+    for (loses_cache, is_out_of_reach, limit_ms) in
+        [(false, false, 100), (true, false, 100), (false, true, 600)]
+    {
+        let (mut world, [ada, bob], [x, _, z], _) = three_groups(12);
+        world.say(ada, "x", "a");
+        world.sign_up("cyd");
+        world.chat(ada, add(x, "cyd"));
+        world.crash(ada);
+        say_all(&mut world, bob, "x", &numbered(2_400));
+        stall(&mut world, ada, x, is_out_of_reach);
+        if loses_cache {
+            world.rebuild(ada);
+        } else {
+            world.restart(ada);
+        }
+        let start_ms = world.now_ms();
+        world.say(ada, &z.to_string(), "c");
+        let took_ms = world.now_ms() - start_ms;
+        assert!(took_ms <= limit_ms, "{took_ms} ms, {loses_cache}, {is_out_of_reach}");
+    }
+}

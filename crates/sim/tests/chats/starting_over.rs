@@ -4,18 +4,12 @@ use lanternpost_client::{Command, Warning};
 
 use super::*;
 
-#[test]
-fn history_that_had_not_loaded_is_still_history_after_a_restore() {
-    let (mut world, [ada, bob, cyd], _) = club(1);
-    world.say(cyd, "club", "old");
-    let texts = numbered(2_500);
-    say_all(&mut world, ada, "club", &texts[..2_300]);
-    let backup = world.back_up();
-    say_all(&mut world, ada, "club", &texts[2_300..]);
+/// Links a device for bob, which gets no answer when it reads the places below `seq`.
+fn link_without_history(world: &mut World, bob: Who, seq: u64) -> Who {
     world.sync(bob);
-    world.filter(|_, frame| match frame {
+    world.filter(move |_, frame| match frame {
         Frame::Down(_, Some(Request::Read(read)))
-            if read.filter == Filter::All && read.until < 2_450 =>
+            if read.filter == Filter::All && read.until < seq =>
         {
             Verdict::Hold
         }
@@ -24,6 +18,18 @@ fn history_that_had_not_loaded_is_still_history_after_a_restore() {
     let (laptop, code) = world.offer("bob");
     world.change(&[bob], Command::Approve { code });
     world.call(laptop, Command::Joined).expect("it joins");
+    laptop
+}
+
+#[test]
+fn history_that_had_not_loaded_is_still_history_after_a_restore() {
+    let (mut world, [ada, bob, cyd], _) = club(1);
+    world.say(cyd, "club", "old");
+    let texts = numbered(2_500);
+    say_all(&mut world, ada, "club", &texts[..2_300]);
+    let backup = world.back_up();
+    say_all(&mut world, ada, "club", &texts[2_300..]);
+    let laptop = link_without_history(&mut world, bob, 2_450);
     world.say(ada, "club", "news");
     world.run_for(200);
     assert!(world.history(laptop, "club").len() < 100);
@@ -79,4 +85,64 @@ fn a_message_that_the_store_passed_off_as_history_is_no_news_after_a_false_resto
     let is_told = |event: &Event| matches!(event, Event::Warning(Warning::StoreRestored));
     assert!(world.events(laptop).iter().any(is_told));
     assert_eq!(world.shown(laptop), ["second", "third"]);
+}
+
+#[test]
+fn after_a_relapse_new_messages_are_news_and_skipped_ones_are_not_whatever_their_ids() {
+    let say = |world: &mut World, who, text: &str, id| {
+        let (chat, id) = (ChatRef::Title("club".into()), MessageId([id; 16]));
+        let send = ChatCommand::SendWithId { chat, id, content: text.into() };
+        let ticket = world.start(who, Command::Chat(send));
+        assert_eq!(world.finish_send(ticket).status, SendStatus::Saved);
+    };
+    // Awake, it may be pushed the new key before it has noticed the loss.
+    for is_awake in [false, true] {
+        let (mut world, [ada, bob], _) = club(3);
+        say(&mut world, ada, "skipped", 0xf0);
+        let disks = world.copy_disks();
+        say_all(&mut world, ada, "club", &numbered(2_200));
+        let laptop = link_without_history(&mut world, bob, 2_150);
+        say(&mut world, ada, "news", 0x80);
+        world.run_for(200);
+        world.crash(laptop);
+        world.filter(|_, _| Verdict::Pass);
+        world.roll_back(disks);
+        if is_awake {
+            world.filter(move |who, frame| match frame {
+                Frame::Down(_, Some(Request::Open(_))) if who == laptop => Verdict::Hold,
+                _ => Verdict::Pass,
+            });
+            world.restart(laptop);
+            world.run_for(500);
+        }
+        world.say(ada, "club", "after");
+        say(&mut world, ada, "keyed", 0x00);
+        world.run_for(100);
+        world.release();
+        world.restart(laptop);
+        assert!(world.texts(laptop, "club").contains(&"skipped".to_owned()));
+        assert_eq!(world.shown(laptop), ["news", "after", "keyed"]);
+    }
+}
+
+#[test]
+fn a_device_that_only_reads_notices_a_relapse_by_a_push_or_by_its_cursor() {
+    for is_awake in [true, false] {
+        let (mut world, [ada, bob], _) = club(4);
+        let disks = world.copy_disks();
+        say_all(&mut world, ada, "club", &numbered(50));
+        // Pushes do not move the cursor, so only a sync leaves it ahead of the old disks.
+        if !is_awake {
+            world.sync(bob);
+            world.crash(bob);
+        }
+        world.run_for(200);
+        world.roll_back(disks);
+        world.say(ada, "club", "after");
+        if !is_awake {
+            world.restart(bob);
+        }
+        world.run_for(1_000);
+        assert_eq!(world.shown(bob)[50..], ["after"], "awake: {is_awake}");
+    }
 }

@@ -57,6 +57,7 @@ impl Chats {
     }
 
     /// Until there is a cut the proof is empty, so someone who has left can't watch a member write.
+    /// Only the device's own account is given its latest message instead.
     pub(crate) fn proof(
         &self,
         account: &AccountId,
@@ -66,13 +67,21 @@ impl Chats {
     ) -> Result<ReadJob, Denial> {
         let (log, _) = self.authorise(account, &chat, kv)?;
         let writer = self.writers.peek(&(chat, device), kv).unwrap_or_default();
+        let mut reader = Reader::new(kv, &self.authors, chat, log.shelf, *account);
+        if (writer.account, writer.status) == (*account, Status::Unbarred) {
+            let later = writer.tip.n.saturating_sub(after_n);
+            let places: Vec<_> = writer.recent().take(later as usize).collect();
+            return Ok(ReadJob::new(move || {
+                let cut = reader.first_message(places)?;
+                Ok(answer(Answer::Proof(Box::new(Proof { digests: Vec::new(), cut }))))
+            }));
+        }
         let (count, cut_seq) = match writer.status {
             Status::Cut { seq } => (writer.tip.n.saturating_sub(after_n), Some(seq)),
             _ => (0, None),
         };
         Denial::check_limit("a proof's number of entries", count as usize, MAX_PROOF_DIGESTS)?;
-        let (mut reader, mut seq) =
-            (Reader::new(kv, &self.authors, chat, log.shelf, *account), writer.seq);
+        let mut seq = writer.seq;
         Ok(ReadJob::new(move || {
             let mut digests = Vec::new();
             for _ in 0..count {

@@ -54,6 +54,17 @@ impl Reader {
         Ok((entry.id, Saved { seq, at_ms, tip: Tip { n: entry.n, hash: entry.hash() } }))
     }
 
+    /// The first message at any of `places`, which exist.
+    pub fn first_message(&mut self, places: Vec<u64>) -> Result<Option<Stored>, HistoryError> {
+        for seq in places {
+            let record = self.record(self.shelf.entries(), seq)?.ok_or(HistoryError)?;
+            if let Record::Message(message) = decode(&record) {
+                return self.message(seq, message).map(Some);
+            }
+        }
+        Ok(None)
+    }
+
     /// Answers `read` from the places in `ranges`, which rise and end at `head`.
     pub fn page(
         &mut self,

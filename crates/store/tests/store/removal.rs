@@ -134,7 +134,10 @@ fn a_proof_leads_from_what_a_leaver_holds_to_the_cut() {
     let (chat, device) = (a.chat, stolen.caller.device);
     let prove =
         |w: &mut World, account| w.ask(Query::Proof { account, chat, device, after_n: held.n });
-    assert!(matches!(prove(w, bob.id), Ok(Answer::Proof(proof)) if proof.digests.is_empty()));
+    let Ok(Answer::Proof(proof)) = prove(w, bob.id) else { panic!("no proof") };
+    assert_eq!((proof.digests, proof.cut), (Vec::new(), None));
+    let Ok(Answer::Proof(proof)) = prove(w, ann.id) else { panic!("no proof") };
+    assert_eq!(proof.cut.unwrap().entry.hash(), last.hash, "its own account sees its last message");
 
     ann.remove(w, 1);
     w.tell();
