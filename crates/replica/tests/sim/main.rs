@@ -3,7 +3,6 @@
 
 mod chaos;
 mod checker;
-mod damage;
 mod failover;
 mod real_disk;
 mod toy;
