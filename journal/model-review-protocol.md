@@ -147,7 +147,8 @@ them. It built and ran nothing, so no finding has a test, and none was fixed in 
 | In an upgrade of one node at a time, an older node can lose a newer one's first frame, with the presence and follow requests in it. How long that delays pushes was not traced. | `VotedClock` is a new message under the same version, and a frame that does not parse is dropped whole. | Send it in a frame of its own. |
 | With fewer than three nodes up, a vote on the time never ends. If it was wrong, or the steady clock stood still, setting the clocks right does not mend the dates. | The last vote runs on with no limit, and a restarted node borrows it. It affects only displayed times. | Start a third node, or stop both together. |
 
-The first was then fixed in that way, without a test of its own. The other three stand.
+The first was then fixed in that way, without a test of its own. The other three were fixed later, each with a test: see
+[history after a relapse](groups-after-a-restore.md#history-that-came-back-as-news) and [the clocks](clocks.md#with-too-few-peers-for-a-vote).
 
 The protocol page lacked the new rules for history after a restore, and now has them. No panic, lost stored message, unbounded
 loop or gain for a removed device was found. Remembered steps stop at 16,384 and a walk through them at 4,096. The index of
