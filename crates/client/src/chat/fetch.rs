@@ -26,6 +26,8 @@ const GAP_PATIENCE_MS: u64 = 20;
 /// A push that is dated so long after a later place that was read is a reason to ask whether the log has shrunk.
 const SUSPECT_MS: u64 = 5_000;
 const MAX_RETRY_MS: u64 = 1_000;
+/// How long after connecting old history stands aside for a caller who waits.
+const BACKFILL_YIELDS_MS: u64 = 1_000;
 const LANES: [Lane; 2] = [Lane::Live, Lane::Backfill];
 
 /// The reading of one conversation. It exists only while there is something to read.
@@ -199,16 +201,28 @@ impl Chats {
         }
     }
 
+    /// Whether old history is left alone for now. A cold send takes several round trips, and each
+    /// would wait for a batch of it.
+    pub(super) fn backfill_yields(&mut self, cx: &Ctx) -> bool {
+        let due_ms = self.online_ms + BACKFILL_YIELDS_MS;
+        let mut jobs = self.outboxes.values().flat_map(|outbox| &outbox.jobs);
+        cx.now_ms < due_ms
+            && !self.recall.needs_backlog
+            && jobs.any(|job| !job.commands.is_empty())
+            && !self.alarm.is_due(cx, due_ms)
+    }
+
     /// The lanes that are being read, in the order in which they matter.
-    fn by_priority(&self) -> Vec<(Lane, ChatId)> {
+    fn by_priority(&mut self, cx: &Ctx) -> Vec<(Lane, ChatId)> {
+        let lanes = if self.backfill_yields(cx) { &[Lane::Live][..] } else { &LANES };
         let mut chats: Vec<_> = self.fetches.keys().copied().collect();
         chats.sort_by_cached_key(|&chat| Reverse(self.logs.get(chat).map(|log| log.at_ms)));
-        LANES.iter().flat_map(|&lane| chats.iter().map(move |&chat| (lane, chat))).collect()
+        lanes.iter().flat_map(|&lane| chats.iter().map(move |&chat| (lane, chat))).collect()
     }
 
     /// Takes in the pages that have come, in order, until `budget` entries have been handled.
     pub(super) fn digest_pages(&mut self, cx: &mut Ctx, budget: &mut usize) {
-        for (lane, chat) in self.by_priority() {
+        for (lane, chat) in self.by_priority(cx) {
             while let Some(fetch) = self.fetches.get_mut(&chat)
                 && let Some(first) = fetch.reads[lane as usize].first_entry()
                 && matches!(first.get().state, State::Answered(_))
@@ -246,7 +260,7 @@ impl Chats {
                 || fetch.reads.iter().any(|slots| !slots.is_empty())
                 || self.logs.get(chat).is_some_and(|log| !log.is_caught_up())
         });
-        for (lane, chat) in self.by_priority() {
+        for (lane, chat) in self.by_priority(cx) {
             if let (Some(fetch), Some(log)) = (self.fetches.get_mut(&chat), self.logs.get(chat))
                 && self.alarm.is_due(cx, fetch.retry.due_ms)
             {

@@ -69,6 +69,8 @@ pub(super) struct Held {
     /// Those worth another look, by the place of their first entry, so that a backlog is shown in
     /// the conversation's order.
     ready: BTreeSet<(u64, Waiter)>,
+    /// The same, for old history that stands aside.
+    deferred: BTreeSet<(u64, Waiter)>,
     /// Whether a hint may have been met.
     pub chains_moved: bool,
     /// Kept only while something waits.
@@ -191,7 +193,9 @@ impl Held {
 
     /// Whether the store has been given a fair chance to supply all that is missing.
     pub fn is_quiet(&self) -> bool {
-        self.ready.is_empty() && self.all.values().all(|hold| hold.answers >= FAIR_TRIES)
+        self.ready.is_empty()
+            && self.deferred.is_empty()
+            && self.all.values().all(|hold| hold.answers >= FAIR_TRIES)
     }
 
     /// Makes everything that is missing worth asking for again.
@@ -232,6 +236,10 @@ impl Chats {
 
     /// Takes another look at all that was woken, for at most `budget` entries.
     pub(super) fn release_ready(&mut self, cx: &mut Ctx, budget: &mut usize) {
+        let backfill_yields = self.backfill_yields(cx);
+        if !backfill_yields {
+            self.held.ready.append(&mut self.held.deferred);
+        }
         loop {
             if self.held.ready.is_empty() && std::mem::take(&mut self.held.chains_moved) {
                 self.wake_met_hints(cx);
@@ -241,6 +249,11 @@ impl Chats {
             }
             match self.held.ready.pop_first() {
                 Some((_, Waiter::Roster(chat))) => self.verify(cx, chat),
+                Some(old @ (_, Waiter::Chain(id)))
+                    if backfill_yields && id.lane == Lane::Backfill =>
+                {
+                    self.held.deferred.insert(old);
+                }
                 Some((_, Waiter::Chain(id))) => self.release_chain(cx, id, budget),
                 None => return,
             }

@@ -59,12 +59,15 @@ impl Chats {
     fn verify_all(&mut self, cx: &mut Ctx, chat: ChatId) -> Result<(), Wait> {
         loop {
             let generation = self.rosters.get(&cx.db, chat).generation;
-            let next = Generation::after(&cx.db, chat, generation);
+            let (next, is_first) = (Generation::after(&cx.db, chat, generation), generation == 0);
             self.check_leavings(cx, chat, next.as_ref().map_or(u64::MAX, |(_, row)| row.seq))?;
             let Some((generation, row)) = next else { return Ok(()) };
             let channel = Channel { chat, generation };
-            match self.unverified.get(&cx.db, channel).as_ref().map(|entry| (entry.id, &entry.body))
-            {
+            let entry = self.unverified.get(&cx.db, channel);
+            if let Some(Body::Key(first)) = entry.as_ref().filter(|_| is_first).map(|it| &it.body) {
+                prefetch_facts(cx, &first.roster);
+            }
+            match entry.as_ref().map(|entry| (entry.id, &entry.body)) {
                 Some((id, Body::Key(record))) if self.is_authentic(cx, channel, &row)? => {
                     self.apply(cx, chat, &row, record)?;
                     if let Some(stamp) =
@@ -139,7 +142,6 @@ impl Chats {
         record: &KeyRecord,
     ) -> Result<(), Wait> {
         if record.origin != Origin::Direct && self.is_first_reading(cx, chat) {
-            prefetch_facts(cx, &record.roster);
             return Err(Wait::Record);
         }
         let (me, author) = (cx.me().account, row.author.account);

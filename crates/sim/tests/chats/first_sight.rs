@@ -106,6 +106,20 @@ fn a_cold_device_sends_at_once_although_only_removed_devices_have_written_key_re
     assert_eq!(after_a_cold_send(&mut world, bob, chat), ["cold"]);
 }
 
+#[test]
+fn old_history_stands_aside_for_a_cold_send_but_not_for_long() {
+    let (mut world, [ada, bob]) = people(7);
+    say_all(&mut world, bob, "@ada", &numbered(2_200));
+    on_appends(&mut world, ada, Verdict::Hold, |_| true);
+    world.rebuild(ada);
+    world.start_send(ada, "@bob", "cold");
+    let held = [700, 700].map(|ms| {
+        world.run_for(ms);
+        world.history(ada, "@bob").len()
+    });
+    assert_eq!(held, [64, 2_200]);
+}
+
 /// Ada has sent 300 messages under the keys 0 to 299, after a long history of bob's.
 fn after_many_keyed_sends() -> (World, Who, Vec<Sent>) {
     let (mut world, [ada, bob]) = people(4);
