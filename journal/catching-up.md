@@ -74,10 +74,40 @@ is found. A title still waits, because two groups may share it.
 Three tunings were tried on top, one simulated run for each member, and left out. No patience before a proof of old history gave
 1.2 s, and earliest place first 1.6 and 1.7 s. Sixteen proofs at once gave 0.3 and 0.8 s, but with up to 1,052 calls.
 
-Two waits remain. Such a send still needs the group's history up to the last leaving, about 1 s of CPU on those homes.
-To skip it, a later record by a present device of the known admin would have to stand in for the proof. That changes a
-security rule, and was not built. And a rebuilt device that has written 64 or more entries in a conversation reads that
-conversation before a send under a caller's id, which is every send of the command line, to be sure that the id is new.
+That left the send waiting for the group's history up to the last leaving, and the check still failed.
+
+## A cold send that reads no history
+A home like the check's was made with real processes: 21,700 messages, four accounts of 85 past devices each, and
+two groups with 29 goings and about 575 key records, cuts and leavings each. Five things held a first send back.
+
+| Wait | Now |
+|---|---|
+| The proof of each past going | [Excused at first sight](first-sight-of-a-group.md#past-goings-need-no-proof-at-first-sight). An admin's line is read once, not for each return. |
+| A removed admin device's whole chain, if no present device had built on its change. This hit members who had never left, too. | The send asks for a `Proof` of that one record. |
+| The whole conversation, on a rebuilt device with 64 or more entries there, to be sure that the id is new | A freshly drawn id needs no search. A caller's key, or a repeat under a new owner, reads back only to the device's first entry. |
+| 500 ms for [forgotten messages](order-across-conversations.md), because other devices' chains were still held | The store is asked instead. |
+| A batch of history before each round trip | Old history stands aside for a waiting caller, in the first second after connecting. |
+
+The guess was that the first would dominate. On this home it did not: with the first three gone, a send still took 750 ms,
+against 670 ms before, because the 500 ms hid them all. They grow with history and with load, and the 500 ms does not.
+
+`send` from an empty cache, start to exit, release builds. Median and worst of nine interleaved runs, at a load average near 36 on 32 cores:
+
+| | `6cc6501` | The first four | All five |
+|---|---|---|---|
+| To the group's id | 997, 1,165 ms | 421, 529 ms | 313, 428 ms |
+| The same under a key | 938, 1,276 ms | 398, 574 ms | 308, 488 ms |
+| To `@name` | 825, 1,278 ms | 180, 393 ms | 206, 292 ms |
+| To the group, 20 to 420 ms after a cold `watch` began | 557, 666 ms | 435, 689 ms | 242, 602 ms |
+
+In the three quietest rounds the group's send took 157 to 180 ms. No idle machine was to be had. What remains grows with
+key records and facts: about 30 ms for the account's own facts, 20 ms for the key records of three conversations, and
+50 ms for the other members' facts and the rosters. Starting from the latest joining would skip most records, but needs a
+second roster for history, and was not built. A cold `sync` is bound by CPU, and still takes about 0.9 s.
+
+Two designs were passed over. Proving every going with `Proof` alone changes no rule, but takes a round trip for each past device,
+one after another, and a digest for each of the account's messages. And letting a later record by a present device stand in for
+the proof fails just after a recovery, when there is none.
 
 ## A million messages
 `lanternpost-lab bench history`, 200 conversations, one run each.
