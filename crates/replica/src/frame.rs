@@ -53,7 +53,7 @@ pub(crate) struct Beat {
     pub claims: Vec<Claim>,
     /// The shards whose replicas on the sender take no part yet, in order.
     pub waiting: Vec<ShardId>,
-    /// The shards of which the map gives the sender a replica that it doesn't have, in order.
+    /// The shards of which the sender should have a replica and has none that works, in order.
     pub lacking: Vec<ShardId>,
 }
 

@@ -96,6 +96,11 @@ impl Members {
         self.voters.iter().chain(&self.learners).copied()
     }
 
+    /// Whether a replica was added by now, and is no member any more.
+    pub(crate) fn have_removed(&self, id: ReplicaId) -> bool {
+        self.index >= added_at(id) && !self.all().any(|member| member == id)
+    }
+
     pub(crate) fn majority(&self) -> usize {
         self.voters.len() / 2 + 1
     }

@@ -43,6 +43,12 @@ struct State {
     keys: BTreeMap<Bytes, Bytes>,
     records: Records,
     damaged: bool,
+    /// Only a scrub or a copy comes upon the damage.
+    damaged_deep: bool,
+}
+
+fn bit_flip() -> DiskError {
+    DiskError::Damaged("a simulated bit flip".into())
 }
 
 impl MemoryDisk {
@@ -88,6 +94,11 @@ impl MemoryDisk {
         states.values_mut().skip(chosen).take(1).for_each(|state| state.damaged = true);
     }
 
+    /// Damages every replica where only a scrub or a copy reads, so each can still open and vote.
+    pub fn damage_deep(&self) {
+        self.lock().contents.states.values_mut().for_each(|state| state.damaged_deep = true);
+    }
+
     fn lock(&self) -> MutexGuard<'_, Inner> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -105,7 +116,7 @@ impl MemoryDisk {
         read: impl FnOnce(&State) -> T,
     ) -> Result<T, DiskError> {
         match self.lock().contents.states.get(&slot) {
-            Some(state) if state.damaged => Err(DiskError::Damaged("a simulated bit flip".into())),
+            Some(state) if state.damaged => Err(bit_flip()),
             state => Ok(state.map(read).unwrap_or_default()),
         }
     }
@@ -242,6 +253,7 @@ impl StateStore for MemoryDisk {
 
     fn view(&self, slot: Slot) -> View {
         match self.state(slot, State::clone) {
+            Ok(State { damaged_deep: true, .. }) => Box::new(std::iter::once(Err(bit_flip()))),
             Ok(State { keys, records, .. }) => {
                 let keys = keys.into_iter().map(|(key, value)| Piece::Key(key, value));
                 let records =

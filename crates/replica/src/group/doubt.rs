@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Group;
 use crate::context::Context;
 use crate::frame::{Item, Standing};
-use crate::stored::{Position, added_at, node_of};
+use crate::stored::{Position, node_of};
 use crate::{Event, Machine, NodeId};
 
 #[derive(Clone)]
@@ -104,9 +104,7 @@ impl<M: Machine> Group<M> {
                 .extend(self.applied.members.voters.iter().filter(|id| node_of(**id) == from));
         }
         if let Some(Standing { members, .. }) = &answer {
-            let id = self.record.id;
-            self.removed |=
-                members.index >= added_at(id) && !members.all().any(|member| member == id);
+            self.removed |= members.have_removed(self.record.id);
         }
         if !self.doubt.is_cleared() {
             self.doubt.answers.insert(from, answer);

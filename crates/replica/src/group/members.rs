@@ -6,6 +6,7 @@ use raft::eraftpb::{ConfChange, ConfChangeType, Entry};
 
 use super::Group;
 use crate::context::Context;
+use crate::links::Peer;
 use crate::stored::{Members, ReplicaId, node_of, replica_id};
 use crate::{Machine, NodeId};
 
@@ -39,9 +40,18 @@ impl<M: Machine> Group<M> {
     }
 
     /// How many voters are within reach and have their replicas. A wiped node says what it lacks
-    /// before any probe has found that out.
+    /// before any probe has found that out, but only of the shards that the map gives it. So a voter
+    /// that is being moved away counts once it has answered this leader.
     pub(crate) fn healthy_voters(&self, cx: &Context<M>) -> usize {
-        self.voters_heard(cx, |peer| peer.beat.lacking.binary_search(&self.shard()).is_err())
+        let is_known = |id| {
+            cx.homes(self.shard()).contains(&node_of(id))
+                || self.raft.raft.prs().get(id).is_some_and(|progress| progress.matched > 0)
+        };
+        let has_replica = |peer: &Peer| peer.beat.lacking.binary_search(&self.shard()).is_err();
+        let is_healthy = |id| {
+            id == self.record.id || is_known(id) && self.fellow(cx, id).is_some_and(has_replica)
+        };
+        self.applied.members.voters.iter().filter(|id| is_healthy(**id)).count()
     }
 
     /// Whether so many voters have lost their replicas that no majority can ever form.

@@ -77,6 +77,7 @@ impl<M: Machine> Host<M> {
                 self.enqueue(shard);
             }
             Item::Answer(shard, run, answer) if run == self.mark.run => {
+                answer.iter().for_each(|answer| self.drop_retired(shard, &answer.members));
                 self.with_group(shard, |group, _| group.take_answer(from, answer));
             }
             Item::Answer(..) => {}

@@ -57,11 +57,13 @@ impl<M: Machine> Host<M> {
         }
     }
 
-    /// The groups of which the map gives this node a replica that it doesn't have.
+    /// The groups of which the map gives this node a replica that it doesn't have, and those whose
+    /// replicas are set aside as damaged.
     pub(super) fn lacking(&self) -> impl Iterator<Item = ShardId> {
         let shards = self.cx.map().map_or(0, |map| map.placement.len() as ShardId);
         (0..shards).chain([MAP_GROUP]).filter(|shard| {
             self.cx.homes(*shard).contains(&self.cx.me()) && !self.groups.contains_key(shard)
+                || self.retired.contains_key(shard)
         })
     }
 

@@ -1,6 +1,7 @@
 //! The host's side of disk work: loading, log writes, flushes, and replicas' coming and going.
 
 use std::collections::VecDeque;
+use std::collections::btree_map::Entry;
 use std::mem::take;
 
 use bytes::Bytes;
@@ -10,7 +11,9 @@ use crate::disk::{LogOp, Slot, Space, StateWrite};
 use crate::frame::Item;
 use crate::group::Group;
 use crate::job::{Outcome, Work};
-use crate::stored::{self, MARK_KEY, Mark, NODE_SLOT, REPLICA_KEY, ReplicaId, ReplicaRecord};
+use crate::stored::{
+    self, MARK_KEY, Mark, Members, NODE_SLOT, ORIGIN, REPLICA_KEY, ReplicaId, ReplicaRecord,
+};
 use crate::{DiskError, Done, Event, Job, Machine, ShardId};
 
 /// How often free space is looked at, and a write to a full disk is tried again.
@@ -57,7 +60,7 @@ pub(super) struct Storage {
 pub(super) struct Retired {
     id: ReplicaId,
     slot: Slot,
-    /// When its shard last had a leader.
+    /// Since when its shard counts as having had no leader.
     led_ms: u64,
 }
 
@@ -180,12 +183,15 @@ impl<M: Machine> Host<M> {
         for (shard, mut retired) in take(&mut self.retired) {
             if let Some(&(leader, _)) = self.cx.directory.get(&shard) {
                 if !self.cx.homes(shard).contains(&self.cx.me()) {
-                    self.discard(retired.slot);
-                    continue;
+                    // No copy will replace it, and its vote may be needed until it is removed.
+                    self.cx.links.send(leader, &Item::Ask(shard, self.mark.run, ORIGIN));
                 }
-                // The leader of an idle shard would never find out by itself.
+                // The leader of an idle shard would never find out by itself. This must follow the
+                // question, which the leader takes as a sign of a replica.
                 self.cx.links.send(leader, &Item::Missing(shard, retired.id));
-                retired.led_ms = self.cx.now_ms;
+                // A leader may last only until it has removed another damaged voter, so the time
+                // without one is forgotten no faster than it passed.
+                retired.led_ms = self.cx.now_ms.min(retired.led_ms + 2 * self.cx.tick_ms());
             } else if self.cx.now_ms >= retired.led_ms + LIMP_AFTER_MS
                 && self.is_disk_settled()
                 && let Some(Ok(record)) = self
@@ -201,6 +207,18 @@ impl<M: Machine> Host<M> {
                 continue;
             }
             self.retired.insert(shard, retired);
+        }
+    }
+
+    /// Erases a damaged replica that was being moved away, once its group has removed it.
+    pub(super) fn drop_retired(&mut self, shard: ShardId, members: &Members) {
+        if let Entry::Occupied(retired) = self.retired.entry(shard)
+            && members.have_removed(retired.get().id)
+            && !self.cx.homes(shard).contains(&self.cx.me())
+        {
+            let slot = retired.remove().slot;
+            self.discard(slot);
+            self.cx.news = true;
         }
     }
 

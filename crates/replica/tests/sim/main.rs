@@ -3,6 +3,7 @@
 
 mod chaos;
 mod checker;
+mod damage;
 mod failover;
 mod real_disk;
 mod toy;
