@@ -123,17 +123,15 @@ It found one defect. `rusqlite` opens with URIs enabled, and its bundled SQLite 
 | | A log left beside a deleted database does no harm | `pagerOpenWalIfPresent` deletes it |
 | `keyring` 3.6 | The store is not the in-memory mock, which would lose a home's key | On Linux our features choose the Secret Service |
 
+It suspected two faults in how `replica` counts voters. The simulator confirmed one and a milder form of the other, and found
+a worse one beside them ([Two damaged voters](old-disks.md#two-damaged-voters)).
+
 After a kill, a device's newest keys and sends can be in `vault.db-wal` alone. The manual did not name that file, and now does.
 
 ### Left as it is
 
 All by reading.
 
-- **Two damaged replicas can give up together.** Each waits until all voters are healthy, and the higher node waits for the
-  lower. If the lower finds its damage after the higher has given up, but before the heartbeat that says so, both go. The shard
-  then waits for an operator.
-- **A voter that is being moved away counts as healthy** after it loses its replica, until a probe finds that out. Nodes report
-  as lacking only what the map gives them.
 - **One address that answers with a foreign certificate** is blamed for an outage, until a handshake succeeds. `sync` then exits 3
   in place of 4, and a `watch` that is starting gives up.
 - **`dev` takes any node that answers at an address for its own.** If one that was restarted from outside still runs, `nodes.json`

@@ -66,3 +66,31 @@ a node that had just frozen left its shards whole by their leaders' word, even t
 The black-box check then found the same hole one step on. It wiped each disk the moment `cluster status` exited 0, and in
 4 of 7 runs the map group lost its majority for good: the exit code counted the 48 shards, and the map is rebuilt last.
 It now counts the map too, as `cluster wait` always did.
+
+## Two damaged voters
+A model review suspected two faults by reading. The random faults had reached neither, since they damage one replica a round,
+and so badly that it can't open again. `MemoryDisk::damage_deep` damages only what a scrub or a copy reads. The tests are in
+`tests/sim/damage.rs`.
+
+| Suspicion | What the simulator showed | Fix |
+|---|---|---|
+| Two damaged replicas give up within one heartbeat, and the shard waits for an operator | They do both go, and no rule could stop that: damage may be found at any moment. But both keep their data and come back for their votes after 3 s. All 60 seeds healed alone. | None |
+| A voter that is being moved away counts as healthy after it has lost its replica | True. After a wipe it counted until a probe. If its one report of damage was lost, an idle shard's leader had no reason to probe. | It counts only once it has answered this leader. A damaged one repeats its report, and lists the replica as lacking. |
+| Not suspected: such a voter erased its damaged replica as soon as the shard had a leader | With a second damaged voter the shard and the map lost their majorities for good, though both replicas could still have voted | It asks the leader for the members, and erases once it is not among them. Old leaders answer that question too. |
+
+The wrong count reached a metric, and a damaged replica's choice to give up. It never decided which voter to remove: that goes
+by what each has acknowledged. A follower can't tell whether a leaving voter has its replica, so a damaged follower now keeps
+its vote until the move ends.
+
+With two replicas damaged at once, the repair sometimes took 6 s in place of 3. The first guess was that one gave up while the
+other's removal was under way, and the cure a pause before giving up. That was wrong. One replica came back, which let the leader
+commit that very replica's removal. The moment with a leader had restarted the other's 3 s.
+
+| Change | Seeds of 600 that took 6 s |
+|---|---|
+| None | 58 |
+| Give up only after 300 ms of being spare | 58, and the others took about 0.6 s longer |
+| Forget time without a leader no faster than it passed (chosen) | 0 |
+
+One case is left. If a disk is wiped while another replica of the shard is being rebuilt, the group is down to one of two voters.
+Wiping at just that moment stopped the shard or the map in 43 of 60 seeds. Trusting the last disk healed each, with nothing lost.
