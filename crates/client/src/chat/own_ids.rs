@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use lanternpost_wire::limits::PAGE_ENTRIES;
 use lanternpost_wire::{Answer, ChatId, End, Filter, MessageId, Read, Request};
 
-use super::chain::ChainId;
+use super::chain::{ChainId, Signed};
 use super::compose::Stop;
 use super::intake::vouched;
 use super::log::Lane;
@@ -26,6 +26,8 @@ pub(super) struct Search {
     ids: BTreeSet<MessageId>,
     /// The highest `n` found.
     last_n: u64,
+    /// The same when this pass began. Earlier passes have found all up to it.
+    known_n: u64,
     /// The place up to which the log is still to be read, or 0.
     until: u64,
     asking: bool,
@@ -35,7 +37,7 @@ pub(super) struct Search {
 impl Search {
     fn new() -> Self {
         let (ids, retry) = Default::default();
-        Self { ids, last_n: 0, until: u64::MAX, asking: false, retry }
+        Self { ids, last_n: 0, known_n: 0, until: u64::MAX, asking: false, retry }
     }
 }
 
@@ -77,7 +79,10 @@ impl Chats {
             if tip_n.saturating_sub(search.last_n) < RECOGNISED {
                 return Ok(());
             }
-            search.until = u64::MAX;
+            if search.last_n > search.known_n {
+                search.retry = Retry::default();
+            }
+            (search.until, search.known_n) = (u64::MAX, search.last_n);
             search.retry.back_off(cx, 1, MAX_RETRY_MS);
         }
         if !search.asking && self.alarm.is_due(cx, search.retry.due_ms) {
@@ -116,10 +121,11 @@ impl Chats {
         };
         page.entries.retain(|stored| stored.entry.device == cx.me().device);
         search.until = page.after;
-        for signed in vouched(cx, chat, page.entries) {
-            search.ids.insert(signed.stored.entry.id);
-            search.last_n = search.last_n.max(signed.stored.entry.n);
-            search.until = search.until.min(signed.stored.prev_seq);
+        for Signed { stored, .. } in vouched(cx, chat, page.entries) {
+            search.ids.insert(stored.entry.id);
+            search.last_n = search.last_n.max(stored.entry.n);
+            let is_last = stored.entry.n - 1 <= search.known_n;
+            search.until = if is_last { 0 } else { search.until.min(stored.prev_seq) };
         }
     }
 }

@@ -157,6 +157,31 @@ fn a_rebuilt_device_finds_a_callers_key_in_its_own_chain_before_it_has_read_hist
     assert_eq!(log(&mut world, ada, sent[0].chat).len(), 1 + 200 + 300 + 1);
 }
 
+#[test]
+fn more_keyed_sends_are_searched_once_each_and_not_with_the_whole_chain() {
+    let (mut world, ada, sent) = after_many_keyed_sends();
+    let searched = Rc::new(Cell::new(0));
+    let count = searched.clone();
+    world.filter(move |_, frame| {
+        if let Frame::Up(call) = frame
+            && let Request::Read(read @ Read { filter: Filter::All, .. }) = &mut call.request
+        {
+            if read.from == End::Oldest {
+                return Verdict::Drop;
+            }
+            read.limit = 50;
+            count.set(count.get() + 1);
+        }
+        Verdict::Pass
+    });
+    world.rebuild(ada);
+    let later: Vec<_> =
+        (300..700).map(|key| send_under(&mut world, ada, &key.to_string())).collect();
+    assert_eq!(send_under(&mut world, ada, "300"), later[0]);
+    assert_eq!(send_under(&mut world, ada, "0"), sent[0]);
+    assert!(searched.get() <= 2 * 700 / 50, "{} reads", searched.get());
+}
+
 /// A group of three, which `gone` has left. A removed device of `victim`'s account then forges its
 /// leaving, and `gone` lets it in again beside dee, who is a stranger.
 struct Plot {
