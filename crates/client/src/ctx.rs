@@ -10,6 +10,7 @@ use rand_chacha::ChaCha20Rng;
 
 use crate::contacts::{Contacts, Lookup};
 use crate::session::Session;
+use crate::signers::Signers;
 use crate::storage::Db;
 use crate::{Command, CommandId, Config, Error, Event, Output, Reply, Storage, account, chat};
 
@@ -58,6 +59,7 @@ pub(crate) struct Ctx {
     pub(crate) db: Db,
     pub(crate) session: Session<Tag>,
     pub(crate) contacts: Contacts,
+    pub(crate) signers: Signers,
     pub(crate) signals: VecDeque<Signal>,
     pub(crate) open_commands: BTreeSet<CommandId>,
     pub(crate) standing: Standing,
@@ -95,6 +97,7 @@ impl Ctx {
             config,
             db,
             contacts: Contacts::default(),
+            signers: Signers::default(),
             signals: VecDeque::new(),
             open_commands: BTreeSet::new(),
             standing: Standing::default(),

@@ -156,6 +156,16 @@ impl Device {
         self.dispatch();
     }
 
+    /// Optionally shows it the inputs that are waiting, before each goes to [`handle`](Self::handle).
+    /// It checks the signatures of the pushes among them together, which costs less.
+    pub fn foresee<'a>(&mut self, inputs: impl IntoIterator<Item = &'a Input>) {
+        let pushes = inputs.into_iter().filter_map(|input| match input {
+            Input::Frame(_, FromNode::Notice(Notice::Entry(stored))) => Some(stored),
+            _ => None,
+        });
+        Chats::foresee(&mut self.cx, &pushes.collect::<Vec<_>>());
+    }
+
     /// Lets time pass. Call it at [`next_wake_ms`](Self::next_wake_ms); earlier does no harm.
     pub fn tick(&mut self, now_ms: u64) {
         self.advance(now_ms);
@@ -288,6 +298,7 @@ impl Device {
     }
 
     fn finish_batch(&mut self) {
+        self.cx.signers.foreseen = Vec::new();
         self.paused_until_ms.take_if(|until_ms| *until_ms <= self.cx.now_ms);
         loop {
             self.dispatch();

@@ -17,6 +17,7 @@ mod error;
 mod pool;
 mod runtime;
 mod session;
+mod signers;
 mod storage;
 
 pub use api::*;

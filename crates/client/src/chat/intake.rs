@@ -21,6 +21,25 @@ use crate::Ctx;
 const MIN_BATCH: usize = 4;
 
 impl Chats {
+    /// Checks together the signatures of pushes that are about to be taken in one by one. If any is
+    /// bad, each is checked again in its turn.
+    pub(crate) fn foresee(cx: &mut Ctx, pushes: &[&Stored]) {
+        if pushes.len() < 2 {
+            return;
+        }
+        let placed = pushes.iter().filter(|stored| is_placed(stored));
+        let mut entries: Vec<_> = placed.map(|&stored| hashed(stored.clone())).collect();
+        let mut ends = Vec::new();
+        retain_vouched(&mut entries, |it| {
+            ends.push((it.stored.entry.clone(), it.hash));
+            true
+        });
+        if cx.signers.all_signed(&ends) {
+            cx.signers.foreseen =
+                entries.into_iter().map(|it| (it.stored.entry, it.hash)).collect();
+        }
+    }
+
     /// Takes entries of `chat` that came in rising order.
     pub(super) fn take_in(&mut self, cx: &mut Ctx, chat: ChatId, mut entries: Vec<Stored>) {
         let log = self.logs.edit(chat);
@@ -124,12 +143,24 @@ fn is_control(stored: &Stored) -> bool {
     stored.entry.version == ENTRY_VERSION && !matches!(stored.entry.body, Body::Message { .. })
 }
 
+fn is_placed(stored: &Stored) -> bool {
+    stored.entry.n > 0 && stored.seq > 0
+}
+
+fn hashed(stored: Stored) -> Signed {
+    Signed { hash: stored.entry.hash(), stored }
+}
+
 /// Those of `entries` that belong to `chat` and that their devices signed. One signature vouches
 /// for the whole unbroken chain before it.
-pub(super) fn vouched(cx: &mut Ctx, chat: ChatId, entries: Vec<Stored>) -> Vec<Signed> {
-    let fits = |it: &Stored| it.entry.chat == chat && it.entry.n > 0 && it.seq > 0;
-    let hashed = |stored: Stored| Signed { hash: stored.entry.hash(), stored };
-    let mut entries: Vec<_> = entries.into_iter().filter(fits).map(hashed).collect();
+pub(super) fn vouched(cx: &mut Ctx, chat: ChatId, mut entries: Vec<Stored>) -> Vec<Signed> {
+    entries.retain(|it| it.entry.chat == chat && is_placed(it));
+    if let [push] = &entries[..]
+        && let Some(hash) = cx.signers.take_foreseen(&push.entry)
+    {
+        return entries.into_iter().map(|stored| Signed { stored, hash }).collect();
+    }
+    let mut entries: Vec<_> = entries.into_iter().map(hashed).collect();
     if entries.len() >= MIN_BATCH {
         let mut batch = BatchVerifier::new();
         retain_vouched(&mut entries, |Signed { stored, hash }| {
@@ -140,7 +171,7 @@ pub(super) fn vouched(cx: &mut Ctx, chat: ChatId, entries: Vec<Stored>) -> Vec<S
             return entries;
         }
     }
-    retain_vouched(&mut entries, |it| it.stored.entry.is_signed(&it.hash));
+    retain_vouched(&mut entries, |it| cx.signers.all_signed(&[(it.stored.entry.clone(), it.hash)]));
     entries
 }
 
@@ -157,4 +188,59 @@ fn retain_vouched(entries: &mut Vec<Signed>, mut is_signed: impl FnMut(&Signed) 
         counts
     });
     entries.reverse();
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use lanternpost_crypto::{Secret, Signature, SigningKey};
+    use lanternpost_identity::{AccountId, FactId};
+    use lanternpost_wire::{Entry, MessageId};
+
+    use super::*;
+    use crate::{Config, MemoryStorage};
+
+    const CHAT: ChatId = ChatId([1; 16]);
+
+    fn chain(length: u64) -> Vec<Stored> {
+        let key = SigningKey::from_seed(&Secret::generate(&mut rand::rng()));
+        let mut tip = Tip::default();
+        let next = |seq| {
+            let mut entry = Entry {
+                version: ENTRY_VERSION,
+                chat: CHAT,
+                account: AccountId([2; 32]),
+                device: DeviceId(key.public().0),
+                epoch: FactId([3; 32]),
+                n: tip.n + 1,
+                prev: tip.hash,
+                id: MessageId([4; 16]),
+                body: Body::Leave,
+                signature: Signature([0; 64]),
+            };
+            tip = entry.sign(&key);
+            Stored { seq, prev_seq: 0, at_ms: 0, entry: entry.into(), hints: vec![], seal: None }
+        };
+        (1..=length).map(next).collect()
+    }
+
+    #[test]
+    fn foreseeing_pushes_lets_no_altered_one_in() {
+        let cx = &mut Ctx::new(Box::new(MemoryStorage::default()), Config::default(), [0; 32], 0);
+        let honest: Vec<_> = (1..=12).flat_map(|author| chain(author % 3 + 1)).collect();
+        for altered in 0..=honest.len() {
+            let mut pushes = honest.clone();
+            if let Some(push) = pushes.get_mut(altered) {
+                Arc::make_mut(&mut push.entry).id.0[0] ^= 1;
+            }
+            Chats::foresee(cx, &pushes.iter().collect::<Vec<_>>());
+            let all_hold = altered == honest.len();
+            assert_eq!(cx.signers.foreseen.len(), if all_hold { honest.len() } else { 0 });
+            for (at, push) in pushes.into_iter().enumerate() {
+                let hash = (at != altered).then(|| push.entry.hash());
+                assert_eq!(vouched(cx, CHAT, vec![push]).pop().map(|it| it.hash), hash);
+            }
+        }
+    }
 }

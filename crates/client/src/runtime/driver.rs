@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use lanternpost_crypto::Hash;
-use lanternpost_wire::Call;
+use lanternpost_wire::{Call, FromNode, Notice};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::AbortHandle;
@@ -134,7 +134,7 @@ impl Driver {
             tokio::select! {
                 biased;
                 control = controls.recv() => open = self.control(control.unwrap_or(Control::Close)),
-                Some(input) = inputs.recv() => self.arrive(input),
+                Some(input) = inputs.recv() => self.arrive(input, &mut inputs),
                 () = &mut timer => {}
             }
             let started = Instant::now();
@@ -142,7 +142,7 @@ impl Driver {
                 let (control, input) = (controls.try_recv().ok(), inputs.try_recv().ok());
                 let drained = control.is_none() && input.is_none();
                 open &= control.is_none_or(|control| self.control(control));
-                input.into_iter().for_each(|input| self.arrive(input));
+                input.into_iter().for_each(|input| self.arrive(input, &mut inputs));
                 if drained || !open || started.elapsed() > BATCH_TIME {
                     break;
                 }
@@ -198,9 +198,20 @@ impl Driver {
         true
     }
 
-    fn arrive(&mut self, input: Box<Input>) {
-        if let Some(traffic) = self.shaper.admit(Traffic::In(input)) {
-            self.pass(traffic);
+    /// Takes an input, and with it any run of pushes that is waiting.
+    fn arrive(&mut self, first: Box<Input>, waiting: &mut mpsc::Receiver<Box<Input>>) {
+        let mut run = vec![first];
+        while run.len() < INBOUND_FRAMES
+            && run.last().is_some_and(|input| is_quick(input))
+            && let Ok(next) = waiting.try_recv()
+        {
+            run.push(next);
+        }
+        self.device.foresee(run.iter().map(Box::as_ref));
+        for input in run {
+            if let Some(traffic) = self.shaper.admit(Traffic::In(input)) {
+                self.pass(traffic);
+            }
         }
     }
 
@@ -259,6 +270,18 @@ impl Driver {
         ));
         self.links.insert(id, Link { frames, task: task.abort_handle() });
     }
+}
+
+/// Whether it is a push or a send's receipt. A run of those stays well within [`BATCH_TIME`].
+fn is_quick(input: &Input) -> bool {
+    matches!(
+        input,
+        Input::Frame(
+            _,
+            FromNode::Notice(Notice::Entry(_))
+                | FromNode::Answer { result: Ok(lanternpost_wire::Answer::Saved(_)), .. }
+        )
+    )
 }
 
 /// Unix time that never runs backwards, and that counts the time spent suspended.
