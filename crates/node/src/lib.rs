@@ -16,6 +16,7 @@ mod deliver;
 mod feed;
 mod follow;
 mod gate;
+mod headroom;
 mod invitation;
 mod links;
 mod node;

@@ -11,13 +11,14 @@ use crate::{
     Channel, Config, ConnId, Host, Output, ReadDone, Stats, Time,
     addresses::Addresses,
     allowance::Allowances,
-    calls::{Journals, Running, Waiter},
+    calls::{Caller, Journals, Running, Waiter},
     clocks::Clocks,
     feed::Feed,
     follow::{Follower, Heard},
     links::{self, Links, PeerMessage},
     outbox::Outbox,
-    router::Router,
+    pages::Pages,
+    router::{Router, Task},
     serve::{Means, Server},
     sessions::{Session, Sessions},
 };
@@ -41,6 +42,7 @@ pub struct Node {
     pub(crate) addresses: Addresses,
     pub(crate) links: Links,
     pub(crate) router: Router<Waiter>,
+    pub(crate) pages: Pages<(Task, Caller)>,
     pub(crate) sessions: Sessions,
     pub(crate) allowances: Allowances,
     pub(crate) plans: BTreeMap<u64, Running>,
@@ -82,6 +84,7 @@ impl Node {
             clocks: Clocks::default(),
             links: Links::new(config.me),
             router: Router::new(config.limits.open_calls),
+            pages: Pages::new(),
             sessions: Sessions::default(),
             allowances: Allowances::default(),
             plans: BTreeMap::new(),
@@ -366,6 +369,7 @@ impl Node {
         self.follower.align_all(&self.host, &mut self.links);
         self.outbox.retry_failed();
         self.allowances.sweep(self.now.steady_ms);
+        self.pages.sweep(self.now.steady_ms);
         self.clocks.sweep(self.now);
         self.links.broadcast(PeerMessage::Clock(self.now.unix_ms));
         self.send_resyncs();

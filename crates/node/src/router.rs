@@ -13,7 +13,6 @@ use lanternpost_wire::{Failure, NodeId, Outage};
 use crate::{
     Host,
     links::{Barrier, Ended, Links, PeerMessage, Work},
-    pages::Pages,
     room::Room,
     turns::{Line, Turns},
 };
@@ -73,8 +72,6 @@ pub(crate) struct Router<W> {
     most_open: usize,
     /// Arrivals' questions, which are not pending until they have their turn.
     pub turns: Turns<(Task, W)>,
-    /// Nor are pages, until there is room for their bytes.
-    pub pages: Pages<(Task, W)>,
     done: VecDeque<(W, Result<Got, Failure>)>,
 }
 
@@ -96,7 +93,6 @@ impl<W> Router<W> {
             retry_at_ms: 0,
             last_ticket: 0,
             command_bytes: 0,
-            pages: Pages::new(),
             room: Room::default(),
             most_open,
             turns: Turns::new(),
@@ -131,10 +127,6 @@ impl<W> Router<W> {
                 self.turns.join(line, now_ms, (task, waiter));
                 self.give_turns(now_ms, host, links);
             }
-            None if task.is_page() => {
-                self.pages.join(now_ms, (task, waiter));
-                self.give_turns(now_ms, host, links);
-            }
             None => self.begin(task, waiter, now_ms, host, links),
         }
     }
@@ -143,7 +135,7 @@ impl<W> Router<W> {
     fn give_turns(&mut self, now_ms: u64, host: &Host, links: &mut Links) {
         let room = self.room();
         let most = room.div_ceil(if self.len() > room / 2 { 16 } else { 4 });
-        while let Some((task, waiter)) = self.turns.next(most).or_else(|| self.pages.next()) {
+        while let Some((task, waiter)) = self.turns.next(most) {
             self.begin(task, waiter, now_ms, host, links);
         }
     }
@@ -288,9 +280,6 @@ impl<W> Router<W> {
     fn finish(&mut self, ticket: u64, result: Result<Got, Failure>) {
         if let Some(pending) = self.pending.remove(&ticket) {
             self.command_bytes -= pending.task.command_bytes();
-            if pending.task.is_page() {
-                self.pages.ended(if let Ok(Got::Frame(frame)) = &result { frame.len() } else { 0 });
-            }
             if Line::of(&pending.task.work).is_some() {
                 self.turns.give_back();
             }
@@ -303,10 +292,6 @@ impl<W> Router<W> {
 impl Task {
     fn is_command(&self) -> bool {
         matches!(self.work, Work::Command(_))
-    }
-
-    fn is_page(&self) -> bool {
-        matches!(self.work, Work::Page { .. })
     }
 
     fn command_bytes(&self) -> usize {

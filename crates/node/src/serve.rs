@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use lanternpost_replica::{Fate, Refusal, ShardId, Token};
-use lanternpost_store::{self as store, Outcome, Reply};
+use lanternpost_store::{self as store, Outcome, Query, Reply};
 use lanternpost_wire::{FromNode, NodeId, encode};
 
 use crate::{
@@ -16,6 +16,7 @@ use crate::{
 pub struct ReadJob {
     read: store::ReadJob,
     recipient: Recipient,
+    is_bulk: bool,
 }
 
 /// A [`ReadJob`]'s result.
@@ -35,6 +36,11 @@ struct Recipient {
 }
 
 impl ReadJob {
+    /// Whether it may be long, so that others should not queue behind it.
+    pub fn is_bulk(&self) -> bool {
+        self.is_bulk
+    }
+
     /// Does the reading.
     pub fn run(self) -> ReadDone {
         let ended = match self.read.run() {
@@ -117,7 +123,7 @@ impl Server {
         means: &mut Means,
     ) -> Option<NodeId> {
         let asker = self.proposed.remove(&token)?;
-        self.answer(Recipient { asker, call: None, committed: true }, work, means);
+        self.answer(Recipient { asker, call: None, committed: true }, work, false, means);
         Some(asker.node)
     }
 
@@ -149,20 +155,29 @@ impl Server {
             Work::Query(query, _) => (query, None),
             Work::Command(_) => unreachable!("commands are proposed"),
         };
+        let is_bulk = matches!(query, Query::Read { read, .. } if !read.is_short());
         match means.host.read(shard, |machine, kv| machine.query(query, kv)) {
-            Some(work) => self.answer(Recipient { asker, call, committed: false }, work, means),
+            Some(work) => {
+                self.answer(Recipient { asker, call, committed: false }, work, is_bulk, means)
+            }
             None => means.links.answer(asker, Ended::Refused(Refusal::NotLeader(None))),
         }
     }
 
-    fn answer(&mut self, recipient: Recipient, work: store::Work, means: &mut Means) {
+    fn answer(
+        &mut self,
+        recipient: Recipient,
+        work: store::Work,
+        is_bulk: bool,
+        means: &mut Means,
+    ) {
         match work {
             store::Work::Ready(reply) => {
                 means.links.answer(recipient.asker, recipient.ended(reply))
             }
             store::Work::Job(read) => {
                 self.open_reads += 1;
-                means.outputs.push_back(Output::Read(ReadJob { read, recipient }));
+                means.outputs.push_back(Output::Read(ReadJob { read, recipient, is_bulk }));
             }
         }
     }

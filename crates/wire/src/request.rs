@@ -186,6 +186,14 @@ pub struct Read {
     pub limit: u32,
 }
 
+impl Read {
+    /// Whether a live message may be waiting for it: it is of key records, or fills a small gap.
+    pub fn is_short(&self) -> bool {
+        const GAP_ENTRIES: u64 = 4;
+        self.filter != Filter::All || self.until.saturating_sub(self.after) <= GAP_ENTRIES
+    }
+}
+
 /// An end of a range.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum End {

@@ -20,9 +20,20 @@ pub(crate) struct Running {
 
 impl Node {
     pub(crate) fn finish_done(&mut self) {
+        self.hand_out();
+        while self.start_page() {
+            self.hand_out();
+        }
+    }
+
+    fn hand_out(&mut self) {
         while let Some((waiter, got)) = self.router.next_done() {
+            if let Waiter::Page(_, turn) = waiter {
+                let bytes = if let Ok(Got::Frame(frame)) = &got { frame.len() } else { 0 };
+                self.pages.ended(self.now.steady_ms, turn, bytes);
+            }
             let (result, current) = match (got, &waiter) {
-                (Ok(Got::Frame(frame)), Waiter::Call(caller)) => {
+                (Ok(Got::Frame(frame)), Waiter::Page(caller, _)) => {
                     self.answer_with_frame(*caller, frame);
                     continue;
                 }
@@ -31,7 +42,9 @@ impl Node {
                 (Err(failure), _) => (Err(failure), false),
             };
             match waiter {
-                Waiter::Call(caller) => self.call_done(caller, result, current),
+                Waiter::Call(caller) | Waiter::Page(caller, _) => {
+                    self.call_done(caller, result, current)
+                }
                 Waiter::Journal(account) => self.journal_fetched(account, result, current),
                 Waiter::Plan { plan, step } => self.step_done(plan, step, result),
                 Waiter::SignIn { caller, nodes_version } => {

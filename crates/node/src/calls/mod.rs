@@ -16,6 +16,7 @@ use lanternpost_wire::{
 use crate::{
     Checked, ConnId, Node, Output,
     outbox::Debt,
+    pages::Turn,
     router::unavailable,
     sessions::{Session, Trust},
     turns::Line,
@@ -26,6 +27,8 @@ use crate::{
 pub(crate) struct Caller {
     conn: ConnId,
     id: u64,
+    /// When it was started or refused.
+    began_ms: u64,
 }
 
 /// Whom a check is about. One key can be in two accounts, and a connection can sign in again.
@@ -36,6 +39,8 @@ type Whose = (AccountId, PublicKey);
 pub(crate) enum Waiter {
     /// The result is the call's answer.
     Call(Caller),
+    /// The same, for a read of history.
+    Page(Caller, Turn),
     Plan {
         plan: u64,
         step: usize,
@@ -94,9 +99,13 @@ impl Node {
         session.open_calls += 1;
         session.last_call_ms = self.now.steady_ms;
         if let Err(why) = self.within_limits(conn, &call) {
-            return self.answer(Caller { conn, id: call.id }, Err(unavailable(why)));
+            return self.answer(self.caller(conn, &call), Err(unavailable(why)));
         }
         self.offer(conn, call);
+    }
+
+    fn caller(&self, conn: ConnId, call: &Checked) -> Caller {
+        Caller { conn, id: call.id, began_ms: self.now.steady_ms }
     }
 
     /// Starts the call, unless it must wait for a check on its session or for an earlier call.
@@ -110,7 +119,7 @@ impl Node {
         let ready = kind == Kind::Open
             || (!session.waiting.iter().any(goes_first) && self.session_allows(conn, kind, &call));
         if ready {
-            self.start(Caller { conn, id: call.id }, call);
+            self.start(self.caller(conn, &call), call);
         } else if let Some(session) = self.sessions.by_conn.get_mut(&conn) {
             session.waiting.push_back(call);
         }
@@ -156,7 +165,7 @@ impl Node {
         let (failed, kept): (Vec<_>, Vec<_>) = session.waiting.drain(..).partition(hit);
         session.waiting = kept.into();
         for call in failed {
-            self.answer(Caller { conn, id: call.id }, Err(failure.clone()));
+            self.answer(self.caller(conn, &call), Err(failure.clone()));
         }
     }
 
@@ -198,9 +207,8 @@ impl Node {
                 return Ok(());
             }
             Ok(request) if serves_removal(request, &user.account) => return Ok(()),
-            Ok(Request::Read(_)) if !self.router.pages.is_moving(now_ms, limits.open_calls) => 0,
-            // Catching up yields to messages, but for a share that no flood of them can take.
-            Ok(Request::Read(_)) if self.router.pages.open() > room / 16 => room / 2,
+            // They wait in lines of their own.
+            Ok(Request::Read(_)) => limits.open_calls,
             Ok(Request::Moved { .. }) => {
                 let turns = &self.router.turns;
                 let fits = turns.is_moving(Line::Shards, now_ms)
@@ -226,6 +234,7 @@ impl Node {
         match &result {
             Ok(Answer::Saved(_)) => {
                 self.stats.saved += 1;
+                self.pages.headroom.note_saved(self.now.steady_ms - caller.began_ms);
                 self.just_saved = Some(caller.conn);
             }
             Ok(Answer::Stale(_)) => self.stats.stale += 1,

@@ -3,20 +3,21 @@
 use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_store::{self as store, Claim, Command, Placed, Query};
-use lanternpost_wire::{Answer, Denial, Failure, Outage, Request, Role};
+use lanternpost_wire::{Answer, Denial, Failure, Outage, Read, Request, Role};
 
 use super::{Caller, Owner, Waiter, not_allowed};
 use crate::{
     Checked, Node,
     allowance::Change,
     links::{Barrier, Work},
+    pages::Reader,
     plan::{self, Plan, Planned, Step},
     router::{Freshness, Task, unavailable},
 };
 
 enum Start {
     Step(Step),
-    Page(Query),
+    Page(AccountId, Read),
     Plan(Planned),
     Journal(AccountId),
 }
@@ -31,11 +32,9 @@ impl Node {
                 }
                 request => match self.work_for(caller, request, call.hash, shards)? {
                     Start::Step(step) => step.task(shards),
-                    Start::Page(query) => Task {
-                        shard: query.shard(shards),
-                        work: Work::Page { query, call: caller.id, barrier: Barrier::Without },
-                        freshness: Freshness::Any,
-                    },
+                    Start::Page(account, read) => {
+                        return self.queue_page(caller, account, read, shards);
+                    }
                     Start::Journal(account) => {
                         self.share_journal(caller, account, shards);
                         return Ok(());
@@ -52,6 +51,41 @@ impl Node {
         if let Err(failure) = started {
             self.answer(caller, Err(failure));
         }
+    }
+
+    fn queue_page(
+        &mut self,
+        caller: Caller,
+        account: AccountId,
+        read: Read,
+        shards: u16,
+    ) -> Result<(), Failure> {
+        let reader = Reader { conn: caller.conn, is_short: read.is_short() };
+        let query = Query::Read { account, read };
+        let task = Task {
+            shard: query.shard(shards),
+            work: Work::Page { query, call: caller.id, barrier: Barrier::Without },
+            freshness: Freshness::Any,
+        };
+        let most = self.config.limits.open_calls;
+        let has_joined = self.pages.join(self.now.steady_ms, reader, (task, caller), most);
+        has_joined.then_some(()).ok_or(unavailable(Outage::Overloaded))
+    }
+
+    /// Asks for a page whose turn has come, if there is one. Catching up yields to messages, but
+    /// for a share that no flood of them can take.
+    pub(super) fn start_page(&mut self) -> bool {
+        let room = self.router.room();
+        let most = if self.router.len() < room / 2 { room } else { room.div_ceil(16) };
+        let Some((turn, (task, caller))) = self.pages.next(self.now.steady_ms, most) else {
+            return false;
+        };
+        if self.sessions.by_conn.contains_key(&caller.conn) {
+            self.route(task, Waiter::Page(caller, turn));
+        } else {
+            self.pages.ended(self.now.steady_ms, turn, 0);
+        }
+        true
     }
 
     pub(super) fn route(&mut self, task: Task, waiter: Waiter) {
@@ -156,7 +190,7 @@ impl Node {
             Request::Proof { chat, device, after_n } => {
                 Step::current(Query::Proof { account, chat, device, after_n })
             }
-            Request::Read(read) => return Ok(Start::Page(Query::Read { account, read })),
+            Request::Read(read) => return Ok(Start::Page(account, read)),
             Request::Removal => return Ok(Start::Plan(plan::removal(who))),
             Request::Register { chat, accounts } => {
                 return Ok(Start::Plan(plan::register(chat.shard(shards), accounts)));

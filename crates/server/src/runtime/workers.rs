@@ -16,6 +16,8 @@ pub(super) struct Workers {
     state: Sender<Job>,
     bulk: Sender<Job>,
     reads: Sender<ReadJob>,
+    /// Pages of history, which a live message must not wait behind.
+    pages: Sender<ReadJob>,
 }
 
 impl Workers {
@@ -27,13 +29,13 @@ impl Workers {
             shared.counters.log_writes.record(started.elapsed());
             Input::JobDone(done)
         };
+        let read = |_: &Shared, job: ReadJob| Input::ReadDone(job.run());
         Ok(Self {
             log: pool(shared, "log", 1, 0, log)?,
             state: pool(shared, "state", 1, 0, disk)?,
             bulk: pool(shared, "bulk", 1, 0, disk)?,
-            reads: pool(shared, "read", readers, process::FEEDER_NICENESS, |_, job: ReadJob| {
-                Input::ReadDone(job.run())
-            })?,
+            reads: pool(shared, "read", readers, process::FEEDER_NICENESS, read)?,
+            pages: pool(shared, "page", readers, process::FEEDER_NICENESS, read)?,
         })
     }
 
@@ -47,7 +49,8 @@ impl Workers {
     }
 
     pub fn read(&self, job: ReadJob) {
-        self.reads.send(job).expect("workers outlive the core");
+        let pool = if job.is_bulk() { &self.pages } else { &self.reads };
+        pool.send(job).expect("workers outlive the core");
     }
 }
 
