@@ -23,7 +23,7 @@ use lanternpost_wire::{
 use self::calls::Calls;
 pub(crate) use self::calls::Lost;
 use self::nodes::Nodes;
-use self::overload::Overload;
+use self::overload::{Lane, Overload};
 use self::refusals::Refusals;
 use crate::{Failover, Input, LinkId, Output};
 
@@ -91,7 +91,7 @@ pub(crate) struct Session<T> {
     pub(crate) hurried: bool,
     failover: Failover,
     nodes: Nodes,
-    calls: Calls<T>,
+    calls: Calls<(T, Lane)>,
     refusals: Refusals,
     overload: Overload,
     last_link: u64,
@@ -173,13 +173,20 @@ impl<T> Session<T> {
     }
 
     pub(crate) fn call(&mut self, now_ms: u64, tag: T, request: Request) {
-        match (&self.active, self.overload.refusal(now_ms, &request)) {
-            (None, _) => self.refuse(tag),
-            (Some(_), None) => self.calls.push(tag, request),
-            (Some(_), Some(failure)) => {
+        if self.active.is_none() {
+            return self.refuse(tag);
+        }
+        match self.overload.admit(now_ms, &request) {
+            Ok(lane) => self.calls.push((tag, lane), request),
+            Err(failure) => {
                 self.happenings.push_back(Happening::Answer(tag, Err(Lost::Failed(failure))));
             }
         }
+    }
+
+    /// Whether an overloaded store has all the messages that it is to be offered at once.
+    pub(crate) fn is_full(&self, now_ms: u64) -> bool {
+        self.overload.is_full(now_ms)
     }
 
     /// Whether the store has lately refused calls for load, and so answers slowly.
@@ -221,18 +228,18 @@ impl<T> Session<T> {
             Input::Progress(_) => link.progress_ms = Some(now_ms),
             Input::Closed(_) => self.reject_node(now_ms),
             Input::Frame(_, FromNode::Answer { id, result }) => {
-                match result {
-                    Err(Failure::Unavailable { why: Outage::NoMajority, .. }) => {
-                        self.refusals.note(now_ms)
-                    }
-                    Err(Failure::Unavailable { why: Outage::Overloaded, .. }) => {
-                        self.overload.note(now_ms, |span_ms| self.nodes.jitter(span_ms));
-                    }
-                    Ok(_) => self.overload.note_served(),
-                    _ => {}
+                if let Err(Failure::Unavailable { why: Outage::NoMajority, .. }) = result {
+                    self.refusals.note(now_ms);
                 }
-                let answer = |tag| Happening::Answer(tag, result.map_err(Lost::Failed));
-                self.happenings.extend(self.calls.answered(id).map(answer));
+                let Some((tag, lane)) = self.calls.answered(id) else { return };
+                match &result {
+                    Ok(_) => self.overload.served(now_ms, lane),
+                    Err(Failure::Unavailable { why: Outage::Overloaded, .. }) => {
+                        self.overload.refused(now_ms, lane, |span_ms| self.nodes.jitter(span_ms));
+                    }
+                    Err(_) => self.overload.ended(lane),
+                }
+                self.happenings.push_back(Happening::Answer(tag, result.map_err(Lost::Failed)));
             }
             Input::Frame(_, FromNode::Notice(notice)) => {
                 self.leaving |= notice == Notice::GoAway;
@@ -427,8 +434,11 @@ impl<T> Session<T> {
     fn close_active(&mut self) {
         let Some(link) = self.active.take() else { return };
         self.outputs.push_back(Output::Close(link.id));
-        let lost = self.calls.abandon().map(|(tag, lost)| Happening::Answer(tag, Err(lost)));
-        self.happenings.extend(lost.chain([Happening::Down]));
+        for ((tag, lane), lost) in self.calls.abandon() {
+            self.overload.ended(lane);
+            self.happenings.push_back(Happening::Answer(tag, Err(lost)));
+        }
+        self.happenings.push_back(Happening::Down);
         (self.leaving, self.member, self.rest_until_ms) = (false, None, 0);
     }
 
