@@ -10,7 +10,7 @@ use crate::{CommandId, Error};
 /// A node holds a call for most of a second before it says that there is no majority.
 const ANSWER_MS: u64 = 1_000;
 /// An overloaded store may take this long over a call that it has let in.
-const CROWDED_ANSWER_MS: u64 = 3_000;
+const CROWDED_ANSWER_MS: u64 = 2_000;
 
 #[derive(Clone, PartialEq, Eq)]
 pub(super) enum Task {

@@ -239,12 +239,7 @@ impl Chats {
     }
 
     pub(super) fn pump_all(&mut self, cx: &mut Ctx) {
-        let mut outboxes = Vec::from_iter(std::mem::take(&mut self.outboxes));
-        if cx.session.is_crowded(cx.now_ms) {
-            // They share one window, and the oldest send is the nearest to its deadline.
-            outboxes.sort_by_key(|(_, outbox)| outbox.jobs.front().map(|job| job.serial));
-        }
-        for (chat, mut outbox) in outboxes {
+        for (chat, mut outbox) in std::mem::take(&mut self.outboxes) {
             self.expire(cx, &mut outbox);
             if cx.online() && !self.is_fencing(chat) {
                 self.pump(cx, &mut outbox);
@@ -374,10 +369,6 @@ impl Chats {
             if job.round != outbox.round {
                 let must_wait = if goes_alone { index > 0 } else { self.holds_sends };
                 if job.denied.is_some() || must_wait {
-                    return;
-                }
-                if !goes_alone && cx.session.is_full(cx.now_ms) {
-                    outbox.obstacle = Error::refused(Outage::Overloaded);
                     return;
                 }
                 match self.next_draft(cx, outbox, index) {

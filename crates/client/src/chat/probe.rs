@@ -58,7 +58,12 @@ impl Chats {
                     true
                 }
                 (Wait::Key { .. }, _) => false,
-                (Wait::Hint { target, .. }, _) => {
+                (Wait::Hint { device, target }, _) => {
+                    // Its target may well be here, and itself wait for what is being read.
+                    let named = Waiter::Chain(ChainId::live(target.chat, device));
+                    if self.held.holds(named) && !self.fetches.is_empty() {
+                        continue;
+                    }
                     match self.logs.get(target.chat).filter(|log| log.head >= target.seq) {
                         Some(log) if !log.has_read(target.seq) => continue,
                         Some(_) => {

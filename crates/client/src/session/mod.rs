@@ -91,9 +91,10 @@ pub(crate) struct Session<T> {
     pub(crate) hurried: bool,
     failover: Failover,
     nodes: Nodes,
-    calls: Calls<(T, Lane)>,
+    calls: Calls<(T, Option<Lane>)>,
     refusals: Refusals,
-    overload: Overload,
+    /// By lane.
+    overloads: [Overload; 2],
     last_link: u64,
     active: Option<Link>,
     spares: Vec<Link>,
@@ -125,7 +126,7 @@ impl<T> Session<T> {
             nodes,
             calls: Calls::new(),
             refusals: Refusals::default(),
-            overload: Overload::default(),
+            overloads: Default::default(),
             last_link: 0,
             active: None,
             spares: Vec::new(),
@@ -173,25 +174,19 @@ impl<T> Session<T> {
     }
 
     pub(crate) fn call(&mut self, now_ms: u64, tag: T, request: Request) {
-        if self.active.is_none() {
-            return self.refuse(tag);
-        }
-        match self.overload.admit(now_ms, &request) {
-            Ok(lane) => self.calls.push((tag, lane), request),
-            Err(failure) => {
+        let lane = Lane::of(&request);
+        match (&self.active, lane.and_then(|lane| self.overloads[lane as usize].refusal(now_ms))) {
+            (None, _) => self.refuse(tag),
+            (Some(_), None) => self.calls.push((tag, lane), request),
+            (Some(_), Some(failure)) => {
                 self.happenings.push_back(Happening::Answer(tag, Err(Lost::Failed(failure))));
             }
         }
     }
 
-    /// Whether an overloaded store has all the messages that it is to be offered at once.
-    pub(crate) fn is_full(&self, now_ms: u64) -> bool {
-        self.overload.is_full(now_ms)
-    }
-
     /// Whether the store has lately refused calls for load, and so answers slowly.
     pub(crate) fn is_crowded(&self, now_ms: u64) -> bool {
-        self.overload.is_recent(now_ms)
+        self.overloads[Lane::Live as usize].is_recent(now_ms)
     }
 
     /// Ends a call without sending it.
@@ -228,18 +223,24 @@ impl<T> Session<T> {
             Input::Progress(_) => link.progress_ms = Some(now_ms),
             Input::Closed(_) => self.reject_node(now_ms),
             Input::Frame(_, FromNode::Answer { id, result }) => {
-                if let Err(Failure::Unavailable { why: Outage::NoMajority, .. }) = result {
-                    self.refusals.note(now_ms);
-                }
-                let Some((tag, lane)) = self.calls.answered(id) else { return };
-                match &result {
-                    Ok(_) => self.overload.served(now_ms, lane),
-                    Err(Failure::Unavailable { why: Outage::Overloaded, .. }) => {
-                        self.overload.refused(now_ms, lane, |span_ms| self.nodes.jitter(span_ms));
+                let (tag, lane) = self.calls.answered(id).unzip();
+                match (&result, lane.flatten()) {
+                    (Err(Failure::Unavailable { why: Outage::NoMajority, .. }), _) => {
+                        self.refusals.note(now_ms)
                     }
-                    Err(_) => self.overload.ended(lane),
+                    (
+                        Err(Failure::Unavailable { why: Outage::Overloaded, retry_ms }),
+                        Some(lane),
+                    ) => {
+                        for overload in &mut self.overloads[lane as usize..] {
+                            overload.note(now_ms, *retry_ms, |span_ms| self.nodes.jitter(span_ms));
+                        }
+                    }
+                    (Ok(_), Some(lane)) => self.overloads[lane as usize].note_served(),
+                    _ => {}
                 }
-                self.happenings.push_back(Happening::Answer(tag, result.map_err(Lost::Failed)));
+                let answer = |tag| Happening::Answer(tag, result.map_err(Lost::Failed));
+                self.happenings.extend(tag.map(answer));
             }
             Input::Frame(_, FromNode::Notice(notice)) => {
                 self.leaving |= notice == Notice::GoAway;
@@ -434,11 +435,8 @@ impl<T> Session<T> {
     fn close_active(&mut self) {
         let Some(link) = self.active.take() else { return };
         self.outputs.push_back(Output::Close(link.id));
-        for ((tag, lane), lost) in self.calls.abandon() {
-            self.overload.ended(lane);
-            self.happenings.push_back(Happening::Answer(tag, Err(lost)));
-        }
-        self.happenings.push_back(Happening::Down);
+        let lost = self.calls.abandon().map(|((tag, _), lost)| Happening::Answer(tag, Err(lost)));
+        self.happenings.extend(lost.chain([Happening::Down]));
         (self.leaving, self.member, self.rest_until_ms) = (false, None, 0);
     }
 

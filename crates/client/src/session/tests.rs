@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use lanternpost_wire::{Answer, FromNode, NodeAddress, NodeId, Request};
+use lanternpost_wire::{Answer, ChatId, Failure, FromNode, NodeAddress, NodeId, Outage, Request};
 
 use super::{Happening, Session};
 use crate::{Failover, Input, LinkId, Output};
@@ -173,4 +173,29 @@ fn a_link_is_kept_while_a_long_answer_trickles_in() {
     bench.session.call(bench.now_ms, (), Request::Removal);
     (1..=100).for_each(|second| bench.after(second * 1_000, Input::Progress(link)));
     assert!((100_000..104_000).contains(&bench.run_until_up(600_000)));
+}
+
+#[test]
+fn a_refusal_to_catch_up_holds_up_no_live_call_but_a_live_refusal_holds_up_both() {
+    let (live, moved) =
+        (Request::Open(ChatId([0; _])), Request::Moved { cursor: [].as_slice().into() });
+    let sent_after_refusal_of = |refused: &Request| {
+        let mut bench = Bench::new(0, vec![Behind::Mute]);
+        bench.run_until_up(1_000);
+        let (session, now_ms) = (&mut bench.session, bench.now_ms);
+        let send = |session: &mut Session<()>, request: &Request| {
+            session.call(now_ms, (), request.clone());
+            session.step(now_ms);
+            session.outputs.drain(..).find_map(|output| match output {
+                Output::Send { link, frame } => Some((link, frame.id)),
+                _ => None,
+            })
+        };
+        let (link, id) = send(session, refused).unwrap();
+        let result = Err(Failure::Unavailable { why: Outage::Overloaded, retry_ms: 250 });
+        session.handle(now_ms, Input::Frame(link, FromNode::Answer { id, result }));
+        [&live, &moved, &Request::Removal].map(|request| send(session, request).is_some())
+    };
+    assert_eq!(sent_after_refusal_of(&moved), [true, false, true]);
+    assert_eq!(sent_after_refusal_of(&live), [false, false, true]);
 }

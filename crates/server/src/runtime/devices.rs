@@ -14,7 +14,7 @@ use slab::Slab;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::mailbox::MAIL;
-use super::shedding::Shedding;
+use super::shedding::{CATCH_UP_RETRY, Shedding};
 use super::stream::{Scratch, Stream};
 use super::websocket::{self, BINARY, CLOSE, Decoder, Message, PONG};
 use super::{Shared, driver};
@@ -29,8 +29,8 @@ const BATCH_CALLS: usize = 256;
 /// A connection with more than this waiting is written to after the others.
 const BULK_BYTES: usize = 32 * 1024;
 const BULK_WRITES: usize = 2;
-/// What a call that is refused unchecked is told to wait.
-const RETRY_MS: u32 = 1_000;
+/// What a connection that is past its rate is told to wait.
+const RATE_RETRY: Duration = Duration::from_secs(1);
 /// Reading pauses while the core has this much waiting.
 const CORE_BACKLOG_BYTES: usize = 1 << 20;
 /// A connection that has bytes waiting and takes none for this long is dropped.
@@ -94,7 +94,7 @@ impl Device {
         &mut self,
         batch: &mut Batch,
         (now_ms, signatures_per_s): (u64, u32),
-        mut refuses: impl FnMut(&Parsed) -> bool,
+        mut refuses: impl FnMut(&Parsed) -> Option<Duration>,
     ) -> Result<bool, Denial> {
         let mut at = 0;
         while let Some((message, length)) = self.decoder.next(&mut self.stream.inbound[at..])? {
@@ -102,15 +102,15 @@ impl Device {
             match message {
                 Message::Binary(frame) => {
                     let Some(call) = self.gate.parse(&frame)? else { continue };
-                    if refuses(&call) {
-                        self.refuse(&call, Outage::Overloaded);
+                    if let Some(wait) = refuses(&call) {
+                        self.refuse(&call, Outage::Overloaded, wait);
                         batch.shed += 1;
                     } else if self.gate.affords(&call, now_ms, signatures_per_s) {
                         batch.bytes += frame.len() + size_of::<Parsed>();
                         batch.conns.push(self.id);
                         batch.calls.push(call);
                     } else {
-                        self.refuse(&call, Outage::RateLimited);
+                        self.refuse(&call, Outage::RateLimited, RATE_RETRY);
                     }
                 }
                 Message::Ping(payload) => {
@@ -125,8 +125,8 @@ impl Device {
         Ok(false)
     }
 
-    fn refuse(&mut self, call: &Parsed, why: Outage) {
-        let result = Err(Failure::Unavailable { why, retry_ms: RETRY_MS });
+    fn refuse(&mut self, call: &Parsed, why: Outage, wait: Duration) {
+        let result = Err(Failure::Unavailable { why, retry_ms: wait.as_millis() as u32 });
         self.stream.push(BINARY, encode(&FromNode::Answer { id: call.id(), result }));
     }
 }
@@ -357,12 +357,13 @@ impl Sockets {
                 let overloaded = is_late || self.shared.is_full.load(Relaxed);
                 let now_ms = (self.now - self.shared.started).as_millis() as u64;
                 let rate = (now_ms, self.shared.settings.load.account_signatures_per_s);
+                let mut wait = None;
                 device.parse(&mut self.batch, rate, |call| {
                     if overloaded && call.is_message() {
-                        self.shedding.note_refused(self.now);
-                        return true;
+                        return Some(*wait.get_or_insert_with(|| self.shedding.put_off(self.now)));
                     }
-                    call.is_catch_up() && self.shedding.defers_catch_up(self.now)
+                    let is_deferred = call.is_catch_up() && self.shedding.defers_catch_up(self.now);
+                    is_deferred.then_some(CATCH_UP_RETRY)
                 })
             };
             if read.is_err() {

@@ -11,6 +11,11 @@ const MEMORY: Duration = Duration::from_secs(1);
 /// Once messages have been refused for this long, one device in so long may start catching up.
 const LASTING: Duration = Duration::from_secs(1);
 const CATCH_UP_GAP: Duration = Duration::from_millis(200);
+pub(super) const CATCH_UP_RETRY: Duration = Duration::from_millis(500);
+/// Refused devices are told to come back this far apart, and within these times.
+const RETURN_GAP: Duration = Duration::from_millis(2);
+const SOONEST_RETURN: Duration = Duration::from_millis(250);
+const LATEST_RETURN: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(super) struct Shedding {
@@ -19,6 +24,8 @@ pub(super) struct Shedding {
     /// When the present run of refused messages began, and when its latest was.
     streak: Option<(Instant, Instant)>,
     caught_up_at: Option<Instant>,
+    /// When the device that was last refused is to come back.
+    return_at: Option<Instant>,
 }
 
 impl Shedding {
@@ -37,10 +44,15 @@ impl Shedding {
         refuses
     }
 
-    /// A message was refused, for this reason or another.
-    pub fn note_refused(&mut self, now: Instant) {
+    /// A device's messages are refused, for this reason or another. Returns how long it is to wait:
+    /// until those refused before it have come back, so that waits shrink as the crowd does.
+    pub fn put_off(&mut self, now: Instant) -> Duration {
         let ongoing = self.streak.filter(|(_, last)| now - *last < MEMORY);
         self.streak = Some((ongoing.map_or(now, |(first, _)| first), now));
+        let wait = self.return_at.map_or(Duration::ZERO, |at| at + RETURN_GAP - now);
+        let wait = wait.clamp(SOONEST_RETURN, LATEST_RETURN);
+        self.return_at = Some(now + wait);
+        wait
     }
 
     /// Whether to put off a device that wants to catch up. That costs as much as dozens of messages,
@@ -74,13 +86,24 @@ mod tests {
     }
 
     #[test]
+    fn a_refused_device_waits_for_those_that_were_refused_before_it() {
+        let (start, mut shedding) = (Instant::now(), Shedding::default());
+        let last_wait_ms = |(now_ms, devices)| {
+            let now = start + Duration::from_millis(now_ms);
+            (0..devices).fold(0, |_, _| shedding.put_off(now).as_millis())
+        };
+        let waits = [(0, 1), (0, 500), (0, 9_000), (3_000, 1), (9_000, 1)].map(last_wait_ms);
+        assert_eq!(waits, [250, 1_250, 4_000, 1_002, 250]);
+    }
+
+    #[test]
     fn catching_up_slows_to_a_trickle_only_while_an_overload_lasts() {
         let (start, mut shedding) = (Instant::now(), Shedding::default());
         let mut admitted_in_second = |second: u64, overloaded| {
             let times = (0..100).map(|at| start + Duration::from_millis(second * 1_000 + at * 10));
             let admits = |now: &Instant| {
                 if overloaded {
-                    shedding.note_refused(*now);
+                    shedding.put_off(*now);
                 }
                 !shedding.defers_catch_up(*now)
             };
