@@ -40,3 +40,15 @@ nodes are added. At 2 million accounts that is on the order of 150 MB a node (es
 The first sketch had only leaders feed, and cleared subscriptions on losing leadership. Every replica
 applies the same commands, so any replica can feed. The follower picks the leader because it is first
 and because of race 1; the source needs no notion of leadership at all.
+
+## A cut between two nodes
+Chaos runs passed, but their tables showed messages that were saved at once during `cut-link` and shown 12 to 25 s later. A
+sender whose node can't reach a leader is refused, and moves. A reader is told nothing: its node only followed leaders, so it
+had no source until the link came back.
+
+A node that hears no leader for a shard now follows another replica, which is up to 100 ms behind. Race 1 does not
+arise, since no question is answered without the leader. Forwarding calls through a third node would also spare senders their
+move of 1 to 3 s. It was not built, because a send that is in doubt would then depend on two links.
+
+The first version of the test failed with the fix too. A device whose standby lies across the cut is told that its
+own node is silent, moves there, and must move again. That also takes a few seconds, and was left.

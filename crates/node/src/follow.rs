@@ -1,9 +1,10 @@
 //! Follows every shard's changes by cursor, so that a failover or a broken link loses no push.
 //!
 //! The source is the shard's leader. A question reaches it on the same link as the follow and the
-//! presence that came before, so whatever it saves after answering is pushed.
+//! presence that came before, so whatever it saves after answering is pushed. While the leader is out
+//! of reach, no such question is answered, and another replica serves: it may still hear the leader.
 
-use lanternpost_replica::ShardId;
+use lanternpost_replica::{Liveness, ShardId};
 use lanternpost_wire::NodeId;
 
 use crate::{
@@ -18,6 +19,15 @@ struct Following {
     id: FollowId,
     /// Every change up to here has been passed on.
     cursor: Option<u64>,
+}
+
+impl Following {
+    /// A replica to go on from. This node's own is of no use, since it hears no leader either.
+    fn stand_in(&self, shard: ShardId, host: &Host, links: &Links) -> Option<NodeId> {
+        let replicas = self.cursor.and(host.map())?.placement.get(usize::from(shard))?;
+        let is_up = |node: &NodeId| links.reaches(*node) && host.liveness(*node) == Liveness::Up;
+        self.source.iter().chain(replicas).copied().filter(|&node| node != links.me).find(is_up)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -42,21 +52,19 @@ impl Follower {
     }
 
     pub fn align(&mut self, shard: ShardId, host: &Host, links: &mut Links) {
-        let Some(leader) = host.leader(shard).filter(|&leader| links.reaches(leader)) else {
-            return;
-        };
         if self.shards.len() <= usize::from(shard) {
             self.shards.resize(usize::from(shard) + 1, Following::default());
         }
         let following = &mut self.shards[usize::from(shard)];
-        match following.source.replace(leader) {
-            Some(source) if source == leader => return,
+        let leader = host.leader(shard).filter(|&leader| links.reaches(leader));
+        let Some(best) = leader.or_else(|| following.stand_in(shard, host, links)) else { return };
+        match following.source.replace(best) {
+            Some(source) if source == best => return,
             Some(source) => links.send(source, PeerMessage::Unfollow { shard }),
             None => {}
         }
         following.id = following.id.wrapping_add(1);
-        links
-            .send(leader, PeerMessage::Follow { shard, id: following.id, since: following.cursor });
+        links.send(best, PeerMessage::Follow { shard, id: following.id, since: following.cursor });
     }
 
     pub fn link_down(&mut self, peer: NodeId) {

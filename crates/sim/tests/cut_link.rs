@@ -1,0 +1,37 @@
+//! Two nodes lose each other, and both still reach the rest.
+
+use lanternpost_sim::World;
+
+/// Each reader has a sender on a node that reaches all, so every message can be saved.
+fn readers_on_either_side_get_their_messages(nodes: u16) {
+    let mut world = World::new(1, nodes);
+    let names: Vec<_> = (0..60).map(|number| format!("person{number}")).collect();
+    let people: Vec<_> = names.iter().map(|name| (world.sign_up(name).0, name)).collect();
+    world.run_for(15_000);
+    let [a, b] = [0, 1].map(|nth| world.node_ids()[nth]);
+    let (readers, others): (Vec<_>, Vec<_>) =
+        people.into_iter().partition(|(who, _)| [a, b].contains(&world.nodes_of(*who)[0]));
+    let say = |world: &mut World, text| {
+        readers.iter().for_each(|(_, name)| drop(world.say(others[0].0, &format!("@{name}"), text)))
+    };
+    say(&mut world, "before");
+    world.set_blocked(a, b, true);
+    world.set_blocked(b, a, true);
+    // A device whose standby is across the cut moves there, and then on to a node that reaches all.
+    world.run_for(5_000);
+
+    say(&mut world, "during");
+    world.run_for(500);
+    assert!(readers.len() >= 10);
+    readers.iter().for_each(|(who, _)| assert_eq!(world.shown(*who), ["before", "during"]));
+}
+
+#[test]
+fn a_cut_between_two_of_three_nodes_holds_back_no_saved_message() {
+    readers_on_either_side_get_their_messages(3);
+}
+
+#[test]
+fn a_cut_between_two_of_five_nodes_holds_back_no_saved_message() {
+    readers_on_either_side_get_their_messages(5);
+}
