@@ -61,6 +61,11 @@ A model review then saw that such a vote never ended: if it was wrong, setting t
 stayed away for longer. So two clocks that agree now replace the vote, and it runs on only while they differ. A node that hears
 no peer at all drops it after an hour, which matters only to a cluster that has shrunk to one node.
 
+That was still wrong. The black-box check put two clocks of five ahead and cut off one right node, and 110 messages were
+dated three days ahead. The vote was among the nodes *in reach*, so two against two was a tie, and a tie let each keep its own
+time. A vote now needs most of the cluster's nodes to agree within 2 s, and the last one runs on otherwise. The nodes in reach
+decide only where there has been no vote, or none for an hour. That one rule replaces both cases above.
+
 Both messages about clocks were added without a new version of the frame, and an older node drops a frame that it can't parse,
 with the calls and pushes in it. A length before each message would let a node skip one, but would not help the nodes that are
 already out. So an addition travels in a frame of its own, and the compiler asks of each new kind whether it is one.

@@ -370,7 +370,7 @@ impl Node {
         self.outbox.retry_failed();
         self.allowances.sweep(self.now.steady_ms);
         self.pages.sweep(self.now.steady_ms);
-        self.clocks.sweep(self.now);
+        self.clocks.sweep(self.now, self.addresses.nodes.len());
         self.links.broadcast(PeerMessage::Clock(self.now.unix_ms));
         self.send_resyncs();
         self.tell_addresses();

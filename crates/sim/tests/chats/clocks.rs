@@ -1,6 +1,6 @@
 //! Wall clocks that are wrong.
 
-use lanternpost_client::{ChatCommand, ChatReply};
+use lanternpost_client::{ChatCommand, ChatReply, SendStatus};
 use lanternpost_sim::{Who, World};
 
 use crate::people;
@@ -88,4 +88,28 @@ fn a_wrong_vote_ends_once_the_two_nodes_that_are_left_agree() {
         world.run_for(500);
     }
     assert!((first_ms..first_ms + 100_000).contains(&last_label_ms(&mut world, ada)));
+}
+
+#[test]
+fn two_wrong_clocks_of_five_date_nothing_whoever_else_is_away() {
+    for away in [&[3][..], &[3, 4]] {
+        let mut world = World::new(5, 5);
+        let names: Vec<_> = (0..20).map(|number| format!("person{number}")).collect();
+        let people: Vec<_> = names.iter().map(|name| world.sign_up(name).0).collect();
+        world.sign_up("bob");
+        let first_ms = people.iter().map(|&who| last_label_ms(&mut world, who)).min().unwrap();
+        [1, 2].into_iter().for_each(|node| world.skew_clock(node, YEAR_MS));
+        world.run_for(500);
+        away.iter().for_each(|&node| world.kill_node(node));
+        world.run_for(3_000);
+        let mut saved = 0;
+        for &who in &people {
+            if world.send(who, "@bob", "later").status == SendStatus::Saved {
+                saved += 1;
+                let at_ms = world.history(who, "@bob").last().expect("it was saved").at_ms;
+                assert!((first_ms..first_ms + 1_000_000).contains(&at_ms));
+            }
+        }
+        assert!(saved >= 10, "{saved}");
+    }
 }
