@@ -48,11 +48,18 @@ impl DevArgs {
         let mut cluster = LocalCluster::start(options)?;
         let mut running: Vec<usize> =
             (0..cluster.nodes().len()).filter(|&index| cluster.is_running(index)).collect();
+        for node in cluster.outsiders().iter().map(|&index| &cluster.nodes()[index]) {
+            let (name, pid) = (&node.name, node.pid);
+            writeln!(
+                std::io::stderr(),
+                "node {name} already runs as process {pid}, and is left to whoever started it"
+            )?;
+        }
         let file = cluster.cluster_file();
         writeln!(
             std::io::stdout(),
             "ready: {} nodes; sign up with --cluster {}",
-            running.len(),
+            running.len() + cluster.outsiders().len(),
             file.display()
         )?;
         while runtime

@@ -7,6 +7,7 @@ mod faults;
 mod ports;
 mod process;
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -25,6 +26,8 @@ use crate::token::Token;
 use crate::{Report, files};
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long the nodes of a cluster that was dropped or killed may take to end.
+const PREDECESSOR: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_millis(20);
 
 /// How to start a [`LocalCluster`].
@@ -84,7 +87,7 @@ pub struct LocalNode {
     pub addr: String,
     /// Where it serves metrics and health checks over HTTP.
     pub http: String,
-    /// The process last started for it.
+    /// The process last started, or found running, for it.
     pub pid: u32,
     /// The folder of its stored state.
     pub data: PathBuf,
@@ -103,6 +106,7 @@ pub struct LocalCluster {
     operator: Operator,
     nodes: Vec<LocalNode>,
     processes: Vec<Process>,
+    outsiders: BTreeSet<usize>,
     ports: Ports,
 }
 
@@ -134,8 +138,14 @@ impl LocalCluster {
             invitations: options.invitations,
         };
         let (operator, tokens) = Operator::init(&options.dir.join("operator"), plan, &sites)?;
-        let mut cluster =
-            Self { options, operator, nodes: Vec::new(), processes: Vec::new(), ports };
+        let mut cluster = Self {
+            options,
+            operator,
+            nodes: Vec::new(),
+            processes: Vec::new(),
+            outsiders: BTreeSet::new(),
+            ports,
+        };
         for token in &tokens {
             cluster.install(token)?;
         }
@@ -147,7 +157,8 @@ impl LocalCluster {
         let nodes: Vec<LocalNode> = files::read_json(&options.dir.join("nodes.json"))?;
         let processes = nodes.iter().map(|_| Process::default()).collect();
         let ports = Ports::held(nodes.iter().flat_map(|node| [&node.addr, &node.http]));
-        let mut cluster = Self { options, operator, nodes, processes, ports };
+        let mut cluster =
+            Self { options, operator, nodes, processes, outsiders: BTreeSet::new(), ports };
         for index in 0..cluster.nodes.len() {
             // The folder or the program may have moved.
             let (dir, argv) = (cluster.node_dir(index), cluster.argv(index));
@@ -155,7 +166,28 @@ impl LocalCluster {
             (node.data, node.log, node.argv) = (dir.join("data"), dir.join("node.log"), argv);
         }
         cluster.heal()?;
+        cluster.find_outsiders();
         Ok(cluster)
+    }
+
+    /// Notes the nodes that someone else runs, once those that are only ending have had time to.
+    fn find_outsiders(&mut self) {
+        let deadline = Instant::now() + PREDECESSOR;
+        for index in 0..self.nodes.len() {
+            let dir = self.node_dir(index);
+            while process::lock_holder(&dir).is_some() && Instant::now() < deadline {
+                std::thread::sleep(POLL);
+            }
+            if let Some(pid) = process::lock_holder(&dir) {
+                self.nodes[index].pid = pid;
+                self.outsiders.insert(index);
+            }
+        }
+    }
+
+    /// The nodes that someone else was running when the cluster was resumed. They are left alone.
+    pub fn outsiders(&self) -> &BTreeSet<usize> {
+        &self.outsiders
     }
 
     fn install(&mut self, token: &Token) -> Result<usize> {
@@ -243,7 +275,7 @@ impl LocalCluster {
         let deadline = Instant::now() + timeout;
         let awake: Vec<usize> =
             (0..self.nodes.len()).filter(|&index| self.processes[index].is_awake()).collect();
-        for &index in &awake {
+        for index in awake.iter().copied().chain(self.outsiders.clone()) {
             loop {
                 let why = match self.operator.report(&self.nodes[index].addr) {
                     Ok(report) if report.unready.is_empty() && report.status.leaderless == 0 => {
@@ -288,7 +320,8 @@ impl LocalCluster {
     /// Starts every node that is not running and has not been removed. Does not wait for them.
     pub fn restart_all(&mut self) -> Result<()> {
         for index in 0..self.nodes.len() {
-            if !self.nodes[index].removed && !self.is_running(index) {
+            let is_ours = !self.nodes[index].removed && !self.outsiders.contains(&index);
+            if is_ours && !self.is_running(index) {
                 self.spawn(index)?;
             }
         }
@@ -299,6 +332,7 @@ impl LocalCluster {
         ensure!(!self.is_running(index), "node {} is already running", name(index));
         let node = &mut self.nodes[index];
         node.pid = self.processes[index].spawn(&node.argv, &node.log)?;
+        self.outsiders.remove(&index);
         Ok(())
     }
 

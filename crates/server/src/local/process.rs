@@ -130,6 +130,23 @@ impl Drop for Process {
     }
 }
 
+/// The process that has `dir` locked, as a node has its folder, if `/proc` tells.
+pub(super) fn lock_holder(dir: &Path) -> Option<u32> {
+    if File::open(dir).ok()?.try_lock().is_ok() {
+        return None;
+    }
+    let holds = |pid: &u32| {
+        let files = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+        let mut on_dir = files.filter(|file| fs::read_link(file.path()).is_ok_and(|to| to == dir));
+        on_dir.any(|file| {
+            let info = format!("/proc/{pid}/fdinfo/{}", file.file_name().display());
+            fs::read_to_string(info).is_ok_and(|info| info.contains("FLOCK"))
+        })
+    };
+    let entries = fs::read_dir("/proc").ok()?.flatten();
+    entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).find(holds)
+}
+
 /// Reads a live process's usage from `/proc`.
 pub fn measure(pid: u32) -> Option<Usage> {
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;

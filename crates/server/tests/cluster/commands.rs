@@ -182,8 +182,15 @@ fn dev_outlives_a_node_and_resumes_its_cluster() {
         Command::new(&node.argv[0]).args(&node.argv[1..]).stderr(Stdio::null()).spawn().unwrap(),
     );
     shell.run("cluster wait --within 60 --operator dev/operator");
-    restarted.interrupt();
     dev.interrupt();
+
+    // The restarted node is not the next `dev`'s to start or to stop, but it is listed truly.
+    let dev = shell.dev();
+    assert_eq!(nodes(&shell.path("dev/nodes.json"))[0].pid, restarted.0.id());
+    people.all_send();
+    dev.interrupt();
+    assert!(get(tcp(&node.http), "/health/alive").starts_with("HTTP/1.1 200"));
+    restarted.interrupt();
 
     let _dev = shell.dev();
     assert_eq!(nodes(&shell.path("dev/nodes.json"))[0].addr, node.addr);
