@@ -1,5 +1,6 @@
 //! One connection to a node: a WebSocket on TLS on TCP.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -11,7 +12,7 @@ use lanternpost_wire::{BINDING_LABEL, ClusterFile, Denial, SOCKET_PATH, TLS_SERV
 use rustls::client::Resumption;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
-use rustls::{ClientConfig, NamedGroup, RootCertStore};
+use rustls::{CertificateError, ClientConfig, NamedGroup, RootCertStore};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::{Sender, UnboundedReceiver};
 use tokio::time::Instant;
@@ -36,33 +37,65 @@ const WRITE_BUFFER_BYTES: usize = 16 * 1024;
 const PROGRESS_BYTES: usize = 4096;
 const PROGRESS_EVERY: Duration = Duration::from_millis(250);
 
-/// A reason for failed connections that waiting will not cure, if the last one had such a reason.
+/// A reason for failed connections that waiting will not cure, if there is one.
 #[derive(Clone, Default)]
-pub(super) struct Obstacle(Arc<Mutex<Option<Error>>>);
+pub(super) struct Obstacle(Arc<Mutex<Findings>>);
+
+#[derive(Default)]
+struct Findings {
+    /// Every address that was dialled, and what was wrong with its certificate the last time.
+    certificates: BTreeMap<String, Option<CertificateError>>,
+    /// Whether a node has spoken another version since the last handshake.
+    other_version: bool,
+}
 
 impl Obstacle {
     /// Puts the real cause in place of an error that only says that the cluster was out of reach.
     pub(super) fn explain(&self, error: Error) -> Error {
         match error {
-            Error::Unreachable | Error::NotCurrent => self.cause().clone().unwrap_or(error),
+            Error::Unreachable | Error::NotCurrent => self.findings().cause().unwrap_or(error),
             _ => error,
         }
     }
 
-    fn note(&self, failure: &Failure) {
-        let tls =
-            failure.downcast_ref::<io::Error>().and_then(|error| error.get_ref()?.downcast_ref());
-        *self.cause() = match (tls, failure.downcast_ref()) {
-            (Some(rustls::Error::InvalidCertificate(why)), _) => Some(Error::refused(format!(
-                "the node's certificate does not fit the cluster file ({why}); check that the file is this cluster's, and this device's clock"
-            ))),
-            (_, Some(Denial::Version(_))) => Some(Error::Upgrade),
-            _ => return,
-        };
+    fn dialling(&self, addr: &str) {
+        self.findings().certificates.entry(addr.to_owned()).or_default();
     }
 
-    fn cause(&self) -> MutexGuard<'_, Option<Error>> {
+    fn passed(&self, addr: &str) {
+        let mut findings = self.findings();
+        findings.certificates.insert(addr.to_owned(), None);
+        findings.other_version = false;
+    }
+
+    fn note(&self, addr: &str, failure: &Failure) {
+        let tls =
+            failure.downcast_ref::<io::Error>().and_then(|error| error.get_ref()?.downcast_ref());
+        let fault = match tls {
+            Some(rustls::Error::InvalidCertificate(why)) => Some(why.clone()),
+            _ => None,
+        };
+        let mut findings = self.findings();
+        findings.certificates.insert(addr.to_owned(), fault);
+        findings.other_version |= matches!(failure.downcast_ref(), Some(Denial::Version(_)));
+    }
+
+    fn findings(&self) -> MutexGuard<'_, Findings> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Findings {
+    /// A stranger may have taken over some addresses. While any other might yet answer, waiting helps.
+    fn cause(&self) -> Option<Error> {
+        if self.other_version {
+            return Some(Error::Upgrade);
+        }
+        let faults: Option<Vec<_>> = self.certificates.values().map(Option::as_ref).collect();
+        let why = faults?.pop()?;
+        Some(Error::refused(format!(
+            "no node's certificate fits the cluster file ({why}); check that the file is this cluster's, and this device's clock"
+        )))
     }
 }
 
@@ -99,6 +132,7 @@ pub(super) async fn run(
     inbound: Sender<Box<Input>>,
     obstacle: Obstacle,
 ) {
+    obstacle.dialling(&addr);
     let carry = async {
         let tls = tls.ok_or("no certificate to trust")?;
         let tcp = TcpStream::connect(&addr).await?;
@@ -107,14 +141,14 @@ pub(super) async fn run(
         let tcp = InspectReader::new(tcp, report_progress(link, inbound.clone()));
         // Boxed, so that the handshake's state is freed once it is over.
         let socket = Box::pin(shake_hands(tcp, tls)).await?;
-        *obstacle.cause() = None;
+        obstacle.passed(&addr);
         let binding =
             socket.get_ref().get_ref().1.export_keying_material([0; 32], BINDING_LABEL, None)?;
         inbound.send(Box::new(Input::Connected(link, binding))).await?;
         exchange(link, socket, outbound, &inbound).await
     };
     if let Err(cause) = carry.await {
-        obstacle.note(&cause);
+        obstacle.note(&addr, &cause);
         tracing::debug!(addr, %cause, "connection ended");
     }
     inbound.send(Box::new(Input::Closed(link))).await.ok();
