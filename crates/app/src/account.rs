@@ -1,13 +1,13 @@
 //! Joining an account, and changing its devices.
 
 use lanternpost_client::{ChangeStatus, Command as Ask, DeviceInfo, Error, Reply, SignUp};
-use lanternpost_identity::{DeviceId, ProposalId};
+use lanternpost_identity::ProposalId;
 use lanternpost_wire::ClusterFile;
 
 use crate::device::ask;
 use crate::recovery::KitFile;
 use crate::{
-    App, DeviceCommand, Event, Joining, Line, Link, Named, Out, Outcome, Progress, ProposalCommand,
+    App, DeviceCommand, Event, Joining, Line, Link, Out, Outcome, Progress, ProposalCommand,
     Protection, Signup, Status, by_part, signers,
 };
 
@@ -76,13 +76,7 @@ impl App {
             DeviceCommand::Approve { code } => {
                 self.change(Ask::Approve { code: code.join(" ") }, out).await
             }
-            DeviceCommand::Remove { devices, dry_run } => {
-                let devices = self.find_devices(&devices).await?;
-                match dry_run {
-                    true => self.preview_removal(devices, out).await,
-                    false => self.change(Ask::Remove(devices), out).await,
-                }
-            }
+            DeviceCommand::Remove { devices, dry_run } => self.remove(&devices, dry_run, out).await,
             DeviceCommand::List => {
                 let me = self.me().await?.device;
                 let lines = self.devices().await?.into_iter().map(|info| Line::Device {
@@ -140,56 +134,8 @@ impl App {
         Ok(joining.device)
     }
 
-    async fn devices(&self) -> Result<Vec<DeviceInfo>, Error> {
+    pub(crate) async fn devices(&self) -> Result<Vec<DeviceInfo>, Error> {
         ask!(self.device, Ask::Devices, Reply::Devices(devices) => devices).await
-    }
-
-    async fn find_devices(&self, typed: &[String]) -> Result<Vec<DeviceId>, Error> {
-        if let Ok(ids) = typed.iter().map(|text| text.parse()).collect() {
-            return Ok(ids);
-        }
-        let members = self.devices().await?;
-        // Removed devices count too, so that repeating a removal resumes it.
-        let notices = ask!(self.device, Ask::Notices, Reply::Notices(all) => all).await?;
-        let mut known: Vec<_> = members.into_iter().map(|it| (it.device, it.label)).collect();
-        let former = notices.into_iter().filter_map(|notice| match notice.change {
-            lanternpost_client::ChangeInfo::Remove(devices) => Some(devices),
-            _ => None,
-        });
-        known.extend(former.flatten().map(|device| (device, String::new())));
-        let find = |text: &String| {
-            if let Ok(id) = text.parse() {
-                return Ok(id);
-            }
-            let by_id = by_part("device", text, known.iter().map(|(id, _)| *id));
-            let folded = |label: &str| label.trim().to_lowercase();
-            let mut named = known
-                .iter()
-                .filter(|(_, label)| !label.is_empty() && folded(label) == folded(text));
-            // A thief may label its device with the start of another's id.
-            match (by_id, named.next(), named.next()) {
-                (by_id, None, _) => by_id,
-                (Err(_), Some((id, _)), None) => Ok(*id),
-                (Ok(id), Some((same, _)), None) if id == *same => Ok(id),
-                _ => Err(Error::Invalid(format!(
-                    "{text} fits several devices; give the whole id, which `device list --json` shows"
-                ))),
-            }
-        };
-        typed.iter().map(find).collect()
-    }
-
-    async fn preview_removal(&self, ids: Vec<DeviceId>, out: &Out) -> Result<Outcome, Error> {
-        let preview = Ask::PreviewRemoval(ids.clone());
-        let preview = ask!(self.device, preview, Reply::RemovalPreview(preview) => preview);
-        let (preview, members) = tokio::try_join!(preview, self.devices())?;
-        let named = |device: DeviceId| {
-            let member = members.iter().find(|member| member.device == device);
-            Named { device, label: member.map_or("removed".into(), |member| member.label.clone()) }
-        };
-        let [removes, approved, voided] = [ids, preview.approved, preview.voided]
-            .map(|devices| devices.into_iter().map(named).collect());
-        out.finish([Line::RemovalPreview { removes, approved, voided }]).await
     }
 }
 

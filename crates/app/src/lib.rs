@@ -32,6 +32,7 @@ mod out;
 mod people;
 mod reading;
 mod recovery;
+mod removal;
 mod restore;
 mod sending;
 mod short_id;
@@ -40,6 +41,8 @@ mod stream;
 pub mod text;
 
 use std::fmt::Display;
+use std::fs::{File, TryLockError};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -209,6 +212,17 @@ impl From<&Error> for Outcome {
             Error::Unreachable | Error::NotCurrent | Error::Unconfirmed => Self::Unconfirmed,
             _ => Self::Failed,
         }
+    }
+}
+
+/// Locks a file until the result is dropped, creating it if need be. `None` if another holds it.
+fn try_lock(path: &Path) -> Result<Option<File>, Error> {
+    let file = File::options().append(true).create(true).mode(0o600).open(path);
+    let file = file.map_err(disk_error(path))?;
+    match file.try_lock() {
+        Ok(()) => Ok(Some(file)),
+        Err(TryLockError::WouldBlock) => Ok(None),
+        Err(TryLockError::Error(cause)) => Err(disk_error(path)(cause)),
     }
 }
 

@@ -125,6 +125,11 @@ impl App {
             let why = "any of your devices could read that share; give it to someone else";
             return Err(Error::Invalid(why.into()));
         }
+        let check = Ask::CheckShare(share.clone());
+        if !ask!(self.device, check, Reply::ShareChecked(checked) => checked).await? {
+            let message = "this account's shares are too old to be checked one at a time; be sure that this is one of its newest".into();
+            out.emit(Event::Warning { message }).await?;
+        }
         let plaintext = share.split_whitespace().collect::<Vec<_>>().join(" ").into();
         let seal = Ask::SealFor { name: keeper.name, plaintext };
         let sealed = ask!(self.device, seal, Reply::Bytes(sealed) => sealed).await?;

@@ -248,9 +248,7 @@ impl Display for Progress {
         f.write_str(match self {
             Self::Done => "Done.",
             Self::Confirmed => "The removal is confirmed in every conversation.",
-            Self::Removing => {
-"The removal has not reached every conversation yet; repeat it with the device's id."
-}
+            Self::Removing => "The removal has not reached every conversation yet; repeat it.",
             Self::Pending => "Another of your devices must sign this.",
         })
     }

@@ -44,6 +44,7 @@ pub enum Command {
     AppRead { from: Bytes, to: Bytes, backward: bool, limit: usize },
     AppWrite { expect: Option<AppRow>, batch: Vec<AppRow> },
     Chat(ChatCommand),
+    CheckShare(String),
 }
 
 /// The answer to a [`Command`].
@@ -67,6 +68,7 @@ pub enum Reply {
     AppRows(Vec<(Bytes, Bytes)>),
     AppWritten(bool),
     Chat(ChatReply),
+    ShareChecked(bool),
 }
 
 /// A key in the application's own table, with its value or `None` for no value.

@@ -139,7 +139,18 @@ impl RecoverySecret {
         secret.filter(|secret| secret.set() == first[2..5]).ok_or(ShareError::MixedSets)
     }
 
-    fn set(&self) -> [u8; 3] {
+    /// The [`set`](Self::set) of the first share in `text`.
+    pub fn set_of(text: &str) -> Result<[u8; 3], ShareError> {
+        match Self::from_shares(text) {
+            Ok(_) | Err(ShareError::NotEnough { .. }) => {}
+            Err(mistake) => return Err(mistake),
+        }
+        let scan = words::Scan::of(text);
+        scan.shares.first().map(|share| [share[2], share[3], share[4]]).ok_or(ShareError::NoShares)
+    }
+
+    /// The digest that all of this secret's shares carry. It tells sets apart, but proves nothing.
+    pub fn set(&self) -> [u8; 3] {
         let [a, b, c, ..] = Hash::of("lanternpost share set", &[&self.0]).0;
         [a, b, c]
     }

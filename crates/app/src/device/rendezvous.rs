@@ -3,16 +3,16 @@
 //! The socket is in a private temporary folder, because a home's path may be too long for one and
 //! because a socket would break tools that copy the home.
 
-use std::fs::{self, File, OpenOptions, Permissions, TryLockError};
+use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use lanternpost_client::Error;
 use tempfile::TempDir;
 use tokio::net::{UnixListener, UnixStream};
 
-use crate::disk_error;
+use crate::try_lock;
 
 const LOCK_FILE: &str = "owner";
 const SOCKET: &str = "socket";
@@ -26,14 +26,7 @@ pub(super) struct Rendezvous {
 impl Rendezvous {
     /// `None` if another process is the owner.
     pub(super) fn claim(home: &Path) -> Result<Option<Self>, Error> {
-        let mut options = OpenOptions::new();
-        let lock = options.append(true).create(true).mode(0o600).open(home.join(LOCK_FILE));
-        let lock = lock.map_err(disk_error(home))?;
-        match lock.try_lock() {
-            Ok(()) => Ok(Some(Self { folder: None, lock })),
-            Err(TryLockError::WouldBlock) => Ok(None),
-            Err(TryLockError::Error(cause)) => Err(disk_error(home)(cause)),
-        }
+        Ok(try_lock(&home.join(LOCK_FILE))?.map(|lock| Self { folder: None, lock }))
     }
 
     /// Opens the socket and tells others where it is.

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 use anyhow::Result;
-use lanternpost::stage::{Home, Ran, Running};
+use lanternpost::stage::{Home, Ran, Running, Stage};
 
 use crate::{World, world};
 
@@ -239,5 +239,90 @@ fn without_a_majority_no_send_is_called_saved_and_each_ends_as_reported() -> Res
         expected.extend((settled.field("status")? == "saved").then_some("maybe"));
     }
     assert_eq!(bob.texts(&["history", "@alice"])?, expected);
+    Ok(())
+}
+
+#[test]
+fn only_a_share_that_is_in_force_for_this_account_can_be_entrusted() -> Result<()> {
+    let World { stage, alice, bob, shares } = world()?;
+    let refuses = |home: &Home, share: &str| -> Result<()> {
+        let ran = home.run_with(&["shares", "entrust", "@bob"], share)?;
+        assert!(ran.code == 3 && ran.stderr.contains("newest shares"), "{ran:?}");
+        Ok(())
+    };
+    refuses(&alice, &stage.sign_up("carol", "carol")?.1[0])?;
+    let tablet = stage.link("alice", "tablet", &[&alice])?;
+    let replaced = alice.run_with(&["shares", "replace"], &shares.join("\n"))?.done()?;
+    let newer: Vec<String> = serde_json::from_value(replaced.last()?["shares"].clone())?;
+    refuses(&tablet, &shares[0])?;
+    assert!(bob.run(&["shares", "held"])?.done()?.lines.is_empty());
+
+    let (spare, _) = stage.join("spare", &["recover"], &newer.join("\n"))?;
+    refuses(&spare, &shares[0])?;
+    let entrusted = spare.run_with(&["shares", "entrust", "@bob"], &newer[2])?.done()?;
+    assert_eq!(entrusted.stderr, "");
+    Ok(())
+}
+
+#[test]
+fn a_removal_resumes_by_its_label_until_it_is_confirmed() -> Result<()> {
+    let World { stage, alice, .. } = world()?;
+    let tablet = stage.link("alice", "tablet", &[&alice])?;
+    let phone = stage.link("alice", "phone", &[&alice])?.device()?;
+    let policy = alice.run(&["policy", "set", "--revoke", "2"])?;
+    tablet.run(&["proposal", "sign", policy.field("proposal")?])?.done()?;
+    let remove = |name: &str| alice.run(&["device", "remove", name]);
+    tablet.run(&["proposal", "sign", remove("phone")?.field("proposal")?])?.done()?;
+    assert_eq!(remove("Phone")?.done()?.field("status")?, "confirmed");
+    // From now on, "confirmed" could be taken to speak of a stolen phone with another label.
+    assert_eq!(remove("phone")?.code, 1);
+    remove(&phone)?.done()?;
+
+    // Nor does a repeated removal reach a newer device with the same label.
+    let (old, offer) = stage.join("old", &["link", "alice", "--no-wait"], "")?;
+    let approve = |offer: Ran| -> Result<()> {
+        let ran = alice.run(&["device", "approve", offer.field("code")?])?;
+        if ran.code == 5 {
+            tablet.run(&["proposal", "sign", ran.field("proposal")?])?.done()?;
+        }
+        Ok(())
+    };
+    approve(offer)?;
+    old.run(&["status"])?.done()?;
+    tablet.run(&["proposal", "sign", remove("old")?.field("proposal")?])?.done()?;
+    fs::remove_dir_all(&old.dir)?;
+    approve(stage.join("old", &["link", "alice", "--no-wait"], "")?.1)?;
+    let unclear = remove("old")?;
+    assert!(unclear.code == 1 && unclear.stderr.contains("whole id"), "{unclear:?}");
+    Ok(())
+}
+
+#[test]
+fn one_foreign_certificate_does_not_turn_an_outage_into_a_refusal() -> Result<()> {
+    let World { mut stage, alice, .. } = world()?;
+    let (mut foreign, addr) =
+        (Stage::start(crate::PROGRAM.as_ref())?, &stage.cluster.nodes()[0].addr);
+    let listen = addr.parse()?;
+    let mut misled = lanternpost_app::read_cluster_file(&stage.cluster.cluster_file())?;
+    misled.nodes = lanternpost_app::read_cluster_file(&foreign.cluster.cluster_file())?.nodes;
+    let file = stage.home("misled.json").dir;
+    fs::write(&file, misled.to_json())?;
+    let sign_up = ["signup", "carol", "--timeout", "2", "--cluster", &file.to_string_lossy()];
+    let wrong_file = stage.home("carol").run(&sign_up)?;
+    assert!(wrong_file.code == 3 && wrong_file.stderr.contains("certificate"), "{wrong_file:?}");
+
+    stage.cluster.stop_all()?;
+    foreign.cluster.stop(0)?;
+    foreign.cluster.configure(0, |settings| settings.listen = listen)?;
+    foreign.cluster.restart(0)?;
+    let watch = alice.spawn(&["watch", "--timeout", "2"])?;
+    for _ in 0..2 {
+        watch.until(|line| line["event"] == "offline")?;
+    }
+    assert_eq!(alice.run(&["sync", "--timeout", "2"])?.code, 4);
+    drop(foreign);
+    stage.cluster.restart_all()?;
+    let mut lines = (0..30).map_while(|_| watch.line().ok()?);
+    assert!(lines.any(|line| line["event"] == "ready"));
     Ok(())
 }

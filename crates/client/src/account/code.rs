@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use data_encoding::{Encoding, Specification};
-use lanternpost_crypto::{CryptoRng, Hash, Secret};
+use lanternpost_crypto::{CryptoRng, Hash, RecoverySecret, Secret};
 use lanternpost_identity::{AccountId, Enrolment};
 use lanternpost_wire::{ChatId, OfferId};
 use serde::{Deserialize, Serialize};
@@ -91,9 +91,22 @@ impl Note {
         lanternpost_wire::encode(self)
     }
 
+    /// For a fact that brings in a recovery key: the note, and then the digest in its shares.
+    pub(super) fn encode_with_set(&self, secret: &RecoverySecret) -> Bytes {
+        lanternpost_wire::encode(&(self, secret.set()))
+    }
+
     /// An absent or unreadable note is an empty one.
     pub(super) fn decode(bytes: Option<Vec<u8>>) -> Self {
-        bytes.and_then(|bytes| lanternpost_wire::decode(&bytes).ok()).unwrap_or_default()
+        Self::decode_with_set(bytes).0
+    }
+
+    pub(super) fn decode_with_set(bytes: Option<Vec<u8>>) -> (Self, Option<[u8; 3]>) {
+        let bytes = bytes.unwrap_or_default();
+        match lanternpost_wire::decode(&bytes) {
+            Ok((note, set)) => (note, Some(set)),
+            Err(_) => (lanternpost_wire::decode(&bytes).unwrap_or_default(), None),
+        }
     }
 }
 

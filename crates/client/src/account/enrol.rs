@@ -57,9 +57,10 @@ pub(super) fn sign_up(env: &mut Env<'_>, request: SignUp) -> Flow {
 }
 
 fn first_fact(env: &mut Env<'_>, name: &str, request: &SignUp) -> Result<FullFact, Error> {
-    let note = Note { label: checked_label(&request.label)?, heads: None }.encode();
+    let note = Note { label: checked_label(&request.label)?, heads: None };
     let rng = &mut env.cx.rng;
     let secret = RecoverySecret::generate(rng);
+    let note = note.encode_with_set(&secret);
     let shares =
         secret.split(request.recovery.need, request.recovery.of, rng).map_err(Error::invalid)?;
     let (device, recovery) = (&env.own.profile.keys, HolderKeys::recovery(&secret));

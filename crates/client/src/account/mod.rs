@@ -318,6 +318,7 @@ fn begin(env: &mut Env<'_>, command: Command) -> Flow {
         Command::Rotate => change::rotate(),
         Command::SetPolicy { grant, revoke } => change::set_policy(grant, revoke),
         Command::ReplaceShares { shares, quorum } => recover::replace_shares(&shares, quorum),
+        Command::CheckShare(share) => recover::check_share(&share),
         Command::Proposals => change::list_proposals(),
         Command::Sign(proposal) => change::sign(proposal),
         Command::Decline(proposal) => change::decline(proposal),

@@ -121,7 +121,7 @@ pub(super) fn replace_shares(shares: &[String], quorum: Quorum) -> Flow {
             env,
             &keyring,
             Change::PolicyChanged { policy: env.journal()?.policy(), recovery },
-            &[],
+            &Note::default().encode_with_set(&secret),
         )?;
         env.cx.db.put(Table::Unshown.key(), &shares);
         submit(env, full, Ok(Reply::Shares(shares.clone())), move |env, verdict| match verdict {
@@ -142,6 +142,21 @@ pub(super) fn forget_shares(env: &mut Env<'_>, shown: &[String]) -> Flow {
         env.cx.db.erase(Table::Unshown.key());
     }
     done(Reply::Done)
+}
+
+/// One share can't give the recovery key, so it is compared with the digest noted beside that key.
+pub(super) fn check_share(share: &str) -> Flow {
+    let set = RecoverySecret::set_of(share).map_err(Error::invalid)?;
+    synced(move |env| {
+        let grant = env.journal()?.recovery_grant();
+        let note = grant.and_then(|grant| env.cx.keyring().note(&env.cx.db, grant));
+        match Note::decode_with_set(note).1 {
+            Some(in_force) if in_force != set => Err(Error::refused(
+                "that share is another account's, or has been replaced; use one of this account's newest shares",
+            )),
+            noted => done(Reply::ShareChecked(noted.is_some())),
+        }
+    })
 }
 
 fn check_holder(env: &Env<'_>, keyring: &Keyring) -> Result<(), Error> {

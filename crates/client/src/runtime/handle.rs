@@ -140,6 +140,12 @@ impl Client {
         self.ask(Command::SharesShown(shares), |_| Some(()))
     }
 
+    /// Refuses a share that is not of the account's set in force. False if that can't be told,
+    /// as for a set made by version 0.1.
+    pub fn check_share(&self, share: impl Into<String>) -> Pending<bool> {
+        ask!(self, Command::CheckShare(share.into()) => ShareChecked)
+    }
+
     /// Lists the changes that wait for signatures.
     pub fn proposals(&self) -> Pending<Vec<ProposalInfo>> {
         ask!(self, Command::Proposals => Proposals)

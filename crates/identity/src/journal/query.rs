@@ -96,6 +96,12 @@ impl Journal {
         self.keys(&self.summary.today, Role::Recovery).next()
     }
 
+    /// The fact that brought in the recovery key.
+    pub fn recovery_grant(&self) -> Option<FactId> {
+        let seat = self.summary.today.holders.iter().find(|seat| seat.role == Role::Recovery)?;
+        Some(self.id_at(seat.grant))
+    }
+
     /// The policy in force.
     pub fn policy(&self) -> Policy {
         self.summary.today.policy

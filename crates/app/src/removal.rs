@@ -1,0 +1,113 @@
+//! Removing devices, by id or by label.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+use lanternpost_client::{ChangeInfo, Command as Ask, Error, Reply};
+use lanternpost_identity::DeviceId;
+
+use crate::device::ask;
+use crate::index::Row;
+use crate::{App, Line, Named, Out, Outcome, by_part};
+
+/// After this, a label is more likely to mean some other device than a removal left unfinished.
+const RESUMABLE_FOR: Duration = Duration::from_secs(24 * 60 * 60);
+const ROW: &[u8] = b"removing";
+
+/// The removals that this home began by label and has not yet called confirmed: each device's
+/// label, and when it was last typed. No other former device answers to its label, or "confirmed"
+/// could speak of last year's phone while the stolen one stayed.
+type Begun = BTreeMap<DeviceId, (String, SystemTime)>;
+
+impl App {
+    pub(crate) async fn remove(
+        &self,
+        typed: &[String],
+        dry_run: bool,
+        out: &Out,
+    ) -> Result<Outcome, Error> {
+        let found = self.find_devices(typed).await?;
+        let ids: Vec<_> = found.iter().map(|(id, _)| *id).collect();
+        if dry_run {
+            return self.preview_removal(ids, out).await;
+        }
+        let labelled =
+            found.into_iter().filter_map(|(id, label)| Some((id, (label?, SystemTime::now()))));
+        self.change_begun(|begun| begun.extend(labelled.clone())).await?;
+        let outcome = self.change(Ask::Remove(ids.clone()), out).await?;
+        if outcome == Outcome::Done {
+            self.change_begun(|begun| begun.retain(|id, _| !ids.contains(id))).await?;
+        }
+        Ok(outcome)
+    }
+
+    async fn begun(&self) -> Result<(Row, Begun), Error> {
+        let (row, mut begun) = Row::read::<Begun>(&self.device, ROW).await?;
+        begun.retain(|_, (_, at)| at.elapsed().unwrap_or_default() < RESUMABLE_FOR);
+        Ok((row, begun))
+    }
+
+    async fn change_begun(&self, change: impl Fn(&mut Begun)) -> Result<(), Error> {
+        loop {
+            let (mut row, before) = self.begun().await?;
+            let mut after = before.clone();
+            change(&mut after);
+            if after == before || row.replace(&self.device, &after, Vec::new()).await? {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Each device, with its label if that is what named it.
+    async fn find_devices(
+        &self,
+        typed: &[String],
+    ) -> Result<Vec<(DeviceId, Option<String>)>, Error> {
+        if let Ok(ids) = typed.iter().map(|text| text.parse().map(|id| (id, None))).collect() {
+            return Ok(ids);
+        }
+        let members = self.devices().await?;
+        // Removed devices count too, so that repeating a removal resumes it.
+        let notices = ask!(self.device, Ask::Notices, Reply::Notices(all) => all).await?;
+        let former = notices.into_iter().filter_map(|notice| match notice.change {
+            ChangeInfo::Remove(devices) => Some(devices),
+            _ => None,
+        });
+        let mut known: BTreeMap<_, _> = former.flatten().map(|id| (id, String::new())).collect();
+        known.extend(self.begun().await?.1.into_iter().map(|(id, (label, _))| (id, label)));
+        known.extend(members.into_iter().map(|it| (it.device, it.label)));
+        let find = |text: &String| {
+            if let Ok(id) = text.parse() {
+                return Ok((id, None));
+            }
+            let by_id = by_part("device", text, known.keys().copied());
+            let folded = |label: &str| label.trim().to_lowercase();
+            let mut named = known
+                .iter()
+                .filter(|(_, label)| !label.is_empty() && folded(label) == folded(text));
+            // A thief may label its device with the start of another's id.
+            match (by_id, named.next(), named.next()) {
+                (by_id, None, _) => Ok((by_id?, None)),
+                (Err(_), Some((id, label)), None) => Ok((*id, Some(label.clone()))),
+                (Ok(id), Some((same, _)), None) if id == *same => Ok((id, None)),
+                _ => Err(Error::Invalid(format!(
+                    "{text} fits several devices; give the whole id, which `device list --json` or `device log --json` shows"
+                ))),
+            }
+        };
+        typed.iter().map(find).collect()
+    }
+
+    async fn preview_removal(&self, ids: Vec<DeviceId>, out: &Out) -> Result<Outcome, Error> {
+        let preview = Ask::PreviewRemoval(ids.clone());
+        let preview = ask!(self.device, preview, Reply::RemovalPreview(preview) => preview);
+        let (preview, members) = tokio::try_join!(preview, self.devices())?;
+        let named = |device: DeviceId| {
+            let member = members.iter().find(|member| member.device == device);
+            Named { device, label: member.map_or("removed".into(), |member| member.label.clone()) }
+        };
+        let [removes, approved, voided] = [ids, preview.approved, preview.voided]
+            .map(|devices| devices.into_iter().map(named).collect());
+        out.finish([Line::RemovalPreview { removes, approved, voided }]).await
+    }
+}
