@@ -1,14 +1,17 @@
 //! Groups, contacts, blocks and read marks.
 
-use lanternpost_client::{ChatCommand, Command as Ask, Contact, Error, Person, Reply};
+use lanternpost_client::{ChatCommand, Command as Ask, Contact, Error, Message, Person, Reply};
+use lanternpost_identity::AccountId;
 
 use crate::account::bare;
 use crate::device::{ask, ask_chat};
-use crate::index::Index;
-use crate::note::{Note, Setting};
+use crate::index::{Index, Settings};
+use crate::note::{Kept, Note, Setting, place};
 use crate::{
     App, ContactCommand, GroupCommand, Line, Out, Outcome, Progress, SendStatus, Standing,
 };
+
+const BATCH: usize = 1024;
 
 impl App {
     pub(crate) async fn manage_group(
@@ -144,7 +147,11 @@ impl App {
         let index = self.current_index(out).await?;
         let Contact { name, account, safety_number, .. } = self.look_up(name, &index).await?;
         let now = index.settings().standing(&account);
-        let standing = change(now)?;
+        let mut standing = change(now)?;
+        let ends_block = now == Standing::Blocked && standing != now;
+        if ends_block && self.standing_under_block(account).await? == Standing::Verified {
+            standing = Standing::Verified;
+        }
         if standing != now {
             if account == self.me().await?.account {
                 return Err(Error::Invalid("that is your own name".into()));
@@ -153,6 +160,24 @@ impl App {
         }
         let safety_number = with_number.then_some(safety_number);
         out.finish([Line::Person { name, account, standing, safety_number }]).await
+    }
+
+    /// The standing that the account would have if it had never been blocked.
+    async fn standing_under_block(&self, account: AccountId) -> Result<Standing, Error> {
+        let (me, mut settings, mut after) = (self.me().await?.account, Settings::default(), 0);
+        loop {
+            let read = ChatCommand::History { chat: me.into(), after, limit: BATCH };
+            let messages = ask_chat!(self.device, read => Messages).await?;
+            let Some(last) = messages.last() else { return Ok(settings.standing(&account)) };
+            after = last.seq;
+            for (seq, setting) in
+                messages.iter().filter(|it| it.account == me).flat_map(settings_in)
+            {
+                if !matches!(setting, Setting::Person { standing: Standing::Blocked, .. }) {
+                    settings.apply(seq, setting);
+                }
+            }
+        }
     }
 
     async fn store(&self, setting: Setting) -> Result<(), Error> {
@@ -167,5 +192,18 @@ impl App {
             SendStatus::Refused => Err(Error::Refused(sent.reason.unwrap_or_default())),
             SendStatus::Unconfirmed => Err(Error::Unconfirmed),
         }
+    }
+}
+
+/// The settings that one of the account's own messages makes or gives back, each with its place.
+fn settings_in(message: &Message) -> Vec<(u64, Setting)> {
+    let given_back = |kept| match kept {
+        Kept::Setting { seq, setting } => Some((seq.min(place(message.seq)), setting)),
+        Kept::Share { .. } => None,
+    };
+    match Note::parse(&message.content) {
+        Some(Note::Setting(setting)) => vec![(message.seq, setting)],
+        Some(Note::Kept(all)) => all.into_iter().filter_map(given_back).collect(),
+        _ => Vec::new(),
     }
 }

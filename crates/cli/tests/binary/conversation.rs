@@ -205,3 +205,19 @@ async fn content_of_an_unknown_kind_is_a_placeholder_between_texts() -> Result<(
     }
     Ok(())
 }
+
+#[test]
+fn a_verified_safety_number_outlasts_a_block() -> Result<()> {
+    let World { stage, alice, .. } = world()?;
+    let after_a_block = |home: &lanternpost::stage::Home, ending: &[&str]| -> Result<String> {
+        alice.run(&["block", "@bob"])?.done()?;
+        Ok(home.run(&[ending, &["@bob"]].concat())?.done()?.field("standing")?.to_owned())
+    };
+    alice.run(&["safety", "@bob", "--verify"])?.done()?;
+    assert_eq!(after_a_block(&alice, &["unblock"])?, "verified");
+    let tablet = stage.link("alice", "tablet", &[&alice])?;
+    assert_eq!(after_a_block(&tablet, &["contact", "add"])?, "verified");
+    alice.run(&["contact", "remove", "@bob"])?.done()?;
+    assert_eq!(after_a_block(&alice, &["unblock"])?, "stranger");
+    Ok(())
+}
