@@ -123,7 +123,7 @@ impl Lines {
         loop {
             self.confirm();
             let Some(item) = self.lines.blocking_recv() else { return Ok(None) };
-            if item.claim.is_some() {
+            if item.claim.is_some() || item.receipt.is_some() {
                 has_room()?;
             }
             if let Some(line) = self.open(item) {

@@ -1,5 +1,6 @@
 //! Sending messages, and replies, reactions, edits and deletions.
 
+use std::collections::BTreeSet;
 use std::sync::{Mutex, PoisonError};
 use std::time::UNIX_EPOCH;
 
@@ -124,8 +125,11 @@ impl App {
     }
 
     pub(crate) async fn unsettled(&self, out: &Out) -> Result<Outcome, Error> {
+        // An overdue send can pass to the device's list but never back, so this order misses none.
+        let mut ids = BTreeSet::from_iter(self.device.overdue());
         let sends = ask_chat!(self.device, ChatCommand::Unsettled => Unsettled).await?;
-        out.finish(sends.into_iter().map(|sent| Line::Sent(sent.into()))).await
+        ids.extend(sends.iter().map(|sent| sent.id));
+        out.finish(ids.into_iter().map(|id| Line::Sent(unconfirmed(id)))).await
     }
 
     /// Starts a send at once. Its id is fixed first, so it can be repeated under a new owner.
@@ -144,9 +148,7 @@ impl App {
         async move {
             match sending.await {
                 Ok(sent) => Ok(sent.into()),
-                Err(Error::Unconfirmed) if !keyed => {
-                    Ok(Sent { id, status: SendStatus::Unconfirmed, reason: None })
-                }
+                Err(Error::Unconfirmed) if !keyed => Ok(unconfirmed(id)),
                 Err(error @ (Error::Removed { .. } | Error::Refused(_) | Error::Unreachable)) => {
                     Ok(refused(error.to_string()))
                 }
@@ -181,6 +183,10 @@ fn next_id() -> MessageId {
     let mut last = LAST.lock().unwrap_or_else(PoisonError::into_inner);
     *last = (now_ms << 80).max(*last) + 1 + u128::from(rand::random::<u64>());
     MessageId(last.to_be_bytes())
+}
+
+fn unconfirmed(id: MessageId) -> Sent {
+    Sent { id, status: SendStatus::Unconfirmed, reason: None }
 }
 
 /// A send that never reached the device's outbox.

@@ -15,7 +15,7 @@ use lanternpost_wire::to_bytes;
 
 use crate::device::Device;
 use crate::index::Row;
-use crate::{Error, disk_error};
+use crate::{Error, disk_error, try_lock};
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const VERSION: u8 = 1;
@@ -77,6 +77,11 @@ impl Shown {
     pub fn pass(&self, last: u64) -> Result<(), Error> {
         self.file.take(last).map(drop)
     }
+}
+
+/// Keeps other readers from printing `settled` lines while it lives. `None` if one is doing so.
+pub(crate) fn turn_to_tell_settled(home: &Path) -> Result<Option<File>, Error> {
+    try_lock(&home.join("settled.lock"))
 }
 
 impl Claim {

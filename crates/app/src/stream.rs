@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::device::{ask, ask_chat};
 use crate::index::{Index, Row};
 use crate::note::{MarkKind, Note, Target};
-use crate::shown::Shown;
+use crate::shown::{self, Shown};
 use crate::{Amended, App, Event, Line, Out, Outcome, Resume, signers};
 
 /// How many messages are read from the inbox at once.
@@ -111,11 +111,19 @@ impl App {
         let mut pulse = self.device.pulse();
         let (mut warned, mut was_current) = (None, false);
         loop {
-            let now = pulse.borrow_and_update().clone();
+            let mut now = pulse.borrow_and_update().clone();
             let member = self.me.initialized()
                 || !matches!(self.device.call(Ask::LocalStatus).await, Err(Error::NoAccount));
             // History loads without events, so the index's cursor is what tells of it.
-            let loaded = if member { self.index().await?.cursor() } else { 0 };
+            let loaded = if member { self.index().await.map(|it| it.cursor()) } else { Ok(0) };
+            let loaded = match loaded {
+                // The owner is suspended. The page must stay, since it may hold unconfirmed sends.
+                Err(Error::HomeInUse(_)) => {
+                    now.current = false;
+                    0
+                }
+                loaded => loaded?,
+            };
             let (chats, account) = (format!("{}.{loaded}", now.chats), now.account.to_string());
             out.emit(Event::Changed { chats, account, current: now.current, member }).await?;
             if member && now.current && (now.warning != warned || !was_current) {
@@ -221,8 +229,29 @@ impl<'a> Reader<'a> {
             }
         }
         if self.own.is_none() {
-            let settled = ask_chat!(device, ChatCommand::TakeSettled => Unsettled).await?;
-            self.out.finish(settled.into_iter().map(|it| Event::Settled(it.into()).into())).await?;
+            self.tell_settled().await?;
+        }
+        Ok(())
+    }
+
+    /// The device forgets how a send ended only once that is printed. A repeat does no harm.
+    async fn tell_settled(&self) -> Result<(), Error> {
+        let device = &self.app.device;
+        let settled = || ask_chat!(device, ChatCommand::Settled => Unsettled);
+        // Whoever has the turn looks again after it, for what came while others were kept out.
+        while !self.out.is_stopped() && !settled().await?.is_empty() {
+            let Some(_turn) = shown::turn_to_tell_settled(&self.app.home)? else { break };
+            let (mut told, mut printed) = (Vec::new(), Ok(()));
+            for sent in settled().await? {
+                let line = Event::Settled(sent.clone().into()).into();
+                printed = self.out.deliver(vec![(line, None)]).await;
+                if printed.is_err() {
+                    break;
+                }
+                told.push(sent);
+            }
+            device.call(Ask::Chat(ChatCommand::ForgetSettled(told))).await?;
+            printed?;
         }
         Ok(())
     }

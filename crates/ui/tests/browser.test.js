@@ -51,6 +51,22 @@ async function downloaded(page, button) {
   return readFileSync(await download.path(), "utf8");
 }
 
+/**
+ * Runs a command as the page does, until its first output.
+ * @param {Page} page
+ * @param {string} command
+ */
+function firstOutput(page, command) {
+  return page.evaluate(async (body) => {
+    const headers = { authorization: `Bearer ${localStorage.getItem("token")}` };
+    const response = await fetch("/api/run", { method: "POST", body, headers });
+    const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
+    const first = await reader?.read();
+    await reader?.cancel();
+    return first?.value ?? "";
+  }, JSON.stringify(command));
+}
+
 test("sign up, link, chat, make a group, remove a device, recover", async () => {
   const alice = await stage.open("alice");
   await alice.getByText("Create an account").waitFor();
@@ -225,6 +241,64 @@ test("a send that the cluster does not answer is never shown as saved, and settl
     .waitFor();
   const saved = stage.run("erin", ["history", "@erin"]).includes("during");
   assert.equal(await message(page, "during").count(), Number(saved));
+});
+
+test("a send behind a suspended owner of the home is not called refused", async () => {
+  stage.run("hal", ["signup", "hal", "--cluster", stage.clusterFile]);
+  const owner = await stage.owner("hal");
+  const page = await stage.open("hal", {}, ["--timeout", "4"]);
+  await fillDialog(page, "New chat", { "Their name": "hal" });
+  await say(page, "before");
+  // The device is woken when its cluster is silent, so the send stays under way for a while.
+  try {
+    owner.kill("SIGSTOP");
+    await type(page, "during");
+    // The page ends, and forgets its sends, if this stream does.
+    assert.match(await firstOutput(page, "follow"), /"current":false/);
+    await page.getByText(/^Unconfirmed/).waitFor();
+    stage.signalNodes("SIGSTOP");
+    const asked = page.waitForResponse((it) => it.request().postData() === '"unsettled"');
+    const listed = firstOutput(page, "unsettled");
+    await asked;
+    owner.kill("SIGCONT");
+    // The page takes a send that is neither listed here nor in history to be refused.
+    assert.match(await listed, /"unconfirmed"/);
+  } finally {
+    owner.kill("SIGCONT");
+    stage.signalNodes("SIGCONT");
+  }
+  await message(page, "during")
+    .or(page.getByText(/^Refused/))
+    .waitFor();
+  const saved = stage.run("hal", ["history", "@hal"]).includes("during");
+  assert.equal(await page.getByText(/^Refused/).count(), Number(!saved));
+});
+
+test("a device that is behind does not call a removal confirmed", async () => {
+  stage.run("ida", ["signup", "ida", "--cluster", stage.clusterFile]);
+  const link = ["link", "ida", "--cluster", stage.clusterFile, "--device", "old", "--no-wait"];
+  stage.run("ida", ["device", "approve", JSON.parse(stage.run("ida-old", link)).code]);
+  const page = await stage.open("ida");
+  // A real removal is confirmed too soon to catch, so the page is told of a slow one.
+  let [current, asked] = [false, 0];
+  await page.route("**/api/run", async (route) => {
+    const command = route.request().postDataJSON();
+    if (command.device?.remove && !command.device.remove.dry_run)
+      return route.fulfill({ body: '{"status":"removing"}\n{"exit":4}\n' });
+    if (command !== "status" || current) return route.fallback();
+    const body = await (await route.fetch()).text();
+    await route.fulfill({ body: body.replace('"current":true', '"current":false') });
+    asked++;
+  });
+  await page.getByRole("link", { name: "Devices" }).click();
+  await press(page, "Remove old");
+  await press(page, "Remove");
+  await page.getByText(/^Remov(ing…|al confirmed)/).waitFor();
+  for (const enough = asked + 2; asked < enough; await page.waitForTimeout(100)) {
+    assert.equal(await page.getByText("Removal confirmed").count(), 0);
+  }
+  current = true;
+  await page.getByText("Removal confirmed").waitFor();
 });
 
 test("a device that removes itself does not call that confirmed", async () => {

@@ -97,6 +97,17 @@ export class Stage {
     });
   }
 
+  /**
+   * Starts a `watch`. As the first command on its home, it runs the device for later ones.
+   * @param {string} home
+   */
+  async owner(home) {
+    await this.#firstLine([...this.#home(home), "watch", "--after", "start"]);
+    const child = this.#children.at(-1);
+    assert(child);
+    return child;
+  }
+
   /** @param {NodeJS.Signals} signal */
   signalNodes(signal) {
     /** @type {{pid: number}[]} */

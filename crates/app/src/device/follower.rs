@@ -6,9 +6,10 @@ use std::path::Path;
 use lanternpost_client::{ChatCommand, Command, Error};
 use lanternpost_crypto::Secret;
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 
 use super::protocol::{self, Hello, Reader, Repeat, Request, Response, VERSION, Writer};
-use super::{Call, Link, rendezvous};
+use super::{Call, Link, OVERTIME, rendezvous};
 
 pub(super) struct Follower {
     reader: Reader,
@@ -54,6 +55,10 @@ impl Follower {
                     Some(Response::Reply(id, reply)) => {
                         if let Some(call) = waiting.remove(&id) {
                             call.answer.send(*reply).ok();
+                            // The end of an overdue send is news, though the owner can't know.
+                            if call.deadline + OVERTIME < Instant::now() {
+                                link.pulse.send_modify(|pulse| pulse.chats = rand::random());
+                            }
                         }
                     }
                     Some(Response::Pulse(pulse)) => drop(link.pulse.send_replace(pulse)),

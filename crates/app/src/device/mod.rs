@@ -5,6 +5,7 @@
 //! again. Everything above this module is written as if it had the device to itself.
 
 mod follower;
+mod overdue;
 mod owner;
 mod protocol;
 mod rendezvous;
@@ -15,13 +16,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use lanternpost_client::{Command, Error, Reply};
+use lanternpost_client::{ChatCommand, Command, Error, MessageId, Reply};
 use lanternpost_crypto::Secret;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use self::follower::Follower;
+use self::overdue::Overdue;
 use self::owner::Owner;
 pub(crate) use self::protocol::Pulse;
 use self::protocol::Repeat;
@@ -39,6 +41,7 @@ pub(crate) struct Device {
     closing: CancellationToken,
     /// Once this process runs the device, every call is sure of its answer.
     owning: Arc<AtomicBool>,
+    overdue: Overdue,
     timeout: Duration,
 }
 
@@ -89,7 +92,7 @@ impl Device {
             owning: owning.clone(),
         };
         tokio::spawn(link.run(role, home.to_owned(), key, timeout));
-        Ok(Self { calls, pulse, closing, owning, timeout })
+        Ok(Self { calls, pulse, closing, owning, overdue: Overdue::default(), timeout })
     }
 
     /// The same device, with another limit on how long a command may take.
@@ -111,7 +114,11 @@ impl Device {
             _ => Error::Unconfirmed,
         };
         let deadline = Instant::now() + self.timeout;
-        let (answer, reply) = oneshot::channel();
+        let send = match &command {
+            Command::Chat(ChatCommand::SendNew { id, .. }) => Some((*id, self.overdue.clone())),
+            _ => None,
+        };
+        let (answer, mut reply) = oneshot::channel();
         // A stopped link drops the call, and with it the channel, which reads as closed.
         self.calls.send(Call { command, deadline, answer }).ok();
         let owning = self.owning.clone();
@@ -126,10 +133,19 @@ impl Device {
             };
             tokio::select! {
                 biased;
-                reply = reply => reply.unwrap_or(Err(Error::Closed)),
-                () = frozen => Err(silence),
+                reply = &mut reply => return reply.unwrap_or(Err(Error::Closed)),
+                () = frozen => {}
             }
+            if let Some((id, overdue)) = send {
+                overdue.add(id, reply);
+            }
+            Err(silence)
         }
+    }
+
+    /// The sends that this process has called unconfirmed, and the owner has yet to answer.
+    pub(crate) fn overdue(&self) -> Vec<MessageId> {
+        self.overdue.ids()
     }
 
     /// Changes whenever the device has news.

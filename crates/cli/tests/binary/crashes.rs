@@ -282,3 +282,36 @@ fn a_reader_that_has_stalled_does_not_keep_a_command_from_stopping() -> Result<(
     assert!(shown == texts, "{} of {} were shown", shown.len(), texts.len());
     Ok(())
 }
+
+#[test]
+fn the_end_of_an_unconfirmed_send_waits_for_a_reader_that_can_print_it() -> Result<()> {
+    let World { mut stage, alice, .. } = world()?;
+    let mut sending = alice.spawn(&["send", "@bob", "--lines", "--timeout", "4"])?;
+    sending.write("before\n")?;
+    sending.until(|line| line["status"] == "saved")?;
+    (0..3).try_for_each(|node| stage.cluster.pause(node))?;
+    sending.write("maybe\n")?;
+    let unknown = sending.finish()?;
+    assert_eq!(unknown.field("status")?, "unconfirmed");
+    (0..3).try_for_each(|node| stage.cluster.resume(node))?;
+    stage.cluster.wait_ready(Duration::from_secs(30))?;
+    alice.send("@bob", "this waits until the other has settled")?;
+
+    let closed = std::io::pipe()?.1;
+    alice.command().arg("sync").stdout(closed).status()?;
+    run_unheard(&alice, &["sync"], "")?;
+    // A reader is killed while it waits for room in a full pipe.
+    let (_reader, mut writer) = std::io::pipe()?;
+    writer.write_all(&vec![b'\n'; 64 * 1024])?;
+    let mut watch = alice.command().arg("watch").stdout(writer).spawn()?;
+    std::thread::sleep(Duration::from_secs(1));
+    watch.kill().and_then(|()| watch.wait())?;
+
+    let readers = [(); 4].map(|()| alice.spawn(&["sync"]));
+    let mut settled = Vec::new();
+    for reader in readers {
+        settled.extend(reader?.finish()?.done()?.column("id"));
+    }
+    assert_eq!(settled, [unknown.field("id")?]);
+    Ok(())
+}

@@ -110,6 +110,9 @@ pub enum ChatCommand {
         id: MessageId,
         content: Content,
     },
+    /// As `TakeSettled`, but each is handed out again until `ForgetSettled` names it.
+    Settled,
+    ForgetSettled(Vec<Sent>),
 }
 
 /// The answer to a [`ChatCommand`].

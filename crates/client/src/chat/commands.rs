@@ -232,6 +232,11 @@ impl Chats {
             ChatCommand::Era => ChatReply::Era(cx.era()),
             ChatCommand::Unsettled => ChatReply::Unsettled(self.unsettled()),
             ChatCommand::TakeSettled => ChatReply::Unsettled(self.take_settled(&mut cx.db)),
+            ChatCommand::Settled => ChatReply::Unsettled(self.tell_settled(&cx.db)),
+            ChatCommand::ForgetSettled(told) => {
+                super::settle::forget(&mut cx.db, told);
+                ChatReply::Done
+            }
             ChatCommand::HoldSends => {
                 self.holds_sends = true;
                 if self.has_messages_flying() {

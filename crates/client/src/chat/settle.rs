@@ -4,7 +4,7 @@
 //! every copy is certain. To settle, the device fences, after which no copy can be admitted, and
 //! then looks for the id in its own chain.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lanternpost_wire::limits::PIPELINE_WINDOW;
 use lanternpost_wire::{Answer, ChatId, ChatState, MessageId, Position, Request, Saved};
@@ -84,11 +84,28 @@ pub(super) fn reopen(db: &mut Db, chat: ChatId, id: MessageId) {
     }
 }
 
+/// Drops the ends that have been told, but not a later one under the same id.
+pub(super) fn forget(db: &mut Db, told: &[Sent]) {
+    for sent in told {
+        let key = Table::Settled.of(sent.chat).bytes(&sent.id.0);
+        if db.get::<Sent>(&key).as_ref() == Some(sent) {
+            db.delete(key);
+        }
+    }
+}
+
 impl Chats {
     pub(super) fn take_settled(&mut self, db: &mut Db) -> Vec<Sent> {
-        let settled: Vec<Sent> = Table::Settled.all(db);
+        let settled = self.tell_settled(db);
         Table::Settled.clear(db);
+        settled
+    }
+
+    pub(super) fn tell_settled(&mut self, db: &Db) -> Vec<Sent> {
+        let settled: Vec<Sent> = Table::Settled.all(db);
         let refused = settled.iter().filter(|sent| sent.status != SendStatus::Saved);
+        let ids: BTreeSet<_> = refused.clone().map(|sent| sent.id).collect();
+        self.told_refused.retain(|sent| !ids.contains(&sent.id));
         self.told_refused.extend(refused.cloned());
         self.told_refused.drain(..self.told_refused.len().saturating_sub(MAX_TOLD_REFUSED));
         settled
