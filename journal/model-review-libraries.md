@@ -132,7 +132,11 @@ After a kill, a device's newest keys and sends can be in `vault.db-wal` alone. T
 
 All by reading.
 
-- **One address that answers with a foreign certificate** is blamed for an outage, until a handshake succeeds. `sync` then exits 3
-  in place of 4, and a `watch` that is starting gives up.
-- **`dev` takes any node that answers at an address for its own.** If one that was restarted from outside still runs, `nodes.json`
-  gets the id of a process that soon exits.
+### Found by reading, and fixed afterwards
+
+Each was reproduced by its test first.
+
+| What went wrong | Fix | Test |
+|---|---|---|
+| One address with a foreign certificate was blamed for an outage. `sync` exited 3 in place of 4, and a starting `watch` gave up. | The cluster file is blamed only if every address that was dialled last answered so. A wrong file with a node down therefore reads as an outage, which is the harmless mistake. | `one_foreign_certificate_does_not_turn_an_outage_into_a_refusal` |
+| `dev` took any node that answered for its own. If one had been restarted from outside, `nodes.json` got the id of a process that soon exited. | It looks for the process that has the node's folder locked, and gives it 5 s to end, as a killed `dev`'s nodes do. One that stays is listed and left alone. Asking the node would have needed a new field in its report. | `dev_outlives_a_node_and_resumes_its_cluster` |

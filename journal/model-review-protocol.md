@@ -177,7 +177,7 @@ Each test failed before its fix.
 | What went wrong | Cause | Fix | Test |
 |---|---|---|---|
 | Someone could keep two shares of a set that needs three. | A repeated `signup` printed the first attempt's shares with the second's `--recovery`. | The same secret is split again (`0451e1e`). | `a_repeated_sign_up_gives_the_quorum_that_it_asks_for` |
-| The page said "Removal confirmed" on a device that had removed itself. | It took `removing: false` for a confirmation, which a device that is out or behind also reports. | It must be a member, and current (`d94330b`). | The browser's, for a device that is out |
+| The page said "Removal confirmed" on a device that had removed itself. | It took `removing: false` for a confirmation, which a device that is out or behind also reports. | It must be a member, and current (`d94330b`). | The browser's, for a device that is out and for one that is behind |
 | SIGINT cost `sync` the line that it was writing. | Only `watch` caught signals. | Both stop between parts (`8cedf01`, as all below). | `a_sync_that_is_asked_to_stop_loses_no_line` |
 | SIGTERM did not stop a `watch` behind a stalled reader. | Its wait for room had no end. | It ends within 200 ms of a signal. | `a_reader_that_has_stalled_does_not_keep_a_command_from_stopping` |
 | The first digits of an id could delete another message. | One matcher took either end of any id, and the search had already narrowed the messages by their last byte. | Each kind of id has one end. | `the_start_of_an_id_which_messages_share_names_none_of_them` |
@@ -189,19 +189,24 @@ Each test failed before its fix.
 The first fix for `sync` only caught the signal. Its test then hung: the stop was looked at once in 512 messages, so the first
 `sync` printed the whole backlog and left none for the second.
 
-A removal can't be resumed by the device's label, since labels name members only. Letting former devices' labels match was
-considered and dropped: `device remove phone` would answer "confirmed" for last year's phone while the stolen one stayed. The
-message now says to repeat it with the id.
+### Found by reading, and fixed afterwards
 
-### Left as they are
+Each was reproduced by its test first.
 
-All by reading.
+| What went wrong | Fix | Not chosen | Test |
+|---|---|---|---|
+| The page could call a send refused behind a suspended owner of the home. The page's process had called it unconfirmed, but the device had not, so `unsettled` lacked it while it could still be saved. | That process keeps waiting for the answer, and lists the send until it comes. | Listing every queued send, which would call sends unconfirmed that no one was told of. | The browser's, for a suspended owner |
+| A `settled` event was taken before it was printed, so a closed pipe or a kill lost it. | It is read, printed, and then forgotten, under a lock that keeps other readers from printing it too. | Taking it at the last moment, as for messages. That still loses one, and a repeated `settled` does no harm. | `the_end_of_an_unconfirmed_send_waits_for_a_reader_that_can_print_it` |
+| `shares entrust` took any account's share, or a retired one. | One share can't give the recovery key, but it carries a digest of its set. The fact that brings in the key now has that digest in its encrypted note. | Asking for a quorum, which brings the shares together in order to part them. So a set made by 0.1 only gets a warning. | `only_a_share_that_is_in_force_for_this_account_can_be_entrusted` |
+| Unblocking forgot a verified safety number. | Ending a block reads the account's settings again without the blocks. | A new field, which would make every device fold its whole index again. | `a_verified_safety_number_outlasts_a_block` |
+| A removal resumed by id only, since labels name members. | A home remembers the labels that it typed until it has printed `confirmed`, for a day at most. If a newer member has the label too, that is an error. | Matching every former device's label: `device remove phone` would answer "confirmed" for last year's phone while the stolen one stayed. | `a_removal_resumes_by_its_label_until_it_is_confirmed` |
 
-- **A `settled` event is taken before it is printed,** so a closed pipe or a kill loses it. `history` still has the answer.
-- **The page can show "Refused" too early** for a send that timed out behind a suspended owner of the home. The label goes when the
-  message arrives, but a retry before that sends it twice.
-- **`shares entrust` does not check that the share is this account's,** or still in force.
-- **Unblocking forgets that a safety number was verified.**
+The first test then failed in about one run in five, and the guess was a signal that came late. It was another bug. If the owner was
+suspended while the page's stream of news was reading, that stream ended with an error, and the page went with its unconfirmed
+sends. The stream now says that the device is behind, and carries on. The test now provokes this every time.
+
+One gap is left. A send that timed out behind a suspended owner gets no `settled` line if the owner then saves or refuses it in the
+ordinary way, since the owner does not know that its answer came too late. `history` has the outcome, and so does the page.
 
 ### The tree
 
