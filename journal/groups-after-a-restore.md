@@ -96,9 +96,12 @@ The reader can be pushed the new key before it has noticed the loss, so only key
 The test failed at first for a larger reason: the reader never noticed the relapse. Only `Open` showed one, and a device that only
 reads calls none, so it dropped each new message as a repeat. It now asks when `Moved` gives a lower head than it knew, or an old
 place is pushed with a new date. Then its backfill got there first, and filed the news as history. So it takes no page from a log that
-ends within its history.
+ends within its history. A sender could miss the relapse too, if others had written past its old head. It then signed from a tip
+that the store no longer had, and every send there was refused. A lower tip now counts as a lower head does.
 
 Left: after a loss with no new era, unloaded history is still news if its sender had no live chain. A store
 that announces an era and moves a skipped message into it can still have that shown late. A sender that has lost its cache does
-not know to replace the key, so a reader that was still loading history files its messages there until the key changes. A device
-that is away until the shard has passed its cursor, or the log its old head, may never notice the relapse.
+not know to replace the key, so a reader that was still loading history files its messages there until the key changes. A reader
+may never notice the relapse if the shard passes its cursor, or the log its old head, first. The sender's test showed that in its
+first form, where the reader had seen the lost message and then wrote past it. A chain that forks at a later place would tell it, but
+a lying store can offer that without end, so this was not built.

@@ -90,11 +90,11 @@ pub enum Request {
     /// Answered `Page`.
     Read(Read),
     /// The rest of an out device's chain up to its cut, for a reader that left before the cut was
-    /// written. Answered `Proof`.
+    /// written. A device that names itself gets its latest message instead. Answered `Proof`.
     Proof {
         /// The conversation.
         chat: ChatId,
-        /// The out device.
+        /// Whose chain.
         device: DeviceId,
         /// The last `n` of that device that the reader holds.
         after_n: u64,

@@ -191,22 +191,24 @@ impl Chats {
     }
 
     pub(super) fn open_tag(&self, chat: ChatId, for_outbox: bool) -> Tag {
-        let head = self.logs.get(chat).map_or(0, |log| log.head);
-        Tag::Open { chat, head, restores: self.sync.restores, for_outbox }
+        let known = self.logs.get(chat).map_or((0, 0), |log| (log.head, log.tip.n));
+        Tag::Open { chat, known, restores: self.sync.restores, for_outbox }
     }
 
-    /// Takes what the store says of `chat`, which was known to reach `head` when it was asked.
+    /// Takes what the store says of `chat`, which was known to reach `head`, and this device's
+    /// chain there `tip_n`, when it was asked.
     pub(super) fn on_open(
         &mut self,
         cx: &mut Ctx,
         chat: ChatId,
-        head: u64,
+        (head, tip_n): (u64, u64),
         for_outbox: bool,
         answer: Result<Answer, Lost>,
     ) {
         let is_gone = super::denial(&answer)
             .is_some_and(|why| matches!(why, Denial::NoSuchChat | Denial::NotInChat));
-        if is_gone && head > 0 || matches!(&answer, Ok(Answer::Chat(state)) if state.head < head) {
+        let has_shrunk = |state: &ChatState| state.head < head || state.tip.n < tip_n;
+        if is_gone && head > 0 || matches!(&answer, Ok(Answer::Chat(state)) if has_shrunk(state)) {
             cx.store_behind();
             self.start_over(cx);
         }

@@ -76,7 +76,7 @@ pub(crate) enum Tag {
     HintHead(held::Waiter, Position),
     Proof(Box<cut::ProofStep>),
     Latest(ChatId),
-    Open { chat: ChatId, head: u64, restores: u64, for_outbox: bool },
+    Open { chat: ChatId, known: (u64, u64), restores: u64, for_outbox: bool },
     Register(ChatId),
     Append(answer::Sending),
     Fence(ChatId),
@@ -233,8 +233,9 @@ impl Chats {
             Tag::HintHead(waiter, target) => self.on_hint_head(cx, waiter, target, answer),
             Tag::Proof(step) => self.on_proof(cx, *step, answer),
             Tag::Latest(chat) => self.on_latest(cx, chat, answer),
-            Tag::Open { chat, head, restores, for_outbox } => {
-                self.on_open(cx, chat, if restores == now { head } else { 0 }, for_outbox, answer);
+            Tag::Open { chat, known, restores, for_outbox } => {
+                let known = if restores == now { known } else { (0, 0) };
+                self.on_open(cx, chat, known, for_outbox, answer);
             }
             Tag::Register(chat) => self.on_register(chat, answer),
             Tag::Append(sending) => self.on_append(cx, sending, answer),

@@ -146,3 +146,20 @@ fn a_device_that_only_reads_notices_a_relapse_by_a_push_or_by_its_cursor() {
         assert_eq!(world.shown(bob)[50..], ["after"], "awake: {is_awake}");
     }
 }
+
+#[test]
+fn a_sender_notices_a_relapse_although_the_log_has_grown_past_its_old_head() {
+    let (mut world, [ada, bob], _) = club(5);
+    let disks = world.copy_disks();
+    world.crash(bob);
+    world.say(ada, "club", "lost");
+    world.crash(ada);
+    world.roll_back(disks);
+    world.restart(bob);
+    say_all(&mut world, bob, "club", &numbered(5));
+    world.restart(ada);
+    world.say(ada, "club", "after");
+    world.sync(ada);
+    assert_eq!(world.texts(bob, "club").last().expect("there are some"), "after");
+    assert_eq!(world.shown(ada), numbered(5));
+}
