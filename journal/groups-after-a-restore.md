@@ -99,6 +99,10 @@ place is pushed with a new date. Then its backfill got there first, and filed th
 ends within its history. A sender could miss the relapse too, if others had written past its old head. It then signed from a tip
 that the store no longer had, and every send there was refused. A lower tip now counts as a lower head does.
 
+Once readers noticed a relapse, `the_check_notices_when_every_disk_goes_back` began to fail under load. Its devices set
+`keep_messages`, and any such limit also switched off the index of ids. So a device that started over showed every surviving
+message again, after a proper restore too. Now only `Some(0)` goes without the index, since the lab holds thousands of such devices in memory.
+
 Left: after a loss with no new era, unloaded history is still news if its sender had no live chain. A store
 that announces an era and moves a skipped message into it can still have that shown late. A sender that has lost its cache does
 not know to replace the key, so a reader that was still loading history files its messages there until the key changes. A reader

@@ -6,6 +6,9 @@ use crate::JournalPool;
 #[derive(Clone, Debug, Default)]
 pub struct Config {
     /// The most message bodies kept for each conversation. `None` keeps all.
+    ///
+    /// `Some(0)` is for load generators. It keeps no ids of other devices' messages either, so it
+    /// reports a message again after the store has lost data, or if its sender repeats the id.
     pub keep_messages: Option<usize>,
     /// Whether messages that load as history are reported as events too.
     pub report_history: bool,

@@ -136,7 +136,7 @@ impl History {
     pub fn record(&mut self, cx: &mut Ctx, log: &mut Log, stored: &Stored, text: Text) {
         let entry = &stored.entry;
         let (is_own, keep) = (entry.device == cx.me().device, cx.config.keep_messages);
-        let indexed = is_own || keep.is_none();
+        let indexed = is_own || keep != Some(0);
         if indexed && !self.ids.insert(&mut cx.db, entry.chat, entry.device, entry.id) {
             return;
         }

@@ -163,3 +163,26 @@ fn a_sender_notices_a_relapse_although_the_log_has_grown_past_its_old_head() {
     assert_eq!(world.texts(bob, "club").last().expect("there are some"), "after");
     assert_eq!(world.shown(ada), numbered(5));
 }
+
+#[test]
+fn a_device_that_keeps_few_bodies_shows_nothing_twice_after_a_restore_or_a_relapse() {
+    for is_relapse in [false, true] {
+        let (mut world, [ada, bob], _) = club(6);
+        world.config(bob).keep_messages = Some(2);
+        world.restart(bob);
+        let texts = numbered(7);
+        say_all(&mut world, ada, "club", &texts[..5]);
+        let (backup, disks) = (world.back_up(), world.copy_disks());
+        world.say(ada, "club", &texts[5]);
+        world.sync(bob);
+        if is_relapse {
+            world.roll_back(disks);
+        } else {
+            world.restore(&backup);
+        }
+        world.run_for(8_000);
+        world.say(ada, "club", &texts[6]);
+        world.sync(bob);
+        assert_eq!(world.shown(bob), texts, "relapse: {is_relapse}");
+    }
+}
