@@ -369,7 +369,7 @@ impl Node {
         self.follower.align_all(&self.host, &mut self.links);
         self.outbox.retry_failed();
         self.allowances.sweep(self.now.steady_ms);
-        self.pages.sweep(self.now.steady_ms);
+        self.sweep_pages();
         self.clocks.sweep(self.now, self.addresses.nodes.len());
         self.links.broadcast(PeerMessage::Clock(self.now.unix_ms));
         self.send_resyncs();

@@ -15,6 +15,8 @@ use crate::headroom::{Headroom, MOST_BYTES};
 const MEMORY: usize = 16;
 /// A line that is slower than this takes no one new.
 const LONGEST_WAIT_MS: u64 = 2_000;
+/// A read that has stood in one line for this long is refused. A device drops its link after 30 s.
+const OVERDUE_MS: u64 = 10_000;
 /// A reader that has had this much gets no more passes.
 const LIGHT_BYTES: usize = PAGE_BYTES / 2;
 /// What a reader has had is forgotten once it has asked for nothing for this long.
@@ -81,6 +83,12 @@ impl<T> Line<T> {
         self.open += 1;
         Some((reader, item))
     }
+
+    fn next_overdue(&mut self, now_ms: u64) -> Option<(Reader, T)> {
+        let first = self.waiting.first_entry().filter(|it| now_ms >= it.get().0 + OVERDUE_MS)?;
+        let (_, reader, item) = first.remove();
+        Some((reader, item))
+    }
 }
 
 #[derive(Debug)]
@@ -143,6 +151,17 @@ impl<T> Pages<T> {
         record.waiting.pop_front();
         record.begun += 1;
         Some((Turn { reader, is_quick: false, began_ms: now_ms }, item))
+    }
+
+    /// Takes out a read that has waited too long, if there is one.
+    pub fn next_overdue(&mut self, now_ms: u64) -> Option<T> {
+        if let Some((reader, item)) = self.quick.next_overdue(now_ms) {
+            self.records.entry(reader).and_modify(|record| record.begun -= 1);
+            return Some(item);
+        }
+        let (reader, item) = self.bulk.next_overdue(now_ms)?;
+        self.records.entry(reader).or_default().waiting.pop_front();
+        Some(item)
     }
 
     /// A page has come, or has failed with no bytes.
@@ -245,6 +264,16 @@ mod tests {
         }
         open.into_iter().for_each(|turn| pages.ended(2_000, turn, 600_000));
         assert_eq!([2_249, 2_250].map(|now_ms| open_all(&mut pages, now_ms).len()), [0, 1]);
+    }
+
+    #[test]
+    fn overdue_reads_leave_both_lines_and_nothing_behind() {
+        let mut pages = Pages::new();
+        assert_eq!(join(&mut pages, 0, OTHER, 3), 3);
+        let overdue = |now_ms| std::iter::from_fn(|| pages.next_overdue(now_ms)).count();
+        assert_eq!([OVERDUE_MS - 1, OVERDUE_MS].map(overdue), [0, 3]);
+        pages.sweep(OVERDUE_MS);
+        assert!(pages.records.is_empty() && open_all(&mut pages, OVERDUE_MS).is_empty());
     }
 
     #[test]

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use lanternpost_client::SendStatus;
 use lanternpost_sim::{Frame, Verdict, Who, World};
-use lanternpost_wire::{FromNode, NodeId, Notice};
+use lanternpost_wire::{End, Failure, Filter, FromNode, NodeId, Notice, Outage, Read, Request};
 
 /// Sends `count` messages to `@bob`, one in each `gap_ms`, and returns their texts.
 fn pour(world: &mut World, from: Who, count: usize, gap_ms: u64) -> Vec<String> {
@@ -71,4 +71,31 @@ fn a_device_that_asks_for_many_journals_at_once_has_few_fetched_at_a_time() {
         world.shown(sleeper).len() == members.len() - 1
     });
     assert!(has_all && most_open <= 12, "{most_open}");
+}
+
+/// A device drops a link on which a call has waited for 30 s, and its sends are then in doubt.
+#[test]
+fn a_long_line_of_reads_is_answered_before_a_device_would_give_up_on_its_link() {
+    let mut world = World::new(1, 3);
+    let ada = world.sign_up("ada").0;
+    world.sign_up("bob");
+    let chat = world.create_group(ada, "long", &["bob"]);
+    (0..9).for_each(|_| drop(world.say(ada, "long", &"x".repeat(60_000))));
+    let (account, keys) = world.keys(ada);
+    let read =
+        Read { chat, after: 0, until: 99, from: End::Oldest, filter: Filter::All, limit: 99 };
+    let read_all = |world: &mut World, count| {
+        world.ask_all(1, (account, &keys), vec![Request::Read(read); count], 25_000)
+    };
+    // The node learns how large the pages are, and then its disks and links slow down.
+    assert!(read_all(&mut world, 50).iter().all(Result::is_ok));
+    (world.weather.late_inside, world.weather.late_ms) = (1.0, 250);
+
+    let answers = read_all(&mut world, 1_000);
+    assert_eq!(answers.len(), 1_001);
+    let failures: Vec<_> = answers.iter().filter_map(|answer| answer.as_ref().err()).collect();
+    let is_overload = |it: &&_| matches!(it, Failure::Unavailable { why: Outage::Overloaded, .. });
+    assert!((1..900).contains(&failures.len()) && failures.iter().all(is_overload));
+    world.weather = Default::default();
+    assert!(read_all(&mut world, 50).iter().all(Result::is_ok));
 }

@@ -88,6 +88,13 @@ impl Node {
         true
     }
 
+    pub(crate) fn sweep_pages(&mut self) {
+        while let Some((_, caller)) = self.pages.next_overdue(self.now.steady_ms) {
+            self.answer(caller, Err(unavailable(Outage::Overloaded)));
+        }
+        self.pages.sweep(self.now.steady_ms);
+    }
+
     pub(super) fn route(&mut self, task: Task, waiter: Waiter) {
         self.router.start(task, waiter, self.now.steady_ms, &self.host, &mut self.links);
     }

@@ -131,20 +131,33 @@ impl World {
         keys: &HolderKeys,
         request: Request,
     ) -> Result<Answer, Failure> {
-        let Some((conn, binding)) = self.open(None, node) else { return Err(Failure::Unknown) };
-        let sign_in = Request::SignIn(SignIn::new(account, keys.signing(), &binding));
-        for (id, request) in (1..).zip([sign_in, request]) {
-            self.in_order(conn, UP, move |world| {
-                world.reach_node(conn, &encode(&Call { id, request }))
-            });
-        }
-        self.run_until(5_000, |world| world.connection(conn).answers.len() == 2);
-        self.leave_node(conn);
-        let answers = std::mem::take(&mut self.connection(conn).answers);
+        let answers = self.ask_all(node, (account, keys), vec![request], 5_000);
         match <[_; 2]>::try_from(answers) {
             Ok([welcome, answer]) => welcome.and(answer),
             Err(_) => Err(Failure::Unknown),
         }
+    }
+
+    /// As [`ask`](Self::ask), for many calls at once. Returns the answers that come within
+    /// `limit_ms`, that to the sign-in first.
+    pub fn ask_all(
+        &mut self,
+        node: NodeId,
+        (account, keys): (AccountId, &HolderKeys),
+        mut requests: Vec<Request>,
+        limit_ms: u64,
+    ) -> Vec<Result<Answer, Failure>> {
+        let Some((conn, binding)) = self.open(None, node) else { return Vec::new() };
+        requests.insert(0, Request::SignIn(SignIn::new(account, keys.signing(), &binding)));
+        let count = requests.len();
+        for (id, request) in (1..).zip(requests) {
+            self.in_order(conn, UP, move |world| {
+                world.reach_node(conn, &encode(&Call { id, request }))
+            });
+        }
+        self.run_until(limit_ms, |world| world.connection(conn).answers.len() == count);
+        self.leave_node(conn);
+        std::mem::take(&mut self.connection(conn).answers)
     }
 
     pub(super) fn dial(&mut self, who: Who, run: u64, link: LinkId, node: NodeId) {
