@@ -1,5 +1,6 @@
 //! The suite's promises, and shares as people really type them.
 
+use curve25519_dalek::Scalar;
 use lanternpost_crypto::*;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -91,6 +92,31 @@ fn a_verifier_gives_the_verdicts_of_its_key() {
             chosen.map(|n| ((&signers[n], &b"m"[..], &cases[n].1), expected[n])).unzip();
         assert_eq!(Verifier::verdicts("a", &batch), expected);
     }
+}
+
+#[test]
+fn a_verifier_refuses_errors_that_cancel_and_a_scalar_plus_the_order() {
+    let key = SigningKey::generate(&mut rng());
+    let (signer, good) = (Verifier::new(key.public()), key.sign("a", b"m"));
+    let s = Scalar::from_bytes_mod_order(good.0[32..].try_into().unwrap());
+    let with_s = |bytes: [u8; 32]| Signature([&good.0[..32], &bytes].concat().try_into().unwrap());
+    let verdicts = |signatures: &[Signature]| {
+        let batch: Vec<_> = signatures.iter().map(|it| (&signer, &b"m"[..], it)).collect();
+        Verifier::verdicts("a", &batch)
+    };
+    let cancelling = [s + Scalar::ONE, s - Scalar::ONE].map(|s| with_s(s.to_bytes()));
+    assert_eq!(verdicts(&cancelling), [false, false]);
+
+    // The order is one more than minus one.
+    let mut carry = 1;
+    let plus_order = std::array::from_fn(|at| {
+        let sum = u16::from(s[at]) + u16::from((-Scalar::ONE)[at]) + carry;
+        carry = sum >> 8;
+        sum as u8
+    });
+    assert_eq!(Scalar::from_bytes_mod_order(plus_order), s);
+    assert_eq!(verdicts(&[with_s(plus_order)]), [false]);
+    assert_eq!(verdicts(&[good, with_s(plus_order)]), [true, false]);
 }
 
 #[test]
