@@ -83,8 +83,9 @@ fn a_link_ends_with_one_grant_whichever_answer_is_lost() {
         });
         let phone = world.link(&[ada]);
         let was_lost = answers.get() > lost;
-        // Her own catching up may be what lost its answer, and a status does not outwait that.
-        world.sync(ada);
+        // Her own catching up may be what lost its answer. She must get over that unasked, once
+        // she has given up on the link.
+        world.run_for(30_000);
         assert_eq!(assert_agree(&mut world, &[ada, phone]).epoch, 1);
         !was_lost
     });
