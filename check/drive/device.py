@@ -49,10 +49,16 @@ class Device:
 
     def run(self, *args: str, stdin: Sequence[str] = ()) -> Ran:
         command = self._start(*args)
-        for text in stdin:
-            command.write(text)
-        command.expect_end()
-        return self._finish(command, keep=True)
+
+        def feed() -> None:
+            for text in stdin:
+                command.write(text)
+            command.expect_end()
+
+        feeder = spawn(feed)  # Its answers may fill their pipe before it has read all this.
+        ran = self._finish(command, keep=True)
+        feeder.join()
+        return ran
 
     def read(self, chat: str, final: bool) -> int | None:
         command = self._start("history", self.chats[chat])
