@@ -72,9 +72,9 @@ class Account:
         self.enrol(device, line["device"])
         self.live.append(device)
 
-    def link(self, approver: Device) -> Device:
+    def link(self, approver: Device, *options: str) -> Device:
         device = self.new_device()
-        line = self.insist(device, "link", self.name, *self.cluster(), "--no-wait")
+        line = self.insist(device, "link", self.name, *self.cluster(), "--no-wait", *options)
         self.enrol(device, line["device"])
         self.insist(approver, "device", "approve", line["code"])
         self.insist(device, "status")

@@ -1,14 +1,16 @@
 """One device: a `watch` that stays, and lanes that send without pause."""
 
 import itertools
+import os
 import random
 import shutil
+import subprocess
 import threading
 from collections import deque
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
-from check.drive.program import Command, Setting, spawn
+from check.drive.program import HANG_S, KEY, Command, Setting, spawn
 from check.record import Answered, Printed, Ran, Read, Searched, Sent, Stage, Staged, now
 
 WORD = "plainword"
@@ -59,6 +61,14 @@ class Device:
         ran = self._finish(command, keep=True)
         feeder.join()
         return ran
+
+    def run_plainly(self, *args: str, key: str = KEY) -> subprocess.CompletedProcess[str]:
+        """Runs a command without `--json`. It is not recorded."""
+        argv: list[str | Path] = [self.setting.program, "--home", self.path, *args]
+        env = {**os.environ, "LANTERNPOST_KEY": key}
+        return subprocess.run(
+            argv, input="", capture_output=True, text=True, env=env, timeout=HANG_S
+        )
 
     def read(self, chat: str, final: bool) -> int | None:
         command = self._start("history", self.chats[chat])

@@ -9,7 +9,7 @@ from contextlib import ExitStack, suppress
 from dataclasses import replace
 from pathlib import Path
 
-from check.drive import limits, rewind
+from check.drive import habits, limits, rewind
 from check.drive.account import GaveUpError
 from check.drive.bystander import Bystander
 from check.drive.nodes import WHOLE_S, Node
@@ -30,6 +30,8 @@ def follow_the_manual(setting: Setting) -> None:
         site.found()
         site.try_false_credentials()
         site.sign_up()
+        for script in habits.SCRIPTS:
+            script(site.ann, site.bob)
         rewind.send_behind_a_backlog(site.ann, site.bob)
         limits.try_each(site.ann, site.bob)
         site.replace_a_node()

@@ -14,6 +14,7 @@ from check.record import Line, Ran, Recorder, now
 
 HANG_S = 90.0
 """A command that has all its input and takes this long has hung."""
+KEY = "a key for throwaway homes, and for no others"
 
 
 @dataclass(frozen=True)
@@ -45,7 +46,7 @@ class Command:
             stdout=subprocess.PIPE,
             stderr=self._stderr,
             bufsize=0,
-            env={**os.environ, "LANTERNPOST_KEY": "a key for throwaway homes, and for no others"},
+            env={**os.environ, "LANTERNPOST_KEY": KEY},
         )
 
     def write(self, text: str) -> None:
