@@ -140,3 +140,37 @@ Each was reproduced by its test first.
 |---|---|---|
 | One address with a foreign certificate was blamed for an outage. `sync` exited 3 in place of 4, and a starting `watch` gave up. | The cluster file is blamed only if every address that was dialled last answered so. A wrong file with a node down therefore reads as an outage, which is the harmless mistake. | `one_foreign_certificate_does_not_turn_an_outage_into_a_refusal` |
 | `dev` took any node that answered for its own. If one had been restarted from outside, `nodes.json` got the id of a process that soon exited. | It looks for the process that has the node's folder locked, and gives it 5 s to end, as a killed `dev`'s nodes do. One that stays is listed and left alone. Asking the node would have needed a new field in its report. | `dev_outlives_a_node_and_resumes_its_cluster` |
+
+## Fourth review
+
+A model that had written none of it read the changes to the node's side from `6cc6501` to `54c8ed6`. It is not an audit.
+
+It found one defect. A read that had joined a line of pages had no deadline, but a device drops a link on which a call has
+waited for 30 s. In the simulator, with slow disks and links, 598 of 1,000 reads had no answer after 25 s. A read is now
+refused after 10 s in a line (`09c687a`). The effect on a crowd of real sleepers was not measured.
+
+| Library | Assumption | Checked against |
+|---|---|---|
+| `ed25519-dalek` 3.0.0 | It accepts nothing that `ed25519-zebra` refuses, and its refusals are only advice | Both hash the key and `R` as given, decompress alike, and need a canonical `s`. An equation that holds without the cofactor holds with it. |
+| | A batch is safe with no randomness of ours | `verify_batch` draws its 128-bit weights from a transcript of every `R`, key, message and `s` |
+| `raft` | `matched > 0` means that a voter has answered this leader | `Raft::reset` zeroes it at each change of role |
+| | A question from a replica that is set aside commits nothing | `maybe_commit` ignores index 0 |
+| `postcard` | A chain's window is stored as before | The old field was a sequence of the same pairs, and `it_is_stored_as_pairs` compares the bytes |
+
+The first row fails if any crate turns on `ed25519-dalek`'s `legacy_compatibility`. No test noticed that, and one now does.
+Of the tests that had changed, one had become weaker: it asked a device to sync after a lost answer. It now only waits.
+
+Mixed versions ran on three real nodes, on loopback. Old means `6cc6501`.
+
+| Run | Result |
+|---|---|
+| Old devices, while the nodes were upgraded in turn | Lab: 23,869 sends, none refused, no violation. The black-box check passed. |
+| That check's 138 homes, opened by the new program | Each exported what the old one did |
+| New devices on old nodes | The same lab result, and the check passed. No home was rewound behind a long backlog, which needs new nodes. |
+| Both versions in one account and one group: linking, rotation and recovery across versions, an old node rebuilt from new ones, and all nodes put back | 7,200 messages, the same on every device. An old device shows no label for a new account's first device. |
+
+Left as it is, all by reading:
+
+- A line judges pages by the last ones, so its first burst of large pages is bounded only by their number.
+- A node keeps its stand-in replica for as long as that is up, even if it hears no leader or has lost its data. That only delays pushes.
+- Only a leader counts a voter that is being moved away. So a damaged follower that came back for its vote keeps it until the move ends.
