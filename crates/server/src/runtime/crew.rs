@@ -50,9 +50,7 @@ impl Crew {
         let mut began = Instant::now();
         let (mut gathering, mut covers) = (Gathering::new(began), false);
         loop {
-            let round = Duration::from_micros(self.shared.round_us.load(Relaxed))
-                * super::knob!("S", 30) as u32
-                / 10;
+            let round = Duration::from_micros(self.shared.round_us.load(Relaxed)) * CORE_ROUNDS;
             if index == 0
                 && covers != (!round.is_zero() && gathering.can_cover(covers, self.sets.len()))
             {

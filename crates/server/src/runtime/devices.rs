@@ -170,8 +170,6 @@ pub(super) struct Sockets {
     /// Unfinished frames in and unsent frames out, over all connections.
     held_bytes: usize,
     scratch: Scratch,
-    ring: Option<io_uring::IoUring>,
-    sealed: Vec<u8>,
 }
 
 impl Sockets {
@@ -196,8 +194,6 @@ impl Sockets {
             ended: Vec::new(),
             to_core: Vec::new(),
             held_bytes: 0,
-            ring: io_uring::IoUring::new(256).ok(),
-            sealed: Vec::new(),
             scratch: Scratch::new(TURN_BYTES),
         }
     }
@@ -404,60 +400,12 @@ impl Sockets {
     }
 
     /// Writes to all who have little waiting, and queues the others for [`Sockets::write_bulk`].
-    #[allow(unsafe_code)]
     fn write(&mut self) {
         let mut slots = std::mem::take(&mut self.to_write);
         let is_bulk = |slot: &mut usize| {
             self.devices.get(*slot).is_some_and(|device| device.stream.unsent_bytes() > BULK_BYTES)
         };
         self.bulk.extend(slots.extract_if(.., is_bulk));
-        let mode = super::knob!("U", 0);
-        if mode > 0 {
-            for chunk in slots.chunks(64) {
-                self.sealed.clear();
-                let mut sends = Vec::with_capacity(64);
-                for &slot in chunk {
-                    let Some(device) = self.devices.get_mut(slot).filter(|device| device.to_write)
-                    else {
-                        continue;
-                    };
-                    let from = self.sealed.len();
-                    if let Some(fd) = device.stream.seal_into(
-                        &mut self.scratch,
-                        websocket::header,
-                        &mut self.sealed,
-                    ) {
-                        sends.push((fd, from..self.sealed.len()));
-                    }
-                }
-                for (fd, range) in &sends {
-                    let b = &self.sealed[range.clone()];
-                    if mode == 1 {
-                        rustix::net::send(
-                            unsafe { std::os::fd::BorrowedFd::borrow_raw(*fd) },
-                            b,
-                            rustix::net::SendFlags::NOSIGNAL,
-                        )
-                        .ok();
-                    } else {
-                        let e = io_uring::opcode::Send::new(
-                            io_uring::types::Fd(*fd),
-                            b.as_ptr(),
-                            b.len() as u32,
-                        )
-                        .flags(0x4040)
-                        .build();
-                        unsafe { self.ring.as_mut().unwrap().submission().push(&e).unwrap() };
-                    }
-                }
-                if mode == 2 && !sends.is_empty() {
-                    self.ring.as_mut().unwrap().submit_and_wait(sends.len()).unwrap();
-                    self.ring.as_mut().unwrap().completion().for_each(drop);
-                }
-                chunk.iter().for_each(|&slot| self.flush(slot));
-            }
-            slots.clear();
-        }
         for group in slots.chunks(WRITE_GROUP) {
             group.iter().for_each(|&slot| self.prepare(slot));
             group.iter().for_each(|&slot| self.flush(slot));

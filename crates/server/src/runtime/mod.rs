@@ -143,12 +143,3 @@ pub(crate) fn run(dir: &Path) -> Result<()> {
     front.shutdown_background();
     result
 }
-
-macro_rules! knob {
-    ($n:literal, $d:expr) => {{
-        static K: std::sync::LazyLock<u64> =
-            std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |v| v.parse().unwrap()));
-        *K
-    }};
-}
-pub(crate) use knob;

@@ -35,7 +35,7 @@ impl Pace {
         let memory_s = MEMORY.as_secs_f64();
         self.per_s = (self.per_s * memory_s + new as f64) / (memory_s + passed.as_secs_f64());
         let share = (self.per_s - QUIET_PER_S) / (BUSY_PER_S - QUIET_PER_S);
-        Duration::from_micros(super::knob!("R", 400)).mul_f64(share.clamp(0.0, 1.0))
+        LONGEST_ROUND.mul_f64(share.clamp(0.0, 1.0))
     }
 }
 

@@ -170,23 +170,6 @@ impl Stream {
         Ok(self.writable)
     }
 
-    pub fn seal_into(
-        &mut self,
-        scratch: &mut Scratch,
-        header: Header,
-        out: &mut Vec<u8>,
-    ) -> Option<RawFd> {
-        if !self.writable || self.tls.wants_write() || self.queue.is_empty() {
-            return None;
-        }
-        self.seal(&mut scratch.write, header).unwrap();
-        while self.tls.wants_write() {
-            self.tls.write_tls(out).unwrap();
-        }
-        self.sealed_bytes = 0;
-        Some(std::os::fd::AsRawFd::as_raw_fd(&self.socket))
-    }
-
     /// Ends what is written. Closing at once would reset a sender, which then never reads why.
     pub fn finish(&mut self) {
         self.socket.shutdown(std::net::Shutdown::Write).ok();
