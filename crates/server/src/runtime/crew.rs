@@ -13,7 +13,7 @@ use super::gathering::Gathering;
 use super::{Shared, process};
 
 /// A message passes the core several times, and these threads twice, so their rounds can be longer.
-const CORE_ROUNDS: u32 = 3;
+const CORE_ROUNDS: u32 = 2;
 
 struct Crew {
     shared: Arc<Shared>,

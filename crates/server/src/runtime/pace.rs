@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 const QUIET_PER_S: f64 = 1_000.0;
 /// From this many, the core's round is at its longest.
 const BUSY_PER_S: f64 = 2_500.0;
-const LONGEST_ROUND: Duration = Duration::from_micros(400);
+const LONGEST_ROUND: Duration = Duration::from_micros(600);
 /// How far back the rate is averaged, so that one device's burst of sends doesn't slow it down.
 const MEMORY: Duration = Duration::from_millis(250);
 
