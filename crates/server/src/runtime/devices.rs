@@ -31,8 +31,6 @@ const BULK_BYTES: usize = 32 * 1024;
 const BULK_WRITES: usize = 2;
 /// What a connection that is past its rate is told to wait.
 const RATE_RETRY: Duration = Duration::from_secs(1);
-/// How many writes are encrypted before any is made, so that TLS and TCP each stay in the cache.
-const WRITE_GROUP: usize = 64;
 /// Reading pauses while the core has this much waiting.
 const CORE_BACKLOG_BYTES: usize = 1 << 20;
 /// A connection that has bytes waiting and takes none for this long is dropped.
@@ -406,20 +404,8 @@ impl Sockets {
             self.devices.get(*slot).is_some_and(|device| device.stream.unsent_bytes() > BULK_BYTES)
         };
         self.bulk.extend(slots.extract_if(.., is_bulk));
-        for group in slots.chunks(WRITE_GROUP) {
-            group.iter().for_each(|&slot| self.prepare(slot));
-            group.iter().for_each(|&slot| self.flush(slot));
-        }
-        slots.clear();
+        slots.drain(..).for_each(|slot| self.flush(slot));
         self.to_write = slots;
-    }
-
-    fn prepare(&mut self, slot: usize) {
-        let device = self.devices.get_mut(slot).filter(|device| device.to_write);
-        if device.is_some_and(|it| it.stream.prepare(&mut self.scratch, websocket::header).is_err())
-        {
-            self.remove(slot);
-        }
     }
 
     fn write_bulk(&mut self) {

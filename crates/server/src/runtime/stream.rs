@@ -148,26 +148,21 @@ impl Stream {
     /// Writes as much as the socket takes, in as few calls as it can. Says whether it took any.
     pub fn flush(&mut self, scratch: &mut Scratch, header: Header) -> io::Result<bool> {
         let mut progress = false;
-        while self.prepare(scratch, header)? {
+        while self.writable {
+            if !self.tls.wants_write() {
+                self.sealed_bytes = 0;
+                if self.queue.is_empty() {
+                    self.queue.shrink_to(4);
+                    break;
+                }
+                self.seal(&mut scratch.write, header)?;
+            }
             match self.tls.write_tls(&mut Sender(&self.socket)) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.writable = false,
                 other => progress |= other? > 0,
             }
         }
         Ok(progress)
-    }
-
-    /// Encrypts the next write ahead of [`Stream::flush`], and says whether there is one to make.
-    pub fn prepare(&mut self, scratch: &mut Scratch, header: Header) -> io::Result<bool> {
-        if self.writable && !self.tls.wants_write() {
-            self.sealed_bytes = 0;
-            if self.queue.is_empty() {
-                self.queue.shrink_to(4);
-                return Ok(false);
-            }
-            self.seal(&mut scratch.write, header)?;
-        }
-        Ok(self.writable)
     }
 
     /// Ends what is written. Closing at once would reset a sender, which then never reads why.
