@@ -42,3 +42,20 @@ On `5d0d0ab` the whole workload gave, while the sleepers woke, a p50 of 172 ms a
 5.1 s before. A sleeper took 20 s, against 12. The machines were others, and slower: setup took 761 s, against 679. So the gain
 of the small trial did not carry over to the tail. When the demand for bytes never lets up, the line stays full, and a
 live message that needs one short read probably waits in it or is refused. Short reads need a line of their own.
+
+## A line for short reads, and pages that yield
+Two changes went in together (`e9aa321`). A reader that has had under 256 KiB lately goes in a quick line with read threads of
+its own. And the bytes of bulk pages on their way are no longer fixed. No node knows whether the link, the disk or the CPU runs out
+first, so a gateway watches how long its messages take to be saved, and gives pages less whenever that doubles.
+
+| While the sleepers wake | Before | After |
+|---|---|---|
+| One machine: others' p99 | 33 s | 0.6 s |
+| Separate machines: others' p50 and p99 | 172 ms, 13.3 s | 32 ms, 119 ms |
+| Their p99 in the phase before | 86 ms | 30 ms |
+| A sleeper's catching up, p50 and p99 | 20 s, not recorded | 7.9 s, 113 s |
+
+The later machines (`54c8ed6`) were about twice as fast, so compare each with its own calm: 155 times became 4. The price is in the last
+cell. The demand is for more bytes than can move, and now the sleepers wait, where everyone did. A new device's history waits with
+them (p99 79 s). A model review then found that such a wait had no end, though a device drops its link after 30 s, so a read is now refused after 10 s
+in a line (`09c687a`).

@@ -149,3 +149,25 @@ that told its devices when it had room again would shorten that. It was not buil
 
 With the cheaper handshake, 1,200,000 devices connected to 96 nodes on those same 96 vCPUs in 34 s, 128 at a time from
 each generator. Two million were not tried again.
+
+## Using the spare capacity
+The last section blamed slow recovery on devices that sat out their pauses while the nodes had room. Two designs were built.
+
+| Design | Result |
+|---|---|
+| No pauses: a send window that each refusal halves (`115a4ce`) | It saved fewer messages. A burst from one device is cheaper to serve than a trickle from each. Its figures were not kept. |
+| **The node spaces out returns** (`76dca4a`): each refused device is told to come back 2 ms after the one before, within 0.25 to 4 s | Chosen. Pauses shrink with the crowd. On one machine, recovery took 6 s in place of 8 after the short surge, and 35 s in place of over 45 after the long one. |
+
+The same commit stops a device that is catching up from asking again for entries that it already holds. Since `115a4ce`, a refused page
+no longer pauses that device's sends.
+
+On six separate nodes of one core (`54c8ed6`), the ramp found 96,500 a second, and `surge.toml` offered 197,400 between spells of 12,000.
+
+| Surge | Saved a second | Normal again after | The least that any store of that capacity needs |
+|---|---|---|---|
+| 5 s | 97,300 | 8 s | 6 s |
+| 15 s | 92,300 | 31 s | 18 s |
+
+So the goal of 10 s holds for the short surge, and can't for the long one. For the first 21 s of that recovery the cluster saved about 83,000
+a second, 86% of its most. The rest is a tail of devices that the generator holds back for 8 s after their fourth refusal. We left that pause as it is,
+since shortening it would improve the figure and not the product.
