@@ -114,6 +114,8 @@ fn credentials(options: &Options) -> Result<Credentials, Error> {
 fn execute(runtime: &Runtime, app: &App, command: Command, json: bool) -> Result<Outcome> {
     let (app, (out, lines)) = (app.clone(), Out::channel());
     let stopper = out.stopper();
+    let if_stopped =
+        if command.runs_until_stopped() { Outcome::Done } else { Outcome::Unconfirmed };
     if command.runs_until_stopped() || command.marks_as_shown() {
         let (stopped, stopper) = (stop_signal(runtime)?, stopper.clone());
         runtime.spawn(async move {
@@ -133,7 +135,7 @@ fn execute(runtime: &Runtime, app: &App, command: Command, json: bool) -> Result
     let outcome = runtime.block_on(running)?;
     match printed {
         Err(cause) if cause.kind() == io::ErrorKind::BrokenPipe => {
-            Ok(outcome.unwrap_or(Outcome::Failed))
+            Ok(outcome.unwrap_or(if stopper.is_cancelled() { if_stopped } else { Outcome::Failed }))
         }
         printed => printed.context("cannot write the output").and(outcome.map_err(Into::into)),
     }

@@ -266,7 +266,7 @@ fn a_reader_that_has_stalled_does_not_keep_a_command_from_stopping() -> Result<(
     let World { stage: _stage, alice, bob, .. } = world()?;
     let (texts, mut shown) = (numbered("backlog", 2000), Vec::new());
     send_all(&alice, "@bob", &texts)?;
-    for command in ["sync", "watch"] {
+    for (command, code) in [("sync", 4), ("watch", 0)] {
         let (mut reader, writer) = std::io::pipe()?;
         let mut running = bob.command().args(["--json", command]).stdout(writer).spawn()?;
         await_full(&reader)?;
@@ -276,6 +276,7 @@ fn a_reader_that_has_stalled_does_not_keep_a_command_from_stopping() -> Result<(
             assert!(Instant::now() < deadline, "`{command}` did not stop");
             std::thread::sleep(Duration::from_millis(10));
         }
+        assert_eq!(running.wait()?.code(), Some(code), "`{command}`");
         shown.extend(texts_in(&mut reader)?);
     }
     shown.extend(bob.texts(&["sync"])?);
