@@ -222,11 +222,6 @@ impl Entry {
         self.signature = key.sign(ENTRY_CONTEXT, &hash.0);
         Tip { n: self.n, hash }
     }
-
-    /// Whether the named device signed `hash`, which must be [`Entry::hash`].
-    pub fn is_signed(&self, hash: &Hash) -> bool {
-        self.device.key().verify(ENTRY_CONTEXT, &hash.0, &self.signature)
-    }
 }
 
 /// The hash of the entry with `digest` that follows `prev`.
