@@ -8,12 +8,14 @@ use lanternpost_crypto::Secret;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-use super::protocol::{self, Hello, Reader, Repeat, Request, Response, VERSION, Writer};
+use super::older::{self, Adapted};
+use super::protocol::{self, REVISION, Reader, Repeat, Request, Response, VERSION, Writer};
 use super::{Call, Link, OVERTIME, rendezvous};
 
 pub(super) struct Follower {
     reader: Reader,
     writer: Writer,
+    has_older_owner: bool,
 }
 
 impl Follower {
@@ -21,18 +23,20 @@ impl Follower {
     pub(super) async fn join(home: &Path) -> Result<Option<(Self, Secret)>, Error> {
         let Some(stream) = rendezvous::connect(home).await else { return Ok(None) };
         let (mut reader, writer) = protocol::split(stream);
-        match reader.read::<Hello>().await {
-            Some(hello) if hello.version != VERSION => Err(Error::Invalid(format!(
+        match reader.read_hello().await {
+            Some((hello, _)) if hello.version != VERSION => Err(Error::Invalid(format!(
                 "Lanternpost {} has this device open; stop it before using {VERSION}",
                 hello.version
             ))),
-            hello => Ok(hello.map(|hello| (Self { reader, writer }, hello.key))),
+            hello => Ok(hello.map(|(hello, revision)| {
+                (Self { reader, writer, has_older_owner: revision < REVISION }, hello.key)
+            })),
         }
     }
 
     /// Forwards calls until the owner is gone, and leaves the unanswered ones to the next.
     pub(super) async fn run(self, link: &mut Link) {
-        let Self { mut reader, mut writer } = self;
+        let Self { mut reader, mut writer, has_older_owner } = self;
         // Writing has its own task, so that neither end can block the other by not reading.
         let (requests, mut queue) = mpsc::unbounded_channel::<Request>();
         let writing = tokio::spawn(async move {
@@ -46,10 +50,15 @@ impl Follower {
             tokio::select! {
                 call = link.next() => {
                     let Some(call) = call else { break true };
-                    id += 1;
-                    let (timeout, command) = (call.timeout(), call.command.clone());
-                    requests.send(Request { id, timeout, command }).ok();
-                    waiting.insert(id, call);
+                    let command = call.command.clone();
+                    match if has_older_owner { older::adapt(command) } else { Adapted::Ask(command) } {
+                        Adapted::Ask(command) => {
+                            id += 1;
+                            requests.send(Request { id, timeout: call.timeout(), command }).ok();
+                            waiting.insert(id, call);
+                        }
+                        Adapted::Answer(reply) => drop(call.answer.send(reply)),
+                    }
                 }
                 response = reader.read() => match response {
                     Some(Response::Reply(id, reply)) => {
