@@ -10,8 +10,8 @@ It found no fault in the primitives, contexts, nonces or the reducer. The seriou
 seams: two rules that are each right, and wrong together. The simulator had passed over them because its
 thief never writes entries by hand and its lying store has no accomplice account.
 
-A [second review](#second-review) covers what changed after commit `6c1b559`, a [third](#third-review) the last fixes, and a
-[fourth](#fourth-review) what the others left unread.
+A [second review](#second-review) covers what changed after commit `6c1b559`, a [third](#third-review) the last fixes, a
+[fourth](#fourth-review) what the others left unread, and a [fifth](#fifth-review) the device's changes since `6cc6501`.
 
 ## Found and fixed
 
@@ -221,3 +221,40 @@ ordinary way, since the owner does not know that its answer came too late. `hist
 
 The app's `lib.rs` also matched short ids, which now has a file of its own. The client's `account/own.rs` is the longest file, at
 526 lines, and was left.
+
+## Fifth review
+
+A model that had written none of it read the changes to `client`, `crypto`, `app`, the page and the command line from `6cc6501`
+to `956974e`, against the protocol, security, client and commands pages. It is not an audit. It found no lost message, no
+weakened check and no leaked key.
+
+### Found and fixed
+
+| What went wrong | Cause | Fix | Test, which fails without it |
+|---|---|---|---|
+| With a `watch` of `6cc6501` still running, a new `sync` failed after 10.7 s, having used 5.8 s of CPU. | Both builds have one version number, and the owner hung up on each command that it did not know. | An owner states a revision, and an older one gets only the commands that it knows. Refusing it would also have stopped `send` and `history`, which worked. | `an_older_owner_is_sent_only_commands_that_it_knows` |
+| A `sync` that was stopped behind a stalled reader exited 1, not 4. | The stop was taken for a closed pipe. | A stopped command has one exit code. | `a_reader_that_has_stalled_does_not_keep_a_command_from_stopping` |
+
+`Entry::is_signed` had lost its last caller, and is gone.
+
+### Left as they are
+
+The first two were found by reading only.
+
+- **Table 57 of `6cc6501` is no longer read.** If a device is upgraded after it started over, and before it has read its logs
+  again, a message that it had skipped as history can show late. None is lost. Reading the table would bring back its
+  [fault with keyed ids](#third-review).
+- **A sender of `6cc6501` keeps its key after a relapse,** like one that has lost its cache. A reader that was still loading
+  history can file its messages there.
+- **Devices of `6cc6501` read a note with a share digest as empty,** so they show no label for a newer account's first device.
+
+### Checked, and sound
+
+| Question | Answer |
+|---|---|
+| Can a forged push ride in a run? | No way was found. A run counts only if every chain's end is signed, each earlier entry must have the hash that a later one names, and the verdict is tied to that very entry in memory. Nothing is stored or shown before it. |
+| Do homes of `6cc6501` open whole? | Three that its binary wrote, with a rejoined group, a block and a keyed send, went on under the new one with nothing lost or repeated. New rows have tables of their own. |
+| Are the changed tests as strict? | Yes. The pause tests follow the new pauses, and their check that removals always go moved to the session's tests. The torn-answer test now tears the very call that it held. The fixture test sends once more. The rest only moved helpers, and none was removed. |
+| Do the tests that the promises name exist? | All of them. |
+| Are there duplicates? | The ten reported pairs are alike in shape only, and none was merged. |
+| Does the simulator agree? | 2,000 seeds each of `devices`, `liar` and `restores` pass at `956974e`, from seed 700,000. |
