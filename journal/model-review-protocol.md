@@ -232,7 +232,7 @@ weakened check and no leaked key.
 
 | What went wrong | Cause | Fix | Test, which fails without it |
 |---|---|---|---|
-| With a `watch` of `6cc6501` still running, a new `sync` failed after 10.7 s, having used 5.8 s of CPU. | Both builds have one version number, and the owner hung up on each command that it did not know. | An owner states a revision, and an older one gets only the commands that it knows. Refusing it would also have stopped `send` and `history`, which worked. | `an_older_owner_is_sent_only_commands_that_it_knows` |
+| With a `watch` of `6cc6501` still running, a new `sync` failed after 10.7 s, having used 5.8 s of CPU. | Both builds have one version number, and the owner hung up on each command that it did not know. | The version is now 0.2.0, so the existing check names the old owner at once. Translating commands for it (`bc27b39`) worked, but was code for old programs alone. | `an_owner_of_the_first_release_is_named_and_not_followed` |
 | A `sync` that was stopped behind a stalled reader exited 1, not 4. | The stop was taken for a closed pipe. | A stopped command has one exit code. | `a_reader_that_has_stalled_does_not_keep_a_command_from_stopping` |
 
 `Entry::is_signed` had lost its last caller, and is gone.

@@ -8,14 +8,12 @@ use lanternpost_crypto::Secret;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-use super::older::{self, Adapted};
-use super::protocol::{self, REVISION, Reader, Repeat, Request, Response, VERSION, Writer};
+use super::protocol::{self, Hello, Reader, Repeat, Request, Response, VERSION, Writer};
 use super::{Call, Link, OVERTIME, rendezvous};
 
 pub(super) struct Follower {
     reader: Reader,
     writer: Writer,
-    has_older_owner: bool,
 }
 
 impl Follower {
@@ -23,20 +21,18 @@ impl Follower {
     pub(super) async fn join(home: &Path) -> Result<Option<(Self, Secret)>, Error> {
         let Some(stream) = rendezvous::connect(home).await else { return Ok(None) };
         let (mut reader, writer) = protocol::split(stream);
-        match reader.read_hello().await {
-            Some((hello, _)) if hello.version != VERSION => Err(Error::Invalid(format!(
+        match reader.read::<Hello>().await {
+            Some(hello) if hello.version != VERSION => Err(Error::Invalid(format!(
                 "Lanternpost {} has this device open; stop it before using {VERSION}",
                 hello.version
             ))),
-            hello => Ok(hello.map(|(hello, revision)| {
-                (Self { reader, writer, has_older_owner: revision < REVISION }, hello.key)
-            })),
+            hello => Ok(hello.map(|hello| (Self { reader, writer }, hello.key))),
         }
     }
 
     /// Forwards calls until the owner is gone, and leaves the unanswered ones to the next.
     pub(super) async fn run(self, link: &mut Link) {
-        let Self { mut reader, mut writer, has_older_owner } = self;
+        let Self { mut reader, mut writer } = self;
         // Writing has its own task, so that neither end can block the other by not reading.
         let (requests, mut queue) = mpsc::unbounded_channel::<Request>();
         let writing = tokio::spawn(async move {
@@ -50,15 +46,10 @@ impl Follower {
             tokio::select! {
                 call = link.next() => {
                     let Some(call) = call else { break true };
-                    let command = call.command.clone();
-                    match if has_older_owner { older::adapt(command) } else { Adapted::Ask(command) } {
-                        Adapted::Ask(command) => {
-                            id += 1;
-                            requests.send(Request { id, timeout: call.timeout(), command }).ok();
-                            waiting.insert(id, call);
-                        }
-                        Adapted::Answer(reply) => drop(call.answer.send(reply)),
-                    }
+                    id += 1;
+                    let (timeout, command) = (call.timeout(), call.command.clone());
+                    requests.send(Request { id, timeout, command }).ok();
+                    waiting.insert(id, call);
                 }
                 response = reader.read() => match response {
                     Some(Response::Reply(id, reply)) => {
@@ -96,5 +87,27 @@ impl Follower {
                 call.answer.send(Err(Error::Unconfirmed)).ok();
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::rendezvous::Rendezvous;
+    use super::*;
+
+    #[tokio::test]
+    async fn an_owner_of_the_first_release_is_named_and_not_followed() {
+        let home = tempfile::tempdir().unwrap();
+        let mut rendezvous = Rendezvous::claim(home.path()).unwrap().unwrap();
+        let listener = rendezvous.listen(home.path()).unwrap();
+        let owner = async {
+            let (_, mut writer) = protocol::split(listener.accept().await.unwrap().0);
+            let hello = Hello { version: "0.1.0".into(), key: Secret::from_bytes([1; 32]) };
+            writer.write(hello).await.unwrap();
+        };
+        let ((), joined) = tokio::join!(owner, Follower::join(home.path()));
+        assert!(
+            matches!(joined, Err(Error::Invalid(why)) if why.contains("0.1.0 has this device"))
+        );
     }
 }

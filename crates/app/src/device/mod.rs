@@ -5,7 +5,6 @@
 //! again. Everything above this module is written as if it had the device to itself.
 
 mod follower;
-mod older;
 mod overdue;
 mod owner;
 mod protocol;

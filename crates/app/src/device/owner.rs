@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::Link;
-use super::protocol::{self, Hello, Pulse, REVISION, Repeat, Request, Response, VERSION};
+use super::protocol::{self, Hello, Pulse, Repeat, Request, Response, VERSION};
 use super::rendezvous::Rendezvous;
 
 /// How long a leaving owner lets others' sends finish. Longer ones resume under the next owner.
@@ -108,7 +108,7 @@ async fn serve(
 ) -> std::io::Result<()> {
     let leaving = &exit.leaving;
     let (mut reader, mut writer) = protocol::split(stream);
-    writer.write((Hello { version: VERSION.into(), key }, REVISION)).await?;
+    writer.write(Hello { version: VERSION.into(), key }).await?;
     pulse.mark_changed();
     let old_warning = pulse.borrow().warning.clone();
     let mut replies = FuturesUnordered::new();

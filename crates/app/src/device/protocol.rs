@@ -14,8 +14,6 @@ use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
 
 /// Commands cross the socket in their in-memory shape, so both ends must be one release.
 pub(super) const VERSION: &str = env!("CARGO_PKG_VERSION");
-/// Follows the [`Hello`], where older followers pass over it. It rises when commands are added.
-pub(super) const REVISION: u8 = 1;
 const MAX_FRAME_BYTES: usize = 1 << 30;
 
 /// The owner's first frame.
@@ -130,13 +128,6 @@ impl Reader {
     /// `None` once the other end is gone.
     pub(super) async fn read<T: DeserializeOwned>(&mut self) -> Option<T> {
         postcard::from_bytes(&self.0.next().await?.ok()?).ok()
-    }
-
-    /// The owner's first frame, and its revision, which is 0 if it states none.
-    pub(super) async fn read_hello(&mut self) -> Option<(Hello, u8)> {
-        let frame = self.0.next().await?.ok()?;
-        let (hello, rest) = postcard::take_from_bytes(&frame).ok()?;
-        Some((hello, rest.first().copied().unwrap_or(0)))
     }
 }
 
