@@ -80,7 +80,7 @@ class Site:
         """Each folder is the operator's, but for the files that prove it."""
         holders = [
             ("no one", None, "tls.key"),
-            ("a stranger", self._stranger, ""),  # All that it can know is that TLS failed.
+            ("a stranger", self._stranger, "another cluster"),
             ("a node", self._folder / "n1", "credentials"),
         ]
         for holder, source, cause in holders:
