@@ -52,12 +52,19 @@ The docs came to promise more, so another model, under the same rule of reading 
 | `cluster status` exited 0 once a wiped node had its 48 shards back, but not yet the cluster's map. The next wipe cost the map its majority for good. `cluster wait` was right. | Only on a busy machine: the early exit in 3 of 9 wipes, the lost map in 4 of the first 5 such runs | Fixed in `33b8e7b`: 0 of 12 runs |
 | P2: after a home changed owner, `watch` printed three sends as refused, and `send` called them saved 8 ms later. | One run at `9386c11`; then 2 of 124 rounds of a race aimed at it | `2389873` had fixed it minutes before: 0 of 124 |
 | After `sync`, a new device listed a member who had never written with an empty name. | 3 of 6 devices linked after a restore | Fixed in `978fef8`: 0 of 9 runs |
-| A new device's sends to a busy group waited 2.3 s, until it was current, so those with `--timeout 2` were refused on a cluster that was serving. | 13 failed sends, in 2 of 3 runs of over 5 minutes at a load average of 85 on 32 cores. Three were traced. | Partly fixed. It breaks P4 [on five machines](#five-machines-ten-minutes). |
+| A new device's sends to a busy group waited 2.3 s, until it was current, so those with `--timeout 2` were refused on a cluster that was serving. | 13 failed sends, in 2 of 3 runs of over 5 minutes at a load average of 85 on 32 cores. Three were traced. | It broke P4 [on five machines](#five-machines-ten-minutes), and was fixed at the second attempt. |
 
 Wrong guesses: the empty name looked like a fault of restores, since 14 devices on a quiet cluster had
 the name; it was a lookup that the command did not wait for. And a `dev` node's `faults.json` looked
 like a way to move its clock. A script that set all three clocks ahead and expected a later date showed
 that the shipped program ignores it, so a local clock fault would have passed while testing nothing.
+
+## A third round
+
+A third model, under the same rule, compared the docs with what was judged. It added 18 expectations of everyday
+commands: requests, pages of history, short ids, labels, dry runs, control codes, verified numbers and blocks, wrong
+shares, a bot's lost position, and a wrong key for a home. Each has its own planted fault, in which a real program is
+asked the wrong thing. All held at `54c8ed6`.
 
 ## Where the check was wrong
 
@@ -123,7 +130,7 @@ node's files held plaintext. On one machine, that commit passed 3 of 3 seeds of 
 to agree at worst) and 3 of 3 of `restore` (18,264).
 
 Both faults were worked on, and the whole run was repeated once, with the same faults, limits, seed and machines.
-**It still fails P4.** The other 26 judgements found nothing, though three of them (restores, `cluster status` and
+**It still failed P4.** The other 26 judgements found nothing, though three of them (restores, `cluster status` and
 the search for plaintext) have nothing to judge in an `outside` run.
 
 | | `5d0d0ab` | `a73d541` |
@@ -141,13 +148,43 @@ before. That is the wait which [catching-up.md](catching-up.md) describes. No se
 was ready. The time to agree runs to the last failed send, so it measures that wait and not the fault before it: through
 the first 12 heals, while histories were shorter, it was 1.8 s at most. One seed of `restore` passed on this commit.
 
+### The same kinds of fault, once sends no longer waited for history
+
+At `54c8ed6`, **all 31 judgements held**, at the first attempt. Four have nothing to judge in an `outside` run:
+restores, `cluster status`, health checks and refusals. The judgement that a starting device sends in 2 s is new since
+the runs above. People, rate, seed and the machines' sizes were as before. The machines were others, and the
+devices' was a little less busy (load average 13 at most). The faults' order and times were chosen anew.
+
+In 630 s there were a rolling restart and 17 faults: the 15 above, a rolled-back disk, and flipped bits in every file of
+one node. Outages lasted 8 to 15 s and calms 15 to 35 s, the last one longer. One clock was three days ahead from 45 s, and a
+second from 316 s, both until 599 s.
+
+| | `a73d541` | `54c8ed6` |
+|---|---|---|
+| Sends saved | 114,518 | 118,691 |
+| Links, removals, recoveries | 679, 381, 218 | 748, 421, 245 |
+| P4 findings | 28 | 0 |
+| Worst time to agree | 60 s | 3.6 s |
+| Sends in a calm before `watch` was ready | | 4,933: median 0.04 s, slowest 0.64 s |
+
+Afterwards `cluster status` called every shard whole, and no node's files or logs held plaintext. The cluster was
+founded by following `docs/operating.md`, which needed no correction. The machines don't run systemd, so its steps were
+followed only as far as a unit that `systemd-analyze verify` accepts, and a node that ran as the unit's user.
+
+As a control, the same commit was built without fsync, and all five nodes lost power 35 s into a run of 70 s. The check failed
+it, with 6,917 findings against P1 and three more judgements broken:
+
+```sh
+cargo build --release -p lanternpost -p lanternpost-replica --features lanternpost-replica/no-fsync
+```
+
 ## What it can't see
 
 - **Keys.** P6 is checked as "a removed device shows nothing later". Whether its keys would open stolen
   ciphertext needs the implementation, as does a device that ignores its removal. P3 is checked through
   `root` and `key_check`, and P11 through recovery.
 - **P9** is checked only as "nothing is late or missing". It can't withhold a single message.
-- **A store that lies,** the browser page, encryption at rest, the systemd unit, five replicas and
+- **A store that lies,** the browser page, keyrings and passphrases, a node under systemd, five replicas and
   `trust-disk` were not tried.
 - **Scale.** A dozen people on five nodes says nothing of the race, sleeper and compaction cases at
   full size, or of overload.
