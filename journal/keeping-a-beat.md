@@ -103,3 +103,57 @@ sockets and cores there already wake only 0.13 times a message. The beat and the
 devices' profile is 55% signature checks, so no cheap change lets the generator saturate ten cores. When `flood` does,
 a message costs 118 µs: 69 on the sockets' threads, 37 on the cores and 12 on the disk's. In a profile at 10,000 a second, no
 function of the core took over 5% by itself.
+
+## Flat out, a second try: a few percent, and still missed
+The runs are `versus steady flat-out --secs 8` on Zen 3 cores, three of each in turn, listed in order.
+
+**Attempt 3: less work for each message (kept).** The sizes here are from the commits' messages. The three were
+only timed together.
+
+- 10b181c: a send scans 512 bytes of fingerprints on each replica, where it read 4 kB.
+- 5eaac1e: a device's key is decompressed once a connection. That was a quarter of a signature's cost in a batch.
+- 8d32458: a device checks waiting pushes in one batch. Checking them singly was 40% of a busy device's time. This
+  speeds the generator, not the nodes.
+
+The host took CPU from this VM during the first two rounds, so the third is the one to trust. Other commits also lie
+between the two that are compared.
+
+| | Before (6cc6501) | After (b871eeb) | NATS 2.15.1 |
+|---|---|---|---|
+| Flat out: µs a message | 154, 167, 142 | 144, 148, 142 | 265, 284, 180 |
+| Thousands of messages a second | 33.9, 24.7, 49.8 | 41.2, 35.6, 53.5 | 35.8, 33.0, 52.8 |
+| On four cores (`--cores 4 --secs 6`): µs a message | 123, 126, 102 | 116, 117, 96 | 226, 275, 150 |
+| At 10,000/s: µs a message | 244, 283, 213 | 275, 278, 239 | 760, 783, 797 |
+
+Four cores gained 6 to 7% in every round, which is less than the rounds differ by. Ten gained nothing in the quiet one.
+That round is 1.3 times NATS on ten cores and 1.6 on four. The medians say 1.8 and 1.9, but only because a busy host
+hurts NATS more. The last row looked like a loss, so it was run four more times on another VM, a much slower one:
+378–408 µs before and 373–413 after.
+
+**Attempts 4 to 6 (all removed).** One VM. The variants are 4d27ad1 with different settings. The host disturbed the first round.
+
+| | Flat out, µs | At 10,000/s, µs | p50 at 10,000/s, ms |
+|---|---|---|---|
+| None (54c8ed6) | 142, 130, 132 | 263, 210, 213 | 7.5, 6.2, 6.2 |
+| 4: encrypt 64 writes, then make them (042327b) | 141, 136, 143 | 249, 206, 214 | 6.9, 6.1, 6.3 |
+| 5: that, and a core's round of 0.4 ms, not 0.6 (071a44e) | 138, 125, 129 | 244, 221, 239 | 6.0, 5.7, 5.9 |
+| 6: make 64 writes with one `io_uring` call (4d27ad1) | 126, 133, 133 | 218, 218, 219 | 6.4, 6.4, 6.4 |
+
+The guess behind 4, which its commit's message states as a finding, was that going back and forth between TLS and the
+kernel costs as much as `io_uring` would save. Neither saved anything here. The shorter round takes 0.3 to 0.5 ms off
+the median (its message says 0.8), but costs 5 to 12% more CPU at 10,000 a second, where that goal has no room.
+
+**The limit.** `perf record -e cpu-clock` on the three nodes for 6 s flat out, at b871eeb, on a shared Zen 5 VM:
+
+| Where | Share of the nodes' CPU |
+|---|---|
+| Sockets' threads: the kernel | 32% |
+| Sockets' threads: curve arithmetic for signatures | 11% |
+| Sockets' threads: the rest | 15% |
+| Cores | 31% |
+| State, log and bulk threads | 11% |
+
+No function takes 5%. The largest part is the kernel's work for devices' sockets, and `io_uring` spares only the way
+in, not TCP. That run took 66 µs a message. An earlier single run on Zen 5 gave the same 66 against NATS's 143, which is
+over twice, while one Zen 3 VM gave 156–160 against 229–272 before attempt 3. So the ratio depends on the processor
+more than on anything tried here.

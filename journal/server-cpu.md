@@ -84,3 +84,6 @@ first version held writes only while calls were queued to be read (db847ec), and
 ## What would get further
 Flat out: a core thread for each part of the shards, and `io_uring` for the writes. At a steady rate the
 floor on this kind of machine is the five writes and the signature, over half the goal by themselves.
+
+`io_uring` was tried later (4d27ad1, removed) and saved nothing: 126–133 µs a message flat out, against 130–142.
+[keeping-a-beat.md](keeping-a-beat.md) has the runs and a newer profile. More core threads remain untried.
