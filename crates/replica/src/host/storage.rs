@@ -20,8 +20,8 @@ use crate::{DiskError, Done, Event, Job, Machine, ShardId};
 const SURVEY_MS: u64 = 250;
 /// A node whose log takes longer than this over one write gives up leadership.
 const STALL_MS: u64 = 1_000;
-/// A write of this many appends, and no vote, shows steady load. The gap after it is doubled.
-const MANY_APPENDS: usize = 8;
+/// A write of this many appends, and no vote, shows heavy load. The gap after it is doubled.
+const MANY_APPENDS: usize = 24;
 /// Room for one step of compaction. One that runs out of space leaves its files until the next start.
 const COMPACTION_BYTES: u64 = 256 << 20;
 /// A damaged replica is opened again once its shard has had no leader for this long.

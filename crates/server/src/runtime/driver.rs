@@ -111,6 +111,7 @@ impl Driver {
                 self.shared.is_full.store(self.node.is_full(), Relaxed);
             }
             self.shared.counters.core_rounds.record(done - now);
+            pace.note(done - now);
             let due_ms = self.node.wake_at_ms().saturating_sub(self.steady_ms(done));
             let wake_at = self.links.write_at().map_or(tend_at, |write_at| write_at.min(tend_at));
             timeout = if again {
