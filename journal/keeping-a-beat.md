@@ -157,3 +157,37 @@ No function takes 5%. The largest part is the kernel's work for devices' sockets
 in, not TCP. That run took 66 µs a message. An earlier single run on Zen 5 gave the same 66 against NATS's 143, which is
 over twice, while one Zen 3 VM gave 156–160 against 229–272 before attempt 3. So the ratio depends on the processor
 more than on anything tried here.
+
+## The beat was tuned to one processor
+All of the above was chosen on Zen 3, where NATS's p99 was 24 to 40 ms, and 4 ms of beat looked free. On Zen 5 NATS came close to
+the design's reference: a p50 of 2.6 ms, a p99 of 10 to 13, and 620 µs. Beside that, `011045b` had a p50 of 4.9 ms and a p99 of 6.9, which
+is 0.63 of NATS's and a miss. It used only 0.20 of the CPU, and its nodes used 1.2 of their ten cores. It was saving what no one needed.
+
+Zen 5, 10,000 a second, one run of 4 s each. The sockets' round is twice the core's.
+
+| Core's round | Log's gap | p50, p99 (ms) | µs a message |
+|---|---|---|---|
+| 0.6 ms | 2 ms | 5.1, 8.3 | 142 |
+| 0.3 ms | 2 ms | 3.5, 5.0 | 148 |
+| **0.3 ms** | **1 ms** | **2.9, 4.2** | **144** |
+| 0.2 ms | 1 ms | 2.4, 3.9 | 164 |
+| 0.1 ms | 1 ms | 1.9, 2.8 | 198 |
+| None | 1 ms | 1.5, 6.5 | 257 |
+
+A shorter round everywhere had just lost on Zen 3 (attempt 5), so the round had to depend on the machine. The first idea was to scale it
+by what a sleep costs the thread. That was 20 µs here against 27 to 34 there, too close to steer by. The share of time that the core works is
+a better sign, and says what matters: whether there is CPU to spare. It was 0.15 here. The round is now the lesser of what the rate allows and
+0.6 ms times that share over 0.33. We had once ruled that share out, for fear that it would oscillate. Averaged over 250 ms, it stayed
+within 0.14 to 0.23. The log's gap now doubles from 24 appends, not 8.
+
+`011045b` and `6fe8594` in turn, three runs each:
+
+| At 10,000/s | Zen 5, before | After | Zen 3, before | After |
+|---|---|---|---|---|
+| p50, ms | 5.0–5.1 | 2.6–2.7 | 6.4–6.7 | 5.5–6.0 |
+| p99, ms | 7.4–7.7 | 3.9–4.3 | 9.4–12.9 | 8.8–9.2 |
+| µs a message | 122–143 | 155–165 | 226–251 | 260–273 |
+| Flat out, µs | 66–69 | 67–68 | | |
+
+Each design misses one goal on one processor: the old one the p99 on Zen 5, the new one the CPU on Zen 3 (0.34 of NATS's 756–780 µs, where the old had
+0.31). The new one was kept. People feel the delay, and the extra CPU is spent only while most of it is idle.
