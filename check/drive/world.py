@@ -85,9 +85,11 @@ class World:
 
     def _populate(self, invitations: Sequence[str]) -> None:
         accounts = self._accounts
+        # The first of the pair must keep `grant` at 2: the scripts raise its `revoke` to that.
+        granting_alone = [*accounts[1::2], self._pair[1]]
         for n, account in enumerate([*accounts, *self._pair]):
             account.sign_up(invitations[n] if invitations else None)
-            if n % 2:
+            if account in granting_alone:
                 account.insist(account.live[0], "policy", "set", "--grant", "1")
             account.link(account.live[0])
         for n, account in enumerate(accounts):
