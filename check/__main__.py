@@ -31,6 +31,7 @@ def parse() -> argparse.Namespace:
     judge = modes.add_parser("judge", help="judge the record of an earlier run")
     outside.add_argument("cluster", type=Path, help="its cluster.json")
     outside.add_argument("--invitations", type=Path, help="a file with one on each line")
+    outside.add_argument("--second-dir", type=Path, help="a new folder for half of the homes")
     judge.add_argument("dir", type=Path, help="that run's folder")
     for mode in (outside, judge):
         mode.add_argument("--marks", type=Path, help="when the faults were; read after the run")
@@ -53,9 +54,11 @@ def parse() -> argparse.Namespace:
 def drive(args: argparse.Namespace, folder: Path) -> None:
     program = args.program.resolve()
     (folder / "homes").mkdir(parents=True)
+    if second := getattr(args, "second_dir", None):
+        second.mkdir(parents=True)
     cluster = folder / "dev/cluster.json" if args.mode != "outside" else args.cluster
     with closing(Recorder(folder / "record.jsonl")) as record:
-        setting = Setting(program, cluster, folder, record, args.rate)
+        setting = Setting(program, cluster, folder, record, args.rate, second)
         world = World(setting, args.people, args.seed)
         if args.mode == "outside":
             invitations = args.invitations.read_text().split() if args.invitations else []

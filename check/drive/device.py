@@ -44,7 +44,7 @@ class Device:
 
     @property
     def path(self) -> Path:
-        return self.setting.folder / "homes" / self.home
+        return self.setting.path_of(self.home)
 
     def note(self, stage: Stage) -> None:
         self.setting.record.add(Staged(now(), self.home, stage))

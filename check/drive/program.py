@@ -5,6 +5,7 @@ import os
 import subprocess
 import tempfile
 import threading
+import zlib
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -26,8 +27,15 @@ class Setting:
     folder: Path
     record: Recorder
     rate_per_s: float
+    second_folder: Path | None = None
+    """Takes about half of the homes, when one disk is too small for them all."""
     gave_up: threading.Event = field(default_factory=threading.Event)
     """Set once the run has failed, so that the rest of it need not wait long."""
+
+    def path_of(self, home: str) -> Path:
+        if self.second_folder and zlib.crc32(home.encode()) % 2:
+            return self.second_folder / home
+        return self.folder / "homes" / home
 
 
 class Command:
@@ -41,7 +49,7 @@ class Command:
         self._watchdog = threading.Timer(HANG_S, self._give_up)
         self._watchdog.daemon = True
         self.process = subprocess.Popen(
-            [setting.program, "--json", "--home", setting.folder / "homes" / home, *args],
+            [setting.program, "--json", "--home", setting.path_of(home), *args],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             stderr=self._stderr,

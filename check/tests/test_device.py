@@ -1,4 +1,4 @@
-"""The driver itself must not stall a command."""
+"""The driver itself must not stall a command, or lose track of a home."""
 
 import tempfile
 import unittest
@@ -23,3 +23,19 @@ class Feeding(unittest.TestCase):
                 answers: list[Line] = []
                 spawn(lambda: answers.extend(device.run("send", stdin=texts).lines)).join(30)
                 self.assertEqual(len(answers), len(texts))
+
+
+class Spreading(unittest.TestCase):
+    def test_commands_and_the_driver_agree_on_which_folder_holds_a_home(self) -> None:
+        with tempfile.TemporaryDirectory() as name:
+            folder = Path(name)
+            maker = folder / "maker"
+            maker.write_text('#!/bin/sh\nmkdir -p "$3"\n')
+            maker.chmod(0o700)
+            with closing(Recorder(folder / "record.jsonl")) as record:
+                setting = Setting(maker, folder, folder, record, 1, folder / "second")
+                devices = [Device(setting, f"ann.{n}", {}, 0) for n in range(8)]
+                for device in devices:
+                    device.run("status")
+            self.assertTrue(all(device.path.is_dir() for device in devices))
+            self.assertEqual({d.path.parent.name for d in devices}, {"homes", "second"})
