@@ -178,6 +178,35 @@ it, with 6,917 findings against P1 and three more judgements broken:
 cargo build --release -p lanternpost -p lanternpost-replica --features lanternpost-replica/no-fsync
 ```
 
+### The release build
+
+A repeat at `011045b` **gave no verdict**: the devices' machine filled its disk 582 s into the 630. The check keeps every
+home, and 1,279 of them took 10,234 MiB. Judged as far as its record is whole, that run has one kind of finding: no account was read
+back, since it never got that far. So it says nothing about P1.
+
+Deleting removed devices' caches would have made room, but those devices go on trying with what they have, so that
+would have weakened the check. Instead `--second-dir` puts half of the homes on a second disk.
+
+At `6fe8594`, with that option and the same people, rate, seed, faults and limits, **all 31 judgements held**, at the
+first attempt. The same four had nothing to judge.
+
+| | `54c8ed6` | `011045b`, cut short | `6fe8594` |
+|---|---|---|---|
+| Sends saved | 118,691 | 104,970 | 108,406 |
+| Links, removals, recoveries | 748, 421, 245 | 656, 368, 202 | 625, 355, 202 |
+| Worst time to agree | 3.6 s | 3.7 s | 4.1 s |
+| Sends in a calm before `watch` was ready: median, slowest | 0.04 s, 0.64 s | 0.04 s, 0.73 s | 0.08 s, 1.71 s |
+| Highest load average on the devices' 8 cores | 13 | 15 | 25 |
+
+The slowest of those sends came near its limit of 2 s. The devices' machine was busier and got less done, and why
+was not established: the build and the disks both changed, and the machines' speeds vary. Homes on the two disks
+had much the same times (medians of 0.08 and 0.09 s).
+
+Afterwards every shard was whole, no node had panicked, and no node's files or logs held plaintext. The control without
+fsync failed again, with 4,868 findings against P1 and three more judgements broken. On one machine, `6fe8594` passed
+3 of 3 seeds of `local` (17,390 saved sends, 1.4 s to agree at worst) and 3 of 3 of `restore` (19,861), with the two kinds
+running side by side.
+
 ## What it can't see
 
 - **Keys.** P6 is checked as "a removed device shows nothing later". Whether its keys would open stolen
