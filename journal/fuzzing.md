@@ -22,7 +22,7 @@ of a contact's facts backed off, but one's own went by another path. They share 
 `an_entry_that_names_an_unknown_epoch_of_ones_own_account_starts_no_busy_loop` is the test. The simulator had missed it
 because its checks are about what is shown, not how much is asked.
 
-## The latest run
+## Longer runs
 Ten minutes of libFuzzer on two cores each, at `7167b79`, from the corpus of the shorter runs, with overflow checks and no
 sanitizer:
 
@@ -32,6 +32,8 @@ sanitizer:
 | `facts` | 10.3 million | None |
 | `entries` | 7.2 million | None |
 | `device` | 230,000 | None |
+
+At `011045b`, eight minutes on six cores each, from the seed corpus, gave 396, 47, 37 and 1.4 million inputs, and no finding.
 
 `device` manages only about 380 inputs a second, so its search is shallow, and it can't encrypt new messages. Not fuzzed at
 all: frames between nodes, files on disk, the opening of a fact's seals and links, and the app's notes inside a message.
