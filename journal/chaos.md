@@ -77,9 +77,13 @@ Each row has equal numbers of five-node runs and of three-node runs with `--hold
 | `e4215f4` | 8 of 25 minutes | 7 | Seed 3031, below |
 | `5d0d0ab`, with that fixed | 8 of an hour | 8 | |
 | `a73d541` | 8 of 24 minutes | 8 | |
+| `54c8ed6`, seeds 7012 to 7019 | 8 of 15 minutes | 8 | |
+| `011045b` | 8, stopped after 30 minutes because the code had changed | No verdict | |
+| `6fe8594` | 8 of an hour | 8 | |
 
 The hours were seeds 1, 440, 540 and 1010 on five nodes, and 2, 451, 551 and 3031 on three: all had failed before. Devices
-agreed within 7.3 to 10.0 s on five nodes, and 17.6, 22.0, 29.9 and 20.9 s on three, so seed 551 passed by a hair.
+agreed within 7.3 to 10.0 s on five nodes, and 17.6, 22.0, 29.9 and 20.9 s on three, so seed 551 passed by a hair. At `6fe8594`, on faster
+machines, the same seeds gave 7.4 to 10.2 s, and 15.9, 17.6, 17.7 and 20.7 s.
 
 Two more runs of four minutes at `e4215f4` had 3,000 sends a second, so that nodes [kept a beat](keeping-a-beat.md). Both
 passed. One run at `--scale 20`, on a machine at four times its cores' load and with a void generator, took 56 s to agree.

@@ -59,3 +59,6 @@ The later machines (`54c8ed6`) were about twice as fast, so compare each with it
 cell. The demand is for more bytes than can move, and now the sleepers wait, where everyone did. A new device's history waits with
 them (p99 79 s). A model review then found that such a wait had no end, though a device drops its link after 30 s, so a read is now refused after 10 s
 in a line (`09c687a`).
+
+With that, two more runs gave a sleeper's p50 and p99 as 8.5 and 101 s (`011045b`), and 2.1 and 61 s (`6fe8594`). Others' p99 was 153 and 121 ms. The
+builds hardly differ here, so that is the spread between runs. Why a few sleepers wait thirty times the median was not traced.

@@ -69,3 +69,7 @@ which has not been measured here. Others still suffer because all twelve devices
 which then makes 11,000 pushes a second in place of 1,900; a twenty-fourth of all devices share it, and they set the p99.
 Spreading one account's devices over nodes was not tried. The earlier attempt on this row was the shared first page of
 facts, above. The busy group was at 1.2 and 2.2 times in the same two runs.
+
+## Two million
+The limit was 20,000 open files a process, so each of 24 machines ran six nodes, with 1,152 shards, under 120 generators. That ran three times with
+no violation: the p99 at 3,471 sends a second was 21 ms, then 20 ms (`011045b`) and 26 ms (`6fe8594`), each on other machines.
