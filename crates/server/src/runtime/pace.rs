@@ -68,9 +68,9 @@ mod tests {
         assert_eq!(round_after(50, 5_000, 1.0), Duration::ZERO);
         assert_eq!(round_after(5_000, 900, 1.0), Duration::ZERO);
         assert_eq!(round_after(1_000, 3_000, 1.0), LONGEST_ROUND);
-        assert_eq!(round_after(1_000, 100_000, 1.0), LONGEST_ROUND);
         let at_ease = round_after(5_000, 3_000, BUSY_SHARE / 2.0);
         assert_eq!(at_ease.as_micros(), LONGEST_ROUND.as_micros() / 2);
+        assert_eq!(round_after(1_000, 100_000, 1.0), LONGEST_ROUND);
         assert_eq!(round_after(2_000, 0, 1.0), Duration::ZERO);
     }
 }

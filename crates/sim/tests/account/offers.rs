@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use lanternpost_client::{ChangeStatus, Command, Error};
+use lanternpost_client::{ChangeStatus, Command, Error, Reply};
 use lanternpost_sim::{Frame, Setup, Verdict, Who, World};
 use lanternpost_wire::{OfferId, Request};
 
@@ -84,8 +84,16 @@ fn a_link_ends_with_one_grant_whichever_answer_is_lost() {
         let phone = world.link(&[ada]);
         let was_lost = answers.get() > lost;
         // Her own catching up may be what lost its answer. She must get over that unasked, once
-        // she has given up on the link.
-        world.run_for(30_000);
+        // she has given up on the link. With the wait to agree, that is 30 s at most.
+        let is_current = |world: &mut World| {
+            matches!(world.call(ada, Command::LocalStatus), Ok(Reply::Status(it)) if it.current)
+        };
+        let mut waited_ms = 0;
+        while !is_current(&mut world) {
+            waited_ms += 500;
+            assert!(waited_ms <= 27_000, "answer {lost} was lost, and she is still behind");
+            world.run_for(500);
+        }
         assert_eq!(assert_agree(&mut world, &[ada, phone]).epoch, 1);
         !was_lost
     });
