@@ -43,3 +43,13 @@ Each was read by a model that had not written it.
 ## Two scripts that depended on the order of calls
 A model that had not written `38dc3b0` read it. One script now tears the very answer that it held back, which is what it meant to
 do. The other syncs before it compares two devices, and still demands one grant. Both are as strict.
+
+## The last changes before 0.2.0
+Another model read the tests that had changed after `54c8ed6`. The black-box check was no softer. Two others were, and both were tightened.
+
+| Test | How it had softened | Now |
+|---|---|---|
+| `a_link_ends_with_one_grant_whichever_answer_is_lost` | It allowed 33 s for every lost answer, and then asked for a status, which itself syncs. | It waits only while the device's local status is not current, and 30 s at most. |
+| `only_lasting_load_lengthens_the_round` | A new step made the rate decay from 3,000 a second, not 100,000. | The steps are in the old order. |
+
+No test would notice if the node's driver stopped telling the beat how long it had worked. Only the benchmark would.

@@ -172,7 +172,8 @@ So the goal of 10 s holds for the short surge, and can't for the long one. For t
 a second, 86% of its most. The rest is a tail of devices that the generator holds back for 8 s after their fourth refusal. We left that pause as it is,
 since shortening it would improve the figure and not the product.
 
-On `6fe8594`, other machines carried only 80,700, and the same 197,400 took 11 s and over 40 s to clear. We suspected the change to
+On `6fe8594`, other machines carried only 80,700, and the same 197,400 took 11 s and over 40 s to clear. (The long surge saved
+80,658 a second and the ramp 80,704, so they agree by chance.) We suspected the change to
 [the beat](keeping-a-beat.md#the-beat-was-tuned-to-one-processor), and ran both builds on the same machines. It was not that: `011045b` carried 79,000
 and `6fe8594` 77,700, and after surges of 162,000 they needed 6 and 22 s, and 6 and 21 s. Recovery is steep in the excess, since devices that return meanwhile
 add their backlogs to it.
