@@ -3,25 +3,21 @@
 These need the real program, named by `LANTERNPOST_PROGRAM`. A fault changes what it is asked.
 """
 
-import os
 import secrets
 import subprocess
-import tempfile
 import unittest
 from collections.abc import Callable, Sequence
 from contextlib import closing
 from dataclasses import replace
-from pathlib import Path
 from unittest.mock import patch
 
 from check.drive import habits
 from check.drive.bystander import Bystander
 from check.drive.device import Device
-from check.drive.nodes import dev_cluster
 from check.drive.program import KEY, Setting
 from check.record import Expected, Ran, Recorder, load
+from check.tests.settings import needs_program, with_cluster
 
-PROGRAM = os.environ.get("LANTERNPOST_PROGRAM", "")
 RUN, RUN_PLAINLY = Device.run, Device.run_plainly
 Args = tuple[str, ...]
 Plain = subprocess.CompletedProcess[str]
@@ -94,15 +90,10 @@ def broken(setting: Setting, script: habits.Script) -> list[str]:
     return [e.promise for e in load(path) if isinstance(e, Expected) and e.got != e.want]
 
 
-@unittest.skipUnless(PROGRAM, "LANTERNPOST_PROGRAM is not set")
+@needs_program
 class Habits(unittest.TestCase):
     def setUp(self) -> None:
-        program = Path(PROGRAM).resolve()
-        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
-        (folder / "homes").mkdir()
-        record = self.enterContext(closing(Recorder(folder / "record.jsonl")))
-        self.enterContext(dev_cluster(program, folder / "dev", record))
-        self.setting = Setting(program, folder / "dev/cluster.json", folder, record, 0)
+        self.setting = with_cluster(self, 0)
 
     def test_each_planted_fault_is_caught(self) -> None:
         for script, (method, faulty), promise in FAULTS:
