@@ -12,8 +12,11 @@ import time
 from contextlib import closing
 from pathlib import Path
 
+from check.drive.cluster import dev_cluster
+from check.drive.faults import Faults
 from check.drive.manual import follow_the_manual
-from check.drive.nodes import dev_cluster
+from check.drive.mishaps import mishaps_under_churn
+from check.drive.outside import watch_from_outside
 from check.drive.program import Setting
 from check.drive.restore import restore_under_churn
 from check.drive.world import GROUP_SIZE, World
@@ -27,21 +30,24 @@ def parse() -> argparse.Namespace:
     modes = parser.add_subparsers(dest="mode", required=True)
     local = modes.add_parser("local", help="start a cluster here, and inject faults into it")
     restore = modes.add_parser("restore", help="start a cluster here, back it up and restore it")
+    mishaps = modes.add_parser("mishaps", help="start a cluster here, and operate it badly")
     outside = modes.add_parser("outside", help="use a cluster whose faults someone else injects")
     judge = modes.add_parser("judge", help="judge the record of an earlier run")
     outside.add_argument("cluster", type=Path, help="its cluster.json")
     outside.add_argument("--invitations", type=Path, help="a file with one on each line")
     outside.add_argument("--second-dir", type=Path, help="a new folder for half of the homes")
+    outside.add_argument("--operator", type=Path, help="its folder: adds a backup and `status`")
     judge.add_argument("dir", type=Path, help="that run's folder")
     for mode in (outside, judge):
         mode.add_argument("--marks", type=Path, help="when the faults were; read after the run")
-    for mode in (local, restore, outside):
+    for mode in (local, restore, mishaps, outside):
         mode.add_argument("--program", type=Path, default=Path("target/release/lanternpost"))
         mode.add_argument("--dir", type=Path, help="a new folder to keep the record and homes in")
-        mode.add_argument("--seconds", type=float, default=60, help="how long the load lasts")
         mode.add_argument("--people", type=int, default=6)
         mode.add_argument("--rate", type=float, default=10, help="sends a second on each device")
         mode.add_argument("--seed", type=int, default=1, help="fixes the choices, not the timing")
+    for mode in (local, restore, outside):
+        mode.add_argument("--seconds", type=float, default=60, help="how long the load lasts")
     args = parser.parse_args()
     if args.mode != "judge":
         if args.people < GROUP_SIZE:
@@ -63,16 +69,22 @@ def drive(args: argparse.Namespace, folder: Path) -> None:
         if args.mode == "outside":
             invitations = args.invitations.read_text().split() if args.invitations else []
             with world.chatting(invitations), world.churning():
-                time.sleep(args.seconds)
+                if args.operator:
+                    watch_from_outside(setting, args.operator, args.seconds)
+                else:
+                    time.sleep(args.seconds)
             return
-        with dev_cluster(program, folder / "dev", record) as faults:
+        with dev_cluster(program, folder / "dev", record) as dev:
             if args.mode == "restore":
-                restore_under_churn(setting, world, faults, args.seconds)
+                restore_under_churn(setting, world, dev, args.seconds)
+            elif args.mode == "mishaps":
+                mishaps_under_churn(setting, world, dev, args.seed)
             else:
+                faults = Faults(dev)
                 with world.chatting([]), world.churning():
                     faults.restart_in_turn()
                     faults.inject(args.seconds, args.seed)
-            faults.search_disks()
+            dev.search_disks()
         if args.mode == "local":
             follow_the_manual(setting)
 

@@ -12,9 +12,15 @@ Line = dict[str, Any]
 """One object that the program printed."""
 
 Stage = Literal["awake", "asleep", "killed", "rebuilt", "rewound", "removing", "removed"]
-Phase = Literal["fault", "no-majority", "majority-dead", "mending", "healed", "restarting"]
+Phase = Literal[
+    "fault", "degraded", "no-majority", "majority-dead", "mending", "healed", "restarting"
+]
+Condition = Literal["whole", "fellow ailing", "own disk hung", "no majority"]
+"""What is true of a node's cluster, as the driver has arranged it."""
 
-VERSION = 1
+VERSION = 2
+GLANCE = 50
+"""How many lines a `Read` with `current_at` asks for."""
 _OFFSET_S = time.time() - time.monotonic()
 
 
@@ -115,6 +121,9 @@ class Read:
     chat: str
     lines: list[Line]
     final: bool
+    current_at: float | None = None
+    """If set, these are only the last lines, read without a sync. A `status` that was begun at
+    that time had just said `current`."""
 
 
 @dataclass(slots=True)
@@ -147,9 +156,10 @@ class Expected:
 
 @dataclass(slots=True)
 class Surveyed:
-    """How `cluster status` ended, and which nodes were dead from its start to its end."""
+    """How `cluster status` ended, and which nodes were dead or hung from its start to its end."""
 
     t: float
+    began: float
     dead: list[str]
     code: int
     replicas: dict[str, int]
@@ -157,17 +167,21 @@ class Surveyed:
     wanted: int
     waiting: list[str]
     """The nodes that say that they wait for something, or that the cluster's map is not whole."""
+    backup: Line | None = None
+    listening: bool = True
+    """Whether some node kept a connection to its port open from start to end."""
 
 
 @dataclass(slots=True)
 class Probed:
-    """A running node's answers on `/health/alive` and `/health/ready`. 0 stands for none."""
+    """A running node's answers to the three health checks. 0 stands for none."""
 
     t: float
     node: str
-    has_majority: bool
+    condition: Condition
     alive: int
     ready: int
+    safe_to_stop: int
 
 
 @dataclass(slots=True)
@@ -192,8 +206,47 @@ class Barred:
 
 
 @dataclass(slots=True)
+class Misplaced:
+    """Nodes were started under a name or on data not their own. `wanted` of them must end."""
+
+    t: float
+    began: float
+    attempt: str
+    wanted: int
+    ended: list[tuple[int, str]]
+    """The exit code and the last words of each that did."""
+    cause: str
+
+
+@dataclass(slots=True)
+class Followed:
+    """A following backup's state from now on."""
+
+    t: float
+    state: Literal["starting", "ready", "stopping", "dead"]
+
+
+@dataclass(slots=True)
+class Restarted:
+    """All nodes were down at once after `began`, and are whole again."""
+
+    t: float
+    began: float
+
+
+@dataclass(slots=True)
+class Confirmed:
+    """A removal that was first asked for at `began` was reported confirmed."""
+
+    t: float
+    began: float
+    name: str
+    backed_up: bool
+
+
+@dataclass(slots=True)
 class Restored:
-    """The nodes were stopped, to be founded anew from a backup that was begun at `backup_t`."""
+    """The nodes were lost, and founded anew from a backup that owes all before `backup_t`."""
 
     t: float
     backup_t: float
@@ -225,6 +278,10 @@ Event = (
     | Probed
     | Stopped
     | Barred
+    | Misplaced
+    | Followed
+    | Restarted
+    | Confirmed
     | Restored
     | Mark
 )
@@ -260,11 +317,14 @@ def load(path: Path) -> Iterator[Event]:
             yield _KINDS[fields.pop("kind")](**fields)
 
 
-def load_marks(path: Path) -> Iterator[Mark]:
+def load_marks(path: Path) -> Iterator[Mark | Restarted]:
     """Marks written by whoever injects faults from outside: `TIME PHASE [NAME]` a line."""
     phases: dict[str, Phase] = {phase: phase for phase in get_args(Phase)}
     for text in filter(str.strip, path.read_text().splitlines()):
         when, phase, *name = text.split()
-        if phase not in phases:
-            raise ValueError(f"{path}: {phase!r} is not one of {', '.join(phases)}")
-        yield Mark(float(when), phases[phase], " ".join(name))
+        if phase == "all-restarted":
+            yield Restarted(float(when), float(when))
+        elif phase in phases:
+            yield Mark(float(when), phases[phase], " ".join(name))
+        else:
+            raise ValueError(f"{path}: {phase!r} is not {', '.join(phases)} or all-restarted")

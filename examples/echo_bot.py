@@ -18,11 +18,10 @@ for line in watch.stdout or []:
         # Under one key at most one message is saved, so repeating the send is safe.
         send = [*lanternpost, "send", message["chat"], "--lines", "--key", message["id"]]
         answer = f"You said: {' '.join(message['text'][:1000].split())}"
-        while (code := subprocess.run(send, input=answer.encode(), check=False).returncode) == 4:
-            print("unconfirmed; trying again", file=sys.stderr)
-        if code not in (0, 3):  # Neither saved nor refused: the next start tries again.
+        sent = subprocess.run([*send, "--keep-trying"], input=answer.encode(), check=False)
+        if sent.returncode not in (0, 3):  # Neither saved nor refused: the next start tries again.
             watch.terminate()
-            sys.exit(code)
+            sys.exit(sent.returncode)
     if "position" in message:
         draft.write_text(message["position"])
         draft.replace(place)

@@ -1,6 +1,6 @@
 //! Answers every message once, however often it is killed: `cargo run --example echo_bot HOME`
 
-use lanternpost_client::{Client, Options, SendStatus};
+use lanternpost_client::{Client, Options};
 
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
@@ -19,7 +19,9 @@ async fn main() -> anyhow::Result<()> {
                 // Under one key at most one message is saved, so repeating the send is safe.
                 let (key, answer) = (message.id.to_string(), format!("You said: {text:.1000}"));
                 let send = || client.send_once(message.chat.into(), key.clone(), answer[..].into());
-                while send().await?.status == SendStatus::Unconfirmed {}
+                while send().await?.is_worth_repeating() {
+                    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+                }
             }
             client.mark_read("echo", message.position).await?;
         }

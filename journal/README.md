@@ -9,10 +9,12 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [Linking a device, and signing at different times](linking-and-proposals.md)
 - [How an account's changes reach its conversations](standings-and-bars.md)
 - [Who replaces a stale key, and when](who-replaces-a-stale-key.md)
+- [What a new key stores](what-a-new-key-stores.md)
 - [Repairing a key after someone has left](keys-after-leaving.md)
 - [A joiner checks the line of admins](first-sight-of-a-group.md)
 - [Shares as words, found in any text](shares-as-words.md)
 - [Leaving a share with a friend](entrusted-shares.md)
+- [One device is not the account](one-device-is-not-the-account.md)
 
 ## Sending and reading
 - [When a send may be called refused](refused-means-never.md)
@@ -21,7 +23,11 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [Where history ends: the heads are taken twice](end-of-history.md)
 - [Catching up: the send goes first](catching-up.md)
 - [Where a returning device learns what moved](what-moved.md)
+- [The peak with its real rate of connects](the-real-peak.md)
 - [Getting a saved entry to the devices that are online](delivery.md)
+- ["Current" means that every saved message has been shown](current-means-shown.md)
+- [Noticing that a log has forked](log-hashes.md)
+- [A home that is a copy, and a key that is used again](copies-of-a-home.md)
 
 ## The device and the app
 - [Nothing leaves a device before its commit](device-commits.md)
@@ -29,31 +35,50 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [Several processes on one home](sharing-a-home.md)
 - [Search, edits and unread counts under encryption at rest](search-and-edits.md)
 - [Keeping the page to its own user](page-access.md)
+- [Each conversation owns its state, and a scheduler gives turns](one-conversation.md)
+- [Where an unsent message waits](unsent-messages.md)
+- [What a group's name means](what-a-name-means.md)
 
 ## Storage
 - [What a shard stores for a message](conversation-storage.md)
 - [History in the LSM tree, or in segments](history-in-segments.md)
 - [A history larger than memory](deep-history.md)
+- [Regrouping history, and copying only what is lacking](regrouping-history.md)
+- [Rebuilding a node faster](rebuild-speed.md)
+- [A bad block in the tree](salvaging-the-tree.md)
+- [A further backup that adds only what is new](backup-increments.md)
+- [Keeping reads of the disk off the core thread](reads-off-the-core.md)
 - [What one write to the log costs](log-writes.md)
 
 ## Failures
 - [Failover without Raft's timers](failover-without-ticks.md)
 - [Coming back with a disk that may be an old one](old-disks.md)
+- [Proving that a disk is current](incarnations.md)
+- [A log that lost writes](a-log-that-lost-writes.md)
 - [No answer rests on one clock](clocks.md)
 - [Moving devices off a silent node](moving-off-a-silent-node.md)
 - [The slowest message after a node fails](a-crowd-after-a-failure.md)
 - [How long a device takes to come back](back-after-a-heal.md)
+- [A slow node: demote it, or go round it](slow-nodes.md)
+- [Finding slow nodes: what the thresholds missed](finding-slow-nodes.md)
+- [Losing a zone](losing-a-zone.md)
 
 ## Operating and restoring
 - [Certificates, and joining with one token](certificates-and-tokens.md)
 - [A backup that shows one instant](backups.md)
+- [A backup that follows](following-backup.md)
 - [Facts after a restore](facts-after-a-restore.md)
 - [Groups and places after a restore](groups-after-a-restore.md)
+- [A status that can be acted on](true-status.md)
+- [Reaching a node](reaching-a-node.md)
+- [Upgrading from 0.2.0](upgrading.md)
 
 ## Load
 - [An overloaded cluster that stayed down](overload.md)
+- [One scheduler, and a connection for bulk](one-scheduler.md)
 - [What others see of a reconnect storm](reconnect-storm.md)
 - [One account's load on others](one-accounts-load.md)
+- [Limits for each account](limits-for-accounts.md)
 - [What a busy group or account costs everyone else](busy-groups-and-accounts.md)
 - [Keeping a node within its memory budget](memory-budget.md)
 - [What an idle connection costs, and what presence does](idle-memory.md)
@@ -62,9 +87,12 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [Measuring without fooling ourselves](measuring.md)
 - [The baseline](baseline.md)
 - [The tail at peak load on separate machines](separate-machines.md)
+- [Towards two million accounts](two-million.md)
 - [What a message costs the nodes](server-cpu.md)
+- [What more cores buy one node](splitting-the-core.md)
 - [Which thread does what in a node](threads-and-sockets.md)
 - [Keeping a beat under load](keeping-a-beat.md)
+- [Cheaper connections](cheaper-connections.md)
 
 ## Checking
 - [One simulator over the real code](simulator.md)
@@ -73,4 +101,5 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [An independent check of the promises](independent-check.md)
 - [Model review of the protocol code](model-review-protocol.md)
 - [Model review: what the code assumes of its libraries](model-review-libraries.md)
+- [A model review of storage and consensus](model-review-storage.md)
 - [Model review of the tests behind the promises](model-review-tests.md)

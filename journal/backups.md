@@ -1,5 +1,7 @@
 # A backup that shows one instant
 
+This design has been replaced: see [following-backup.md](following-backup.md). The part on restoring still holds.
+
 ## The problem
 Shards refer to each other: an account lists its conversations, and a conversation holds each member's
 standing. Copy them at different moments, and a restored conversation can hold a standing whose account

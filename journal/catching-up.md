@@ -121,3 +121,24 @@ The load differs and other changes came between, so the two lines do not isolate
 bounded by construction: at most 12 reads are open, 8 of them long, and what must wait is parked on disk.
 
 With the heads [taken twice](end-of-history.md), one run at a load average near 75 took 111 ms and 13.3 s, and grew by 5 MiB.
+
+## Proofs side by side
+
+Remembering steps still left one round trip for each device that an account had used since it left a group, and more for those before. With 80 devices a first sync made about 180 `Proof` calls in series.
+
+| Option | Verdict |
+|---|---|
+| The store follows the cuts, and answers with the whole line | One call. But a cut's author is known only from history, which is read off the core thread, and the next chain's end only on it. Not built. |
+| **The device asks for all the later cuts at once** | Chosen. Its journal already lists the devices, and `Proof` already gives a cut alone. No format changed. |
+
+Two things were needed. A chain whose cut is by another waiting device does not ask yet: once the latest is proved, each cut counts in turn with no call. And a proof that
+reaches a second out device fetches every later one's cut together. After leaving, a device can write only cuts there, so its last entry is nearly always the one to be proved.
+
+| Devices used, half of them after leaving | 10 | 20 | 40 | 80 |
+|---|---|---|---|---|
+| `Proof` calls | 5 | 10 | 20 | 40 |
+| Linking and syncing, in simulated ms | 168 | 191 | 184 | 173 |
+| The same for an account that stayed | 151 | 145 | 167 | 154 |
+
+Those calls take two round trips (`a_group_that_was_left_many_devices_ago_is_proved_in_two_round_trips`). One more is needed for each device on the way that wrote a further cut, for one that
+was linked before the device that it cut, and for every 128 devices. Four groups are proved at a time.

@@ -101,3 +101,53 @@ had missed it, probably because its devices stay connected after a sync.
 operation that is still retrying counts until it is confirmed. It may then sit through that whole next fault. That is the
 likely source of figures near 20 s with `--hold-secs 20`, where the agreement timed during the run was under 5 s. The test
 was left as it is, since it errs on the strict side.
+
+## Twins, slow nodes, zones and restores: the first hours
+Chaos gained twelve faults: five about a node's identity, five about slowness and zones, and two about the following backup. Two early runs of 500 s passed. Then three
+runs of an hour were made at half the usual load, on a machine whose load average was 50 to 190. None passed.
+
+| Commit | Nodes, seed | Faults | Got as far as | Result |
+|---|---|---|---|---|
+| `cc4bc6c` | 3, 1302 | All but `restore` | 424 faults, 43 minutes; the load ran on to the hour | No violation in 9.4 million shows, and agreement within 6.7 s. Failed because a twin did not stop. |
+| `02b9c5e` | 5, 1306 | All | 379 faults, 12 of them restores; stopped at 39 minutes | Agreement within 3.4 s, but five links never finished. No verdict on violations. |
+| `02b9c5e` | 3, 1307 | All | 324 faults, 10 of them restores; stopped at 39 minutes | Sends were stuck for over 60 s after three faults in a row, and one link never finished. No verdict on violations. |
+
+Three more runs were dropped within twenty minutes, unjudged, because their builds had faults that were already known.
+
+## What stopped those hours
+Both seeds failed again in the same ways when they were repeated to the end, with no violation in 12.8 million shows. An hour has about 16 restores and 1,800 operations, so it meets a restore in the middle of
+an operation only a few times. Runs of three to five minutes with little but restores, and six to ten times the churn, met the causes within minutes.
+They use `--fault restore --hold-secs 2` and a copy of the load with a higher `churn_per_s`.
+
+| What was seen | Cause | Whose fault | What was done |
+|---|---|---|---|
+| Links stayed pending after two signatures. | After a restore, a device that one other links alone has no vote (S7). An account of two can gain such a device, and then a third voter. From then on it takes two voters, and the lab picked any two members. | Both. The rule is right, but a user was told only to sign on another device, and had just done so. | A pending change names the devices that have no vote. The lab follows that advice, and still fails if two voters are not enough. |
+| "Only an admin of a group can change its members", for as long as 80 s. | A member left while someone else's going was still lost. Once out, it was never shown that going repeated, so its own leaving was never confirmed. The lab's later steps for that user waited, and with them the next admin of another group. | The product's | An account that has gone waits for no one. |
+| Someone who had left read on: 1,127 violations. | A restore lost their joining, so their leaving was refused as an outsider's. The admin then repeated the joining. The lab had taken the refusal for a leaving. | Both | A leaving waits for the lost joining, and says so. The lab believes a refusal only once the group is settled. |
+| Members' sends stuck for minutes, with "a restore let NAME back into this group". Once, an admin's device removed that member, who missed three messages. | At each restore a device dropped the joinings that a removed device might have made, and counted on reading the log again to get back the sound ones. That was true when every restore rewound every log. Since [log hashes](log-hashes.md), only a log that has lost entries is read again. So anyone who had once left and returned counted as gone. | The product's | Joinings are dropped only at a rewind. |
+| An empty twin never stopped. | Its token named only retired nodes, so no node heard of it. A test on real nodes confirms that. | Both. No one can refuse such a twin, but it waited in silence. | It logs that it reaches none of them. Chaos requires that message of this twin, and a refusal of every other. |
+
+Seed 1307's refused admin came from the first row. In the repeat's record, user 64's link stuck at 1,757 s. The lab does one user's operations in turn, so that user never left the
+group that it was the admin of, and at 2,090 s its heir was rightly refused. Earlier sends that stuck for 60 s probably came from the fourth row, whose warning the run logged
+for the same few people over 25 minutes.
+
+**A wrong guess.** I took the admin's refusal for a succession that a restore had changed. In both runs that I traced, the group's order was right, and the old admin's
+leaving was only waiting behind another operation. The lab's warnings now name the group, the user and the members that the device sees.
+
+**Changing the rule on votes** was weighed and not built. Giving every member a vote once all voters agree would end most such waits. But a thief with one device of two could then
+link two more alone, consent to its own removal, and hold the majority. Limiting it to links would be safe, but the voters can already finish the link.
+
+**Not explained.** In one run, before the fourth fix, a device never caught up. It had been linked, had gone offline within a second with its history half read, and slept through three
+restores and its account's leaving of the busiest group. On waking it showed nothing of that group, and each sync ran out of time for five minutes. The same seed passed twice
+afterwards. So did runs in which every new device went offline at once, and 200 simulated stories of that shape. A failed catch-up now logs the device and what it holds back.
+
+## Three clean hours
+Three runs were started together on `c134594`, on new seeds, and no others. They had a raised priority on a machine whose load average was 20 to 80. All passed, each with all 32 kinds of fault.
+
+| Nodes, seed | Faults | Shows | Agreed within |
+|---|---|---|---|
+| 5, 2701 | 620 | 9.5 million | 12.9 s |
+| 3, 2702 | 624 | 7.1 million | 10.8 s |
+| 5, 2703 | 615 | 6.1 million | 8.0 s |
+
+The device that never caught up did not appear again, and is still not explained.

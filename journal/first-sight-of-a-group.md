@@ -41,6 +41,8 @@ can withhold facts for ever, so that was the same lie without the sealing. Only 
 whose id is a hash of its members, is listed early now.
 
 ## Past goings need no proof at first sight
+This was the design of 0.2.0. The next section says why it went.
+
 A member takes a record that adds it again only once its going is on its author's chain. Otherwise a thief could put it
 out, and a past admin could then offer it any roster. For a device with no cache, that proof cost the group's whole
 history [before its first send](catching-up.md).
@@ -72,3 +74,50 @@ device that has no roster, which it could always have had. Each edge has a test 
   So its first going must be by a present device, or be led to a cut by `Proof`. Later ones are excused.
 
 Each guard was taken out in turn. Three of those tests passed without their guard at first, and were rewritten.
+
+## A false roster after true history
+The excuse let a store, a past admin and a removed device show the group's whole true history and then a roster of their own. Looking for
+the reason turned up a wider fault that had nothing to do with first sight. The line of admins for a rejoining began at the creator. So after any
+*true* leaving, a creator who had long gone could offer a roster to any device, with no removed device at all.
+
+| Design | Verdict |
+|---|---|
+| Keep the excuse, and hold the history before an unproved departure | The device would see just what a false first joining shows. But the held messages block the chain that would prove the departure, so it needs `Proof` anyway. Not built. |
+| Excuse a departure if the admin of the verified roster undoes it | A removed device of that admin can sign both. Not built. |
+| **Prove every departure with `Proof`, and begin the line at the verified roster** | Chosen. It needs no notion of a first sight, so a file, a table and three edge rules went. |
+
+The excuse had been made because proving cost a cold send the group's whole history. That was the cost of proving *by reading the chain*. `Proof` reads
+no history, and its steps are shared. In the simulator, with both accounts' devices replaced in every round:
+
+| Departures | `Proof` calls | Time to a cold send |
+|---|---|---|
+| 1 | 2 | 173 ms |
+| 5 | 13 | 268 ms |
+| 10 | 28 | 326 ms |
+| 20 | 58 | 534 ms |
+
+A departure by a present device costs no call. One whose device is out and has no cut yet holds the group on a new device, which says so.
+Each of the three guards was taken out in turn, and a test failed each time.
+
+### What no design closes
+Take a true log up to some entry, and let the admin *of that moment* sign a record that seats a stranger. Every signature is good, and there is an honest
+history with exactly these bytes: the one in which that admin did so. A device that remembers nothing later must act the same in both. It must follow the honest one,
+so it follows the other. The same goes for a removed device of another account, since the store can hide that removal. So the liar can always cut history off in its accomplice's
+time. It can no longer show anything from after that time. Only a channel that the store does not control, such as members comparing rosters, could tell more.
+
+## An old leaving, offered again
+One gap was not of that kind. A leaving named no generation, so the store could offer an old one to a device that never saw it, after its author had come back.
+That put a member out in the device's eyes, and could move the admin's post to the next member.
+
+| Design | Verdict |
+|---|---|
+| Wait for the leaver's chain to accept it | A joiner starts each chain where the store says, so an old entry passes there too. Not built. |
+| List the spent leavings in every key record | Each record grows with the group's past. Not built. |
+| Put the generation in the entry's id | No new format, but the store must check the number, or a member could sign a leaving that the store applies and devices ignore. The ids of repeated leavings have no room either. Not built. |
+| **A new body, `LeaveAt`, that names the generation** | Chosen. |
+
+The store takes it only at the current generation. A return always makes a later one, so a device drops any leaving that names a generation before its roster's, in its own
+verifying and in a line of admins. A leaver that has missed a key record now reads it first, as a sender does.
+
+Two kinds of leaving can still be offered again. Those that 0.2.0 signed name nothing, and must go on counting, since rosters rest on them. And a restore uses generations again, so
+a leaving that it lost can fit a roster of the new history, on a device that never saw it.

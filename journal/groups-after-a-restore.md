@@ -54,8 +54,26 @@ serves the whole group.
 
 With D7 switched off, the stories fail on both secrecy and agreement.
 
+One later seed in 50,000 (38560) lost an add that the user had been told was made. The admin's device sent
+the record just after a restore, found the log shorter, and rewound, which drops the outbox's drafts. `Saved`
+came 2 ms later with no draft to take in, so the ledger would have learnt of the change only by reading it back.
+A second restore came first. The check was right. The device now enters the change from the job itself, dated
+by the `seq` in the answer, which is the date that reading it back gives.
+
+A leaving and a founding had the same hole, and a test for each showed it. Every kind of job is now matched by name where a draft is missing, so a
+new kind can't be forgotten. The founding was hard to reach: a device that knows of a group's first entry sends nothing more until it has read that, so two restores
+don't suffice, and the test has to tell it of a fork. Keeping the drafts through a rewind looked simpler. But a record that can't be verified yet
+is dropped by the next rewind just the same.
+
+## What chaos found
+
+The stories have no device changes, and each of their changes is over before the next. Chaos on real processes has neither limit, and
+[found three faults](chaos.md#what-stopped-those-hours): two in leaving, and one that removed a sound member.
+
 ## What is left
 
+- An admin's removal is called confirmed if a restore loses it and another device of that admin leaves the group before it is repeated.
+- If a restore loses both someone's leaving and their return, they keep their old seniority, and so may be the admin again.
 - A device that never saw a removal can't know of it, and sends to that person until a device that did
   see it has connected. A member could show the admin's signed record as proof, but devices keep only a
   digest of it.

@@ -54,3 +54,5 @@ One tree per replica would have confined all damage to one shard. It was not bui
 seven fsyncs, so 48 shards would need about 340 per flush, on the disk that the commit path syncs too.
 The price is that a damaged table rebuilds the whole node. Checking the newest tables at a start makes
 that happen then, rather than at some later compaction.
+
+Old runs are now regrouped, and a damaged one is repaired by itself: see [regrouping-history.md](regrouping-history.md).

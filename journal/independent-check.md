@@ -66,6 +66,82 @@ commands: requests, pages of history, short ids, labels, dry runs, control codes
 shares, a bot's lost position, and a wrong key for a home. Each has its own planted fault, in which a real program is
 asked the wrong thing. All held at `54c8ed6`.
 
+## A fourth round
+
+For 0.3.0 a further model, under the same rule, listed what the manual had come to promise. There are now 40 judgements, up from 31.
+
+| Promise | How it is judged |
+|---|---|
+| Twins, and swapped, old and empty folders; reboots; hung and slow disks | They are faults of the new mode `mishaps`, under all the usual judgements. Just the right processes must exit 1 and say why. With a node or zone out, sends must go on. |
+| True status and health | All three health checks are asked in four known conditions. `cluster status` is asked every second, and may not exit 0 during a marked fault. |
+| A following backup | All nodes and the follower are killed in mid-stream, the moment that a removal is confirmed. Its author never returns. The removal must hold, and a recovered device must read all that was saved 2 s earlier. While the follower is dead, removals and `status` must say so. |
+| "Current" | Each `ready`, `online` and finished `sync` is compared with what had been saved before. Each `status` that says `current` is followed by `--no-sync history`. |
+| A pending removal bars at once | The target goes on sending and watching for half a second before anyone signs. |
+| Thieves, limits, cloned homes, a rollback of all nodes, reused keys, `--keep-trying` | Nine scripts on a quiet cluster. Each has a planted fault, though not each of its steps. |
+
+Two designs were set aside. The `faults.json` of a `dev` node hung no disk in the shipped program, as it had moved no clock, so
+a preloaded library stalls `fsync` instead. And losing the cluster under the whole load would have needed an excuse in five
+judgements for what the last 2 s may take. So the load is hushed and is owed everything, and three more people are cut off in mid-stream.
+
+### What it found
+
+| Finding | Seen | Outcome |
+|---|---|---|
+| `status` said `current` on a rebuilt or recovered device that lacked whole conversations. | 4 of 4 runs | Fixed in `38df849` |
+| `/health/safe-to-stop` was 200 on a node with no majority and no shards. | Every run | Fixed in `cab8151` |
+| A pending removal's `status` was an object, not a string. A barred device's send waited 10 s and blamed the network. A removed device's had the code `denied`. | By hand, while the scripts were written | Fixed |
+| After a restore `watch` said `online`, then defined as "current again", with three or four conversations held. | 10 devices in one run | The manual now says that `ready` and `online` leave out what is held. |
+| `cluster status` exited 1, not 4, when no node answered. | Whenever it was asked then | The manual now says so. |
+| Each restart of nodes began a dead follower's 8 s again. `status` said `behind` 13 s after its death, and two recoveries stayed unconfirmed for 25 s. | 7 of 9 runs | Fixed in `d93e81e`, except when all nodes restart at once, which the manual now states |
+| A frozen node returned while its twin was taking over. Each was heard by one peer and refused by the other, so both exited. | 1 of 9 runs | `e51a449` breaks the tie. The race is too rare for these runs to confirm that. |
+
+### Judgements that were replaced
+
+| Old | Why | New |
+|---|---|---|
+| A removed device's changes all fail. | It may now vote. The first repair excused any exit 5 that said it had barred no one, and let the driver have a target sign its own removal. That dropped the demand that one device can shut another out, and excused a vote after a recovery. | Only a vote on a removal is excused, and not once the shares have been used. No live device may be found barred. A removal that waits must bar its target, which then neither sends nor reads. |
+| A node is ready just when it has a majority. | A hung disk now fails it too. | The same demands, with that case and `safe-to-stop` added |
+| `cluster status` exits 0 or 4. | The documented exit 1 | Exit 1 passes only if the driver itself finds no node listening. |
+| No `ready` or `online` while a conversation is held. | Their new definition | They may lack only messages of conversations that are held at that moment. `sync` and `status` may not claim to be current then. |
+| A dead backup is called `stopped` after 8 s. | The stated exception | The 8 s count from its death, or from a later restart of all nodes. It is still never called `following`, or newer than it is. |
+| `shares replace` is repeated until it exits 0. | It may now print the new shares and exit 4, while the backup is awaited. | The driver keeps the shares that were printed. Later recoveries use them. |
+
+The check was wrong three times. It expected nodes with empty disks to know of a backup. It took `online` to cover a message that was saved 3 ms
+before `offline` was read, though that line comes 2 s after the device fell behind. And it once blamed `watch` for 18 lines
+that were lost behind a closed pipe. That matched the eighth of a backlog which a reboot may cost, but the cause was the driver:
+a command that another thread was starting held the pipe open until its `exec`. With such starts made slow on purpose, the old
+script lost lines in 8 of 8 rounds, and the repaired one in none.
+
+With all those fixes, at `95050ab`, every judgement held in `local` (seed 1, 6,747 saved sends), `restore` (seed 3, 8,502) and `mishaps`
+(seeds 6 and 7, which had failed before; 5,485).
+No run of this round lost, repeated or reordered a message, or showed one to a device that was out. These were debug builds, on a machine with
+a load average of 40 to 200 on 32 cores.
+
+After `6cb7cf4`, the first whole CI run broke two judgements of `mishaps`. One was the product: both twins stopped again ([incarnations.md](incarnations.md)). The other was a script that still expected a stranger's
+limit to be 20 groups, after the manual had changed to 100. It now tries 102 groups and expects exactly 100. Six seeds passed afterwards.
+
+## A fifth round
+
+A further model, under the same rule, read what the manual and the changelog had come to promise between `6cb7cf4` and `c134594`.
+It added these steps to the scripts. They take about 13 s, on the quiet cluster that runs beside `mishaps`, and passed 20 of 20 times at `c134594`.
+
+| Promise | How it is judged | Shown to fail by |
+|---|---|---|
+| A further backup fetches only what is new | All three disks are wiped in turn between two backups, which is the quickest way to leave no node with the log between them. The second may write half of the first's 960 kB of text; it wrote 46 kB. After a restore, a recovered device must read the old, the new, and a group made in between. | Planted faults. `1ff6275` fails on the size. |
+| A stranger's group stays a request when its admin's post passes to you | It is listed by `requests`, and its name sends nothing. | A planted fault, and `1ff6275` |
+| In a dispute, a device that one other links alone has no vote | After a restore, one of two devices links a third, and both ask to remove the second. It must stay a member. | A planted fault |
+| A node with no data names the nodes that it can't reach | A lone founder's `/health/ready` must give both addresses. | `1ff6275` |
+
+One line of the changelog was wrong. It said that a send is refused at once when most nodes are known to be down. With two of three nodes killed,
+`send` tried for its whole timeout and was refused after 9.1 to 9.3 s, in 4 of 4 tries on builds from shortly before `c134594`. What had changed is that a send with a short timeout
+is no longer left unconfirmed, and the line now says that.
+
+Two first drafts were wrong, and the program right. An account with `--grant 1` has no dispute except after a restore, so its second removal took effect at once.
+And a request's name does send while it is the account's only group.
+
+Tried once, outside the check: 0.2.0 exits 1 on a node's folder and on a home that 0.3.0 made. These new promises remain unjudged: salvaging a bad block, a damaged inventory, the 512 messages
+after a device's power cut, order across more than 1,024 conversations, a bar that can't reach one shard, `proposal list` with differing votes, `status` naming a node to upgrade, and those about a lying store.
+
 ## Where the check was wrong
 
 - It demanded a refusal whenever the majority was gone. A send handed to a frozen node can only be
@@ -207,6 +283,43 @@ fsync failed again, with 4,868 findings against P1 and three more judgements bro
 3 of 3 seeds of `local` (17,390 saved sends, 1.4 s to agree at worst) and 3 of 3 of `restore` (19,861), with the two kinds
 running side by side.
 
+### 0.3.0 on five machines
+
+At `c134594`, in the release build, **all 40 judgements held**, at the first attempt. Those about restores, health checks, twins and refusals have nothing to judge in an `outside` run.
+The five nodes were in zones of two, two and one, on virtual machines with 4, 4, 4, 8 and 2 cores. A sixth, with 8 cores and a load average of up to 20, ran the devices of 12 people,
+each device sending 10 messages a second for 390 s, with seed 1. A backup followed, and was dead for 15 s half way. The machines' speeds vary, and their traffic goes through tunnels.
+
+| Sends saved | Refused | Unanswered | Unconfirmed | Links, removals, recoveries | Messages shown or listed | Confirmed removals: backed up, and not |
+|---|---|---|---|---|---|---|
+| 72,713 | 15,065 | 47 | 42 | 376, 210, 125 | 1,453,787 | 449, 37 |
+
+A rolling restart came first, and failed no send. Outages lasted 10 to 14 s, and one clock was three days ahead from the first fault until the last.
+
+| Fault, in order | Time to agree |
+|---|---|
+| Power loss on one node | 0.4 s |
+| A zone cut off | 0.4 s |
+| A hung disk | 0.7 s |
+| Power loss on all | 2.4 s |
+| A reboot on an old disk | 0.1 s |
+| A slow, lossy link, and a slow disk | 0.6 s |
+| A twin, from a token on another machine | 6.8 s |
+| Power loss in a zone | 0.7 s |
+| Four nodes killed | 1.5 s |
+| A wiped disk | 0.6 s |
+| A zone frozen | 1.0 s |
+| A one-way partition, and a full disk | 0.9 s |
+| Power loss on all, again | 2.4 s |
+
+The twin exited 1 within 2 s and named the cause. The 6.8 s was not its doing: the backup was killed a second before that heal, and a recovery and a replacement of shares waited out
+its 8 s. The 1,528 sends made in a calm before `watch` was ready took a median of 0.05 s, and 1.58 s at worst, against a limit of 2 s.
+Afterwards every shard was whole, no node had panicked, and no node's files or logs held plaintext. The control without fsync was not repeated.
+The same load and faults had passed at `6cb7cf4`, with 68,415 saved sends. On one machine, `c134594` passed one seed each of `local`, `restore` and `mishaps`.
+
+A 30 s rehearsal on those machines **failed one judgement**: `status` called the backup `behind`, not `stopped`, up to 11.1 s after its death. All five nodes had been
+started again 3.6 s after that death, and the manual says that the 8 s then begin again. The last `behind` came 7.4 s after that start. `mishaps` tells the judge of such a restart, but `outside` had no way to.
+It now has the mark `all-restarted`, with which that record passes. The full run has no such overlap, and was judged without the mark.
+
 ## What it can't see
 
 - **Keys.** P6 is checked as "a removed device shows nothing later". Whether its keys would open stolen
@@ -219,6 +332,8 @@ running side by side.
   full size, or of overload.
 - **Power loss** was a virtual machine's unsynced writes being dropped. No block was half written, and
   devices never lost power.
-- **Restores** are checked only on one machine, with every live device up to date and no send under way.
-  The cases in which no device that saw a change is left were not tried.
+- **Restores** are checked only on one machine. Apart from one stream of sends and two removals, every live device is up to date and
+  no send is under way. The cases in which no device that saw a change is left were not tried with a single backup.
+- **Three days** never pass, so no pending removal ends by waiting. A message is held only when a run happens to cause it, as restores do.
+  The page's unsent messages, the limits on rates, and the goals for latency beside a slow node are not judged.
 - **Replay.** A seed fixes the choices but not the timing, so a finding comes with its record, not a recipe.

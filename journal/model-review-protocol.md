@@ -258,3 +258,16 @@ The first two were found by reading only.
 | Do the tests that the promises name exist? | All of them. |
 | Are there duplicates? | The ten reported pairs are alike in shape only, and none was merged. |
 | Does the simulator agree? | 2,000 seeds each of `devices`, `liar` and `restores` pass at `956974e`, from seed 700,000. |
+
+## Sixth review
+
+A further model read these parts of the changes from `1ff6275` to `a2bc0c8`, and found no fault in them. It only read; it wrote no attack.
+It skimmed the proofs that look ahead and the scheduler, and did not read the rules for titles or `rustls`.
+
+| Question | Answer |
+|---|---|
+| Does anything need the order of one link? | A bulk frame can be late, never early, so markers and fences still come first. Only parts of copies, repairs and long pages go that way. Each is matched to its copy, damage or call, and pages were already read on other threads. The two connections are paired by a random number, so twins cannot mix. |
+| Can a shard miss a bar? | Every change of bars makes a later standing. A shard that registers gets the bars with its answer, and is in the outbox from then on. A saved entry is recognised before the bar is checked. |
+| Can a leaving be used twice? | Not a `LeaveAt`: the store demands the current generation, and devices drop an earlier one. A `Leave` of 0.2.0 still names none. |
+| Do ranks keep their order? | A rank is above all that the home remembers or reads back, and at least the clock. |
+| Do commands of 0.2.0 give the same state? | Yes. They have no bars, `Told` writes nothing for an account with no dispute, and the new running hash skips them. `LeaveAt` is the last variant. The other reshaped values are new since 0.2.0. |

@@ -1,5 +1,8 @@
 # Coming back with a disk that may be an old one
 
+The witness described here was replaced in 0.3.0: see [incarnations](incarnations.md). Asking the fellows, and all that
+follows about lost and damaged replicas, still holds, except that the survivor of two voters now goes on by itself.
+
 ## The problem
 Raft assumes that a disk never forgets. A restored snapshot of one does, and looks like any restart. If
 it then votes beside a replica that had fallen behind, the two elect a leader that lacks saved messages.

@@ -72,7 +72,25 @@ something reads up to there: the forgotten messages may have had other readers t
 The rebuilt device gained because the old wait also covered other senders' held messages. The third row is the price. A shard that
 is silent from the start already cost those 500 ms.
 
-## Limits
-A device remembers 1,024 marks, and one entry's audiences name at most 64,000 accounts. Past either, the oldest are
-dropped, and order against those is not kept. Nor is it for a rewound folder's messages at a shard that takes over 500 ms
-to answer, because a sender must not wait on another conversation.
+## No limit on conversations
+A device used to remember 1,024 marks, and an entry's audiences name at most 64,000 accounts. Past either, the oldest were dropped, and order against them was lost.
+A bot that writes to thousands of people met the first limit every day.
+
+| Option | Verdict |
+|---|---|
+| Keep the limit, and have every later message stand for all that was dropped | Each of that bot's readers would ask `Moved` for each message, and wait for any shard that is down. |
+| Put the excess hints on empty entries ahead of the message | A message would no longer be one entry, with one outcome. |
+| **Keep every mark, and let one hint stand for those that don't fit** | Chosen, and the only one built. |
+
+A mark is about 50 bytes and its readers, beside a conversation that the device stores anyway. Marks are now indexed by conversation, so noting one costs the same however many there are.
+Finding a message's hints still looks at every conversation that the device has written in since it last wrote in this one.
+
+An entry overflows only if over 1,023 of its readers' conversations each have a message that nothing later covers. Its last hint then names a place that no log has. Readers already
+take a void hint to stand for everything of that sender's [below its rank](log-hashes.md#two-corners-of-order-closed-later), so they needed no new rule.
+
+## Copies of a home
+A home that is put back shows again what came since the copy, and no design can prevent that. Its disk is the same as that of a device that died before it showed them. The store could be told of each
+message before it is shown, but a crash between the two steps would then hide a message for good, and nothing could be shown offline.
+
+Two copies that run at once can cross their messages until one is pushed the other's. Closing that takes one place that sees both sends. Either each send would consult the account's shard, or
+each start would wait for every shard of the account to fence off the earlier run. Then no device could send while an unrelated shard is down. Both copies are told instead.

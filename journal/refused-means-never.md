@@ -19,7 +19,10 @@ under the same message id, which the shard remembers. It says "refused" when all
 *never*, and otherwise "unconfirmed", until a fence settles it.
 
 The gateway does hold a call for up to 800 ms while a shard has no leader, because nothing has been
-proposed yet. Once a shard has been leaderless for that long, further calls are refused at once.
+proposed yet. Once a shard has been leaderless for that long, further calls are refused at once. So is a command for a
+shard with no leader, if the gateway has no link to most of that shard's nodes, since no failover can come. Before that, a send with
+a time limit of one second had only 200 ms to spare after two of three nodes died, and on a busy machine it once ended
+unconfirmed. A sweep in the simulator showed the same every time with limits of 200 and 500 ms.
 
 ## A refusal must survive a change of owner
 The [black-box check](independent-check.md) twice saw sends end unconfirmed that were begun 2 s after the
@@ -57,3 +60,12 @@ repeated the sends under the same ids. Waiting a while before a refusal is repor
 race. Now whichever comes first decides: a repeat that is queued withdraws the refusal, and a refusal that has been
 read ends the repeat. A leaving owner also drops the notes of sends that came back stale. What has been read is
 remembered only by that owner, so a sender that sleeps through a whole owner's life could still be contradicted.
+
+## A late "saved" that ended as refused
+A lab run on a badly overloaded machine showed one message that its sender had settled as refused. The send had a key, so it may be called
+saved only once its text has been read back. Its deadline passed, the fence was refused for load, and then the late answer "saved" came. That answer
+did not raise the log's head, so the device believed that it had read everything, did not find the id, and said "refused".
+
+The first two guesses were wrong: a repeated frame that the overload door answered on its own, and a cache miss that emptied the fence's answer. The cause was found by
+reading, and then staged in the simulator (`a_late_answer_that_it_was_saved_stands_while_the_fence_is_refused`). The seeds had missed it, since it needs a keyed send, a late answer,
+a refused fence and a late push all at once.

@@ -65,3 +65,18 @@ It costs six system calls a line. A `sync` that fetches and prints 40,000 messag
 
 What remains is one line, between its mark and its write, and the rest of a part if the computer
 restarts before the next reader runs.
+
+## A long backlog through the command line
+`sync` of 40,000 messages over 300 epochs should take 0.6 s as a whole command. `scripts/time-sleeper.sh` makes that backlog. These are three alternating runs at a raised priority, on a machine whose load
+average was near 200, so compare them only with each other.
+
+| | Wall time |
+|---|---|
+| At first: 625 reservations of 64 messages, each a durable commit | 3.1, 3.5, 3.8 s |
+| A full batch of 512 is reserved at once (`635b95c`) | 1.9, 2.1, 1.9 s |
+| The next batch is read and turned into lines while one is printed (`5d0e79d`) | 1.8, 2.1, 1.7 s |
+
+The second step cut the time from the first line to the last from 1.3 s to 0.85 or 1.0. The first gives up little: output that was written just before a power cut is in the page cache, and is lost as well.
+
+The goal is missed. The device's one thread fetches, checks and stores the backlog, which took 0.77 s with nothing printed. It then reads and decrypts every message twice more, once for the index of edits and once for the inbox, so the first line came after a second.
+Each line also costs six system calls. The next step would be to hand messages to the printer as they are stored.

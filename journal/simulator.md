@@ -39,9 +39,53 @@ reseals, though it can pass on anything it may read. I assumed that agreeing on 
 device had the cut, and that an interrupted recovery could not land its removal after the final
 audit began.
 
+I also took "all devices agree" to mean that every node serves again, and then read from a random
+node with no second try. One `cluster` seed in 50,000 (39748, at `6cb7cf4`) failed on that. It looked
+like the known wait after a power cut, but the trace ended 0.3 s after the mending. Node 3's twin had
+just been killed, and node 3 had yet to hear from the leader, so it rightly marked its answer as not
+current. It served 46 ms later. Now a failed read waits until every node serves, for what is left of
+P4's 30 s, and must then succeed. A plain retry would have let a healthy node hide a stuck one. The
+same check of every node also ends each story with an honest store, where a sample had to do before.
+It comes last so that it moves no draw in a story that passed.
+
 **Limits that it exposed.** With a lying store, a device that has lost its cache can be made to show
 an old message as new. And a message whose key was sealed to a spoiled epoch stays a placeholder if
 the reader, or everyone else who had the key, leaves the group before it is repaired.
 
 **A nuisance.** A seed replays only on its own commit, since any change to a frame moves all later
 draws. A find becomes a lasting test only when it is written out as a script.
+
+## What 50,000 seeds found that 3,000 did not
+With forks, pending removals and the summary in place, 3,000 seeds passed in each of the eight modes. Then 50,000 of each, at `6cb7cf4`, gave six failures.
+
+| Seed | Cause | Fixed in |
+|---|---|---|
+| `cluster` 27544 | A removal whose targets had different votes got the id of only some of them, and signing that said "confirmed". | `3267f3a` |
+| `cluster` 34703 | A device restarted during a removal, and a replica that was behind told it that none was under way. | `55998dd` |
+| `cluster` 39748 | The checker asked one node once, 0.3 s after the heal. | `86703bf` |
+| `devices` 14615, 49482 | A signer that had not heard of the target took it to be out, and said "confirmed". | `738da68` |
+| `restores` 38560 | A change of members that was answered just after a rewind was not noted. | `96bd6a4` |
+
+Each fix reshuffles the stories. `cluster` passed all 50,000 at `ae26c79`, and at `0983dcb` seed 30511 failed: "P5: history differs", with a conversation that holds nothing. The message
+was that of 34703, so I guessed at an unfinished removal. It was a [device that waited for itself](log-hashes.md#a-device-that-waited-for-itself) after a restore, fixed in `8df4038`.
+The seed passes with that fix alone. A clean 50,000 therefore bounds
+the rate of such faults, at about one in 50,000, and does not show that there are none.
+
+## The next sweep
+At `84a3e8d` time ran out after 385,050 of the 400,000 seeds, on 27 machines for 16 minutes. Six failed, again in ways that 1,400 seeds of each mode had not shown.
+
+| Seed | Cause |
+|---|---|
+| `rollbacks` 10837 | A [held message that the store had lost](log-hashes.md#a-held-message-that-was-lost) was shown after a later one. |
+| `devices` 9167, 13399 | The story's users signed in a circle. One removal had two ids, a pending removal's and a proposal's, and signing either answered with the other. Each answer was true, so the users now sign each id once. The two ids remain. |
+| `follows` 39288 | A restored shard lacked a conversation, which looked like a fault in increments. A restarted follower had used a copy's number again, and the simulator's folder built on what was by then another shard's copy. The real folder drops unsaved copies when it is opened, and now so does this one. |
+| `cluster` 49769 | The wait before asking for a key again was the time since the first request. A clock that leapt two years made it two years, and a month's sleep would have made it a month. It now doubles by count. |
+| `liar` 14790 | The store offered an old epoch to a member who had not heard of a removal. That member's record seated it, and linked the last key, which had been made after the removal. So the removed device read a message from a sender that knew of it. |
+
+For the last, a record now has no link, and a request gets no answer, while the writer does not know the epoch at which that account is seated. Refusing to write such a record at all would also stop the seat from going back.
+But a rollback can lose an epoch for good, and the group could then never have a key again. What is left needs the removed device's signature as well as the store: a request for a key once the seat has gone back, or once its account has left.
+Closing that takes keeping every generation's epochs, which devices don't.
+
+## One rule for order
+The check of a sender's order had been written four times: in the lab, and in three kinds of story. It is now `SendOrder`, which each feeds from its own clock. The rest of the two checkers stays apart.
+The simulator judges by the store's logs and really decrypts, while the lab has only what devices printed and clocks that differ, so one checker would have to be the weaker of the two.

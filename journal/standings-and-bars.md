@@ -78,3 +78,40 @@ time, among 37 tests:
 | Any receipt clears the outbox | 2 |
 | A fingerprint match counts as a repeated id | 2 |
 | Writers are left out of a flush | 19 |
+
+## A removal that no one finished
+
+One `cluster` story in 50,000 (seed 34703) left a new device without an old message. A device had removed itself. The account's last device
+fetched that fact and crashed before it wrote the cut. It then signed in while the shard had no majority, and a replica that lacked the fact said that no
+removal was open. That a removal is open is kept only in memory, and the fact was never fetched again, so nothing wrote the cut until the next sign-in.
+The missing message first suggested the summary or the backlog, and then the store's list of missing cuts. Neither was at fault.
+
+A sign-in that is not current now leaves the question open if the account has ever removed a device.
+That costs one `Removal` call. Storing the flag would also do, but it changes a stored format to repeat what the store knows.
+
+The same sign-in also counts the waiting proposals, and a count that was too low kept one unannounced until the next sign-in. A proposal adds no fact, so the first
+form of the rule, which compared counts of facts, could not have caught that. Now any sign-in that is not current makes the device ask.
+
+A node that loses track of a shard's changes can miss a proposal's notice in the same way. Having every device ask at each `Resync` would cost two barrier reads for
+each of that node's devices, just when it is struggling. The node already reads each session's role again, and that answer counts the proposals, so it repeats the notice if there are any.
+The device asks at a `Resync` only if it has announced one, which may have ended.
+
+## Bars that can be lifted
+
+The bar of a pending removal was at first known only to the account's shard and the gateways. I had put the gap at one round trip. A test showed that it had no end: a gateway that
+is cut off from the account's shard, but reaches a conversation's, went on serving the thief. No key changes with a bar, so the thief could read all of it.
+
+| Option | Verdict |
+|---|---|
+| A session that may have missed news sends nothing until it has asked | The gateway in the test does not know that it has missed anything. |
+| Ask the account's shard, behind a barrier, for each call and push | Every message would depend on a second shard. |
+| Report the bar once every gateway has it | One dead node would hold up every bar, unless a lease and so a clock decided. |
+| **Send the bars with the standing, and report them once every shard has them** | Chosen, and the only one built. It is how a removal is confirmed. |
+
+A change of bars raises the account's index, and so makes a new standing. The shard keeps the bars in one map in memory, which is nearly always empty. It refuses sends, fences and reads by it,
+and a saved entry carries the bars of its readers, so the gateway needs no knowledge of its own. A replica that has not applied the bar has nothing later to give.
+
+Lifting waits for nothing. A session's voucher is the index at which it was seen to be free, so one above the bar's index outranks it. For a like reason a shard ignores bars from before the last
+restore: every sign-in since then has seen them, and one that the account's shard lost would never be lifted.
+
+The price is that `device remove` can't say "pending" while one of the account's shards is down. It says "unconfirmed", and the bar holds at every other shard meanwhile.

@@ -6,9 +6,11 @@ from collections.abc import Callable
 
 from check.drive.device import Device
 from check.drive.program import Setting
-from check.record import Enrolled, Line, Polled, Ran, Task, now
+from check.record import Confirmed, Enrolled, Line, Polled, Ran, Task, now
 
 PATIENCE_S = 120.0
+GO_ON_S = 0.5
+"""For this long, a device that is barred or removed goes on sending."""
 AGREED_FIELDS = ("epoch", "root", "members", "key_check")
 
 
@@ -39,21 +41,37 @@ class Account:
         """The first line of `insist_all`, if there is one."""
         return next(iter(self.insist_all(device, *args, stdin=stdin)), {})
 
-    def insist_all(self, device: Device, *args: str, stdin: tuple[str, ...] = ()) -> list[Line]:
-        """Repeats a command until it exits 0, with a second signature if it asks for one."""
+    def insist_all(
+        self, device: Device, *args: str, stdin: tuple[str, ...] = (), target: Device | None = None
+    ) -> list[Line]:
+        """Repeats a command until it exits 0, with further signatures while it asks for them.
+
+        If no other device will do, a removal's `target` agrees to go, in place of three days' wait.
+        """
         runs: list[Ran] = []
 
         def attempt() -> bool:
-            runs.append(ran := device.run(*args, stdin=stdin))
-            others = [other for other in self.live if other is not device]
-            if ran.code == 5 and others:
-                runs.append(others[0].run("proposal", "sign", ran.lines[0]["proposal"]))
+            runs.append(device.run(*args, stdin=stdin))
+            if runs[-1].code == 5 and target:
+                time.sleep(GO_ON_S)
+            for other in [other for other in self.live if other is not device]:
+                if runs[-1].code == 5:
+                    runs.append(other.run("proposal", "sign", runs[-1].lines[0]["proposal"]))
+            if runs[-1].code == 5 and target:
+                target.run("proposal", "sign", runs[-1].lines[0]["proposal"])
+                runs.append(device.run(*args, stdin=stdin))
             return runs[-1].code == 0
 
-        self.persist(
-            " ".join(args[: 2 if args[0] in ("device", "group", "shares") else 1]), attempt
-        )
+        name = " ".join(args[: 2 if args[0] in ("device", "group", "shares") else 1])
+        self.persist(name, attempt)
+        self.note_confirmed(name, runs[0].began, runs[-1])
         return runs[-1].lines
+
+    def note_confirmed(self, name: str, began: float, ran: Ran) -> None:
+        for line in ran.lines[:1]:
+            if line.get("status") == "confirmed":
+                backed_up = line.get("backed_up", True)
+                self.setting.record.add(Confirmed(ran.t, began, f"{name} ({self.name})", backed_up))
 
     def new_device(self, suffix: str = "") -> Device:
         home = f"{self.name}.{len(self.made)}{suffix}"
@@ -84,7 +102,7 @@ class Account:
     def remove(self, remover: Device, target: Device) -> None:
         """The caller has taken `target` out of `live`. It keeps running throughout."""
         target.note("removing")
-        self.insist(remover, "device", "remove", target.id)
+        self.insist_all(remover, "device", "remove", target.id, target=target)
         self._shut_out([target])
 
     def recover(self) -> Device:
@@ -99,8 +117,17 @@ class Account:
         return device
 
     def replace_shares(self) -> None:
-        line = self.insist(self.live[0], "shares", "replace", stdin=self._quorum())
-        self.shares = line["shares"]
+        """It is repeated only if it ends before it has printed the new shares."""
+        began = now()
+
+        def attempt() -> bool:
+            ran = self.live[0].run("shares", "replace", stdin=self._quorum())
+            self.note_confirmed("shares replace", began, ran)
+            printed = [line["shares"] for line in ran.lines if "shares" in line]
+            self.shares = printed[0] if printed else self.shares
+            return bool(printed)
+
+        self.persist("shares replace", attempt)
 
     def poll(self) -> None:
         """Asks every live device for its status until all say the same."""
@@ -108,7 +135,10 @@ class Account:
 
         def attempt() -> bool:
             for device in self.live:
-                statuses[device.home] = next(iter(device.run("status").lines), {})
+                ran = device.run("status")
+                statuses[device.home] = status = next(iter(ran.lines), {})
+                if status.get("current"):
+                    device.glance(ran.began)
             views = {repr([s.get(f) for f in AGREED_FIELDS]) for s in statuses.values()}
             settled = all(s.get("current") and s.get("key_check") for s in statuses.values())
             return settled and len(views) == 1
@@ -121,7 +151,7 @@ class Account:
     def _shut_out(self, devices: list[Device]) -> None:
         for device in devices:
             device.note("removed")
-        time.sleep(0.5)  # They go on sending for a moment.
+        time.sleep(GO_ON_S)
         for device in devices:
             device.sleep()
         self.removed += devices

@@ -116,6 +116,7 @@ class Churn:
 
             def attempt() -> bool:
                 ran = device.run("group", *args)
+                account.note_confirmed(f"group {args[0]}", began, ran)
                 left_before = args[0] == "leave" and "not in the conversation" in ran.stderr
                 return ran.code == 0 or left_before
 

@@ -30,4 +30,5 @@ def held_codes(person: Bystander) -> Iterator[None]:
     members = person.insist(gone, "status")["members"]
     joined = [code["device"] in members for code in codes]
     person.expect("codes outlast every fault", joined, [True, True])
-    person.do("device", "remove", *(code["device"] for code in codes))
+    linked_ids = [code["device"] for code in codes]
+    person.insist_all(person.live[0], "device", "remove", *linked_ids, target=gone)

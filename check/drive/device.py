@@ -11,7 +11,7 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from check.drive.program import HANG_S, KEY, Command, Setting, spawn
-from check.record import Answered, Printed, Ran, Read, Searched, Sent, Stage, Staged, now
+from check.record import GLANCE, Answered, Printed, Ran, Read, Searched, Sent, Stage, Staged, now
 
 WORD = "plainword"
 """Every text begins with this, so that a disk can be searched for it."""
@@ -37,6 +37,7 @@ class Device:
         self.setting, self.home, self.chats = setting, home, chats
         self.id = ""
         self._rng = random.Random(seed)
+        self._glances = itertools.count(int(seed * 1000))
         self._quiet = threading.Event()
         self._lanes: list[threading.Thread] = []
         self._watch: tuple[Command, threading.Thread] | None = None
@@ -77,6 +78,15 @@ class Device:
         code = self._finish(command).code
         self.setting.record.add(Read(now(), self.home, chat, lines, final))
         return code
+
+    def glance(self, current_at: float) -> None:
+        """Records the end of one conversation, as the device holds it without a further sync."""
+        chat = list(self.chats)[next(self._glances) % len(self.chats)]
+        command = self._start("--no-sync", "history", self.chats[chat], "--last", str(GLANCE))
+        command.expect_end()
+        lines = list(command.lines())
+        self._finish(command)
+        self.setting.record.add(Read(now(), self.home, chat, lines, False, current_at))
 
     def sync(self) -> None:
         command = self._start("sync")

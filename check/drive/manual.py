@@ -1,10 +1,9 @@
 """A quiet cluster that is founded, grown and shrunk as `docs/operating.md` says."""
 
 import json
-import random
 import shutil
-import socket
 import subprocess
+import time
 from contextlib import ExitStack, suppress
 from dataclasses import replace
 from pathlib import Path
@@ -12,15 +11,14 @@ from pathlib import Path
 from check.drive import habits, limits, rewind
 from check.drive.account import GaveUpError
 from check.drive.bystander import Bystander
-from check.drive.nodes import WHOLE_S, Node
+from check.drive.nodes import WHOLE_S, Node, free_ports
 from check.drive.program import Setting, operate
 from check.record import Barred, Line, now
 
-PORTS = range(10_000, 32_000, 2)
-"""Below those that the kernel hands out, so that no connection takes one before its node does."""
 ALERTED_METRICS = (
     *("shards_leaderless", "shards_degraded", "replicas_waiting", "disk_free_bytes"),
     *("refused_total", "core_round_seconds", "log_write_seconds"),
+    *("disk_hung", "backup_followed", "backup_stopped_shards", "build_info"),
 )
 
 
@@ -37,26 +35,13 @@ def follow_the_manual(setting: Setting) -> None:
         site.replace_a_node()
 
 
-def _free_ports(count: int) -> list[int]:
-    """Each has the next one free too, for HTTP."""
-    ports: list[int] = []
-    for port in random.sample(PORTS, len(PORTS)):
-        with suppress(OSError), socket.socket() as own, socket.socket() as http:
-            own.bind(("127.0.0.1", port))
-            http.bind(("127.0.0.1", port + 1))
-            ports.append(port)
-        if len(ports) == count:
-            break
-    return ports
-
-
 class Site:
     def __init__(self, setting: Setting, running: ExitStack) -> None:
         self._program, self._record, self._running = setting.program, setting.record, running
         self._folder = setting.folder / "site"
         self._folder.mkdir()
         self._operator, self._stranger = self._folder / "operator", self._folder / "stranger"
-        self._ports = {f"n{n}": port for n, port in enumerate(_free_ports(4), 1)}
+        self._ports = {f"n{n}": port for n, port in enumerate(free_ports(4), 1)}
         setting = replace(setting, cluster=self._operator / "cluster.json")
         self.ann, self.bob = Bystander(setting, "ann", 0), Bystander(setting, "bob", 1)
 
@@ -67,11 +52,16 @@ class Site:
             operate(self._program, operator, "init", "--shards", "32", *founders).check_returncode()
         first = self._join("n1")
         self.ann.persist("start a node", lambda: first.get("/health/alive")[0] != 0)
-        self._record.add(first.probe(has_majority=False))
+        self._record.add(first.probe("no majority"))
+        others = [f"127.0.0.1:{self._ports[name]}" for name in ("n2", "n3")]
+        self.ann.persist(
+            "be told whom a lone founder waits for",
+            lambda: all(addr in first.get("/health/ready")[1] for addr in others),
+        )
         nodes = [first, self._join("n2"), self._join("n3")]
         self._do("wait", "--within", str(WHOLE_S))
         for node in nodes:
-            self._record.add(node.probe(has_majority=True))
+            self._record.add(node.probe("whole"))
         metrics = first.get("/metrics")[1]
         missing = [name for name in ALERTED_METRICS if f"# HELP lanternpost_{name}" not in metrics]
         self.ann.expect("each metric to alert on is there, with its help", missing, [])
@@ -99,7 +89,15 @@ class Site:
         first, second = (line["invitation"] for line in self._do("invite", "--count", "2"))
         foreign = json.loads(operate(self._program, self._stranger, "invite").stdout)["invitation"]
         ann.sign_up(first)
-        for kind, code in (("no", None), ("a used", first), ("another cluster's", foreign)):
+        expired, named, revoked = (
+            self._do("invite", *terms)[0]["invitation"]
+            for terms in (["--expires", "1s"], ["--name", "dana"], [])
+        )
+        self._do("invitation", "revoke", revoked)
+        time.sleep(1.1)
+        codes = {"no": None, "a used": first, "another cluster's": foreign}
+        codes |= {"another name's": named, "a revoked": revoked, "an expired": expired}
+        for kind, code in codes.items():
             invited = ("--invitation", code) if code else ()
             ran = bob.new_device().run("signup", bob.name, *bob.cluster(), *invited)
             bob.barred(f"signing up with {kind} invitation", ran, "invitation")
@@ -140,6 +138,7 @@ class Site:
         }
         node = Node(entry, self._folder)
         node.start()
+        self._running.callback(node.forget_boot)
         self._running.callback(node.kill)
         return node
 

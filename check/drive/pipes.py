@@ -59,8 +59,13 @@ def _end_behind_a_full_pipe(person: Bystander, device: Device, ending: int) -> l
         # It stands still meanwhile, or it would write to a pipe that is about to be thrown away.
         process.send_signal(signal.SIGSTOP)
         os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
-        with pipe:
-            lines = [json.loads(text) for text in pipe.read(1 << 20).split(b"\n")[:-1]]
+        with open(f"/proc/self/fd/{pipe.fileno()}", "wb") as inlet:
+            with pipe:
+                lines = [json.loads(text) for text in pipe.read(1 << 20).split(b"\n")[:-1]]
+            # A command that another thread is starting holds the pipe open until its `exec`.
+            closed = select.poll()
+            closed.register(inlet, select.POLLERR)
+            closed.poll()
         process.send_signal(signal.SIGCONT)
         watch.expect_end()
     else:

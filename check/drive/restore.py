@@ -6,24 +6,26 @@ from contextlib import suppress
 
 from check.drive.account import GaveUpError
 from check.drive.bystander import Bystander
+from check.drive.cluster import Cluster
 from check.drive.device import Device
-from check.drive.nodes import Faults
 from check.drive.program import Setting
 from check.drive.world import World
-from check.record import Line
+from check.record import Line, now
 
 
-def restore_under_churn(setting: Setting, world: World, faults: Faults, seconds: float) -> None:
+def restore_under_churn(setting: Setting, world: World, cluster: Cluster, seconds: float) -> None:
     with suppress(GaveUpError):  # It is in the record.
         circle = Circle(setting)
         with world.chatting([]):
             with world.churning():
                 time.sleep(seconds / 10)
-                faults.back_up()
+                backup, backup_t = setting.folder / "backup", now()
+                cluster.operate("backup", str(backup)).check_returncode()
                 circle.change()
                 time.sleep(seconds / 3)
             with world.restoring():
-                faults.restore()
+                cluster.lose()
+                cluster.restore(backup, backup_t)
             with world.churning():
                 circle.come_back()
                 time.sleep(seconds / 3)

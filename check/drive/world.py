@@ -42,12 +42,13 @@ class World:
                     device.kill()
 
     @contextmanager
-    def churning(self) -> Iterator[None]:
+    def churning(self, scripts: bool = True) -> Iterator[None]:
         """Keeps accounts changing and scripts playing for a block."""
         stop = threading.Event()
         with ThreadPoolExecutor(len(self._accounts) + 1) as pool:
             churns = [pool.submit(Churn(a, self._groups).run, stop) for a in self._accounts]
-            churns.append(pool.submit(Features(*self._pair).run, stop))
+            if scripts:
+                churns.append(pool.submit(Features(*self._pair).run, stop))
             try:
                 yield
             finally:

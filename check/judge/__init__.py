@@ -4,9 +4,9 @@ import re
 from collections import Counter
 from collections.abc import Callable, Iterator
 
-from check.judge import access, operating, saving, showing, timing
+from check.judge import access, backups, currency, operating, saving, showing, timing
 from check.judge.story import Story
-from check.record import Expected, Ran, Task
+from check.record import Confirmed, Expected, Followed, Printed, Ran, Task
 
 
 def features_as_documented(story: Story) -> Iterator[str]:
@@ -30,6 +30,7 @@ JUDGEMENTS: list[Callable[[Story], Iterator[str]]] = [
     saving.nothing_saved_without_majority,
     saving.refused_without_majority,
     saving.refused_on_a_new_connection,
+    saving.refusals_have_the_right_code,
     saving.one_id_for_a_key,
     saving.no_plaintext_on_disks,
     showing.shown_as_sent,
@@ -41,8 +42,12 @@ JUDGEMENTS: list[Callable[[Story], Iterator[str]]] = [
     showing.streams_miss_nothing,
     showing.a_kill_costs_one_line,
     showing.history_is_not_news,
+    currency.streams_are_current_when_they_say,
+    currency.held_is_not_current,
+    currency.status_is_current_when_it_says,
     access.removed_reads_nothing,
     access.removed_writes_nothing,
+    access.shut_out_at_once,
     access.outsiders_stay_out,
     access.same_state_and_keys,
     timing.agree_in_time,
@@ -52,9 +57,13 @@ JUDGEMENTS: list[Callable[[Story], Iterator[str]]] = [
     timing.commands_end_well,
     features_as_documented,
     operating.status_tells_the_truth,
-    operating.alive_is_not_ready,
+    operating.health_checks_tell_the_truth,
+    operating.misplaced_nodes_end,
+    operating.a_minority_stops_no_one,
     operating.restarts_go_unnoticed,
     operating.refusals_are_quick_and_clear,
+    backups.removals_say_if_backed_up,
+    backups.status_dates_the_backup,
     enough_happened,
 ]
 
@@ -69,6 +78,10 @@ def report(story: Story) -> bool:
     _tally("Settled later", Counter(m.settled for m in story.messages.values() if m.settled))
     _tally("Changes", Counter(task.name.split(" (")[0] for task in story.all(Task)))
     _tally("Homes", Counter(s.stage for home in story.homes.values() for s in home.stages))
+    confirmed = (("" if c.backed_up else "not ") + "backed up" for c in story.all(Confirmed))
+    if story.all(Followed):
+        _tally("Confirmed removals", Counter(confirmed))
+    _tally("Events", Counter(p.line["event"] for p in story.all(Printed) if "event" in p.line))
     errors = [ran.stderr.strip().split("\n")[-1] for ran in story.all(Ran) if ran.code == 1]
     _tally("Exit code 1", Counter(repr(re.sub("[0-9a-f]{6,}", "_", e)) for e in errors))
     print(f"Scripted expectations: {len(story.all(Expected))}")

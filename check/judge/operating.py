@@ -4,26 +4,59 @@ from collections.abc import Iterator
 
 from check.judge.story import Story
 from check.judge.timing import AT_ONCE_S, waits
-from check.record import Barred, Probed, Stopped, Surveyed
+from check.record import Barred, Condition, Misplaced, Phase, Probed, Stopped, Surveyed
 
 HAND_OVER_S = 4.0
 """The 3 s that a node may take to hand its shards over, and 1 s for its process to end."""
+MISPLACED_S = 10.0
+"""The docs say "within seconds"."""
+FAIL_OVER_S = 4.0
+"""The longest silence that nodes allow each other, under overload."""
+UNSOUND: tuple[Phase, ...] = ("degraded", "no-majority", "majority-dead")
+HEALTH: dict[Condition, tuple[int, int, int]] = {
+    "whole": (200, 200, 200),
+    "fellow ailing": (200, 200, 503),
+    "own disk hung": (200, 503, 503),
+    "no majority": (200, 503, 503),
+}
 
 
 def status_tells_the_truth(story: Story) -> Iterator[str]:
-    """Operating: `cluster status` exits 0 only if every shard has all its replicas, and else 4."""
+    """Operating: `cluster status` exits 0 only if every shard is whole, and 4 if a node answers."""
+    unsound = [span for phase in UNSOUND for span in story.phases(phase)]
     for survey in story.all(Surveyed):
         ailing = survey.dead + survey.waiting
+        ailing += [fault for a, b, fault in unsound if a < survey.began and survey.t < b]
         whole = not ailing and sum(survey.replicas.values()) >= survey.wanted > 0
-        if survey.code != 4 and not (survey.code == 0 and whole):
+        unreachable = survey.code == 1 and not survey.listening
+        if survey.code != 4 and not unreachable and not (survey.code == 0 and whole):
             yield f"{survey}"
 
 
-def alive_is_not_ready(story: Story) -> Iterator[str]:
-    """Operating: a running node is alive, and is ready just when it reaches a majority."""
+def health_checks_tell_the_truth(story: Story) -> Iterator[str]:
+    """Operating: ready just with a majority and a sound disk; safe to stop just when whole."""
     for probe in story.all(Probed):
-        if (probe.alive, probe.ready) != (200, 200 if probe.has_majority else 503):
+        if (probe.alive, probe.ready, probe.safe_to_stop) != HEALTH[probe.condition]:
             yield f"{probe}"
+
+
+def misplaced_nodes_end(story: Story) -> Iterator[str]:
+    """Operating: one of two twins, and each node on another's data, soon exits 1 and says why."""
+    for case in story.all(Misplaced):
+        clear = all(code == 1 and case.cause in said for code, said in case.ended)
+        if len(case.ended) != case.wanted or not clear or case.t - case.began > MISPLACED_S:
+            yield f"{case.attempt}, after {case.t - case.began:.1f} s: {case.ended}"
+
+
+def a_minority_stops_no_one(story: Story) -> Iterator[str]:
+    """Operating: with a node or a zone dead or hung, shards fail over and sends are saved."""
+    failures = [wait for wait in waits(story) if wait.failure]
+    for began, ended, fault in story.phases("degraded"):
+        for wait in failures:
+            if began + FAIL_OVER_S < wait.began and wait.ended < ended:
+                yield f"{wait.what} failed at {wait.ended:.2f}, well into '{fault}'"
+        if not any(began < m.sent.t and m.saved_at < ended for m in story.messages.values()):
+            yield f"nothing was saved during '{fault}'"
 
 
 def restarts_go_unnoticed(story: Story) -> Iterator[str]:

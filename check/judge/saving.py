@@ -71,6 +71,22 @@ def _left_unconfirmed(story: Story, began: float, ended: float) -> Iterator[Mess
                 yield message
 
 
+def refusals_have_the_right_code(story: Story) -> Iterator[str]:
+    """Commands: a refusal's `code` is `removed` just on a removed device, and `denied` by rule."""
+    for message in story.messages.values():
+        sender = story.homes[message.sent.home]
+        for answer in (a for a in message.answers if a.line["status"] == "refused"):
+            codes = {"unavailable"}
+            if not story.inside(sender.account, message.sent.chat, message.sent.t, answer.t):
+                codes.add("denied")
+            if answer.t > sender.first("removing"):
+                codes |= {"removed", "denied"}
+            if "was removed from its account" in answer.line.get("reason", ""):
+                codes &= {"removed"}
+            if answer.line.get("code") not in codes:
+                yield f"{message} was refused with {answer.line}"
+
+
 def one_id_for_a_key(story: Story) -> Iterator[str]:
     """Bots: each repetition of a saved send under its key answers with the same id."""
     for message in story.messages.values():

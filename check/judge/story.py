@@ -15,6 +15,7 @@ from check.record import (
     Membership,
     Phase,
     Printed,
+    Ran,
     Read,
     Restored,
     Sent,
@@ -93,6 +94,9 @@ class Story:
         for staged in self.all(Staged):
             if staged.home in self.homes:
                 self.homes[staged.home].stages.append(staged)
+        self.runs: dict[str, list[Ran]] = defaultdict(list)
+        for ran in self.all(Ran):
+            self.runs[ran.home].append(ran)
         self._restores = self.all(Restored)
         self._follow_messages()
 
@@ -127,6 +131,9 @@ class Story:
     def undone(self, message: Message) -> bool:
         """Whether a restore may have taken it from the store, as the docs say it does."""
         return any(message.sent.t < r.t and r.backup_t < message.stored_by for r in self._restores)
+
+    def restored_by(self, t: float) -> bool:
+        return any(restore.t < t for restore in self._restores)
 
     def phases(self, wanted: Phase) -> Iterator[tuple[float, float, str]]:
         """Each stretch of one phase: its start, its end, and the name of the latest fault."""

@@ -51,7 +51,8 @@ class Sample:
             "at_ms": t * 1000,
         }
         self.events.append(Sent(t, home, chat, text, 10))
-        self.events.append(Answered(t + took_s, text, {"id": text, "status": status}))
+        code = {"code": "unavailable"} if status == "refused" else {}
+        self.events.append(Answered(t + took_s, text, {"id": text, "status": status, **code}))
 
     def show(self, t: float, home: str, text: str, **changes: object) -> None:
         self.events.append(Printed(t, home, {**self.lines[text], **changes}))

@@ -6,7 +6,7 @@ import unittest
 from contextlib import closing
 from pathlib import Path
 
-from check.drive.nodes import dev_cluster
+from check.drive.cluster import Cluster, dev_cluster
 from check.drive.program import Setting
 from check.record import Recorder
 
@@ -29,9 +29,9 @@ def with_script(test: unittest.TestCase, script: str) -> Setting:
     return Setting(program, folder, folder, record, 1)
 
 
-def with_cluster(test: unittest.TestCase, rate_per_s: float) -> Setting:
+def with_cluster(test: unittest.TestCase, rate_per_s: float) -> tuple[Setting, Cluster]:
     """The real program, and a cluster of its own."""
     folder, record = _scratch(test)
     program = Path(PROGRAM).resolve()
-    test.enterContext(dev_cluster(program, folder / "dev", record))
-    return Setting(program, folder / "dev/cluster.json", folder, record, rate_per_s)
+    cluster = test.enterContext(dev_cluster(program, folder / "dev", record))
+    return Setting(program, folder / "dev/cluster.json", folder, record, rate_per_s), cluster

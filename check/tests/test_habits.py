@@ -4,9 +4,8 @@ These need the real program, named by `LANTERNPOST_PROGRAM`. A fault changes wha
 """
 
 import secrets
-import subprocess
 import unittest
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from contextlib import closing
 from dataclasses import replace
 from unittest.mock import patch
@@ -15,28 +14,11 @@ from check.drive import habits
 from check.drive.bystander import Bystander
 from check.drive.device import Device
 from check.drive.program import KEY, Setting
-from check.record import Expected, Ran, Recorder, load
+from check.record import Expected, Recorder, load
+from check.tests.planted import Args, Fault, Plain, ignored, instead
 from check.tests.settings import needs_program, with_cluster
 
-RUN, RUN_PLAINLY = Device.run, Device.run_plainly
-Args = tuple[str, ...]
-Plain = subprocess.CompletedProcess[str]
-Fault = tuple[str, Callable[..., Ran | Plain]]
-"""A method of `Device`, and what stands in for it."""
-
-
-def instead(word: str, change: Callable[[Args], Args]) -> Fault:
-    """A command that holds this word is changed."""
-
-    def run(device: Device, *args: str, stdin: Sequence[str] = ()) -> Ran:
-        return RUN(device, *(change(args) if word in args else args), stdin=stdin)
-
-    return "run", run
-
-
-def ignored(word: str) -> Fault:
-    """A command that holds this word exits 0, and does nothing."""
-    return instead(word, lambda _: ("status",))
+RUN_PLAINLY = Device.run_plainly
 
 
 def printed(change: Callable[[str], str]) -> Fault:
@@ -93,7 +75,7 @@ def broken(setting: Setting, script: habits.Script) -> list[str]:
 @needs_program
 class Habits(unittest.TestCase):
     def setUp(self) -> None:
-        self.setting = with_cluster(self, 0)
+        self.setting, _ = with_cluster(self, 0)
 
     def test_each_planted_fault_is_caught(self) -> None:
         for script, (method, faulty), promise in FAULTS:

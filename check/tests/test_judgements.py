@@ -12,17 +12,23 @@ from check.judge.timing import recoveries
 from check.record import (
     Answered,
     Barred,
+    Condition,
+    Confirmed,
     Enrolled,
     Event,
     Expected,
+    Followed,
     Mark,
+    Misplaced,
     Printed,
     Probed,
     Ran,
     Read,
     Recorder,
+    Restarted,
     Restored,
     Searched,
+    Sent,
     Staged,
     Stopped,
     Surveyed,
@@ -81,8 +87,46 @@ def witness(sample: Sample) -> None:
 
 def survey(code: int, dead: list[str], *replicas: int) -> Step:
     held = {f"n{n}": count for n, count in enumerate(replicas)}
-    return add(Surveyed(9, dead, code, held, 6, []))
+    return add(Surveyed(9, 8, dead, code, held, 6, []))
 
+
+def probe(condition: Condition, *codes: int) -> Step:
+    return add(Probed(9, "n0", condition, *codes))
+
+
+def twins(took_s: float, *ended: tuple[int, str]) -> Step:
+    return add(Misplaced(9 + took_s, 9, "a twin", 1, list(ended), "twice"))
+
+
+def refuse(home: str, code: str, reason: str = "") -> Step:
+    line = {"id": "new", "status": "refused", "code": code, "reason": reason}
+    return add(Sent(50, home, "y", "new", 10), Answered(51, "new", line))
+
+
+def backup(t: float, state: str, age_ms: int) -> Step:
+    return add(Surveyed(t, t, [], 0, {"n0": 6}, 6, [], {"state": state, "age_ms": age_ms}))
+
+
+def event(t: float, name: str, chat: str = "y") -> Step:
+    return add(Printed(t, "bob.0", {"event": name, "chat": chat}))
+
+
+def glance(*texts: str) -> Step:
+    return lambda sample: sample.events.append(
+        Read(16, "bob.0", "x", [sample.lines[text] for text in texts], False, current_at=15)
+    )
+
+
+def pending(home: str, target: str, barred: bool = True) -> Step:
+    return add(Ran(41, 40, home, ["device", "remove", target], 5, [{"barred": barred}], ""))
+
+
+DEAD_BACKUP = add(Followed(2, "ready"), Followed(40, "dead"))
+CURRENT = add(Ran(41, 40, "bob.0", ["status"], 0, [{"current": True}], ""))
+ALL_RESTART = add(Restarted(45, 44))
+LATE = unshow("three"), show(45, "bob.0", "three")
+REWAKE = add(Staged(20, "bob.0", "asleep"), Staged(33, "bob.0", "awake"))
+RECOVERED = add(Enrolled(0, "ann.2", "ann", "ann.2"), Ran(36, 35, "ann.2", ["recover"], 0, [], ""))
 
 FAULTS: list[tuple[str, list[Step]]] = [
     ("nothing_lost", [history("bob.0", "one")]),
@@ -122,11 +166,54 @@ FAULTS: list[tuple[str, list[Step]]] = [
     ("one_order_for_all", [RESTORE, history("bob.1", "two")]),
     ("status_tells_the_truth", [survey(0, [], 2, 2, 1)]),
     ("status_tells_the_truth", [survey(0, ["n2"], 2, 2, 2)]),
-    ("status_tells_the_truth", [add(Surveyed(9, [], 0, {"n0": 6}, 6, ["n0"]))]),
+    ("status_tells_the_truth", [add(Surveyed(9, 8, [], 0, {"n0": 6}, 6, ["n0"]))]),
     ("status_tells_the_truth", [survey(1, ["n2"], 2, 2)]),
-    ("alive_is_not_ready", [add(Probed(9, "n0", False, 200, 200))]),
-    ("alive_is_not_ready", [add(Probed(9, "n0", False, 503, 503))]),
-    ("alive_is_not_ready", [add(Probed(9, "n0", True, 200, 503))]),
+    ("status_tells_the_truth", [add(Mark(7, "degraded"), Mark(11, "healed")), survey(0, [], 6)]),
+    ("health_checks_tell_the_truth", [probe("no majority", 200, 200, 503)]),
+    ("health_checks_tell_the_truth", [probe("no majority", 503, 503, 503)]),
+    ("health_checks_tell_the_truth", [probe("no majority", 200, 503, 200)]),
+    ("health_checks_tell_the_truth", [probe("fellow ailing", 200, 503, 503)]),
+    ("health_checks_tell_the_truth", [probe("fellow ailing", 200, 200, 200)]),
+    ("health_checks_tell_the_truth", [probe("own disk hung", 200, 200, 503)]),
+    ("health_checks_tell_the_truth", [probe("whole", 200, 200, 503)]),
+    ("misplaced_nodes_end", [twins(2)]),
+    ("misplaced_nodes_end", [twins(2, (1, "runs twice"), (1, "runs twice"))]),
+    ("misplaced_nodes_end", [twins(2, (0, "runs twice"))]),
+    ("misplaced_nodes_end", [twins(2, (1, "address in use"))]),
+    ("misplaced_nodes_end", [twins(11, (1, "runs twice"))]),
+    ("a_minority_stops_no_one", [add(Mark(29, "degraded"), Mark(55, "healed")), send("refused")]),
+    ("a_minority_stops_no_one", [add(Mark(40, "degraded"), Mark(45, "healed"))]),
+    ("refusals_have_the_right_code", [OUTAGE, refuse("ann.0", "denied")]),
+    ("refusals_have_the_right_code", [OUTAGE, refuse("ann.0", "removed")]),
+    ("refusals_have_the_right_code", [refuse("ann.1", "denied", "was removed from its account")]),
+    ("removals_say_if_backed_up", [DEAD_BACKUP, add(Confirmed(42, 41, "device remove", True))]),
+    ("removals_say_if_backed_up", [DEAD_BACKUP, add(Confirmed(22, 21, "device remove", False))]),
+    ("status_dates_the_backup", [DEAD_BACKUP, ALL_RESTART, backup(54, "behind", 14_000)]),
+    ("status_dates_the_backup", [DEAD_BACKUP, ALL_RESTART, backup(46, "following", 6000)]),
+    ("status_dates_the_backup", [DEAD_BACKUP, backup(43, "following", 3000)]),
+    ("status_dates_the_backup", [DEAD_BACKUP, backup(49, "behind", 9000)]),
+    ("status_dates_the_backup", [DEAD_BACKUP, backup(49, "stopped", 1000)]),
+    ("status_dates_the_backup", [DEAD_BACKUP, add(Surveyed(50, 49, [], 4, {"n0": 6}, 6, []))]),
+    ("streams_are_current_when_they_say", [*LATE, event(33, "offline"), event(34, "online")]),
+    ("held_is_not_current", [event(40.5, "held"), ran("bob.0", 0, "sync")]),
+    ("held_is_not_current", [event(32, "held"), CURRENT, event(44, "released")]),
+    (
+        "streams_are_current_when_they_say",
+        [*LATE, event(33, "offline"), event(33, "held", "x"), event(34, "online")],
+    ),
+    ("status_tells_the_truth", [add(Surveyed(9, 8, [], 1, {}, 0, [], listening=True))]),
+    ("streams_are_current_when_they_say", [*LATE, REWAKE, event(34, "ready")]),
+    ("streams_are_current_when_they_say", [*LATE, ran("bob.0", 0, "sync")]),
+    ("streams_are_current_when_they_say", [*LATE, event(33, "held"), ran("bob.0", 0, "sync")]),
+    ("status_is_current_when_it_says", [glance("one")]),
+    ("status_is_current_when_it_says", [glance()]),
+    ("shut_out_at_once", [pending("bob.0", "bob.1", barred=False)]),
+    ("shut_out_at_once", [pending("bob.0", "bob.1"), send("saved", home="bob.1")]),
+    ("shut_out_at_once", [pending("bob.1", "bob.0"), send("saved"), show(51, "bob.0", "new")]),
+    ("removed_writes_nothing", [pending("ann.1", "ann.0")]),
+    ("removed_writes_nothing", [add(Ran(41, 40, "ann.1", ["rotate"], 5, [{"barred": False}], ""))]),
+    ("removed_writes_nothing", [RECOVERED, pending("ann.1", "ann.0", barred=False)]),
+    ("same_state_and_keys", [lambda sample: sample.poll(barred_by="ann.0")]),
     ("restarts_go_unnoticed", [RESTART, send("refused")]),
     ("restarts_go_unnoticed", [add(Stopped(9, 4, "n0"))]),
     ("refusals_are_quick_and_clear", [add(Barred(9, 8, "a 13th device", 0, "12", "12"))]),
@@ -139,6 +226,7 @@ FAULTS: list[tuple[str, list[Step]]] = [
     ("removed_writes_nothing", [send("saved", home="ann.1")]),
     ("removed_writes_nothing", [send("unconfirmed", home="ann.1"), show(51, "bob.0", "new")]),
     ("removed_writes_nothing", [ran("ann.1", 0, "rotate")]),
+    ("removed_writes_nothing", [ran("ann.1", 5, "device", "remove")]),
     ("outsiders_stay_out", [history("cat.0", "one")]),
     ("outsiders_stay_out", [send("saved", home="cat.0", chat="x")]),
     ("same_state_and_keys", [lambda sample: sample.poll(key_check="other")]),
@@ -182,7 +270,33 @@ ALLOWED: dict[str, list[Step]] = {
     ],
     "a restore loses what came after the backup": [RESTORE, history("bob.1", "one")],
     "status waits for an empty disk": [survey(4, [], 2, 2, 0), survey(0, [], 2, 2, 2)],
-    "a lone node is alive and not ready": [add(Probed(9, "n0", False, 200, 503))],
+    "a lone node is alive and not ready": [probe("no majority", 200, 503, 503)],
+    "status fails with every node dead": [add(Surveyed(9, 8, [], 1, {}, 0, [], listening=False))],
+    "a restart of all waits anew": [DEAD_BACKUP, ALL_RESTART, backup(52, "behind", 12_000)],
+    "a twin ends": [twins(2, (1, "runs twice"))],
+    "a removed device votes": [pending("ann.1", "ann.0", barred=False)],
+    "a removed device is told so": [refuse("ann.1", "removed", "was removed from its account")],
+    "a dead backup is called that": [
+        DEAD_BACKUP,
+        add(Confirmed(22, 21, "device remove", True), Confirmed(49, 41, "device remove", False)),
+        backup(41, "following", 1000),
+        backup(45, "behind", 5000),
+        backup(49, "stopped", 9000),
+    ],
+    "a device that says what it holds is online, and later current": [
+        *LATE,
+        event(33, "offline"),
+        event(33, "held"),
+        event(34, "online"),
+        event(39, "released"),
+        CURRENT,
+        glance("one", "two"),
+    ],
+    "a send fails while shards fail over": [
+        add(Mark(29, "fault"), Mark(48, "degraded"), Mark(55, "healed")),
+        send("refused"),
+        witness,
+    ],
     "a limit is named": [add(Barred(9, 8, "a 13th device", 3, "at most 12", "12"))],
     "a send fails once a fault follows a restart": [
         RESTART,

@@ -10,7 +10,7 @@ from check.tests.settings import needs_program, with_cluster
 @needs_program
 class Populating(unittest.TestCase):
     def test_the_scripts_can_be_played_beside_an_odd_number_of_people(self) -> None:
-        setting = with_cluster(self, 1)
+        setting, _ = with_cluster(self, 1)
         world = World(setting, 5, 1)
         with world.chatting([]), world.churning():
             pass

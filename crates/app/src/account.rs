@@ -13,15 +13,21 @@ use crate::{
 
 /// How long `link` waits. Its code stays good after that.
 const APPROVAL_WAIT: std::time::Duration = std::time::Duration::from_secs(24 * 60 * 60);
+const LABELS_WAIT: std::time::Duration = std::time::Duration::from_secs(1);
 
 impl App {
     pub(crate) async fn sign_up(&self, signup: Signup, out: &Out) -> Result<Outcome, Error> {
         let Signup { name, joining, shares, invitation } = signup;
         let kit = KitFile::reserve(shares.kit.as_deref())?;
         let label = self.use_cluster(joining).await?;
-        let request = SignUp { name: bare(&name), label, recovery: shares.recovery, invitation };
+        let request = SignUp {
+            name: bare(&name),
+            label,
+            recovery: shares.recovery.unwrap_or_default(),
+            invitation,
+        };
         let made = ask!(self.device, Ask::SignUp(request), Reply::SignedUp(made) => made).await?;
-        self.show_shares(made.shares, &shares, kit, out).await
+        self.show_shares(made.shares, None, &shares, kit, out).await
     }
 
     pub(crate) async fn link(&self, link: Link, out: &Out) -> Result<Outcome, Error> {
@@ -58,8 +64,10 @@ impl App {
             grant: status.grant,
             revoke: status.revoke,
             current: status.current,
+            account_current: status.account_current,
             removed: status.removed,
             removed_by: signers(&status.removed_by),
+            barred_by: status.barred_by,
             removing: status.removing,
             encrypted: protection != Protection::None,
             protection,
@@ -77,18 +85,25 @@ impl App {
                 self.change(Ask::Approve { code: code.join(" ") }, out).await
             }
             DeviceCommand::Remove { devices, dry_run } => self.remove(&devices, dry_run, out).await,
+            DeviceCommand::Rename { label } => self.rename(&label, out).await,
             DeviceCommand::List => {
-                let me = self.me().await?.device;
+                // New labels come as messages. Someone with a stolen device can't wait for many.
+                tokio::time::timeout(LABELS_WAIT, self.current_index(out)).await.ok();
+                let (me, index) = (self.me().await?.device, self.index().await?);
                 let lines = self.devices().await?.into_iter().map(|info| Line::Device {
                     device: info.device,
-                    label: info.label,
+                    label: index.settings().label(&info.device).unwrap_or(&info.label).clone(),
+                    linked_as: info.label,
                     approved_by: signers(&info.approved_by),
                     this: info.device == me,
                 });
+                self.warn_if_unvouched(out).await?;
                 out.finish(lines).await
             }
             DeviceCommand::Log => {
                 let notices = ask!(self.device, Ask::Notices, Reply::Notices(all) => all).await?;
+                let notices = self.relabel(notices).await?;
+                self.warn_if_unvouched(out).await?;
                 out.finish(notices.into_iter().map(|notice| Line::Event(notice.into()))).await
             }
         }
@@ -118,7 +133,15 @@ impl App {
     pub(crate) async fn change(&self, change: Ask, out: &Out) -> Result<Outcome, Error> {
         let status = ask!(self.device, change, Reply::Change(status) => status).await?;
         let (status, proposal, outcome) = progress(status);
-        out.emit(Line::Change { status, proposal }).await?;
+        let mut line = Line::Change { status, proposal };
+        if let Some(proposal) = proposal {
+            // The change stands as a proposal even if the cluster can no longer say more of it.
+            let all = ask!(self.device, Ask::Proposals, Reply::Proposals(all) => all).await;
+            if let Some(info) = all.iter().flatten().find(|info| info.proposal == proposal) {
+                line = Line::Waiting { status, proposal, waiting: info.into() };
+            }
+        }
+        out.emit(line).await?;
         Ok(outcome)
     }
 
@@ -134,6 +157,16 @@ impl App {
         Ok(joining.device)
     }
 
+    /// The device answers from what it holds if the cluster is slow to.
+    async fn warn_if_unvouched(&self, out: &Out) -> Result<(), Error> {
+        let status = ask!(self.device, Ask::LocalStatus, Reply::Status(it) => it).await?;
+        if status.account_current || !self.syncs {
+            return Ok(());
+        }
+        let message = "the cluster did not answer, so this is only what this device knew".into();
+        out.emit(Event::Warning { message }).await
+    }
+
     pub(crate) async fn devices(&self) -> Result<Vec<DeviceInfo>, Error> {
         ask!(self.device, Ask::Devices, Reply::Devices(devices) => devices).await
     }
@@ -141,21 +174,19 @@ impl App {
 
 /// Reads a `cluster.json`.
 pub fn read_cluster_file(path: &std::path::Path) -> Result<ClusterFile, Error> {
-    let text = std::fs::read_to_string(path).map_err(|cause| cause.to_string());
-    text.and_then(|text| ClusterFile::parse(&text).map_err(|cause| cause.to_string())).map_err(
-        |cause| {
-            let path = path.display();
-            Error::Invalid(format!(
-                "cannot use {path}: {cause}; get cluster.json from the operator"
-            ))
-        },
-    )
+    std::fs::File::open(path).map_err(Into::into).and_then(ClusterFile::read).map_err(|cause| {
+        let path = path.display();
+        Error::Invalid(format!("cannot use {path}: {cause}; get cluster.json from the operator"))
+    })
 }
 
 pub(crate) fn progress(status: ChangeStatus) -> (Progress, Option<ProposalId>, Outcome) {
     match status {
         ChangeStatus::Done => (Progress::Done, None, Outcome::Done),
         ChangeStatus::Confirmed => (Progress::Confirmed, None, Outcome::Done),
+        ChangeStatus::ConfirmedWithoutBackup => {
+            (Progress::ConfirmedWithoutBackup { backed_up: false }, None, Outcome::Done)
+        }
         ChangeStatus::Removing => (Progress::Removing, None, Outcome::Unconfirmed),
         ChangeStatus::Pending(id) => (Progress::Pending, Some(id), Outcome::Pending),
     }

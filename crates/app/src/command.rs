@@ -8,8 +8,10 @@
 use std::path::PathBuf;
 
 use clap::{Args, Subcommand};
-use lanternpost_client::Quorum;
+use lanternpost_client::{MessageId, Quorum};
 use serde::Deserialize;
+
+use crate::{Draft, Target};
 
 #[derive(Clone, Subcommand, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -94,6 +96,8 @@ pub enum Command {
     },
     /// List this device's sends that are still unconfirmed
     Unsettled,
+    /// List the messages that the page keeps until they are saved
+    Unsent,
     /// Create, change or leave a group
     #[command(subcommand, after_help = "Example:\n  lanternpost group create hikers @bob @carol")]
     Group(GroupCommand),
@@ -126,7 +130,7 @@ pub enum Command {
         #[serde(default)]
         verify: bool,
     },
-    /// Approve, remove or list the account's devices
+    /// Approve, remove, rename or list the account's devices
     #[command(subcommand, after_help = "Example:\n  lanternpost device remove 9b2e41c7")]
     Device(DeviceCommand),
     /// List, sign or decline changes that wait for another device
@@ -143,6 +147,19 @@ pub enum Command {
     /// Tells a page when to look again. It takes no message from `sync` and `watch`.
     #[command(skip)]
     Follow,
+    /// Keeps a message until [`App::send_unsent`](crate::App::send_unsent) has it saved. The id
+    /// makes it safe to repeat.
+    #[command(skip)]
+    Queue { id: MessageId, chat: String, text: String, reply_to: Option<Target> },
+    /// Drops a message that is kept.
+    #[command(skip)]
+    Discard { id: MessageId },
+    /// Replaces a chat's draft.
+    #[command(skip)]
+    KeepDraft { chat: String, draft: Draft },
+    /// Lists the drafts.
+    #[command(skip)]
+    Drafts,
     /// Syncs, and shows nothing.
     #[command(skip)]
     CatchUp,
@@ -158,16 +175,15 @@ pub struct Joining {
     #[serde(deserialize_with = "required")]
     pub cluster_json: Option<String>,
     /// What to call this device
-    #[arg(long, value_name = "LABEL", default_value = "device")]
+    #[arg(long, value_name = "LABEL", default_value_t = crate::default_label())]
     pub device: String,
 }
 
 #[derive(Clone, Args, Deserialize)]
 pub struct NewShares {
-    /// Make N shares, of which any K recover the account
-    #[arg(long, value_name = "K/N", default_value = "2/3", value_parser = quorum)]
-    #[serde(default)]
-    pub recovery: Quorum,
+    /// Make N shares, of which any K recover the account [default: as before, or else 2/3]
+    #[arg(long, value_name = "K/N", value_parser = quorum)]
+    pub recovery: Option<Quorum>,
     /// Also write the shares to this new file, laid out for printing
     #[arg(long, value_name = "FILE")]
     #[serde(skip)]
@@ -229,6 +245,10 @@ pub struct Send {
     /// Makes the send safe to repeat: at most one message is saved under a key
     #[arg(long)]
     pub key: Option<String>,
+    /// Wait out any outage: end only once the message is saved, or refused for good
+    #[arg(long)]
+    #[serde(default)]
+    pub keep_trying: bool,
 }
 
 #[derive(Clone, Args, Deserialize)]
@@ -291,6 +311,11 @@ pub enum GroupCommand {
     Add(Members),
     /// Remove people
     Remove(Members),
+    /// List who has come and gone
+    Log {
+        /// The group's name or id
+        chat: String,
+    },
     /// Leave. You keep the history up to here
     Leave {
         /// The group's name or id
@@ -325,7 +350,7 @@ pub enum DeviceCommand {
         #[arg(required = true)]
         code: Vec<String>,
     },
-    /// Shut devices out. Repeating it resumes a removal that was cut short
+    /// Shut devices out. One goes at once; more within three days are barred until another device signs
     Remove {
         /// A device's id, the start of it, or its label
         #[arg(required = true, value_name = "DEVICE")]
@@ -334,6 +359,11 @@ pub enum DeviceCommand {
         #[arg(long)]
         #[serde(default)]
         dry_run: bool,
+    },
+    /// Give this device a new label
+    Rename {
+        /// What to call it
+        label: String,
     },
     /// List the devices, and who approved each
     List,
@@ -370,6 +400,11 @@ pub enum PolicyCommand {
 #[derive(Clone, Subcommand, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum SharesCommand {
+    /// Keep this device and remove all the others at once, given a quorum of shares
+    Use {
+        #[arg(skip)]
+        shares: String,
+    },
     /// Retire the shares, given at a prompt or on standard input, and print new ones
     Replace {
         #[command(flatten)]
@@ -385,6 +420,8 @@ pub enum SharesCommand {
         #[arg(skip)]
         share: String,
     },
+    /// List who keeps which of your shares
+    Entrusted,
     /// List the people whose shares you keep
     Held,
     /// Print the share that someone gave you. Hand it back in person, or by voice
@@ -392,7 +429,19 @@ pub enum SharesCommand {
         /// Their name
         name: String,
     },
-    /// Has the device forget new shares, which the page now shows.
+    /// Makes new shares for the page to show. The given ones stay in force.
+    #[command(skip)]
+    Prepare { recovery: Option<Quorum>, shares: String },
+    /// Lists the new shares that the user has not yet said are saved.
+    #[command(skip)]
+    Unconfirmed,
+    /// Puts the prepared shares in force, and forgets them.
+    #[command(skip)]
+    Confirm { old: String, new: Vec<String> },
+    /// Forgets the prepared shares.
+    #[command(skip)]
+    Abandon,
+    /// Forgets new shares that are in force, which the user has saved.
     #[command(skip)]
     Shown { shares: Vec<String> },
     /// Lays shares out for printing.
@@ -412,7 +461,7 @@ impl Command {
     pub fn shares_wanted(&mut self) -> Option<(&mut String, SharesWanted)> {
         match self {
             Self::Recover(Recover { shares, .. })
-            | Self::Shares(SharesCommand::Replace { shares, .. }) => {
+            | Self::Shares(SharesCommand::Replace { shares, .. } | SharesCommand::Use { shares }) => {
                 Some((shares, SharesWanted::Quorum))
             }
             Self::Shares(SharesCommand::Entrust { share, .. }) => Some((share, SharesWanted::One)),

@@ -65,18 +65,27 @@ struct KeyFile {
 
 impl Credentials {
     /// Reads `LANTERNPOST_KEY`, `LANTERNPOST_KEY_FILE` and `LANTERNPOST_PASSPHRASE`.
+    ///
+    /// One that is set and empty is most likely a secret that failed to load. So it counts as a bad
+    /// secret and not as none, which could leave a new home unencrypted.
     pub fn from_env() -> Result<Self, Error> {
-        let var = |name| env::var(name).ok().filter(|value| !value.is_empty());
-        let read = |path: String| {
-            fs::read_to_string(&path).map_err(|cause| {
-                Error::Invalid(format!(
-                    "cannot read {path}, named by LANTERNPOST_KEY_FILE: {cause}"
-                ))
-            })
+        let var = |name| match env::var(name) {
+            Err(env::VarError::NotUnicode(_)) => {
+                Err(Error::Invalid(format!("{name} is not UTF-8 text; set it to text")))
+            }
+            value => Ok(value.ok().map(Zeroizing::new)),
         };
-        let key = var("LANTERNPOST_KEY").map(Ok).or_else(|| var("LANTERNPOST_KEY_FILE").map(read));
-        let passphrase = var("LANTERNPOST_PASSPHRASE").map(Zeroizing::new);
-        Ok(Self { key: key.transpose()?.map(Zeroizing::new), passphrase, prompt: None })
+        let key = match (var("LANTERNPOST_KEY")?, var("LANTERNPOST_KEY_FILE")?) {
+            (Some(key), _) if !key.is_empty() => Some(key),
+            (_, Some(path)) if !path.is_empty() => {
+                Some(Zeroizing::new(fs::read_to_string(&*path).map_err(|cause| {
+                    let named = "named by LANTERNPOST_KEY_FILE";
+                    Error::Invalid(format!("cannot read {}, {named}: {cause}", *path))
+                })?))
+            }
+            (key, path) => key.or(path),
+        };
+        Ok(Self { key, passphrase: var("LANTERNPOST_PASSPHRASE")?, prompt: None })
     }
 
     /// Opens the home's key. A new home gets one, under the best protection at hand.
@@ -137,7 +146,10 @@ impl Credentials {
 
     fn ask_passphrase(&self) -> Result<Zeroizing<String>, Error> {
         match (&self.passphrase, &self.prompt) {
-            (Some(known), _) => Ok(known.clone()),
+            (Some(known), _) if !known.is_empty() => Ok(known.clone()),
+            (Some(_), _) => {
+                Err(Error::Invalid("the passphrase in the environment is empty; set it".into()))
+            }
             (None, Some(prompt)) => {
                 prompt().map(Zeroizing::new).map_err(|cause| Error::Invalid(cause.to_string()))
             }

@@ -24,21 +24,31 @@
 mod account;
 mod command;
 mod device;
+mod drafts;
+mod entrusting;
+mod held;
 mod index;
 mod key;
+mod labels;
 mod line;
+mod names;
 mod note;
 mod out;
+mod pending;
 mod people;
 mod reading;
 mod recovery;
 mod removal;
 mod restore;
+mod search;
 mod sending;
 mod short_id;
 mod shown;
+mod stances;
 mod stream;
 pub mod text;
+mod unicode;
+mod unsent;
 
 use std::fmt::Display;
 use std::fs::{File, TryLockError};
@@ -55,9 +65,12 @@ use tokio::sync::{Mutex, OnceCell};
 pub use crate::account::read_cluster_file;
 pub use crate::command::*;
 use crate::device::{Device, ask};
+pub use crate::drafts::Draft;
 use crate::index::Index;
 pub use crate::key::{Credentials, Prompt, Protection};
+pub use crate::labels::default_label;
 pub use crate::line::*;
+pub use crate::note::Target;
 pub use crate::out::{Lines, Out};
 pub use crate::sending::Input;
 use crate::short_id::by_part;
@@ -125,7 +138,8 @@ impl App {
     }
 
     async fn dispatch(&self, command: Command, out: &Out) -> Result<Outcome, Error> {
-        if command.needs_account() {
+        // A send may have been told to wait for the cluster, and so asks for itself.
+        if command.needs_account() && !matches!(command, Command::Send(_)) {
             self.me().await?;
         }
         match command {
@@ -146,10 +160,19 @@ impl App {
             Command::Edit { to, text } => self.amend(to, sending::Amend::Edit(text), out).await,
             Command::Delete { to } => self.amend(to, sending::Amend::Delete, out).await,
             Command::Unsettled => self.unsettled(out).await,
+            Command::Unsent => self.list_unsent(out).await,
+            Command::Queue { id, chat, text, reply_to } => {
+                self.queue(id, chat, text, reply_to).await
+            }
+            Command::Discard { id } => self.discard(id, out).await,
+            Command::KeepDraft { chat, draft } => self.keep_draft(&chat, draft).await,
+            Command::Drafts => self.list_drafts(out).await,
             Command::Sync(from) => self.sync(from, out).await,
             Command::Watch(from) => self.watch(from, out).await,
             Command::Follow => self.follow(out).await,
-            Command::CatchUp => self.catch_up(out).await.map(|()| Outcome::Done),
+            Command::CatchUp => {
+                held::despite_held(self.catch_up(out).await).map(|()| Outcome::Done)
+            }
             Command::History(history) => self.history(history, out).await,
             Command::Search(search) => self.search(search, out).await,
             Command::Export { chat } => self.export(chat, out).await,
@@ -208,8 +231,14 @@ impl App {
 impl From<&Error> for Outcome {
     fn from(error: &Error) -> Self {
         match error {
-            Error::Removed { .. } | Error::Refused(_) => Self::Refused,
-            Error::Unreachable | Error::NotCurrent | Error::Unconfirmed => Self::Unconfirmed,
+            Error::Removed { .. }
+            | Error::Barred { .. }
+            | Error::AccountLost(_)
+            | Error::Refused(_)
+            | Error::Unavailable(_) => Self::Refused,
+            Error::Unreachable | Error::NotCurrent | Error::Held | Error::Unconfirmed => {
+                Self::Unconfirmed
+            }
             _ => Self::Failed,
         }
     }
@@ -224,6 +253,10 @@ fn try_lock(path: &Path) -> Result<Option<File>, Error> {
         Err(TryLockError::WouldBlock) => Ok(None),
         Err(TryLockError::Error(cause)) => Err(disk_error(path)(cause)),
     }
+}
+
+fn invalid(cause: impl Display) -> Error {
+    Error::Invalid(cause.to_string())
 }
 
 fn disk_error<E: Display>(path: &Path) -> impl Fn(E) -> Error {

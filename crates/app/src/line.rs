@@ -2,9 +2,10 @@
 
 #![allow(missing_docs, reason = "docs/commands.md is the reference for these fields")]
 
+use std::collections::BTreeMap;
 use std::fmt::Write;
 
-use lanternpost_client::{ChatId, ChatMember, MessageId};
+use lanternpost_client::{ChatId, ChatMember, HeldFor, MemberChange, MessageId};
 use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, DeviceId, ProposalId};
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,15 @@ pub enum Line {
         name: String,
         shares: Vec<String>,
         need: u8,
+        /// For the removal of the old shares.
+        #[serde(flatten)]
+        status: Option<Progress>,
+    },
+    /// New shares that the user has not yet said are saved.
+    Unconfirmed {
+        shares: Vec<String>,
+        need: u8,
+        state: ShareState,
     },
     Kit {
         kit: String,
@@ -33,13 +43,22 @@ pub enum Line {
         account: AccountId,
         device: DeviceId,
         name: String,
+        #[serde(flatten)]
         status: Progress,
     },
     Status(Box<Status>),
     Change {
+        #[serde(flatten)]
         status: Progress,
         #[serde(skip_serializing_if = "Option::is_none")]
         proposal: Option<ProposalId>,
+    },
+    Waiting {
+        #[serde(flatten)]
+        status: Progress,
+        proposal: ProposalId,
+        #[serde(flatten)]
+        waiting: Waiting,
     },
     RemovalPreview {
         removes: Vec<Named>,
@@ -49,6 +68,7 @@ pub enum Line {
     Device {
         device: DeviceId,
         label: String,
+        linked_as: String,
         approved_by: Vec<String>,
         this: bool,
     },
@@ -58,6 +78,9 @@ pub enum Line {
     Chat(Box<Chat>),
     Group {
         chat: ChatId,
+        /// For a removal or a leaving.
+        #[serde(flatten)]
+        status: Option<Progress>,
     },
     Person {
         name: String,
@@ -69,8 +92,18 @@ pub enum Line {
     HeldShare {
         from: String,
         at_ms: u64,
+        state: ShareState,
         #[serde(skip_serializing_if = "Option::is_none")]
         share: Option<String>,
+    },
+    MemberChange(MemberChange),
+    Entrusted(Entrusted),
+    Unsent(Unsent),
+    Draft {
+        chat: String,
+        text: String,
+        reply_to: Option<Quote>,
+        edit: Option<(Quote, String)>,
     },
     Event(Event),
 }
@@ -83,24 +116,56 @@ pub enum Event {
     Offline,
     Online,
     Reset,
-    Linked { account: AccountId, name: String },
+    Linked {
+        account: AccountId,
+        name: String,
+    },
     Settled(Sent),
     Edited(Amended),
     Reaction(Amended),
     Retracted(Amended),
-    Account { epoch: u64, change: String, approved_by: Vec<String> },
+    Account {
+        epoch: u64,
+        change: String,
+        approved_by: Vec<String>,
+        at_ms: Option<u64>,
+        labels: BTreeMap<DeviceId, String>,
+    },
     Proposal(Proposal),
-    Removed { by: Vec<String> },
-    Changed { chats: String, account: String, current: bool, member: bool },
-    Progress { messages: u64 },
-    Warning { message: String },
+    Removed {
+        by: Vec<String>,
+    },
+    Changed {
+        chats: String,
+        account: String,
+        vault: String,
+        current: bool,
+        /// Whether it has caught up, but for what is held.
+        caught_up: bool,
+        held: Vec<HeldLine>,
+        member: bool,
+    },
+    Held(HeldLine),
+    Released {
+        chat: ChatId,
+    },
+    Progress {
+        messages: u64,
+    },
+    Warning {
+        message: String,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "snake_case")]
+#[serde(rename_all = "snake_case", tag = "status")]
 pub enum Progress {
     Done,
     Confirmed,
+    #[serde(rename = "confirmed")]
+    ConfirmedWithoutBackup {
+        backed_up: bool,
+    },
     Removing,
     Pending,
 }
@@ -117,11 +182,23 @@ pub struct Status {
     pub grant: u8,
     pub revoke: u8,
     pub current: bool,
+    pub account_current: bool,
     pub removed: bool,
     pub removed_by: Vec<String>,
+    pub barred_by: Option<DeviceId>,
     pub removing: bool,
     pub encrypted: bool,
     pub protection: Protection,
+}
+
+/// Why a conversation's saved messages can't be shown yet.
+#[derive(Clone, Serialize)]
+pub struct HeldLine {
+    pub chat: ChatId,
+    pub waits_for: HeldFor,
+    pub account: Option<AccountId>,
+    pub name: String,
+    pub reason: String,
 }
 
 #[derive(Clone, Serialize)]
@@ -136,12 +213,24 @@ pub struct Proposal {
     pub change: String,
     pub signed_by: Vec<DeviceId>,
     pub needs: u8,
+    #[serde(flatten)]
+    pub waiting: Waiting,
+}
+
+/// What holds while a change waits, and how it can still be made.
+#[derive(Clone, Serialize)]
+pub struct Waiting {
+    pub barred: bool,
+    pub wait_ms: Option<u64>,
+    pub advice: String,
 }
 
 #[derive(Clone, Serialize)]
 pub struct Sent {
     pub id: MessageId,
     pub status: SendStatus,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub code: Option<Refusal>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reason: Option<String>,
 }
@@ -152,6 +241,55 @@ pub enum SendStatus {
     Saved,
     Refused,
     Unconfirmed,
+}
+
+/// Why a send was refused, for scripts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Refusal {
+    /// The cluster is out of reach, or can take nothing for now. The same send may succeed later.
+    Unavailable,
+    Removed,
+    Denied,
+    Invalid,
+}
+
+/// A message that the home keeps for the page. It is not saved.
+#[derive(Clone, Serialize)]
+pub struct Unsent {
+    pub id: MessageId,
+    pub chat: String,
+    pub text: String,
+    pub reply_to: Option<Quote>,
+    pub status: UnsentStatus,
+    pub reason: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum UnsentStatus {
+    Sending,
+    Waiting,
+    Unconfirmed,
+    Refused,
+}
+
+/// A share that someone keeps for this account.
+#[derive(Clone, Serialize)]
+pub struct Entrusted {
+    pub to: String,
+    pub number: Option<u8>,
+    pub at_ms: u64,
+    pub state: ShareState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ShareState {
+    Prepared,
+    InForce,
+    Replaced,
+    Unknown,
 }
 
 /// A message, with its edits and reactions applied.
@@ -173,6 +311,9 @@ pub struct Shown {
     pub reactions: Vec<Reaction>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub position: Option<String>,
+    /// In a search's results, the part of the text around the match.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub excerpt: Option<String>,
     /// The conversation's title, where lines of several conversations are mixed.
     #[serde(skip)]
     pub title: Option<String>,
@@ -231,6 +372,7 @@ pub struct Chat {
     pub left: bool,
     pub request: bool,
     pub unread: usize,
+    pub first_unread: Option<u64>,
     pub last: Option<Quote>,
     pub last_at_ms: u64,
 }
@@ -284,22 +426,26 @@ impl From<lanternpost_client::Sent> for Sent {
             Ended::Refused(reason) => (SendStatus::Refused, Some(reason)),
             Ended::Unconfirmed => (SendStatus::Unconfirmed, None),
         };
-        Self { id: sent.id, status, reason }
+        let cause = sent.cause.as_ref().map_or(Refusal::Unavailable, Refusal::from);
+        let code = reason.is_some().then_some(cause);
+        Self { id: sent.id, status, code, reason }
     }
 }
 
 impl From<lanternpost_client::ProposalInfo> for Proposal {
     fn from(info: lanternpost_client::ProposalInfo) -> Self {
+        let waiting = Waiting::from(&info);
         let (mut change, signed_by) = (info.change.to_string(), info.signed_by);
         change.extend(info.voids.iter().map(|device| format!(", which also puts out {device}")));
-        Self { proposal: info.proposal, change, signed_by, needs: info.needs }
+        Self { proposal: info.proposal, change, signed_by, needs: info.needs, waiting }
     }
 }
 
 impl From<lanternpost_client::Notice> for Event {
     fn from(notice: lanternpost_client::Notice) -> Self {
         let (change, approved_by) = (notice.change.to_string(), signers(&notice.approved_by));
-        Self::Account { epoch: notice.epoch, change, approved_by }
+        let lanternpost_client::Notice { epoch, at_ms, labels, .. } = notice;
+        Self::Account { epoch, change, approved_by, at_ms, labels }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use lanternpost_client::{ChatId, Content, Message, MessageId};
-use lanternpost_identity::AccountId;
+use lanternpost_identity::{AccountId, DeviceId};
 use serde::{Deserialize, Serialize};
 
 use crate::Standing;
@@ -26,13 +26,26 @@ pub(crate) enum Note {
         value: String,
     },
     Setting(Setting),
-    /// A recovery share, sealed so that the sender's own devices cannot open it.
+    /// What version 0.2 sent for [`Note::Entrusted`].
     Share {
         keeper: AccountId,
         sealed: Bytes,
     },
     /// Sent to the account's conversation with itself, after a restore of the cluster.
     Kept(Vec<Kept>),
+    /// A recovery share, sealed so that the sender's own devices cannot open it.
+    Entrusted {
+        keeper: AccountId,
+        sealed: Bytes,
+        origin: Origin,
+    },
+}
+
+/// Which share of which recovery key a sealed one is.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Origin {
+    pub key: DeviceId,
+    pub number: u8,
 }
 
 /// Something that the account's devices share, and that a restore may have lost. It has its first
@@ -41,6 +54,7 @@ pub(crate) enum Note {
 pub(crate) enum Kept {
     Setting { seq: u64, setting: Setting },
     Share { owner: AccountId, share: HeldShare },
+    Entrusted { owner: AccountId, share: HeldShare, origin: Origin },
 }
 
 /// A message's place at the store, which is the same for every device.
@@ -50,8 +64,10 @@ pub(crate) fn place(seq: u64) -> u64 {
 
 /// A message of the same conversation. Its place finds it, and its id confirms it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Target {
+pub struct Target {
+    /// Its place.
     pub seq: u64,
+    /// Its id.
     pub id: MessageId,
 }
 
@@ -68,6 +84,14 @@ pub(crate) enum Setting {
     Read { chat: ChatId, seq: u64 },
     Accept(ChatId),
     Person { account: AccountId, name: String, standing: Standing },
+    Label { device: DeviceId, label: String },
+}
+
+impl Setting {
+    /// A device renames only itself, or a thief could swap labels and have the wrong one removed.
+    pub(crate) fn may_come_from(&self, author: DeviceId) -> bool {
+        !matches!(self, Self::Label { device, .. } if *device != author)
+    }
 }
 
 impl Note {

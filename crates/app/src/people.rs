@@ -6,6 +6,7 @@ use lanternpost_identity::AccountId;
 use crate::account::bare;
 use crate::device::{ask, ask_chat};
 use crate::index::{Index, Settings};
+use crate::names::Purpose;
 use crate::note::{Kept, Note, Setting, place};
 use crate::{
     App, ContactCommand, GroupCommand, Line, Out, Outcome, Progress, SendStatus, Standing,
@@ -20,6 +21,7 @@ impl App {
         out: &Out,
     ) -> Result<Outcome, Error> {
         let people = |names: &[String]| names.iter().map(|name| Person::Name(bare(name))).collect();
+        let takes_away = matches!(command, GroupCommand::Remove(_) | GroupCommand::Leave { .. });
         let command = match command {
             GroupCommand::Create { name, people: names } => {
                 ChatCommand::CreateGroup { title: name, people: people(&names) }
@@ -32,10 +34,24 @@ impl App {
                 let chat = self.destination(&it.chat).await?;
                 ChatCommand::RemoveFromGroup { chat, people: people(&it.people) }
             }
-            GroupCommand::Leave { chat } => ChatCommand::LeaveGroup(self.destination(&chat).await?),
+            GroupCommand::Log { chat } => {
+                self.current_index(out).await?;
+                let read = ChatCommand::MemberChanges(self.chat_info(&chat).await?.chat.into());
+                let changes = ask_chat!(self.device, read => MemberChanges).await?;
+                return out.finish(changes.into_iter().map(Line::MemberChange)).await;
+            }
+            GroupCommand::Leave { chat } => {
+                ChatCommand::LeaveGroup(self.reach(&chat, Purpose::Read).await?)
+            }
         };
         let chat = ask_chat!(self.device, command => Chat).await?;
-        out.finish([Line::Group { chat }]).await
+        if !takes_away {
+            return out.finish([Line::Group { chat, status: None }]).await;
+        }
+        let status = ask!(self.device, Ask::ConfirmGroup(chat), Reply::Change(status) => status);
+        let (status, _, outcome) = crate::account::progress(status.await?);
+        out.emit(Line::Group { chat, status: Some(status) }).await?;
+        Ok(outcome)
     }
 
     pub(crate) async fn manage_contacts(
@@ -100,11 +116,12 @@ impl App {
 
     pub(crate) async fn accept(&self, chat: &str, out: &Out) -> Result<Outcome, Error> {
         self.current_index(out).await?;
-        let info = self.chat_info(chat).await?;
+        let info = self.find_chat(chat, Purpose::Accept).await?;
         if !info.group {
             return self.set_standing(&info.title, Standing::Contact, out).await;
         }
         self.store(Setting::Accept(info.chat)).await?;
+        self.tell_stances().await?;
         out.finish([Line::Change { status: Progress::Done, proposal: None }]).await
     }
 
@@ -148,15 +165,18 @@ impl App {
         let Contact { name, account, safety_number, .. } = self.look_up(name, &index).await?;
         let now = index.settings().standing(&account);
         let mut standing = change(now)?;
-        let ends_block = now == Standing::Blocked && standing != now;
-        if ends_block && self.standing_under_block(account).await? == Standing::Verified {
-            standing = Standing::Verified;
+        if now == Standing::Blocked && standing != now {
+            let before = self.standing_under_block(account).await?;
+            if standing == Standing::Stranger || before == Standing::Verified {
+                standing = before;
+            }
         }
         if standing != now {
             if account == self.me().await?.account {
                 return Err(Error::Invalid("that is your own name".into()));
             }
             self.store(Setting::Person { account, name: name.clone(), standing }).await?;
+            self.tell_stances().await?;
         }
         let safety_number = with_number.then_some(safety_number);
         out.finish([Line::Person { name, account, standing, safety_number }]).await
@@ -180,7 +200,7 @@ impl App {
         }
     }
 
-    async fn store(&self, setting: Setting) -> Result<(), Error> {
+    pub(crate) async fn store(&self, setting: Setting) -> Result<(), Error> {
         self.note_to_self(Note::Setting(setting)).await
     }
 
@@ -199,7 +219,7 @@ impl App {
 fn settings_in(message: &Message) -> Vec<(u64, Setting)> {
     let given_back = |kept| match kept {
         Kept::Setting { seq, setting } => Some((seq.min(place(message.seq)), setting)),
-        Kept::Share { .. } => None,
+        Kept::Share { .. } | Kept::Entrusted { .. } => None,
     };
     match Note::parse(&message.content) {
         Some(Note::Setting(setting)) => vec![(message.seq, setting)],

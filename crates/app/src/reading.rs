@@ -1,6 +1,5 @@
 //! Looking at what the device holds: conversations, history, search and export.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
@@ -9,7 +8,8 @@ use lanternpost_identity::AccountId;
 
 use crate::device::ask_chat;
 use crate::index::{Index, Walk};
-use crate::{App, Chat, Event, History, Line, Out, Outcome, Search, Standing};
+use crate::names::{Circle, Welcome};
+use crate::{App, Chat, Event, History, Line, Out, Outcome};
 
 /// Counting stops here.
 pub(crate) const MAX_UNREAD: usize = 1000;
@@ -28,8 +28,10 @@ impl App {
                 Ok(Err(Error::NotCurrent)) if std::mem::take(&mut progressed) => {
                     syncing = Box::pin(self.device.call(Ask::Sync));
                 }
+                Ok(synced @ (Ok(_) | Err(Error::Held))) => {
+                    return self.give_back(out).await.and(synced.map(drop));
+                }
                 Ok(Err(error)) => return Err(error),
-                Ok(Ok(_)) => return self.give_back(out).await,
                 Err(_) => {
                     let messages = self.index().await?.cursor();
                     if seen.replace(messages).is_some_and(|before| before < messages) {
@@ -71,11 +73,6 @@ impl App {
         self.index().await
     }
 
-    pub(crate) async fn chat_info(&self, typed: &str) -> Result<ChatInfo, Error> {
-        let Ok(chat) = typed.parse();
-        ask_chat!(self.device, ChatCommand::Info(chat) => Info).await
-    }
-
     pub(crate) async fn chat_infos(&self) -> Result<Vec<ChatInfo>, Error> {
         ask_chat!(self.device, ChatCommand::List => Chats).await
     }
@@ -108,39 +105,6 @@ impl App {
         Ok(Outcome::Done)
     }
 
-    pub(crate) async fn search(&self, search: Search, out: &Out) -> Result<Outcome, Error> {
-        let mut index = self.current_index(out).await?;
-        // A capital has one form wherever it stands. A small sigma, for one, has two.
-        let query = search.words.join(" ").to_uppercase();
-        let words: Vec<_> = query.split_whitespace().collect();
-        if words.is_empty() {
-            return Err(Error::Invalid("give a word to look for".into()));
-        }
-        let matches = |text: &str| {
-            let text = text.to_uppercase();
-            words.iter().all(|word| text.contains(word))
-        };
-        let mut hits = Vec::new();
-        for info in self.selected(search.chat.as_deref()).await? {
-            let (mut walk, mut wanted) = (Walk::newest_first(info.chat), search.limit);
-            while wanted > 0
-                && let Some(page) = walk.next(&index).await?
-            {
-                for post in page.posts().rev() {
-                    if wanted > 0 && post.text().is_ok_and(matches) && !index.hides(post) {
-                        let mut shown = index.show(info.chat, post).await?;
-                        shown.title = Some(info.title.clone());
-                        hits.push(shown);
-                        wanted -= 1;
-                    }
-                }
-            }
-            hits.sort_by_key(|shown| std::cmp::Reverse(shown.at_ms));
-            hits.truncate(search.limit);
-        }
-        out.finish(hits.into_iter().map(Line::from)).await
-    }
-
     pub(crate) async fn list_chats(&self, requests: bool, out: &Out) -> Result<Outcome, Error> {
         let index = self.current_index(out).await?;
         if self.syncs {
@@ -151,7 +115,7 @@ impl App {
         out.finish(chats.map(|chat| Line::Chat(Box::new(chat)))).await
     }
 
-    async fn selected(&self, only: Option<&str>) -> Result<Vec<ChatInfo>, Error> {
+    pub(crate) async fn selected(&self, only: Option<&str>) -> Result<Vec<ChatInfo>, Error> {
         match only {
             Some(chat) => Ok(vec![self.chat_info(chat).await?]),
             None => self.chat_infos().await,
@@ -162,27 +126,17 @@ impl App {
     async fn summaries(&self, index: &Index, only: Option<&str>) -> Result<Vec<Chat>, Error> {
         let (me, settings) = (self.me().await?.account, index.settings());
         let infos = self.selected(only).await?;
-        let answered = infos.iter().filter(|info| info.answered && !info.group);
-        let answered: BTreeSet<_> =
-            answered.flat_map(|it| &it.members).map(|it| it.account).collect();
-        let known = |account: &AccountId| match settings.standing(account) {
-            Standing::Contact | Standing::Verified => true,
-            Standing::Stranger => *account == me || answered.contains(account),
-            Standing::Blocked => false,
-        };
+        let circle = Circle::new(me, settings, &infos);
         let mut chats = Vec::new();
         for info in infos {
-            let hosts = info
-                .members
-                .iter()
-                .filter(|it| if info.group { it.admin } else { it.account != me });
-            let hosts: Vec<_> = hosts.map(|member| member.account).collect();
-            let welcome = info.answered || info.left || settings.accepted.contains(&info.chat);
-            let request = !(welcome || hosts.is_empty() || hosts.iter().any(known));
-            let blocked = !hosts.is_empty() && hosts.iter().all(|host| settings.blocks(host));
+            let welcome = circle.welcome(&info);
+            if only.is_none() && welcome == Welcome::Blocked {
+                continue;
+            }
+            let request = welcome <= Welcome::Request && !info.left;
+            let own = !info.group && info.members.len() == 1;
             let chat = summarise(index, me, info, request).await?;
-            let empty_own = hosts.is_empty() && !chat.group && chat.last.is_none();
-            if only.is_some() || !(empty_own || blocked && (request || !chat.group)) {
+            if only.is_some() || !own || chat.last.is_some() {
                 chats.push(chat);
             }
         }
@@ -199,8 +153,9 @@ async fn summarise(
     request: bool,
 ) -> Result<Chat, Error> {
     let ChatInfo { chat, title, group, members, left, last_at_ms, .. } = info;
+    let (unread, first_unread, last) = Default::default();
     let mut summary =
-        Chat { chat, title, group, members, left, request, unread: 0, last: None, last_at_ms };
+        Chat { chat, title, group, members, left, request, unread, first_unread, last, last_at_ms };
     let mut walk = Walk::newest_first(chat);
     while let Some(page) = walk.next(index).await? {
         for post in page.posts().rev().filter(|post| !index.hides(*post)) {
@@ -214,6 +169,7 @@ async fn summarise(
                 return Ok(summary);
             }
             summary.unread += 1;
+            summary.first_unread = Some(post.at().seq);
         }
     }
     Ok(summary)

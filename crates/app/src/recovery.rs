@@ -1,18 +1,32 @@
-//! Recovery shares: using them, printing them, and leaving one with a friend.
+//! Recovery shares: using them, replacing them, and keeping new ones until the user has them.
 
 use std::fmt::Write as _;
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 
-use lanternpost_client::{ChatRef, Command as Ask, Error, Reply, Warning};
-use lanternpost_crypto::{RecoverySecret, ShareError};
+use lanternpost_client::{ChangeStatus, Command as Ask, Error, Quorum, Reply, SharesInfo, Warning};
+use lanternpost_crypto::{MAX_SHARES, RecoverySecret};
+use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
-use crate::account::{bare, progress};
+use crate::account::progress;
 use crate::device::ask;
-use crate::note::Note;
-use crate::{App, Event, Line, NewShares, Out, Outcome, Recover, SharesCommand, disk_error};
+use crate::index::Row;
+use crate::{
+    App, Event, Line, NewShares, Out, Outcome, Recover, ShareState, SharesCommand, disk_error,
+    invalid,
+};
+
+const PREPARED: &[u8] = b"vault/prepared1";
+
+/// New shares that the user is still putting away.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Prepared {
+    shares: Vec<String>,
+    /// The user has confirmed them, and no answer has come.
+    may_be_in_force: bool,
+}
 
 /// A kit's file, opened before the shares exist, so that a bad path is found while nothing is lost.
 pub(crate) struct KitFile(NamedTempFile, PathBuf);
@@ -42,7 +56,11 @@ impl KitFile {
 impl App {
     pub(crate) async fn recover(&self, recover: Recover, out: &Out) -> Result<Outcome, Error> {
         let label = self.use_cluster(recover.joining).await?;
-        let request = Ask::Recover { shares: vec![recover.shares], label };
+        self.take_over(recover.shares, label, out).await
+    }
+
+    async fn take_over(&self, shares: String, label: String, out: &Out) -> Result<Outcome, Error> {
+        let request = Ask::Recover { shares: vec![shares], label };
         let done = ask!(self.device, request, Reply::Recovered(done) => done).await?;
         let (status, _, outcome) = progress(done.status);
         let name = self.me().await?.name.clone();
@@ -57,23 +75,24 @@ impl App {
         out: &Out,
     ) -> Result<Outcome, Error> {
         match command {
+            SharesCommand::Use { shares } => self.take_over(shares, String::new(), out).await,
             SharesCommand::Replace { new, shares } => {
                 let kit = KitFile::reserve(new.kit.as_deref())?;
-                let request = Ask::ReplaceShares { shares: vec![shares], quorum: new.recovery };
+                let quorum = self.next_quorum(new.recovery, &shares).await?;
+                let request = Ask::ReplaceShares { shares: vec![shares], quorum };
                 let shares = ask!(self.device, request, Reply::Shares(shares) => shares).await?;
-                self.show_shares(shares, &new, kit, out).await
+                let (status, _, outcome) = progress(self.confirm_old_shares_gone().await);
+                self.show_shares(shares, Some(status), &new, kit, out).await?;
+                self.tell_of_dead_shares(out).await.map(|_| outcome)
             }
             SharesCommand::Entrust { name, share } => self.entrust(&name, share, out).await,
-            SharesCommand::Held => {
-                let index = self.current_index(out).await?;
-                let lines = index.shares().values().map(|held| Line::HeldShare {
-                    from: held.from.clone(),
-                    at_ms: held.at_ms,
-                    share: None,
-                });
-                out.finish(lines.collect::<Vec<_>>()).await
-            }
+            SharesCommand::Entrusted => self.list_entrusted(out).await,
+            SharesCommand::Held => self.list_held(out).await,
             SharesCommand::Reveal { name } => self.reveal(&name, out).await,
+            SharesCommand::Prepare { recovery, shares } => self.prepare(recovery, shares).await,
+            SharesCommand::Unconfirmed => self.list_unconfirmed(out).await,
+            SharesCommand::Confirm { old, new } => self.confirm(old, new, out).await,
+            SharesCommand::Abandon => self.abandon().await,
             SharesCommand::Shown { shares } => {
                 self.device.call(Ask::SharesShown(shares)).await.map(|_| Outcome::Done)
             }
@@ -87,14 +106,15 @@ impl App {
     pub(crate) async fn show_shares(
         &self,
         shares: Vec<String>,
+        status: Option<crate::Progress>,
         new: &NewShares,
         file: Option<KitFile>,
         out: &Out,
     ) -> Result<Outcome, Error> {
-        let (me, need) = (self.me().await?.clone(), new.recovery.need);
+        let (me, need) = (self.me().await?.clone(), need(&shares)?);
         let written = file.map(|file| file.write(&kit(&me.name, &shares, need)));
         let (account, device, name) = (me.account, me.device, me.name);
-        let line = Line::Shares { account, device, name, shares: shares.clone(), need };
+        let line = Line::Shares { account, device, name, shares: shares.clone(), need, status };
         out.deliver(vec![(line, None)]).await?;
         // The warning that these very shares were still to be shown is now out of date.
         let warning = self.device.pulse().borrow().warning.clone();
@@ -111,42 +131,99 @@ impl App {
         Ok(Outcome::Done)
     }
 
-    async fn entrust(&self, name: &str, share: String, out: &Out) -> Result<Outcome, Error> {
-        match RecoverySecret::from_shares(&share) {
-            Err(ShareError::NotEnough { have: 1, .. }) => {}
-            Ok(_) | Err(ShareError::NotEnough { .. }) => {
-                let why = "give just one share, and one that cannot recover the account by itself";
-                return Err(Error::Invalid(why.into()));
-            }
-            Err(mistake) => return Err(Error::Invalid(mistake.to_string())),
+    /// The quorum that was asked for, or else that of the `old` shares.
+    async fn next_quorum(&self, asked: Option<Quorum>, old: &str) -> Result<Quorum, Error> {
+        let need = RecoverySecret::header_of(old).map_err(invalid)?.need;
+        if let Some(asked) = asked {
+            return Ok(asked);
         }
-        let keeper = self.look_up(name, &self.current_index(out).await?).await?;
-        if keeper.account == self.me().await?.account {
-            let why = "any of your devices could read that share; give it to someone else";
-            return Err(Error::Invalid(why.into()));
-        }
-        let check = Ask::CheckShare(share.clone());
-        if !ask!(self.device, check, Reply::ShareChecked(checked) => checked).await? {
-            let message = "this account's shares are too old to be checked one at a time; be sure that this is one of its newest".into();
-            out.emit(Event::Warning { message }).await?;
-        }
-        let plaintext = share.split_whitespace().collect::<Vec<_>>().join(" ").into();
-        let seal = Ask::SealFor { name: keeper.name, plaintext };
-        let sealed = ask!(self.device, seal, Reply::Bytes(sealed) => sealed).await?;
-        let note = Note::Share { keeper: keeper.account, sealed };
-        self.send_note(ChatRef::Account(keeper.account), note, out).await
+        self.device.call(Ask::CheckShare(old.to_owned())).await.ok();
+        let noted = self.shares_info().await?.quorum.filter(|noted| noted.need == need);
+        // Shares from before version 0.3 don't say how many were made.
+        Ok(noted.unwrap_or(Quorum { need, of: (2 * need).saturating_sub(1).min(MAX_SHARES) }))
     }
 
-    async fn reveal(&self, name: &str, out: &Out) -> Result<Outcome, Error> {
-        let (index, name) = (self.current_index(out).await?, bare(name));
-        let held = index.shares().values().find(|held| held.from.eq_ignore_ascii_case(&name));
-        let missing = || format!("you keep no share from @{name}; see `lanternpost shares held`");
-        let held = held.ok_or_else(|| Error::NotFound(missing()))?;
-        let unseal = Ask::Unseal(held.sealed.clone());
-        let words = ask!(self.device, unseal, Reply::Bytes(words) => words).await?;
-        let share = Some(String::from_utf8_lossy(&words).into_owned());
-        out.finish([Line::HeldShare { from: held.from.clone(), at_ms: held.at_ms, share }]).await
+    async fn shares_info(&self) -> Result<SharesInfo, Error> {
+        ask!(self.device, Ask::Shares, Reply::SharesInfo(info) => info).await
     }
+
+    /// Makes new shares, and changes nothing yet.
+    async fn prepare(&self, asked: Option<Quorum>, old: String) -> Result<Outcome, Error> {
+        RecoverySecret::from_shares(&old).map_err(invalid)?;
+        self.device.call(Ask::CheckShare(old.clone())).await?;
+        let Quorum { need, of } = self.next_quorum(asked, &old).await?;
+        let split = RecoverySecret::generate(&mut rand::rng()).split(need, of, &mut rand::rng());
+        let new = Prepared { shares: split.map_err(invalid)?, may_be_in_force: false };
+        let keep = |prepared: &mut Prepared| {
+            *prepared = new.clone();
+            Ok(Outcome::Done)
+        };
+        Row::update(&self.device, PREPARED, keep).await
+    }
+
+    async fn list_unconfirmed(&self, out: &Out) -> Result<Outcome, Error> {
+        let (_, prepared) = Row::read::<Prepared>(&self.device, PREPARED).await?;
+        let doubtful = prepared.may_be_in_force.then_some(ShareState::Unknown);
+        let sets = [
+            (prepared.shares, doubtful.unwrap_or(ShareState::Prepared)),
+            (self.shares_info().await?.unshown, ShareState::InForce),
+        ];
+        for (shares, state) in sets.into_iter().filter(|(shares, _)| !shares.is_empty()) {
+            out.emit(Line::Unconfirmed { need: need(&shares)?, shares, state }).await?;
+        }
+        Ok(Outcome::Done)
+    }
+
+    /// Puts prepared shares in force, now that the user has saved them.
+    async fn confirm(&self, old: String, new: Vec<String>, out: &Out) -> Result<Outcome, Error> {
+        let doubt = |doubt| {
+            let new = &new;
+            Row::update(&self.device, PREPARED, move |prepared: &mut Prepared| {
+                if prepared.shares != *new {
+                    return Err(invalid("these shares were dropped or confirmed in another tab"));
+                }
+                Ok(std::mem::replace(&mut prepared.may_be_in_force, doubt))
+            })
+        };
+        let was_in_doubt = doubt(true).await?;
+        let install = Ask::InstallShares { old: vec![old], new: new.clone() };
+        match self.device.call(install).await {
+            Err(error @ (Error::Invalid(_) | Error::Refused(_) | Error::Unreachable)) => {
+                doubt(was_in_doubt).await?;
+                return Err(error);
+            }
+            installed => installed?,
+        };
+        let (row, prepared) = Row::read::<Prepared>(&self.device, PREPARED).await?;
+        if prepared.shares == new {
+            row.delete(&self.device).await?;
+        }
+        match self.confirm_old_shares_gone().await {
+            ChangeStatus::Confirmed => {}
+            ChangeStatus::ConfirmedWithoutBackup => {
+                let message = progress(ChangeStatus::ConfirmedWithoutBackup).0.to_string();
+                out.emit(Event::Warning { message }).await?;
+            }
+            _ => out.emit(Event::Warning { message: crate::text::OLD_SHARES_GOING.into() }).await?,
+        }
+        self.tell_of_dead_shares(out).await
+    }
+
+    /// It can't fail, since the new shares are in force whatever comes of it.
+    async fn confirm_old_shares_gone(&self) -> ChangeStatus {
+        let status = ask!(self.device, Ask::ConfirmRemovals, Reply::Change(status) => status);
+        status.await.unwrap_or(ChangeStatus::Removing)
+    }
+
+    async fn abandon(&self) -> Result<Outcome, Error> {
+        let (row, _) = Row::read::<Prepared>(&self.device, PREPARED).await?;
+        row.delete(&self.device).await.map(|_| Outcome::Done)
+    }
+}
+
+/// How many of these shares recover the account.
+fn need(shares: &[String]) -> Result<u8, Error> {
+    Ok(RecoverySecret::header_of(&shares.join("\n")).map_err(invalid)?.need)
 }
 
 /// A page to print and cut apart. `recover` reads it back as it is.
@@ -175,6 +252,8 @@ fn kit(name: &str, shares: &[String], need: u8) -> String {
 
 #[cfg(test)]
 mod tests {
+    use lanternpost_crypto::ShareError;
+
     use super::*;
 
     #[test]

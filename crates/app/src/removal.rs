@@ -8,6 +8,7 @@ use lanternpost_identity::DeviceId;
 
 use crate::device::ask;
 use crate::index::Row;
+use crate::unicode::fold;
 use crate::{App, Line, Named, Out, Outcome, by_part};
 
 /// After this, a label is more likely to mean some other device than a removal left unfinished.
@@ -75,16 +76,20 @@ impl App {
         });
         let mut known: BTreeMap<_, _> = former.flatten().map(|id| (id, String::new())).collect();
         known.extend(self.begun().await?.1.into_iter().map(|(id, (label, _))| (id, label)));
+        // A thief can rename its device, so the label that it was linked under names it still.
+        let index = self.index().await?;
+        let renamed = |id| Some((id, index.settings().label(&id)?.clone()));
+        let renamed: BTreeMap<_, _> = members.iter().filter_map(|it| renamed(it.device)).collect();
         known.extend(members.into_iter().map(|it| (it.device, it.label)));
         let find = |text: &String| {
             if let Ok(id) = text.parse() {
                 return Ok((id, None));
             }
             let by_id = by_part("device", text, known.keys().copied());
-            let folded = |label: &str| label.trim().to_lowercase();
-            let mut named = known
-                .iter()
-                .filter(|(_, label)| !label.is_empty() && folded(label) == folded(text));
+            let fits = |label: &String| !label.is_empty() && fold(label) == fold(text.trim());
+            let mut named = known.iter().filter_map(|(id, label)| {
+                Some((id, renamed.get(id).into_iter().chain([label]).find(|it| fits(it))?))
+            });
             // A thief may label its device with the start of another's id.
             match (by_id, named.next(), named.next()) {
                 (by_id, None, _) => Ok((by_id?, None)),

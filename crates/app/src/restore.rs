@@ -10,9 +10,11 @@ use crate::note::{Kept, Note};
 use crate::{App, Event, Out};
 
 impl App {
-    /// Does so once after each restore. A failure is only a warning, and the next sync tries again.
+    /// Does so once after each restore, and tells the cluster of any new block or contact.
+    /// A failure is only a warning, and the next sync tries again.
     pub(crate) async fn give_back(&self, out: &Out) -> Result<(), Error> {
-        let Err(error) = self.send_kept().await else { return Ok(()) };
+        let saved = async { self.send_kept().await.and(self.tell_stances().await) };
+        let Err(error) = saved.await else { return Ok(()) };
         let message = format!("blocks, contacts and read marks are not yet saved again: {error}");
         out.emit(Event::Warning { message }).await
     }

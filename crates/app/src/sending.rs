@@ -2,18 +2,22 @@
 
 use std::collections::BTreeSet;
 use std::sync::{Mutex, PoisonError};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesOrdered;
-use lanternpost_client::{ChatCommand, ChatRef, Command, Content, Error, MessageId};
+use lanternpost_client::{ChatCommand, ChatRef, Command, Content, Error, MessageId, Reply};
 use lanternpost_wire::limits::PIPELINE_WINDOW;
 use tokio::sync::mpsc;
+use tokio::time::sleep;
 
-use crate::device::ask_chat;
+use crate::device::{ask, ask_chat};
 use crate::index::Walk;
+use crate::names::Purpose;
 use crate::note::{MAX_EMOJI_BYTES, MarkKind, Note};
-use crate::{App, Line, MessageRef, Out, Outcome, Send, SendStatus, Sent, by_part};
+use crate::{App, Line, MessageRef, Out, Outcome, Refusal, Send, SendStatus, Sent, by_part};
+
+pub(crate) const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// A line to send, or why it cannot be sent.
 pub type Input = Result<String, String>;
@@ -30,27 +34,27 @@ impl App {
     /// repeating the same inputs saves each at most once.
     pub async fn send_lines(
         &self,
-        chat: &str,
-        key: Option<String>,
+        Send { chat, key, keep_trying, .. }: Send,
         mut inputs: mpsc::Receiver<Input>,
         out: Out,
     ) -> Result<Outcome, Error> {
-        self.me().await?;
-        let chat = self.destination(chat).await?;
+        let chat = self.await_destination(&chat, keep_trying).await?;
+        // A line that is tried again must not be overtaken by the next.
+        let window = if keep_trying { 1 } else { PIPELINE_WINDOW };
         let mut sends = FuturesOrdered::new();
         let (mut number, mut worst, mut reading) = (0u64, Ok(Outcome::Done), true);
         while reading || !sends.is_empty() {
             tokio::select! {
                 biased;
-                input = inputs.recv(), if reading && sends.len() < PIPELINE_WINDOW => {
+                input = inputs.recv(), if reading && sends.len() < window => {
                     reading = input.is_some();
                     number += 1;
                     let key = key.as_ref().map(|key| format!("{key}\n{number}"));
-                    let send = |text| self.submit(chat.clone(), Content::Text(text), key);
+                    let send = |text| self.submit_text(chat.clone(), text, key, keep_trying);
                     sends.extend(input.map(|input| input.map(send)).map(|send| async move {
                         match send {
                             Ok(send) => send.await,
-                            Err(reason) => Ok(refused(reason)),
+                            Err(reason) => Ok(Sent::refused(next_id(), &Error::Invalid(reason))),
                         }
                     }));
                 }
@@ -70,8 +74,8 @@ impl App {
 
     pub(crate) async fn send(&self, send: Send, out: &Out) -> Result<Outcome, Error> {
         let text = send.text.ok_or_else(|| Error::Invalid("there is no text to send".into()))?;
-        let chat = self.destination(&send.chat).await?;
-        report(self.submit(chat, Content::Text(text), send.key).await?, out).await
+        let chat = self.await_destination(&send.chat, send.keep_trying).await?;
+        report(self.submit_text(chat, text, send.key, send.keep_trying).await?, out).await
     }
 
     pub(crate) async fn send_note(
@@ -90,7 +94,7 @@ impl App {
         out: &Out,
     ) -> Result<Outcome, Error> {
         let index = self.current_index(out).await?;
-        let chat = self.chat_info(&to.chat).await?.chat;
+        let chat = self.find_chat(&to.chat, Purpose::Write).await?.chat;
         let (mut walk, mut found) = (Walk::newest_first(chat), Vec::new());
         let typed = to.id.trim();
         let last_byte = typed.get(typed.len().saturating_sub(2)..);
@@ -139,45 +143,107 @@ impl App {
         content: Content,
         key: Option<String>,
     ) -> impl Future<Output = Result<Sent, Error>> + use<> {
-        let (id, keyed) = (next_id(), key.is_some());
-        let command = match key {
-            Some(_) => ChatCommand::Send { chat, content, key },
-            None => ChatCommand::SendNew { chat, id, content },
-        };
+        let id = next_id();
+        self.start(id, first_try(chat, id, content, key))
+    }
+
+    /// Of all sends under one id, at most one is saved.
+    pub(crate) async fn submit_with_id(
+        &self,
+        chat: ChatRef,
+        id: MessageId,
+        content: Content,
+        is_new: bool,
+    ) -> Result<Sent, Error> {
+        let command = ChatCommand::SendNew { chat, id, content };
+        self.start(id, if is_new { command } else { repetition(command) }).await
+    }
+
+    /// As [`App::submit`]. With `keep_trying`, it ends only once the text is saved or can't be.
+    fn submit_text(
+        &self,
+        chat: ChatRef,
+        text: String,
+        key: Option<String>,
+        keep_trying: bool,
+    ) -> impl Future<Output = Result<Sent, Error>> {
+        let id = next_id();
+        let command = first_try(chat, id, Content::Text(text), key);
+        let again = keep_trying.then(|| repetition(command.clone()));
+        let sending = self.start(id, command);
+        async move {
+            let mut sent = sending.await;
+            while let Some(again) = &again
+                && sent.as_ref().map_or_else(Error::is_passing, Sent::is_worth_repeating)
+                && !self.is_removed().await
+            {
+                sleep(RETRY_PAUSE).await;
+                sent = self.start(id, again.clone()).await;
+            }
+            sent
+        }
+    }
+
+    fn start(
+        &self,
+        id: MessageId,
+        command: ChatCommand,
+    ) -> impl Future<Output = Result<Sent, Error>> + use<> {
+        let keyed = matches!(command, ChatCommand::Send { .. });
         let sending = ask_chat!(self.device, command => Sent);
         async move {
             match sending.await {
                 Ok(sent) => Ok(sent.into()),
                 Err(Error::Unconfirmed) if !keyed => Ok(unconfirmed(id)),
-                Err(error @ (Error::Removed { .. } | Error::Refused(_) | Error::Unreachable)) => {
-                    Ok(refused(error.to_string()))
-                }
+                Err(
+                    error @ (Error::Removed { .. }
+                    | Error::Barred { .. }
+                    | Error::AccountLost(_)
+                    | Error::Refused(_)
+                    | Error::Unreachable),
+                ) => Ok(Sent::refused(id, &error)),
                 Err(error) => Err(error),
             }
         }
     }
 
-    /// Where to send. A group that this device has not heard of yet is looked for first.
-    pub(crate) async fn destination(&self, typed: &str) -> Result<ChatRef, Error> {
-        let Ok(chat) = typed.parse();
-        if let ChatRef::Name(_) = chat {
-            return Ok(chat);
-        }
-        if let Err(Error::NotFound(_)) = self.chat_info(typed).await {
-            let open =
-                async { self.device.call(Command::Chat(ChatCommand::Open(chat.clone()))).await };
-            // A title is certain only after a whole sync, since two groups may share it.
-            tokio::select! {
-                synced = self.device.call(Command::Sync) => drop(synced?),
-                Ok(_) = open, if matches!(chat, ChatRef::Id(_)) => {}
+    async fn await_destination(&self, typed: &str, keep_trying: bool) -> Result<ChatRef, Error> {
+        loop {
+            match async {
+                self.me().await?;
+                self.destination(typed).await
+            }
+            .await
+            {
+                Err(error) if keep_trying && error.is_passing() => sleep(RETRY_PAUSE).await,
+                found => return found,
             }
         }
-        Ok(self.chat_info(typed).await?.chat.into())
+    }
+
+    /// A removed device can't find out how its unconfirmed sends ended.
+    async fn is_removed(&self) -> bool {
+        let removed = ask!(self.device, Command::LocalStatus, Reply::Status(it) => it.removed);
+        removed.await == Ok(true)
+    }
+}
+
+fn first_try(chat: ChatRef, id: MessageId, content: Content, key: Option<String>) -> ChatCommand {
+    match key {
+        Some(_) => ChatCommand::Send { chat, content, key },
+        None => ChatCommand::SendNew { chat, id, content },
+    }
+}
+
+fn repetition(send: ChatCommand) -> ChatCommand {
+    match send {
+        ChatCommand::SendNew { chat, id, content } => ChatCommand::SendWithId { chat, id, content },
+        keyed => keyed,
     }
 }
 
 /// The time, then random bits. Rising ids are the cheapest for recipients to index.
-fn next_id() -> MessageId {
+pub(crate) fn next_id() -> MessageId {
     static LAST: Mutex<u128> = Mutex::new(0);
     let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
     let mut last = LAST.lock().unwrap_or_else(PoisonError::into_inner);
@@ -186,12 +252,32 @@ fn next_id() -> MessageId {
 }
 
 fn unconfirmed(id: MessageId) -> Sent {
-    Sent { id, status: SendStatus::Unconfirmed, reason: None }
+    Sent { id, status: SendStatus::Unconfirmed, code: None, reason: None }
 }
 
-/// A send that never reached the device's outbox.
-fn refused(reason: String) -> Sent {
-    Sent { id: next_id(), status: SendStatus::Refused, reason: Some(reason) }
+impl Sent {
+    pub(crate) fn refused(id: MessageId, error: &Error) -> Self {
+        let (code, reason) = (Some(error.into()), Some(error.to_string()));
+        Self { id, status: SendStatus::Refused, code, reason }
+    }
+
+    /// Whether the same send might yet be saved.
+    pub(crate) fn is_worth_repeating(&self) -> bool {
+        self.status == SendStatus::Unconfirmed || self.code == Some(Refusal::Unavailable)
+    }
+}
+
+impl From<&Error> for Refusal {
+    fn from(error: &Error) -> Self {
+        match error {
+            _ if error.is_passing() => Self::Unavailable,
+            Error::Removed { .. } => Self::Removed,
+            Error::Refused(_) | Error::Barred { .. } | Error::AccountLost(_) | Error::Upgrade => {
+                Self::Denied
+            }
+            _ => Self::Invalid,
+        }
+    }
 }
 
 async fn report(sent: Sent, out: &Out) -> Result<Outcome, Error> {

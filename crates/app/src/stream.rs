@@ -3,12 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lanternpost_client::{ChatCommand, ChatId, Command as Ask, Error, Message, Reply, Signer};
+use lanternpost_client::{
+    ChatCommand, ChatId, Command as Ask, Error, Message, Reply, Signer, Warning,
+};
 use lanternpost_identity::{FactId, ProposalId};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::device::{ask, ask_chat};
+use crate::held::ToldHeld;
 use crate::index::{Index, Row};
 use crate::note::{MarkKind, Note, Target};
 use crate::shown::{self, Shown};
@@ -17,7 +20,7 @@ use crate::{Amended, App, Event, Line, Out, Outcome, Resume, signers};
 /// How many messages are read from the inbox at once.
 const BATCH: usize = 512;
 /// A power cut loses what was reserved and not yet printed, and each reserving costs an fsync. So what
-/// waits is reserved in this many parts: one by one if it is little, and 64 at a time in a long backlog.
+/// waits is reserved in this many parts, unless it fills a batch.
 const PARTS: usize = 8;
 /// A shorter outage, such as a failover, is not worth a line.
 const OFFLINE_AFTER: Duration = Duration::from_secs(2);
@@ -32,6 +35,9 @@ struct Told {
     facts: BTreeSet<FactId>,
     proposals: BTreeSet<ProposalId>,
 }
+
+/// Consecutive positions in the inbox, each with its line if it has one.
+type Batch = Vec<(u64, Option<Line>)>;
 
 struct Reader<'a> {
     app: &'a App,
@@ -48,9 +54,12 @@ impl App {
         if out.is_stopped() {
             return Ok(Outcome::Unconfirmed);
         }
-        if caught_up.is_ok() {
+        if matches!(caught_up, Ok(()) | Err(Error::Held)) {
             reader.news().await?;
             self.learn_names().await?;
+        }
+        if matches!(caught_up, Err(Error::Held | Error::NotCurrent)) {
+            ToldHeld::default().update(self.held().await?, out).await?;
         }
         reader.end(caught_up).await
     }
@@ -59,9 +68,14 @@ impl App {
         let mut reader = Reader::new(self, from, out).await?;
         let mut pulse = self.device.pulse();
         let mut seen = pulse.borrow_and_update().clone();
+        let mut told_held = ToldHeld::default();
         loop {
-            match reader.catch_up().await? {
-                Ok(()) => break,
+            let caught_up = reader.catch_up().await?;
+            if matches!(caught_up, Ok(()) | Err(Error::Held | Error::NotCurrent)) {
+                told_held.update(self.held().await?, out).await?;
+            }
+            match caught_up {
+                Ok(()) | Err(Error::Held) => break,
                 Err(Error::Closed) => return Ok(Outcome::Done),
                 Err(Error::NotCurrent | Error::Unreachable) => out.emit(Event::Offline).await?,
                 Err(error) => return reader.end(Err(error)).await,
@@ -70,7 +84,7 @@ impl App {
         reader.news().await?;
         self.warn(out).await?;
         out.emit(Event::Ready).await?;
-        let (mut lost_at, mut offline) = (None, false);
+        let (mut lost_at, mut offline, mut barred_by) = (None, false, None);
         loop {
             let overdue = lost_at.unwrap_or_else(Instant::now) + OFFLINE_AFTER;
             tokio::select! {
@@ -88,19 +102,26 @@ impl App {
                 Err(Error::HomeInUse(_)) => continue,
                 drained => drained?,
             }
+            if now.held != seen.held {
+                told_held.update(self.held().await?, out).await?;
+            }
             if now.account != seen.account {
                 let status = ask!(self.device, Ask::LocalStatus, Reply::Status(it) => it).await?;
                 if status.removed {
                     return reader.end(Err(Error::Removed { by: status.removed_by })).await;
                 }
+                if let Some(by) = status.barred_by.filter(|by| barred_by != Some(*by)) {
+                    out.emit(Event::Warning { message: Error::Barred { by }.to_string() }).await?;
+                }
+                barred_by = status.barred_by;
                 reader.news().await?;
             }
-            if now.warning != seen.warning || now.current && !seen.current {
+            if now.warning != seen.warning || now.has_synced && !seen.has_synced {
                 self.give_back(out).await?;
             }
             self.warn(out).await?;
-            lost_at = if now.current { None } else { lost_at.or(Some(Instant::now())) };
-            if now.current && std::mem::take(&mut offline) {
+            lost_at = if now.has_synced { None } else { lost_at.or(Some(Instant::now())) };
+            if now.has_synced && std::mem::take(&mut offline) {
                 out.emit(Event::Online).await?;
             }
             seen = now;
@@ -109,38 +130,69 @@ impl App {
 
     pub(crate) async fn follow(&self, out: &Out) -> Result<Outcome, Error> {
         let mut pulse = self.device.pulse();
-        let (mut warned, mut was_current) = (None, false);
+        let (mut warned, mut had_synced) = (None, false);
+        // The lines, and the pulse that they were read at.
+        let mut held = (None, Vec::new());
         loop {
             let mut now = pulse.borrow_and_update().clone();
             let member = self.me.initialized()
                 || !matches!(self.device.call(Ask::LocalStatus).await, Err(Error::NoAccount));
             // History loads without events, so the index's cursor is what tells of it.
             let loaded = if member { self.index().await.map(|it| it.cursor()) } else { Ok(0) };
+            let is_suspended = matches!(loaded, Err(Error::HomeInUse(_)));
             let loaded = match loaded {
-                // The owner is suspended. The page must stay, since it may hold unconfirmed sends.
+                // The owner is suspended. The page stays, with what the user is typing.
                 Err(Error::HomeInUse(_)) => {
-                    now.current = false;
+                    (now.has_synced, now.caught_up, now.current) = (false, false, false);
                     0
                 }
                 loaded => loaded?,
             };
             let (chats, account) = (format!("{}.{loaded}", now.chats), now.account.to_string());
-            out.emit(Event::Changed { chats, account, current: now.current, member }).await?;
-            if member && now.current && (now.warning != warned || !was_current) {
+            let vault = now.vault.to_string();
+            if member && !is_suspended && held.0 != Some(now.held) {
+                held = (Some(now.held), self.held().await?.into_iter().map(Into::into).collect());
+            }
+            let (current, caught_up, held) = (now.current, now.caught_up, held.1.clone());
+            out.emit(Event::Changed { chats, account, vault, current, caught_up, held, member })
+                .await?;
+            if member && now.has_synced && (now.warning != warned || !had_synced) {
                 self.give_back(out).await?;
             }
-            was_current = now.current;
-            if let Some((_, message)) = now.warning.clone().filter(|_| now.warning != warned) {
+            had_synced = now.has_synced;
+            // The page shows such shares itself.
+            let is_news =
+                |it: &String| now.warning != warned && *it != Warning::SharesNotShown.to_string();
+            if let Some((_, message)) = now.warning.clone().filter(|(_, it)| is_news(it)) {
                 out.emit(Event::Warning { message }).await?;
             }
             warned = now.warning;
             sleep(FOLLOW_GAP).await;
             tokio::select! {
                 () = out.stopped() => return Ok(Outcome::Done),
-                () = sleep(FOLLOW_LOADING), if !now.current => {}
+                () = sleep(FOLLOW_LOADING), if !now.has_synced => {}
                 changed = pulse.changed() => changed.map_err(|_| Error::Closed)?,
             }
         }
+    }
+}
+
+/// Prints a batch, unless the command is stopped or another reader of the home's place moves on.
+async fn print(batch: Batch, mut shown: Option<Shown>, app: &App, out: &Out) -> Result<(), Error> {
+    let length = if batch.len() == BATCH { BATCH } else { batch.len().div_ceil(PARTS) };
+    let mut rest = batch.into_iter();
+    loop {
+        let part = Vec::from_iter(rest.by_ref().take(length));
+        let Some(&(last, _)) = part.last().filter(|_| !out.is_stopped()) else { return Ok(()) };
+        if let Some(shown) = &mut shown
+            && !shown.reserve(&app.device, last).await?
+        {
+            return Ok(());
+        }
+        let claim = |position| shown.as_ref().map(|shown| shown.claim(position));
+        let lines = part.into_iter().filter_map(|(position, line)| Some((line?, claim(position))));
+        out.deliver(lines.collect()).await?;
+        shown.iter().try_for_each(|shown| shown.pass(last))?;
     }
 }
 
@@ -196,42 +248,42 @@ impl<'a> Reader<'a> {
     /// Shows all that is new. The home's place moves before a line is printed, so no two processes
     /// print the same message.
     async fn drain(&mut self) -> Result<(), Error> {
-        let device = &self.app.device;
-        while !self.out.is_stopped() {
-            let (after, mut shown) = match self.own {
-                Some(own) => (own, None),
-                None => {
-                    Shown::read(&self.app.home, device).await.map(|it| (it.position, Some(it)))?
-                }
+        let (app, out) = (self.app, self.out);
+        // The batch that follows a full one is made ready while that is printed.
+        let mut ahead = None;
+        while !out.is_stopped() {
+            let shown = match self.own {
+                Some(_) => None,
+                None => Some(Shown::read(&app.home, &app.device).await?),
             };
-            let messages = self.inbox(after, BATCH).await?;
-            if messages.is_empty() {
-                break;
-            }
-            let mut index = self.app.index().await?;
-            let (parts, out) = (messages.chunks(messages.len().div_ceil(PARTS)), self.out);
-            for part in parts.take_while(|_| !out.is_stopped()) {
-                let (mut lines, last) = (Vec::new(), part[part.len() - 1].position);
-                for message in part {
-                    let claim = shown.as_ref().map(|shown| shown.claim(message.position));
-                    lines.extend(self.line(&mut index, message).await?.map(|line| (line, claim)));
-                }
-                if let Some(shown) = &mut shown
-                    && !shown.reserve(device, last).await?
-                {
-                    break;
-                }
-                self.out.deliver(lines).await?;
-                match &shown {
-                    Some(shown) => shown.pass(last)?,
-                    None => self.own = Some(last),
-                }
-            }
+            let after = shown.as_ref().map(|shown| shown.position).or(self.own).unwrap_or(0);
+            let batch = match ahead.take().filter(|(from, _)| *from == after) {
+                Some((_, batch)) => batch,
+                None => self.batch(after).await?,
+            };
+            let Some(&(last, _)) = batch.last() else { break };
+            let is_full = batch.len() == BATCH;
+            let next = async { if is_full { self.batch(last).await } else { Ok(Vec::new()) } };
+            let (printed, next) = tokio::join!(print(batch, shown, app, out), next);
+            printed?;
+            self.own = self.own.map(|_| last);
+            ahead = Some((last, next?)).filter(|(_, batch)| !batch.is_empty());
         }
         if self.own.is_none() {
             self.tell_settled().await?;
         }
         Ok(())
+    }
+
+    async fn batch(&mut self, after: u64) -> Result<Batch, Error> {
+        let (messages, mut batch) = (self.inbox(after, BATCH).await?, Vec::new());
+        if !messages.is_empty() {
+            let mut index = self.app.index().await?;
+            for message in &messages {
+                batch.push((message.position, self.line(&mut index, message).await?));
+            }
+        }
+        Ok(batch)
     }
 
     /// The device forgets how a send ended only once that is printed. A repeat does no harm.
@@ -311,6 +363,7 @@ impl<'a> Reader<'a> {
         let notices = ask!(quick, Ask::Notices, Reply::Notices(all) => all);
         let proposals = ask!(quick, Ask::Proposals, Reply::Proposals(all) => all);
         let Ok((notices, proposals)) = tokio::try_join!(notices, proposals) else { return Ok(()) };
+        let notices = self.app.relabel(notices).await?;
         let (mut row, told) = Row::read::<Told>(device, b"told").await?;
         let now = Told {
             facts: notices.iter().map(|notice| notice.fact).collect(),

@@ -7,9 +7,12 @@ use jiff::tz::TimeZone;
 use lanternpost_client::MessageId;
 
 use crate::{
-    Body, Chat, Event, Line, Named, Placeholder, Progress, Proposal, SendStatus, Sent, Shown,
-    Standing, Status,
+    Body, Chat, Event, Line, Named, Placeholder, Progress, Proposal, SendStatus, Sent, ShareState,
+    Shown, Standing, Status, UnsentStatus,
 };
+
+pub(crate) const OLD_SHARES_GOING: &str =
+    "The old shares no longer work, but that is not yet confirmed; `sync` finishes it.";
 
 /// Text from anyone, made harmless for a terminal. It stays on one line.
 pub struct Safe<'a>(pub &'a str);
@@ -61,7 +64,14 @@ impl Display for Time {
 impl Display for Line {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Shares { name, shares, need, device, .. } => {
+            Self::Shares { name, shares, need, device, status, .. } => {
+                match status {
+                    None | Some(Progress::Confirmed) => {}
+                    Some(status @ Progress::ConfirmedWithoutBackup { .. }) => {
+                        writeln!(f, "{status}")?
+                    }
+                    Some(_) => writeln!(f, "{OLD_SHARES_GOING}")?,
+                }
                 writeln!(f, "You are @{}, on device {device:.8}.\n", Safe(name))?;
                 writeln!(f, "Your recovery shares follow. They are shown only once.")?;
                 writeln!(
@@ -70,6 +80,7 @@ impl Display for Line {
                 )?;
                 (1..).zip(shares).try_for_each(|(n, share)| write!(f, "\n  {n}: {share}\n"))
             }
+            Self::Unconfirmed { shares, .. } => f.write_str(&shares.join("\n")),
             Self::Kit { kit } => f.write_str(kit),
             Self::Linking { code, .. } => {
                 write!(f, "On a device that is already linked, run:\n\n")?;
@@ -81,7 +92,12 @@ impl Display for Line {
             Self::Status(status) => status.fmt(f),
             Self::Change { status, proposal: None } => status.fmt(f),
             Self::Change { status, proposal: Some(id) } => {
-                write!(f, "{status} There, run:\n\n  lanternpost proposal sign {id:.12}\n")
+                // In full, since a short id is looked up in the list, and this one may not be there.
+                write!(f, "{status} There, run:\n\n  lanternpost proposal sign {id}\n")
+            }
+            Self::Waiting { proposal, waiting, .. } => {
+                write!(f, "{}\n\nTo sign on another device, run:\n\n", waiting.advice)?;
+                writeln!(f, "  lanternpost proposal sign {proposal:.12}")
             }
             Self::RemovalPreview { removes, approved, voided } => {
                 write!(f, "This removes {}.", labelled(removes))?;
@@ -93,15 +109,22 @@ impl Display for Line {
                 }
                 Ok(())
             }
-            Self::Device { device, label, approved_by, this } => {
+            Self::Device { device, label, linked_as, approved_by, this } => {
                 let (this, by) = (if *this { " (this one)" } else { "" }, short(approved_by));
-                write!(f, "{device:.8}  {}{this}, approved by {by}", Safe(label))
+                write!(f, "{device:.8}  {}{this}, approved by {by}", Safe(label))?;
+                if label == linked_as { Ok(()) } else { write!(f, " as {}", Safe(linked_as)) }
             }
             Self::Proposal(proposal) => proposal.fmt(f),
             Self::Sent(sent) => sent.fmt(f),
             Self::Message(shown) => shown.fmt(f),
             Self::Chat(chat) => chat.fmt(f),
-            Self::Group { chat } => write!(f, "Done. The group's id is {chat}."),
+            Self::Group { status: Some(Progress::Removing), .. } => f.write_str(
+                "The change holds, but the cluster's backup lacks it so far; repeat it.",
+            ),
+            Self::Group {
+                status: Some(status @ Progress::ConfirmedWithoutBackup { .. }), ..
+            } => status.fmt(f),
+            Self::Group { chat, .. } => write!(f, "Done. The group's id is {chat}."),
             Self::Person { name, standing, safety_number, .. } => {
                 write!(f, "@{}: {standing}", Safe(name))?;
                 safety_number.iter().try_for_each(|number| {
@@ -111,10 +134,22 @@ impl Display for Line {
                     )
                 })
             }
-            Self::HeldShare { from, at_ms, share } => {
-                write!(f, "@{} gave you a share on {}", Safe(from), Time(*at_ms))?;
+            Self::HeldShare { from, at_ms, state, share } => {
+                write!(f, "@{} gave you a share on {}; {state}", Safe(from), Time(*at_ms))?;
                 share.iter().try_for_each(|share| write!(f, ":\n\n  {}\n", Safe(share)))
             }
+            Self::MemberChange(it) => match &it.added_by {
+                Some(admin) => write!(f, "@{} added @{}", Safe(admin), Safe(&it.name)),
+                None => write!(f, "@{} left or was removed", Safe(&it.name)),
+            },
+            Self::Entrusted(it) => {
+                let which = it.number.map_or("a share".into(), |number| format!("share {number}"));
+                write!(f, "@{} was given {which} on {}; {}", Safe(&it.to), Time(it.at_ms), it.state)
+            }
+            Self::Unsent(it) => {
+                write!(f, "[{}] {}: {}", Safe(&it.chat), it.status, Block(&it.text))
+            }
+            Self::Draft { chat, text, .. } => write!(f, "[{}] draft: {}", Safe(chat), Block(text)),
             Self::Event(event) => event.fmt(f),
         }
     }
@@ -124,7 +159,7 @@ impl Display for Event {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         f.write_str("-- ")?;
         match self {
-            Self::Ready | Self::Online => f.write_str("up to date"),
+            Self::Ready | Self::Online => f.write_str("watching for new messages"),
             Self::Offline => f.write_str("the cluster is out of reach; still trying"),
             Self::Reset => f.write_str("that position is from before a rebuild; starting over"),
             Self::Linked { name, .. } => write!(f, "this device now belongs to @{}", Safe(name)),
@@ -145,11 +180,30 @@ impl Display for Event {
                 )
             }
             Self::Retracted(it) => write!(f, "{} deleted {}", Safe(&it.from), Short(it.target)),
-            Self::Account { change, approved_by, epoch } => {
-                write!(f, "epoch {epoch}: {} (signed by {})", Safe(change), short(approved_by))
+            Self::Account { change, approved_by, epoch, at_ms, labels } => {
+                let named = |word: &str| match word.parse().ok().and_then(|id| labels.get(&id)) {
+                    Some(label) if !change.ends_with(')') || !change.contains(word) => {
+                        format!("{word:.8} ({label})")
+                    }
+                    Some(_) => format!("{word:.8}"),
+                    None => word.to_owned(),
+                };
+                let change: Vec<_> = change.split(' ').map(named).collect();
+                let by: Vec<_> = approved_by.iter().map(|signer| named(signer)).collect();
+                at_ms.iter().try_for_each(|at_ms| write!(f, "{}  ", Time(*at_ms)))?;
+                write!(
+                    f,
+                    "epoch {epoch}: {}, signed by {}",
+                    Safe(&change.join(" ")),
+                    Safe(&by.join(", "))
+                )
             }
             Self::Proposal(proposal) => write!(f, "waiting for a signature: {proposal}"),
             Self::Removed { by } => write!(f, "this device was removed by {}", short(by)),
+            Self::Held(it) => {
+                write!(f, "messages in {} are held back, {}", it.chat, Safe(&it.reason))
+            }
+            Self::Released { chat } => write!(f, "nothing in {chat} is held back any more"),
             Self::Changed { .. } => f.write_str("changed"),
             Self::Progress { messages } => write!(f, "catching up: {messages} messages so far"),
             Self::Warning { message } => write!(f, "warning: {}", Safe(message)),
@@ -215,7 +269,13 @@ impl Display for Status {
         f.write_str("state    ")?;
         if self.removed {
             let by = short(&self.removed_by);
-            return write!(f, "removed by {by}; to return, run `link` or `recover` in a new home");
+            return write!(
+                f,
+                "removed by {by}; to return, run `link` or `recover` in a new home. If you did not remove it, run `device remove` on that device's id, here and on your other devices, within three days"
+            );
+        }
+        if let Some(by) = self.barred_by {
+            return lanternpost_client::Error::Barred { by }.fmt(f);
         }
         f.write_str(if self.current { "current" } else { "not known to be current" })?;
         f.write_str(if self.removing { "; a removal is not yet confirmed" } else { "" })
@@ -239,7 +299,8 @@ impl Display for Sent {
 impl Display for Proposal {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let (change, by) = (Safe(&self.change), short(&self.signed_by));
-        write!(f, "{:.12}  {change} (signed by {by}; needs {} more)", self.proposal, self.needs)
+        write!(f, "{:.12}  {change} (signed by {by}; needs {} more)", self.proposal, self.needs)?;
+        write!(f, "\n  {}", self.waiting.advice)
     }
 }
 
@@ -248,8 +309,31 @@ impl Display for Progress {
         f.write_str(match self {
             Self::Done => "Done.",
             Self::Confirmed => "The removal is confirmed in every conversation.",
+            Self::ConfirmedWithoutBackup { .. } => "The removal is confirmed, but the cluster's backup has stopped, so a restore could undo it. Tell the operator.",
             Self::Removing => "The removal has not reached every conversation yet; repeat it.",
             Self::Pending => "Another of your devices must sign this.",
+        })
+    }
+}
+
+impl Display for ShareState {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Prepared => "it is not in force yet",
+            Self::InForce => "it is in force",
+            Self::Replaced => "it has been replaced, and no longer works",
+            Self::Unknown => "it may have been replaced",
+        })
+    }
+}
+
+impl Display for UnsentStatus {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Sending => "sending",
+            Self::Waiting => "waiting",
+            Self::Unconfirmed => "unconfirmed",
+            Self::Refused => "refused",
         })
     }
 }

@@ -36,7 +36,7 @@ pub(crate) struct Cli {
 pub(crate) struct Options {
     /// The device's folder [default: lanternpost in your data folder]
     #[arg(long, global = true, env = "LANTERNPOST_HOME", value_name = "DIR")]
-    home: Option<PathBuf>,
+    pub home: Option<PathBuf>,
     /// Print one JSON object a line, and never prompt
     #[arg(long, global = true)]
     pub json: bool,

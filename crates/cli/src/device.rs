@@ -42,7 +42,9 @@ pub(crate) fn run(options: &Options, mut command: Command) -> Result<Outcome> {
 pub(crate) fn serve_page(options: &Options, ui: Ui) -> Result<Outcome> {
     let cluster = ui.cluster.as_deref().map(lanternpost_app::read_cluster_file).transpose()?;
     with_app(options, |runtime, app| {
-        let binding = Server::bind(app.clone(), ui.port, cluster.map(|file| file.to_json()));
+        let (cluster_json, command) =
+            (cluster.map(|file| file.to_json()), command_again(options, &ui)?);
+        let binding = Server::bind(app.clone(), ui.port, cluster_json, command.clone());
         let server = runtime.block_on(binding).with_context(|| {
             format!("cannot listen on port {}; choose another with --port", ui.port)
         })?;
@@ -61,10 +63,27 @@ pub(crate) fn serve_page(options: &Options, ui: Ui) -> Result<Outcome> {
         runtime.block_on(async {
             tokio::select! {
                 ended = server.serve() => ended.map(|()| Outcome::Done).map_err(Into::into),
-                () = stopped => Ok(Outcome::Done),
+                () = stopped => {
+                    output::note(format!("\nThe page has stopped. To come back, run:\n\n  {command}\n"));
+                    Ok(Outcome::Done)
+                }
             }
         })
     })
+}
+
+/// The command that serves the same page again, from any folder.
+fn command_again(options: &Options, ui: &Ui) -> Result<String> {
+    let mut words = vec!["lanternpost".to_owned(), "ui".to_owned()];
+    for (option, path) in [("--home", &options.home), ("--cluster", &ui.cluster)] {
+        if let Some(path) = path {
+            words.extend([option.to_owned(), std::path::absolute(path)?.display().to_string()]);
+        }
+    }
+    if ui.port != 0 {
+        words.extend(["--port".to_owned(), ui.port.to_string()]);
+    }
+    Ok(shlex::try_join(words.iter().map(String::as_str))?)
 }
 
 pub(crate) fn protect(options: &Options, protection: Protection) -> Result<Outcome> {
@@ -125,8 +144,8 @@ fn execute(runtime: &Runtime, app: &App, command: Command, json: bool) -> Result
     }
     let running = runtime.spawn(async move {
         match command {
-            Command::Send(Send { chat, lines: true, key, .. }) => {
-                app.send_lines(&chat, key, input::lines(), out).await
+            Command::Send(send @ Send { lines: true, .. }) => {
+                app.send_lines(send, input::lines(), out).await
             }
             command => app.run(command, out).await,
         }

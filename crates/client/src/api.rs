@@ -1,11 +1,13 @@
 //! What a device is asked, what it answers, and what it reports unprompted.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use bytes::Bytes;
 use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, DeviceId, FactId, ProposalId};
-use lanternpost_wire::ClusterFile;
+pub use lanternpost_wire::Stance;
+use lanternpost_wire::{ChatId, ClusterFile};
 use serde::{Deserialize, Serialize};
 
 use crate::{ChatCommand, ChatEvent, ChatReply};
@@ -20,15 +22,37 @@ pub struct CommandId(pub u64);
 pub enum Command {
     UseCluster(ClusterFile),
     SignUp(SignUp),
-    Link { name: String, label: String },
+    Link {
+        name: String,
+        label: String,
+    },
     Joined,
-    Recover { shares: Vec<String>, label: String },
-    Approve { code: String },
+    Recover {
+        shares: Vec<String>,
+        label: String,
+    },
+    Approve {
+        code: String,
+    },
     PreviewRemoval(Vec<DeviceId>),
+    /// Confirms the removals and leavings that are saved in a group: waits until a backup that
+    /// follows the cluster holds them. Answered `Change`.
+    ConfirmGroup(lanternpost_wire::ChatId),
+    /// Confirms the removals in the account, such as that of replaced shares. Answered `Change`.
+    ConfirmRemovals,
+    /// A change to a group, and then `ConfirmGroup`. It is answered as the change is, or fails with
+    /// `Unconfirmed` if only the change is through.
+    Confirmed(crate::ChatCommand),
     Remove(Vec<DeviceId>),
     Rotate,
-    SetPolicy { grant: Option<u8>, revoke: Option<u8> },
-    ReplaceShares { shares: Vec<String>, quorum: Quorum },
+    SetPolicy {
+        grant: Option<u8>,
+        revoke: Option<u8>,
+    },
+    ReplaceShares {
+        shares: Vec<String>,
+        quorum: Quorum,
+    },
     SharesShown(Vec<String>),
     Proposals,
     Sign(ProposalId),
@@ -38,13 +62,36 @@ pub enum Command {
     Status,
     LocalStatus,
     Sync,
-    Contact { name: String },
-    SealFor { name: String, plaintext: Bytes },
+    Contact {
+        name: String,
+    },
+    SealFor {
+        name: String,
+        plaintext: Bytes,
+    },
     Unseal(Bytes),
-    AppRead { from: Bytes, to: Bytes, backward: bool, limit: usize },
-    AppWrite { expect: Option<AppRow>, batch: Vec<AppRow> },
+    AppRead {
+        from: Bytes,
+        to: Bytes,
+        backward: bool,
+        limit: usize,
+    },
+    AppWrite {
+        expect: Option<AppRow>,
+        batch: Vec<AppRow>,
+    },
     Chat(ChatCommand),
     CheckShare(String),
+    Shares,
+    InstallShares {
+        old: Vec<String>,
+        new: Vec<String>,
+    },
+    SetStance {
+        account: AccountId,
+        stance: Stance,
+    },
+    Accept(ChatId),
 }
 
 /// The answer to a [`Command`].
@@ -69,6 +116,7 @@ pub enum Reply {
     AppWritten(bool),
     Chat(ChatReply),
     ShareChecked(bool),
+    SharesInfo(SharesInfo),
 }
 
 /// A key in the application's own table, with its value or `None` for no value.
@@ -84,19 +132,32 @@ pub enum Event {
     },
     /// The connection ended. The device reconnects by itself.
     Offline,
-    /// Caught up with the account and all its conversations.
+    /// Caught up with the account and all its conversations, and holding no message back.
     Current,
+    /// Caught up but for what [`ChatEvent::Held`] has reported, and so not current.
+    Holding,
+    /// Still connected, but no longer caught up, as when a shard is out of reach.
+    Behind,
     /// The device became a member of an account.
     Joined(Membership),
     /// The account changed.
     Notice(Notice),
     /// A change waits for this device's signature.
     Proposal(ProposalInfo),
+    /// A change no longer waits: it was made, declined or overtaken.
+    ProposalEnded(ProposalId),
+    /// This device has been barred because its removal is pending, or the bar has ended.
+    Barred {
+        /// The device that asked for the removal, or `None` at the end.
+        by: Option<DeviceId>,
+    },
     /// This device is out of its account.
     Removed {
         /// Who signed the removal.
         by: Vec<Signer>,
     },
+    /// The application changed a row under [`Command::VAULT_PREFIX`].
+    VaultWritten,
     /// Something that the user should know.
     Warning(Warning),
     /// Something happened in a conversation.
@@ -116,7 +177,7 @@ pub enum Warning {
     },
     /// The cluster has lost data that this device saw.
     #[error(
-        "the cluster has lost recent data, as after a restore from backup; this device is catching up afresh"
+        "the cluster has lost recent data, as after a restore from backup; this device is reading again what has changed"
     )]
     StoreRestored,
     /// A sign-up or a replacement of shares was interrupted before it could hand them out.
@@ -137,6 +198,11 @@ pub enum Warning {
         /// What was undone, and what will mend it.
         why: String,
     },
+    /// The device has sent messages from another copy of this home.
+    #[error(
+        "this home is an older copy, or another copy of it has been used; it finds what that one sent before it sends more. Use one copy only, and link a new device for the other"
+    )]
+    HomeCopied,
 }
 
 /// A request for a new account.
@@ -177,6 +243,15 @@ impl Default for Quorum {
     fn default() -> Self {
         Self { need: 2, of: 3 }
     }
+}
+
+/// What a device knows of the recovery shares in force.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SharesInfo {
+    /// How many there are. `None` for shares that were made before version 0.3.
+    pub quorum: Option<Quorum>,
+    /// The shares, if this device made them and they have yet to be [shown](crate::Config::hold_shares).
+    pub unshown: Vec<String>,
 }
 
 /// A new account.
@@ -224,14 +299,23 @@ pub struct Recovered {
 /// How far a change to the account has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ChangeStatus {
-    /// Stored.
+    /// Stored. For a device that removes itself this is the end, since it can learn no more.
     Done,
     /// A removal holds in every conversation.
     Confirmed,
+    /// The same, but the backup that follows the cluster has stopped. A restore could undo it.
+    ConfirmedWithoutBackup,
     /// A removal is stored, and has not yet reached every conversation.
     Removing,
-    /// Another device must sign this proposal.
+    /// It is a proposal for now: see [`ProposalInfo`] for what it needs.
     Pending(ProposalId),
+}
+
+impl ChangeStatus {
+    /// Whether a removal holds in every conversation, with or without the backup.
+    pub fn is_confirmed(self) -> bool {
+        matches!(self, Self::Confirmed | Self::ConfirmedWithoutBackup)
+    }
 }
 
 /// What else a removal would touch.
@@ -293,6 +377,13 @@ pub struct ProposalInfo {
     /// Members that a removal does not name but would put out, because a device that it names
     /// approved them after it was proposed.
     pub voids: Vec<DeviceId>,
+    /// Whether the devices that it would remove are kept from reading and sending meanwhile.
+    pub bars: bool,
+    /// How long until it is made without further signatures, if it ever is.
+    pub wait_ms: Option<u64>,
+    /// Members whose signatures don't count for it. One device alone linked them, within three days
+    /// of a restore or of a removal by a single device.
+    pub non_voters: Vec<DeviceId>,
 }
 
 /// A change that was made.
@@ -306,6 +397,10 @@ pub struct Notice {
     pub change: ChangeInfo,
     /// Who signed it.
     pub approved_by: Vec<Signer>,
+    /// When, by its author's clock. Changes that no user asked for, or made before version 0.3, have no date.
+    pub at_ms: Option<u64>,
+    /// The labels of the devices that it names or that signed it, removed ones included.
+    pub labels: BTreeMap<DeviceId, String>,
 }
 
 /// A member of the account.
@@ -340,12 +435,16 @@ pub struct Status {
     pub grant: u8,
     /// Signatures needed to remove a device.
     pub revoke: u8,
-    /// Whether a majority of the account's replicas vouched for this view on a live connection.
+    /// Whether the account is current, and every saved message has been shown.
     pub current: bool,
+    /// Whether a majority of the account's replicas vouched for this view on a live connection.
+    pub account_current: bool,
     /// Whether this device is out.
     pub removed: bool,
     /// Who removed it.
     pub removed_by: Vec<Signer>,
+    /// The device that has asked to remove this one, which is barred until that is settled.
+    pub barred_by: Option<DeviceId>,
     /// Whether a removal has yet to reach every conversation.
     pub removing: bool,
 }
@@ -361,6 +460,10 @@ pub struct Contact {
     pub safety_number: String,
     /// How many devices it has.
     pub devices: usize,
+    /// The public name of its recovery key, which changes with its shares.
+    pub recovery_key: Option<DeviceId>,
+    /// Whether it has ever replaced its shares.
+    pub shares_replaced: bool,
 }
 
 impl fmt::Display for Signer {
@@ -400,4 +503,4 @@ macro_rules! opaque_debug {
     )*};
 }
 
-opaque_debug!(Command, Reply, SignUp, SignedUp, Linking);
+opaque_debug!(Command, Reply, SharesInfo, SignUp, SignedUp, Linking);

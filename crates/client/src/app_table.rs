@@ -1,9 +1,15 @@
-//! A table in the cache for the application's own use.
+//! Rows for the application's own use: in the cache, or under [`Command::VAULT_PREFIX`] in the vault.
 
 use bytes::Bytes;
 
-use crate::AppRow;
 use crate::storage::{Db, Direction, Key, Table};
+use crate::{AppRow, Command};
+
+impl Command {
+    /// The application's rows whose keys begin with this outlast the cache, and deleting one erases
+    /// it from the disk. A read covers either these rows or the others, as its first key does.
+    pub const VAULT_PREFIX: &[u8] = b"vault/";
+}
 
 pub(crate) fn read(
     db: &Db,
@@ -13,7 +19,7 @@ pub(crate) fn read(
     limit: usize,
 ) -> Vec<(Bytes, Bytes)> {
     let direction = if backward { Direction::Backward } else { Direction::Forward };
-    let rows = db.range(&Table::App.key(), (from, to), direction, limit);
+    let rows = db.range(&table(from), (from, to), direction, limit);
     rows.into_iter().map(|(key, value)| (key.into(), value)).collect()
 }
 
@@ -25,12 +31,17 @@ pub(crate) fn write(db: &mut Db, expect: Option<AppRow>, batch: Vec<AppRow>) -> 
     for (key, value) in batch {
         match value {
             Some(value) => db.put(place(&key), &value),
+            None if key.starts_with(Command::VAULT_PREFIX) => db.erase(place(&key)),
             None => db.delete(place(&key)),
         }
     }
     true
 }
 
+fn table(key: &[u8]) -> Key {
+    if key.starts_with(Command::VAULT_PREFIX) { Table::AppVault } else { Table::App }.key()
+}
+
 fn place(key: &[u8]) -> Key {
-    Table::App.key().bytes(key)
+    table(key).bytes(key)
 }

@@ -7,8 +7,7 @@ use crate::JournalPool;
 pub struct Config {
     /// The most message bodies kept for each conversation. `None` keeps all.
     ///
-    /// `Some(0)` is for load generators. It keeps no ids of other devices' messages either, so it
-    /// reports a message again after the store has lost data, or if its sender repeats the id.
+    /// The ids of all messages are kept in any case, so that none is reported twice.
     pub keep_messages: Option<usize>,
     /// Whether messages that load as history are reported as events too.
     pub report_history: bool,
@@ -20,7 +19,17 @@ pub struct Config {
     /// Shares contacts' journals with the process's other devices.
     pub journal_pool: Option<JournalPool>,
     /// Plays a thief: once removed, the device keeps listening and really attempts its sends.
+    #[cfg(feature = "testing")]
     pub ignore_removal: bool,
+}
+
+impl Config {
+    pub(crate) fn plays_thief(&self) -> bool {
+        #[cfg(feature = "testing")]
+        return self.ignore_removal;
+        #[cfg(not(feature = "testing"))]
+        false
+    }
 }
 
 /// How a device learns that its node has fallen silent. A node that closes the connection is

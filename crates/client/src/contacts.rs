@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use lanternpost_crypto::Hash;
-use lanternpost_identity::{AccountId, Fact, Invalid, Journal, is_valid_name};
+use lanternpost_identity::{AccountId, Fact, FactId, Invalid, Journal, is_valid_name};
 use lanternpost_wire::{Answer, Facts, Failure, Request};
 
 use crate::ctx::{Signal, Tag, backoff_ms};
@@ -24,6 +24,8 @@ pub(crate) enum Lookup {
     Facts(AccountId),
     /// A name as it was typed.
     Name(String),
+    /// Returns one of the account's facts, which the cluster has lost.
+    GiveBack(AccountId, FactId),
 }
 
 #[derive(Default)]
@@ -130,7 +132,7 @@ impl Ctx {
     pub(crate) fn resolve(&mut self, name: &str) -> Option<AccountId> {
         match canonical_name(name) {
             Ok(canonical) if canonical == self.me().name => return Some(self.me().account),
-            Ok(canonical) => match self.db.get(&pin_key(&canonical)) {
+            Ok(canonical) => match self.pinned(&canonical) {
                 Some(account) => return Some(account),
                 None => self.contacts.ask(0, Lookup::Name(name.to_owned())),
             },
@@ -159,6 +161,9 @@ impl Ctx {
         pool: Option<JournalPool>,
     ) -> Taken {
         self.load_journal(&account);
+        if pool.is_none() {
+            page.receipts.iter().for_each(|(fact, receipt)| self.keep_receipt(*fact, *receipt));
+        }
         let (era, fetched) = (self.era(), self.fact_cursor(account));
         let known = self.contacts.known.get_mut(&account).expect("just loaded");
         let held = known.journal.len();
@@ -180,9 +185,7 @@ impl Ctx {
             }
         }
         // A gap, or a count that has shrunk, may mean that the store's order is another now.
-        if (known.journal.is_waiting() || (page.current && page.next < fetched))
-            && !known.journal.needs_upgrade()
-        {
+        if (!whole || (page.current && page.next < fetched)) && !known.journal.needs_upgrade() {
             self.rewind_facts(account);
         }
         if held == 0 {
@@ -213,6 +216,10 @@ impl Ctx {
                     self.load_journal(account);
                     Request::Facts { account: *account, after: self.fact_cursor(*account) }
                 }
+                Lookup::GiveBack(account, fact) => match self.lost_fact(*account, *fact) {
+                    Some(lost) => Request::GiveBack(Box::new(lost)),
+                    None => Request::Ping,
+                },
                 Lookup::Name(name) => Request::FindName(canonical_name(name).unwrap_or_default()),
             };
             self.session.call(self.now_ms, Tag::Contact(lookup), request);
@@ -233,6 +240,10 @@ impl Ctx {
             (Lookup::Name(name), Ok(_) | Err(Lost::Failed(Failure::Denied(_)))) => {
                 self.signals.push_back(Signal::Name(name.clone(), Err(Error::NoSuchName(name))));
             }
+            (Lookup::GiveBack(account, fact), Ok(_) | Err(Lost::Failed(Failure::Denied(_)))) => {
+                self.receipt(fact).into_iter().for_each(|it| self.keep_receipt(fact, it));
+                self.contacts.ask(0, Lookup::Facts(account));
+            }
             (lookup, Err(lost)) => {
                 let pause_ms = backoff_ms(failures, &mut self.rng).max(lost.retry_ms());
                 self.contacts.open.insert(lookup.clone(), failures + 1);
@@ -248,6 +259,9 @@ impl Ctx {
         if more && whole {
             self.contacts.ask(0, Lookup::Facts(account));
         } else {
+            if let Some(fact) = self.next_lost_fact(account).filter(|_| whole) {
+                self.contacts.ask(0, Lookup::GiveBack(account, fact));
+            }
             self.end_fetch(account, grew);
         }
     }
@@ -255,8 +269,12 @@ impl Ctx {
     fn end_fetch(&mut self, account: AccountId, grew: bool) {
         self.load_journal(&account);
         self.rest(account, grew);
+        // What is wanted may be among the facts already counted, if the store has lost some.
+        if self.contacts.known.get(&account).is_some_and(|known| known.fruitless == 2) {
+            self.rewind_facts(account);
+        }
         for name in self.contacts.unproven.remove(&account).unwrap_or_default() {
-            let pinned = canonical_name(&name).map(|canonical| self.db.get(&pin_key(&canonical)));
+            let pinned = canonical_name(&name).map(|canonical| self.pinned(&canonical));
             let found =
                 pinned.and_then(|pinned| pinned.ok_or_else(|| Error::NoSuchName(name.clone())));
             self.signals.push_back(Signal::Name(name, found));
@@ -284,12 +302,20 @@ impl Ctx {
         }
     }
 
+    fn pinned(&mut self, name: &str) -> Option<AccountId> {
+        self.db.get(&pin_key(Table::Pins, name)).or_else(|| {
+            let account = self.db.get(&pin_key(Table::CachedPins, name))?;
+            self.db.put(pin_key(Table::Pins, name), &account);
+            Some(account)
+        })
+    }
+
     fn pin(&mut self, account: AccountId) {
         let Some(name) = self.journal(&account).map(|journal| journal.name().to_owned()) else {
             return;
         };
-        match self.db.get::<AccountId>(&pin_key(&name)) {
-            None => self.db.put(pin_key(&name), &account),
+        match self.pinned(&name) {
+            None => self.db.put(pin_key(Table::Pins, &name), &account),
             Some(pinned) if pinned == account => {}
             Some(_) => {
                 let alias = format!("{name}#{account:.16}");
@@ -313,8 +339,8 @@ pub(crate) fn safety_number(a: AccountId, b: AccountId) -> String {
     chunks.map(|chunk| format!("{:05}", number(chunk) % 100_000)).collect::<Vec<_>>().join(" ")
 }
 
-fn pin_key(name: &str) -> Key {
-    Table::Pins.key().bytes(&Hash::of("lanternpost pinned name", &[name.as_bytes()]).0)
+fn pin_key(table: Table, name: &str) -> Key {
+    table.key().bytes(&Hash::of("lanternpost pinned name", &[name.as_bytes()]).0)
 }
 
 fn cursor_key(account: AccountId) -> Key {

@@ -1,6 +1,7 @@
 //! What the parts of a device share: time, randomness, storage, the connection and the journals.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::ControlFlow;
 
 use lanternpost_crypto::SigningKey;
 use lanternpost_identity::{AccountId, DeviceId, Keyring};
@@ -8,7 +9,9 @@ use lanternpost_wire::{ChatId, MissingCut, Request};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
+use crate::confirm::Confirmations;
 use crate::contacts::{Contacts, Lookup};
+use crate::runs::Runs;
 use crate::session::Session;
 use crate::signers::Signers;
 use crate::storage::Db;
@@ -19,6 +22,7 @@ pub(crate) enum Tag {
     Account(account::Tag),
     Contact(Lookup),
     Chat(chat::Tag),
+    Run,
 }
 
 /// A word from one part of the device to another, delivered once the speaker has returned.
@@ -37,8 +41,6 @@ pub(crate) enum Signal {
     /// Where history ends in each conversation. `None`: wherever they stand at the next catch-up.
     Boundary(Option<Vec<(ChatId, u64)>>),
     WantOwnFacts,
-    /// The cluster holds less than this device has seen.
-    StoreBehind,
     /// A command, with its deadline, that had to wait until the device had joined.
     Resume(CommandId, u64, Box<Command>),
 }
@@ -59,10 +61,16 @@ pub(crate) struct Ctx {
     pub(crate) db: Db,
     pub(crate) session: Session<Tag>,
     pub(crate) contacts: Contacts,
+    pub(crate) runs: Runs,
     pub(crate) signers: Signers,
     pub(crate) signals: VecDeque<Signal>,
     pub(crate) open_commands: BTreeSet<CommandId>,
+    pub(crate) confirmations: Confirmations,
+    /// Groups whose confirmation waits until any changes that a restore lost are saved again.
+    pub(crate) awaited_groups: BTreeSet<lanternpost_wire::ChatId>,
     pub(crate) standing: Standing,
+    /// As of the latest flush or command.
+    pub(crate) chats_are_current: bool,
 }
 
 /// What the account's part of the device has found out, for the other parts to read.
@@ -72,6 +80,10 @@ pub(crate) struct Standing {
     pub(crate) online: bool,
     /// By the facts, this device is out.
     pub(crate) out: bool,
+    /// Set while the cluster bars this device, because that one has asked for its removal.
+    pub(crate) barred_by: Option<DeviceId>,
+    /// Why the cluster does not take back this account, which a restore has lost.
+    pub(crate) lost: Option<Error>,
     pub(crate) era: u64,
     pub(crate) cluster_era: u64,
     /// Whether a replica with no majority answered the last round.
@@ -97,10 +109,14 @@ impl Ctx {
             config,
             db,
             contacts: Contacts::default(),
+            runs: Runs::default(),
             signers: Signers::default(),
             signals: VecDeque::new(),
             open_commands: BTreeSet::new(),
+            confirmations: Confirmations::default(),
+            awaited_groups: BTreeSet::new(),
             standing: Standing::default(),
+            chats_are_current: false,
         }
     }
 
@@ -128,7 +144,12 @@ impl Ctx {
 
     /// Whether this device is out, and honest enough to act on it.
     pub(crate) fn removed(&self) -> bool {
-        self.standing.out && !self.config.ignore_removal
+        self.standing.out && !self.config.plays_thief()
+    }
+
+    /// Why waiting for the cluster is of no use, although this device is a member.
+    pub(crate) fn shut_out(&self) -> Option<Error> {
+        self.standing.barred_by.map(|by| Error::Barred { by }).or(self.standing.lost.clone())
     }
 
     /// Rises when the cluster is restored from a backup, or is found to have lost facts.
@@ -139,11 +160,6 @@ impl Ctx {
     /// How often the cluster says that it has been restored.
     pub(crate) fn restores(&self) -> u64 {
         self.standing.cluster_era >> lanternpost_wire::ERA_SHIFT
-    }
-
-    /// Reports that the cluster holds less than this device has seen.
-    pub(crate) fn store_behind(&mut self) {
-        self.signals.push_back(Signal::StoreBehind);
     }
 
     /// Makes a call for a conversation. Like every output, it leaves only after the commit.
@@ -161,8 +177,12 @@ impl Ctx {
 
     /// Ends a command. Only the first reply counts.
     pub(crate) fn reply(&mut self, id: CommandId, reply: Result<Reply, Error>) {
-        if self.open_commands.remove(&id) {
-            self.session.outputs.push_back(Output::Reply(id, reply));
+        match self.confirmations.on_reply(id, reply) {
+            ControlFlow::Continue(step) => self.signals.push_back(step),
+            ControlFlow::Break(reply) if self.open_commands.remove(&id) => {
+                self.session.outputs.push_back(Output::Reply(id, reply));
+            }
+            ControlFlow::Break(_) => {}
         }
     }
 }

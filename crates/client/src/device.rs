@@ -2,13 +2,16 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+#[cfg(feature = "testing")]
 use lanternpost_crypto::Secret;
+#[cfg(feature = "testing")]
 use lanternpost_identity::{AccountId, DeviceId, EpochId, Journal, Keyring};
 use lanternpost_wire::{Binding, Call, ClusterFile, FromNode, NodeAddress, Notice};
 
 use crate::account::{Account, ChatsState};
-use crate::chat::Chats;
+use crate::chat::{self, Chats};
 use crate::ctx::{Ctx, Signal, Tag};
+use crate::freshness::{Announcer, Freshness};
 use crate::session::Happening;
 use crate::{
     ChatReply, Command, CommandId, Config, Error, Event, Reply, SendStatus, Sent, Storage, Warning,
@@ -64,6 +67,7 @@ pub enum Output {
 }
 
 /// Everything secret on a device, for tests that play a thief.
+#[cfg(feature = "testing")]
 #[derive(Clone, Debug)]
 pub struct Secrets {
     /// Its account.
@@ -93,7 +97,7 @@ pub struct Device {
     dirty: bool,
     wanted: bool,
     paused_until_ms: Option<u64>,
-    was_current: bool,
+    announcer: Announcer,
 }
 
 impl Input {
@@ -122,6 +126,7 @@ impl Device {
         if let Some(cluster) = cluster {
             account.use_cluster(&mut cx, cluster)?;
         }
+        cx.load_runs();
         let chats = Chats::open(&mut cx);
         cx.db.commit()?;
         let ready = VecDeque::new();
@@ -133,7 +138,7 @@ impl Device {
             dirty: true,
             wanted: true,
             paused_until_ms: None,
-            was_current: false,
+            announcer: Announcer::default(),
         })
     }
 
@@ -163,7 +168,7 @@ impl Device {
             Input::Frame(_, FromNode::Notice(Notice::Entry(stored))) => Some(stored),
             _ => None,
         });
-        Chats::foresee(&mut self.cx, &pushes.collect::<Vec<_>>());
+        chat::preverify(&mut self.cx, &pushes.collect::<Vec<_>>());
     }
 
     /// Lets time pass. Call it at [`next_wake_ms`](Self::next_wake_ms); earlier does no harm.
@@ -175,6 +180,14 @@ impl Device {
     pub fn set_online(&mut self, now_ms: u64, online: bool) {
         self.wanted = online;
         if online { self.advance(now_ms) } else { self.network_changed(now_ms) }
+    }
+
+    /// Takes the device offline for good, and notes that it knows all that it has sent. Then
+    /// [`poll`](Self::poll) it until it is empty. After any other end, its next start sends nothing
+    /// until it has heard from the shard of every conversation.
+    pub fn stop(&mut self, now_ms: u64) {
+        self.set_online(now_ms, false);
+        self.cx.end_run();
     }
 
     /// Tells the device that its connections are dead, and that it is worth dialling at once.
@@ -191,6 +204,8 @@ impl Device {
             self.cx.contacts.next_wake_ms(),
             self.account.next_wake_ms(),
             self.chats.next_wake_ms(),
+            self.cx.runs.next_wake_ms(self.cx.now_ms),
+            self.announcer.next_wake_ms(),
             self.paused_until_ms,
         ];
         parts.into_iter().flatten().min()
@@ -210,6 +225,7 @@ impl Device {
     }
 
     /// Everything secret that a thief would find here.
+    #[cfg(feature = "testing")]
     pub fn secrets(&mut self) -> Result<Secrets, Error> {
         let keyring = self.cx.member().ok_or(Error::NoAccount)?.keyring.clone();
         let epochs = self.cx.journal(&keyring.account()).into_iter().flat_map(Journal::ids);
@@ -231,9 +247,14 @@ impl Device {
 
     fn start(&mut self, id: CommandId, deadline_ms: u64, command: Command) {
         let cx = &mut self.cx;
+        cx.chats_are_current = self.chats.is_current();
         match command {
             Command::Chat(command) if cx.member().is_some() => {
                 self.chats.on_command(cx, id, deadline_ms, command);
+            }
+            Command::Confirmed(change) => {
+                cx.confirmations.begin(id, deadline_ms);
+                return self.start(id, deadline_ms, Command::Chat(change));
             }
             Command::AppRead { from, to, backward, limit } => {
                 cx.reply(
@@ -242,7 +263,11 @@ impl Device {
                 );
             }
             Command::AppWrite { expect, batch } => {
+                let in_vault = batch.iter().any(|(key, _)| key.starts_with(Command::VAULT_PREFIX));
                 let written = app_table::write(&mut cx.db, expect, batch);
+                if written && in_vault {
+                    cx.emit(Event::VaultWritten);
+                }
                 cx.reply(id, Ok(Reply::AppWritten(written)));
             }
             command => self.account.on_command(cx, id, deadline_ms, command),
@@ -269,6 +294,7 @@ impl Device {
             Happening::Up | Happening::Down => account.on_link_changed(cx),
             Happening::Answer(Tag::Chat(tag), answer) => chats.on_answer(cx, tag, answer),
             Happening::Answer(Tag::Account(tag), answer) => account.on_answer(cx, tag, answer),
+            Happening::Answer(Tag::Run, answer) => cx.on_run_answer(answer),
             Happening::Answer(Tag::Contact(lookup), answer) => cx.on_lookup(lookup, answer),
             Happening::Notice(Notice::Entry(stored)) if cx.member().is_some() => {
                 chats.on_push(cx, stored)
@@ -280,7 +306,6 @@ impl Device {
     fn route_signal(&mut self, signal: Signal) {
         let Self { cx, account, chats, .. } = self;
         match signal {
-            Signal::StoreBehind => account.on_store_behind(cx),
             Signal::WantOwnFacts => account.want_facts(),
             Signal::Resume(id, deadline_ms, command) => self.start(id, deadline_ms, *command),
             _ if cx.member().is_none() => {}
@@ -289,7 +314,7 @@ impl Device {
                 chats.on_name(cx, &name, found);
             }
             Signal::Online => chats.on_online(cx),
-            Signal::Offline => chats.on_offline(cx),
+            Signal::Offline => chats.on_offline(),
             Signal::Refresh => chats.refresh(cx),
             Signal::Journal(of) => chats.on_journal(cx, of),
             Signal::Cuts(cuts) => chats.write_cuts(cx, cuts),
@@ -305,10 +330,14 @@ impl Device {
             let Self { cx, account, chats, .. } = self;
             if cx.member().is_some() {
                 chats.flush(cx);
+                let mut groups = std::mem::take(&mut cx.awaited_groups);
+                groups.retain(|chat| chats.may_lack_changes(cx, *chat));
+                cx.awaited_groups = groups;
             }
+            cx.chats_are_current = chats.is_current();
             account.step(
                 cx,
-                ChatsState { current: chats.is_current(), bounded: chats.has_boundary() },
+                ChatsState { caught_up: chats.is_caught_up(), bounded: chats.has_boundary() },
             );
             cx.send_lookups();
             cx.session.hurried = !cx.open_commands.is_empty();
@@ -319,11 +348,12 @@ impl Device {
                 break;
             }
         }
-        let current = self.account.is_current(&self.cx) && self.chats.is_current();
-        if current && !self.was_current {
-            self.cx.emit(Event::Current);
-        }
-        self.was_current = current;
+        let freshness = match self.account.is_current(&self.cx) {
+            true if self.chats.is_current() => Freshness::Current,
+            true if self.chats.is_caught_up() => Freshness::Holding,
+            _ => Freshness::Behind,
+        };
+        self.announcer.update(&mut self.cx, freshness);
         match self.cx.db.commit() {
             Ok(()) => std::mem::swap(&mut self.ready, &mut self.cx.session.outputs),
             Err(error) => self.roll_back(&error),
@@ -349,16 +379,18 @@ impl Device {
             }
         }
         self.cx.forget();
+        self.cx.confirmations = Default::default();
         match Account::open(&mut self.cx) {
             Ok(account) => self.account = account,
             Err(error) => self.cx.db.fail(error),
         }
+        self.cx.load_runs();
         self.chats = Chats::open(&mut self.cx);
         let events = [Event::Offline, Event::Warning(Warning::Failed(error.clone()))];
         self.ready.extend(events.map(Output::Event));
         for id in open {
             let sent = sends.remove(&id).and_then(|sent| {
-                match self.chats.is_settling(sent.chat, sent.id) {
+                match self.chats.is_unsettled(sent.chat, sent.id) {
                     true => Some(Sent { status: SendStatus::Unconfirmed, ..sent }),
                     false => Some(sent).filter(|sent| sent.status != SendStatus::Unconfirmed),
                 }
@@ -367,6 +399,6 @@ impl Device {
             self.ready.push_back(Output::Reply(id, reply.ok_or_else(|| error.clone())));
         }
         self.paused_until_ms = Some(self.cx.now_ms + DISK_RETRY_MS);
-        self.was_current = false;
+        self.announcer = Announcer::default();
     }
 }

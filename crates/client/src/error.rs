@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 
+use lanternpost_identity::DeviceId;
 use serde::{Deserialize, Serialize};
 
 use crate::Signer;
@@ -31,14 +32,30 @@ pub enum Error {
     #[error("{0}")]
     NotFound(String),
     /// This device is out of its account.
-    #[error("this device was removed from its account; link or recover from a new home")]
+    #[error(
+        "this device was removed from its account; link or recover from a new home, and if you did not remove it, see `status`"
+    )]
     Removed {
         /// Who signed the removal.
         by: Vec<Signer>,
     },
+    /// This device's removal is pending.
+    #[error(
+        "device {by:.8} has asked to remove this one, which can't read or send until that is settled; if you did not ask for it, remove {by:.8} here and on your other devices, or recover with your shares"
+    )]
+    Barred {
+        /// The device that asked.
+        by: DeviceId,
+    },
+    /// A restore has lost the account, and this device can't bring it back.
+    #[error("the cluster has lost this account in a restore, and does not take it back: {0}")]
+    AccountLost(String),
     /// The account's rules or the cluster forbid it. Nothing was changed.
     #[error("{0}")]
     Refused(String),
+    /// The cluster can't take it for now. Nothing was changed.
+    #[error("{0}")]
+    Unavailable(String),
     /// The cluster did not answer in time. Nothing was changed.
     #[error(
         "the cluster did not answer in time and nothing was changed; check the network and try again"
@@ -47,13 +64,18 @@ pub enum Error {
     /// The device could not catch up in time.
     #[error("could not catch up with the cluster in time; check the network and try again")]
     NotCurrent,
+    /// The device has caught up, but for what [`Client::held`](crate::Client::held) lists.
+    #[error("some messages are held back, and will show once what they wait for has come")]
+    Held,
     /// The change was sent, and no answer came.
     #[error(
         "the change was sent but not confirmed, and may still take effect; check the status once the cluster is back"
     )]
     Unconfirmed,
-    /// A newer version wrote something that this one must not skip.
-    #[error("a newer version of Lanternpost wrote data that this one cannot read; upgrade it")]
+    /// A newer version wrote something that this one must not skip, or the cluster runs another version.
+    #[error(
+        "another version of Lanternpost wrote or sent data that this one cannot read; upgrade this program, or the cluster's nodes if they are older"
+    )]
     Upgrade,
     /// The device's own storage failed. Nothing was reset.
     #[error(
@@ -74,6 +96,15 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether waiting may cure it.
+    pub fn is_passing(&self) -> bool {
+        use Error::*;
+        matches!(
+            self,
+            Unavailable(_) | Unreachable | NotCurrent | Unconfirmed | HomeInUse(_) | Disk { .. }
+        )
+    }
+
     pub(crate) fn disk(path: impl Display, cause: impl Display) -> Self {
         Self::Disk { path: path.to_string(), cause: cause.to_string() }
     }

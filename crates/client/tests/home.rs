@@ -80,3 +80,33 @@ fn a_damaged_file_is_named_and_left_alone() {
     );
     assert_eq!(fs::read(vault).unwrap(), junk);
 }
+
+#[test]
+fn a_home_of_the_first_format_opens_whole_and_is_then_closed_to_earlier_versions() {
+    let dir = tempfile::tempdir().unwrap();
+    let files = || {
+        ["vault.db", "cache/cache.db"]
+            .map(|name| rusqlite::Connection::open(dir.path().join(name)).unwrap())
+    };
+    let formats = || {
+        files().map(|file| -> i64 {
+            file.pragma_query_value(None, "user_version", |row| row.get(0)).unwrap()
+        })
+    };
+    let set = |format: i64| {
+        files().iter().for_each(|file| file.pragma_update(None, "user_version", format).unwrap())
+    };
+    drop(filled(dir.path()));
+    assert_eq!(formats(), [2, 2]);
+
+    set(1);
+    assert!(open(dir.path(), 2).is_err());
+    assert_eq!(formats(), [1, 1], "a wrong key changes nothing");
+    for space in [Space::Vault, Space::Cache] {
+        assert_eq!(open(dir.path(), 1).unwrap().get(space, KEY), Ok(Some(TEXT.to_vec())));
+    }
+    assert_eq!(formats(), [2, 2]);
+
+    set(3);
+    assert!(matches!(open(dir.path(), 1), Err(Error::Upgrade)));
+}

@@ -4,8 +4,8 @@ use lanternpost_client::cipher::{self, Channel, Ratchet};
 use lanternpost_crypto::{Hash, KemSecret, Secret, Signature, SigningKey};
 use lanternpost_identity::{AccountId, DeviceId, FactId};
 use lanternpost_wire::{
-    Append, Audience, Body, Call, ChatId, Entry, Hint, KeyRecord, MessageId, Origin, Position,
-    Request, Seat, encode, to_bytes,
+    Append, Audience, Body, Call, ChatId, Entry, Hint, KeyRecord, MessageId, Origin, Request, Seat,
+    Target, encode, to_bytes,
 };
 use rand::SeedableRng;
 use serde_json::{Value, json};
@@ -70,9 +70,14 @@ fn vectors() -> Value {
     let mut second = Entry { n: 2, prev: tip.hash, id: at.id, body, ..first.clone() };
     second.sign(&signing);
     let group = ChatId::group(&account, &[12; 16]);
-    let hint = Hint { target: Position { chat: group, seq: 300 }, audience: Audience::Everyone };
-    let append =
-        Append { attempt: 0, entry: second.clone().into(), seals: Vec::new(), hints: vec![hint] };
+    let hint = Hint { target: Target::new(group, 300, &tip.hash), audience: Audience::Everyone };
+    let append = Append {
+        attempt: 0,
+        key_record: Default::default(),
+        entry: second.clone().into(),
+        seals: Vec::new(),
+        hints: vec![hint],
+    };
 
     let signed = |entry: &Entry| json!({ "digest": entry.digest(), "hash": entry.hash(), "encoded": hex(to_bytes(entry)) });
     json!({

@@ -25,6 +25,6 @@ pub use id::ParseIdError;
 pub use kem::{KemPublic, KemSecret, Seal};
 pub use rand::CryptoRng;
 pub use secret::Secret;
-pub use shares::{MAX_SHARES, RecoverySecret, SHARE_WORDS, ShareError};
+pub use shares::{MAX_SHARES, RecoverySecret, SHARE_WORDS, ShareError, ShareHeader};
 pub use sign::{BatchVerifier, PublicKey, Signature, SigningKey};
 pub use verifier::Verifier;

@@ -62,6 +62,17 @@ pub enum ShareError {
 #[derive(Clone, ZeroizeOnDrop)]
 pub struct RecoverySecret([u8; SECRET_BYTES]);
 
+/// The part of a share that tells nothing of the secret.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ShareHeader {
+    /// See [`RecoverySecret::set`].
+    pub set: [u8; 3],
+    /// How many shares give the secret back.
+    pub need: u8,
+    /// Which share this is, counting from 1.
+    pub number: u8,
+}
+
 /// A share's bytes without its checksum.
 type Share = Zeroizing<[u8; 5 + SECRET_BYTES]>;
 
@@ -139,14 +150,15 @@ impl RecoverySecret {
         secret.filter(|secret| secret.set() == first[2..5]).ok_or(ShareError::MixedSets)
     }
 
-    /// The [`set`](Self::set) of the first share in `text`.
-    pub fn set_of(text: &str) -> Result<[u8; 3], ShareError> {
+    /// What the first share in `text` says of itself.
+    pub fn header_of(text: &str) -> Result<ShareHeader, ShareError> {
         match Self::from_shares(text) {
             Ok(_) | Err(ShareError::NotEnough { .. }) => {}
             Err(mistake) => return Err(mistake),
         }
         let scan = words::Scan::of(text);
-        scan.shares.first().map(|share| [share[2], share[3], share[4]]).ok_or(ShareError::NoShares)
+        let &[_, counts, a, b, c, ..] = &**scan.shares.first().ok_or(ShareError::NoShares)?;
+        Ok(ShareHeader { set: [a, b, c], need: counts >> 4, number: counts & 15 })
     }
 
     /// The digest that all of this secret's shares carry. It tells sets apart, but proves nothing.

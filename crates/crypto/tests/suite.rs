@@ -165,6 +165,21 @@ fn layout_makes_no_difference() {
 }
 
 #[test]
+fn misspelt_words_are_named_however_many_share_a_row() {
+    let (_, shares) = shares(2, 3);
+    for (row, misspelt) in
+        [(4, 8..10), (4, 0..4), (4, 21..24), (5, 20..23), (6, 4..14), (24, 3..12)]
+    {
+        let mut words: Vec<_> = shares[1].split(' ').collect();
+        words[misspelt.clone()].fill("zzyzx");
+        let rows = words.chunks(row).map(|row| row.join(" ")).collect::<Vec<_>>().join("\r\n");
+        let typed = format!("{}\nMy second one follows here, as I wrote it:\n{rows}", shares[0]);
+        let named = ShareError::UnknownWord { share: 2, word: misspelt.start + 1 };
+        assert_eq!(recover(&typed), Err(named), "{typed}");
+    }
+}
+
+#[test]
 fn a_mistake_is_named() {
     let (_, shares) = shares(2, 3);
     type Edit = fn(&mut Vec<&str>);

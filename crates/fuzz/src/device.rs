@@ -100,11 +100,12 @@ pub(crate) fn welcome() -> Answer {
         home: None,
         era: 0,
         nodes_version: 0,
-        nodes: Vec::new(),
+        nodes: Default::default(),
         facts: 1,
         root: Hash::default(),
         proposals: 0,
         removing: false,
+        run: Default::default(),
     })
 }
 
@@ -234,7 +235,7 @@ impl<'a> Run<'a> {
                 match self.fixture.facts.iter().find(|(of, _)| *of == account) {
                     Some((_, page)) => {
                         let facts = page.facts.iter().skip(after as usize).cloned().collect();
-                        Ok(Answer::Facts(Facts { facts, ..*page }))
+                        Ok(Answer::Facts(Facts { facts, ..page.clone() }))
                     }
                     None => Err(Denial::NoSuchAccount.into()),
                 }

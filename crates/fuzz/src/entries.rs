@@ -11,7 +11,7 @@ use lanternpost_store::{
 };
 use lanternpost_wire::{
     Answer, Append, Audience, Body, ChatId, End, Entry, Filter, Hint, KeyRecord, MessageId, Origin,
-    Position, Read, Seat, Tip, to_bytes,
+    Read, Seat, Tip, to_bytes,
 };
 
 const ACCOUNTS: [AccountId; 3] = [AccountId([1; 32]), AccountId([2; 32]), AccountId([3; 32])];
@@ -33,7 +33,11 @@ pub fn check(mut input: &[u8]) -> bool {
         devices: vec![DeviceId(account.0)],
     };
     let standings = ACCOUNTS.iter().map(|account| (*account, standing(account))).collect();
-    shard.apply(1, &Command::SetStandings { shard: 0, standings }.encode(), &mut kv);
+    shard.apply(
+        1,
+        &Command::SetStandings { bars: Vec::new(), shard: 0, standings }.encode(),
+        &mut kv,
+    );
 
     let mut index = 1;
     let mut tips = BTreeMap::<DeviceId, Tip>::new();
@@ -68,20 +72,26 @@ fn read_back(shard: &mut Shard, kv: &Kv, log: &[(SavedEntry, Arc<[AccountId]>)])
     for account in ACCOUNTS {
         let mut ask = |query| shard.query(&query, kv).finish().expect("memory can be read");
         _ = ask(Query::Open {
+            asker: Default::default(),
             chat: chat(),
             caller: Caller { account, device: DeviceId(account.0) },
         });
         let (from, filter) = (End::Oldest, Filter::Succession);
         let read = Read { chat: chat(), after: 0, until: u64::MAX, from, filter, limit: 1 };
-        if let Ok(Outcome::Answer(Answer::Page(page))) = ask(Query::Read { account, read }) {
+        if let Ok(Outcome::Answer(Answer::Page(page))) =
+            ask(Query::Read { asker: Default::default(), account, read })
+        {
             for stored in page.entries {
-                assert!(matches!(stored.entry.body, Body::Key(_) | Body::Leave));
+                assert!(matches!(
+                    stored.entry.body,
+                    Body::Key(_) | Body::Leave | Body::LeaveAt { .. }
+                ));
                 assert_eq!(stored.entry, log[stored.seq as usize - 1].0.entry);
             }
         }
         for (from, filter) in [(End::Oldest, Filter::All), (End::Newest, Filter::Control)] {
             let read = Read { chat: chat(), after: 0, until: u64::MAX, from, filter, limit: 4096 };
-            let entries = match ask(Query::Read { account, read }) {
+            let entries = match ask(Query::Read { asker: Default::default(), account, read }) {
                 Ok(Outcome::Answer(Answer::Page(page))) => page.entries,
                 _ => Vec::new(),
             };
@@ -144,6 +154,7 @@ pub(crate) fn script() -> Vec<Append> {
     let append =
         |(id, (account, body, sealed_to)): (u8, (AccountId, Body, Vec<AccountId>))| Append {
             attempt: 0,
+            key_record: Default::default(),
             entry: Arc::new(Entry {
                 version: 1,
                 chat: chat(),
@@ -158,7 +169,12 @@ pub(crate) fn script() -> Vec<Append> {
             }),
             seals: sealed_to.into_iter().map(|account| (account, seal.clone())).collect(),
             hints: vec![Hint {
-                target: Position { chat: ChatId([id; 16]), seq: 3 },
+                target: lanternpost_wire::Target {
+                    chat: ChatId([id; 16]),
+                    seq: 3,
+                    entry: lanternpost_wire::LogHash([id; 8]),
+                    rank: 4,
+                },
                 audience: Audience::Only(vec![[2; 8]]),
             }],
         };

@@ -35,18 +35,25 @@ pub fn seeds() -> Vec<Vec<u8>> {
         seq: 1,
         prev_seq: 0,
         at_ms: 1,
+        hash: Default::default(),
         entry: append.entry.clone(),
         hints: Vec::new(),
         seal: append.seals.first().map(|(_, seal)| seal.clone()),
     });
-    let page = Facts { facts: vec![first.fact.clone()], next: 1, more: false, current: true };
+    let page = Facts {
+        facts: vec![first.fact.clone()],
+        next: 1,
+        more: false,
+        current: true,
+        receipts: Vec::new(),
+    };
     let (account, epoch) = (first.fact.account(), first.fact.id());
     let entries = stored.clone().take(2).collect();
     let answers = [
         Answer::Facts(page),
         Answer::Secrets(vec![(epoch, first.secrets.for_holder(first.fact.author()))]),
         Answer::Proposals(vec![facts::FIXTURE.proposal.clone()]),
-        Answer::Page(Page { after: 0, until: 2, head: 2, entries }),
+        Answer::Page(Page { after: 0, until: 2, head: 2, head_hash: Default::default(), entries }),
         device::welcome(),
     ];
     let down = stored
@@ -58,7 +65,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Request::Propose(Box::new(facts::FIXTURE.proposal.clone())),
         Request::Secrets(vec![epoch]),
         Request::Register { chat, accounts: vec![account] },
-        Request::Moved { cursor: vec![1, 2, 3].into() },
+        Request::Moved { cursor: vec![1, 2, 3].into(), backlog_after_ms: Some(4) },
         Request::Submit(vec![(first.fact.clone(), first.secrets.clone())]),
         Request::SignUp(Box::new(SignUp {
             fact: first.fact,

@@ -11,6 +11,7 @@ pub mod entries;
 pub mod facts;
 pub mod frames;
 
+use lanternpost_replica::fuzzing;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -25,11 +26,13 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 4] = [
+pub const TARGETS: [Target; 6] = [
     Target { name: "frames", check: frames::check, seeds: frames::seeds },
     Target { name: "facts", check: facts::check, seeds: facts::seeds },
     Target { name: "entries", check: entries::check, seeds: entries::seeds },
     Target { name: "device", check: device::check, seeds: device::seeds },
+    Target { name: "history", check: fuzzing::check_history, seeds: fuzzing::history_seeds },
+    Target { name: "peers", check: fuzzing::check_peers, seeds: fuzzing::peers_seeds },
 ];
 
 fn rng() -> ChaCha8Rng {

@@ -61,6 +61,20 @@ pub enum Refusal {
     /// More of the batch's facts fork or merge than a journal of this length allows at once.
     #[error("too many of these facts fork or merge; submit them a few at a time")]
     TooTangled,
+    /// It would leave the account with no device, and the recovery key did not sign it.
+    #[error("this is the account's only device; link another before you remove it")]
+    LastDevice,
+    /// One device alone would undo an approval or a policy with a removal (S7).
+    #[error(
+        "the removal would also undo a later change that the device approved; sync and try again"
+    )]
+    Voids,
+    /// It takes a second device, the shares or a wait (S7).
+    #[error("the change waits for another device to sign")]
+    Pending,
+    /// Its author's own removal is pending (S7).
+    #[error("this device is barred while its removal is pending")]
+    Barred,
 }
 
 /// What the [`Kv`](crate::Kv) holds for an account is damaged, or is from a newer version.

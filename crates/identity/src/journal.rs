@@ -19,7 +19,7 @@ use hashbrown::{DefaultHashBuilder, HashTable};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-pub use admit::{Admitted, Audience, MAX_HEADS};
+pub use admit::{Admitted, Audience, Candidate, Holders, MAX_HEADS, Referee};
 pub use query::{DeviceInfo, DeviceState};
 use view::{Effect, Seat, View};
 

@@ -182,6 +182,11 @@ impl Keyring {
         self.epoch(kv, epoch).secret
     }
 
+    /// Whether the seals and links that `epoch` was written with have come, be they good or junk.
+    pub fn has_received(&self, kv: &(impl Kv + ?Sized), epoch: EpochId) -> bool {
+        self.epoch(kv, epoch).received
+    }
+
     /// The private half of `epoch`'s public key, which opens channel keys sealed to it (K3).
     pub fn kem(&self, kv: &(impl Kv + ?Sized), epoch: EpochId) -> Option<KemSecret> {
         self.secret(kv, epoch).as_ref().map(epoch_kem)

@@ -29,7 +29,10 @@ pub use change::{Change, MAX_MEMBERS, MAX_NAME_BYTES, Policy, is_valid_name};
 pub use error::{Corrupt, Invalid, Refusal};
 pub use fact::{AccountId, EpochId, FACT_VERSION, Fact, FactId};
 pub use holder::{DeviceId, Enrolment, HolderKeys};
-pub use journal::{Admitted, Audience, DeviceInfo, DeviceState, Inserted, Journal, MAX_HEADS};
+pub use journal::{
+    Admitted, Audience, Candidate, DeviceInfo, DeviceState, Holders, Inserted, Journal, MAX_HEADS,
+    Referee,
+};
 pub use keyring::{Keyring, epoch_kem};
 pub use kv::{Kv, MemoryKv};
 pub use proposal::{Attestation, Proposal, ProposalId};

@@ -15,10 +15,22 @@ pub enum Rule {
     S2,
     /// The store admits sends without checking for barred devices and stale keys.
     S4,
+    /// The store lets one device remove any number of others.
+    S7,
+    /// The store takes no account of a restore when it judges facts.
+    S8,
     /// Devices show an out device's entries without waiting for its cut.
     D2,
     /// Devices forget the changes of members that a restore lost.
     D7,
+    /// Devices say that they are current while they hold a message back.
+    D8,
+    /// A home that may be a copy sends without finding its earlier messages.
+    D9,
+    /// Devices take a log that has forked for the one that they read.
+    D10,
+    /// A gateway that changes its source takes the summary as whole, whatever it has missed.
+    D11,
 }
 
 #[cfg(feature = "sabotage")]

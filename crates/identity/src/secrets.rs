@@ -21,7 +21,7 @@ pub struct Link {
 }
 
 /// A fact's seals, links and note.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FactSecrets {
     /// The epoch secret for each holder after the change, in ascending order of holder.
     pub seals: Vec<(DeviceId, Seal)>,
@@ -81,7 +81,13 @@ impl FactSecrets {
             && self.links.iter().all(|link| link.wrapped.len() == link_bytes)
     }
 
-    fn seals_hash(&self) -> Hash {
+    /// Whether these stand in for secrets that whoever gave a lost fact back did not have (S8).
+    pub fn are_missing(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// The hash of all the seals.
+    pub fn seals_hash(&self) -> Hash {
         Hash::of("lanternpost seals", &[&crate::encode(&self.seals)])
     }
 }

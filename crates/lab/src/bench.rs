@@ -98,7 +98,10 @@ fn repeats() -> impl Iterator<Item = (DeviceNo, Micros)> {
 }
 
 fn remove(target: DeviceNo) -> Action {
-    Action::Operate(0, Box::new(Operation::Remove(Remove { target, by: 0, forbidden: None })))
+    Action::Operate(
+        0,
+        Box::new(Operation::Remove(Remove { target, by: 0, seconder: None, forbidden: None })),
+    )
 }
 
 impl Row {

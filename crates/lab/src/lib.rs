@@ -3,11 +3,13 @@
 //! A [`workload::Workload`] fixes a [`schedule::Schedule`]. Playing it yields a [`record::Record`], which
 //! [`check`] judges and [`report`] summarises.
 
+pub mod aged;
 pub mod bench;
 pub mod chaos;
 pub mod check;
 pub mod clock;
 pub mod commands;
+pub mod dormant;
 pub mod driver;
 pub mod fleet;
 pub mod nodes;

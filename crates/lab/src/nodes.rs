@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use lanternpost_server::{LocalCluster, LocalOptions};
+use lanternpost_server::{LinkFaults, LocalCluster, LocalOptions};
 use lanternpost_wire::ClusterFile;
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
@@ -19,6 +20,8 @@ use crate::{Micros, SECOND_US};
 
 /// How many readings, a second apart, decide which node is busiest.
 const BUSY_READINGS: usize = 11;
+/// How long a restarted node may take to be back in all its shards.
+const RESTART_PATIENCE: Duration = Duration::from_secs(120);
 
 /// What one server has used since it was first started.
 #[derive(Clone, Copy, Debug, Default)]
@@ -38,15 +41,11 @@ pub trait Servers: Send {
     fn stored_bytes(&mut self) -> Vec<u64>;
 
     /// Begins a fault on these servers. Returns false if it is left to be injected from outside.
-    fn begin(&mut self, kind: EventKind, servers: &[usize]) -> Result<bool>;
+    fn begin(&mut self, fault: &Fault, servers: &[usize]) -> Result<bool>;
 
     /// Ends a fault that [`Self::begin`] injected. `open` are the others still in force.
-    fn end(
-        &mut self,
-        kind: EventKind,
-        servers: &[usize],
-        open: &[(EventKind, Vec<usize>)],
-    ) -> Result<()>;
+    fn end(&mut self, fault: &Fault, servers: &[usize], open: &[(Fault, Vec<usize>)])
+    -> Result<()>;
 
     /// Fails if a server has stopped that was not made to.
     fn check_alive(&mut self, _faulty: &BTreeSet<usize>) -> Result<()> {
@@ -104,32 +103,50 @@ impl Servers for Local {
         (0..self.cluster.nodes().len()).map(|index| self.cluster.stored_bytes(index)).collect()
     }
 
-    fn begin(&mut self, kind: EventKind, nodes: &[usize]) -> Result<bool> {
-        match kind {
-            EventKind::Pause => nodes.iter().try_for_each(|&node| self.cluster.pause(node))?,
-            EventKind::Partition => self.cluster.isolate(nodes)?,
-            _ => self.cluster.kill_together(nodes)?,
+    fn begin(&mut self, fault: &Fault, nodes: &[usize]) -> Result<bool> {
+        let (cluster, size) = (&mut self.cluster, fault.size);
+        let others = Vec::from_iter((0..cluster.nodes().len()).filter(|it| !nodes.contains(it)));
+        let ms = |ms: u32| Duration::from_millis(ms.into());
+        let link =
+            LinkFaults { delay_ms: size.ms.into(), loss_share: size.share, mbit_s: size.mbit_s };
+        match fault.kind {
+            EventKind::Partition => cluster.isolate(nodes)?,
+            EventKind::Split => cluster.cut(nodes, &others)?,
+            EventKind::OneWay => cluster.cut_one_way(nodes, &others)?,
+            EventKind::Kill | EventKind::Wipe => cluster.kill_together(nodes)?,
+            _ => {}
         }
-        if kind == EventKind::Wipe {
-            nodes.iter().try_for_each(|&node| self.cluster.wipe(node))?;
+        for &node in nodes {
+            match fault.kind {
+                EventKind::Wipe => cluster.wipe(node)?,
+                EventKind::Pause => cluster.pause(node)?,
+                EventKind::Stutter => cluster.stutter(node, ms(size.ms), ms(size.every_ms)),
+                EventKind::SlowDisk => cluster.slow_disk(node, ms(size.ms))?,
+                EventKind::BadLink => cluster.degrade_link(node, link)?,
+                EventKind::Restart => {
+                    cluster.stop(node)?;
+                    cluster.restart(node)?;
+                    cluster.wait_ready(RESTART_PATIENCE)?;
+                    cluster.wait_settled(RESTART_PATIENCE)?;
+                }
+                _ => {}
+            }
         }
         Ok(true)
     }
 
-    fn end(
-        &mut self,
-        kind: EventKind,
-        nodes: &[usize],
-        open: &[(EventKind, Vec<usize>)],
-    ) -> Result<()> {
-        match kind {
-            EventKind::Pause => nodes.iter().try_for_each(|&node| self.cluster.resume(node)),
-            EventKind::Partition => {
+    fn end(&mut self, fault: &Fault, nodes: &[usize], open: &[(Fault, Vec<usize>)]) -> Result<()> {
+        use EventKind::{BadLink, Kill, OneWay, Partition, Pause, SlowDisk, Split, Stutter, Wipe};
+        let ends_by_heal = |kind| matches!(kind, Partition | Split | OneWay | SlowDisk | BadLink);
+        match fault.kind {
+            Pause | Stutter => nodes.iter().try_for_each(|&node| self.cluster.resume(node)),
+            Kill | Wipe => nodes.iter().try_for_each(|&node| self.cluster.restart(node)),
+            kind if ends_by_heal(kind) => {
                 self.cluster.heal()?;
-                let mut others = open.iter().filter(|(kind, _)| *kind == EventKind::Partition);
-                others.try_for_each(|(_, nodes)| self.cluster.isolate(nodes))
+                let mut others = open.iter().filter(|(fault, _)| ends_by_heal(fault.kind));
+                others.try_for_each(|(fault, nodes)| self.begin(fault, nodes).map(drop))
             }
-            _ => nodes.iter().try_for_each(|&node| self.cluster.restart(node)),
+            _ => Ok(()),
         }
     }
 
@@ -192,7 +209,7 @@ pub async fn watch(
     tasks.sort();
     let mut rng = ChaCha8Rng::seed_from_u64(schedule.steps.len() as u64);
     let (mut watched, mut recent, mut cpu_s) = (Watched::default(), VecDeque::new(), Vec::new());
-    let mut open = std::collections::BTreeMap::<usize, (EventKind, Vec<usize>)>::new();
+    let mut open = std::collections::BTreeMap::<usize, (Fault, Vec<usize>)>::new();
     for (at_us, task) in tasks {
         clock.sleep_until(at_us).await;
         let faulty = open.values().flat_map(|(_, nodes)| nodes).copied().collect();
@@ -206,12 +223,12 @@ pub async fn watch(
                 cpu_s.push(servers.read().iter().map(|reading| reading.cpu_s).sum::<f64>())
             }
             Task::Begin(nth) => {
-                let Fault { kind, until_us, .. } = schedule.faults[nth];
-                let mut nodes = pick(&schedule.faults[nth], &recent, &faulty, &mut rng);
+                let fault @ Fault { kind, until_us, .. } = schedule.faults[nth];
+                let mut nodes = pick(&fault, schedule.zones, &recent, &faulty, &mut rng);
                 let from_us = clock.now_us();
-                if servers.begin(kind, &nodes)? {
+                if servers.begin(&fault, &nodes)? {
                     tracing::info!("{kind:?} of nodes {nodes:?}");
-                    open.insert(nth, (kind, nodes.clone()));
+                    open.insert(nth, (fault, nodes.clone()));
                 } else {
                     tracing::info!("now due, from outside: {kind:?} of nodes {nodes:?}");
                     nodes.clear();
@@ -219,8 +236,8 @@ pub async fn watch(
                 watched.faults.push(record::Fault { kind, nodes, from_us, until_us });
             }
             Task::End(nth) => {
-                if let Some((kind, nodes)) = open.remove(&nth) {
-                    servers.end(kind, &nodes, &open.values().cloned().collect::<Vec<_>>())?;
+                if let Some((fault, nodes)) = open.remove(&nth) {
+                    servers.end(&fault, &nodes, &open.values().cloned().collect::<Vec<_>>())?;
                 }
             }
         }
@@ -237,6 +254,7 @@ pub async fn watch(
 /// Picks a fault's healthy nodes. `recent` has the latest readings first.
 fn pick(
     fault: &Fault,
+    zones: usize,
     recent: &VecDeque<Vec<Reading>>,
     faulty: &BTreeSet<usize>,
     rng: &mut ChaCha8Rng,
@@ -245,6 +263,10 @@ fn pick(
     let mut healthy: Vec<usize> =
         (0..now.len().min(then.len())).filter(|node| !faulty.contains(node)).collect();
     healthy.shuffle(rng);
+    if let (Target::Zone, Some(&first)) = (fault.target, healthy.first()) {
+        healthy.retain(|node| node % zones == first % zones);
+        return healthy;
+    }
     if fault.target == Target::Busiest {
         let busy_s = |node: usize| now[node].cpu_s - then[node].cpu_s;
         healthy.sort_by(|&a, &b| busy_s(b).total_cmp(&busy_s(a)));

@@ -1,5 +1,6 @@
 //! The record of a run: what each device sent, was told and showed. The checker and the report read only this.
 
+use std::collections::BTreeMap;
 use std::io::{BufRead, Write};
 
 use anyhow::{Context, Result, ensure};
@@ -43,8 +44,46 @@ pub struct Run {
     pub setup_us: Micros,
     /// How long the drain took.
     pub drain_us: Micros,
+    /// When the whole cluster was lost, to be restored from a backup that kept up with it.
+    #[serde(default)]
+    pub losses_us: Vec<Micros>,
+    /// How many offers by member devices were refused, for each reason.
+    #[serde(default)]
+    pub refusals: BTreeMap<String, u64>,
     /// What the nodes used, where that could be read.
     pub usage: Option<Usage>,
+    /// The accounts that took no part.
+    #[serde(default)]
+    pub dormant: Census,
+}
+
+/// How many dormant accounts there were, and how a sample of them was found after the drain.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Census {
+    /// The accounts.
+    pub accounts: u64,
+    /// Their devices.
+    pub devices: u64,
+    /// Their conversations.
+    pub conversations: u64,
+    /// The accounts that real devices tried to recover.
+    pub sampled: u64,
+    /// Those that were recovered, with all their conversations.
+    pub whole: u64,
+}
+
+impl Census {
+    /// The sum of two generators'.
+    #[must_use]
+    pub fn plus(self, other: Self) -> Self {
+        Self {
+            accounts: self.accounts + other.accounts,
+            devices: self.devices + other.devices,
+            conversations: self.conversations + other.conversations,
+            sampled: self.sampled + other.sampled,
+            whole: self.whole + other.whole,
+        }
+    }
 }
 
 /// What all nodes together used.
@@ -82,10 +121,13 @@ pub struct Membership {
     pub chat: ChatNo,
     /// The user.
     pub user: User,
-    /// True for a join. One user's joins and leavings alternate.
+    /// True for a join.
     pub joins: bool,
-    /// When it fell due, which orders one user's changes.
+    /// When it fell due, which orders two changes that overlap, unless either was tried again.
     pub due_us: Micros,
+    /// Whether it was tried again. Any of the tries may have taken effect, or several.
+    #[serde(default)]
+    pub is_retried: bool,
     /// When it took effect.
     pub span: Span,
 }
@@ -245,6 +287,9 @@ impl Record {
     pub fn merge(&mut self, other: Self) {
         self.run.drain_us = self.run.drain_us.max(other.run.drain_us);
         self.run.clock_error_us = self.run.clock_error_us.max(other.run.clock_error_us);
+        for (reason, count) in other.run.refusals {
+            *self.run.refusals.entry(reason).or_default() += count;
+        }
         self.memberships.extend(other.memberships);
         self.sends.extend(other.sends);
         self.devices.extend(other.devices);

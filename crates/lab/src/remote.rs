@@ -10,7 +10,7 @@ use lanternpost_wire::ClusterFile;
 use parking_lot::Mutex;
 
 use crate::nodes::{Reading, Servers};
-use crate::workload::EventKind;
+use crate::schedule::Fault;
 
 const POLL: Duration = Duration::from_millis(500);
 
@@ -59,11 +59,11 @@ impl Servers for Remote {
         self.0.iter().map(|latest| latest.lock().1).collect()
     }
 
-    fn begin(&mut self, _: EventKind, _: &[usize]) -> Result<bool> {
+    fn begin(&mut self, _: &Fault, _: &[usize]) -> Result<bool> {
         Ok(false)
     }
 
-    fn end(&mut self, _: EventKind, _: &[usize], _: &[(EventKind, Vec<usize>)]) -> Result<()> {
+    fn end(&mut self, _: &Fault, _: &[usize], _: &[(Fault, Vec<usize>)]) -> Result<()> {
         Ok(())
     }
 }

@@ -5,6 +5,8 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
+use crate::User;
+
 /// The most devices that one user can have.
 pub const MAX_DEVICES: usize = 12;
 const MAX_GROUP_USERS: u32 = 1_000;
@@ -25,6 +27,8 @@ pub struct Workload {
     pub seed: i64,
     pub scale: f64,
     pub users: u32,
+    #[serde(default)]
+    pub dormant_users: u32,
     pub devices: Dist,
     pub online_share: f64,
     #[serde(default)]
@@ -65,6 +69,8 @@ pub struct Workload {
     pub reorder_share: f64,
     #[serde(default)]
     pub reorder_ms: f64,
+    #[serde(default)]
+    pub zones: u8,
     #[serde(rename = "phase")]
     pub phases: Vec<Phase>,
     #[serde(default, rename = "event")]
@@ -144,6 +150,9 @@ pub struct Event {
     pub for_s: Option<f64>,
     pub target: Option<Target>,
     pub count: Option<u32>,
+    pub ms: Option<u32>,
+    pub every_ms: Option<u32>,
+    pub mbit_s: Option<f64>,
 }
 
 /// What an [`Event`] does.
@@ -162,6 +171,18 @@ pub enum EventKind {
     Wipe,
     /// Nodes reach only each other.
     Partition,
+    /// Nodes lose the other nodes, and keep their devices.
+    Split,
+    /// Nodes hear the other nodes, and are not heard.
+    OneWay,
+    /// Each write to the nodes' disks takes longer.
+    SlowDisk,
+    /// What nodes send is delayed, partly lost, or throttled.
+    BadLink,
+    /// Nodes freeze again and again, briefly.
+    Stutter,
+    /// Nodes are stopped and started, one after another.
+    Restart,
 }
 
 impl EventKind {
@@ -180,6 +201,8 @@ pub enum Target {
     Random,
     /// The healthy node with the most CPU time in the previous 10 s.
     Busiest,
+    /// Every healthy node of one zone.
+    Zone,
 }
 
 impl Workload {
@@ -204,10 +227,29 @@ impl Workload {
         self.phases.iter().map(|phase| phase.secs).sum()
     }
 
+    /// The dormant users that `owns` picks, as a workload in which nothing happens. They have as many groups
+    /// each as the others.
+    pub fn dormant_share(&self, owns: impl Fn(User) -> bool) -> Option<Self> {
+        let mut own = (0..self.dormant_users).filter(|&user| owns(user));
+        let (first, users) = (own.next()?, 1 + own.count() as u32);
+        Some(Self {
+            seed: self.seed.wrapping_add(1 + i64::from(first)),
+            users,
+            groups: (f64::from(self.groups) * f64::from(users) / f64::from(self.users)) as u32,
+            online_share: 0.0,
+            hot_size: 0,
+            sleepers: 0,
+            phases: Vec::new(),
+            events: Vec::new(),
+            ..self.clone()
+        })
+    }
+
     fn apply_scale(&mut self, scale: f64) -> Result<()> {
         ensure!(scale.is_finite() && scale > 0.0, "`scale` must be above 0, not {scale}");
         for (key, count) in [
             ("users", &mut self.users),
+            ("dormant_users", &mut self.dormant_users),
             ("groups", &mut self.groups),
             ("sleepers", &mut self.sleepers),
         ] {
@@ -260,14 +302,15 @@ impl Workload {
             phase.validate(self.hot_size).with_context(|| format!("in phase {}", index + 1))?;
         }
         for (index, event) in self.events.iter().enumerate() {
-            event.validate(self.secs()).with_context(|| format!("in event {}", index + 1))?;
+            event.validate(self).with_context(|| format!("in event {}", index + 1))?;
         }
+        let people = f64::from(self.users + self.dormant_users);
         let steps = self.phases.iter().map(|phase| phase.secs * phase.rate).sum::<f64>()
             + self.secs() * (self.reconnects_per_s + self.churn_per_s)
             + f64::from(self.sleepers)
                 * (f64::from(self.sleeper_messages) + f64::from(self.sleeper_epochs))
-            + f64::from(self.users) * self.contacts.mean().min(f64::from(self.users))
-            + f64::from(self.groups) * self.group_size.mean();
+            + people * self.contacts.mean().min(people)
+            + people / f64::from(self.users) * f64::from(self.groups) * self.group_size.mean();
         ensure!(
             steps <= MAX_STEPS,
             "the run would take {steps:.0} steps; the most is {MAX_STEPS}: lower the scale"
@@ -327,24 +370,35 @@ impl Phase {
 }
 
 impl Event {
-    fn validate(&self, run_secs: f64) -> Result<()> {
-        within("at_s", self.at_s, run_secs).context("an event must fall within the phases")?;
-        let fault = self.kind.is_fault();
+    fn validate(&self, workload: &Workload) -> Result<()> {
+        use EventKind::{BadLink, Restart, SlowDisk, Stutter, Wake};
+        within("at_s", self.at_s, workload.secs())
+            .context("an event must fall within the phases")?;
+        let (kind, fault) = (self.kind, self.kind.is_fault());
+        let is_zone = self.target == Some(Target::Zone);
         for (key, value, applies, most) in [
-            ("share", self.share, !fault, 1.0),
+            ("share", self.share, !fault || kind == BadLink, 1.0),
             ("over_s", self.over_s, !fault, MAX_SECS),
-            ("for_s", self.for_s, self.kind != EventKind::Wake, MAX_SECS),
+            ("for_s", self.for_s, !matches!(kind, Wake | Restart), MAX_SECS),
             ("count", self.count.map(f64::from), fault, 1_000.0),
             ("target", self.target.map(|_| 0.0), fault, 0.0),
+            ("ms", self.ms.map(f64::from), matches!(kind, SlowDisk | BadLink | Stutter), 3.6e6),
+            ("every_ms", self.every_ms.map(f64::from), kind == Stutter, 3.6e6),
+            ("mbit_s", self.mbit_s, kind == BadLink, 1e6),
         ] {
             let Some(value) = value else { continue };
+            let name = toml::Value::try_from(kind)?;
             ensure!(
                 applies,
                 "`{key}` does not apply to a {} event",
-                format!("{:?}", self.kind).to_lowercase()
+                name.as_str().unwrap_or("such")
             );
             within(key, value, most)?;
         }
+        ensure!(!is_zone || workload.zones > 0, "a fault of a zone needs `zones`");
+        ensure!(!is_zone || self.count.is_none(), "`count` does not apply to a whole zone");
+        ensure!(self.mbit_s.is_none_or(|mbit_s| mbit_s >= 0.01), "`mbit_s` must be 0.01 or more");
+        ensure!(kind != Stutter || self.every_ms > self.ms, "`every_ms` must be above `ms`");
         Ok(())
     }
 }
@@ -387,6 +441,8 @@ mod tests {
                 "[[event]]\nat_s = 1\nkind = \"kill\"\nshare = 1\n",
                 "`share` does not apply to a kill event",
             ),
+            ("", "[[event]]\nat_s = 1\nkind = \"kill\"\ntarget = \"zone\"\n", "needs `zones`"),
+            ("", "[[event]]\nat_s = 1\nkind = \"stutter\"\nms = 9\n", "above `ms`"),
             ("", "[[event]]\nat_s = 1\nkind = \"melt\"\n", "unknown variant `melt`"),
         ] {
             let error =

@@ -23,6 +23,21 @@ fn cut_links_break_no_promise() {
 }
 
 #[test]
+fn a_restore_from_a_following_backup_loses_two_seconds_at_most() {
+    chaos("5", "40", "3", "restore,stop-backup,kill");
+}
+
+#[test]
 fn bad_disks_break_no_promise() {
     chaos("3", "50", "3", "wipe,roll-back,roll-back-cut-off,flip-bits");
+}
+
+#[test]
+fn slow_nodes_and_lost_zones_break_no_promise() {
+    chaos("4", "50", "5", "slow-disk,hung-disk,bad-link,stutter,zone");
+}
+
+#[test]
+fn twins_swapped_disks_and_reboots_break_no_promise() {
+    chaos("5", "50", "3", "twin,twin-takes-over,swap-disks,reboot,reboot-all");
 }

@@ -65,3 +65,18 @@ fn two_generators_share_a_run() {
     );
     assert!(report["stored_bytes"].as_u64().unwrap() > 0);
 }
+
+#[test]
+fn real_devices_recover_dormant_accounts_with_their_conversations() {
+    let dir = tempfile::tempdir().unwrap();
+    let workload = dir.path().join("dormant.toml");
+    let text = "seed = 5\nscale = 1\nusers = 4\ndormant_users = 32\nonline_share = 1\n\
+        devices = [[1, 5, 1]]\ncontacts = [[1, 3, 1]]\ngroups = 2\ngroup_size = [[3, 6, 1]]\n\
+        message_bytes = [[1, 9, 1]]\n[[phase]]\nsecs = 1\nrate = 10\n";
+    std::fs::write(&workload, text).unwrap();
+    let (clean, report) = finish(start(&["run", workload.to_str().unwrap()]));
+    let count = |key: &str| report["dormant"][key].as_u64();
+    assert!(clean, "{report:#}");
+    assert_eq!(["accounts", "sampled", "whole"].map(count), [32, 16, 16].map(Some), "{report:#}");
+    assert!(count("devices") > Some(64) && count("conversations") > Some(48), "{report:#}");
+}

@@ -1,9 +1,11 @@
 //! Keeps devices' lists of nodes current, so that none is stranded when the nodes it knew retire.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use lanternpost_crypto::Hash;
 use lanternpost_replica::{ClusterMap, NodeState};
-use lanternpost_wire::{FromNode, NodeAddress, Notice, encode, to_bytes};
+use lanternpost_wire::{FromNode, NodeAddress, NodeList, Notice, encode, to_bytes};
 
 use crate::{ConnId, Node, Output};
 
@@ -14,7 +16,7 @@ const TOLD_PER_SWEEP: usize = 2_000;
 pub(crate) struct Addresses {
     /// A digest of the list and never 0. Unlike a count, it means the same after a restore.
     pub version: u64,
-    pub nodes: Vec<NodeAddress>,
+    pub nodes: NodeList,
     notice: Bytes,
     untold: Vec<ConnId>,
 }
@@ -22,11 +24,13 @@ pub(crate) struct Addresses {
 impl Addresses {
     pub fn of(map: Option<&ClusterMap>) -> Self {
         let members = map.into_iter().flat_map(|map| map.nodes.values());
-        let nodes: Vec<_> = members
-            .filter(|node| node.state != NodeState::Removed)
-            .map(|node| NodeAddress { id: node.info.id, addr: node.info.addr.clone() })
-            .collect();
-        let digest = Hash::of("lanternpost 1 node list", &[&to_bytes(&nodes)]);
+        let (mut addresses, mut zones) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for node in members.filter(|node| node.state != NodeState::Removed) {
+            addresses.push(NodeAddress { id: node.info.id, addr: node.info.addr.clone() });
+            zones.entry(&node.info.zone).or_default().push(node.info.id);
+        }
+        let nodes = NodeList { addresses, zones: zones.into_values().collect() };
+        let digest = Hash::of("lanternpost 2 node list", &[&to_bytes(&nodes)]);
         let version = u64::from_le_bytes(std::array::from_fn(|i| digest.0[i])) | 1;
         let notice = encode(&FromNode::Notice(Notice::Nodes { version, nodes: nodes.clone() }));
         Self { version, nodes, notice, untold: Vec::new() }

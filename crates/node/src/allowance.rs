@@ -35,6 +35,8 @@ impl Change {
                 (facts.iter().map(|(fact, _)| fact.signers().count()).sum(), facts.len())
             }
             Request::Propose(proposal) => (proposal.signers().count(), 1),
+            Request::GiveBack(lost) => (lost.fact.signers().count(), 1),
+            Request::Vote { .. } => (1, 1),
             _ => return None,
         };
         Some(Self { signatures: signatures.max(1) as u64, facts: facts as u64 })

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use lanternpost_crypto::Secret;
-use lanternpost_replica::{AdminError, DiskError, Job, Token};
+use lanternpost_replica::{AdminError, DiskError, Job, Priority, Token};
 use lanternpost_wire::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -16,8 +16,10 @@ pub type ConnId = u64;
 pub struct Config {
     /// This node.
     pub me: NodeId,
-    /// If set, sign-up needs an invitation made under this key by [`crate::mint_invitation`].
+    /// If set, sign-up needs an invitation made under this key by [`crate::Invitation::mint`].
     pub invitation_key: Option<Secret>,
+    /// The key of receipts for facts. It is the same on every node, and outlasts a restore.
+    pub receipt_key: Secret,
     /// Bounds on load.
     pub limits: Limits,
 }
@@ -37,7 +39,7 @@ pub struct Limits {
     pub burst_s: u32,
     /// Connections of one key to one node. A further one closes the oldest.
     pub connections_per_key: usize,
-    /// Calls that a node works on at once. Reads are refused at half of this.
+    /// The most calls that a node works on at once. Four times as many may queue.
     pub open_calls: usize,
     /// The bytes of all the appends that a node works on at once.
     pub open_bytes: usize,
@@ -45,6 +47,14 @@ pub struct Limits {
     pub open_reads: usize,
     /// The bytes of recent changes that a node keeps for peers that change source.
     pub ring_bytes: usize,
+    /// The bytes in which a node remembers which accounts each shard has had news for. With fewer,
+    /// returning devices ask more shards that have none.
+    pub summary_bytes: usize,
+    /// How finely it remembers when.
+    pub summary_period_ms: u64,
+    /// The questions a second that a node puts to its peers at once, for returning devices. Past
+    /// that, they wait to share packets with other traffic.
+    pub round_questions_per_s: u32,
 }
 
 impl Default for Limits {
@@ -59,11 +69,14 @@ impl Default for Limits {
             open_bytes: 128 << 20,
             open_reads: 4096,
             ring_bytes: 32 << 20,
+            summary_bytes: 256 << 20,
+            summary_period_ms: 4_000,
+            round_questions_per_s: 500,
         }
     }
 }
 
-/// Which part of a node a peer's frame is for. Both share one ordered link.
+/// Which part of a node a peer's frame is for. Both share one link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Channel {
     /// Replication.
@@ -92,8 +105,8 @@ pub enum Output {
         channel: Channel,
         /// The frame.
         frame: Bytes,
-        /// If not, it may wait some tens of milliseconds, in order, to share a packet with one that is.
-        urgent: bool,
+        /// How soon, and whether later frames may pass it.
+        priority: Priority,
     },
     /// Run this on its lane, then call [`crate::Node::job_done`].
     Job(Job),
@@ -131,12 +144,18 @@ pub struct Stats {
     pub denied: u64,
     /// Calls refused for load or for want of a majority.
     pub unavailable: u64,
+    /// Calls refused because their account is past a limit or suspended.
+    pub limited: u64,
     /// Calls whose outcome is unknown.
     pub unknown: u64,
     /// Entries pushed to devices.
     pub pushes: u64,
     /// Times that devices were told that pushes may have been missed.
     pub resyncs: u64,
+    /// Shards that were asked what had moved for a device.
+    pub shards_asked: u64,
+    /// Shards that were not, since their summaries showed nothing.
+    pub shards_passed_over: u64,
 }
 
 /// The present moment.

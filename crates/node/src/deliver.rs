@@ -1,15 +1,15 @@
 //! Hands changes to the devices that are connected here.
 
 use bytes::Bytes;
-use lanternpost_identity::AccountId;
-use lanternpost_store::{AccountChange, Placed, SavedEntry};
-use lanternpost_wire::{FromNode, NodeId, Notice, Role, Stored, encode, to_bytes};
+use lanternpost_identity::{AccountId, DeviceId};
+use lanternpost_store::{AccountChange, Bar, Placed, SavedEntry};
+use lanternpost_wire::{FromNode, Notice, Role, Stored, encode, to_bytes};
 
 use crate::{
     ConnId, Node, Output,
     feed::Delivery,
     rate::Bucket,
-    sessions::{Session, Trust, User},
+    sessions::{Trust, User},
 };
 
 /// How many devices are told to resync on one sweep, so that their questions are spread out.
@@ -23,7 +23,7 @@ const COPIES_SLACK_MS: u64 = 2_000;
 impl User {
     /// A sign-in's answer may still be on its way: what comes before it is covered by `Moved`.
     fn takes_pushes(&self) -> bool {
-        self.role == Some(Role::Member) && self.standby.is_none()
+        self.role == Some(Role::Member)
     }
 }
 
@@ -57,6 +57,7 @@ impl Node {
                 self.push_entry(&saved, &readers, answered)
             }
             Delivery::Account(change) => self.push_account(&change),
+            Delivery::Restricted(account, quota) => self.learn_quota(&account, *quota),
             Delivery::Registered(account) => {
                 let told = self.sessions.of(&account).filter(|(_, user)| user.expects_pushes);
                 self.resyncs.extend(told.map(|(conn, _)| conn));
@@ -67,12 +68,13 @@ impl Node {
     fn push_entry(&mut self, saved: &SavedEntry, readers: &[AccountId], answered: bool) {
         // The answer came just before. Any other connection of the author still needs the push.
         let told = self.just_saved.take().filter(|_| answered);
+        saved.bars.iter().for_each(|bar| self.heed(bar));
         let mut pushes = Pushes::default();
         for reader in readers {
             let wanted =
                 |(conn, user): &(ConnId, &User)| user.takes_pushes() && told != Some(*conn);
             let mut conns = self.sessions.of(reader).filter(wanted).peekable();
-            if conns.peek().is_none() {
+            if conns.peek().is_none() || self.is_suspended(reader) {
                 continue;
             }
             let frame = pushes.frame(saved.for_reader(reader));
@@ -86,6 +88,14 @@ impl Node {
                 self.count_copies(reader, pushed - 1, saved);
             }
         }
+    }
+
+    /// A conversation's shard may know of a bar that this node has not heard of from the account's.
+    fn heed(&mut self, bar: &Bar) {
+        let is_covered = |(_, user): &(_, &User)| user.takes_pushes() && bar.covers(user.asker());
+        let conns: Vec<_> =
+            self.sessions.of(&bar.account).filter(is_covered).map(|it| it.0).collect();
+        conns.into_iter().for_each(|conn| self.change_bar(conn, Some(bar.by)));
     }
 
     /// Sends a busy account's devices to other nodes, but for one. Only the account's home does so,
@@ -109,13 +119,18 @@ impl Node {
     }
 
     fn push_account(&mut self, change: &AccountChange) {
+        if !change.out.is_empty() || !change.bars.is_empty() {
+            self.doubt_quota(&change.account);
+        }
         let conns: Vec<_> = self.sessions.of(&change.account).map(|(conn, _)| conn).collect();
         for conn in conns {
             let Some(user) = self.sessions.user(conn) else { continue };
             user.facts = change.facts;
             if change.out.contains(&user.key) {
                 self.put_out(conn);
-            } else if user.role.is_some_and(|role| role != Role::Out) && user.standby.is_none() {
+            } else if let Some((_, by)) = change.bars.iter().find(|(it, _)| it.key() == user.key) {
+                self.change_bar(conn, *by);
+            } else if user.role.is_some_and(|role| role != Role::Out) {
                 self.notify(conn, Notice::Account { facts: change.facts });
             }
         }
@@ -131,6 +146,14 @@ impl Node {
         self.sessions.announce(&account, &mut self.links);
     }
 
+    /// A bar holds from now on. The end of one holds once the device has signed in again.
+    pub(crate) fn change_bar(&mut self, conn: ConnId, by: Option<DeviceId>) {
+        if let Some(user) = self.sessions.user(conn).filter(|user| user.role != Some(Role::Out)) {
+            user.role = by.map(|by| Role::Barred { by }).or(user.role);
+            self.notify(conn, Notice::Role);
+        }
+    }
+
     /// Some shard's changes may have been missed, among them perhaps a removal.
     pub(crate) fn lose_track(&mut self) {
         for (&conn, session) in &mut self.sessions.by_conn {
@@ -138,28 +161,23 @@ impl Node {
             if user.trust == Trust::Watched {
                 user.trust = Trust::Lapsed;
             }
-            if user.expects_pushes {
-                self.resyncs.insert(conn);
-            }
+            self.resyncs.insert(conn);
         }
     }
 
     pub(crate) fn send_resyncs(&mut self) {
         for _ in 0..RESYNCS_PER_SWEEP {
             let Some(conn) = self.resyncs.pop_first() else { break };
-            if self.sessions.user(conn).is_some_and(|user| user.takes_pushes()) {
+            let Some(user) = self.sessions.user(conn) else { continue };
+            let is_lapsed = user.trust == Trust::Lapsed;
+            if user.takes_pushes() && user.expects_pushes {
                 self.stats.resyncs += 1;
                 self.notify(conn, Notice::Resync);
             }
-        }
-    }
-
-    pub(crate) fn report_silence(&mut self, node: NodeId) {
-        let watches = |session: &Session| {
-            session.user.as_ref().is_some_and(|user| user.standby == Some(node))
-        };
-        for conn in self.sessions.matching(watches) {
-            self.notify(conn, Notice::Silent(node));
+            // A device that only listens is told of a bar or a removal too.
+            if is_lapsed {
+                self.check_role(conn);
+            }
         }
     }
 

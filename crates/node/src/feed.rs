@@ -1,17 +1,19 @@
 //! Sends each change once to every node where someone who may read it is online.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeBounds;
 
 use foldhash::HashSet;
 use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
-use lanternpost_store::{AccountChange, Change, SavedEntry};
+use lanternpost_store::{AccountChange, Change, Commit, Quota, SavedEntry, Shard};
 use lanternpost_wire::{Audience, Body, NodeId, account_prefix};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Host,
     links::{FollowId, Links, News, PeerMessage},
+    summary::{Periods, Told},
 };
 
 /// How long a change is kept for followers that come from another source.
@@ -29,12 +31,14 @@ pub(crate) enum Delivery {
     Account(AccountChange),
     /// The account has a conversation in a shard that is new to it.
     Registered(AccountId),
+    Restricted(AccountId, Box<Quota>),
 }
 
 #[derive(Debug)]
 struct Subscriber {
     id: FollowId,
     told_index: u64,
+    summary: Told,
 }
 
 #[derive(Debug)]
@@ -52,6 +56,7 @@ struct ShardFeed {
     floor: u64,
     /// The last command seen. The host may have applied more, whose events are still to come.
     index: u64,
+    periods: Periods,
 }
 
 /// The prefixes of the accounts with active sessions at each node. One table for all would take
@@ -86,7 +91,7 @@ impl Feed {
         &mut self,
         (node, id): (NodeId, FollowId),
         shard: ShardId,
-        since: Option<u64>,
+        (since, heard): (Option<u64>, Option<Commit>),
         host: &Host,
         links: &mut Links,
     ) {
@@ -109,7 +114,8 @@ impl Feed {
             }
             None => say(News::Gap(feed.index)),
         }
-        feed.subscribers.insert(node, Subscriber { id, told_index: feed.index });
+        let summary = Told::Elsewhere(heard);
+        feed.subscribers.insert(node, Subscriber { id, told_index: feed.index, summary });
     }
 
     pub fn unfollow(&mut self, node: NodeId, shard: ShardId) {
@@ -130,6 +136,7 @@ impl Feed {
         let feed = self.shards.entry(shard).or_insert_with(|| ShardFeed::after(index - 1));
         feed.index = index;
         let Some(change) = change else { return };
+        feed.periods.note(&change);
         for (&node, subscriber) in &mut feed.subscribers {
             if let Some(readers) = readers_at(&self.presence, node, &change) {
                 subscriber.told_index = index;
@@ -148,6 +155,23 @@ impl Feed {
         self.ring_bytes -= feed.ring.iter().map(|kept| weight(&kept.change)).sum::<usize>();
         for (node, Subscriber { id, .. }) in feed.subscribers {
             links.send(node, PeerMessage::Feed { shard, id, news: News::Ended });
+        }
+    }
+
+    /// Brings `node`'s summaries up to date, ahead of the answer to its round.
+    pub fn summarise_for(&mut self, node: NodeId, host: &mut Host, links: &mut Links) {
+        for (&shard, feed) in &mut self.shards {
+            feed.summarise(shard, node..=node, false, host, links);
+        }
+    }
+
+    /// Brings every node's summaries up to date, and ends the periods that have lasted `period_ms`.
+    pub fn summarise(&mut self, now_ms: u64, period_ms: u64, host: &mut Host, links: &mut Links) {
+        for (&shard, feed) in &mut self.shards {
+            let ends_period = feed.periods.is_due(now_ms, period_ms);
+            if feed.summarise(shard, .., ends_period, host, links) && ends_period {
+                feed.periods.turn(feed.index, now_ms);
+            }
         }
     }
 
@@ -177,7 +201,36 @@ impl Feed {
 
 impl ShardFeed {
     fn after(index: u64) -> Self {
-        Self { floor: index, index, ..Self::default() }
+        Self { floor: index, index, periods: Periods::after(index), ..Self::default() }
+    }
+
+    /// False if the replica can't be read just now, or is ahead of its events.
+    fn summarise(
+        &mut self,
+        shard: ShardId,
+        nodes: impl RangeBounds<NodeId>,
+        ends_period: bool,
+        host: &mut Host,
+        links: &mut Links,
+    ) -> bool {
+        let Self { subscribers, periods, index, .. } = self;
+        let is_behind = |(_, it): &(_, &mut Subscriber)| ends_period || !it.summary.is_at(*index);
+        let mut subscribers = subscribers.range_mut(nodes).filter(is_behind).peekable();
+        if subscribers.peek().is_none() {
+            return true;
+        }
+        let is_in_step = host.applied(shard) == Some(*index);
+        let tell = |machine: &mut Shard, _: &_| {
+            for (&node, Subscriber { id, summary, .. }) in subscribers {
+                let say = |update| {
+                    let news = News::Summary(update);
+                    links.send(node, PeerMessage::Feed { shard, id: *id, news });
+                };
+                let (at, has) = ((*index, machine.last_entry()), |entry| machine.has_entry(entry));
+                periods.tell(summary, at, ends_period, has, say);
+            }
+        };
+        is_in_step && host.read(shard, tell).is_some()
     }
 }
 
@@ -185,9 +238,9 @@ impl ShardFeed {
 fn readers_at(presence: &Presence, node: NodeId, change: &Change) -> Option<Vec<AccountId>> {
     let audience = match change {
         Change::Entry { audience, .. } => audience,
-        Change::Account(AccountChange { account, .. }) | Change::Registered(account) => {
-            std::slice::from_ref(account)
-        }
+        Change::Account(AccountChange { account, .. })
+        | Change::Registered(account)
+        | Change::Restricted(account, _) => std::slice::from_ref(account),
     };
     let online = presence.get(&node)?;
     let readers = audience.iter().filter(|account| online.contains(&account_prefix(account)));
@@ -204,12 +257,14 @@ fn deliver(change: &Change, readers: Vec<AccountId>, answered: bool) -> Delivery
                 entry: saved.entry.clone(),
                 hints: saved.hints.clone(),
                 seals: theirs.cloned().collect(),
+                bars: saved.bars.clone(),
                 ..*saved
             };
             Delivery::Entry { saved, readers, answered }
         }
         Change::Account(change) => Delivery::Account(change.clone()),
         Change::Registered(account) => Delivery::Registered(*account),
+        Change::Restricted(account, quota) => Delivery::Restricted(*account, quota.clone()),
     }
 }
 

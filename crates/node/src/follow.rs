@@ -4,21 +4,23 @@
 //! presence that came before, so whatever it saves after answering is pushed. While the leader is out
 //! of reach, no such question is answered, and another replica serves: it may still hear the leader.
 
-use lanternpost_replica::{Liveness, ShardId};
+use lanternpost_replica::{Confirmed, Liveness, ShardId};
 use lanternpost_wire::NodeId;
 
 use crate::{
     Host,
     feed::Delivery,
     links::{FollowId, Links, News, PeerMessage},
+    summary::Summary,
 };
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Debug, Default)]
 struct Following {
     source: Option<NodeId>,
     id: FollowId,
     /// Every change up to here has been passed on.
     cursor: Option<u64>,
+    summary: Summary,
 }
 
 impl Following {
@@ -30,9 +32,11 @@ impl Following {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Follower {
     shards: Vec<Following>,
+    /// For all shards together.
+    summary_bytes: usize,
 }
 
 /// What news means for this node's devices.
@@ -44,6 +48,17 @@ pub(crate) enum Heard {
 }
 
 impl Follower {
+    pub fn new(summary_bytes: usize) -> Self {
+        Self { shards: Vec::new(), summary_bytes }
+    }
+
+    /// The shard's summary, if it comes from the leader that a round has confirmed, and is no older.
+    pub fn summary(&self, shard: ShardId, confirmed: Confirmed) -> Option<&Summary> {
+        let Following { source, summary, .. } = self.shards.get(usize::from(shard))?;
+        let is_current = summary.index() >= Some(confirmed.index);
+        (*source == Some(confirmed.leader) && is_current).then_some(summary)
+    }
+
     /// Follows each shard's leader, where that is not yet so.
     pub fn align_all(&mut self, host: &Host, links: &mut Links) {
         for shard in 0..host.map().map_or(0, |map| map.placement.len()) {
@@ -53,7 +68,7 @@ impl Follower {
 
     pub fn align(&mut self, shard: ShardId, host: &Host, links: &mut Links) {
         if self.shards.len() <= usize::from(shard) {
-            self.shards.resize(usize::from(shard) + 1, Following::default());
+            self.shards.resize_with(usize::from(shard) + 1, Following::default);
         }
         let following = &mut self.shards[usize::from(shard)];
         let leader = host.leader(shard).filter(|&leader| links.reaches(leader));
@@ -64,7 +79,8 @@ impl Follower {
             None => {}
         }
         following.id = following.id.wrapping_add(1);
-        links.send(best, PeerMessage::Follow { shard, id: following.id, since: following.cursor });
+        let (id, since, heard) = (following.id, following.cursor, following.summary.interrupt());
+        links.send(best, PeerMessage::Follow { shard, id, since, heard });
     }
 
     pub fn link_down(&mut self, peer: NodeId) {
@@ -74,6 +90,7 @@ impl Follower {
     }
 
     pub fn hear(&mut self, from: NodeId, shard: ShardId, id: FollowId, news: News) -> Heard {
+        let summary_bytes = self.summary_bytes / self.shards.len().max(1);
         let following = self.shards.get_mut(usize::from(shard));
         let Some(following) = following.filter(|f| f.source == Some(from) && f.id == id) else {
             return Heard::Nothing;
@@ -83,6 +100,10 @@ impl Follower {
             News::Change { index, delivery } => (index, Heard::Delivery(delivery)),
             News::Progress(index) => (index, Heard::Nothing),
             News::Gap(index) => (index, Heard::Gap),
+            News::Summary(update) => {
+                following.summary.update(update, summary_bytes);
+                return Heard::Nothing;
+            }
             News::Ended => {
                 following.source = None;
                 return Heard::Nothing;

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use lanternpost_crypto::{Hash, Signature, Verifier};
-use lanternpost_identity::Fact;
+use lanternpost_identity::{Fact, MAX_MEMBERS};
 use lanternpost_wire::{
     Append, Binding, Body, Call, Denial, ENTRY_CONTEXT, ENTRY_VERSION, Entry, Request, decode,
     limits::*,
@@ -40,6 +40,8 @@ pub struct Checked {
     pub(crate) request: Result<Request, Denial>,
     /// The hash of an appended entry.
     pub(crate) hash: Hash,
+    /// The size of its frame.
+    pub(crate) bytes: u64,
 }
 
 impl Gate {
@@ -65,7 +67,10 @@ impl Gate {
             Ok(Request::Append(append)) => Some(self.author_of(&append.entry)),
             _ => None,
         };
-        Ok(Some(Parsed { call: Checked { id, request, hash: Hash::default() }, author }))
+        Ok(Some(Parsed {
+            call: Checked { id, request, hash: Hash::default(), bytes: frame.len() as u64 },
+            author,
+        }))
     }
 
     /// Whether this connection may have the call's facts checked, at `per_s` signatures a second. The
@@ -99,12 +104,18 @@ impl Gate {
         match request {
             Request::SignIn(proof) if !proof.is_signed(&self.binding) => Err(Denial::BadSignature),
             Request::SignUp(sign_up) => well_signed(&sign_up.fact),
+            Request::Vote { devices, .. } => {
+                Denial::check_limit("the number of devices", devices.len(), MAX_MEMBERS)
+            }
             Request::FindName(name) => Denial::check_limit("a name's bytes", name.len(), 1024),
             Request::PutOffer { ciphertext, .. } => {
                 Denial::check_limit("an offer's bytes", ciphertext.len(), MAX_OFFER_BYTES)
             }
             Request::Secrets(epochs) => {
                 Denial::check_limit("the number of epochs", epochs.len(), MAX_SECRETS_ASKED)
+            }
+            Request::Check { checkpoints, .. } => {
+                Denial::check_limit("the number of checkpoints", checkpoints.len(), MAX_CHECKPOINTS)
             }
             Request::Submit(facts) => {
                 Denial::check_limit("the number of facts", facts.len(), MAX_SUBMITTED_FACTS)?;
@@ -133,6 +144,11 @@ impl Parsed {
     /// Whether this starts catching up, which leads to more work than any other call.
     pub fn is_catch_up(&self) -> bool {
         matches!(self.call.request, Ok(Request::Moved { .. }))
+    }
+
+    /// Whether this only asks for a sign of life, which a runtime may give by itself.
+    pub fn is_ping(&self) -> bool {
+        matches!(self.call.request, Ok(Request::Ping))
     }
 
     /// The call's id, for a runtime that refuses it unchecked when overloaded.
@@ -201,9 +217,11 @@ fn append_within_limits(Append { entry, seals, hints, .. }: &Append) -> Result<(
             record.roster.len()
         }
         Body::KeyRepair { .. } | Body::GroupKeyRepair { .. } => 1,
-        Body::Leave | Body::Cut { .. } | Body::KeyRequest { .. } | Body::GroupKeyRequest { .. } => {
-            0
-        }
+        Body::Leave
+        | Body::LeaveAt { .. }
+        | Body::Cut { .. }
+        | Body::KeyRequest { .. }
+        | Body::GroupKeyRequest { .. } => 0,
     };
     Denial::check_limit("the number of seals", seals.len(), most_seals)
 }

@@ -2,38 +2,46 @@
 //! and carries out its [`Output`]s.
 //!
 //! A node plays two parts. As a device's *gateway* it checks calls (`gate`), keeps sessions
-//! (`sessions`, `calls`), turns each call into work for shards (`plan`), takes that work to their
-//! leaders (`router`), and follows their changes (`follow`) to push them (`deliver`). As a *holder
-//! of replicas* it does the work that gateways bring (`serve`), feeds them its changes (`feed`),
-//! and carries accounts' standings to their conversations (`outbox`).
+//! (`sessions`, `calls`), turns each call into work for shards (`plan`), decides when it may start
+//! (`admission`), takes it to their leaders (`router`), and follows their changes (`follow`) to push
+//! them (`deliver`). As a *holder of replicas* it does the work that gateways bring (`serve`), feeds them its changes (`feed`),
+//! and carries accounts' standings to their conversations (`outbox`). It also takes part in
+//! [`backup`]s.
 
 mod addresses;
+mod admission;
 mod allowance;
 mod api;
+pub mod backup;
 mod calls;
 mod clocks;
 mod deliver;
 mod feed;
 mod follow;
 mod gate;
-mod headroom;
 mod invitation;
 mod links;
 mod node;
+mod operate;
 mod outbox;
-mod pages;
 mod plan;
 mod rate;
-mod room;
+mod receipt;
+mod rounds;
 mod router;
 mod serve;
 mod sessions;
-mod turns;
+mod shun;
+mod summary;
 
+pub use admission::{Door, Visit};
 pub use api::*;
 pub use gate::{Checked, Gate, Parsed};
-pub use invitation::mint_invitation;
+pub use invitation::Invitation;
+pub use lanternpost_replica::Priority;
+pub use lanternpost_store::AccountLimits;
 pub use node::Node;
+pub use operate::Inquiry;
 pub use serve::{ReadDone, ReadJob};
 
 /// The replication host that a node is built around.

@@ -3,17 +3,19 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use lanternpost_replica::{Fate, Refusal, ShardId};
-use lanternpost_store::{Query, Reply};
+use lanternpost_replica::{Fate, Priority, Refusal, ShardId, Terms};
+use lanternpost_store::{Commit, Query, Reply};
 use lanternpost_wire::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Channel, Output, feed::Delivery};
+use crate::{Channel, Output, feed::Delivery, summary::Update};
 
 /// The first byte of a gateway's frame. Messages follow it back to back.
-const PEER_VERSION: u8 = 1;
+const PEER_VERSION: u8 = 2;
 /// A frame is closed once it is this long.
 const FRAME_BYTES: usize = 1 << 20;
+/// A page of history that is longer than this goes as bulk. A shorter one holds nothing up.
+const BULK_BYTES: usize = 16 << 10;
 
 /// Names one stretch of following a shard, so that what an earlier one left in flight is ignored.
 pub(crate) type FollowId = u32;
@@ -39,6 +41,8 @@ pub(crate) enum PeerMessage {
         shard: ShardId,
         id: FollowId,
         since: Option<u64>,
+        /// The last entry that the sender's summary covers.
+        heard: Option<Commit>,
     },
     Unfollow {
         shard: ShardId,
@@ -52,20 +56,38 @@ pub(crate) enum PeerMessage {
     Clock(u64),
     /// The same as most nodes have it. It is sent as a link opens.
     VotedClock(u64),
+    Backup(crate::backup::Word),
+    /// Begins a round. Answering it answers all earlier ones.
+    AskTerms {
+        round: u64,
+        haste: Haste,
+    },
+    /// It follows all that the sender's feeds had to say by then.
+    Terms {
+        round: u64,
+        haste: Haste,
+        terms: Terms,
+    },
+}
+
+/// Whether a message is worth a packet of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Haste {
+    Lazy,
+    Urgent,
 }
 
 impl PeerMessage {
-    /// Whether some released version can't parse it. Such a node drops the frame, so the message
-    /// gets one to itself. That goes for a new kind of query, reply or news too.
-    fn is_addition(&self) -> bool {
+    fn haste(&self) -> Haste {
         match self {
-            Self::Ask { .. }
-            | Self::Answer { .. }
-            | Self::Presence { .. }
-            | Self::Follow { .. }
-            | Self::Unfollow { .. }
-            | Self::Feed { .. } => false,
-            Self::Clock(_) | Self::VotedClock(_) => true,
+            Self::AskTerms { haste, .. } | Self::Terms { haste, .. } => *haste,
+            Self::Ask { work, .. } => work.haste(),
+            // These matter only to what follows them on the link, or can wait.
+            Self::Presence { .. }
+            | Self::Clock(_)
+            | Self::Backup(_)
+            | Self::Feed { news: News::Progress(_) | News::Summary(_), .. } => Haste::Lazy,
+            _ => Haste::Urgent,
         }
     }
 }
@@ -73,13 +95,17 @@ impl PeerMessage {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum News {
     /// What the follower's accounts should get of the command at `index`.
-    Change { index: u64, delivery: Delivery },
+    Change {
+        index: u64,
+        delivery: Delivery,
+    },
     /// Nothing else up to this index concerns the follower.
     Progress(u64),
     /// The feed starts after this index, which is not where it was asked to.
     Gap(u64),
     /// The sender has no replica to feed from.
     Ended,
+    Summary(Update),
 }
 
 /// Something for a shard to do.
@@ -95,12 +121,29 @@ pub(crate) enum Work {
     },
 }
 
+impl Work {
+    /// For the question, and for its answer.
+    fn haste(&self) -> Haste {
+        match self {
+            Self::Query(_, Barrier::Passed(_, haste)) => *haste,
+            _ => Haste::Urgent,
+        }
+    }
+
+    /// Whether it reads history that no live message is waiting for.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, Self::Page { query: Query::Read { read, .. }, .. } if !read.is_short())
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Barrier {
     /// Only a leader answers, once it has heard from a majority.
     With,
     /// Any replica answers.
     Without,
+    /// A round has stood in for it. A replica answers if it has applied this index.
+    Passed(u64, Haste),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -117,14 +160,15 @@ pub(crate) struct Asker {
     pub node: NodeId,
     link: u64,
     ticket: u64,
+    is_bulk: bool,
+    haste: Haste,
 }
 
 #[derive(Debug, Default)]
 struct Link {
     number: u64,
     frames: Vec<Vec<u8>>,
-    /// Whether the last frame takes no more.
-    is_closed: bool,
+    bulk_frames: Vec<Vec<u8>>,
     urgent: bool,
 }
 
@@ -154,6 +198,15 @@ impl Links {
         node == self.me || self.open.contains_key(&node)
     }
 
+    /// This node, and all that it has a link to.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.open.keys().copied().chain([self.me])
+    }
+
+    pub fn peers(&self) -> u64 {
+        self.open.len() as u64
+    }
+
     /// Drops the message if there is no link.
     pub fn send(&mut self, to: NodeId, message: PeerMessage) {
         if to == self.me {
@@ -164,17 +217,28 @@ impl Links {
     }
 
     pub fn broadcast(&mut self, message: PeerMessage) {
-        self.open.values_mut().for_each(|link| link.push(&message));
+        self.send_to_peers(&message);
         self.own.push_back(message);
     }
 
-    pub fn asker(&self, node: NodeId, ticket: u64) -> Asker {
-        Asker { node, link: self.open.get(&node).map_or(0, |link| link.number), ticket }
+    pub fn send_to_peers(&mut self, message: &PeerMessage) {
+        self.open.values_mut().for_each(|link| link.push(message));
+    }
+
+    pub fn asker(&self, node: NodeId, ticket: u64, work: &Work) -> Asker {
+        let link = self.open.get(&node).map_or(0, |link| link.number);
+        Asker { node, link, ticket, is_bulk: work.is_bulk(), haste: work.haste() }
     }
 
     pub fn answer(&mut self, asker: Asker, ended: Ended) {
-        if self.asker(asker.node, asker.ticket).link == asker.link {
-            self.send(asker.node, PeerMessage::Answer { ticket: asker.ticket, ended });
+        let is_long = matches!(&ended, Ended::Frame(frame) if frame.len() > BULK_BYTES);
+        let answer = PeerMessage::Answer { ticket: asker.ticket, ended };
+        match self.open.get_mut(&asker.node).filter(|link| link.number == asker.link) {
+            Some(link) if asker.is_bulk && is_long => append(&mut link.bulk_frames, &answer),
+            Some(link) if asker.haste == Haste::Lazy => append(&mut link.frames, &answer),
+            Some(link) => link.push(&answer),
+            None if asker.node == self.me => self.own.push_back(answer),
+            None => {}
         }
     }
 
@@ -182,40 +246,47 @@ impl Links {
         self.own.pop_front()
     }
 
+    /// The peers for which something must leave at once.
+    pub fn urgent_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.open.iter().filter(|(_, link)| link.urgent).map(|(peer, _)| *peer)
+    }
+
     pub fn flush(&mut self, outputs: &mut VecDeque<Output>) {
         for (&to, link) in &mut self.open {
             let urgent = std::mem::take(&mut link.urgent);
-            let send = |frame: Vec<u8>| Output::ToPeer {
-                to,
-                channel: Channel::Gateway,
-                frame: frame.into(),
-                urgent,
-            };
-            outputs.extend(link.frames.drain(..).map(send));
+            let live = if urgent { Priority::Urgent } else { Priority::Lazy };
+            for (frames, priority) in
+                [(&mut link.frames, live), (&mut link.bulk_frames, Priority::Bulk)]
+            {
+                outputs.extend(frames.drain(..).map(|frame| Output::ToPeer {
+                    to,
+                    channel: Channel::Gateway,
+                    frame: frame.into(),
+                    priority,
+                }));
+            }
         }
     }
 }
 
 impl Link {
     fn push(&mut self, message: &PeerMessage) {
-        // These matter only to what follows them on the link, or can wait.
-        self.urgent |= !matches!(
-            message,
-            PeerMessage::Presence { .. }
-                | PeerMessage::Clock(_)
-                | PeerMessage::Feed { news: News::Progress(_), .. }
-        );
-        let goes_alone = message.is_addition();
-        let may_join = !std::mem::replace(&mut self.is_closed, goes_alone) && !goes_alone;
-        let last = self.frames.pop_if(|frame| may_join && frame.len() < FRAME_BYTES);
-        let frame = last.unwrap_or_else(|| {
-            let mut frame = Vec::with_capacity(2048);
-            frame.push(PEER_VERSION);
-            frame
-        });
-        self.frames
-            .push(postcard::to_extend(message, frame).expect("messages serialise to memory"));
+        self.urgent |= message.haste() == Haste::Urgent;
+        append(&mut self.frames, message);
     }
+}
+
+fn append(frames: &mut Vec<Vec<u8>>, message: &PeerMessage) {
+    let frame = frames.pop_if(|frame| frame.len() < FRAME_BYTES).unwrap_or_else(|| {
+        let mut frame = Vec::with_capacity(2048);
+        frame.push(PEER_VERSION);
+        frame
+    });
+    frames.push(postcard::to_io(message, frame).expect("messages serialise to memory"));
+}
+
+pub(crate) fn is_of_another_version(frame: &[u8]) -> bool {
+    frame.first().is_some_and(|version| *version != PEER_VERSION)
 }
 
 /// The messages in a frame, or `None` if it is of another version or does not parse.
@@ -235,18 +306,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_message_that_older_nodes_do_not_know_shares_its_frame_with_no_other() {
-        let (mut links, mut outputs) = (Links::new(1), VecDeque::new());
+    fn only_long_pages_that_no_message_waits_for_go_as_bulk() {
+        let mut links = Links::new(1);
         links.up(2);
-        links.send(2, PeerMessage::Clock(1));
-        links.send(2, PeerMessage::VotedClock(2));
-        links.send(2, PeerMessage::Unfollow { shard: 3 });
-        links.send(2, PeerMessage::Unfollow { shard: 4 });
-        links.flush(&mut outputs);
-        let counts = outputs.iter().map(|output| match output {
-            Output::ToPeer { frame, .. } => parse(frame).map(|messages| messages.len()),
-            _ => None,
-        });
-        assert_eq!(counts.collect::<Vec<_>>(), [Some(1), Some(1), Some(2)]);
+        let priority_of = |(is_bulk, bytes)| {
+            let asker = links.asker(2, 7, &Work::Command(Bytes::new()));
+            links.answer(Asker { is_bulk, ..asker }, Ended::Frame(vec![0; bytes].into()));
+            let mut outputs = VecDeque::new();
+            links.flush(&mut outputs);
+            match outputs.make_contiguous() {
+                [Output::ToPeer { to: 2, priority, .. }] => *priority,
+                other => panic!("{other:?}"),
+            }
+        };
+        let answers = [(true, BULK_BYTES + 1), (true, BULK_BYTES), (false, BULK_BYTES + 1)];
+        assert_eq!(answers.map(priority_of), [Priority::Bulk, Priority::Urgent, Priority::Urgent]);
     }
 }

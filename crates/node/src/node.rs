@@ -3,32 +3,32 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use lanternpost_replica::{Done, Event, Liveness, NodeState};
+use lanternpost_replica::{Done, Event, Liveness};
 use lanternpost_store::{Applied, Change};
-use lanternpost_wire::{NodeId, Notice};
+use lanternpost_wire::{NodeId, Notice, Request};
 
 use crate::{
     Channel, Config, ConnId, Host, Output, ReadDone, Stats, Time,
     addresses::Addresses,
     allowance::Allowances,
-    calls::{Caller, Journals, Running, Waiter},
+    backup,
+    calls::{AfterRound, Journals, Meter, Paused, Running, Waiter},
     clocks::Clocks,
     feed::Feed,
     follow::{Follower, Heard},
     links::{self, Links, PeerMessage},
     outbox::Outbox,
-    pages::Pages,
-    router::{Router, Task},
+    rounds::Rounds,
+    router::Router,
     serve::{Means, Server},
     sessions::{Session, Sessions},
+    shun::Shun,
 };
 
 /// The gap between rounds of housekeeping.
 const SWEEP_MS: u64 = 100;
-/// How long a node stays cut off before it sends all its devices elsewhere. Those in use have left
-/// sooner by themselves. A node that is only slow would start a reconnect storm, and slow the rest.
-const ISOLATED_MS: u64 = 3_000;
-/// A connection that is not signed in is closed after one to two such spells without a call.
+/// A connection that is neither signed in nor a standby is closed after one to two such spells
+/// without a call.
 const GUEST_IDLE_MS: u64 = 300_000;
 
 /// One storage node.
@@ -42,13 +42,17 @@ pub struct Node {
     pub(crate) addresses: Addresses,
     pub(crate) links: Links,
     pub(crate) router: Router<Waiter>,
-    pub(crate) pages: Pages<(Task, Caller)>,
     pub(crate) sessions: Sessions,
+    pub(crate) shun: Shun,
     pub(crate) allowances: Allowances,
+    pub(crate) meter: Meter,
     pub(crate) plans: BTreeMap<u64, Running>,
     pub(crate) last_plan: u64,
     pub(crate) journals: Journals,
     pub(crate) outbox: Outbox,
+    pub(crate) backups: backup::Source,
+    pub(crate) awaiting_backup: backup::Waiting<Paused>,
+    pub(crate) rounds: Rounds<AfterRound>,
     pub(crate) resyncs: BTreeSet<ConnId>,
     pub(crate) outputs: VecDeque<Output>,
     pub(crate) stats: Stats,
@@ -58,12 +62,10 @@ pub struct Node {
     inputs: VecDeque<Input>,
     server: Server,
     feed: Feed,
-    follower: Follower,
+    pub(crate) follower: Follower,
     sweep_at_ms: u64,
     guests_checked_ms: u64,
     lost_track: bool,
-    /// When devices are sent elsewhere, unless this node reaches the cluster again first.
-    go_away_at_ms: Option<u64>,
     stopping: bool,
 }
 
@@ -79,14 +81,18 @@ impl Node {
     pub fn new(config: Config, host: Host) -> Self {
         Self {
             addresses: Addresses::of(host.map()),
+            backups: backup::Source::open(&host),
+            awaiting_backup: backup::Waiting::new(),
+            rounds: Rounds::new(config.limits.round_questions_per_s),
             host,
             now: Time::default(),
             clocks: Clocks::default(),
             links: Links::new(config.me),
             router: Router::new(config.limits.open_calls),
-            pages: Pages::new(),
             sessions: Sessions::default(),
+            shun: Shun::default(),
             allowances: Allowances::default(),
+            meter: Meter::default(),
             plans: BTreeMap::new(),
             journals: Journals::default(),
             last_plan: 0,
@@ -98,11 +104,10 @@ impl Node {
             inputs: VecDeque::new(),
             server: Server::new(config.limits.open_reads),
             feed: Feed::default(),
-            follower: Follower::default(),
+            follower: Follower::new(config.limits.summary_bytes),
             sweep_at_ms: 0,
             guests_checked_ms: 0,
             lost_track: false,
-            go_away_at_ms: None,
             stopping: false,
             config,
         }
@@ -115,6 +120,7 @@ impl Node {
         if self.stopping {
             self.notify(conn, Notice::GoAway);
         }
+        self.advise(conn);
     }
 
     /// A device has called.
@@ -126,6 +132,7 @@ impl Node {
     pub fn disconnected(&mut self, conn: ConnId) {
         self.sessions.set_user(conn, None, &mut self.links);
         self.sessions.by_conn.remove(&conn);
+        self.router.scheduler.forget(conn);
     }
 
     /// A link to `peer` is open. It replaces any other.
@@ -142,10 +149,21 @@ impl Node {
 
     /// Takes a peer's frame.
     pub fn peer_frame(&mut self, from: NodeId, channel: Channel, frame: Bytes) {
+        self.shun.hear(from, self.now.steady_ms);
         match channel {
             Channel::Replica => self.host.receive(from, frame),
             Channel::Gateway => match links::parse(&frame) {
-                Some(messages) => self.inputs.push_back(Input::Gateway(from, messages)),
+                Some(mut messages) => {
+                    // The host acts on its frames at once, and a marker must come before them.
+                    for message in
+                        messages.extract_if(.., |it| matches!(it, PeerMessage::Backup(_)))
+                    {
+                        self.hear(from, message);
+                    }
+                    self.inputs.push_back(Input::Gateway(from, messages));
+                }
+                // The host reports such a peer, once.
+                None if links::is_of_another_version(&frame) => {}
                 None => tracing::error!(from, "a peer's frame is of an unknown format"),
             },
         }
@@ -158,12 +176,16 @@ impl Node {
 
     /// Takes the result of an [`Output::Read`].
     pub fn read_done(&mut self, done: ReadDone) {
-        self.server.read_done(done, &mut self.links);
+        let (server, mut means) = self.serving();
+        server.read_done(done, &mut means);
     }
 
     /// Acts on all input since the last call, and on timers.
     pub fn advance(&mut self, now: Time) {
         self.now = now;
+        if self.sweep_at_ms == 0 {
+            self.resume_backups();
+        }
         while let Some(input) = self.inputs.pop_front() {
             self.take(input);
         }
@@ -178,9 +200,17 @@ impl Node {
             while let Some(event) = self.host.next_event() {
                 self.handle(event);
             }
+            self.tell_terms();
             if !self.settle() {
                 break;
             }
+        }
+        if self.shun.is_due {
+            self.review_shunned();
+        }
+        self.links.urgent_peers().for_each(|peer| self.host.time_link(peer));
+        while let Some(event) = self.host.next_event() {
+            self.handle(event);
         }
         self.links.flush(&mut self.outputs);
     }
@@ -196,21 +226,24 @@ impl Node {
             .wake_at_ms()
             .min(self.sweep_at_ms)
             .min(self.router.wake_at_ms().unwrap_or(u64::MAX))
+            .min(self.rounds.wake_at_ms().unwrap_or(u64::MAX))
     }
 
     /// Hands over leadership and sends devices elsewhere, before a stop.
     pub fn step_aside(&mut self) {
         self.stopping = true;
+        self.report_usage();
         self.host.step_aside();
         self.send_all_away();
     }
 
     /// Counters and sizes.
     pub fn stats(&self) -> Stats {
+        let scheduler = &self.router.scheduler;
         Stats {
             connections: self.sessions.by_conn.len() as u64,
             accounts_online: self.sessions.accounts_online() as u64,
-            open_calls: (self.router.len() + self.router.turns.waiting()) as u64,
+            open_calls: (scheduler.open() + scheduler.waiting() + self.rounds.waiting()) as u64,
             ..self.stats
         }
     }
@@ -227,6 +260,11 @@ impl Node {
 
     fn take(&mut self, input: Input) {
         match input {
+            // It is never refused for load, which would only cost another handshake.
+            Input::Call(
+                conn,
+                crate::Checked { id, request: Ok(Request::Standby(watched)), .. },
+            ) => self.stand_by(conn, id, watched),
             Input::Call(conn, call) => self.admit(conn, call),
             Input::Gateway(from, messages) => {
                 for message in messages {
@@ -238,6 +276,7 @@ impl Node {
             Input::LinkUp(peer) => {
                 self.forget_link(peer);
                 self.links.up(peer);
+                self.tell_of_backups(peer);
                 self.links.send(peer, PeerMessage::Clock(self.now.unix_ms));
                 if let Some(unix_ms) = self.clocks.voted_ms(self.now) {
                     self.links.send(peer, PeerMessage::VotedClock(unix_ms));
@@ -255,6 +294,7 @@ impl Node {
             self.router.lost(peer, self.now.steady_ms);
             self.follower.link_down(peer);
             self.feed.link_down(peer);
+            self.rounds.link_down(peer);
         }
     }
 
@@ -263,12 +303,15 @@ impl Node {
         let mut asked = false;
         loop {
             self.router.advance(self.now.steady_ms, &self.host, &mut self.links);
+            self.resume_backed_up();
+            self.resume_confirmed();
             self.finish_done();
             self.carry_standings();
+            self.rounds.begin(self.now.steady_ms, &mut self.links);
             let mut quiet = true;
             while let Some(message) = self.links.next_own() {
                 quiet = false;
-                asked |= matches!(message, PeerMessage::Ask { .. });
+                asked |= matches!(message, PeerMessage::Ask { .. } | PeerMessage::AskTerms { .. });
                 self.hear(self.config.me, message);
                 self.finish_done();
             }
@@ -285,7 +328,7 @@ impl Node {
     fn hear(&mut self, from: NodeId, message: PeerMessage) {
         match message {
             PeerMessage::Ask { ticket, shard, work } => {
-                let asker = self.links.asker(from, ticket);
+                let asker = self.links.asker(from, ticket, &work);
                 let (server, mut means) = self.serving();
                 server.ask(asker, shard, work, &mut means);
             }
@@ -294,12 +337,15 @@ impl Node {
                 self.router.answered(from, ticket, ended, self.now.steady_ms);
             }
             PeerMessage::Presence { prefix, online } => self.feed.presence(from, prefix, online),
-            PeerMessage::Follow { shard, id, since } => {
-                self.feed.follow((from, id), shard, since, &self.host, &mut self.links);
+            PeerMessage::Follow { shard, id, since, heard } => {
+                self.feed.follow((from, id), shard, (since, heard), &self.host, &mut self.links);
             }
             PeerMessage::Clock(_) if from == self.config.me => {}
             PeerMessage::Clock(unix_ms) => self.clocks.hear(from, unix_ms, self.now),
             PeerMessage::VotedClock(unix_ms) => self.clocks.borrow_vote(unix_ms, self.now),
+            PeerMessage::Backup(word) => self.hear_of_backups(word),
+            PeerMessage::AskTerms { round, haste } => self.rounds.hear_question(from, round, haste),
+            PeerMessage::Terms { round, terms, .. } => self.rounds.hear_answer(from, round, terms),
             PeerMessage::Unfollow { shard } => self.feed.unfollow(from, shard),
             PeerMessage::Feed { shard, id, news } => {
                 match self.follower.hear(from, shard, id, news) {
@@ -315,12 +361,12 @@ impl Node {
         let now_ms = self.now.steady_ms;
         let (server, mut means) = self.serving();
         match event {
-            Event::Send { to, frame, urgent } => {
+            Event::Send { to, frame, priority } => {
                 self.outputs.push_back(Output::ToPeer {
                     to,
                     channel: Channel::Replica,
                     frame,
-                    urgent,
+                    priority,
                 });
             }
             Event::Job(job) => self.outputs.push_back(Output::Job(job)),
@@ -339,12 +385,11 @@ impl Node {
                 self.outbox.may_owe(shard);
             }
             Event::Reset { shard } => self.feed.reset(shard, &mut self.links),
-            Event::Peer { liveness: Liveness::Up, .. } => {}
-            Event::Peer { node, .. } => {
-                self.router.lost(node, now_ms);
-                if !self.is_isolated() {
-                    self.report_silence(node);
+            Event::Peer { node, liveness } => {
+                if liveness != Liveness::Up {
+                    self.router.lost(node, now_ms);
                 }
+                self.shun.is_due = true;
             }
             Event::MapChanged => {
                 self.update_addresses();
@@ -357,6 +402,14 @@ impl Node {
         }
     }
 
+    /// Answers rounds. The host has just advanced, so it has applied what it can.
+    fn tell_terms(&mut self) {
+        for (node, (round, haste)) in self.rounds.take_questions() {
+            self.feed.summarise_for(node, &mut self.host, &mut self.links);
+            self.links.send(node, PeerMessage::Terms { round, haste, terms: self.host.terms() });
+        }
+    }
+
     fn serving(&mut self) -> (&mut Server, Means<'_>) {
         let means =
             Means { host: &mut self.host, links: &mut self.links, outputs: &mut self.outputs };
@@ -366,20 +419,19 @@ impl Node {
     fn sweep(&mut self) {
         self.sweep_at_ms = self.now.steady_ms + SWEEP_MS;
         self.feed.sweep(self.now.steady_ms, self.config.limits.ring_bytes, &mut self.links);
+        let period_ms = self.config.limits.summary_period_ms;
+        self.feed.summarise(self.now.steady_ms, period_ms, &mut self.host, &mut self.links);
         self.follower.align_all(&self.host, &mut self.links);
         self.outbox.retry_failed();
         self.allowances.sweep(self.now.steady_ms);
-        self.sweep_pages();
-        self.clocks.sweep(self.now, self.addresses.nodes.len());
+        self.sweep_meter();
+        self.sweep_backups();
+        self.clocks.sweep(self.now, self.addresses.nodes.addresses.len());
         self.links.broadcast(PeerMessage::Clock(self.now.unix_ms));
         self.send_resyncs();
         self.tell_addresses();
         self.close_idle_guests();
-        if !self.is_isolated() {
-            self.go_away_at_ms = Some(self.now.steady_ms + ISOLATED_MS);
-        } else if self.go_away_at_ms.take_if(|at_ms| *at_ms <= self.now.steady_ms).is_some() {
-            self.send_all_away();
-        }
+        self.sweep_shunned();
     }
 
     fn close_idle_guests(&mut self) {
@@ -387,25 +439,12 @@ impl Node {
             return;
         }
         let since_ms = std::mem::replace(&mut self.guests_checked_ms, self.now.steady_ms);
-        let idle = |session: &Session| session.user.is_none() && session.last_call_ms < since_ms;
+        let idle = |session: &Session| {
+            session.user.is_none() && session.watches.is_none() && session.last_call_ms < since_ms
+        };
         for conn in self.sessions.matching(idle) {
             self.outputs.push_back(Output::Close(conn));
             self.disconnected(conn);
         }
-    }
-
-    /// Whether this node reaches less than half of the cluster, so that another would serve better.
-    pub(crate) fn is_isolated(&self) -> bool {
-        let Some(map) = self.host.map() else { return true };
-        let serving = map
-            .nodes
-            .values()
-            .filter(|node| matches!(node.state, NodeState::Active | NodeState::Draining));
-        let (mut all, mut reached) = (0, 0);
-        for id in serving.map(|node| node.info.id) {
-            all += 1;
-            reached += usize::from(id == self.config.me || self.host.liveness(id) == Liveness::Up);
-        }
-        2 * reached < all
     }
 }

@@ -7,20 +7,21 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use lanternpost_replica::{Fate, Liveness, Refusal, ShardId};
-use lanternpost_store::Outcome;
+use lanternpost_store::{Outcome, Query};
 use lanternpost_wire::{Failure, NodeId, Outage};
 
 use crate::{
     Host,
-    links::{Barrier, Ended, Links, PeerMessage, Work},
-    room::Room,
-    turns::{Line, Turns},
+    admission::{Class, Permit, Scheduler, Yield},
+    links::{Barrier, Ended, Haste, Links, PeerMessage, Work},
 };
 
 /// How long work waits for a shard to find a leader: longer than a failover.
 const HOLD_MS: u64 = 800;
 /// How long work may go unanswered by a node that seems alive.
 const ANSWER_MS: u64 = 5_000;
+/// How long work waits for a slow node that no longer leads its shard.
+const SLOW_MS: u64 = 300;
 /// How soon work is offered again after a refusal that no change of leader follows.
 const RETRY_MS: u64 = 10;
 
@@ -29,6 +30,8 @@ const RETRY_MS: u64 = 10;
 pub(crate) enum Freshness {
     /// It reflects all that was saved before the question.
     Current,
+    /// Current, given that a round since the question found the shard at this index.
+    AtLeast(u64, Haste),
     /// Current if a majority is in reach, else whatever a replica holds.
     BestEffort,
     /// Whatever a replica holds, since the answer never becomes false. Denials are current.
@@ -52,7 +55,7 @@ pub(crate) enum Got {
 struct Pending<W> {
     task: Task,
     waiter: W,
-    began_ms: u64,
+    permit: Permit,
     sent_to: Option<NodeId>,
     /// Replicas that could not answer without a barrier.
     unable: Vec<NodeId>,
@@ -68,17 +71,15 @@ pub(crate) struct Router<W> {
     retry_at_ms: u64,
     last_ticket: u64,
     command_bytes: usize,
-    room: Room,
-    most_open: usize,
-    /// Arrivals' questions, which are not pending until they have their turn.
-    pub turns: Turns<(Task, W)>,
+    /// Work is not pending until this lets it start.
+    pub scheduler: Scheduler<(Task, W)>,
     done: VecDeque<(W, Result<Got, Failure>)>,
 }
 
 pub(crate) fn unavailable(why: Outage) -> Failure {
     let retry_ms = match why {
         Outage::NoMajority => 100,
-        Outage::Overloaded | Outage::RateLimited => 250,
+        Outage::Overloaded | Outage::RateLimited | Outage::Limit(_) => 250,
         Outage::DiskFull | Outage::TooManyConnections => 1000,
     };
     Failure::Unavailable { why, retry_ms }
@@ -93,20 +94,9 @@ impl<W> Router<W> {
             retry_at_ms: 0,
             last_ticket: 0,
             command_bytes: 0,
-            room: Room::default(),
-            most_open,
-            turns: Turns::new(),
+            scheduler: Scheduler::new(most_open),
             done: VecDeque::new(),
         }
-    }
-
-    pub fn len(&self) -> usize {
-        self.pending.len()
-    }
-
-    /// How many pieces of work may be open.
-    pub fn room(&self) -> usize {
-        self.room.get().min(self.most_open)
     }
 
     pub fn command_bytes(&self) -> usize {
@@ -122,29 +112,22 @@ impl<W> Router<W> {
     }
 
     pub fn start(&mut self, task: Task, waiter: W, now_ms: u64, host: &Host, links: &mut Links) {
-        match Line::of(&task.work) {
-            Some(line) => {
-                self.turns.join(line, now_ms, (task, waiter));
-                self.give_turns(now_ms, host, links);
-            }
-            None => self.begin(task, waiter, now_ms, host, links),
+        self.scheduler.join(task.class(), now_ms, (task, waiter));
+        self.begin_due(now_ms, host, links);
+    }
+
+    fn begin_due(&mut self, now_ms: u64, host: &Host, links: &mut Links) {
+        while let Some((permit, work)) = self.scheduler.next(now_ms) {
+            self.begin(permit, work, host, links);
         }
     }
 
-    /// Arrivals get a quarter of the room, or a sixteenth while it is more than half full.
-    fn give_turns(&mut self, now_ms: u64, host: &Host, links: &mut Links) {
-        let room = self.room();
-        let most = room.div_ceil(if self.len() > room / 2 { 16 } else { 4 });
-        while let Some((task, waiter)) = self.turns.next(most) {
-            self.begin(task, waiter, now_ms, host, links);
-        }
-    }
-
-    fn begin(&mut self, task: Task, waiter: W, now_ms: u64, host: &Host, links: &mut Links) {
+    fn begin(&mut self, permit: Permit, (task, waiter): (Task, W), host: &Host, links: &mut Links) {
+        let now_ms = permit.began_ms;
         self.last_ticket += 1;
         let (ticket, shard) = (self.last_ticket, task.shard);
         self.command_bytes += task.command_bytes();
-        let pending = Pending { task, waiter, began_ms: now_ms, sent_to: None, unable: Vec::new() };
+        let pending = Pending { task, waiter, permit, sent_to: None, unable: Vec::new() };
         self.pending.insert(ticket, pending);
         // Work that is held goes first, so that a device's entries stay in order.
         if self.held.contains_key(&shard) || !self.dispatch(ticket, now_ms, host, links) {
@@ -158,7 +141,7 @@ impl<W> Router<W> {
             return;
         };
         let shard = pending.task.shard;
-        let current = pending.task.barrier() == Barrier::With;
+        let current = pending.task.barrier() != Barrier::Without;
         let result = match ended {
             Ended::Frame(frame) => Ok(Got::Frame(frame)),
             Ended::Reply(Ok(outcome)) => Ok(Got::Outcome { outcome, current }),
@@ -169,8 +152,10 @@ impl<W> Router<W> {
             }
             Ended::Refused(Refusal::NotLeader(_) | Refusal::NoMajority)
             | Ended::Failed(Fate::Never) => {
-                if !current {
-                    pending.unable.push(from);
+                match pending.task.barrier() {
+                    Barrier::With => {}
+                    Barrier::Without => pending.unable.push(from),
+                    Barrier::Passed(..) => pending.task.freshness = Freshness::Current,
                 }
                 return self.hold(ticket, shard, now_ms);
             }
@@ -181,12 +166,26 @@ impl<W> Router<W> {
             }
             Ended::Failed(Fate::Unknown) => Err(Failure::Unknown),
         };
-        self.finish(ticket, result);
+        self.finish(ticket, now_ms, result);
     }
 
     /// Stops waiting for a node that has gone silent or down.
     pub fn lost(&mut self, node: NodeId, now_ms: u64) {
-        let there = self.pending.iter().filter(|(_, pending)| pending.sent_to == Some(node));
+        self.give_up(node, now_ms, |_| true);
+    }
+
+    /// Stops waiting for answers that are stuck behind a slow node's link, if another node can do the work.
+    pub fn leave_slow_nodes(&mut self, now_ms: u64, host: &Host) {
+        for slow in host.slow_nodes() {
+            self.give_up(slow.node, now_ms, |pending| {
+                now_ms >= pending.permit.began_ms + SLOW_MS
+                    && host.leader(pending.task.shard).is_some_and(|leader| leader != slow.node)
+            });
+        }
+    }
+
+    fn give_up(&mut self, node: NodeId, now_ms: u64, is_due: impl Fn(&Pending<W>) -> bool) {
+        let there = self.pending.iter().filter(|(_, it)| it.sent_to == Some(node) && is_due(it));
         let tickets: Vec<_> =
             there.map(|(&ticket, pending)| (ticket, pending.task.is_command())).collect();
         for (ticket, is_command) in tickets {
@@ -207,18 +206,16 @@ impl<W> Router<W> {
 
     /// Offers held work again, and gives up on work that is overdue.
     pub fn advance(&mut self, now_ms: u64, host: &Host, links: &mut Links) {
-        self.room.advance(now_ms, self.pending.len());
+        self.scheduler.advance(now_ms);
         while let Some((&ticket, oldest)) = self.pending.first_key_value()
-            && now_ms >= oldest.began_ms + ANSWER_MS
+            && now_ms >= oldest.permit.began_ms + ANSWER_MS
         {
             let maybe_proposed = oldest.sent_to.is_some() && oldest.task.is_command();
             let failure =
                 if maybe_proposed { Failure::Unknown } else { unavailable(Outage::Overloaded) };
-            self.finish(ticket, Err(failure));
+            self.finish(ticket, now_ms, Err(failure));
         }
-        while let Some((_, waiter)) =
-            now_ms.checked_sub(ANSWER_MS).and_then(|came_ms| self.turns.next_overdue(came_ms))
-        {
+        while let Some((_, waiter)) = self.scheduler.next_overdue(now_ms) {
             self.done.push_back((waiter, Err(unavailable(Outage::Overloaded))));
         }
         if now_ms >= self.retry_at_ms {
@@ -231,7 +228,7 @@ impl<W> Router<W> {
                 }
             }
         }
-        self.give_turns(now_ms, host, links);
+        self.begin_due(now_ms, host, links);
     }
 
     /// Sends the work or ends it. False if it has to wait.
@@ -240,10 +237,9 @@ impl<W> Router<W> {
         let Task { shard, freshness, .. } = pending.task;
         let alive = |node: &NodeId| *node == links.me || host.liveness(*node) == Liveness::Up;
         let leader = host.leader(shard).filter(|node| alive(node) && links.reaches(*node));
-        let waiting_since_ms = self
-            .leaderless_since_ms
-            .get(&shard)
-            .map_or(pending.began_ms, |&since| since.min(pending.began_ms));
+        let began_ms = pending.permit.began_ms;
+        let waiting_since_ms =
+            self.leaderless_since_ms.get(&shard).map_or(began_ms, |&since| since.min(began_ms));
         let overdue = now_ms >= waiting_since_ms + HOLD_MS;
 
         let (to, barrier) =
@@ -252,6 +248,8 @@ impl<W> Router<W> {
                 let mut able = leader.iter().chain(replicas.into_iter().flatten());
                 let to = able.find(|node| alive(node) && !pending.unable.contains(node));
                 (to.copied(), Barrier::Without)
+            } else if let Freshness::AtLeast(index, haste) = freshness {
+                (leader.filter(|_| !overdue), Barrier::Passed(index, haste))
             } else {
                 (leader.filter(|_| !overdue), Barrier::With)
             };
@@ -261,7 +259,9 @@ impl<W> Router<W> {
                 pending.sent_to = Some(to);
                 links.send(to, PeerMessage::Ask { ticket, shard, work: pending.task.work.clone() });
             }
-            None if overdue => self.finish(ticket, Err(unavailable(Outage::NoMajority))),
+            None if overdue || pending.task.is_command() && !may_elect(host, shard) => {
+                self.finish(ticket, now_ms, Err(unavailable(Outage::NoMajority)))
+            }
             None => return false,
         }
         true
@@ -277,19 +277,39 @@ impl<W> Router<W> {
         }
     }
 
-    fn finish(&mut self, ticket: u64, result: Result<Got, Failure>) {
+    fn finish(&mut self, ticket: u64, now_ms: u64, result: Result<Got, Failure>) {
         if let Some(pending) = self.pending.remove(&ticket) {
             self.command_bytes -= pending.task.command_bytes();
-            if Line::of(&pending.task.work).is_some() {
-                self.turns.give_back();
-            }
-            self.room.note_ended();
+            let yielded = match &result {
+                Ok(Got::Frame(frame)) => Yield::Page(frame.len()),
+                Ok(_) if pending.task.is_command() => Yield::Saved,
+                _ => Yield::Other,
+            };
+            self.scheduler.ended(pending.permit, now_ms, yielded);
             self.done.push_back((pending.waiter, result));
         }
     }
 }
 
+/// Whether enough of a shard's nodes are linked to this one for a leader to be worth waiting for.
+/// A command that is held past its sender's deadline ends unconfirmed, where it could be refused.
+fn may_elect(host: &Host, shard: ShardId) -> bool {
+    host.map().and_then(|map| map.placement.get(usize::from(shard))).is_none_or(|nodes| {
+        2 * nodes.iter().filter(|node| host.liveness(**node) != Liveness::Down).count()
+            > nodes.len()
+    })
+}
+
 impl Task {
+    fn class(&self) -> Class {
+        match &self.work {
+            Work::Query(Query::SignIn { .. }, _) => Class::SignIn,
+            Work::Query(Query::Moved { .. }, _) => Class::Heads,
+            Work::Query(Query::Shards { .. }, _) => Class::Shards,
+            _ => Class::Live,
+        }
+    }
+
     fn is_command(&self) -> bool {
         matches!(self.work, Work::Command(_))
     }

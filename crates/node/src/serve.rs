@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use lanternpost_replica::{Fate, Refusal, ShardId, Token};
+use lanternpost_replica::{Fate, Load, Loaded, Refusal, ShardId, Token};
 use lanternpost_store::{self as store, Outcome, Query, Reply};
 use lanternpost_wire::{FromNode, NodeId, encode};
 
@@ -11,10 +11,10 @@ use crate::{
     links::{Asker, Barrier, Ended, Links, Work},
 };
 
-/// Reads history, away from the thread that drives the node.
+/// Reads the disk, away from the thread that drives the node.
 #[derive(Debug)]
 pub struct ReadJob {
-    read: store::ReadJob,
+    read: Read,
     recipient: Recipient,
     is_bulk: bool,
 }
@@ -22,8 +22,30 @@ pub struct ReadJob {
 /// A [`ReadJob`]'s result.
 #[derive(Debug)]
 pub struct ReadDone {
-    asker: Asker,
-    ended: Ended,
+    recipient: Recipient,
+    result: Done,
+}
+
+#[derive(Debug)]
+enum Read {
+    History(store::ReadJob),
+    /// What a query has missed.
+    State(Box<Waiting>, Load),
+}
+
+#[derive(Debug)]
+enum Done {
+    Ended(Ended),
+    Loaded(Box<Waiting>, Loaded),
+}
+
+/// A query that is to be tried again.
+#[derive(Debug)]
+struct Waiting {
+    shard: ShardId,
+    query: Query,
+    /// How far the replica had applied. That covered the query's barrier, if it had one.
+    applied: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -43,14 +65,17 @@ impl ReadJob {
 
     /// Does the reading.
     pub fn run(self) -> ReadDone {
-        let ended = match self.read.run() {
-            Ok(reply) => self.recipient.ended(reply),
-            Err(error) => {
-                tracing::warn!(%error, "history could not be read");
-                self.recipient.failed()
-            }
+        let result = match self.read {
+            Read::State(waiting, load) => Done::Loaded(waiting, load.run()),
+            Read::History(read) => Done::Ended(match read.run() {
+                Ok(reply) => self.recipient.ended(reply),
+                Err(error) => {
+                    tracing::warn!(%error, "history could not be read");
+                    self.recipient.failed()
+                }
+            }),
         };
-        ReadDone { asker: self.recipient.asker, ended }
+        ReadDone { recipient: self.recipient, result }
     }
 }
 
@@ -103,7 +128,12 @@ impl Server {
                     self.barriers.entry(token).or_default().push((asker, work));
                 })
             }
-            work => return self.query(asker, shard, &work, means),
+            Work::Query(_, Barrier::Passed(index, _))
+                if means.host.applied(shard) < Some(index) =>
+            {
+                Err(Refusal::NotLeader(None))
+            }
+            work => return self.query(asker, shard, work, means),
         };
         if let Err(refusal) = refusal {
             means.links.answer(asker, Ended::Refused(refusal));
@@ -129,7 +159,7 @@ impl Server {
 
     pub fn readable(&mut self, shard: ShardId, token: Token, means: &mut Means) {
         for (asker, work) in self.barriers.remove(&token).unwrap_or_default() {
-            self.query(asker, shard, &work, means);
+            self.query(asker, shard, work, means);
         }
     }
 
@@ -141,27 +171,55 @@ impl Server {
         }
     }
 
-    pub fn read_done(&mut self, done: ReadDone, links: &mut Links) {
+    pub fn read_done(&mut self, done: ReadDone, means: &mut Means) {
         self.open_reads = self.open_reads.saturating_sub(1);
-        links.answer(done.asker, done.ended);
+        match done.result {
+            Done::Ended(ended) => means.links.answer(done.recipient.asker, ended),
+            // A replica that has been opened anew may be further back.
+            Done::Loaded(waiting, _) if means.host.applied(waiting.shard) < waiting.applied => {
+                means.links.answer(done.recipient.asker, Ended::Refused(Refusal::NotLeader(None)))
+            }
+            Done::Loaded(waiting, loaded) => {
+                self.attempt(done.recipient, waiting.shard, waiting.query, loaded, means)
+            }
+        }
     }
 
-    fn query(&mut self, asker: Asker, shard: ShardId, work: &Work, means: &mut Means) {
+    fn query(&mut self, asker: Asker, shard: ShardId, work: Work, means: &mut Means) {
         let (query, call) = match work {
             Work::Page { .. } if self.open_reads >= self.most_reads => {
                 return means.links.answer(asker, Ended::Refused(Refusal::Busy));
             }
-            Work::Page { query, call, .. } => (query, Some(*call)),
+            Work::Page { query, call, .. } => (query, Some(call)),
             Work::Query(query, _) => (query, None),
             Work::Command(_) => unreachable!("commands are proposed"),
         };
+        let recipient = Recipient { asker, call, committed: false };
+        self.attempt(recipient, shard, query, Loaded::default(), means);
+    }
+
+    fn attempt(
+        &mut self,
+        recipient: Recipient,
+        shard: ShardId,
+        query: Query,
+        loaded: Loaded,
+        means: &mut Means,
+    ) {
         let is_bulk = matches!(query, Query::Read { read, .. } if !read.is_short());
-        match means.host.read(shard, |machine, kv| machine.query(query, kv)) {
-            Some(work) => {
-                self.answer(Recipient { asker, call, committed: false }, work, is_bulk, means)
+        match means.host.try_read(shard, loaded, |machine, kv| machine.query(&query, kv)) {
+            Some(Ok(work)) => self.answer(recipient, work, is_bulk, means),
+            Some(Err(load)) => {
+                let waiting = Waiting { shard, query, applied: means.host.applied(shard) };
+                self.start(Read::State(Box::new(waiting), load), recipient, false, means)
             }
-            None => means.links.answer(asker, Ended::Refused(Refusal::NotLeader(None))),
+            None => means.links.answer(recipient.asker, Ended::Refused(Refusal::NotLeader(None))),
         }
+    }
+
+    fn start(&mut self, read: Read, recipient: Recipient, is_bulk: bool, means: &mut Means) {
+        self.open_reads += 1;
+        means.outputs.push_back(Output::Read(ReadJob { read, recipient, is_bulk }));
     }
 
     fn answer(
@@ -175,10 +233,7 @@ impl Server {
             store::Work::Ready(reply) => {
                 means.links.answer(recipient.asker, recipient.ended(reply))
             }
-            store::Work::Job(read) => {
-                self.open_reads += 1;
-                means.outputs.push_back(Output::Read(ReadJob { read, recipient, is_bulk }));
-            }
+            store::Work::Job(read) => self.start(Read::History(read), recipient, is_bulk, means),
         }
     }
 }

@@ -4,11 +4,13 @@ use std::collections::{BTreeMap, VecDeque};
 
 use foldhash::HashMap;
 use lanternpost_crypto::PublicKey;
-use lanternpost_identity::{AccountId, EpochId};
+use lanternpost_identity::{AccountId, DeviceId, EpochId};
+use lanternpost_store::Asker;
 use lanternpost_wire::{NodeId, Role, account_prefix};
 
 use crate::{
     Checked, ConnId,
+    calls::Known,
     links::{Links, PeerMessage},
     rate::Bucket,
 };
@@ -23,6 +25,10 @@ pub(crate) struct Session {
     pub guest_rate: Bucket,
     pub guest_changes: Bucket,
     pub last_call_ms: u64,
+    /// The node that this standby connection watches.
+    pub watches: Option<NodeId>,
+    /// Which list of nodes to shun it was last sent, or 0.
+    pub shun_version: u64,
 }
 
 /// The key that a connection has proved.
@@ -38,8 +44,6 @@ pub(crate) struct User {
     pub voucher: u64,
     /// The length of the account's journal, as last heard.
     pub facts: u64,
-    /// The node that this standby connection watches.
-    pub standby: Option<NodeId>,
     pub trust: Trust,
     /// Epochs at which the device is known to be a member, newest last.
     pub epochs: Vec<EpochId>,
@@ -50,8 +54,18 @@ pub(crate) struct User {
 }
 
 impl User {
+    /// What a shard needs to tell whether it is barred.
+    pub fn asker(&self) -> Asker {
+        Asker { device: DeviceId(self.key.0), voucher: self.voucher }
+    }
+
     pub fn is_holder(&self) -> bool {
-        matches!(self.role, Some(Role::Member | Role::Recovery))
+        matches!(self.role, Some(Role::Member | Role::Recovery | Role::Barred { .. }))
+    }
+
+    /// Whether it is out or barred, and so is to spend nothing of its account's.
+    pub fn is_shut_out(&self) -> bool {
+        matches!(self.role, Some(Role::Out | Role::Barred { .. }))
     }
 }
 
@@ -60,7 +74,7 @@ impl User {
 pub(crate) enum Trust {
     Watched,
     /// Not surely. Reads wait for the role to be asked again. Appends need not: a conversation
-    /// bars an out device by itself.
+    /// refuses a device that is out or barred by itself.
     Lapsed,
     Asking,
 }
@@ -73,6 +87,8 @@ pub(crate) struct Local {
     pub rate: Bucket,
     /// Spent by each push to a second or later device.
     pub copies: Bucket,
+    /// Known once a sign-in has been answered.
+    pub quota: Option<Known>,
     present: bool,
 }
 
@@ -125,8 +141,7 @@ impl Sessions {
 
     /// Tells every node if the account has gained its first active session here, or lost its last.
     pub fn announce(&mut self, account: &AccountId, links: &mut Links) {
-        let active =
-            |(_, user): (ConnId, &User)| user.standby.is_none() && user.role != Some(Role::Out);
+        let active = |(_, user): (ConnId, &User)| user.role != Some(Role::Out);
         let online = self.of(account).any(active);
         let Some(local) = self.by_account.get_mut(account) else { return };
         let was_online = std::mem::replace(&mut local.present, online);

@@ -27,8 +27,19 @@ pub trait Machine: Sized {
 
     /// Applies a committed command. `index` counts the shard's commands from 1, without gaps.
     ///
-    /// After a restart, the commands since the last durable flush are applied again.
+    /// After a restart, the commands since the last durable flush are applied again. If
+    /// [`Kv::may_undo`], a call of [`Machine::keep`] or [`Machine::undo`] follows some commands later.
     fn apply(&mut self, index: u64, command: &Bytes, kv: &mut Kv) -> Self::Output;
+
+    /// Makes the commands that have been applied final. It must read nothing.
+    fn keep(&mut self, _kv: &mut Kv) {}
+
+    /// Takes back what the commands since the last [`Machine::keep`] have done to the machine's own
+    /// memory, as one has [missed a read](Kv::has_missed) or was a dry run. The host does so for the `Kv`.
+    fn undo(&mut self) {}
+
+    /// Says how many machines the node now has, for them to share its memory.
+    fn share(&mut self, _config: &Self::Config, _replicas: usize) {}
 
     /// Writes back all that is held only in memory, so that [`Machine::open`] would find it.
     ///
@@ -76,17 +87,28 @@ pub enum Liveness {
     Down,
 }
 
+/// How soon a frame must reach a peer. No frame may arrive before an earlier one that is not bulk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// Someone waits for it.
+    Urgent,
+    /// It may wait up to 20 ms, to share a packet with later ones.
+    Lazy,
+    /// It is large, so later frames that are not bulk should pass it.
+    Bulk,
+}
+
 /// Something for the driver to do or to know. Events must be handled in order.
 #[derive(Debug)]
 pub enum Event<O> {
-    /// Pass `frame` to [`Host::receive`](crate::Host::receive) on node `to`, in order or not at all.
+    /// Pass `frame` to [`Host::receive`](crate::Host::receive) on node `to`, or else close the link.
     Send {
         /// The peer.
         to: NodeId,
         /// Everything that all groups have for it.
         frame: Bytes,
-        /// Unless this is set, the frame may wait up to 20 ms to share a packet with later ones.
-        urgent: bool,
+        /// How soon.
+        priority: Priority,
     },
     /// Run this on its lane, and pass the result to [`Host::job_done`](crate::Host::job_done).
     Job(Job),

@@ -1,44 +1,126 @@
-//! Reading a shard out for a backup, and founding a cluster from backups.
+//! Reading a shard and its log out for a backup, and founding a cluster from one.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
+use raft::eraftpb::{Entry, EntryType};
+use serde::{Deserialize, Serialize};
 
-use crate::disk::{LogOp, Slot, View};
+use crate::disk::{LogOp, LogStore, Slot, StateWrite};
 use crate::frame::Restored;
-use crate::job::{pack_chunk, unpack_chunk};
+use crate::kv::Pinned;
 use crate::stored::{self, Checkpoint, Members, NODE_SLOT, ORIGIN, RESTORED_KEY};
-use crate::{ClusterMap, Config, Disk, DiskError, ShardId};
+pub use crate::transfer::Inventory;
+use crate::transfer::{answer, unpack};
+use crate::{ClusterMap, Config, Disk, DiskError, Kv, Machine, NodeId, Position, ShardId};
 
 /// The high half of an era counts the cluster's restores, and so do the bits of a shard's index from
 /// here up. So no index is used twice, and a state machine can tell the count from any of them.
 pub const INDEX_ERA_SHIFT: u32 = 48;
 
-/// One shard as it was at one moment, in chunks of about a mebibyte. Reading it blocks.
+/// One shard as it was at one moment. Reading it blocks.
 pub struct Export {
-    commands: Option<u64>,
-    view: Option<View>,
+    /// The last entry of the log that it reflects.
+    pub at: Position,
+    commands: u64,
+    state: Pinned,
 }
 
-/// The chunks of one [`Export`], read back.
+/// A file's worth of chunks.
 pub type Chunks = Box<dyn Iterator<Item = Result<Bytes, DiskError>>>;
 
 impl Export {
-    pub(crate) fn new(commands: u64, view: View) -> Self {
-        Self { commands: Some(commands), view: Some(view) }
+    pub(crate) fn new(checkpoint: &Checkpoint, state: Pinned) -> Self {
+        Self { at: checkpoint.at, commands: checkpoint.commands, state }
+    }
+
+    /// The chunk that a [`Restore`] needs first. The full copy follows it, and then each increment.
+    pub fn header(&self) -> Bytes {
+        stored::encode(&self.commands).into()
+    }
+
+    /// Answers an [`Inventory`](crate::Inventory), with about a mebibyte of what it lacks.
+    pub fn answer(&self, question: &[u8]) -> Result<Vec<u8>, DiskError> {
+        answer(&self.state, question)
+    }
+
+    /// The whole exchange, in memory: an increment on the copy that has `inventory`, and the new
+    /// inventory. `None` if a full copy is needed.
+    pub fn increment(&self, inventory: Vec<Bytes>) -> Result<Option<[Vec<Bytes>; 2]>, DiskError> {
+        Inventory::in_memory(inventory, |question| self.answer(question))
     }
 }
 
-impl Iterator for Export {
-    type Item = Result<Bytes, DiskError>;
+/// How far one replica knows its shard's log to be committed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit<H> {
+    /// The shard.
+    pub shard: ShardId,
+    /// The replica's term.
+    pub term: u64,
+    /// The last committed entry.
+    pub index: u64,
+    /// Whether the replica is a voter that has forgotten none of its votes.
+    pub votes: bool,
+    /// If it leads, and has applied all earlier terms: the nodes that vote.
+    pub leads: Option<Vec<NodeId>>,
+    /// The running hash of the commands up to `index`, unless it follows and has many yet to apply.
+    pub hash: Option<H>,
+}
 
-    fn next(&mut self) -> Option<Self::Item> {
-        if let Some(commands) = self.commands.take() {
-            return Some(Ok(stored::encode(&commands).into()));
+/// Consecutive committed entries of one shard's log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entries {
+    /// The entry before the first.
+    pub after: Position,
+    /// The last entry.
+    pub last: Position,
+    /// The commands in them.
+    pub commands: Vec<Bytes>,
+}
+
+/// Committed entries that are yet to be read, on a thread that may block.
+pub struct LogRead {
+    pub(crate) after: Position,
+    pub(crate) store: Arc<dyn LogStore>,
+    pub(crate) slot: Slot,
+    /// Those that only the disk has.
+    pub(crate) stored: Range<u64>,
+    /// The rest.
+    pub(crate) recent: Vec<Entry>,
+}
+
+impl LogRead {
+    /// At least one entry, and then about `max_bytes`. `None` if the log has been trimmed since.
+    pub fn run(self, max_bytes: usize) -> Option<Entries> {
+        let Self { after, store, slot, stored, recent } = self;
+        let mut entries = Vec::new();
+        if !stored.is_empty() {
+            entries = store.entries(slot, stored.clone(), max_bytes).ok()?;
         }
-        Some(pack_chunk(self.view.take()?).map(|(pieces, rest)| {
-            self.view = rest;
-            pieces
-        }))
+        if entries.len() == stored.count() {
+            entries.extend(recent);
+        }
+        let last = entries.last().map(|entry| Position { term: entry.term, index: entry.index })?;
+        Some(Entries { after, last, commands: commands_of(&entries) })
     }
+}
+
+pub(crate) fn commands_of(entries: &[Entry]) -> Vec<Bytes> {
+    let batches = entries.iter().filter(|entry| entry.entry_type == EntryType::EntryNormal);
+    batches.flat_map(|entry| commands(&entry.data)).collect()
+}
+
+/// The commands that share one entry.
+pub(crate) fn commands(batch: &Bytes) -> impl Iterator<Item = Bytes> {
+    let mut rest = &batch[..];
+    std::iter::from_fn(move || {
+        let command;
+        (command, rest) = postcard::take_from_bytes::<&[u8]>(rest).ok()?;
+        Some(batch.slice_ref(command))
+    })
 }
 
 /// The slot that a restore puts a shard in.
@@ -46,42 +128,105 @@ pub(crate) fn restored_slot(shard: ShardId) -> Slot {
     Slot::from(shard) + 1
 }
 
-impl Disk {
-    /// Fills an empty founder's disk with its share of a backup of `config.shards` shards.
-    ///
-    /// Once every founder has been restored with the same `era`, which must be above the old
-    /// cluster's, they found a cluster that has the data.
-    pub fn restore(
-        &self,
+/// A founder's disk that is being filled with its share of a backup.
+///
+/// Once every founder has been restored with the same era, which must be above the old cluster's,
+/// they found a cluster that has the data.
+pub struct Restore<M: Machine> {
+    disk: Disk,
+    restored: Restored,
+    flush_after_bytes: u64,
+    unflushed_bytes: u64,
+    replicas: BTreeMap<ShardId, Replica<M>>,
+}
+
+struct Replica<M> {
+    machine: M,
+    kv: Kv,
+    commands: u64,
+}
+
+impl<M: Machine> Restore<M> {
+    /// Loads an export of each shard that this founder is to hold, of `config.shards` in all.
+    pub fn begin(
+        disk: Disk,
         config: &Config,
+        machines: &M::Config,
         era: u64,
         chunks: &mut dyn FnMut(ShardId) -> Chunks,
-    ) -> Result<(), DiskError> {
-        if !self.log.slots().is_empty() || !self.state.slots()?.is_empty() {
+    ) -> Result<Self, DiskError> {
+        if !disk.log.slots().is_empty() || !disk.state.slots()?.is_empty() {
             return Err(DiskError::Failed("a restore needs an empty data folder".into()));
         }
         let map = ClusterMap::found(&config.founders, config.shards, config.replicas, era);
+        let mut replicas = BTreeMap::new();
         for shard in (0..config.shards).filter(|shard| map.homes(*shard).contains(&config.me.id)) {
             let (slot, mut chunks) = (restored_slot(shard), chunks(shard));
             let first = chunks
                 .next()
                 .ok_or_else(|| DiskError::Damaged(format!("shard {shard}'s backup is empty")))?;
-            let checkpoint = Checkpoint {
-                at: ORIGIN,
-                commands: stored::decode::<u64>(&first?)?.max(era >> 32 << INDEX_ERA_SHIFT),
-                members: Members::default(),
-            };
-            for pieces in chunks {
-                self.state.write(&[unpack_chunk(slot, &pieces?, None)?])?;
-                while self.state.compact()? {}
+            let commands = stored::decode(&first?)?;
+            let (mut chunks, mut writes, mut bytes) = (chunks.peekable(), Vec::new(), 0);
+            while let Some(pieces) = chunks.next().transpose()? {
+                let write = unpack(slot, &pieces)?;
+                // An increment may change a key again, and one write takes each key once.
+                let has_keys = !write.keys.is_empty();
+                writes.push(write);
+                bytes += pieces.len() as u64;
+                if has_keys || bytes >= config.tuning.flush_after_bytes || chunks.peek().is_none() {
+                    disk.state.load(&std::mem::take(&mut writes))?;
+                    while disk.state.compact()? {}
+                    bytes = 0;
+                }
             }
-            self.state.write(&[unpack_chunk(
-                slot,
-                &[],
-                Some(stored::encode(&checkpoint).into()),
-            )?])?;
+            let kv = Kv::new(disk.state.clone(), slot);
+            let machine = M::open(machines, shard, commands, &kv);
+            replicas.insert(shard, Replica { machine, kv, commands });
         }
-        let restored = Restored { era, shards: config.shards };
-        self.log.write(&[LogOp::Put(NODE_SLOT, RESTORED_KEY, stored::encode(&restored))])
+        Ok(Self {
+            disk,
+            restored: Restored { era, shards: config.shards },
+            flush_after_bytes: config.tuning.flush_after_bytes,
+            unflushed_bytes: 0,
+            replicas,
+        })
+    }
+
+    /// Applies the shard's next command, if this founder is to hold the shard.
+    pub fn apply(&mut self, shard: ShardId, command: &Bytes) -> Result<(), DiskError> {
+        let Some(replica) = self.replicas.get_mut(&shard) else { return Ok(()) };
+        replica.commands += 1;
+        replica.kv.change(|kv| replica.machine.apply(replica.commands, command, kv));
+        self.unflushed_bytes += command.len() as u64;
+        if self.unflushed_bytes >= self.flush_after_bytes { self.flush() } else { Ok(()) }
+    }
+
+    /// Marks the disk as restored.
+    pub fn finish(mut self) -> Result<(), DiskError> {
+        self.flush()?;
+        for replica in self.replicas.values() {
+            let commands = replica.commands.max(self.restored.era >> 32 << INDEX_ERA_SHIFT);
+            let checkpoint = Checkpoint { at: ORIGIN, commands, members: Members::default() };
+            let checkpoint = stored::encode(&checkpoint).into();
+            self.disk.state.write(&[StateWrite::of_checkpoint(replica.kv.slot(), checkpoint)])?;
+        }
+        self.disk.log.write(&[LogOp::Put(NODE_SLOT, RESTORED_KEY, stored::encode(&self.restored))])
+    }
+
+    fn flush(&mut self) -> Result<(), DiskError> {
+        let mut writes = Vec::new();
+        for (shard, Replica { machine, kv, .. }) in &mut self.replicas {
+            machine.flush(kv);
+            if kv.is_lost() {
+                return Err(DiskError::Damaged(format!("shard {shard} can't be read back")));
+            }
+            let (keys, records) = kv.seal();
+            writes.push(StateWrite { slot: kv.slot(), checkpoint: None, keys, records });
+        }
+        self.disk.state.write(&writes)?;
+        while self.disk.state.compact()? {}
+        self.replicas.values_mut().for_each(|replica| replica.kv.release());
+        self.unflushed_bytes = 0;
+        Ok(())
     }
 }

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::NodeInfo;
+use crate::disk::Tiers;
 
 /// Who a node is, and the cluster that it belongs to.
 #[derive(Clone, Debug)]
@@ -42,6 +43,10 @@ pub struct Tuning {
     /// How much log a node keeps for replicas that are behind. Past it, they get a copy instead.
     /// Its index takes up to a tenth as much memory.
     pub retain_log_bytes: u64,
+    /// How much new history a replica gathers before it regroups that by conversation.
+    pub regroup_after_bytes: u64,
+    /// How many times as much it gathers before the second regrouping, and again before the third.
+    pub regroup_growth: u64,
     /// How fast a node sends copies of shards.
     pub copy_bytes_per_s: u64,
     /// The rest between two readings of all stored state, which look for damage.
@@ -50,6 +55,12 @@ pub struct Tuning {
     pub reserve_bytes: u64,
     /// The longest command.
     pub max_command_bytes: usize,
+}
+
+impl Tuning {
+    pub(crate) fn tiers(&self) -> Tiers {
+        Tiers { first_bytes: self.regroup_after_bytes, growth: self.regroup_growth }
+    }
 }
 
 impl Default for Tuning {
@@ -63,6 +74,8 @@ impl Default for Tuning {
             flush_every_ms: 30_000,
             flush_after_bytes: 32 << 20,
             retain_log_bytes: 1 << 30,
+            regroup_after_bytes: 2 << 20,
+            regroup_growth: 32,
             copy_bytes_per_s: 64 << 20,
             scrub_every_ms: 7 * 24 * 3_600 * 1_000,
             reserve_bytes: 16 << 20,

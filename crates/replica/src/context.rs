@@ -1,17 +1,17 @@
 //! The parts of a host that all its groups share.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
-use std::sync::atomic::AtomicI64;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rand_chacha::ChaCha8Rng;
 
 use crate::disk::LogOp;
 use crate::frame::Claim;
+use crate::incarnation::Incarnations;
 use crate::links::Links;
 use crate::patience::Patience;
+use crate::speed::Speeds;
 use crate::stored::{Charter, MAP_GROUP};
-use crate::{ClusterMap, Config, Disk, Event, Machine, NodeId, ShardId};
+use crate::{ClusterMap, Config, Disk, Event, Machine, NodeId, ReadCounts, ShardId};
 
 pub(crate) struct Context<M: Machine> {
     pub config: Config,
@@ -23,6 +23,10 @@ pub(crate) struct Context<M: Machine> {
     pub events: VecDeque<Event<M::Output>>,
     pub links: Links,
     pub cluster: Option<(Charter, ClusterMap)>,
+    pub incarnations: Incarnations,
+    /// Names the present round of questions to fellow replicas.
+    pub round: u32,
+    pub trust: Option<Trust>,
     /// A map that the map group has just applied.
     pub applied_map: Option<ClusterMap>,
     /// The newest claim to each shard among the nodes that are up.
@@ -30,19 +34,27 @@ pub(crate) struct Context<M: Machine> {
     /// The next write to the log, and its number.
     pub ops: Vec<LogOp>,
     pub next_write: u64,
-    /// How much old log may still be read on this thread in this millisecond.
-    pub read_budget_bytes: Arc<AtomicI64>,
     pub unflushed_bytes: u64,
     /// Bytes that were proposed here and are not yet applied.
     pub proposed_bytes: u64,
     /// What this node's own late rounds add to every limit on silence.
     pub patience: Patience,
+    pub speeds: Speeds,
     pub disk_full: bool,
+    /// A write to the disk is overdue.
+    pub disk_hung: bool,
     /// This node should not lead: it is stopping, or its disk is full, stalled or damaged.
     pub unfit: bool,
     /// A group's claim or doubt has changed, so peers must be told.
     pub news: bool,
     pub elections_won: u64,
+    pub reads: ReadCounts,
+}
+
+/// An operator's word that the disks within reach will do.
+pub(crate) struct Trust {
+    pub gone: BTreeSet<NodeId>,
+    pub until_ms: u64,
 }
 
 impl<M: Machine> Context<M> {
@@ -61,6 +73,15 @@ impl<M: Machine> Context<M> {
 
     pub(crate) fn is_up(&self, node: NodeId) -> bool {
         node == self.me() || self.links.up(node).is_some()
+    }
+
+    pub(crate) fn should_not_lead(&self) -> bool {
+        self.unfit || self.speeds.is_slow(self.me())
+    }
+
+    /// Whether an operator has just said that a node is gone for good, and it has not come back.
+    pub(crate) fn is_given_up(&self, node: NodeId) -> bool {
+        self.trust.as_ref().is_some_and(|trust| trust.gone.contains(&node) && !self.is_up(node))
     }
 
     /// How much silence this node allows, and asks its peers to allow it.

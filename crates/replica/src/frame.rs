@@ -4,16 +4,27 @@ use bytes::Bytes;
 use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
 
+use crate::incarnation::{Fences, Incarnation};
+use crate::kv::Damage;
+use crate::speed::{Slow, Stamp};
 use crate::stored::{Charter, Checkpoint, Mark, Members, Position, ReplicaId};
+use crate::transfer::{Part, Summary};
 use crate::{Admin, AdminError, ClusterMap, ShardId};
 
-pub(crate) const VERSION: u8 = 1;
+pub(crate) const VERSION: u8 = 2;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Header {
     pub version: u8,
     pub cluster: Option<u32>,
     pub mark: Mark,
+    pub incarnation: Incarnation,
+    /// What the sender knows of other nodes' incarnations, on a new link and after each change.
+    pub fences: Option<Fences>,
+    /// A frame that may wait for a later one has none.
+    pub stamp: Option<Stamp>,
+    /// Later frames may have passed this one, so it says nothing of its sender's present state.
+    pub is_bulk: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -22,15 +33,30 @@ pub(crate) enum Item {
     Raft(ShardId, RaftMessage),
     /// The sender has no such replica.
     Missing(ShardId, ReplicaId),
-    /// Where does your replica stand? Asked by the named run, which has applied this much.
+    /// Where does your replica stand? Asked in the named round, by one that has applied this much.
     Ask(ShardId, u32, Position),
-    Answer(ShardId, u32, Option<Standing>),
+    Answer(ShardId, u32, Answer),
     Cluster(Box<(Charter, ClusterMap)>),
     Admin(u64, Admin),
     AdminAnswer(u64, Result<(), AdminError>),
     Chunk(Box<Chunk>),
-    /// Whether a chunk of the numbered copy is on the receiver's disk.
-    ChunkAnswer(u64, bool),
+    /// The answer to the last chunk of the numbered copy.
+    ChunkAnswer(u64, Box<ChunkAnswer>),
+    /// The sender can't read these records.
+    AskRecords(ShardId, Damage),
+    Records(ShardId, Damage, Vec<(u64, Bytes)>),
+}
+
+impl Item {
+    /// Whether it can be large, and may come late.
+    pub(crate) fn is_bulk(&self) -> bool {
+        match self {
+            Self::Chunk(chunk) => !matches!(chunk.body, ChunkBody::Offer),
+            Self::ChunkAnswer(_, answer) => matches!(**answer, ChunkAnswer::Wants(_)),
+            Self::Records(..) => true,
+            _ => false,
+        }
+    }
 }
 
 /// One node's heartbeat to another, for all groups at once.
@@ -38,18 +64,24 @@ pub(crate) enum Item {
 pub(crate) struct Beat {
     /// The receiver's run, if the sender hears it.
     pub hears: Option<u32>,
-    /// What the sender saw of the receiver's run before that.
-    pub saw: Option<Sighting>,
+    /// How many writes the sender saw the receiver's run before that reach.
+    pub saw: Option<(Incarnation, u64)>,
     pub map_version: u64,
     /// The sender has never been in a cluster, so it may found one.
     pub is_new: bool,
     /// Before founding: the backup that the disk was restored from.
     pub restored: Option<Restored>,
     pub disk_full: bool,
+    /// A write to the sender's disk is overdue.
+    pub disk_hung: bool,
+    /// The sender leads a group that is short of a healthy voter.
+    pub degraded: bool,
     /// The sender should not be handed leadership.
     pub unfit: bool,
     /// How long the sender may fall quiet without having failed. It is longer under overload.
     pub silence_ms: u64,
+    /// The peers that the sender finds slow.
+    pub suspects: Vec<Slow>,
     pub claims: Vec<Claim>,
     /// The shards whose replicas on the sender take no part yet, in order.
     pub waiting: Vec<ShardId>,
@@ -63,13 +95,6 @@ pub(crate) struct Restored {
     pub shards: u16,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Sighting {
-    pub mark: Mark,
-    /// The link closed while all was well, and the witness has been awake and in touch since.
-    pub watched_stop: bool,
-}
-
 /// A leader that hears a majority. It holds off elections.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Claim {
@@ -79,6 +104,21 @@ pub(crate) struct Claim {
     pub serving: bool,
 }
 
+/// What a node has of a shard.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Answer {
+    Stands(Standing),
+    /// Its replica is set aside, and may come back for its vote.
+    Damaged,
+    Absent,
+}
+
+impl Answer {
+    pub(crate) fn standing(&self) -> Option<&Standing> {
+        if let Self::Stands(standing) = self { Some(standing) } else { None }
+    }
+}
+
 /// Where a replica stands.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Standing {
@@ -86,7 +126,12 @@ pub(crate) struct Standing {
     pub term: u64,
     pub last: Position,
     pub members: Members,
+    /// The members after each change that is in its log, and not yet applied.
+    pub proposed: Vec<Members>,
+    /// It has forgotten nothing, or has caught up since.
     pub trusted: bool,
+    /// It is known to have forgotten something.
+    pub is_old: bool,
 }
 
 /// Part of a copy of a shard.
@@ -95,10 +140,25 @@ pub(crate) struct Chunk {
     pub shard: ShardId,
     pub to: ReplicaId,
     pub copy: u64,
-    pub number: u64,
-    pub pieces: Bytes,
-    /// Set on the last chunk.
-    pub checkpoint: Option<Checkpoint>,
+    pub body: ChunkBody,
+}
+
+#[derive(Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly all are parts, and a chunk is boxed")]
+pub(crate) enum ChunkBody {
+    Offer,
+    /// What the last summary lacked of the state at this checkpoint.
+    Part(Part, Checkpoint),
+    /// The last summary had records that the sender has not.
+    Diverged,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum ChunkAnswer {
+    /// All before this summary is on the receiver's disk.
+    Wants(Summary),
+    Whole,
+    Refused,
 }
 
 /// The fields of a Raft message that this host uses.

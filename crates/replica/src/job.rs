@@ -5,21 +5,28 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::disk::{Keys, LogOp, Piece, Records, Slot, Space, StateWrite, View};
-use crate::{Disk, DiskError};
+use crate::disk::{
+    LogOp, RUN_BYTES, Regrouped, Slot, Snapshot, Space, StateStore, StateWrite, Steps, Tiers,
+};
+use crate::group::OldEntries;
+use crate::kv::{Damage, Load, Loaded, Pinned};
+use crate::outside::Count;
+use crate::stored::{self, Checkpoint, NO_CHECKPOINT};
+use crate::transfer::{Cursor, Part, Summary};
+use crate::{Counter, Disk, DiskError, History, NodeId, ShardId};
 
-/// How much of a shard travels at once.
-pub(crate) const CHUNK_BYTES: usize = 1 << 20;
-
-/// Jobs of different lanes may run at once. A host has at most one job out per lane.
+/// Jobs of different lanes may run at once. A host has at most one job out per lane, but for
+/// [`Lane::Load`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lane {
     /// The commit path: one write and one fsync for all groups.
     Log,
-    /// Flushes, received copies and tidying.
+    /// Flushes, regrouping, received copies and tidying.
     State,
-    /// Compaction, and reading whole shards to copy or check them.
+    /// Compaction, and reading or comparing whole shards to copy or check them.
     Bulk,
+    /// Short reads that commands or followers wait for. Many may run at once, and end in any order.
+    Load,
 }
 
 /// Blocking disk work.
@@ -32,23 +39,66 @@ pub struct Job {
 pub struct Done(pub(crate) Outcome);
 
 pub(crate) enum Work {
-    Log(Vec<LogOp>),
+    /// A write to the log, and what the counter is then raised to.
+    Log(Vec<LogOp>, Option<(Arc<dyn Counter>, Count)>),
     Flush(Vec<StateWrite>),
     /// Frees what was flushed, which takes too long for the core thread.
     Free(Vec<StateWrite>),
     Purge,
     Survey,
+    DiscardDamaged,
     Compact,
     Erase(Slot, Bytes),
-    Receive {
-        slot: Slot,
-        pieces: Bytes,
-        checkpoint: Option<Bytes>,
-    },
-    Read {
+    /// One step for these slots, within so many free bytes.
+    Regroup(Vec<Slot>, Tiers, u64),
+    Duplicate(ShardId, Steps),
+    /// Readies a slot for a copy.
+    Begin {
         copy: u64,
-        view: View,
+        slot: Slot,
     },
+    /// Turns a part of a copy into a write, and sums up what is to be asked for next.
+    Receive {
+        copy: u64,
+        slot: Slot,
+        part: Box<(Part, Checkpoint)>,
+    },
+    /// Stores such writes.
+    Store(Vec<StateWrite>),
+    Repair {
+        shard: ShardId,
+        slot: Slot,
+        damage: Damage,
+        records: Vec<(u64, Bytes)>,
+    },
+    /// Reads what the receiver of a copy lacks.
+    Answer {
+        copy: u64,
+        state: Pinned,
+        summary: Summary,
+    },
+    /// Reads what another node needs for a repair.
+    Supply {
+        to: NodeId,
+        shard: ShardId,
+        asked: Damage,
+        history: History,
+    },
+    Scrub(Pinned, Cursor),
+    Load(ShardId, Load),
+    /// Reads entries for a follower that is behind.
+    OldLog(ShardId, OldEntries),
+}
+
+pub(crate) enum Received {
+    Sound {
+        /// What is yet to be stored, and about its size.
+        write: Option<(StateWrite, u64)>,
+        /// `None` after the last part.
+        wants: Option<Summary>,
+    },
+    /// The partial copy can't be read.
+    Damaged,
 }
 
 pub(crate) enum Outcome {
@@ -58,18 +108,41 @@ pub(crate) enum Outcome {
     Space(Result<Space, DiskError>),
     Compact(Result<bool, DiskError>),
     Erase(Slot, Result<Option<Bytes>, DiskError>),
-    Receive(Slot, Result<(), DiskError>),
-    /// The view comes back unless it is used up.
-    Read(u64, Result<(Bytes, Option<View>), DiskError>),
+    Regroup(Result<Regrouped, DiskError>),
+    /// The steps come back unless they are done.
+    Duplicate(ShardId, Result<Option<Steps>, DiskError>),
+    Begin(u64, Result<Received, DiskError>),
+    Receive(u64, Received),
+    Store(Result<(), DiskError>),
+    Repair(ShardId, Damage, Result<bool, DiskError>),
+    Answer(u64, Result<Option<Part>, DiskError>),
+    Supply(NodeId, ShardId, Damage, Vec<(u64, Bytes)>),
+    /// Where the scrub goes on in this replica, if anywhere.
+    Scrub(Result<Option<Cursor>, DiskError>),
+    Load(ShardId, Loaded),
+    OldLog(ShardId, OldEntries),
 }
 
 impl Job {
     /// The thread that it belongs on.
     pub fn lane(&self) -> Lane {
         match self.work {
-            Work::Log(_) => Lane::Log,
-            Work::Read { .. } | Work::Compact => Lane::Bulk,
+            Work::Log(..) => Lane::Log,
+            Work::Load(..) | Work::OldLog(..) => Lane::Load,
+            Work::Answer { .. }
+            | Work::Receive { .. }
+            | Work::Supply { .. }
+            | Work::Scrub(..)
+            | Work::Compact => Lane::Bulk,
             _ => Lane::State,
+        }
+    }
+
+    /// Whether it waits for the disk to take a write.
+    pub fn writes(&self) -> bool {
+        match self.lane() {
+            Lane::Bulk | Lane::Load => matches!(self.work, Work::Compact),
+            _ => !matches!(self.work, Work::Survey | Work::Free(_)),
         }
     }
 
@@ -77,51 +150,72 @@ impl Job {
     pub fn run(self) -> Done {
         let Disk { log, state, .. } = self.disk;
         Done(match self.work {
-            Work::Log(ops) => Outcome::Log(log.write(&ops).map_err(|error| (error, ops))),
+            Work::Log(ops, count) => {
+                let raise = |()| count.map_or(Ok(()), |(counter, count)| count.write(&*counter));
+                Outcome::Log(log.write(&ops).and_then(raise).map_err(|error| (error, ops)))
+            }
             Work::Flush(writes) => {
                 let result = state.write(&writes);
                 Outcome::Flush(writes, result)
             }
+            Work::Load(shard, load) => Outcome::Load(shard, load.run()),
+            Work::OldLog(shard, wanted) => Outcome::OldLog(shard, wanted.read(&*log)),
             Work::Purge => Outcome::Space(log.purge().and_then(|()| log.space())),
             Work::Compact => Outcome::Compact(state.compact()),
             Work::Free(_flushed) => Outcome::Space(log.space()),
+            Work::DiscardDamaged => {
+                Outcome::Space(state.discard_damaged().and_then(|()| log.space()))
+            }
             Work::Survey => Outcome::Space(log.space()),
             Work::Erase(slot, from) => Outcome::Erase(slot, state.erase(slot, from)),
-            Work::Receive { slot, pieces, checkpoint } => Outcome::Receive(
-                slot,
-                unpack_chunk(slot, &pieces, checkpoint).and_then(|write| state.write(&[write])),
-            ),
-            Work::Read { copy, view } => Outcome::Read(copy, pack_chunk(view)),
+            Work::Regroup(slots, tiers, room_bytes) => {
+                Outcome::Regroup(state.regroup(&slots, tiers, room_bytes))
+            }
+            Work::Duplicate(shard, mut steps) => {
+                Outcome::Duplicate(shard, steps().map(|has_more| has_more.then_some(steps)))
+            }
+            Work::Receive { copy, slot, part } => {
+                let received = receive(&*state.snapshot(slot), slot, *part);
+                Outcome::Receive(copy, received.unwrap_or(Received::Damaged))
+            }
+            Work::Begin { copy, slot } => Outcome::Begin(copy, begin(&*state, slot)),
+            Work::Store(writes) => Outcome::Store(state.load(&writes)),
+            Work::Repair { shard, slot, damage, records } => {
+                // An old snapshot may have come upon damage that has been dealt with since.
+                let Damage { log, positions } = damage.clone();
+                let result = match state.snapshot(slot).records(log, positions, &mut |_, _| true) {
+                    Ok(()) => Ok(true),
+                    Err(_) => state.repair(slot, log, &records),
+                };
+                Outcome::Repair(shard, damage, result)
+            }
+            Work::Answer { copy, state, summary } => Outcome::Answer(copy, summary.answer(&state)),
+            Work::Supply { to, shard, asked, history } => {
+                let records = history.records(asked.log, asked.positions.clone(), RUN_BYTES);
+                Outcome::Supply(to, shard, asked, records.unwrap_or_default())
+            }
+            Work::Scrub(state, from) => Outcome::Scrub(Part::whole(&state, from).map(|it| it.next)),
         })
     }
 }
 
-/// Takes the next chunk from a view.
-pub(crate) fn pack_chunk(mut view: View) -> Result<(Bytes, Option<View>), DiskError> {
-    let mut pieces = Vec::new();
-    while pieces.len() < CHUNK_BYTES {
-        let Some(piece) = view.next() else { return Ok((pieces.into(), None)) };
-        postcard::to_io(&piece?, &mut pieces).expect("pieces always serialise");
-    }
-    Ok((pieces.into(), Some(view)))
+fn begin(state: &dyn StateStore, slot: Slot) -> Result<Received, DiskError> {
+    // Should the log lose its end and name this slot as a replica's again, that must not open.
+    state.load(&[StateWrite::of_checkpoint(slot, NO_CHECKPOINT.into())])?;
+    let summary = Summary::of(&*state.snapshot(slot), Cursor::START);
+    Ok(summary.map_or(Received::Damaged, |it| Received::Sound { write: None, wants: Some(it) }))
 }
 
-pub(crate) fn unpack_chunk(
+/// It reads only places that no earlier part covers, so those need not be stored yet.
+fn receive(
+    held: &dyn Snapshot,
     slot: Slot,
-    mut pieces: &[u8],
-    checkpoint: Option<Bytes>,
-) -> Result<StateWrite, DiskError> {
-    let (mut keys, mut records) = (Keys::new(), Records::new());
-    while !pieces.is_empty() {
-        let piece;
-        (piece, pieces) = postcard::take_from_bytes(pieces)
-            .map_err(|error| DiskError::Damaged(error.to_string()))?;
-        match piece {
-            Piece::Key(key, value) => drop(keys.insert(key, Some(value))),
-            Piece::Record(log, pos, record) => drop(records.insert((log, pos), record)),
-        }
-    }
-    Ok(StateWrite { slot, checkpoint, keys: Arc::new(keys), records: Arc::new(records) })
+    (part, checkpoint): (Part, Checkpoint),
+) -> Result<Received, DiskError> {
+    let checkpoint = part.next.is_none().then(|| stored::encode(&checkpoint).into());
+    let write = StateWrite { checkpoint, ..part.changes(slot, held)? };
+    let wants = part.next.map(|from| Summary::of(held, from)).transpose()?;
+    Ok(Received::Sound { write: Some((write, part.pieces.len() as u64)), wants })
 }
 
 impl fmt::Debug for Job {
@@ -133,5 +227,22 @@ impl fmt::Debug for Job {
 impl fmt::Debug for Done {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("Done")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryDisk;
+    use crate::stored::ORIGIN;
+
+    #[test]
+    fn a_slot_that_a_copy_has_begun_on_is_no_replica_any_more() {
+        let disk = MemoryDisk::new();
+        let old = Checkpoint { at: ORIGIN, commands: 5, members: Default::default() };
+        disk.load(&[StateWrite::of_checkpoint(1, stored::encode(&old).into())]).unwrap();
+        begin(&disk, 1).unwrap();
+        let found = stored::decode::<Checkpoint>(&disk.checkpoint(1).unwrap().unwrap());
+        assert!(matches!(found, Err(DiskError::Damaged(_))));
     }
 }

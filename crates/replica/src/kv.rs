@@ -1,22 +1,55 @@
 //! One replica's stored state: recent writes in memory, over what has been flushed.
 
+mod attempt;
+mod pinned;
+
+use std::cell::Cell;
 use std::ops::{Bound, Range};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
-use crate::disk::{Keys, Piece, Records, Slot, StateStore, View};
+pub(crate) use self::attempt::Read;
+pub use self::attempt::{Load, Loaded};
+pub(crate) use self::pinned::Pinned;
+use crate::disk::{Keys, Miss, Records, Slot, StateStore};
 use crate::{DiskError, MemoryDisk};
+
+thread_local! {
+    /// How many reads of history have failed on this thread.
+    static FAILED_READS: Cell<u64> = const { Cell::new(0) };
+}
 
 /// A shard's ordered keys and write-once history.
 ///
 /// Reads can't fail here. If the disk is damaged they come back empty, and the host throws away
-/// whatever was computed from them along with the replica.
+/// whatever was computed from them along with the replica. They also come back empty if they
+/// [miss](Kv::has_missed).
 pub struct Kv {
     fresh: Keys,
     sealed: Arc<Keys>,
     history: History,
+    version: attempt::Version,
+    mode: Mode,
+    /// The writes of the attempt that is under way.
+    written: Vec<Write>,
+    blocking_reads: Cell<u64>,
+}
+
+/// What becomes of writes.
+#[derive(Clone, Copy, PartialEq)]
+enum Mode {
+    Final,
+    Attempt,
+    DryRun,
+}
+
+enum Write {
+    /// With what it replaced among the fresh keys.
+    Key(Bytes, Option<Option<Bytes>>),
+    Record(u64, u64),
 }
 
 /// Reads one replica's history from any thread. It sees every record as soon as it is appended.
@@ -33,6 +66,14 @@ struct Shared {
     store: Arc<dyn StateStore>,
     tail: Mutex<Tail>,
     lost: AtomicBool,
+    damage: Mutex<Option<Damage>>,
+}
+
+/// Records that can't be read until another replica has supplied them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Damage {
+    pub log: u64,
+    pub positions: Range<u64>,
 }
 
 #[derive(Default)]
@@ -47,29 +88,39 @@ impl Kv {
         Self::new(MemoryDisk::new().disk().state, 0)
     }
 
+    /// Runs `change` as a host makes a dry run, for testing [`Machine::undo`](crate::Machine::undo).
+    pub fn test_dry_run(&mut self, change: impl FnOnce(&mut Self)) {
+        self.dry_run(&mut Loaded::default(), change);
+    }
+
     /// The value under `key`.
     pub fn get(&self, key: &[u8]) -> Option<Bytes> {
         if let Some(recent) = self.fresh.get(key).or_else(|| self.sealed.get(key)) {
             return recent.clone();
         }
         let shared = &self.history.0;
-        shared.checked(shared.store.get(shared.slot, key)).ok().flatten()
+        let outcome = match attempt::get(&*shared.store, shared.slot, key) {
+            Ok(outcome) => outcome,
+            Err(Miss) if attempt::is_on() => return None,
+            Err(Miss) => self.wait_for(|store| store.get(shared.slot, key)),
+        };
+        shared.checked(outcome).ok().flatten()
     }
 
     /// Sets the value under `key`, which must be shorter than 60,000 bytes.
     pub fn put(&mut self, key: &[u8], value: impl Into<Bytes>) {
-        self.fresh.insert(Bytes::copy_from_slice(key), Some(value.into()));
+        self.set(key, Some(value.into()));
     }
 
     /// Removes `key`.
     pub fn delete(&mut self, key: &[u8]) {
-        self.fresh.insert(Bytes::copy_from_slice(key), None);
+        self.set(key, None);
     }
 
     /// The first `limit` pairs, in key order, whose keys start with `prefix` and are above `after`.
     pub fn scan(&self, prefix: &[u8], after: Option<&[u8]>, limit: usize) -> Vec<(Bytes, Bytes)> {
-        let from =
-            after.filter(|key| *key >= prefix).map_or(Bound::Included(prefix), Bound::Excluded);
+        let after = after.filter(|key| *key >= prefix);
+        let from = attempt::start(prefix, after);
         if after.is_some_and(|key| key > prefix && !key.starts_with(prefix)) {
             return Vec::new();
         }
@@ -87,17 +138,46 @@ impl Kv {
         }
         let shared = &self.history.0;
         let mut live = 0;
-        let outcome = shared.store.scan(shared.slot, prefix, from, &mut |key, value| {
+        let visit = &mut |key, value| {
             live += usize::from(found.entry(key).or_insert(Some(value)).is_some());
             live < limit
-        });
+        };
+        let outcome = if attempt::is_on() {
+            attempt::scan(&*shared.store, shared.slot, prefix, after, visit)
+        } else {
+            Ok(self.wait_for(|store| store.scan(shared.slot, prefix, from, visit)))
+        };
+        let Ok(outcome) = outcome else { return Vec::new() };
         shared.checked(outcome).ok();
         found.into_iter().filter_map(|(key, value)| Some((key, value?))).take(limit).collect()
     }
 
     /// Adds a record for good. Within a log, each position must be above all earlier ones.
+    ///
+    /// A copy between replicas compares only the last record of each log, in the order of the logs.
+    /// Histories can fork once saved entries are lost, so a record must depend on all before it, as
+    /// through a running hash, or else be vouched for by a log with a lower number.
     pub fn append(&mut self, log: u64, pos: u64, record: Bytes) {
+        // Other threads see it at once, so it must not be made up.
+        if self.mode == Mode::DryRun || self.has_missed() {
+            return;
+        }
         self.history.0.tail().fresh.insert((log, pos), record);
+        self.written.extend((self.mode == Mode::Attempt).then_some(Write::Record(log, pos)));
+    }
+
+    /// Whether a read has come back empty because it would have had to wait for the disk. All that
+    /// is being computed will then be thrown away, and computed again once that read is loaded.
+    ///
+    /// A machine may go on, which gets more reads loaded at once, but must not panic or keep anything
+    /// that [`Machine::undo`](crate::Machine::undo) leaves.
+    pub fn has_missed(&self) -> bool {
+        attempt::has_missed()
+    }
+
+    /// Whether the command that is being applied may yet be undone.
+    pub fn may_undo(&self) -> bool {
+        self.mode != Mode::Final
     }
 
     /// The record at one position.
@@ -109,7 +189,7 @@ impl Kv {
     pub fn records(&self, log: u64, positions: Range<u64>, max_bytes: usize) -> Vec<(u64, Bytes)> {
         self.history
             .records(log, positions, max_bytes)
-            .inspect_err(|_| self.mark_lost())
+            .inspect_err(|_| _ = (!self.has_missed()).then(|| self.mark_lost()))
             .unwrap_or_default()
     }
 
@@ -119,8 +199,93 @@ impl Kv {
     }
 
     pub(crate) fn new(store: Arc<dyn StateStore>, slot: Slot) -> Self {
-        let shared = Shared { slot, store, tail: Mutex::default(), lost: AtomicBool::new(false) };
-        Self { fresh: Keys::new(), sealed: Arc::default(), history: History(Arc::new(shared)) }
+        let (tail, lost, damage) = Default::default();
+        let shared = Shared { slot, store, tail, lost, damage };
+        Self {
+            fresh: Keys::new(),
+            sealed: Arc::default(),
+            history: History(Arc::new(shared)),
+            version: Arc::default(),
+            mode: Mode::Final,
+            written: Vec::new(),
+            blocking_reads: Cell::new(0),
+        }
+    }
+
+    /// Runs `look` without waiting for the disk. If it misses, the error is what to load for it.
+    pub(crate) fn try_read<R>(
+        &self,
+        mut loaded: Loaded,
+        look: impl FnOnce(&Self) -> R,
+    ) -> Result<R, Load> {
+        loaded.align(&self.version);
+        let (seen, missed) = attempt::run(&mut loaded, || look(self));
+        if missed.is_empty() { Ok(seen) } else { Err(self.load(missed, loaded)) }
+    }
+
+    /// Runs `change` without waiting for the disk, and returns the reads that it missed. If there are
+    /// any, its writes are undone.
+    pub(crate) fn try_change(
+        &mut self,
+        loaded: &mut Loaded,
+        change: impl FnOnce(&mut Self),
+    ) -> Vec<Read> {
+        self.attempt(Mode::Attempt, loaded, change)
+    }
+
+    /// As [`Kv::try_change`], but the writes are always undone.
+    pub(crate) fn dry_run(
+        &mut self,
+        loaded: &mut Loaded,
+        change: impl FnOnce(&mut Self),
+    ) -> Vec<Read> {
+        self.attempt(Mode::DryRun, loaded, change)
+    }
+
+    /// The work of adding `reads` to `loaded`.
+    pub(crate) fn load(&self, reads: Vec<Read>, mut loaded: Loaded) -> Load {
+        loaded.align(&self.version);
+        Load { store: self.history.0.store.clone(), slot: self.slot(), reads, loaded }
+    }
+
+    /// How many reads have waited for the disk since the last call. None does within an attempt.
+    pub(crate) fn take_blocking_reads(&self) -> u64 {
+        self.blocking_reads.take()
+    }
+
+    fn attempt(
+        &mut self,
+        mode: Mode,
+        loaded: &mut Loaded,
+        change: impl FnOnce(&mut Self),
+    ) -> Vec<Read> {
+        loaded.align(&self.version);
+        self.mode = mode;
+        let ((), missed) = attempt::run(loaded, || change(self));
+        self.mode = Mode::Final;
+        if mode == Mode::Attempt && missed.is_empty() {
+            self.written.clear();
+        }
+        while let Some(write) = self.written.pop() {
+            match write {
+                Write::Key(key, Some(earlier)) => drop(self.fresh.insert(key, earlier)),
+                Write::Key(key, None) => drop(self.fresh.remove(&key)),
+                Write::Record(log, pos) => drop(self.history.0.tail().fresh.remove(&(log, pos))),
+            }
+        }
+        missed
+    }
+
+    fn set(&mut self, key: &[u8], value: Option<Bytes>) {
+        let key = Bytes::copy_from_slice(key);
+        let written = self.may_undo().then(|| key.clone());
+        let earlier = self.fresh.insert(key, value);
+        self.written.extend(written.map(|key| Write::Key(key, earlier)));
+    }
+
+    fn wait_for<T>(&self, read: impl FnOnce(&dyn StateStore) -> T) -> T {
+        self.blocking_reads.set(self.blocking_reads.get() + 1);
+        read(&*self.history.0.store)
     }
 
     pub(crate) fn slot(&self) -> Slot {
@@ -136,6 +301,32 @@ impl Kv {
         self.history.0.lost.store(true, Ordering::Release);
     }
 
+    /// Runs `change`, which goes on from what it reads. If any of that failed, its writes may differ
+    /// from other replicas', so this one is lost.
+    pub(crate) fn change<R>(&mut self, change: impl FnOnce(&mut Self) -> R) -> R {
+        let failed = FAILED_READS.get();
+        let result = change(self);
+        if FAILED_READS.get() != failed {
+            self.mark_lost();
+        }
+        result
+    }
+
+    /// The first records that were found to be damaged, and are not yet repaired.
+    pub(crate) fn damage(&self) -> Option<Damage> {
+        self.history.0.damage().clone()
+    }
+
+    /// Says whether `repaired` was still waited for.
+    pub(crate) fn forget_damage(&self, repaired: &Damage) -> bool {
+        self.history.0.damage().take_if(|damage| damage == repaired).is_some()
+    }
+
+    /// Takes note of a read that failed.
+    pub(crate) fn note_failure(&self, error: &DiskError) {
+        self.history.0.note_failure(error);
+    }
+
     /// Freezes the recent writes for a flush. They stay readable until [`Kv::release`].
     pub(crate) fn seal(&mut self) -> (Arc<Keys>, Arc<Records>) {
         self.sealed = Arc::new(std::mem::take(&mut self.fresh));
@@ -144,37 +335,34 @@ impl Kv {
         (self.sealed.clone(), tail.sealed.clone())
     }
 
+    /// Freezes the recent records beside those that are frozen already, and returns them.
+    pub(crate) fn seal_records(&mut self) -> Records {
+        let mut tail = self.history.0.tail();
+        let records = std::mem::take(&mut tail.fresh);
+        Arc::make_mut(&mut tail.sealed).extend(records.iter().map(|(at, it)| (*at, it.clone())));
+        records
+    }
+
     /// Everything, flushed or not, as it is now.
-    pub(crate) fn view(&self) -> View {
-        if self.is_lost() {
-            return Box::new(std::iter::once(Err(DiskError::Damaged(
-                "an earlier read failed".into(),
-            ))));
-        }
-        let shared = &self.history.0;
+    pub(crate) fn pin(&self) -> Pinned {
         let mut keys = Keys::clone(&self.sealed);
         keys.append(&mut self.fresh.clone());
         let (mut fresh, sealed) = {
-            let tail = shared.tail();
+            let tail = self.history.0.tail();
             (tail.fresh.clone(), tail.sealed.clone())
         };
         fresh.append(&mut Records::clone(&sealed));
-        let live =
-            keys.iter().filter_map(|(key, value)| Some(Piece::Key(key.clone(), value.clone()?)));
-        let records = fresh.into_iter().map(|((log, pos), record)| Piece::Record(log, pos, record));
-        let recent: Vec<_> = live.chain(records).map(Ok).collect();
-        // A flush under way may or may not have put the sealed writes in the store.
-        let flushed = shared.store.view(shared.slot).filter(move |piece| match piece {
-            Ok(Piece::Key(key, _)) => !keys.contains_key(key),
-            Ok(Piece::Record(log, pos, _)) => !sealed.contains_key(&(*log, *pos)),
-            Err(_) => true,
-        });
-        Box::new(flushed.chain(recent))
+        Pinned::new(&self.history.0, keys, fresh)
+    }
+
+    /// What the disk has now.
+    pub(crate) fn pin_flushed(&self) -> Pinned {
+        Pinned::new(&self.history.0, Keys::new(), Records::new())
     }
 
     /// Forgets the sealed writes, which the store now has.
     pub(crate) fn release(&mut self) {
-        self.sealed = Arc::default();
+        (self.sealed, self.version) = Default::default();
         self.history.0.tail().sealed = Arc::default();
     }
 }
@@ -209,12 +397,17 @@ impl History {
             positions.start..recent.records.first().map_or(positions.end, |(pos, _)| *pos);
         let mut page = Page::new(max_bytes);
         if !flushed.is_empty() {
-            let push = &mut |pos, record| page.push(pos, record);
-            match self.0.store.records(self.0.slot, log, flushed, push) {
-                // Running out of open files, say, is no reason to rebuild the replica.
-                Err(DiskError::Failed(_)) => return Err(HistoryError),
-                outcome => self.0.checked(outcome)?,
-            }
+            let Shared { store, slot, .. } = &*self.0;
+            let outcome = if attempt::is_on() {
+                attempt::records(&**store, (*slot, log), flushed, &mut page)
+            } else {
+                Ok(store.records(*slot, log, flushed, &mut |pos, record| page.push(pos, record)))
+            };
+            outcome.map_err(|Miss| HistoryError)?.map_err(|error| {
+                self.0.note_failure(&error);
+                FAILED_READS.set(FAILED_READS.get() + 1);
+                HistoryError
+            })?;
         }
         recent.records.into_iter().all(|(pos, record)| page.push(pos, record));
         if self.0.lost.load(Ordering::Acquire) { Err(HistoryError) } else { Ok(page.records) }
@@ -232,13 +425,35 @@ impl Shared {
         self.tail.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    fn damage(&self) -> MutexGuard<'_, Option<Damage>> {
+        self.damage.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     fn checked<T>(&self, outcome: Result<T, DiskError>) -> Result<T, HistoryError> {
         outcome.map_err(|error| {
-            if !self.lost.swap(true, Ordering::AcqRel) {
-                tracing::error!(%error, "a replica can't be read");
-            }
+            self.lose(&error);
             HistoryError
         })
+    }
+
+    fn note_failure(&self, error: &DiskError) {
+        match error {
+            // Running out of open files, say, is no reason to rebuild the replica.
+            DiskError::Failed(_) => {}
+            DiskError::DamagedRecords { log, positions, .. } => {
+                self.damage().get_or_insert_with(|| {
+                    tracing::error!(%error, "some history can't be read");
+                    Damage { log: *log, positions: positions.clone() }
+                });
+            }
+            _ => self.lose(error),
+        }
+    }
+
+    fn lose(&self, error: &DiskError) {
+        if !self.lost.swap(true, Ordering::AcqRel) {
+            tracing::error!(%error, "a replica can't be read");
+        }
     }
 }
 
@@ -260,5 +475,28 @@ impl Page {
             self.records.push((pos, record));
         }
         self.room_bytes > 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Disk;
+    use crate::disk::StateWrite;
+
+    #[test]
+    fn damaged_records_cost_the_replica_only_if_a_command_needed_them() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Disk::open(dir.path()).unwrap().state;
+        let records = Arc::new(Records::from([((7, 3), "record".into())]));
+        let write = StateWrite { slot: 1, checkpoint: None, keys: Arc::default(), records };
+        store.write(&[write]).unwrap();
+        std::fs::write(dir.path().join("state/history/1/1.0"), "other bytes!").unwrap();
+
+        let mut kv = Kv::new(store, 1);
+        assert_eq!(kv.history().records(7, 0..9, 0), Err(HistoryError));
+        assert_eq!((kv.is_lost(), kv.damage()), (false, Some(Damage { log: 7, positions: 0..4 })));
+        kv.change(|kv| kv.history().records(7, 0..9, 0).unwrap_or_default());
+        assert!(kv.is_lost());
     }
 }

@@ -12,21 +12,37 @@ mod disk;
 mod frame;
 mod group;
 mod host;
+mod incarnation;
 mod job;
 mod kv;
 mod links;
 mod map;
+mod outside;
 mod patience;
 mod placement;
+mod preload;
+mod speed;
 mod status;
 mod stored;
+mod transfer;
 
-pub use api::{Event, Fate, Liveness, Machine, NodeId, Refusal, ShardId, Token};
-pub use backup::{Chunks, Export, INDEX_ERA_SHIFT};
+/// Ways in for the fuzz targets. Each check panics on a broken rule, and says whether the input parsed.
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing {
+    pub use crate::disk::fuzzing::{check_history, history_seeds};
+    pub use crate::host::fuzzing::{check_peers, peers_seeds};
+}
+
+pub use api::{Event, Fate, Liveness, Machine, NodeId, Priority, Refusal, ShardId, Token};
+pub use backup::{Chunks, Commit, Entries, Export, INDEX_ERA_SHIFT, Inventory, LogRead, Restore};
 pub use config::{Config, Tuning};
 pub use disk::{Disk, DiskError, MemoryDisk};
-pub use host::Host;
+pub use host::{Confirmed, DiskProbe, Host, Terms};
 pub use job::{Done, Job, Lane};
-pub use kv::{History, HistoryError, Kv};
+pub use kv::{History, HistoryError, Kv, Load, Loaded};
 pub use map::{Admin, AdminError, ClusterMap, Member, NodeInfo, NodeState};
-pub use status::{Role, ShardStatus, Status};
+pub use outside::{Counter, OpenError, Outside};
+pub use preload::{Preload, Preloading};
+pub use speed::{Cause, Slow};
+pub use status::{ReadCounts, Role, ShardStatus, Status};
+pub use stored::Position;

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use crate::frame::{Beat, Item, Sighting};
+use crate::frame::{Beat, Item};
+use crate::incarnation::Incarnation;
 use crate::patience::Patience;
 use crate::stored::Mark;
 use crate::{Liveness, NodeId};
@@ -26,10 +27,8 @@ pub(crate) struct Peer {
     pub patience: Patience,
     /// When it was last heard, if it has since been given up on a link that is still open.
     given_up: Option<u64>,
-    /// It has been heard within the usual limit, which is what a witness goes by.
-    pub is_prompt: bool,
     pub liveness: Liveness,
-    /// When it last became up, or stopped being up.
+    /// When it last became up or stopped being up, or its disk hung or went on.
     pub since_ms: u64,
     pub beat: Beat,
     /// A heartbeat has news for it, and should go at once.
@@ -39,10 +38,13 @@ pub(crate) struct Peer {
     /// It has been sent a frame since the last round of heartbeats, which is as good as one.
     pub spoken_to: bool,
     /// Its latest run, and the one before.
-    pub latest: Option<Sighting>,
-    pub earlier: Option<Sighting>,
+    pub latest: Option<(Incarnation, Mark)>,
+    pub earlier: Option<(Incarnation, Mark)>,
+    /// It has been sent all that this node knows of incarnations.
+    pub has_fences: bool,
     /// The bodies of the frames to send.
     pub outbox: Vec<Vec<u8>>,
+    pub bulk_outbox: Vec<Vec<u8>>,
 }
 
 impl Links {
@@ -54,7 +56,6 @@ impl Links {
             limit_ms: 0,
             patience: Patience::default(),
             given_up: None,
-            is_prompt: false,
             liveness: Liveness::Down,
             since_ms: now_ms,
             beat: Beat::default(),
@@ -63,7 +64,9 @@ impl Links {
             spoken_to: false,
             latest: None,
             earlier: None,
+            has_fences: false,
             outbox: Vec::new(),
+            bulk_outbox: Vec::new(),
         })
     }
 
@@ -84,33 +87,31 @@ impl Links {
     pub(crate) fn beat_soon(&mut self) {
         self.peers.values_mut().for_each(|peer| peer.beat_due = true);
     }
-
-    /// This node may have missed a peer's whole run, so it can't vouch for any stop that it saw.
-    pub(crate) fn forget_stops(&mut self) {
-        for sighting in self.peers.values_mut().filter_map(|peer| peer.latest.as_mut()) {
-            sighting.watched_stop = false;
-        }
-    }
 }
 
 impl Peer {
     pub(crate) fn push(&mut self, item: &Item) {
-        let mut body = self
-            .outbox
+        let outbox = if item.is_bulk() { &mut self.bulk_outbox } else { &mut self.outbox };
+        let mut body = outbox
             .pop_if(|body| body.len() < FRAME_BYTES)
             .unwrap_or_else(|| Vec::with_capacity(2048));
         postcard::to_io(item, &mut body).expect("items always serialise");
-        self.outbox.push(body);
+        outbox.push(body);
+    }
+
+    pub(crate) fn forget_unsent(&mut self) {
+        self.outbox.clear();
+        self.bulk_outbox.clear();
     }
 
     /// Notes a frame, and says whether it is the first of a new run.
-    pub(crate) fn hear(&mut self, mark: Mark, now_ms: u64) -> bool {
+    pub(crate) fn hear(&mut self, incarnation: Incarnation, mark: Mark, now_ms: u64) -> bool {
         self.beat_due |= self.heard_ms.replace(now_ms).is_none();
         if let Some(heard_ms) = self.given_up.take() {
             self.patience.learn(self.limit_ms, now_ms - heard_ms);
         }
-        let before = self.latest.replace(Sighting { mark, watched_stop: false });
-        let restarted = before.is_none_or(|before| before.mark.run != mark.run);
+        let before = self.latest.replace((incarnation, mark));
+        let restarted = before.is_none_or(|(_, before)| before.run != mark.run);
         if restarted {
             self.earlier = before;
             self.beat = Beat::default();
@@ -120,15 +121,16 @@ impl Peer {
     }
 
     pub(crate) fn close(&mut self) {
-        if let Some(latest) = self.latest.as_mut().filter(|_| self.is_prompt) {
-            latest.watched_stop = true;
-        }
         self.linked = false;
+        self.dismiss();
+    }
+
+    /// Stops hearing the process at the other end, until it next says something that counts.
+    pub(crate) fn dismiss(&mut self) {
         self.given_up = None;
-        self.is_prompt = false;
         self.heard_ms = None;
         self.beat.hears = None;
-        self.outbox.clear();
+        self.forget_unsent();
     }
 
     /// Works out its liveness, as seen by this node's `run`, which itself allows `own_ms` of silence.
@@ -141,8 +143,6 @@ impl Peer {
                 self.beat_due = true;
             }
         }
-        self.is_prompt = self.beat.hears == Some(run)
-            && self.heard_ms.is_some_and(|heard_ms| now_ms - heard_ms < usual_ms);
         match self.linked {
             false => Liveness::Down,
             true if self.beat.hears == Some(run) => Liveness::Up,

@@ -113,14 +113,30 @@ impl ClusterMap {
         Ok(Some(next.rebalanced()))
     }
 
+    /// Puts every shard back where the latest of `earlier` maps with the same active nodes had it.
+    pub(crate) fn placed_as_before<'a>(
+        mut self,
+        earlier: impl DoubleEndedIterator<Item = &'a Self>,
+    ) -> Self {
+        if let Some(same) = earlier.rev().find(|map| zones(&map.nodes) == zones(&self.nodes)) {
+            self.placement.clone_from(&same.placement);
+        }
+        self
+    }
+
     fn rebalanced(mut self) -> Self {
-        let active = self.nodes.values().filter(|member| member.state == NodeState::Active);
-        let zones = active.map(|member| (member.info.id, member.info.zone.as_str())).collect();
+        let zones = zones(&self.nodes);
         placement::rebalance(&mut self.placement, &zones, self.replicas.into());
         placement::rebalance(std::slice::from_mut(&mut self.keepers), &zones, self.replicas.into());
         self.version += 1;
         self
     }
+}
+
+/// The active nodes, with their zones.
+fn zones(nodes: &BTreeMap<NodeId, Member>) -> BTreeMap<NodeId, &str> {
+    let active = nodes.values().filter(|member| member.state == NodeState::Active);
+    active.map(|member| (member.info.id, member.info.zone.as_str())).collect()
 }
 
 /// A change to the list of nodes. Asking twice does no harm.

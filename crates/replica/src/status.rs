@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Liveness, NodeId, ShardId};
+use crate::{Liveness, NodeId, ShardId, Slow};
 
 /// One node's view of itself and the cluster.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -15,6 +15,12 @@ pub struct Status {
     pub shards: Vec<ShardStatus>,
     /// How many of the cluster's shards have no leader within reach.
     pub leaderless: usize,
+    /// Each shard's leader, if it serves and is within reach.
+    pub leaders: Vec<Option<NodeId>>,
+    /// How many shards led here have fewer healthy voters than the cluster was founded with.
+    pub degraded: usize,
+    /// Whether any node within reach leads such a shard, or a map that is short of a voter.
+    pub any_degraded: bool,
     /// The nodes that should keep the map, as far as this node knows.
     pub map_voters: Vec<NodeId>,
     /// Whether this node has just the part in the map group that it should, among whole fellows.
@@ -23,6 +29,12 @@ pub struct Status {
     pub keeps_map: bool,
     /// Whether the disk is full.
     pub disk_full: bool,
+    /// Whether a write to the disk is overdue.
+    pub disk_hung: bool,
+    /// The nodes that most of their peers find slow.
+    pub slow: Vec<Slow>,
+    /// Whether some replica that the map gives this node doesn't vote yet.
+    pub catching_up: bool,
     /// Why the node is not fully serving, in words for an operator. Empty when all is well.
     pub waiting: Vec<String>,
     /// Elections that this node has won since it started, hand-overs included.
@@ -33,6 +45,23 @@ pub struct Status {
     pub log_bytes: u64,
     /// Bytes of shard copies sent since it started.
     pub copied_bytes: u64,
+    /// Damaged runs of history that were replaced from other replicas since it started.
+    pub repairs: u64,
+    /// Replicas with such a run that is yet to be replaced.
+    pub awaits_repair: usize,
+    /// How its reads have gone since it started.
+    pub reads: ReadCounts,
+}
+
+/// Reads that memory could not answer.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ReadCounts {
+    /// Those that were left to another thread.
+    pub misses: u64,
+    /// Times that a committed entry or a query had to wait for some of those.
+    pub waits: u64,
+    /// Those that the host's own thread has waited for.
+    pub blocking: u64,
 }
 
 /// One local replica.
@@ -48,7 +77,7 @@ pub struct ShardStatus {
     pub applied: u64,
     /// The nodes that vote.
     pub voters: Vec<NodeId>,
-    /// On the leader: how many voters are within reach and have their disks.
+    /// On the leader: how many voters are within reach, keep up, and have disks that take writes.
     pub healthy_voters: usize,
     /// Whether the voters are just the nodes that the map names.
     pub in_place: bool,

@@ -1,6 +1,6 @@
 //! The host's own records on disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use raft::eraftpb::ConfState;
 use serde::de::DeserializeOwned;
@@ -9,15 +9,28 @@ use serde::{Deserialize, Serialize};
 use crate::disk::Slot;
 use crate::{ClusterMap, DiskError, NodeId, ShardId};
 
-const FORMAT: u8 = 1;
+/// The first byte of every record. Records of format 1 read the same, but the data around them has
+/// changed. Version 0.2.0 reads a disk's [`Mark`] first, and stops at any format but 1.
+const FORMAT: u8 = 2;
 
 /// The log slot for what concerns the whole node, and its keys.
 pub(crate) const NODE_SLOT: Slot = 0;
 pub(crate) const MARK_KEY: u8 = b'm';
 pub(crate) const CLUSTER_KEY: u8 = b'c';
 pub(crate) const RESTORED_KEY: u8 = b'b';
+pub(crate) const OWNER_KEY: u8 = b'o';
+pub(crate) const INCARNATIONS_KEY: u8 = b'i';
+pub(crate) const FOLLOWED_KEY: u8 = b'B';
+pub(crate) const SCRUB_KEY: u8 = b's';
+/// The key of the shard that a partial copy is of, in its own slot, unless that has a replica.
+pub(crate) const PARTIAL_KEY: u8 = b'p';
 /// The key of a [`ReplicaRecord`] in its own slot.
 pub(crate) const REPLICA_KEY: u8 = b'r';
+/// Beside it: the incarnation in which the replica was last known to have forgotten nothing.
+pub(crate) const WHOLE_IN_KEY: u8 = b'w';
+
+/// Stands in a partial copy for its checkpoint, and decodes as damage.
+pub(crate) const NO_CHECKPOINT: &[u8] = &[FORMAT];
 
 /// The group that keeps the map.
 pub(crate) const MAP_GROUP: ShardId = ShardId::MAX;
@@ -28,7 +41,7 @@ pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
 
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DiskError> {
     match bytes.split_first() {
-        Some((&FORMAT, body)) => {
+        Some((1..=FORMAT, body)) => {
             postcard::from_bytes(body).map_err(|error| DiskError::Damaged(error.to_string()))
         }
         _ => Err(DiskError::Failed(
@@ -53,15 +66,23 @@ pub(crate) fn added_at(id: ReplicaId) -> u64 {
 }
 
 /// How far a node's log has come. It is in every write to the log and every frame to a peer.
+///
+/// On disks of version 0.2.0 one more number follows it, which decoding ignores.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Mark {
     /// Drawn when the disk was empty.
     pub disk: u32,
-    /// Drawn when the process started.
+    /// Drawn when the process started, or gave up its incarnation.
     pub run: u32,
     /// How many writes the disk's log has had.
     pub writes: u64,
-    pub uptime_ms: u64,
+}
+
+/// The node whose data a disk holds.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Owner {
+    pub authority: u64,
+    pub node: NodeId,
 }
 
 /// How a cluster began.
@@ -75,8 +96,10 @@ pub(crate) struct Charter {
 
 /// A place in a group's log, ordered as Raft compares logs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Position {
+pub struct Position {
+    /// The term of the entry.
     pub term: u64,
+    /// Its index.
     pub index: u64,
 }
 
@@ -118,6 +141,16 @@ pub(crate) struct Checkpoint {
     pub members: Members,
 }
 
+impl Checkpoint {
+    /// Whether a group could start from it: it has a voter, names no one twice, and can count on.
+    pub(crate) fn is_sound(&self) -> bool {
+        let (ids, numbers) = (self.members.all(), [self.at.term, self.at.index, self.commands]);
+        !self.members.voters.is_empty()
+            && BTreeSet::from_iter(ids.filter(|id| *id != 0)).len() == self.members.all().count()
+            && numbers.iter().all(|number| *number < u64::MAX - u64::from(u32::MAX))
+    }
+}
+
 /// A replica's identity and promises, in the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ReplicaRecord {
@@ -126,7 +159,7 @@ pub(crate) struct ReplicaRecord {
     pub term: u64,
     pub vote: ReplicaId,
     pub commit: u64,
-    /// Set from a start until the replica is known to have forgotten nothing.
+    /// Set while the replica may have forgotten something, even within one incarnation.
     pub doubted: bool,
     /// The last entry that the log no longer holds.
     pub trimmed: Position,

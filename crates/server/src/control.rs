@@ -1,6 +1,10 @@
 //! What an operator and a node say to each other: a line of JSON each way, in turn.
 
-use lanternpost_replica::{Admin, ClusterMap, ShardId, ShardStatus, Status};
+use lanternpost_node::backup::{Ask, Lag, Reader};
+use lanternpost_node::{AccountLimits, Inquiry};
+use lanternpost_replica::{Admin, ClusterMap, NodeId, ShardId, Status};
+use lanternpost_store::Outcome;
+use lanternpost_wire::Failure;
 use serde::{Deserialize, Serialize};
 
 /// The longest line.
@@ -10,21 +14,25 @@ pub(crate) const MAX_LINE_BYTES: u64 = 8 << 20;
 pub(crate) enum Order {
     Report,
     Change(Admin),
-    TrustDisk,
-    /// Stops the core until `Pin`, or for a moment at most.
-    Freeze,
-    /// Pins the shards that the node leads for as long as the connection lasts, and lets the core go on.
-    Pin,
-    /// A pinned shard's chunks follow the reply.
-    Export(ShardId),
+    /// The disks within reach will do, and these nodes are gone for good.
+    TrustDisk(Vec<NodeId>),
+    /// The answer follows the reply, as one chunk.
+    Backup(Ask),
+    /// Pins a shard. Its chunks follow the reply.
+    Export(ShardId, Reader),
+    /// Answered once the shards have heard what accounts have used at the node.
+    ReportUsage,
+    Inquire(Vec<Inquiry>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Reply {
     Report(Box<Report>),
     Done,
-    Pinned(Vec<ShardStatus>),
+    Pinned(lanternpost_node::backup::Pin),
     Failed(String),
+    /// One for each inquiry, and the node's default limits.
+    Outcomes(Vec<Result<Outcome, Failure>>, AccountLimits),
 }
 
 /// What a node says of itself.
@@ -36,6 +44,9 @@ pub struct Report {
     pub uptime_s: u64,
     /// Why devices should go elsewhere. Empty if it is ready.
     pub unready: Vec<String>,
+    /// Whether it is handing over its work, to stop.
+    #[serde(default)]
+    pub stopping: bool,
     /// Connected devices.
     pub connections: u64,
     /// Resident memory, where the system tells.
@@ -48,6 +59,8 @@ pub struct Report {
     pub stored_bytes: u64,
     /// Free space on the disk of its data.
     pub disk_free_bytes: u64,
+    /// How far a following backup is behind, if one has ever followed.
+    pub backup: Option<Lag>,
     /// Its replicas and peers.
     pub status: Status,
     /// The newest map that it has heard of.

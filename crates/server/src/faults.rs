@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 /// The faults in force on one node.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub(crate) struct Faults {
     /// Peers from which nothing is read.
     pub deaf_to: BTreeSet<NodeId>,
@@ -18,6 +19,24 @@ pub(crate) struct Faults {
     pub wall_offset_ms: i64,
     /// Added to the clock that timers run on.
     pub timer_offset_ms: u64,
+    /// Added to each write to the disk, those under way included. The largest value hangs the disk.
+    pub disk_delay_ms: u64,
+    /// Nodes that differ in this share no memory, as if on different machines. It is read at a start.
+    pub machine: u32,
+    /// What befalls the frames that it sends.
+    pub link: LinkFaults,
+}
+
+/// What befalls the frames that a node sends, to peers and devices alike. The default is a sound link.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct LinkFaults {
+    /// Added to each frame's way.
+    pub delay_ms: u64,
+    /// The share of packets that have to be sent again.
+    pub loss_share: f64,
+    /// The most that the node can send in all.
+    pub mbit_s: Option<f64>,
 }
 
 impl Faults {

@@ -6,6 +6,7 @@
 mod archive;
 mod commands;
 mod control;
+mod counter;
 mod faults;
 mod files;
 mod local;
@@ -15,13 +16,20 @@ mod runtime;
 mod settings;
 mod token;
 
+pub use archive::{BackupSummary, verify_backup};
 pub use commands::{ClusterArgs, DevArgs, NodeArgs};
 pub use control::Report;
+pub use faults::LinkFaults;
 pub use files::bytes_under;
+pub use lanternpost_node::AccountLimits;
 pub use lanternpost_replica::Tuning;
-pub use local::{LocalCluster, LocalNode, LocalOptions, Usage, measure};
+pub use lanternpost_store::{OwnLimits, Restriction};
+pub use local::{LocalCluster, LocalNode, LocalOptions, Twin, TwinData, Usage, measure};
 pub use mimalloc::MiMalloc as Allocator;
-pub use operator::{ClusterStatus, NodeStatus, Operator, Plan, Site};
+pub use operator::{
+    AccountInfo, BackupEvent, BackupState, BackupStatus, ClusterStatus, InvitationStatus, Issued,
+    NodeStatus, Operator, Plan, Risk, Site,
+};
 pub use runtime::raise_open_file_limit;
 pub use settings::{Limits, Settings};
 pub use token::Token;

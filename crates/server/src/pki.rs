@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::files;
 
 /// The ALPN name of the protocol between nodes.
-pub(crate) const PEER_PROTOCOL: &[u8] = b"lanternpost-peer/1";
+pub(crate) const PEER_PROTOCOL: &[u8] = b"lanternpost-peer/2";
 /// The ALPN name of the operator's protocol.
 pub(crate) const CONTROL_PROTOCOL: &[u8] = b"lanternpost-control/1";
 
@@ -92,6 +92,8 @@ impl Authority {
         let mut params = CertificateParams::new(names)?;
         params.distinguished_name.push(DnType::CommonName, holder.name().to_str());
         params.extended_key_usages = uses;
+        // RFC 5280 requires it, and strict clients such as Python's insist.
+        params.use_authority_key_identifier_extension = true;
         // A machine whose clock has lost its power believes that it is 1970.
         params.not_before = rcgen::date_time_ymd(1970, 1, 1);
         let key = new_key()?;
@@ -133,6 +135,19 @@ impl Credentials {
         files::write(&dir.join(KEY), &self.key)
     }
 
+    pub fn certificate(&self) -> Result<CertificateDer<'static>> {
+        CertificateDer::from_pem_slice(self.cert.as_bytes()).context(format!("{CERT} is damaged"))
+    }
+
+    /// Whether its certificate has an Authority Key Identifier. Those that 0.2.0 issued have none.
+    pub fn names_its_issuers_key(&self) -> Result<bool> {
+        let der = self.certificate()?;
+        let (_, cert) =
+            x509_parser::parse_x509_certificate(&der).context(format!("{CERT} is damaged"))?;
+        let oid = x509_parser::oid_registry::OID_X509_EXT_AUTHORITY_KEY_IDENTIFIER;
+        Ok(cert.get_extension_unique(&oid)?.is_some())
+    }
+
     /// Settings for a node's one port. Devices bring no certificate; nodes and operators do.
     pub fn server_config(&self) -> Result<Arc<ServerConfig>> {
         let (roots, chain, key) = self.parse()?;
@@ -145,7 +160,9 @@ impl Credentials {
             .with_client_cert_verifier(verifier)
             .with_single_cert(chain, key)?;
         config.alpn_protocols =
-            vec![PEER_PROTOCOL.into(), CONTROL_PROTOCOL.into(), b"http/1.1".into()];
+            [PEER_PROTOCOL, CONTROL_PROTOCOL, lanternpost_wire::DEVICE_PROTOCOL, b"http/1.1"]
+                .map(Vec::from)
+                .into();
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
         Ok(Arc::new(config))
@@ -171,9 +188,8 @@ impl Credentials {
             CertificateDer::from_pem_slice(self.authority.as_bytes())
                 .context(damaged(AUTHORITY_CERT))?,
         )?;
-        let cert = CertificateDer::from_pem_slice(self.cert.as_bytes()).context(damaged(CERT))?;
         let key = PrivateKeyDer::from_pem_slice(self.key.as_bytes()).context(damaged(KEY))?;
-        Ok((roots, vec![cert], key))
+        Ok((roots, vec![self.certificate()?], key))
     }
 }
 

@@ -1,9 +1,10 @@
 //! A node's settings: `node.toml` in its folder.
 
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use lanternpost_node::AccountLimits;
 use lanternpost_replica::{NodeInfo, Tuning};
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +22,8 @@ pub struct Settings {
     pub version: u32,
     /// The one port for devices, nodes and operators.
     pub listen: SocketAddr,
+    /// The address that the node had when `listen` was derived from it.
+    pub joined_at: Option<String>,
     /// Where to serve metrics and health checks, over plain HTTP.
     pub http: Option<SocketAddr>,
     /// The folder of stored state.
@@ -42,6 +45,9 @@ pub struct Settings {
     /// Bounds on calls.
     #[serde(default)]
     pub load: lanternpost_node::Limits,
+    /// The limits of an account that has none of its own. Give every node the same.
+    #[serde(default)]
+    pub accounts: AccountLimits,
     /// Replication's timings and bounds.
     #[serde(default)]
     pub tuning: Tuning,
@@ -57,6 +63,8 @@ pub struct Limits {
     pub connections: usize,
     /// How many connections may be in their handshakes at once.
     pub handshakes: usize,
+    /// How many of those one address, or one IPv6 /64, may have. Its others wait their turn.
+    pub handshakes_per_address: usize,
     /// How long a handshake may take.
     pub handshake_timeout_ms: u64,
     /// How much may wait for one device that isn't reading before it is disconnected.
@@ -71,6 +79,7 @@ impl Default for Limits {
             memory_mib: 1024,
             connections: 250_000,
             handshakes: 8192,
+            handshakes_per_address: 1024,
             handshake_timeout_ms: 10_000,
             device_queue_bytes: 16 << 20,
             socket_threads: 0,
@@ -95,6 +104,16 @@ impl Limits {
     }
 }
 
+/// Where a node that is reached at `addr` listens by default: on all interfaces, unless that is loopback.
+pub(crate) fn listen_for(addr: &str) -> SocketAddr {
+    let port = addr.rsplit(':').next().and_then(|port| port.parse().ok()).unwrap_or_default();
+    match addr.parse::<SocketAddr>() {
+        Ok(addr) if addr.ip().is_loopback() => addr,
+        Ok(SocketAddr::V6(_)) => (Ipv6Addr::UNSPECIFIED, port).into(),
+        _ => (Ipv4Addr::UNSPECIFIED, port).into(),
+    }
+}
+
 impl Settings {
     /// Reads and checks the settings in a node's folder.
     pub fn load(dir: &Path) -> Result<Self> {
@@ -116,6 +135,15 @@ impl Settings {
         Ok(settings)
     }
 
+    /// Where to listen as well, if the node's address has changed and `listen` is still as it was derived.
+    pub(crate) fn moved_to(&self) -> Option<SocketAddr> {
+        // Settings of 0.2.0 have no `joined_at`, but a founder is among its own seeds.
+        let seed = self.seeds.iter().find(|seed| seed.id == self.node.id);
+        let first = self.joined_at.as_ref().or(seed.map(|seed| &seed.addr))?;
+        let now = listen_for(&self.node.addr);
+        (self.listen == listen_for(first) && self.listen != now).then_some(now)
+    }
+
     fn check(&self) -> Result<()> {
         ensure!(
             self.version == VERSION,
@@ -123,11 +151,23 @@ impl Settings {
             self.version
         );
         ensure!(
-            self.faults.is_none() || self.listen.ip().is_loopback(),
+            self.faults.is_none()
+                || self.moved_to().iter().chain([&self.listen]).all(|addr| addr.ip().is_loopback()),
             "`faults` is only for nodes that listen on loopback; delete that line"
         );
         ensure!(self.limits.memory_mib >= 64, "`limits.memory_mib` must be at least 64");
+        let AccountLimits { total_bytes, bytes_per_s, burst_bytes, chats_per_hour, burst_chats } =
+            self.accounts;
+        ensure!(
+            ![total_bytes, bytes_per_s, burst_bytes, chats_per_hour, burst_chats].contains(&0),
+            "each limit under `[accounts]` must be at least 1"
+        );
         ensure!(self.limits.handshakes > 0, "`limits.handshakes` must be at least 1");
+        ensure!(
+            (1..=u32::MAX as usize).contains(&self.limits.handshakes_per_address),
+            "`limits.handshakes_per_address` must be from 1 to {}",
+            u32::MAX
+        );
         Ok(())
     }
 
@@ -138,6 +178,7 @@ impl Settings {
         let defaults = [
             ("limits", toml::Table::try_from(Limits::default())?),
             ("load", toml::Table::try_from(lanternpost_node::Limits::default())?),
+            ("accounts", toml::Table::try_from(AccountLimits::default())?),
             ("tuning", toml::Table::try_from(Tuning::default())?),
         ];
         for (section, defaults) in defaults {

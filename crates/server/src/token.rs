@@ -1,7 +1,7 @@
 //! All that a new node needs, as one line of text.
 
 use std::fmt;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
@@ -18,6 +18,8 @@ use crate::pki::Credentials;
 use crate::settings::{self, Settings};
 
 pub(crate) const PREFIX: &str = "lpnode1-";
+/// The longest token: room for thousands of nodes.
+pub(crate) const MAX_BYTES: u64 = 1 << 20;
 const CHECK_BYTES: usize = 4;
 const INVITATION_KEY: &str = "invitation.key";
 const HTTP_PORT: u16 = 7401;
@@ -45,21 +47,12 @@ pub(crate) struct Restore {
 impl Token {
     /// The default settings of its node: all interfaces for TLS, and loopback for metrics.
     pub(crate) fn settings(&self, data: PathBuf) -> Settings {
-        let port = self
-            .node
-            .addr
-            .rsplit(':')
-            .next()
-            .and_then(|port| port.parse().ok())
-            .unwrap_or_default();
-        let listen = match self.node.addr.parse::<SocketAddr>() {
-            Ok(addr) if addr.ip().is_loopback() => addr,
-            Ok(SocketAddr::V6(_)) => (Ipv6Addr::UNSPECIFIED, port).into(),
-            _ => (Ipv4Addr::UNSPECIFIED, port).into(),
-        };
+        let listen = settings::listen_for(&self.node.addr);
+        let port = listen.port();
         Settings {
             version: settings::VERSION,
             listen,
+            joined_at: Some(self.node.addr.clone()),
             http: Some((Ipv4Addr::LOCALHOST, port.checked_add(1).unwrap_or(HTTP_PORT)).into()),
             data,
             cpus: Vec::new(),
@@ -68,6 +61,7 @@ impl Token {
             cluster: self.plan,
             seeds: self.seeds.clone(),
             limits: Default::default(),
+            accounts: Default::default(),
             load: Default::default(),
             tuning: Default::default(),
         }

@@ -16,9 +16,11 @@
 //!
 //! [`run`] plays a random story in one, and checks every promise.
 
+mod order;
 mod run;
 pub mod thief;
 mod world;
 
+pub use order::{Overtaken, SendOrder};
 pub use run::{Marks, Mode, Passed, run};
-pub use world::{Backup, Frame, Setup, Ticket, Verdict, Weather, Who, World};
+pub use world::{Backup, Drag, Frame, Setup, Ticket, Verdict, Weather, Who, World};

@@ -37,10 +37,10 @@ struct Args {
 #[cfg(feature = "sabotage")]
 fn rule(name: &str) -> Result<lanternpost_identity::sabotage::Rule, &'static str> {
     use lanternpost_identity::sabotage::Rule::*;
-    let named = [J3, J4, K1, S2, S4, D2, D7]
+    let named = [J3, J4, K1, S2, S4, S7, S8, D2, D7, D8, D9, D10, D11]
         .into_iter()
         .find(|rule| format!("{rule:?}").eq_ignore_ascii_case(name));
-    named.ok_or("expected J3, J4, K1, S2, S4, D2 or D7")
+    named.ok_or("expected J3, J4, K1, S2, S4, S7, S8, D2, D7, D8, D9, D10 or D11")
 }
 
 #[derive(Default)]

@@ -3,13 +3,20 @@
 
 mod agreement;
 mod audit;
+mod burglar;
 mod faults;
+mod follows;
 mod ledger;
 mod liar;
 mod people;
 mod restores;
+mod returns;
+mod rollbacks;
 mod safety;
+mod sleepers;
+mod slow;
 mod thief;
+mod thieves;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,6 +43,16 @@ pub enum Mode {
     Cluster,
     /// Groups change while devices sleep, and the cluster is restored from backups.
     Restores,
+    /// A backup follows while people act and nodes fail, and then the cluster is restored from it.
+    Follows,
+    /// The cluster is rolled back unannounced, and homes are rewound and cloned.
+    Rollbacks,
+    /// A thief with one device tries to take the account, over days and across restores.
+    Thieves,
+    /// Devices return just as nodes and links fail, and each is told of all that it lacks.
+    Returns,
+    /// The same as `devices`, on three to nine nodes that turn slow, in zones that are lost whole.
+    Slow,
 }
 
 /// How often each notable thing happened, to show that the stories reach them.
@@ -59,6 +76,10 @@ type Checked<T = ()> = Result<T, String>;
 pub fn run(mode: Mode, seed: u64) -> Result<Passed, String> {
     let play = || match mode {
         Mode::Restores => restores::play(seed),
+        Mode::Rollbacks => rollbacks::play(seed),
+        Mode::Thieves => thieves::play(seed),
+        Mode::Returns => returns::play(seed),
+        Mode::Follows => follows::play(seed),
         _ => Run::new(mode, seed).play(),
     };
     std::panic::catch_unwind(play).unwrap_or_else(|panic| {
@@ -93,15 +114,22 @@ struct Run {
 impl Run {
     fn new(mode: Mode, seed: u64) -> Self {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(seed ^ (mode as u64) << 60);
-        let nodes = if mode == Mode::Cluster {
-            rng.random_range(3..=5)
-        } else {
-            [1, 1, 1, 3][rng.random_range(0..4)]
+        let nodes = match mode {
+            Mode::Cluster => rng.random_range(3..=5),
+            Mode::Slow => rng.random_range(3..=9),
+            _ => [1, 1, 1, 3][rng.random_range(0..4)],
         };
         let mut setup = Setup { nodes, shards: rng.random_range(1..=4), ..Setup::default() };
+        if seed % 4 == 1 {
+            setup.limits.round_questions_per_s = 0;
+        }
+        if mode == Mode::Slow {
+            (setup.zones, setup.shards) = (3, setup.shards + nodes);
+        }
         if rng.random() {
             setup.store.cache_bytes = 0;
             setup.tuning.flush_every_ms = 200;
+            setup.miss_rate = [0.0, 0.1, 0.5, 1.0, 0.02][seed as usize % 5];
         }
         if mode == Mode::Cluster && rng.random() {
             setup.tuning.retain_log_bytes = 4096;
@@ -132,6 +160,7 @@ impl Run {
 
     fn play(mut self) -> Checked<Passed> {
         self.watch_wire();
+        self.world.check_current(true);
         self.introduce_people();
         if self.is_restored {
             self.mark("the story was played on a restored cluster");
@@ -143,9 +172,14 @@ impl Run {
         if lies_throughout {
             self.start_lying();
         }
+        let map = self.world.node(1).and_then(|node| node.host().map().cloned());
         self.start_faults();
-        let (steps, gap_ms) =
+        let (steps, mut gap_ms) =
             (self.world.rng.random_range(15..60), self.pick_of(&[5, 30, 30, 200, 600]));
+        if self.mode == Mode::Slow {
+            // A verdict takes about a second.
+            gap_ms = gap_ms.max(200);
+        }
         for _ in 0..steps {
             match self.world.rng.random_range(0..20) {
                 0..=13 => self.act(),
@@ -153,10 +187,14 @@ impl Run {
                 16..=19 if self.mode == Mode::Cluster && self.world.chance(0.8) => {
                     self.node_fault()
                 }
+                16..=18 if self.mode == Mode::Slow => self.slow_fault(),
                 _ => self.device_fault(),
             }
             let pause_ms = self.world.rng.random_range(0..=gap_ms);
             self.wait(pause_ms);
+            if let Some(map) = map.as_ref().filter(|_| self.mode == Mode::Slow) {
+                self.check_verdicts(map)?;
+            }
         }
         let mended_ms = self.mend();
         let mut agreed_ms = 0;
@@ -168,15 +206,18 @@ impl Run {
         } else {
             self.await_agreement(mended_ms)?;
             agreed_ms = self.world.now_ms() - mended_ms;
-            self.start_afresh()?;
+            self.start_afresh(mended_ms)?;
             let truth = self.await_agreement(self.world.now_ms())?;
             self.check_what_devices_did()?;
             self.check_answers(&truth)?;
             self.check_secrecy(&truth.journals, &truth.logs)?;
             if self.mode == Mode::Liar {
                 self.offer_forgeries(&truth)?;
+            } else {
+                self.await_every_node(mended_ms)?;
             }
         }
+        self.marks.insert("a device said \"current\", and was", self.world.current_claims());
         Ok(Passed { digest: self.world.digest(), marks: self.marks, agreed_ms })
     }
 

@@ -3,7 +3,9 @@
 
 mod backup;
 mod connections;
+mod currency;
 mod devices;
+mod drag;
 mod nodes;
 mod peers;
 mod script;
@@ -16,8 +18,9 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 pub use backup::Backup;
 pub use connections::{Frame, Verdict};
 pub use devices::{Ticket, Who};
+pub use drag::Drag;
 use lanternpost_replica::Tuning;
-use lanternpost_wire::NodeId;
+use lanternpost_wire::{ChatId, NodeId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -33,6 +36,8 @@ type Step = Box<dyn FnOnce(&mut World)>;
 pub struct Setup {
     /// How many nodes found it. They are numbered from 1.
     pub nodes: u16,
+    /// How many zones they are dealt into, in turn. With 0 they have none.
+    pub zones: u16,
     /// How many shards it has.
     pub shards: u16,
     /// How many replicas each shard has, where there are that many nodes.
@@ -43,17 +48,25 @@ pub struct Setup {
     pub limits: lanternpost_node::Limits,
     /// The shards' settings.
     pub store: lanternpost_store::Config,
+    /// The chance that a read of a shard's state misses the cache, and has to be loaded.
+    pub miss_rate: f64,
+    /// Whether signing up takes an [invitation](World::invite).
+    pub invitations: bool,
 }
 
 impl Default for Setup {
     fn default() -> Self {
         Self {
             nodes: 3,
+            zones: 0,
             shards: 4,
             replicas: 3,
             tuning: Tuning::default(),
-            limits: Default::default(),
+            // Stories are short, and should see many periods.
+            limits: lanternpost_node::Limits { summary_period_ms: 100, ..Default::default() },
             store: Default::default(),
+            miss_rate: 0.0,
+            invitations: false,
         }
     }
 }
@@ -92,6 +105,8 @@ pub struct World {
     pub rng: ChaCha8Rng,
     setup: Setup,
     era: u64,
+    /// How far all wall clocks have been moved on.
+    skipped_ms: u64,
     now_ms: u64,
     due: BTreeMap<(u64, u64), Step>,
     last_number: u64,
@@ -102,6 +117,10 @@ pub struct World {
     devices: devices::Devices,
     connections: connections::Connections,
     tears: tears::Tears,
+    currency: currency::Currency,
+    backups: backup::Backups,
+    /// The first group that a script made under each title.
+    titles: BTreeMap<String, ChatId>,
 }
 
 impl World {
@@ -119,6 +138,7 @@ impl World {
             rng: ChaCha8Rng::seed_from_u64(seed),
             setup,
             era: 0,
+            skipped_ms: 0,
             now_ms: 0,
             due: BTreeMap::new(),
             last_number: 0,
@@ -129,6 +149,9 @@ impl World {
             devices: devices::Devices::default(),
             connections: connections::Connections::default(),
             tears: tears::Tears::default(),
+            currency: currency::Currency::default(),
+            backups: backup::Backups::default(),
+            titles: BTreeMap::new(),
         };
         (0..world.setup.nodes).for_each(|_| _ = world.add_node());
         world.mend_links();
@@ -149,6 +172,11 @@ impl World {
     /// Lets `ms` pass.
     pub fn run_for(&mut self, ms: u64) {
         self.run_until(ms, |_| false);
+    }
+
+    /// Moves every wall clock on by `ms`, for waits that are too long to play.
+    pub fn skip(&mut self, ms: u64) {
+        self.skipped_ms += ms;
     }
 
     /// Runs until `done`, which is asked between milliseconds, or for `limit_ms`. True if done.
@@ -196,7 +224,7 @@ impl World {
     }
 
     fn unix_ms(&self) -> u64 {
-        START_UNIX_MS + self.now_ms
+        START_UNIX_MS + self.skipped_ms + self.now_ms
     }
 
     /// How long something takes that is late with probability `late`.

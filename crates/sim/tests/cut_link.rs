@@ -35,3 +35,18 @@ fn a_cut_between_two_of_three_nodes_holds_back_no_saved_message() {
 fn a_cut_between_two_of_five_nodes_holds_back_no_saved_message() {
     readers_on_either_side_get_their_messages(5);
 }
+
+#[test]
+fn a_narrow_link_that_is_mended_leaves_no_queue_behind() {
+    use lanternpost_sim::Drag;
+    let mut world = World::new(1, 3);
+    let (ada, _) = world.sign_up("ada");
+    let narrow = Drag { kbit_s: Some(1), ..Drag::default() };
+    world.node_ids().into_iter().for_each(|node| world.set_drag(node, narrow));
+    world.run_for(2_000);
+    world.node_ids().into_iter().for_each(|node| world.set_drag(node, Drag::default()));
+    world.run_for(3_000);
+    assert!(world.is_serving());
+    world.restart(ada);
+    world.say(ada, "@ada", "back");
+}

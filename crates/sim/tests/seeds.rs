@@ -34,8 +34,20 @@ fn every_promise_holds_through_node_faults() {
     all_pass(
         Mode::Cluster,
         100,
-        &["every node lost power", "a node's disk was rolled back", "a node joined"],
+        &[
+            "every node lost power",
+            "a node's disk was rolled back",
+            "a node's disk hung",
+            "a node joined",
+            "a node ran twice",
+        ],
     );
+}
+
+#[test]
+fn every_promise_holds_through_slow_nodes_and_lost_zones() {
+    let reached = ["a node was demoted", "a zone was cut off", "a zone froze", "a zone lost power"];
+    all_pass(Mode::Slow, 30, &reached);
 }
 
 #[test]
@@ -45,8 +57,66 @@ fn changes_of_members_outlast_restores() {
 }
 
 #[test]
+fn a_restore_from_a_following_backup_loses_no_confirmed_removal() {
+    let reached = [
+        "a device's removal was backed up",
+        "a removal from a group was backed up",
+        "a removal was confirmed without the backup",
+        "a shard was left behind",
+        "a shard was copied again",
+        "a device that slept through a restore showed a message",
+    ];
+    all_pass(Mode::Follows, 100, &reached);
+}
+
+#[test]
+fn a_thief_with_one_device_does_not_take_the_account() {
+    let reached = [
+        "the thief's removal had to wait",
+        "the thief added an accomplice",
+        "a lost removal came back",
+        "a survivor linked after the wait",
+        "one device barred the thief",
+    ];
+    all_pass(Mode::Thieves, 100, &reached);
+}
+
+#[test]
+fn nothing_is_missed_or_reordered_through_rollbacks_and_copies_of_homes() {
+    let reached = [
+        "a lost message was made up for while a reader slept",
+        "a key was repeated after a loss",
+        "a home was cloned",
+        "a user was told that a home is a copy",
+    ];
+    all_pass(Mode::Rollbacks, 50, &reached);
+}
+
+#[test]
+fn a_returning_device_misses_nothing_whatever_fails_meanwhile() {
+    let reached =
+        ["a fault struck during a return", "a shard was passed over", "an answer was not whole"];
+    all_pass(Mode::Returns, 50, &reached);
+}
+
+#[test]
+fn a_gap_in_a_summary_is_noticed() {
+    is_noticed(Rule::D11, Mode::Returns, &["D11", "D8", "P4"]);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
-    for mode in [Mode::Devices, Mode::Liar, Mode::Cluster, Mode::Restores] {
+    for mode in [
+        Mode::Devices,
+        Mode::Liar,
+        Mode::Cluster,
+        Mode::Thieves,
+        Mode::Restores,
+        Mode::Rollbacks,
+        Mode::Follows,
+        Mode::Returns,
+        Mode::Slow,
+    ] {
         for seed in 0..10 {
             assert_eq!(run(mode, seed), run(mode, seed), "{mode:?} seed {seed}");
         }
@@ -100,4 +170,29 @@ fn a_device_that_does_not_wait_for_cuts_is_noticed() {
 fn a_device_that_forgets_lost_changes_of_members_is_noticed() {
     is_noticed(Rule::D7, Mode::Restores, &["P6"]);
     is_noticed(Rule::D7, Mode::Restores, &["P4"]);
+}
+
+#[test]
+fn a_store_that_lets_one_device_remove_all_others_is_noticed() {
+    is_noticed(Rule::S7, Mode::Thieves, &["S7: the thief put out"]);
+}
+
+#[test]
+fn a_store_that_takes_a_lost_fact_for_a_new_one_is_noticed() {
+    is_noticed(Rule::S8, Mode::Thieves, &["S8"]);
+}
+
+#[test]
+fn a_device_that_says_current_while_it_holds_a_message_is_noticed() {
+    is_noticed(Rule::D8, Mode::Devices, &["panic: \"current\" was false"]);
+}
+
+#[test]
+fn a_device_that_overlooks_a_fork_is_noticed() {
+    is_noticed(Rule::D10, Mode::Rollbacks, &["P5"]);
+}
+
+#[test]
+fn a_copy_of_a_home_that_does_not_wait_is_noticed() {
+    is_noticed(Rule::D9, Mode::Rollbacks, &["P8: out of order"]);
 }

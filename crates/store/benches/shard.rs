@@ -5,6 +5,7 @@
 //! as if 10,000 messages came a second, which decides how often it flushes.
 
 use std::cell::Cell;
+use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -14,10 +15,12 @@ use bytes::Bytes;
 use lanternpost_crypto::{Hash, Seal, Signature};
 use lanternpost_identity::{AccountId, DeviceId, FactId};
 use lanternpost_replica::{Disk, Event, Host, Kv, Lane, Machine, NodeInfo, ShardId, Tuning};
-use lanternpost_store::{Applied, Command, Config, Outcome, Placed, Query, Shard, Standing};
+use lanternpost_store::{
+    Applied, Command, Config, Outcome, Placed, Query, Shard, ShardCursor, Standing,
+};
 use lanternpost_wire::{
     Answer, Append, Audience, Body, ChatId, ENTRY_VERSION, End, Entry, Filter, Hint, KeyRecord,
-    MessageId, Origin, Position, Read, Seat, Tip,
+    MessageId, Origin, Read, Seat, Target, Tip,
 };
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -58,6 +61,18 @@ impl Machine for Timed {
 
     fn apply(&mut self, index: u64, command: &Bytes, kv: &mut Kv) -> Applied {
         timed(&APPLYING, || self.0.apply(index, command, kv))
+    }
+
+    fn keep(&mut self, kv: &mut Kv) {
+        timed(&APPLYING, || self.0.keep(kv));
+    }
+
+    fn undo(&mut self) {
+        timed(&APPLYING, || self.0.undo());
+    }
+
+    fn share(&mut self, config: &Config, replicas: usize) {
+        self.0.share(config, replicas);
     }
 
     fn flush(&mut self, kv: &mut Kv) {
@@ -132,9 +147,12 @@ impl Bench {
             signature: Signature(self.rng.random()),
         });
         *tip = Tip { n: entry.n, hash: entry.hash() };
-        let target = Position { chat: ChatId(self.rng.random()), seq: 1_000 };
+        let target = Target::new(ChatId(self.rng.random()), 1_000, &tip.hash);
         let hints = vec![Hint { target, audience: Audience::Only(Vec::new()) }];
-        let (append, at_ms) = (Append { attempt: 0, entry, seals, hints }, 1 << 41 | self.now_ms);
+        let (append, at_ms) = (
+            Append { attempt: 0, key_record: Default::default(), entry, seals, hints },
+            1 << 41 | self.now_ms,
+        );
         self.propose(Command::Append { append, hash: tip.hash, voucher: 1, at_ms })
     }
 
@@ -145,7 +163,7 @@ impl Bench {
             (account, Standing { index: 1, epoch: FactId(account.0), devices })
         };
         let (shard, standings) = (id.shard(SHARDS), accounts.map(standing).into());
-        self.propose(Command::SetStandings { shard, standings })?;
+        self.propose(Command::SetStandings { bars: Vec::new(), shard, standings })?;
         let seat = |account: AccountId| Seat { account, epoch: FactId(account.0), admin: false };
         let record = KeyRecord {
             generation: 1,
@@ -184,7 +202,7 @@ impl Bench {
             let asked = Instant::now();
             match work.context("no replica")?.finish()?? {
                 Outcome::Moved { heads, .. } => {
-                    let all = matches!(query, Query::Moved { since: 0, .. });
+                    let all = matches!(query, Query::Moved { cursor, .. } if !cursor.has_listed());
                     ensure!(!all || !heads.is_empty(), "nothing moved");
                 }
                 Outcome::Answer(Answer::Page(page)) => ensure!(page.until == page.head, "too few"),
@@ -234,18 +252,28 @@ fn main() -> Result<()> {
     println!("a message: apply {apply:.2} µs, write-back {flush:.2} µs, to disk {write:.2} µs");
     println!("stored: {} B beyond the plaintext", stored.saturating_sub(PLAINTEXT_BYTES));
 
-    let applied = Vec::from_iter((0..SHARDS).filter_map(|shard| bench.host.applied(shard)));
-    for (missed, gap) in [("everything", u64::MAX), ("the shard's last 20 entries", 20)] {
-        let moved = |chat: &Chat| {
-            let (shard, account) = (chat.id.shard(SHARDS), chat.accounts[0]);
-            Query::Moved { shard, account, since: applied[usize::from(shard)].saturating_sub(gap) }
-        };
-        println!("what moved at one shard, of {missed}: {:.1} µs", bench.ask(&chats, moved)?[0]);
+    let moved = |chat: &Chat, cursor| Query::Moved {
+        asker: Default::default(),
+        backlog_after_ms: None,
+        shard: chat.id.shard(SHARDS),
+        account: chat.accounts[0],
+        cursor,
+    };
+    let mut cursors = HashMap::new();
+    for chat in &chats {
+        let query = moved(chat, ShardCursor::default());
+        let work = bench.host.read(query.shard(SHARDS), |shard, kv| shard.0.query(&query, kv));
+        if let Outcome::Moved { cursor, .. } = work.context("no replica")?.finish()?? {
+            cursors.insert(chat.id, cursor);
+        }
     }
+    let [all, _] = bench.ask(&chats, |chat| moved(chat, ShardCursor::default()))?;
+    let [none, _] = bench.ask(&chats, |chat| moved(chat, cursors[&chat.id]))?;
+    println!("what moved at one shard: {all:.1} µs if everything has, {none:.1} µs if nothing has");
     let latest = |chat: &Chat| {
         let (from, filter) = (End::Newest, Filter::All);
         let read = Read { chat: chat.id, after: 0, until: u64::MAX, from, filter, limit: 3 };
-        Query::Read { account: chat.accounts[0], read }
+        Query::Read { asker: Default::default(), account: chat.accounts[0], read }
     };
     let [check, read] = bench.ask(&chats, latest)?;
     println!("the latest three entries: check {check:.1} µs, read {read:.1} µs");

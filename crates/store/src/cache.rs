@@ -28,18 +28,30 @@ pub(crate) struct Cache<T: Cached> {
     clock: u64,
     /// Growth of a value in place is counted at the next flush.
     held_bytes: usize,
-    budget_bytes: usize,
+    pub budget_bytes: usize,
+    /// The slots that have been lent since changes were last kept or undone.
+    lent: Vec<T::Id>,
 }
 
 pub(crate) struct Slot<T> {
     value: T,
     dirty: bool,
     used: u64,
+    /// Set while it has a change that may be undone.
+    earlier: Option<Box<Earlier<T>>>,
+}
+
+enum Earlier<T> {
+    Absent,
+    Held { value: T, dirty: bool },
 }
 
 impl<T: Cached> Slot<T> {
     /// The value, to be written back.
     pub(crate) fn edit(&mut self) -> &mut T {
+        let Self { value, dirty, earlier, .. } = self;
+        earlier
+            .get_or_insert_with(|| Box::new(Earlier::Held { value: value.clone(), dirty: *dirty }));
         self.dirty = true;
         &mut self.value
     }
@@ -64,8 +76,14 @@ impl<T> std::ops::Deref for Slot<T> {
 }
 
 impl<T: Cached> Cache<T> {
-    pub(crate) fn new(budget_bytes: usize) -> Self {
-        Self { slots: HashMap::default(), clock: 0, held_bytes: 0, budget_bytes }
+    pub(crate) fn new() -> Self {
+        Self {
+            slots: HashMap::default(),
+            clock: 0,
+            held_bytes: 0,
+            budget_bytes: 0,
+            lent: Vec::new(),
+        }
     }
 
     /// Reads without displacing anything, so that catching up doesn't evict live conversations.
@@ -82,18 +100,26 @@ impl<T: Cached> Cache<T> {
             Entry::Occupied(slot) => slot.into_mut(),
             Entry::Vacant(vacant) => {
                 let value = T::key(id).get(kv)?;
-                let slot = vacant.insert(Slot { value, dirty: false, used: 0 });
+                let slot = vacant.insert(Slot { value, dirty: false, used: 0, earlier: None });
                 self.held_bytes += slot.bytes();
                 slot
             }
         };
         slot.used = self.clock;
+        self.lent.push(*id);
         Some(slot)
     }
 
     pub(crate) fn insert(&mut self, id: T::Id, value: T) -> &mut Slot<T> {
         self.clock += 1;
-        let slot = Slot { value, dirty: true, used: self.clock };
+        self.lent.push(id);
+        let earlier = match self.remove(&id) {
+            Some(Slot { value, dirty, earlier, .. }) => {
+                earlier.unwrap_or_else(|| Box::new(Earlier::Held { value, dirty }))
+            }
+            None => Box::new(Earlier::Absent),
+        };
+        let slot = Slot { value, dirty: true, used: self.clock, earlier: Some(earlier) };
         self.held_bytes += slot.bytes();
         self.slots.entry(id).insert_entry(slot).into_mut()
     }
@@ -103,9 +129,24 @@ impl<T: Cached> Cache<T> {
         self.held_bytes = self.slots.values().map(Slot::bytes).sum();
     }
 
-    /// Past the budget, evicts the least recently used quarter.
-    pub(crate) fn trim(&mut self, kv: &mut Kv) {
-        while self.held_bytes > self.budget_bytes {
+    /// Takes back the changes since the last [`Cache::keep`]. What was only loaded stays.
+    pub(crate) fn undo(&mut self) {
+        while let Some(id) = self.lent.pop() {
+            let Some(slot) = self.slots.get_mut(&id) else { continue };
+            match slot.earlier.take().map(|earlier| *earlier) {
+                Some(Earlier::Held { value, dirty }) => (slot.value, slot.dirty) = (value, dirty),
+                Some(Earlier::Absent) => drop(self.remove(&id)),
+                None => {}
+            }
+        }
+    }
+
+    /// Makes the changes final. Past the budget, it then evicts the least recently used quarter.
+    pub(crate) fn keep(&mut self, kv: &mut Kv) {
+        for id in self.lent.drain(..) {
+            self.slots.entry(id).and_modify(|slot| slot.earlier = None);
+        }
+        while self.held_bytes > self.budget_bytes && !self.slots.is_empty() {
             let mut uses: Vec<_> = self.slots.values().map(|slot| slot.used).collect();
             let (_, &mut oldest, _) = uses.select_nth_unstable(self.slots.len() / 4);
             for (id, mut slot) in self.slots.extract_if(|_, slot| slot.used <= oldest) {
@@ -113,5 +154,11 @@ impl<T: Cached> Cache<T> {
             }
             self.held_bytes = self.slots.values().map(Slot::bytes).sum();
         }
+    }
+
+    fn remove(&mut self, id: &T::Id) -> Option<Slot<T>> {
+        let slot = self.slots.remove(id)?;
+        self.held_bytes = self.held_bytes.saturating_sub(slot.bytes());
+        Some(slot)
     }
 }

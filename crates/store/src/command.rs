@@ -4,13 +4,24 @@ use bytes::Bytes;
 use lanternpost_crypto::{Hash, PublicKey};
 use lanternpost_identity::{AccountId, DeviceId, EpochId, Fact, FactSecrets, Proposal, ProposalId};
 use lanternpost_replica::ShardId;
-use lanternpost_wire::{Append, ChatId, Denial, OfferId, Read, to_bytes};
+use lanternpost_wire::Stance;
+use lanternpost_wire::limits::REMOVAL_WAIT_MS;
+use lanternpost_wire::{Append, ChatId, Checkpoint, Denial, OfferId, Read, Run, Vote, to_bytes};
 use serde::{Deserialize, Serialize};
 
-use crate::{Claim, Placed, Standing};
+use crate::keys::or_default;
+use crate::{
+    AccountLimits, Asker, Bar, Claim, Consent, GroupRequest, Placed, Restriction, ShardCursor,
+    Standing, Usage,
+};
 
-/// The first byte of every command in a shard's log.
-const COMMAND_VERSION: u8 = 1;
+/// The first byte of every command that is proposed.
+///
+/// A log may still hold commands of version 1, which another replica applied before an upgrade.
+/// They must give the same state here, so a rule that came with version 2 does not apply to them.
+const COMMAND_VERSION: u8 = 2;
+/// The tag of [`Command::Append`], whose entry named no key record in version 1.
+const APPEND: u8 = 0;
 
 /// A change to one shard. Unless stated, it is answered `Answer::Done`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,7 +37,7 @@ pub enum Command {
     Claim { claim: Claim, account: AccountId },
     /// Creates the account that `fact` founds. Safe to repeat.
     Create { account: AccountId, fact: Box<Fact>, secrets: Box<FactSecrets> },
-    /// Adds facts, all or none. Answered `Done` or `Missed`.
+    /// As `Admit`, under the rules of version 0.2.0. It is found only in logs written then.
     Submit { account: AccountId, facts: Vec<(Fact, FactSecrets)> },
     /// Stores or merges a proposal, if `by` is a holder. Answered `Proposals`.
     Propose { account: AccountId, by: PublicKey, proposal: Box<Proposal> },
@@ -37,9 +48,14 @@ pub enum Command {
     /// Has `account` tell shard `at` of every later standing. One registration serves all of the
     /// account's conversations there. Answered [`Outcome::Standing`](crate::Outcome::Standing).
     Register { account: AccountId, at: ShardId },
-    /// Applies each standing that is newer than the one held. Each must come from a `Register` for
+    /// Applies each standing that is newer than the one held, with its account's `bars`. Each must come from a `Register` for
     /// this shard or from an outbox. Answered `Published`, with the epochs now held.
-    SetStandings { shard: ShardId, standings: Vec<(AccountId, Standing)> },
+    SetStandings {
+        shard: ShardId,
+        standings: Vec<(AccountId, Standing)>,
+        #[serde(deserialize_with = "or_default")]
+        bars: Vec<Bar>,
+    },
     /// Clears the outbox of `shard`: `at` has each account's standing of that index.
     Told { shard: ShardId, at: ShardId, accounts: Vec<(AccountId, u64)> },
     /// Records that every removal up to [`Progress::index`](crate::Progress::index) is confirmed.
@@ -50,6 +66,30 @@ pub enum Command {
     Release { claim: Claim, account: AccountId },
     /// Shields the offer under `id` from eviction, in place of the last that `by` reserved here.
     ReserveOffer { id: OfferId, by: AccountId },
+    /// Makes `run` the device's latest, if `after` is. Answered `Run`.
+    BeginRun { caller: Caller, after: Run, run: Run },
+    /// Adds facts, all or none. Answered `Done`, `Missed` or `Pending`.
+    Admit { account: AccountId, facts: Vec<(Fact, FactSecrets)>, times: Times, origin: Origin },
+    /// Signs the removal of `devices`, or takes a signature back. Answered `Pending`.
+    Vote { caller: Caller, devices: Vec<DeviceId>, vote: Vote, times: Times },
+    /// Counts what accounts of `shard` have used at one gateway, whose default limits these are.
+    /// Answered [`Outcome::Quotas`](crate::Outcome::Quotas).
+    Charge { shard: ShardId, usage: Vec<(AccountId, Usage)>, defaults: AccountLimits, at_ms: u64 },
+    /// An operator's change to an account.
+    Restrict { account: AccountId, restriction: Restriction },
+    /// Lets an account be added to a group, given that it has `answered` these conversations. Safe
+    /// to repeat.
+    GroupRequest { request: GroupRequest, answered: Vec<ChatId> },
+    /// Sets what `account` thinks of `other`. Answered [`Outcome::Chats`](crate::Outcome::Chats),
+    /// with the groups that `other` has added it to.
+    SetStance { account: AccountId, other: AccountId, stance: Stance },
+    /// Takes an account's wish about a conversation. `is_direct` if the gateway has derived `chat`
+    /// as one of that account's one-to-one conversations.
+    Consent { chat: ChatId, is_direct: bool, account: AccountId, consent: Consent },
+    /// As `Register`, for a restore. If the account is lost, it takes effect once that is given back.
+    Reregister { account: AccountId, at: ShardId },
+    /// Undoes `Abandon`, for an account that a receipt shows to have been created and lost.
+    Revive { account: AccountId },
 }
 
 /// A question for one replica. How current the answer is depends on the caller's read barrier.
@@ -65,7 +105,7 @@ pub enum Query {
     Find(Claim),
     /// Answered `Offer`.
     GetOffer { id: OfferId },
-    /// Answered `Facts`, with `current` set. Unless `own`, they end at the last settled state.
+    /// Answered [`Outcome::Facts`](crate::Outcome::Facts). Unless `own`, they end at the last settled state.
     Facts { account: AccountId, after: u64, own: bool },
     /// Answered `Secrets`, if `key` is a holder.
     Secrets { account: AccountId, key: PublicKey, epochs: Vec<EpochId> },
@@ -80,15 +120,33 @@ pub enum Query {
     Published { shard: ShardId, accounts: Vec<AccountId> },
     /// Answered [`Outcome::Cuts`](crate::Outcome::Cuts). Ask only after `Progress` has answered.
     MissingCuts { shard: ShardId, caller: Caller },
-    /// The account's conversations here that grew after the shard's index `since`. Answered
-    /// [`Outcome::Moved`](crate::Outcome::Moved).
-    Moved { shard: ShardId, account: AccountId, since: u64 },
+    /// The account's conversations here that have grown since `cursor`. Answered
+    /// [`Outcome::Moved`](crate::Outcome::Moved) or [`Outcome::Forked`](crate::Outcome::Forked).
+    Moved {
+        shard: ShardId,
+        account: AccountId,
+        asker: Asker,
+        cursor: ShardCursor,
+        backlog_after_ms: Option<u64>,
+    },
+    /// Answered `Checked`.
+    Check { account: AccountId, asker: Asker, chat: ChatId, checkpoints: Vec<Checkpoint> },
     /// Answered `Chat`.
-    Open { chat: ChatId, caller: Caller },
+    Open { chat: ChatId, caller: Caller, asker: Asker },
     /// Answered `Page`.
-    Read { account: AccountId, read: Read },
+    Read { account: AccountId, asker: Asker, read: Read },
     /// Answered `Proof`.
-    Proof { account: AccountId, chat: ChatId, device: DeviceId, after_n: u64 },
+    Proof { account: AccountId, asker: Asker, chat: ChatId, device: DeviceId, after_n: u64 },
+    /// Answered `Pending`.
+    Pending { caller: Caller, times: Times },
+    /// The next few accounts of `shard`. Answered [`Outcome::Quotas`](crate::Outcome::Quotas).
+    Quotas { shard: ShardId, after: Option<AccountId> },
+    /// Answered [`Outcome::Profile`](crate::Outcome::Profile).
+    Profile { account: AccountId },
+    /// Answered [`Outcome::Verdict`](crate::Outcome::Verdict).
+    GroupRequest(GroupRequest),
+    /// Answered [`Outcome::IsAnswered`](crate::Outcome::IsAnswered).
+    IsAnswered { chat: ChatId, account: AccountId },
 }
 
 /// A signed-in member device.
@@ -100,20 +158,71 @@ pub struct Caller {
     pub device: DeviceId,
 }
 
+/// The gateway's reading of the time, in Unix milliseconds. A shard has no clock of its own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Times {
+    /// The present.
+    pub now_ms: u64,
+    /// When the cluster was last restored from a backup, or 0.
+    pub restored_ms: u64,
+}
+
+/// Where facts come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Origin {
+    /// Nothing shows that the cluster has held them before.
+    New,
+    /// The gateway has checked a receipt for each.
+    Lost,
+}
+
+impl Times {
+    /// Whether devices still have time to give back what the last restore lost.
+    pub fn is_soon_after_restore(self) -> bool {
+        self.restored_ms != 0 && self.now_ms < self.restored_ms + REMOVAL_WAIT_MS
+    }
+}
+
 impl Command {
     /// The bytes to propose.
     pub fn encode(&self) -> Bytes {
         to_bytes(&(COMMAND_VERSION, self)).into()
     }
 
-    pub(crate) fn decode(bytes: &[u8]) -> Result<Self, Denial> {
+    /// The version of an encoded command.
+    pub(crate) fn version(bytes: &[u8]) -> u8 {
+        bytes.first().copied().unwrap_or(0)
+    }
+
+    /// The command's version, and the command.
+    pub(crate) fn decode(bytes: &[u8]) -> Result<(u8, Self), Denial> {
+        let malformed = |error: postcard::Error| Denial::Malformed(error.to_string());
         match bytes {
-            [COMMAND_VERSION, rest @ ..] => {
-                postcard::from_bytes(rest).map_err(|error| Denial::Malformed(error.to_string()))
+            [1, APPEND, rest @ ..] => {
+                let ((attempt, entry, seals, hints), hash, voucher, at_ms) =
+                    postcard::from_bytes(rest).map_err(malformed)?;
+                let append =
+                    Append { attempt, entry, seals, hints, key_record: Default::default() };
+                Ok((1, Self::Append { append, hash, voucher, at_ms }))
             }
+            [1..=COMMAND_VERSION, ..] => postcard::from_bytes(bytes).map_err(malformed),
             // Skipping it would leave this replica different from those that understand it.
             [version, ..] => panic!("a committed command has version {version}: upgrade this node"),
             [] => Err(Denial::Malformed("the command is empty".into())),
+        }
+    }
+}
+
+impl Query {
+    /// For whom it reads a conversation, if it does.
+    pub(crate) fn asker(&self) -> Option<(&AccountId, Asker)> {
+        match self {
+            Self::Moved { account, asker, .. }
+            | Self::Check { account, asker, .. }
+            | Self::Open { caller: Caller { account, .. }, asker, .. }
+            | Self::Read { account, asker, .. }
+            | Self::Proof { account, asker, .. } => Some((account, *asker)),
+            _ => None,
         }
     }
 }
@@ -123,15 +232,26 @@ impl Placed for Command {
         match self {
             Self::Append { append, .. } => append.entry.chat.shard(shards),
             Self::Fence { chat, .. } => chat.shard(shards),
+            Self::BeginRun { caller, .. } => caller.account.shard(shards),
+            Self::Consent { chat, .. } => chat.shard(shards),
+            Self::Charge { shard, .. } => *shard,
+            Self::GroupRequest { request, .. } => request.account.shard(shards),
+            Self::Restrict { account, .. } | Self::SetStance { account, .. } => {
+                account.shard(shards)
+            }
             Self::Claim { claim, .. } | Self::Release { claim, .. } => claim.shard(shards),
             Self::PutOffer { id, .. } | Self::ReserveOffer { id, .. } => id.shard(shards),
             Self::SetStandings { shard, .. } | Self::Told { shard, .. } => *shard,
             Self::Create { account, .. }
             | Self::Submit { account, .. }
+            | Self::Admit { account, .. }
+            | Self::Vote { caller: Caller { account, .. }, .. }
             | Self::Propose { account, .. }
             | Self::Withdraw { account, .. }
             | Self::Register { account, .. }
+            | Self::Reregister { account, .. }
             | Self::Abandon { account }
+            | Self::Revive { account }
             | Self::Confirmed { account, .. } => account.shard(shards),
         }
     }
@@ -141,16 +261,23 @@ impl Placed for Query {
     fn shard(&self, shards: u16) -> ShardId {
         match self {
             Self::Find(claim) => claim.shard(shards),
+            Self::Quotas { shard, .. } => *shard,
+            Self::Profile { account } => account.shard(shards),
+            Self::GroupRequest(request) => request.account.shard(shards),
+            Self::IsAnswered { chat, .. } => chat.shard(shards),
             Self::GetOffer { id } => id.shard(shards),
             Self::Published { shard, .. }
             | Self::MissingCuts { shard, .. }
             | Self::Moved { shard, .. } => *shard,
-            Self::Open { chat, .. } | Self::Proof { chat, .. } => chat.shard(shards),
+            Self::Open { chat, .. } | Self::Proof { chat, .. } | Self::Check { chat, .. } => {
+                chat.shard(shards)
+            }
             Self::Read { read, .. } => read.chat.shard(shards),
             Self::SignIn { account, .. }
             | Self::MemberAt { account, .. }
             | Self::Facts { account, .. }
             | Self::Secrets { account, .. }
+            | Self::Pending { caller: Caller { account, .. }, .. }
             | Self::Proposals { account }
             | Self::Shards { account }
             | Self::Progress { account } => account.shard(shards),

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use lanternpost_replica::Kv;
+pub(crate) use lanternpost_wire::or_default;
 use serde::{Serialize, de::DeserializeOwned};
 
 /// How many pairs a scan holds in memory at once.
@@ -45,10 +46,30 @@ pub(crate) enum Space {
     Listing = 15,
     /// Account: true. Its sign-up was overtaken, and it can never be created.
     Abandoned = 16,
+    /// Account, device: the device's latest run.
+    Run = 20,
+    /// Nothing: the shard's last entry.
+    LastEntry = 21,
     /// Account: the offer id that it last asked for here in vain.
     Reservation = 24,
     /// Such an id: the offer, if it has come since.
     ReservedOffer = 25,
+    /// Account: its voters and pending removals.
+    Dispute = 30,
+    /// Account: its devices that are barred for now, as this shard's conversations know them.
+    Bars = 31,
+    /// Account: what it has used, and its own limits.
+    Quota = 40,
+    /// Account, another account: its stance on that one, and that one's open group requests.
+    Acquaintance = 41,
+    /// Account, another account, group: nothing. The other has had leave to add it there.
+    AddedBy = 42,
+    /// Account: how many groups strangers have added it to lately.
+    Strangers = 43,
+    /// Nothing: the running hash of the shard's commands.
+    LogHash = 50,
+    /// Account: the shards that had registered with it before a restore lost it whole.
+    Awaiting = 51,
 }
 
 /// A key, or a prefix of keys.
@@ -120,6 +141,12 @@ impl Suffix {
 
 pub(crate) fn encode<T: Serialize>(value: &T) -> Bytes {
     lanternpost_wire::to_bytes(value).into_boxed_slice().into()
+}
+
+/// For the last fields of a value, which version 0.2.0 did not store. One that is the default is left
+/// out, so that a command of that version gives the same bytes as it did then.
+pub(crate) fn is_default<T: Default + PartialEq>(field: &T) -> bool {
+    *field == T::default()
 }
 
 /// The disk checksums what it returns, so a value that doesn't parse is a bug.

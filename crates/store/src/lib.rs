@@ -9,17 +9,29 @@ mod account;
 mod cache;
 mod chat;
 mod command;
+mod debt;
 mod directory;
 mod keys;
+mod log_hash;
+mod mend;
 mod offers;
 mod outcome;
 mod placement;
+mod quota;
+mod runs;
 mod shard;
+mod strangers;
 
-pub use command::{Caller, Command, Query};
+pub use chat::Consent;
+pub use chat::{Asker, Bar, Commit, ShardCursor};
+pub use command::{Caller, Command, Origin, Query, Times};
+pub use log_hash::hash_command;
+pub use mend::Mend;
 pub use outcome::{
     AccountChange, Applied, Change, Outcome, Progress, ReadJob, Reply, SavedEntry, Session,
     Standing, Telling, Work,
 };
 pub use placement::{Claim, Placed};
+pub use quota::{AccountLimits, OwnLimits, Quota, Restriction, Usage};
 pub use shard::{Config, Shard};
+pub use strangers::{GroupRequest, Verdict};

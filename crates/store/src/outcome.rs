@@ -5,10 +5,13 @@ use std::sync::Arc;
 use lanternpost_crypto::{PublicKey, Seal};
 use lanternpost_identity::{AccountId, DeviceId, EpochId};
 use lanternpost_replica::{HistoryError, ShardId};
-use lanternpost_wire::{Answer, Denial, Entry, Head, Hint, MissingCut, Role, Stored, hints_for};
+use lanternpost_wire::{
+    Answer, ChatId, Denial, EncodedFacts, Entry, Head, Hint, LogHash, MissingCut, Role, Run,
+    Stored, hints_for,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::Command;
+use crate::{Bar, Command, Quota, ShardCursor, Verdict};
 
 /// A shard's answer to a gateway.
 pub type Reply = Result<Outcome, Denial>;
@@ -18,10 +21,12 @@ pub type Reply = Result<Outcome, Denial>;
 pub enum Outcome {
     /// Ready for the device.
     Answer(Answer),
+    /// A page of an account's facts.
+    Facts(EncodedFacts),
     /// What a key may do.
     Session(Session),
-    /// An account's standing, to be set at the shard that it has just registered.
-    Standing(Standing),
+    /// An account's standing and bars, to be set at the shard that it has just registered.
+    Standing(Standing, Vec<Bar>),
     /// These accounts have no standing at the shard.
     Unregistered(Vec<AccountId>),
     /// The shards that may hold an account's conversations, in rising order.
@@ -34,11 +39,32 @@ pub enum Outcome {
     Moved {
         /// Least recently changed first.
         heads: Vec<Head>,
-        /// The shard's index up to which `heads` is complete: the next `since`.
-        index: u64,
+        /// For the next question.
+        cursor: ShardCursor,
         /// Whether `heads` was cut short.
         more: bool,
+        /// As in [`Moved`](lanternpost_wire::Moved).
+        backlog: Vec<Stored>,
     },
+    /// The shard no longer has all that a cursor covers.
+    Forked,
+    /// What accounts have used and may use.
+    Quotas(Vec<(AccountId, Quota)>),
+    /// An account, for an operator.
+    Profile {
+        /// Its name.
+        name: String,
+        /// How many devices it has.
+        devices: u32,
+        /// What it has used and may use.
+        quota: Box<Quota>,
+    },
+    /// What comes of a group request, and the name of the account if it has no room.
+    Verdict(Verdict, String),
+    /// Whether an account has accepted a conversation or written in it.
+    IsAnswered(bool),
+    /// Conversations.
+    Chats(Vec<ChatId>),
 }
 
 /// A key's place in its account.
@@ -46,7 +72,7 @@ pub enum Outcome {
 pub struct Session {
     /// What it may do.
     pub role: Role,
-    /// The shard's index at the account's last fact: the voucher for this device's entries.
+    /// The shard's index at the account's last fact or change of bars: the voucher for this device's entries.
     pub index: u64,
     /// How many facts the account has.
     pub facts: u64,
@@ -58,8 +84,12 @@ pub struct Session {
     pub proposals: u32,
     /// Whether a removal is not yet confirmed.
     pub removing: bool,
+    /// The key's latest run.
+    pub run: Run,
     /// As [`Outcome::Shards`].
     pub shards: Vec<ShardId>,
+    /// What the account has used and may use.
+    pub quota: Box<Quota>,
 }
 
 /// How far an account's own shard has taken its removals.
@@ -168,8 +198,10 @@ pub enum Change {
     },
     /// An account's facts or proposals changed.
     Account(AccountChange),
-    /// A further shard may now hold conversations of the account.
+    /// A further shard may now hold conversations of the account, or one is muted no longer.
     Registered(AccountId),
+    /// An operator has changed what the account may do.
+    Restricted(AccountId, Box<Quota>),
 }
 
 /// A saved entry, with what travels beside it for all its readers.
@@ -181,12 +213,16 @@ pub struct SavedEntry {
     pub prev_seq: u64,
     /// When the store took it.
     pub at_ms: u64,
+    /// The log's running hash with it.
+    pub hash: LogHash,
     /// The entry.
     pub entry: Arc<Entry>,
     /// Every hint.
     pub hints: Vec<Hint>,
     /// Every seal.
     pub seals: Vec<(AccountId, Seal)>,
+    /// Its readers' devices that must not be given it.
+    pub bars: Vec<Bar>,
 }
 
 impl SavedEntry {
@@ -197,6 +233,7 @@ impl SavedEntry {
             seq: self.seq,
             prev_seq: self.prev_seq,
             at_ms: self.at_ms,
+            hash: self.hash,
             entry: self.entry.clone(),
             hints: hints_for(&self.hints, &self.entry.account, reader),
             seal: seal.map(|(_, seal)| seal.clone()),
@@ -209,10 +246,12 @@ impl SavedEntry {
 pub struct AccountChange {
     /// The account.
     pub account: AccountId,
-    /// As [`Session::index`].
+    /// The shard's index at its last fact or change of bars, not counting one that this vote makes.
     pub index: u64,
     /// How many facts it has now.
     pub facts: u64,
     /// Devices and recovery keys that have just gone out.
     pub out: Vec<PublicKey>,
+    /// Devices that have just been barred, each with the device that did it, or whose bar has ended.
+    pub bars: Vec<(DeviceId, Option<DeviceId>)>,
 }

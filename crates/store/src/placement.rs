@@ -53,6 +53,11 @@ pub enum Claim {
 }
 
 impl Claim {
+    /// The claim to the recovery key that a fact brings in, if it does.
+    pub fn recovery_in(fact: &lanternpost_identity::Fact) -> Option<Self> {
+        Some(Self::Recovery(fact.change()?.recovery()?.id.key()))
+    }
+
     pub(crate) fn digest(&self) -> Hash {
         match self {
             Self::Name(name) => {

@@ -3,12 +3,15 @@
 use bytes::Bytes;
 use lanternpost_identity::FullFact;
 use lanternpost_replica::{INDEX_ERA_SHIFT, Kv, Machine, ShardId};
-use lanternpost_wire::{Answer, Denial};
+use lanternpost_wire::{Answer, Denial, LogHash};
 
 use crate::account::{self, Accounts};
 use crate::chat::{self, Chats, Proposed};
 use crate::keys::Space;
-use crate::{Applied, Change, Command, Outcome, Query, Telling, Work, directory, offers};
+use crate::{
+    Applied, Asker, Change, Command, Commit, Outcome, Query, Telling, Work, directory,
+    hash_command, offers, quota, runs, strangers,
+};
 
 /// The version of the layout of keys, values and history records.
 const FORMAT: u8 = 1;
@@ -16,13 +19,13 @@ const FORMAT: u8 = 1;
 /// What a node's shards are opened with.
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
-    /// Roughly how much memory each shard may keep conversations in. It changes no result.
+    /// Roughly how much memory all of a node's replicas may keep conversations in. It changes no result.
     pub cache_bytes: usize,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        Self { cache_bytes: 4 << 20 }
+        Self { cache_bytes: 256 << 20 }
     }
 }
 
@@ -30,6 +33,10 @@ impl Default for Config {
 pub struct Shard {
     id: ShardId,
     applied: u64,
+    log_hash: LogHash,
+    /// Those two, as of the last command that can't be undone.
+    kept: (u64, LogHash),
+    flushed_hash: LogHash,
     accounts: Accounts,
     chats: Chats,
 }
@@ -41,21 +48,59 @@ impl Machine for Shard {
     fn open(config: &Config, id: ShardId, applied: u64, kv: &Kv) -> Self {
         let format = Space::Format.key().get(kv).unwrap_or(FORMAT);
         assert!(format == FORMAT, "shard {id} is stored in format {format}: upgrade this node");
-        let chats = Chats::new(config.cache_bytes, applied);
-        Self { id, applied, accounts: Accounts::open(kv), chats }
+        let chats = Chats::new(config.cache_bytes, kv);
+        let log_hash = Space::LogHash.key().get(kv).unwrap_or_default();
+        Self {
+            id,
+            applied,
+            log_hash,
+            kept: (applied, log_hash),
+            flushed_hash: log_hash,
+            accounts: Accounts::open(kv),
+            chats,
+        }
     }
 
     fn apply(&mut self, index: u64, command: &Bytes, kv: &mut Kv) -> Applied {
         if std::mem::replace(&mut self.applied, index).trailing_zeros() >= INDEX_ERA_SHIFT {
             Space::Format.key().put(kv, &FORMAT);
         }
-        let result = Command::decode(command).and_then(|command| self.execute(command, kv));
-        self.chats.trim(kv);
+        self.log_hash = hash_command(self.log_hash, command);
+        let result = Command::decode(command).and_then(|(version, decoded)| {
+            let (bytes, command) = (command.len() as u64, decoded);
+            let (work, change) = self.execute(version, command, bytes, kv)?;
+            if let Some(Change::Account(change)) = change.as_ref().filter(|_| version > 1) {
+                quota::follow(change, bytes, index, kv);
+            }
+            Ok((work, change))
+        });
+        if !kv.may_undo() {
+            self.keep(kv);
+        }
         let (work, change) = result.unwrap_or_else(|denial| (Work::Ready(Err(denial)), None));
         Applied { work, change }
     }
 
+    fn keep(&mut self, kv: &mut Kv) {
+        self.kept = (self.applied, self.log_hash);
+        self.accounts.keep();
+        self.chats.keep(kv);
+    }
+
+    fn undo(&mut self) {
+        (self.applied, self.log_hash) = self.kept;
+        self.accounts.undo();
+        self.chats.undo(self.applied);
+    }
+
+    fn share(&mut self, config: &Config, replicas: usize) {
+        self.chats.resize(config.cache_bytes / replicas);
+    }
+
     fn flush(&mut self, kv: &mut Kv) {
+        if std::mem::replace(&mut self.flushed_hash, self.log_hash) != self.log_hash {
+            Space::LogHash.key().put(kv, &self.log_hash);
+        }
         self.accounts.outbox.flush(kv);
         self.chats.flush(kv);
     }
@@ -67,30 +112,63 @@ impl Shard {
         self.answer(query, kv).unwrap_or_else(|denial| Work::Ready(Err(denial)))
     }
 
+    /// The [running hash](hash_command) of the commands that it has applied.
+    pub fn log_hash(&self) -> LogHash {
+        self.log_hash
+    }
+
+    /// The last entry of any conversation, which names this replica's history. The default is none.
+    pub fn last_entry(&self) -> Commit {
+        self.chats.last_entry()
+    }
+
+    /// Whether an entry is known to be in this replica's history. Only the latest are.
+    pub fn has_entry(&self, commit: Commit) -> bool {
+        self.chats.has_entry(commit)
+    }
+
     /// What other shards have not acknowledged: up to `limit` standings for each.
     pub fn pending(&self, limit: usize) -> Vec<Telling> {
         self.accounts.outbox.pending(self.id, limit)
     }
 
     /// A command that is denied has changed nothing.
-    fn execute(&mut self, command: Command, kv: &mut Kv) -> Result<(Work, Option<Change>), Denial> {
+    fn execute(
+        &mut self,
+        version: u8,
+        command: Command,
+        bytes: u64,
+        kv: &mut Kv,
+    ) -> Result<(Work, Option<Change>), Denial> {
         let (index, accounts, chats) = (self.applied, &mut self.accounts, &mut self.chats);
         let done = |()| (Answer::Done, None);
         let (answer, change) = match command {
-            Command::Append { append, hash, voucher, at_ms } => {
-                chats.append(Proposed { append, hash, voucher, at_ms, index }, kv)?
-            }
+            Command::Append { append, hash, voucher, at_ms } => chats
+                .append(Proposed { bytes, append, hash, voucher, at_ms, index, version }, kv)?,
             Command::Fence { chat, caller, voucher, attempt } => {
+                chats.bars.check(
+                    &caller.account,
+                    Asker { device: caller.device, voucher },
+                    index,
+                )?;
                 chats.fence(&chat, &caller, voucher, attempt, kv)?;
                 return Ok((Work::Job(chats.fenced(&chat, &caller, kv)), None));
+            }
+            Command::BeginRun { caller, after, run } => {
+                (Answer::Run(runs::begin(&caller, after, run, kv)), None)
             }
             Command::Claim { claim, account } => done(directory::claim(&claim, &account, kv)?),
             Command::Create { account, fact, secrets } => {
                 accounts.create(&account, FullFact { fact: *fact, secrets: *secrets }, index, kv)?
             }
             Command::Submit { account, facts } => {
-                let batch = facts.into_iter().map(|(fact, secrets)| FullFact { fact, secrets });
-                accounts.submit(&account, &batch.collect::<Vec<_>>(), index, kv)?
+                accounts.submit(&account, facts, None, index, kv)?
+            }
+            Command::Admit { account, facts, times, origin } => {
+                accounts.submit(&account, facts, Some((times, origin)), index, kv)?
+            }
+            Command::Vote { caller, devices, vote, times } => {
+                accounts.vote(&caller, (&devices, vote), (times, index), kv)?
             }
             Command::Propose { account, by, proposal } => {
                 accounts.propose(&account, &by, *proposal, kv)?
@@ -105,15 +183,46 @@ impl Shard {
             }
             Command::Register { account, at } => {
                 let (standing, change) = accounts.register(&account, at, kv)?;
-                return Ok((Work::Ready(Ok(Outcome::Standing(standing))), change));
+                let bars = account::bars(&account, &standing, kv);
+                return Ok((Work::Ready(Ok(Outcome::Standing(standing, bars))), change));
             }
-            Command::SetStandings { standings, .. } => {
-                let set = standings.iter().map(|(id, new)| (*id, chats.set_standing(id, new, kv)));
+            Command::Reregister { account, at } => {
+                accounts.reregister(&account, at, kv);
+                (Answer::Done, None)
+            }
+            Command::Revive { account } => {
+                account::revive(&account, kv);
+                (Answer::Done, None)
+            }
+            Command::SetStandings { standings, bars, .. } => {
+                let set =
+                    standings.iter().map(|(id, new)| (*id, chats.set_standing(id, new, &bars, kv)));
                 (Answer::Published(set.collect()), None)
             }
             Command::Told { at, accounts: told, .. } => {
-                told.iter().for_each(|(id, index)| accounts.outbox.told(at, id, *index));
+                told.iter().for_each(|(id, index)| accounts.told(at, id, *index, kv));
                 (Answer::Done, None)
+            }
+            Command::Charge { usage, defaults, at_ms, .. } => {
+                let charge = |(id, usage)| {
+                    (id, quota::edit(&id, index, kv, |it| it.charge(usage, &defaults, at_ms)))
+                };
+                let quotas = usage.into_iter().map(charge).collect();
+                return Ok((Work::Ready(Ok(Outcome::Quotas(quotas))), None));
+            }
+            Command::Restrict { account, restriction } => {
+                let quota = quota::edit(&account, index, kv, |it| it.restrict(restriction));
+                (Answer::Done, Some(Change::Restricted(account, quota.into())))
+            }
+            Command::GroupRequest { request, answered } => {
+                done(accounts.admit_request(&request, &answered, kv)?)
+            }
+            Command::SetStance { account, other, stance } => {
+                let groups = strangers::set_stance(&account, &other, stance, kv);
+                return Ok((Work::Ready(Ok(Outcome::Chats(groups))), None));
+            }
+            Command::Consent { chat, is_direct, account, consent } => {
+                (Answer::Done, chats.consent((&chat, is_direct), &account, consent, index, kv))
             }
             Command::Abandon { account } => done(account::abandon(&account, kv)?),
             Command::Release { claim, account } => {
@@ -127,28 +236,47 @@ impl Shard {
 
     fn answer(&mut self, query: &Query, kv: &Kv) -> Result<Work, Denial> {
         let (accounts, chats) = (&mut self.accounts, &self.chats);
+        if let Some((account, asker)) = query.asker() {
+            chats.bars.check(account, asker, self.applied)?;
+        }
         let outcome = match query {
             Query::SignIn { account, key } => Outcome::Session(accounts.session(account, key, kv)?),
             Query::MemberAt { account, device, epoch } => {
                 Outcome::Answer(accounts.member_at(account, device, epoch, kv)?)
             }
             Query::Find(claim) => Outcome::Answer(Answer::Account(directory::find(claim, kv)?)),
+            Query::Quotas { after, .. } => Outcome::Quotas(quota::page(after.as_ref(), kv)),
+            Query::Profile { account } => accounts.profile(account, kv)?,
+            Query::GroupRequest(request) => accounts.judge(request, kv)?,
+            Query::IsAnswered { chat, account } => {
+                Outcome::IsAnswered(chats.is_answered(chat, account, kv))
+            }
             Query::GetOffer { id } => Outcome::Answer(Answer::Offer(offers::get(id, kv)?)),
             Query::Facts { account, after, own } => {
-                Outcome::Answer(accounts.facts(account, *after, *own, kv)?)
+                Outcome::Facts(accounts.facts(account, *after, *own, kv)?)
             }
             Query::Secrets { account, key, epochs } => {
                 Outcome::Answer(accounts.secrets(account, key, epochs, kv)?)
             }
             Query::Proposals { account } => Outcome::Answer(Accounts::proposals(account, kv)),
+            Query::Pending { caller, times } => {
+                Outcome::Answer(accounts.pending(caller, *times, kv)?)
+            }
             Query::Shards { account } => Outcome::Shards(Accounts::shards(account, kv)?),
             Query::Progress { account } => Outcome::Progress(accounts.progress(account, kv)?),
             Query::Published { accounts, .. } => chat::published(accounts, kv),
             Query::MissingCuts { caller, .. } => Outcome::Cuts(chats.missing_cuts(caller, kv)),
-            Query::Moved { account, since, .. } => chats.moved(account, *since, self.applied, kv),
-            Query::Open { chat, caller } => return chats.open(chat, caller, kv).map(Work::Job),
-            Query::Read { account, read } => return chats.read(account, *read, kv).map(Work::Job),
-            Query::Proof { account, chat, device, after_n } => {
+            Query::Moved { account, cursor, backlog_after_ms, .. } => {
+                return Ok(chats.moved(account, *cursor, *backlog_after_ms, kv));
+            }
+            Query::Check { account, chat, checkpoints, .. } => {
+                return Ok(Work::Job(chats.check(account, chat, checkpoints.clone(), kv)));
+            }
+            Query::Open { chat, caller, .. } => return chats.open(chat, caller, kv).map(Work::Job),
+            Query::Read { account, read, .. } => {
+                return chats.read(account, *read, kv).map(Work::Job);
+            }
+            Query::Proof { account, chat, device, after_n, .. } => {
                 return chats.proof(account, (*chat, *device), *after_n, kv).map(Work::Job);
             }
         };

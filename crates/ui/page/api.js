@@ -21,7 +21,7 @@ export class Unreachable extends Error {}
 export async function request(path, init = {}) {
   const headers = { ...init.headers, authorization: `Bearer ${localStorage.getItem("token")}` };
   const response = await fetch(path, { ...init, headers }).catch(() => {
-    throw new Unreachable("Lanternpost has stopped. Run `lanternpost ui` again.");
+    throw new Unreachable("Lanternpost has stopped.");
   });
   if (response.status === 403) throw new Unreachable(await response.text());
   if (!response.ok) throw new Error(await response.text());
@@ -66,6 +66,19 @@ export async function all(command) {
 }
 
 /**
+ * Runs a command, and returns its warnings.
+ * @param {unknown} command
+ */
+export async function warnings(command) {
+  /** @type {string[]} */
+  const found = [];
+  await stream(command, (/** @type {{event?: string, message: string}} */ line) => {
+    if (line.event === "warning") found.push(line.message);
+  });
+  return found;
+}
+
+/**
  * The line of a command that prints one.
  * @template T
  * @param {unknown} command
@@ -77,6 +90,8 @@ export async function one(command) {
   if (line === undefined) throw new Error("The device gave no answer.");
   return line;
 }
+
+export const NOT_BACKED_UP = "The cluster’s backup has stopped, so a restore could undo this.";
 
 /**
  * Runs a command that sends something, and throws unless it was saved.

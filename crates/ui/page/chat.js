@@ -1,78 +1,19 @@
 // One conversation: its messages, and the box to write in.
 
-import { all, one, save } from "./api.js";
+import { all, one } from "./api.js";
+import { composer } from "./composer.js";
 import { details } from "./details.js";
-import { avatar, button, coalesce, fill, h, toast } from "./dom.js";
-import { chatNamed, model } from "./model.js";
-import { Outbox } from "./outbox.js";
+import { avatar, button, coalesce, fill, h } from "./dom.js";
+import { canWriteIn, chatNamed, model } from "./model.js";
+import { outbox } from "./outbox.js";
 import { Timeline } from "./timeline.js";
-
-/** @typedef {import("./types").Message} Message */
 
 /** A read mark is a message to the account's other devices, so a busy chat sends few of them. */
 const READ_EVERY_MS = 1500;
 
-/** @type {Map<string, string>} */
-const drafts = new Map();
-
 /** The link that leads back to the list, where there is no room for both. */
 export function backLink() {
   return h("a", { href: "#/", className: "back", ariaLabel: "Back to chats" }, "‹");
-}
-
-/**
- * @param {string} name
- * @param {(text: string, command: unknown) => void} send
- */
-function composer(name, send) {
-  const value = drafts.get(name) ?? "";
-  const box = h("textarea", {
-    rows: 1,
-    placeholder: "Message",
-    ariaLabel: "Message",
-    dir: "auto",
-    value,
-  });
-  const context = h("div", "context");
-  const node = h("form", "composer", context, box, h("button", "primary", "Send"));
-  /** @type {{kind: "reply" | "edit", message: Message} | undefined} */
-  let about;
-
-  /** @param {typeof about} next */
-  const turnTo = (next) => {
-    if (next?.kind === "edit") box.value = next.message.text ?? "";
-    else if (about?.kind === "edit") box.value = drafts.get(name) ?? "";
-    about = next;
-    const label = next?.kind === "edit" ? "Editing" : `Replying to ${next?.message.from}`;
-    const cancel = button("Cancel", () => turnTo(undefined), "quiet");
-    fill(
-      context,
-      ...(next ? [h("b", "", label), h("bdi", "preview", next.message.text), cancel] : []),
-    );
-    box.focus();
-  };
-  box.oninput = () => about?.kind !== "edit" && drafts.set(name, box.value);
-  box.onkeydown = (event) => {
-    if (event.key === "Escape") turnTo(undefined);
-    if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
-    event.preventDefault();
-    node.requestSubmit();
-  };
-  node.onsubmit = (event) => {
-    event.preventDefault();
-    const text = box.value;
-    if (text.trim() === "") return;
-    const amend = about && { to: { chat: name, id: about.message.id }, text };
-    if (about?.kind === "edit") {
-      save({ edit: amend }).then(() => turnTo(undefined), toast);
-      return;
-    }
-    send(text, amend ? { reply: amend } : { send: { chat: name, text } });
-    box.value = "";
-    drafts.delete(name);
-    turnTo(undefined);
-  };
-  return { node, box, turnTo };
 }
 
 /** @param {import("./types").Chat} chat */
@@ -98,63 +39,72 @@ function requestBar({ chat, title, group }) {
 }
 
 /**
+ * What stands above the box, or in its place.
+ * @param {string} name
+ */
+function noticeOf(name) {
+  const chat = chatNamed(name);
+  if (model.blocked.includes(name)) {
+    const unblock = button("Unblock", () => one({ unblock: { name } }), "primary");
+    return [h("span", "", `You have blocked ${name}. What they write is hidden.`), unblock];
+  }
+  return chat?.request ? requestBar(chat) : [chat?.left && "You are no longer in this group."];
+}
+
+/**
+ * Returns what to call with the newest message that the user has seen. The last one is marked
+ * even if the user has left the chat by then.
+ * @param {string} chat
+ */
+function readMarker(chat) {
+  let [seen, marked] = [0, 0];
+  const mark = coalesce(async () => {
+    const seq = seen;
+    if (seq <= marked || model.me.removed) return;
+    marked = await all({ read: { chat, seq } }).then(
+      () => seq,
+      () => marked,
+    );
+    await new Promise((resolve) => setTimeout(resolve, READ_EVERY_MS));
+  });
+  return (/** @type {number} */ seq) => {
+    seen = Math.max(seen, seq);
+    mark();
+  };
+}
+
+/**
  * @param {string} name
  * @param {number} [seq] A message to open at.
  * @returns {import("./types").Pane}
  */
 export function chatPane(name, seq) {
-  const outbox = Outbox.of(name);
-  const newest = () =>
-    Math.max(timeline.messages.at(-1)?.seq ?? 0, chatNamed(name)?.last?.seq ?? 0);
-  const write = composer(name, (text, command) => outbox.send({ text, command, after: newest() }));
+  const write = composer(name, () => timeline.toEnd());
+  const unsent = outbox(name, write.rewrite);
   const latest = button("Latest ↓", () => timeline.toEnd(), "latest");
   const heading = h("div", "heading");
   const notice = h("div", "notice");
 
-  const markRead = coalesce(async () => {
-    const seq = timeline.messages.at(-1)?.seq;
-    const looking = node.isConnected && !document.hidden && timeline.atEnd;
-    if (!looking || !chatNamed(name)?.unread || model.me.removed) return;
-    await all({ read: { chat: name, seq } }).catch(() => {});
-    await new Promise((resolve) => setTimeout(resolve, READ_EVERY_MS));
-  });
+  const markRead = readMarker(name);
   const moved = () => {
     latest.hidden = timeline.atEnd;
-    markRead();
+    const newest = timeline.messages.at(-1);
+    const looking = node.isConnected && !document.hidden && timeline.atEnd;
+    if (looking && newest && newest.from !== model.me.name) markRead(newest.seq);
   };
   /** @type {Timeline} */
   const timeline = new Timeline(
     name,
-    {
-      reply: (message) => write.turnTo({ kind: "reply", message }),
-      edit: (message) => write.turnTo({ kind: "edit", message }),
-      jump: (seq) => timeline.jump(seq),
-    },
-    outbox.node,
+    { reply: write.reply, edit: write.edit, jump: (seq) => timeline.jump(seq) },
+    unsent,
     moved,
   );
-  const drawOutbox = () => {
-    const stay = timeline.atEnd;
-    outbox.draw(timeline.messages);
-    if (stay) timeline.node.scrollTop = timeline.node.scrollHeight;
-  };
-  outbox.onSettled = drawOutbox;
-  outbox.onChange = () => {
-    drawOutbox();
-    return timeline.toEnd().then(drawOutbox);
-  };
 
   let drawn = "";
   const drawHeading = () => {
     const chat = chatNamed(name);
     const { title = name.startsWith("@") ? name : "", group = false, members = [] } = chat ?? {};
-    const state = JSON.stringify([
-      title,
-      members.length,
-      chat?.request,
-      chat?.left,
-      model.me.removed,
-    ]);
+    const state = JSON.stringify([title, members.length, chat?.request, canWriteIn(name)]);
     if (state === drawn) return;
     drawn = state;
     const under = group ? `Group of ${members.length}` : "End-to-end encrypted";
@@ -163,11 +113,8 @@ export function chatPane(name, seq) {
       avatar(title, group),
       h("div", "lines", h("h2", { dir: "auto" }, title), h("small", "", under)),
     );
-    fill(
-      notice,
-      ...(chat?.request ? requestBar(chat) : [chat?.left && "You are no longer in this group."]),
-    );
-    write.node.hidden = chat?.left === true || model.me.removed;
+    fill(notice, ...noticeOf(name));
+    write.node.hidden = !canWriteIn(name);
     node.classList.toggle("direct", !group);
   };
 
@@ -195,16 +142,17 @@ export function chatPane(name, seq) {
   document.onvisibilitychange = moved;
   latest.hidden = true;
   drawHeading();
-  (seq === undefined ? timeline.toEnd() : timeline.jump(seq)).then(drawOutbox);
+  if (seq === undefined) timeline.open();
+  else timeline.jump(seq);
 
   return {
     node,
     focus: () => write.box.focus(),
-    async refresh() {
+    async refresh(changed) {
       drawHeading();
-      await timeline.refresh();
-      await outbox.settle();
-      drawOutbox();
+      write.draw();
+      if (changed === "unsent") timeline.drawTail();
+      else await timeline.refresh();
     },
   };
 }

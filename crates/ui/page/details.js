@@ -1,7 +1,7 @@
 // About one conversation: who is in it, whether they are who they say, and its export.
 
-import { one, printed } from "./api.js";
-import { button, dialog, download, field, form, h, input } from "./dom.js";
+import { NOT_BACKED_UP, one, printed } from "./api.js";
+import { ask, button, dialog, download, field, form, h, input, toast } from "./dom.js";
 import { chatNamed, model, names } from "./model.js";
 
 /** @typedef {import("./types").Chat} Chat */
@@ -56,7 +56,26 @@ function groupDetails({ chat, title, members, left }) {
   const admin = members.some((member) => member.admin && member.name === model.me.name);
   dialog(title, (close) => {
     /** @param {unknown} group */
-    const change = (group) => one({ group }).then(close);
+    const change = async (group) => {
+      /** @type {Partial<import("./types").Change>} */
+      const { status, backed_up } = await one({ group });
+      if (backed_up === false) toast(NOT_BACKED_UP);
+      if (status === "removing") toast("That is done, but the cluster’s backup lacks it so far.");
+      close();
+    };
+    /** @type {(question: string, label: string, what: string, group: unknown) => () => void} */
+    const confirmed = (question, label, what, group) => () =>
+      ask(question, label, () => change(group), h("p", "", what));
+    const remove = (/** @type {string} */ name) =>
+      confirmed(`Remove @${name}?`, "Remove", "They keep what they have, and get nothing new.", {
+        remove: { chat, people: [name] },
+      });
+    const leave = confirmed(
+      "Leave this group?",
+      "Leave",
+      "You keep its history. Only an admin can add you again.",
+      { leave: { chat } },
+    );
     const people = input();
     const add = () => change({ add: { chat, people: names(people.value) } });
     const rows = members.map(({ name, admin: isAdmin }) => {
@@ -66,16 +85,14 @@ function groupDetails({ chat, title, members, left }) {
         "",
         h("span", "grow", `@${name}`, isAdmin && h("small", "", " admin")),
         other && button("Verify", () => personDetails(name), "quiet"),
-        other &&
-          admin &&
-          button("Remove", () => change({ remove: { chat, people: [name] } }), "quiet danger"),
+        other && admin && button("Remove", remove(name), "quiet danger"),
       );
     });
     return [
       h("ul", "list", ...rows),
       admin && form("Add", add, field("Add people", people, "They read from here on.")),
       exportButtons(chat),
-      !left && button("Leave the group", () => change({ leave: { chat } }), "danger"),
+      !left && button("Leave the group", leave, "danger"),
     ];
   });
 }

@@ -1,33 +1,51 @@
 // The account's devices: approving one, removing one, and signing what another has proposed.
 
 import { all, one } from "./api.js";
-import { ask, button, coalesce, field, fill, form, h, input, reconcile, toast } from "./dom.js";
+import {
+  ask,
+  button,
+  coalesce,
+  dayAndTime,
+  field,
+  fill,
+  form,
+  h,
+  input,
+  reconcile,
+  toast,
+} from "./dom.js";
 import { loadStatus, model } from "./model.js";
 import { page, section } from "./people.js";
-import { entrustShare, replaceShares } from "./shares.js";
+import { entrustShare, replaceShares, SHARE_STATES, useShares } from "./shares.js";
 
 /** @typedef {import("./types").Device} Device */
 /** @typedef {import("./types").Change} Change */
 
 const RECHECK_MS = 1000;
+const NOT_BACKED_UP = " But the cluster’s backup has stopped, so a restore could undo it.";
 const PROGRESS = {
   done: "Done.",
   confirmed: "Removal confirmed: that device cannot read anything sent from now on.",
   removing: "Removing… The removal is stored, and is on its way to every conversation.",
-  pending: "Waiting for another of your devices to sign. Open Devices there.",
+  pending: "This has to wait. What you can do about it is shown above.",
 };
+
+const ANSWERED = "This device's vote is in. Open Devices on your others, and sign there too.";
 
 /** @returns {import("./types").Pane} */
 export function devicesPane() {
   const [list, proposals, log] = [h("ul", "list"), h("ul", "list"), h("ul", "list log")];
   const progress = h("p", { className: "progress", role: "status" });
-  const toSign = section("Waiting for a signature", proposals);
+  const withShares = button("Use my shares", () => useShares(refresh));
+  const toSign = section("Waiting for a signature", proposals, h("div", "row", withShares));
+  const stale = h("p", "progress");
+  const entrusted = h("ul", "list");
   const code = input();
   /** @type {Map<string, string>} */
   const labels = new Map([["recovery", "the recovery shares"]]);
-  const called = (/** @type {string} */ id) => labels.get(id) ?? id.slice(0, 8);
+  const called = (/** @type {string} */ id) => labels.get(id) || id.slice(0, 8);
   const inWords = (/** @type {string} */ change) =>
-    change.replace(/\b[0-9a-f]{64}\b/g, (id) => id.slice(0, 8));
+    change.replace(/^add \w+ \((.*)\)$/s, "add $1").replace(/\b[0-9a-f]{64}\b/g, called);
 
   /** @param {Change["status"]} status */
   const report = (status) => {
@@ -36,7 +54,11 @@ export function devicesPane() {
   };
   /** @param {unknown} command */
   const change = async (command) => {
-    report(/** @type {Change} */ (await one(command)).status);
+    const isAnswer = model.me.removed;
+    const change = /** @type {Change} */ (await one(command));
+    report(change.status);
+    if (change.backed_up === false) progress.append(NOT_BACKED_UP);
+    if (isAnswer) fill(progress, ANSWERED);
     refresh();
   };
 
@@ -66,9 +88,17 @@ export function devicesPane() {
   };
 
   /** @param {Device} device */
+  const rename = ({ label }) => {
+    const name = input({ value: label });
+    const act = () => one({ device: { rename: { label: name.value } } }).then(refresh);
+    ask("Rename this device", "Rename", act, field("Its name", name));
+  };
+
+  /** @param {Device} device */
   const deviceNode = (device) => {
     const by = device.approved_by.filter((signer) => signer !== device.device).map(called);
     const about = `${device.device.slice(0, 8)} · ${by.length ? `approved by ${by.join(" and ")}` : "created the account"}`;
+    const linkedAs = device.label !== device.linked_as && h("bdi", "", ` as ${device.linked_as}`);
     const name = h(
       "span",
       "",
@@ -79,52 +109,98 @@ export function devicesPane() {
       button("Remove", () => remove(device), "quiet danger"),
       { ariaLabel: `Remove ${device.label}` },
     );
-    return h("li", "", h("span", "grow lines", name, h("small", "", about)), removal);
+    return h(
+      "li",
+      "",
+      h("span", "grow lines", name, h("small", "", about, linkedAs)),
+      !model.me.removed && device.this && button("Rename", () => rename(device), "quiet"),
+      // A device that was removed by just one other has three days to answer.
+      (!model.me.removed || model.me.removed_by.includes(device.device)) && removal,
+    );
   };
 
   /** @param {import("./types").Proposal} it */
-  const proposalNode = ({ proposal: id, change: what, signed_by }) => {
+  const proposalNode = ({ proposal: id, change: what, signed_by, advice }) => {
     const by = h("small", "", `signed by ${signed_by.map(called).join(" and ")}`);
+    const help = h("small", "", advice.replace(/ \(`.*?`\)/, ""));
     const sign = button("Sign", () => change({ proposal: { sign: { id } } }), "primary");
-    const text = h("span", "grow lines", h("bdi", "", inWords(what)), by);
+    const text = h("span", "grow lines", h("bdi", "", inWords(what)), by, help);
     const decline = button(
       "Decline",
       () => one({ proposal: { decline: { id } } }).then(refresh),
       "quiet",
     );
+    // Signing is how a device agrees to go, which is not what one that is barred came here for.
+    if (model.me.barred_by && what.includes(model.me.device)) return h("li", "", text);
     return h("li", "", text, decline, !signed_by.includes(model.me.device) && sign);
   };
 
   /** @param {import("./types").Notice} notice */
-  const noticeNode = ({ change, approved_by }) =>
+  const noticeNode = ({ change, approved_by, at_ms }) =>
     h(
       "li",
       "",
-      h("bdi", "grow", inWords(change)),
-      h("small", "", approved_by.map(called).join(", ")),
+      h(
+        "span",
+        "grow lines",
+        h("bdi", "", inWords(change)),
+        h("small", "", `by ${approved_by.map(called).join(" and ")}`),
+      ),
+      at_ms !== null && h("small", "", h("time", "", dayAndTime(at_ms))),
     );
+
+  /** @param {import("./types").Entrusted} it */
+  const entrustedNode = ({ to, number, state }) =>
+    h(
+      "li",
+      "",
+      h("span", "grow", `@${to} keeps ${number ? `share ${number}` : "a share"}`),
+      h("small", "", SHARE_STATES[state]),
+    );
+
+  /** These need no cluster, so they are shown first. */
+  const drawDevices = async () => {
+    /** @type {[Device[], import("./types").Notice[]]} */
+    const [devices, notices] = await Promise.all([all({ device: "list" }), all({ device: "log" })]);
+    const named = notices.flatMap((notice) => Object.entries(notice.labels));
+    for (const [device, label] of named) labels.set(device, label);
+    for (const device of devices) labels.set(device.device, device.label);
+    const known = model.me.account_current && !model.me.removed;
+    fill(
+      stale,
+      !known && "This is the last list that this device knew. It may have changed since.",
+    );
+    reconcile(
+      list,
+      devices.map((it) => ({ ...it, removed: model.me.removed, by: it.approved_by.map(called) })),
+      deviceNode,
+    );
+    reconcile(log, notices.reverse().slice(0, 20), noticeNode);
+    list.ariaBusy = log.ariaBusy = null;
+  };
 
   const refresh = coalesce(async () => {
     await loadStatus();
+    await drawDevices();
     // A device that is out, or behind, can't tell whether a removal has been confirmed.
     if (model.me.removed) return;
     const awaited = progress.dataset.status === "removing";
-    if (model.me.removing || (awaited && !model.me.current)) {
+    if (model.me.removing || (awaited && !model.me.account_current)) {
       report("removing");
       setTimeout(() => node.isConnected && refresh(), RECHECK_MS);
     } else if (awaited) report("confirmed");
-    /** @type {[Device[], import("./types").Proposal[], import("./types").Notice[]]} */
-    const [devices, waiting, notices] = await Promise.all([
-      all({ device: "list" }),
-      all({ proposal: "list" }),
-      all({ device: "log" }),
-    ]);
-    for (const device of devices) labels.set(device.device, device.label);
-    reconcile(list, devices, deviceNode);
+    if (!model.me.account_current && !model.me.barred_by) return;
+    /** @type {import("./types").Proposal[]} */
+    const waiting = await all({ proposal: "list" });
     reconcile(proposals, waiting, proposalNode);
-    reconcile(log, notices.reverse().slice(0, 20), noticeNode);
     toSign.hidden = waiting.length === 0;
     if (toSign.hidden && progress.dataset.status === "pending") fill(progress);
+  });
+
+  const redraw = coalesce(drawDevices);
+  const refreshEntrusted = coalesce(async () => {
+    if (!model.me.removed) reconcile(entrusted, await all({ shares: "entrusted" }), entrustedNode);
+    entrusted.hidden = !entrusted.firstChild;
   });
 
   const approve = async () => {
@@ -139,11 +215,12 @@ export function devicesPane() {
   const node = page(
     "Devices",
     toSign,
-    section("Your devices", progress, list),
+    section("Your devices", stale, progress, list),
     section("Add a device", form("Approve", approve, field("Link code", code, hint))),
     section(
       "Keys and recovery",
       h("p", "muted", atRest),
+      entrusted,
       h(
         "div",
         "row",
@@ -154,11 +231,17 @@ export function devicesPane() {
     ),
     section("Latest changes", log),
   );
-  toSign.hidden = true;
+  toSign.hidden = entrusted.hidden = true;
+  list.ariaBusy = log.ariaBusy = "true";
   refresh();
+  refreshEntrusted();
   return {
     node,
-    refresh: async (changed) => (changed === "account" ? refresh() : undefined),
+    async refresh(changed) {
+      if (changed === "unsent") return;
+      // New labels and entrusted shares come as messages.
+      await Promise.all([refreshEntrusted(), changed === "account" ? refresh() : redraw()]);
+    },
     focus: () => node.querySelector("h2")?.focus(),
   };
 }

@@ -76,7 +76,7 @@ export function coalesce(work) {
 }
 
 /** @param {unknown} problem */
-function describe(problem) {
+export function describe(problem) {
   const text = problem instanceof Error ? problem.message : String(problem);
   return text.charAt(0).toUpperCase() + text.slice(1);
 }
@@ -196,6 +196,11 @@ export const calendar = new Intl.DateTimeFormat([], { dateStyle: "medium" });
 export function when(ms) {
   const today = day(ms) === day(Date.now());
   return today ? clock.format(ms) : day(ms);
+}
+
+/** @param {number} ms */
+export function dayAndTime(ms) {
+  return `${day(ms)}, ${clock.format(Math.min(ms, 8e15))}`;
 }
 
 /** @param {number} ms */

@@ -1,13 +1,17 @@
 // Starts the page, follows the device, and shows the pane that the address names.
 
-import { stream, takeToken, Unreachable } from "./api.js";
+import { all, request, stream, takeToken, Unreachable } from "./api.js";
 import { chatPane } from "./chat.js";
 import { devicesPane } from "./devices.js";
-import { coalesce, fill, h, toast } from "./dom.js";
+import { button, coalesce, fill, h, toast } from "./dom.js";
+import { drawHeld } from "./held.js";
 import { loadChats, loadStatus, model } from "./model.js";
+import { notify } from "./notify.js";
 import { peoplePane } from "./people.js";
+import { showNewShares, unconfirmedShares } from "./shares.js";
 import { sidebar } from "./sidebar.js";
-import { card, welcome } from "./welcome.js";
+import { loadUnsent, unsentEvents } from "./unsent.js";
+import { card, firstShares, welcome } from "./welcome.js";
 
 /** @typedef {import("./types").Pane} Pane */
 /** @typedef {import("./types").Pulse & {event: "changed"}} Changed */
@@ -28,15 +32,27 @@ function emptyPane() {
   return { node, refresh: async () => {}, focus() {} };
 }
 
+async function nameRemovers() {
+  /** @type {import("./types").Notice[]} */
+  const log = await all({ device: "log" });
+  const labels = Object.assign({}, ...log.map((notice) => notice.labels));
+  const { barred_by, removed_by } = model.me;
+  return (barred_by ? [barred_by] : removed_by)
+    .map((signer) => labels[signer] || signer.slice(0, 8))
+    .join(" and ");
+}
+
 /**
  * Draws the app, and returns what to do when the device has news.
  * @param {HTMLElement} root
  */
 async function shell(root) {
-  await Promise.all([loadStatus(), loadChats()]);
+  await Promise.all([loadStatus(), loadChats(), loadUnsent()]);
   const side = sidebar();
   const main = h("main", "");
   const banner = h("div", { className: "banner", role: "status" });
+  const heldBanner = h("div", { className: "banner held", role: "status" });
+  const sharesBanner = h("div", "banner");
   let pane = emptyPane();
 
   const route = () => {
@@ -49,26 +65,49 @@ async function shell(root) {
     side.draw();
     pane.focus();
   };
-  fill(root, banner, h("div", "shell", side.node, main));
+  fill(root, banner, heldBanner, sharesBanner, h("div", "shell", side.node, main));
   addEventListener("hashchange", route);
+  unsentEvents.addEventListener("change", () => {
+    side.draw();
+    pane.refresh("unsent");
+  });
   route();
 
   let offline = false;
+  let removers = "";
   const drawBanner = () => {
-    const by = model.me.removed_by.map((signer) => signer.slice(0, 8)).join(", ");
-    const removed = `This device was removed by ${by}. To return, link or recover in a new home folder.`;
+    const removed = `This device was removed by ${removers}. To return, link or recover in a new home folder.`;
+    const barred = `${removers} has asked to remove this device, which can't read or send until that is settled.`;
+    const answer = [
+      ` If that wasn't you, remove ${removers} here and on your other devices, within three days. `,
+      h("a", { href: "#/devices" }, "Answer it"),
+    ];
     const waiting = offline && "Not up to date. Connecting and catching up…";
-    fill(banner, model.me.removed ? removed : waiting);
+    const { removed: out, barred_by, removed_by } = model.me;
+    const byOne =
+      removed_by.length === 1 && ![model.me.device, "recovery"].includes(removed_by[0] ?? "");
+    if (out) fill(banner, removed, ...(byOne ? answer : []));
+    else fill(banner, ...(barred_by ? [barred, ...answer] : [waiting]));
   };
   const refreshChats = coalesce(async () => {
+    const before = model.chats;
     await loadChats();
+    notify(before);
+    drawHeld(heldBanner, seen?.held ?? []);
     side.draw();
     await pane.refresh("chats");
   });
   const refreshAccount = coalesce(async () => {
     await loadStatus();
+    if (model.me.removed || model.me.barred_by) removers = await nameRemovers();
     drawBanner();
     await Promise.all([side.refreshAccount(), pane.refresh("account")]);
+  });
+
+  const refreshVault = coalesce(async () => {
+    const [made] = await Promise.all([unconfirmedShares(), loadUnsent()]);
+    const show = made && button("Show them", () => showNewShares(made), "quiet");
+    fill(sharesBanner, made && "You have new recovery shares to save.", show);
   });
 
   /** @type {Changed | undefined} */
@@ -76,15 +115,17 @@ async function shell(root) {
   let timer = 0;
   return (/** @type {Changed} */ now) => {
     if (now.chats !== seen?.chats) refreshChats();
-    if (now.account !== seen?.account) refreshAccount();
-    if (now.current !== seen?.current) {
+    if (now.account !== seen?.account || now.caught_up !== seen?.caught_up) refreshAccount();
+    if (now.vault !== seen?.vault || now.account !== seen?.account) refreshVault();
+    if (now.caught_up !== seen?.caught_up) {
       clearTimeout(timer);
       const show = () => {
-        offline = !now.current;
+        offline = !now.caught_up;
         drawBanner();
       };
-      timer = window.setTimeout(show, now.current ? 0 : OFFLINE_AFTER_MS);
+      timer = window.setTimeout(show, now.caught_up ? 0 : OFFLINE_AFTER_MS);
     }
+    if (JSON.stringify(now.held) !== JSON.stringify(seen?.held)) drawHeld(heldBanner, now.held);
     seen = now;
   };
 }
@@ -93,16 +134,24 @@ async function shell(root) {
 async function start(root) {
   /** @type {ReturnType<typeof shell> | undefined} */
   let app;
+  model.about = await (await request("/api/about")).json();
+  let join = () => {};
   /** @param {boolean} member */
   const open = async (member) => {
-    if (!member) await welcome(root);
+    const joined = new Promise((resolve) => {
+      join = () => resolve(undefined);
+    });
+    if (!member) await welcome(root, joined);
+    await firstShares(root);
     return shell(root);
   };
   await stream("follow", (/** @type {import("./types").Pulse} */ pulse) => {
     if (pulse.event === "warning") return toast(pulse.message);
     app ??= open(pulse.member);
+    if (pulse.member) join();
     app.then((changed) => changed(pulse), toast);
   });
+  throw new Unreachable("Lanternpost has stopped.");
 }
 
 takeToken();
@@ -110,6 +159,7 @@ addEventListener("hashchange", () => takeToken() && location.reload());
 const root = document.getElementById("app") ?? document.body;
 start(root).catch((problem) => {
   const known = problem instanceof Unreachable || !(problem instanceof TypeError);
-  const text = known ? problem.message : "Lanternpost has stopped. Run `lanternpost ui` again.";
-  fill(root, card("Not connected to your device", h("p", "", text)));
+  const text = known ? problem.message : "Lanternpost has stopped.";
+  const again = [h("p", "", "To come back, run:"), h("code", "secret", model.about.command)];
+  fill(root, card("Not connected to your device", h("p", "", text), ...again));
 });

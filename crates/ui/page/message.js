@@ -5,10 +5,13 @@ import { ask, button, clock, day, dialog, h } from "./dom.js";
 import { model } from "./model.js";
 
 /** @typedef {import("./types").Message} Message */
+/** @typedef {import("./types").MemberChange} MemberChange */
 /** @typedef {{reply(message: Message): void, edit(message: Message): void, jump(seq: number): void}} Actions */
-/** @typedef {{message: Message, newDay: boolean, opens: boolean}} Row */
+/** @typedef {{message: Message, newDay: boolean, opens: boolean, firstNew: boolean, canWrite: boolean, changes: MemberChange[]}} Row */
 
 const EMOJI = ["👍", "❤️", "😂", "😮", "😢", "🙏", "🎉"];
+/** Direction marks end a link, so that none can make its address read as another. */
+const LINK = /(\bhttps?:\/\/[^\s<>"\p{C}、。，！？（）「」]+)/iu;
 const RUN_MS = 5 * 60_000;
 const PLACEHOLDERS = {
   deleted: "This message was deleted.",
@@ -17,17 +20,41 @@ const PLACEHOLDERS = {
 };
 
 /**
+ * A message's place at the cluster, which is what a change of members has.
+ * @param {Message | undefined} message
+ */
+export function place(message) {
+  return (message?.seq ?? 0) % 2 ** 40;
+}
+
+/** @param {MemberChange} change */
+export function changeNode({ name, added_by }) {
+  const who = (/** @type {string} */ name) => (name ? `@${name}` : "someone");
+  const text =
+    added_by === null ? `${who(name)} left or was removed` : `${who(added_by)} added ${who(name)}`;
+  return h("div", "change", text);
+}
+
+/**
  * Groups messages into days, and into runs from one sender.
  * @param {Message[]} messages
+ * @param {MemberChange[]} memberChanges
+ * @param {number | null} firstNew
+ * @param {boolean} canWrite
  * @returns {Row[]}
  */
-export function rows(messages) {
+export function rows(messages, memberChanges, firstNew, canWrite) {
   const days = messages.map((message) => day(message.at_ms));
   return messages.map((message, at) => {
     const before = messages[at - 1];
     const newDay = days[at] !== days[at - 1];
-    const opens = newDay || before?.from !== message.from || message.at_ms - before.at_ms > RUN_MS;
-    return { message, newDay, opens };
+    const changes = memberChanges.filter((it) => it.seq > place(before) && it.seq < place(message));
+    const opens =
+      newDay ||
+      changes.length > 0 ||
+      before?.from !== message.from ||
+      message.at_ms - before.at_ms > RUN_MS;
+    return { message, newDay, opens, firstNew: message.seq === firstNew, canWrite, changes };
   });
 }
 
@@ -65,14 +92,50 @@ on their devices, and anyone may already have read or copied it.`;
   );
 }
 
-/** @param {Message} message */
-function reactionsNode(message) {
+/**
+ * Text, with its web addresses as links that show exactly where they lead.
+ * @param {string} text
+ */
+function linked(text) {
+  return text.split(LINK).flatMap((part, at) => {
+    if (at % 2 === 0) return [part];
+    let href = part.replace(/[.,;:!?'’”\]]+$/, "");
+    if (!href.includes("(")) href = href.replace(/[).,;:!?]+$/, "");
+    const url = URL.parse(href);
+    // In https://bank.example@evil.example, the first name is not the host.
+    if (!url || url.username || url.password) return [part];
+    const props = {
+      href,
+      title: url.href,
+      target: "_blank",
+      rel: "noopener noreferrer",
+      dir: "ltr",
+    };
+    return [h("a", props, href), part.slice(href.length)];
+  });
+}
+
+/** @param {import("./types").Quote} quote */
+export function quoteNode({ from, excerpt }) {
+  return h("blockquote", "", h("b", "", from), h("bdi", "", from ? excerpt : "An earlier message"));
+}
+
+/**
+ * @param {Message} message
+ * @param {boolean} canWrite
+ */
+function reactionsNode(message, canWrite) {
   const all = message.reactions ?? [];
   const chips = [...new Set(all.map((it) => it.emoji))].map((emoji) => {
     const who = all.filter((it) => it.emoji === emoji).map((it) => it.from);
     const chip = button(`${emoji} ${who.length}`, () => react(message, emoji), "chip");
     const ariaPressed = String(who.includes(model.me.name));
-    return Object.assign(chip, { title: who.join(", "), ariaPressed, tabIndex: -1 });
+    return Object.assign(chip, {
+      title: who.join(", "),
+      ariaPressed,
+      tabIndex: -1,
+      disabled: !canWrite,
+    });
   });
   return chips.length > 0 && h("div", "reactions", ...chips);
 }
@@ -81,7 +144,7 @@ function reactionsNode(message) {
  * @param {Row} row
  * @param {Actions} actions
  */
-export function messageNode({ message, newDay, opens }, actions) {
+export function messageNode({ message, newDay, opens, firstNew, canWrite, changes }, actions) {
   const { from, text, event, reply_to: quote } = message;
   const mine = from === model.me.name;
   /** @type {[label: string, key: string, act: () => void][]} */
@@ -91,15 +154,9 @@ export function messageNode({ message, newDay, opens }, actions) {
     ["Edit", "e", () => actions.edit(message)],
     ["Delete", "Delete", () => remove(message)],
   ];
-  const offered = event ? [] : tools.slice(0, mine ? 4 : 2);
+  const offered = event || !canWrite ? [] : tools.slice(0, mine ? 4 : 2);
   const quoted =
-    quote &&
-    h(
-      "blockquote",
-      { onclick: () => actions.jump(quote.seq) },
-      h("b", "", quote.from),
-      h("bdi", "", quote.from ? quote.excerpt : "An earlier message"),
-    );
+    quote && Object.assign(quoteNode(quote), { onclick: () => actions.jump(quote.seq) });
   const time = h("time", "", clock.format(Math.min(message.at_ms, 8e15)));
   const saved = mine && h("span", { title: "Saved", ariaLabel: "Saved", role: "img" }, " ✓");
   const bubble = h(
@@ -109,13 +166,21 @@ export function messageNode({ message, newDay, opens }, actions) {
     quoted,
     event
       ? h("i", "text muted", PLACEHOLDERS[event])
-      : h("span", { className: "text", dir: "auto" }, text),
+      : h("span", { className: "text", dir: "auto" }, ...linked(text ?? "")),
     h("small", "meta", message.edited && "edited ", time, saved),
     h("div", "actions", ...offered.map(([label, , act]) => button(label, act, "quiet"))),
   );
   const className = ["message", mine && "mine", opens && "opens"].filter(Boolean).join(" ");
   const dayNode = newDay && h("div", "day", day(message.at_ms));
-  const node = h("article", { className, tabIndex: -1 }, dayNode, bubble, reactionsNode(message));
+  const node = h(
+    "article",
+    { className, tabIndex: -1 },
+    ...changes.map(changeNode),
+    dayNode,
+    firstNew && h("div", "new", "New messages"),
+    bubble,
+    reactionsNode(message, canWrite),
+  );
   node.dataset.key = String(message.seq);
   node.onkeydown = (pressed) => {
     const tool = offered.find(([, key]) => key === pressed.key);

@@ -8,6 +8,9 @@ export const model = {
   me: /** @type {import("./types").Status} */ ({}),
   /** @type {Chat[]} */
   chats: [],
+  /** @type {string[]} As `@name`. */
+  blocked: [],
+  about: /** @type {import("./types").About} */ ({ command: "lanternpost ui" }),
 };
 
 export async function loadStatus() {
@@ -15,7 +18,10 @@ export async function loadStatus() {
 }
 
 export async function loadChats() {
-  model.chats = await all("chats");
+  /** @type {[Chat[], import("./types").Person[]]} */
+  const [chats, people] = await Promise.all([all("chats"), all({ contact: "list" })]);
+  model.chats = chats;
+  model.blocked = people.filter((it) => it.standing === "blocked").map((it) => `@${it.name}`);
 }
 
 /**
@@ -29,6 +35,11 @@ export function nameOf(chat) {
 /** @param {string} name */
 export function chatNamed(name) {
   return model.chats.find((chat) => nameOf(chat) === name);
+}
+
+/** @param {string} name */
+export function canWriteIn(name) {
+  return !(model.me.removed || chatNamed(name)?.left || model.blocked.includes(name));
 }
 
 /**

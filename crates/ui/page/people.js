@@ -5,7 +5,7 @@ import { backLink } from "./chat.js";
 import { exportButtons, personDetails } from "./details.js";
 import { avatar, button, coalesce, field, form, h, input, reconcile } from "./dom.js";
 import { linkTo } from "./model.js";
-import { revealShare } from "./shares.js";
+import { revealShare, SHARE_STATES } from "./shares.js";
 
 /**
  * @param {string} title
@@ -43,11 +43,11 @@ function personNode({ name, standing }) {
 }
 
 /** @param {import("./types").HeldShare} held */
-function heldNode({ from }) {
+function heldNode({ from, state }) {
   return h(
     "li",
     "",
-    h("span", "grow", `@${from}`),
+    h("span", "grow lines", `@${from}`, h("small", "", SHARE_STATES[state])),
     button("Reveal", () => revealShare(from), "quiet"),
   );
 }
@@ -71,5 +71,9 @@ export function peoplePane() {
     section("All your chats", exportButtons()),
   );
   refresh();
-  return { node, refresh, focus: () => node.querySelector("h2")?.focus() };
+  return {
+    node,
+    refresh: async (changed) => (changed === "unsent" ? undefined : refresh()),
+    focus: () => node.querySelector("h2")?.focus(),
+  };
 }

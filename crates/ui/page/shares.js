@@ -1,16 +1,53 @@
-// Recovery shares: showing them once, replacing them, and leaving one with a friend.
+// Recovery shares: showing new ones until they are saved, replacing them, and leaving one with a friend.
 
-import { all, one, save } from "./api.js";
-import { ask, button, dialog, download, field, h, input, sharesInput, toast } from "./dom.js";
+import { all, one, save, warnings } from "./api.js";
+import { ask, button, dialog, download, field, form, h, input, sharesInput, toast } from "./dom.js";
+
+/** @typedef {import("./types").Shares} Shares */
+
+export const SHARE_STATES = {
+  in_force: "It is in force.",
+  replaced: "It has been replaced, and no longer works.",
+  unknown: "It may have been replaced.",
+};
+const FATES = {
+  in_force: "This device keeps them until you say that you have saved them.",
+  prepared:
+    "They start to work once you say that you have saved them. Until then, the old ones do.",
+  unknown: "They may already have taken the old ones' place. Keep both sets, and confirm again.",
+};
+
+/** The shares in force, from when they are typed until their successors are. It is never stored. */
+let current = "";
 
 /**
- * @param {import("./types").Shares} made
+ * New shares that the user has not yet said are saved.
+ * @returns {Promise<Shares | undefined>}
+ */
+export async function unconfirmedShares() {
+  return /** @type {Shares[]} */ (await all({ shares: "unconfirmed" }))[0];
+}
+
+/**
+ * @param {Shares} made
  * @param {() => void} done
  */
-export async function sharesView({ shares, need }, done) {
+export async function sharesView({ shares, need, state }, done) {
   /** @type {{kit: string}} */
   const { kit } = await one({ shares: { kit: { shares, need } } });
-  await all({ shares: { shown: { shares } } });
+  const old = sharesInput();
+  const confirm = async () => {
+    const replace = { confirm: { old: current || old.value, new: shares } };
+    const said = await warnings({ shares: state === "in_force" ? { shown: { shares } } : replace });
+    current = "";
+    said.forEach(toast);
+    done();
+  };
+  const abandon = async () => {
+    await all({ shares: "abandon" });
+    current = "";
+    done();
+  };
   const print = () => {
     const page = h("pre", "kit", kit);
     document.body.append(page);
@@ -18,7 +55,7 @@ export async function sharesView({ shares, need }, done) {
     window.print();
   };
   const why = `If you lose every device, any ${need} of these bring back your account and history. \
-They are shown only now. Keep each in its own place.`;
+Keep each in its own place. ${FATES[state]}`;
   return h(
     "div",
     "stack",
@@ -30,27 +67,51 @@ They are shown only now. Keep each in its own place.`;
       button("Print the kit", print),
       button("Download the kit", () => download("lanternpost-kit.txt", kit)),
     ),
-    button("I have saved them", done, "primary"),
+    form(
+      "I have saved them",
+      confirm,
+      state !== "in_force" && !current && field("Current shares", old),
+    ),
+    state === "prepared" && button("Keep the old ones", abandon, "quiet"),
   );
+}
+
+/** @param {Shares} made */
+export async function showNewShares(made) {
+  let close = () => {};
+  const view = await sharesView(made, () => close());
+  dialog("Your new shares", (closeDialog) => {
+    close = closeDialog;
+    return [view];
+  });
 }
 
 export function replaceShares() {
   const shares = sharesInput();
+  const quorum = input({ required: false, pattern: "\\s*\\d\\d?\\s*(/|of)\\s*\\d\\d?\\s*" });
   const act = async () => {
-    let close = () => {};
-    const made = await one({ shares: { replace: { shares: shares.value } } });
-    const view = await sharesView(made, () => close());
-    dialog("Your new shares", (closeDialog) => {
-      close = closeDialog;
-      return [view];
-    });
+    const [need, of] = quorum.value.match(/\d+/g)?.map(Number) ?? [];
+    const recovery = need === undefined ? null : { need, of };
+    await all({ shares: { prepare: { shares: shares.value, recovery } } });
+    current = shares.value;
+    const made = await unconfirmedShares();
+    if (made) await showNewShares(made);
   };
   ask(
     "Replace the shares",
-    "Replace",
+    "Continue",
     act,
-    field("Current shares", shares, "They will stop working."),
+    field("Current shares", shares, "They work until you have saved the new ones."),
+    field("How many it takes", quorum, "Such as 3 of 5. Leave it empty to keep it as it is."),
   );
+}
+
+/** @param {() => void} done */
+export function useShares(done) {
+  const shares = sharesInput();
+  const act = () => one({ shares: { use: { shares: shares.value } } }).then(done);
+  const hint = "This device stays. All your others are removed at once.";
+  ask("Use your shares", "Remove the others", act, field("Recovery shares", shares, hint));
 }
 
 export function entrustShare() {
@@ -72,7 +133,11 @@ export function entrustShare() {
 /** @param {string} name */
 export async function revealShare(name) {
   /** @type {import("./types").HeldShare} */
-  const { share } = await one({ shares: { reveal: { name } } });
+  const { share, state } = await one({ shares: { reveal: { name } } });
   const advice = "Hand it back in person or by voice. A message asking for it may be from a thief.";
-  dialog(`The share of @${name}`, () => [h("code", "secret", share), h("p", "", advice)]);
+  dialog(`The share of @${name}`, () => [
+    state !== "in_force" && h("p", "danger", SHARE_STATES[state]),
+    h("code", "secret", share),
+    h("p", "", advice),
+  ]);
 }

@@ -2,15 +2,27 @@
 
 import { all, one } from "./api.js";
 import { ask, avatar, button, coalesce, field, fill, h, input, reconcile, when } from "./dom.js";
-import { linkTo, model, nameOf, names } from "./model.js";
+import { chatNamed, linkTo, model, nameOf, names } from "./model.js";
+import { notificationsButton } from "./notify.js";
+import { drafts, unsent } from "./unsent.js";
 
 /** @typedef {import("./types").Chat} Chat */
-/** @typedef {{href: string, title: string, group: boolean, line: string, at_ms: number, badge: string, open: boolean}} Entry */
+/** @typedef {{href: string, title: string, group: boolean, line: string, at_ms: number, badge: string, open: boolean, flag: string}} Entry */
+
+const RESULTS = 50;
+const FLAGS = {
+  sending: "",
+  waiting: "Waiting",
+  unconfirmed: "Unconfirmed",
+  refused: "Not sent",
+  unkept: "Not sent",
+};
 
 /** @param {Entry} entry */
-function entryNode({ href, title, group, line, at_ms, badge, open }) {
-  const top = h("span", "line", h("bdi", "title", title), h("time", "", when(at_ms)));
-  const bottom = h("span", "line", h("bdi", "preview", line), badge && h("span", "badge", badge));
+function entryNode({ href, title, group, line, at_ms, badge, open, flag }) {
+  const top = h("span", "line", h("bdi", "title", title), at_ms > 0 && h("time", "", when(at_ms)));
+  const preview = h("span", "preview", flag && h("b", "danger", `${flag}: `), h("bdi", "", line));
+  const bottom = h("span", "line", preview, badge && h("span", "badge", badge));
   const props = { href, className: "entry", ariaCurrent: open ? "page" : null };
   const node = h("a", props, avatar(title, group), h("span", "lines", top, bottom));
   node.dataset.key = href;
@@ -18,42 +30,61 @@ function entryNode({ href, title, group, line, at_ms, badge, open }) {
 }
 
 /**
- * @param {Chat} chat
+ * What waits in a chat, as a flag and a text.
+ * @param {string} name
+ * @param {boolean} open
+ */
+function unfinished(name, open) {
+  const stuck = unsent().findLast((item) => item.chat === name && FLAGS[item.status]);
+  if (stuck) return { flag: FLAGS[stuck.status], line: stuck.text.slice(0, 200) };
+  const draft = drafts.get(name)?.text;
+  return draft && !open ? { flag: "Draft", line: draft.slice(0, 200) } : {};
+}
+
+/**
+ * @param {Pick<Chat, "title"> & Partial<Chat>} chat
  * @returns {Entry}
  */
-function chatEntry(chat) {
-  const { title, group, last, unread } = chat;
-  const href = linkTo(nameOf(chat));
+function chatEntry({ chat = "", title, group = false, last, unread = 0, request, last_at_ms = 0 }) {
+  const name = group ? chat : title;
+  const href = linkTo(name);
   const from = last?.from === model.me.name ? "You" : group && last?.from;
   const line = last ? `${from ? `${from}: ` : ""}${last.excerpt}` : "No messages yet";
   const count = unread > 999 ? "999+" : String(unread || "");
+  const badge = request ? `request ${count}`.trim() : count;
   const open = `${location.hash}/`.startsWith(`${href}/`);
-  return {
-    href,
-    title,
-    group,
-    line,
-    at_ms: chat.last_at_ms,
-    badge: chat.request ? "request" : count,
-    open,
-  };
+  const entry = { href, title, group, line, at_ms: last_at_ms, badge, open, flag: "" };
+  return { ...entry, ...unfinished(name, open) };
 }
 
-/** @param {string} query */
-async function search(query) {
+/** A first message that waits has no conversation yet, and must be in the list all the same. */
+function chatEntries() {
+  const written = new Set([...unsent().map((item) => item.chat), ...drafts.keys()]);
+  const begun = [...written].filter((name) => name.startsWith("@") && !chatNamed(name));
+  const flagged = begun.map((title) => chatEntry({ title })).filter((entry) => entry.flag);
+  return [...flagged, ...model.chats.map(chatEntry)];
+}
+
+/** @param {string} text */
+function folded(text) {
+  return text.normalize("NFKC").toLowerCase().toUpperCase().replaceAll("I\u0307", "I");
+}
+
+/**
+ * @param {string} query
+ * @param {number} limit
+ */
+async function search(query, limit) {
   /** @type {import("./types").Message[]} */
-  const hits = await all({ search: { words: [query], limit: 50 } });
-  const titled = model.chats.filter((chat) =>
-    chat.title.toLowerCase().includes(query.toLowerCase()),
-  );
-  const found = hits.flatMap((hit) => {
+  const hits = await all({ search: { words: [query], limit: limit + 1 } });
+  const titled = model.chats.filter((chat) => folded(chat.title).includes(folded(query)));
+  const found = hits.slice(0, limit).flatMap((hit) => {
     const chat = model.chats.find((chat) => chat.chat === hit.chat);
     if (!chat) return [];
-    const line = `${hit.from}: ${hit.text?.slice(0, 200)}`;
-    const href = linkTo(nameOf(chat), hit.seq);
-    return [{ ...chatEntry(chat), href, line, at_ms: hit.at_ms, badge: "", open: false }];
+    const [href, line] = [linkTo(nameOf(chat), hit.seq), `${hit.from}: ${hit.excerpt}`];
+    return [{ ...chatEntry(chat), href, line, at_ms: hit.at_ms, badge: "", open: false, flag: "" }];
   });
-  return [...titled.map(chatEntry), ...found];
+  return { entries: [...titled.map(chatEntry), ...found], hasMore: hits.length > limit };
 }
 
 function newChat() {
@@ -89,15 +120,25 @@ export function sidebar() {
   const none = h("p", "muted none");
   const toSign = h("span", "badge");
 
+  let limit = RESULTS;
+  /** @param {number} most */
+  const show = (most) => {
+    limit = most;
+    return draw();
+  };
+  const more = button("Show older results", () => show(limit + RESULTS), "quiet");
+
   const draw = coalesce(async () => {
     const words = query.value.trim();
-    const entries = words ? await search(words) : model.chats.map(chatEntry);
+    const { entries, hasMore } = words ? await search(words, limit) : { entries: chatEntries() };
+    more.hidden = !hasMore;
     reconcile(list, entries, entryNode);
     fill(none, entries.length === 0 && (words ? "Nothing found." : "No chats yet."));
     const unread = model.chats.reduce((sum, chat) => sum + (chat.request ? 0 : chat.unread), 0);
     document.title = unread ? `(${unread}) Lanternpost` : "Lanternpost";
   });
-  query.oninput = draw;
+  query.oninput = () => show(RESULTS);
+  more.hidden = true;
 
   const refreshAccount = async () => {
     /** @type {import("./types").Proposal[]} */
@@ -109,7 +150,13 @@ export function sidebar() {
   const node = h(
     "aside",
     "",
-    h("header", "", avatar(model.me.name), h("h1", "", `@${model.me.name}`)),
+    h(
+      "header",
+      "",
+      avatar(model.me.name),
+      h("h1", "grow", `@${model.me.name}`),
+      notificationsButton(),
+    ),
     h(
       "div",
       "tools",
@@ -118,6 +165,7 @@ export function sidebar() {
     ),
     none,
     list,
+    more,
     h(
       "footer",
       "",

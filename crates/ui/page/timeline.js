@@ -2,7 +2,8 @@
 
 import { all } from "./api.js";
 import { h, reconcile, toast } from "./dom.js";
-import { messageNode, rows } from "./message.js";
+import { changeNode, messageNode, place, rows } from "./message.js";
+import { canWriteIn, chatNamed, model } from "./model.js";
 
 /** @typedef {import("./types").Message} Message */
 
@@ -14,23 +15,44 @@ const BOTTOM_PX = 40;
 export class Timeline {
   /** @type {Message[]} */
   messages = [];
+  /** @type {import("./types").MemberChange[]} */
+  #changes = [];
+  /** The changes of members since the newest message. */
+  #lastChanges = h("div", "");
   #hasOlder = false;
   #hasNewer = false;
   #queue = Promise.resolve();
   #paging = false;
+  /** Whether the window was at its end when it last moved, and so should stay there. */
+  #follows = true;
+  #top = 0;
+  /** @type {number | null} The message that the line for new ones is drawn above. */
+  #firstNew;
 
   /**
    * @param {string} chat
    * @param {import("./message.js").Actions} actions
-   * @param {HTMLElement} tail What follows the newest message.
+   * @param {{node: HTMLElement, draw(shown: Message[]): void}} tail What follows the newest message.
    * @param {() => void} onMove Called when the window or its scroll position has changed.
    */
   constructor(chat, actions, tail, onMove) {
     this.chat = chat;
     this.actions = actions;
+    this.tail = tail;
     this.onMove = onMove;
+    this.#firstNew = chatNamed(chat)?.first_unread ?? null;
     this.list = h("div", { role: "log", ariaLabel: "Messages" });
-    this.node = h("div", { className: "timeline", tabIndex: -1 }, this.list, tail);
+    this.node = h(
+      "div",
+      { className: "timeline", tabIndex: -1 },
+      this.list,
+      this.#lastChanges,
+      tail.node,
+    );
+    const sizes = new ResizeObserver(() => {
+      if (this.#follows) this.node.scrollTop = this.node.scrollHeight;
+    });
+    for (const node of [this.node, ...this.node.children]) sizes.observe(node);
     this.node.onscroll = () => this.#scrolled();
     this.list.onkeydown = (event) => {
       const from = document.activeElement?.closest("article");
@@ -45,11 +67,25 @@ export class Timeline {
 
   /** Whether the newest message is in sight. */
   get atEnd() {
-    return !this.#hasNewer && this.#below < BOTTOM_PX;
+    return !this.#hasNewer && this.#follows;
   }
 
   get #below() {
     return this.node.scrollHeight - this.node.scrollTop - this.node.clientHeight;
+  }
+
+  /** Shows the end, or the first unread message if the end would hide it. */
+  open() {
+    return this.#inTurn(async () => {
+      await this.#showEnd(true);
+      const line = this.list.querySelector(".new")?.getBoundingClientRect();
+      const inSight = line && line.top >= this.node.getBoundingClientRect().top;
+      if (this.#firstNew !== null && !inSight) await this.#showAround(this.#firstNew);
+    });
+  }
+
+  drawTail() {
+    this.tail.draw(this.messages);
   }
 
   toEnd() {
@@ -58,23 +94,28 @@ export class Timeline {
 
   /** @param {number} seq */
   jump(seq) {
-    return this.#inTurn(async () => {
-      const [older, newer] = await Promise.all([
-        this.#read({ before: seq, last: STEP }),
-        this.#read({ after: seq - 1, first: STEP }),
-      ]);
-      [this.#hasOlder, this.#hasNewer] = [older.length === STEP, newer.length === STEP];
-      this.#draw([...older, ...newer]);
-      const target = /** @type {HTMLElement | undefined} */ (this.list.children[older.length]);
-      target?.scrollIntoView({ block: "center" });
-      target?.focus({ preventScroll: true });
-    });
+    return this.#inTurn(async () => (await this.#showAround(seq))?.focus({ preventScroll: true }));
+  }
+
+  /** @param {number} seq */
+  async #showAround(seq) {
+    const [older, newer] = await Promise.all([
+      this.#read({ before: seq, last: STEP }),
+      this.#read({ after: seq - 1, first: STEP }),
+    ]);
+    [this.#hasOlder, this.#hasNewer] = [older.length === STEP, newer.length === STEP];
+    this.#draw([...older, ...newer]);
+    const target = /** @type {HTMLElement | undefined} */ (this.list.children[older.length]);
+    target?.scrollIntoView({ block: "center" });
+    this.#measure();
+    return target;
   }
 
   /** Reads the window again, for new messages and for changes to those in it. */
   refresh() {
     return this.#inTurn(async () => {
       const first = this.messages[0];
+      if (document.hidden) this.#firstNew = chatNamed(this.chat)?.first_unread ?? null;
       if (this.atEnd || !first) return this.#showEnd(false);
       const most = Math.min(MOST, this.messages.length + STEP);
       const messages = await this.#read({ after: first.seq - 1, first: most });
@@ -93,9 +134,18 @@ export class Timeline {
     [this.#hasOlder, this.#hasNewer] = [messages.length === STEP, false];
     this.#draw(messages);
     this.node.scrollTop = this.node.scrollHeight;
+    this.#measure();
+  }
+
+  #measure() {
+    this.#follows = !this.#hasNewer && this.#below < BOTTOM_PX;
+    this.#top = this.node.scrollTop;
   }
 
   #scrolled() {
+    // What grows below is no reason to stop following. Only scrolling up is.
+    if (!this.#follows || this.node.scrollTop < this.#top) this.#measure();
+    else this.#top = this.node.scrollTop;
     this.onMove();
     const older = this.#hasOlder && this.node.scrollTop < LOAD_WITHIN_PX;
     const newer = this.#hasNewer && this.#below < LOAD_WITHIN_PX;
@@ -132,7 +182,15 @@ export class Timeline {
     const anchor = nodes().find((node) => node.getBoundingClientRect().bottom > top);
     const was = anchor?.getBoundingClientRect().bottom ?? 0;
     this.messages = messages;
-    reconcile(this.list, rows(messages), (row) => messageNode(row, this.actions));
+    const newest = messages.at(-1);
+    if (newest?.from === model.me.name && newest.seq > (this.#firstNew ?? 0)) this.#firstNew = null;
+    const from = this.#hasOlder ? place(messages[0]) : 0;
+    const changes = this.#changes.filter((change) => change.seq > from);
+    const last = changes.filter((change) => !this.#hasNewer && change.seq > place(newest));
+    reconcile(this.#lastChanges, last, changeNode);
+    const drawn = rows(messages, changes, this.#firstNew, canWriteIn(this.chat));
+    reconcile(this.list, drawn, (row) => messageNode(row, this.actions));
+    this.drawTail();
     const now = nodes().find((node) => node.dataset.key === anchor?.dataset.key);
     if (now) this.node.scrollTop += now.getBoundingClientRect().bottom - was;
   }
@@ -141,8 +199,15 @@ export class Timeline {
    * @param {{before?: number, after?: number, first?: number, last?: number}} range
    * @returns {Promise<Message[]>}
    */
-  #read(range) {
-    return all({ history: { chat: this.chat, ...range } });
+  async #read(range) {
+    const { chat } = this;
+    /** @type {[Message[], import("./types").MemberChange[]]} */
+    const [messages, changes] = await Promise.all([
+      all({ history: { chat, ...range } }),
+      chatNamed(chat)?.group ? all({ group: { log: { chat } } }) : [],
+    ]);
+    this.#changes = changes;
+    return messages;
   }
 
   /** @param {() => Promise<void>} work */

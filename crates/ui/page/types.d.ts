@@ -7,10 +7,18 @@ export interface Status {
   grant: number;
   revoke: number;
   current: boolean;
+  account_current: boolean;
   removed: boolean;
   removed_by: string[];
+  barred_by: string | null;
   removing: boolean;
   encrypted: boolean;
+}
+
+/** Why a conversation's saved messages can't be shown yet. */
+export interface Held {
+  chat: string;
+  reason: string;
 }
 
 export interface Quote {
@@ -30,6 +38,7 @@ export interface Message {
   text?: string;
   event?: "deleted" | "unreadable" | "share";
   edited?: boolean;
+  excerpt?: string;
   reply_to?: Quote;
   reactions?: { from: string; emoji: string }[];
 }
@@ -42,8 +51,15 @@ export interface Chat {
   left: boolean;
   request: boolean;
   unread: number;
+  first_unread: number | null;
   last: Quote | null;
   last_at_ms: number;
+}
+
+export interface MemberChange {
+  seq: number;
+  name: string;
+  added_by: string | null;
 }
 
 export interface Sent {
@@ -52,13 +68,31 @@ export interface Sent {
   reason?: string;
 }
 
+export interface Unsent {
+  id: string;
+  chat: string;
+  text: string;
+  reply_to: Quote | null;
+  /** `unkept` is the page's own: the device has not taken the message. */
+  status: "sending" | "waiting" | "unconfirmed" | "refused" | "unkept";
+  reason: string | null;
+}
+
+export interface Draft {
+  text: string;
+  reply_to: Quote | null;
+  edit: [Quote, string] | null;
+}
+
 export interface Change {
   status: "done" | "confirmed" | "removing" | "pending";
+  backed_up?: false;
 }
 
 export interface Device {
   device: string;
   label: string;
+  linked_as: string;
   approved_by: string[];
   this: boolean;
 }
@@ -67,12 +101,15 @@ export interface Proposal {
   proposal: string;
   change: string;
   signed_by: string[];
+  advice: string;
 }
 
 export interface Notice {
   epoch: number;
   change: string;
   approved_by: string[];
+  at_ms: number | null;
+  labels: Record<string, string>;
 }
 
 export type RemovalPreview = Record<"approved" | "voided", { label: string }[]>;
@@ -86,20 +123,47 @@ export interface Person {
 export interface Shares {
   shares: string[];
   need: number;
+  state: "prepared" | "in_force" | "unknown";
 }
+
+export type ShareState = "in_force" | "replaced" | "unknown";
 
 export interface HeldShare {
   from: string;
+  state: ShareState;
   share?: string;
 }
 
+export interface Entrusted {
+  to: string;
+  number: number | null;
+  at_ms: number;
+  state: ShareState;
+}
+
+/** How the page was started. */
+export interface About {
+  cluster: string | null;
+  command: string;
+  label: string;
+}
+
 export type Pulse =
-  | { event: "changed"; chats: string; account: string; current: boolean; member: boolean }
+  | {
+      event: "changed";
+      chats: string;
+      account: string;
+      vault: string;
+      current: boolean;
+      caught_up: boolean;
+      held: Held[];
+      member: boolean;
+    }
   | { event: "warning"; message: string };
 
 /** What fills the main pane. */
 export interface Pane {
   node: HTMLElement;
-  refresh(changed: "chats" | "account"): Promise<void>;
+  refresh(changed: "chats" | "account" | "unsent"): Promise<void>;
   focus(): void;
 }

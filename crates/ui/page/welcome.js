@@ -1,8 +1,12 @@
 // The first run: sign up, link or recover.
 
-import { one, request, stream } from "./api.js";
-import { button, field, fill, form, h, input, sharesInput, toast } from "./dom.js";
-import { sharesView } from "./shares.js";
+import { one, stream } from "./api.js";
+import { button, describe, field, fill, form, h, input, sharesInput, toast } from "./dom.js";
+import { model } from "./model.js";
+import { sharesView, unconfirmedShares } from "./shares.js";
+
+/** Holds a link that waits for approval, so that a reload goes on with it. */
+const LINKING = "linking";
 
 /**
  * @param {string} title
@@ -14,14 +18,29 @@ export function card(title, ...children) {
 }
 
 /**
- * Ends once the device has an account and the user has seen all that they must.
+ * Ends once the user has saved the shares of a sign-up, however often the page is reloaded first.
  * @param {HTMLElement} root
+ */
+export async function firstShares(root) {
+  const made = await unconfirmedShares();
+  if (made?.state !== "in_force") return;
+  await new Promise((done, fail) => {
+    const show = (/** @type {HTMLElement} */ view) =>
+      fill(root, card("Save your recovery shares", view));
+    sharesView(made, () => done(undefined)).then(show, fail);
+  });
+}
+
+/**
+ * Ends once the device has an account, whether or not this tab got it one.
+ * @param {HTMLElement} root
+ * @param {Promise<void>} joined
  * @returns {Promise<void>}
  */
-export async function welcome(root) {
-  const offered = await (await request("/api/cluster")).text();
+export async function welcome(root, joined) {
+  const offered = model.about.cluster;
   const file = input({ type: "file", accept: ".json,application/json" });
-  const label = input({ value: "computer" });
+  const label = input({ value: model.about.label });
   const name = input();
   const joining = async () => ({
     cluster_json: offered || (await file.files?.[0]?.text()),
@@ -36,89 +55,93 @@ export async function welcome(root) {
     return node;
   };
 
-  return new Promise((done) => {
-    /**
-     * @param {string} title
-     * @param {() => Promise<unknown>} act
-     * @param {...HTMLElement} fields
-     */
-    const step = (title, act, ...fields) => {
-      const cluster =
-        !offered && field("Cluster file", file, "The cluster.json from its operator.");
-      const rest = [field("This device's name", label), cluster];
-      show(title, form("Continue", act, ...fields, ...rest), button("Back", choose, "quiet"));
-    };
+  /** @type {Promise<unknown>} A sign-up or a recovery goes on for a while after the device has joined. */
+  let working = Promise.resolve();
+  /** @param {unknown} command */
+  const join = (command) => {
+    working = one(command);
+    return working;
+  };
 
-    const signUp = () => {
-      const invitation = input({ required: false });
-      const act = async () => {
-        const signup = {
-          ...(await joining()),
-          name: name.value,
-          invitation: invitation.value || null,
-        };
-        show("Save your recovery shares", await sharesView(await one({ signup }), done));
-      };
-      const invited = field("Invitation", invitation, "Only if the cluster asks for one.");
-      step(
-        "Create an account",
-        act,
-        field("Your name", name, "People write to you by it."),
-        invited,
-      );
-    };
+  /**
+   * @param {string} title
+   * @param {() => Promise<unknown>} act
+   * @param {...HTMLElement} fields
+   */
+  const step = (title, act, ...fields) => {
+    const cluster = !offered && field("Cluster file", file, "The cluster.json from its operator.");
+    const rest = [field("This device's name", label), cluster];
+    show(title, form("Continue", act, ...fields, ...rest), button("Back", choose, "quiet"));
+  };
 
-    const link = () => {
-      const cancel = new AbortController();
-      /** @param {{code?: string, event?: string}} line */
-      const onLine = ({ code, event }) => {
-        if (event === "linked") done();
-        if (code === undefined) return;
-        const back = () => {
-          cancel.abort();
-          choose();
-        };
-        show(
-          "Approve this device",
-          h("p", "", "On a device that is already linked, open Devices and enter this code."),
-          h("code", "secret", code),
-          button("Copy", () => navigator.clipboard.writeText(code)),
-          h("p", { className: "waiting", role: "status" }, "Waiting for approval…"),
-          button("Back", back, "quiet"),
-        );
-      };
-      const act = async () => {
-        await stream(
-          { link: { ...(await joining()), name: name.value } },
-          onLine,
-          cancel.signal,
-        ).catch((error) => {
-          if (name.isConnected) throw error;
-          if (!cancel.signal.aborted) toast(error);
-        });
-      };
-      step("Link this device", act, field("Your name", name));
-    };
+  const signUp = () => {
+    const invitation = input({ required: false });
+    const act = async () =>
+      join({
+        signup: { ...(await joining()), name: name.value, invitation: invitation.value || null },
+      });
+    const invited = field("Invitation", invitation, "Only if the cluster asks for one.");
+    step("Create an account", act, field("Your name", name, "People write to you by it."), invited);
+  };
 
-    const recover = () => {
-      const shares = sharesInput();
-      const act = async () => {
-        await one({ recover: { ...(await joining()), shares: shares.value } });
-        done();
-      };
-      const hint = "Type them, or paste the kit. All your other devices will be removed.";
-      step("Recover your account", act, field("Recovery shares", shares, hint));
+  /** @param {unknown} link */
+  const awaitApproval = async (link) => {
+    const cancel = new AbortController();
+    const back = () => {
+      cancel.abort();
+      choose();
     };
-
-    const choose = () => {
+    /** @param {{code?: string}} line */
+    const onLine = ({ code }) => {
+      if (code === undefined) return;
+      sessionStorage.setItem(LINKING, JSON.stringify(link));
       show(
-        "Lanternpost",
-        h("p", "muted", "Private messages, on all of your devices. Your keys stay on them."),
-        button("Create an account", signUp, "primary"),
-        button("Link to my account", link),
-        button("Recover my account", recover),
+        "Approve this device",
+        h("p", "", "On a device that is already linked, open Devices and enter this code."),
+        h("code", "secret", code),
+        button("Copy", () => navigator.clipboard.writeText(code)),
+        h("p", { className: "waiting", role: "status" }, "Waiting for approval…"),
+        button("Back", back, "quiet"),
       );
     };
-    choose();
-  });
+    await stream({ link }, onLine, cancel.signal).catch((error) => {
+      if (name.isConnected) throw error;
+      // A reload ends the stream with a TypeError, and the link must outlast that.
+      if (cancel.signal.aborted || error instanceof TypeError || hasJoined) return;
+      sessionStorage.removeItem(LINKING);
+      show("Not linked", h("p", "problem", describe(error)), button("Back", choose));
+    });
+  };
+
+  const link = () => {
+    const act = async () => awaitApproval({ ...(await joining()), name: name.value });
+    step("Link this device", act, field("Your name", name));
+  };
+
+  const recover = () => {
+    const shares = sharesInput();
+    const act = async () => join({ recover: { ...(await joining()), shares: shares.value } });
+    const hint = "Type them, or paste the kit. All your other devices will be removed.";
+    step("Recover your account", act, field("Recovery shares", shares, hint));
+  };
+
+  const choose = () => {
+    sessionStorage.removeItem(LINKING);
+    show(
+      "Lanternpost",
+      h("p", "muted", "Private messages, on all of your devices. Your keys stay on them."),
+      button("Create an account", signUp, "primary"),
+      button("Link to my account", link),
+      button("Recover my account", recover),
+    );
+  };
+
+  let hasJoined = false;
+  const waiting = sessionStorage.getItem(LINKING);
+  choose();
+  if (waiting) awaitApproval(JSON.parse(waiting));
+  await joined;
+  hasJoined = true;
+  sessionStorage.removeItem(LINKING);
+  await working.catch(toast);
 }

@@ -48,20 +48,29 @@ struct Site {
     app: App,
     address: SocketAddr,
     token: String,
-    cluster_json: String,
+    /// What the page needs to know of how it was started, as JSON.
+    about: String,
 }
 
 impl Server {
     /// Listens on loopback. Port 0 picks a free one. `cluster_json` saves a new user from choosing
-    /// the file in the page.
-    pub async fn bind(app: App, port: u16, cluster_json: Option<String>) -> io::Result<Self> {
+    /// the file in the page. `command` is how to serve the page again once this has stopped.
+    pub async fn bind(
+        app: App,
+        port: u16,
+        cluster_json: Option<String>,
+        command: String,
+    ) -> io::Result<Self> {
+        let label = lanternpost_app::default_label();
+        let about =
+            serde_json::json!({"cluster": cluster_json, "command": command, "label": label});
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await?;
         let site = Site {
             // The device follows the cluster for as long as it is open, so reads need not wait.
             app: app.without_sync(),
             address: listener.local_addr()?,
             token: hex::encode(rand::random::<[u8; 24]>()),
-            cluster_json: cluster_json.unwrap_or_default(),
+            about: about.to_string(),
         };
         Ok(Self { listener, site: Arc::new(site) })
     }
@@ -71,19 +80,19 @@ impl Server {
         format!("http://{}/#{}", self.site.address, self.site.token)
     }
 
-    /// Answers requests until it is dropped.
+    /// Answers requests, and sends what the page has queued, until it is dropped.
     pub async fn serve(self) -> io::Result<()> {
         let router = Router::new()
             .route("/api/run", post(run))
-            .route(
-                "/api/cluster",
-                get(async |State(site): State<Arc<Site>>| site.cluster_json.clone()),
-            )
+            .route("/api/about", get(async |State(site): State<Arc<Site>>| site.about.clone()))
             .fallback(get(assets::serve))
             .layer(middleware::from_fn_with_state(self.site.clone(), guard))
-            .with_state(self.site);
+            .with_state(self.site.clone());
         let listener = self.listener.tap_io(|socket| drop(socket.set_nodelay(true)));
-        axum::serve(listener, router).await
+        tokio::select! {
+            ended = axum::serve(listener, router) => ended,
+            never = self.site.app.send_unsent() => match never {},
+        }
     }
 }
 

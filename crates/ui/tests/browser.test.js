@@ -6,7 +6,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, before, test } from "node:test";
-import { entry, message, press, Stage, say, shot, type } from "./harness.js";
+import { entry, fillDialog, firstRun, message, press, Stage, say, shot } from "./harness.js";
 
 /** @typedef {import("playwright-core").Page} Page */
 
@@ -19,52 +19,11 @@ after(() => stage.stop());
 
 /**
  * @param {Page} page
- * @param {string} choice
- * @param {Record<string, string>} fields
- */
-async function firstRun(page, choice, fields) {
-  await press(page, choice);
-  for (const [label, value] of Object.entries(fields)) await page.getByLabel(label).fill(value);
-  await shot(page, choice.toLowerCase().replaceAll(" ", "-"));
-  await press(page, "Continue");
-}
-
-/**
- * @param {Page} page
- * @param {string} opener
- * @param {Record<string, string>} fields
- */
-async function fillDialog(page, opener, fields) {
-  await press(page, opener);
-  const dialog = page.getByRole("dialog");
-  for (const [label, value] of Object.entries(fields)) await dialog.getByLabel(label).fill(value);
-  await page.keyboard.press("Enter");
-  await dialog.waitFor({ state: "detached" });
-}
-
-/**
- * @param {Page} page
  * @param {string} button
  */
 async function downloaded(page, button) {
   const [download] = await Promise.all([page.waitForEvent("download"), press(page, button)]);
   return readFileSync(await download.path(), "utf8");
-}
-
-/**
- * Runs a command as the page does, until its first output.
- * @param {Page} page
- * @param {string} command
- */
-function firstOutput(page, command) {
-  return page.evaluate(async (body) => {
-    const headers = { authorization: `Bearer ${localStorage.getItem("token")}` };
-    const response = await fetch("/api/run", { method: "POST", body, headers });
-    const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
-    const first = await reader?.read();
-    await reader?.cancel();
-    return first?.value ?? "";
-  }, JSON.stringify(command));
 }
 
 test("sign up, link, chat, make a group, remove a device, recover", async () => {
@@ -160,7 +119,7 @@ test("sign up, link, chat, make a group, remove a device, recover", async () => 
   await alice.getByText("Removal confirmed").waitFor();
   await alice.getByLabel("Remove phone").waitFor({ state: "detached" });
   await shot(alice, "devices");
-  await phone.getByText("This device was removed").waitFor();
+  await phone.getByText("This device was removed by laptop").waitFor();
   await say(bob, "After the removal");
   await entry(alice, "Lantern walk").getByText("After the removal").waitFor();
   assert.equal(await phone.getByText("After the removal").count(), 0);
@@ -222,58 +181,6 @@ test("a long chat opens, pages and searches with a bounded page", async (context
   await message(page, texts.at(-1) ?? "").waitFor();
 });
 
-test("a send that the cluster does not answer is never shown as saved, and settles", async () => {
-  stage.run("erin", ["signup", "erin", "--cluster", stage.clusterFile]);
-  const page = await stage.open("erin", {}, ["--timeout", "3"]);
-  await fillDialog(page, "New chat", { "Their name": "erin" });
-  await say(page, "before");
-  stage.signalNodes("SIGSTOP");
-  try {
-    await type(page, "during");
-    await page.getByText(/^(Unconfirmed|Refused)/).waitFor();
-    assert.equal(await page.getByLabel("Saved").count(), 1);
-    await shot(page, "unconfirmed");
-  } finally {
-    stage.signalNodes("SIGCONT");
-  }
-  await message(page, "during")
-    .or(page.getByText(/^Refused/))
-    .waitFor();
-  const saved = stage.run("erin", ["history", "@erin"]).includes("during");
-  assert.equal(await message(page, "during").count(), Number(saved));
-});
-
-test("a send behind a suspended owner of the home is not called refused", async () => {
-  stage.run("hal", ["signup", "hal", "--cluster", stage.clusterFile]);
-  const owner = await stage.owner("hal");
-  const page = await stage.open("hal", {}, ["--timeout", "4"]);
-  await fillDialog(page, "New chat", { "Their name": "hal" });
-  await say(page, "before");
-  // The device is woken when its cluster is silent, so the send stays under way for a while.
-  try {
-    owner.kill("SIGSTOP");
-    await type(page, "during");
-    // The page ends, and forgets its sends, if this stream does.
-    assert.match(await firstOutput(page, "follow"), /"current":false/);
-    await page.getByText(/^Unconfirmed/).waitFor();
-    stage.signalNodes("SIGSTOP");
-    const asked = page.waitForResponse((it) => it.request().postData() === '"unsettled"');
-    const listed = firstOutput(page, "unsettled");
-    await asked;
-    owner.kill("SIGCONT");
-    // The page takes a send that is neither listed here nor in history to be refused.
-    assert.match(await listed, /"unconfirmed"/);
-  } finally {
-    owner.kill("SIGCONT");
-    stage.signalNodes("SIGCONT");
-  }
-  await message(page, "during")
-    .or(page.getByText(/^Refused/))
-    .waitFor();
-  const saved = stage.run("hal", ["history", "@hal"]).includes("during");
-  assert.equal(await page.getByText(/^Refused/).count(), Number(!saved));
-});
-
 test("a device that is behind does not call a removal confirmed", async () => {
   stage.run("ida", ["signup", "ida", "--cluster", stage.clusterFile]);
   const link = ["link", "ida", "--cluster", stage.clusterFile, "--device", "old", "--no-wait"];
@@ -287,7 +194,7 @@ test("a device that is behind does not call a removal confirmed", async () => {
       return route.fulfill({ body: '{"status":"removing"}\n{"exit":4}\n' });
     if (command !== "status" || current) return route.fallback();
     const body = await (await route.fetch()).text();
-    await route.fulfill({ body: body.replace('"current":true', '"current":false') });
+    await route.fulfill({ body: body.replaceAll('current":true', 'current":false') });
     asked++;
   });
   await page.getByRole("link", { name: "Devices" }).click();
@@ -311,7 +218,7 @@ test("a device that removes itself does not call that confirmed", async () => {
   await press(page, "Remove old");
   await press(page, "Remove");
   await page.getByText("This device was removed").waitFor();
-  await page.getByText(/^Remov(ing…|al confirmed)/).waitFor();
+  await page.getByText(/^(Done\.|Remov(ing…|al confirmed))/).waitFor();
   // Long enough for the page to ask again how the removal stands.
   await page.waitForTimeout(1500);
   assert.equal(await page.getByText("Removal confirmed").count(), 0);

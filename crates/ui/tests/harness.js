@@ -16,6 +16,7 @@ import { chromium } from "playwright-core";
 const PROGRAM =
   process.env.LANTERNPOST ??
   fileURLToPath(new URL("../../../target/debug/lanternpost", import.meta.url));
+const PATIENCE_MS = Number(process.env.PATIENCE_MS ?? 30_000);
 
 export class Stage {
   folder = mkdtempSync(join(tmpdir(), "lanternpost-browser-"));
@@ -53,20 +54,62 @@ export class Stage {
    * @param {string[]} [args]
    */
   async open(home, options = {}, args = ["--cluster", this.clusterFile]) {
-    const { url } = JSON.parse(await this.#firstLine([...this.#home(home), "ui", ...args]));
-    const page = await this.blank(options);
+    const [url, page] = await Promise.all([this.serve(home, args), this.blank(options)]);
     await page.goto(url);
     return page;
+  }
+
+  /**
+   * Starts `ui`, and returns its link.
+   * @param {string} home
+   * @param {string[]} [args]
+   * @returns {Promise<string>}
+   */
+  async serve(home, args = []) {
+    return JSON.parse(await this.#firstLine([...this.#home(home), "ui", ...args])).url;
+  }
+
+  /**
+   * Ends a home's latest `ui`.
+   * @param {string} home
+   * @param {NodeJS.Signals} signal
+   */
+  async stopServing(home, signal) {
+    const folder = join(this.folder, home);
+    const child = this.#children.findLast((it) => it.spawnargs.includes(folder));
+    assert(child);
+    child.kill(signal);
+    await once(child, "exit");
+  }
+
+  /**
+   * Makes an account in a home of its name, and returns its shares.
+   * @param {string} name
+   * @param {string[]} args
+   * @returns {string[]}
+   */
+  signUp(name, ...args) {
+    return JSON.parse(this.run(name, ["signup", name, "--cluster", this.clusterFile, ...args]))
+      .shares;
+  }
+
+  /**
+   * Links a second or third device, in a home of its label.
+   * @param {string} name
+   * @param {string} label
+   */
+  link(name, label) {
+    const link = ["link", name, "--cluster", this.clusterFile, "--device", label, "--no-wait"];
+    this.run(name, ["device", "approve", JSON.parse(this.run(label, link)).code]);
   }
 
   /** @param {import("playwright-core").BrowserContextOptions} [options] */
   async blank(options = {}) {
     assert(this.#browser);
-    const page = await this.#browser.newPage({
-      viewport: { width: 1100, height: 680 },
-      ...options,
-    });
-    page.setDefaultTimeout(Number(process.env.PATIENCE_MS ?? 30_000));
+    const page = await (
+      await this.#browser.newContext({ viewport: { width: 1100, height: 680 }, ...options })
+    ).newPage();
+    page.setDefaultTimeout(PATIENCE_MS);
     page.on("pageerror", (error) => this.faults.push(String(error.stack)));
     return page;
   }
@@ -108,11 +151,14 @@ export class Stage {
     return child;
   }
 
-  /** @param {NodeJS.Signals} signal */
-  signalNodes(signal) {
+  /**
+   * @param {NodeJS.Signals} signal
+   * @param {number} [count]
+   */
+  signalNodes(signal, count) {
     /** @type {{pid: number}[]} */
     const nodes = JSON.parse(readFileSync(join(this.folder, "dev", "nodes.json"), "utf8"));
-    for (const { pid } of nodes) process.kill(pid, signal);
+    for (const { pid } of nodes.slice(0, count)) process.kill(pid, signal);
   }
 
   /** @param {string} home */
@@ -122,7 +168,11 @@ export class Stage {
 
   /** @param {string[]} args */
   async #firstLine(args) {
-    const child = spawn(PROGRAM, args, { env: this.#env, stdio: ["ignore", "pipe", "inherit"] });
+    const child = spawn(PROGRAM, args, { env: this.#env, stdio: ["ignore", "pipe", "pipe"] });
+    child.stderr.on(
+      "data",
+      (text) => /^(error|warning|thread)/m.test(text) && process.stderr.write(text),
+    );
     this.#children.push(child);
     for await (const line of createInterface(child.stdout)) {
       if (line.includes("ready")) return line;
@@ -164,7 +214,7 @@ export function message(page, text) {
  * @param {string} text
  */
 export async function type(page, text) {
-  await page.getByRole("textbox", { name: "Message" }).fill(text);
+  await box(page).fill(text);
   await page.keyboard.press("Enter");
 }
 
@@ -187,4 +237,46 @@ export function entry(page, title) {
     .getByRole("navigation")
     .getByRole("link")
     .filter({ has: page.getByText(title, { exact: true }) });
+}
+
+/**
+ * @param {Page} page
+ * @param {string} choice
+ * @param {Record<string, string>} fields
+ */
+export async function firstRun(page, choice, fields) {
+  await press(page, choice);
+  for (const [label, value] of Object.entries(fields)) await page.getByLabel(label).fill(value);
+  await shot(page, choice.toLowerCase().replaceAll(" ", "-"));
+  await press(page, "Continue");
+}
+
+/**
+ * @param {Page} page
+ * @param {string} opener
+ * @param {Record<string, string>} fields
+ */
+export async function fillDialog(page, opener, fields) {
+  await press(page, opener);
+  const dialog = page.getByRole("dialog");
+  for (const [label, value] of Object.entries(fields)) await dialog.getByLabel(label).fill(value);
+  await page.keyboard.press("Enter");
+  await dialog.waitFor({ state: "detached" });
+}
+
+/**
+ * Waits until `test` holds.
+ * @param {() => unknown} test
+ */
+export async function until(test) {
+  const end = Date.now() + PATIENCE_MS;
+  while (!(await test())) {
+    assert(Date.now() < end, `never came true: ${test}`);
+    await new Promise((resolve) => setTimeout(resolve, 100));
+  }
+}
+
+/** @param {Page} page */
+export function box(page) {
+  return page.getByRole("textbox", { name: "Message" });
 }

@@ -2,10 +2,13 @@
 
 use bytes::Bytes;
 use lanternpost_crypto::Hash;
-use lanternpost_identity::{AccountId, DeviceId, EpochId, Fact, OwnSecrets, Proposal};
+use lanternpost_identity::{AccountId, DeviceId, EpochId, Fact, FactId, OwnSecrets, Proposal};
 use serde::{Deserialize, Serialize};
 
-use crate::{ChatId, Failure, MessageId, NodeAddress, NodeId, Seat, Stored, Tip};
+use crate::{
+    ChatId, Checkpoint, Failure, LogHash, MessageId, NodeId, NodeList, Pending, Receipt, Run, Seat,
+    Stored, Tip,
+};
 
 /// A frame from a node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,9 +38,10 @@ pub enum Notice {
     Out,
     /// Pushes may have been missed: ask `Moved`, and for the account's facts.
     Resync,
-    /// The node that this standby connection watches has gone silent.
-    Silent(NodeId),
-    /// This node is stopping, or has lost the rest of the cluster: use another.
+    /// These nodes are silent, slow or cut off: leave them, and dial others first. The list
+    /// replaces this node's last one, and may name the node itself.
+    Shun(Vec<NodeId>),
+    /// This node is stopping, or has too many of the account's devices: use another.
     GoAway,
     /// The node can't go on with this connection, and closes it.
     Closing(Failure),
@@ -46,8 +50,10 @@ pub enum Notice {
         /// The list's version, to be compared for equality only.
         version: u64,
         /// The whole list.
-        nodes: Vec<NodeAddress>,
+        nodes: NodeList,
     },
+    /// This session's device has been barred, or its bar lifted: sign in again.
+    Role,
 }
 
 /// A successful answer.
@@ -86,6 +92,16 @@ pub enum Answer {
     Proof(Box<Proof>),
     /// Conversations that have grown.
     Moved(Moved),
+    /// Whether a following backup holds a conversation.
+    BackedUp(BackedUp),
+    /// Which checkpoints a log has.
+    Checked(Checked),
+    /// The device's latest run.
+    Run(Run),
+    /// What waits at the account. In answer to facts, it means that none was added.
+    Pending(Pending),
+    /// The account exists, and this is for its first fact.
+    Receipt(Receipt),
 }
 
 /// What a signed-in key may do.
@@ -97,6 +113,11 @@ pub enum Role {
     Recovery,
     /// Read its account's facts.
     Out,
+    /// Read its account's journal, and answer the removal that is pending (S7).
+    Barred {
+        /// The device that asked for the removal.
+        by: DeviceId,
+    },
 }
 
 /// The answer to a sign-in.
@@ -116,7 +137,7 @@ pub struct Welcome {
     /// The version of the node list.
     pub nodes_version: u64,
     /// The node list, unless the device has this version.
-    pub nodes: Vec<NodeAddress>,
+    pub nodes: NodeList,
     /// How many facts the account has.
     pub facts: u64,
     /// The root commitment of the store's own reduction of those facts. No device relies on it.
@@ -125,13 +146,17 @@ pub struct Welcome {
     pub proposals: u32,
     /// Whether a removal is not yet confirmed.
     pub removing: bool,
+    /// The device's latest run.
+    pub run: Run,
 }
 
 /// A run of an account's facts.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Facts {
     /// Parents first.
     pub facts: Vec<Fact>,
+    /// For the latest of them, if they are the caller's own account's.
+    pub receipts: Vec<(FactId, Receipt)>,
     /// What to pass as `after` next time.
     pub next: u64,
     /// Whether the page was full.
@@ -151,6 +176,20 @@ pub struct Removal {
     pub untold: u32,
     /// Cuts for a member device to append.
     pub cuts: Vec<MissingCut>,
+    /// Once nothing is left: whether a following backup holds the removals.
+    pub backed_up: BackedUp,
+}
+
+/// Whether a change would outlast a restore from the backup that follows the cluster.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BackedUp {
+    /// No backup follows this cluster.
+    #[default]
+    Unfollowed,
+    /// The backup holds it.
+    Yes,
+    /// The backup has stopped.
+    No,
 }
 
 impl Removal {
@@ -182,6 +221,8 @@ pub struct Saved {
     pub seq: u64,
     /// When the store took it.
     pub at_ms: u64,
+    /// The log's running hash with it.
+    pub hash: LogHash,
     /// Its `n` and hash as stored, which differ from this copy's if an earlier one was saved.
     pub tip: Tip,
 }
@@ -228,6 +269,8 @@ pub enum StaleReason {
 pub struct ChatState {
     /// The last place that the account may read.
     pub head: u64,
+    /// The running hash there.
+    pub head_hash: LogHash,
     /// The end of the device's chain.
     pub tip: Tip,
     /// The device's attempt number.
@@ -249,8 +292,20 @@ pub struct Page {
     pub until: u64,
     /// The last place that the account may read, as far as the answering replica knows.
     pub head: u64,
+    /// The running hash there.
+    pub head_hash: LogHash,
     /// In rising order.
     pub entries: Vec<Stored>,
+}
+
+/// A log as of a moment after it was asked about, against what a device has seen of it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checked {
+    /// The last place that the account may read. The start, if there is none.
+    pub head: Checkpoint,
+    /// For each checkpoint, in the order asked, whether the log has it at a place that the account
+    /// may read.
+    pub held: Vec<bool>,
 }
 
 /// Shows that the entries of an out device that a reader holds lead to its cut.
@@ -264,14 +319,17 @@ pub struct Proof {
 }
 
 /// Conversations that have grown since a cursor.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Moved {
     /// Each one, most recently active first.
     pub heads: Vec<Head>,
-    /// To be kept once `heads` are. It passes no shard that was not scanned.
+    /// To be kept once `heads` are. It passes no shard that was not scanned. It is empty if the
+    /// store no longer has all that the last one covered, so that any conversation may have changed.
     pub cursor: Bytes,
     /// False if some shard did not answer, or there is more: ask again with the new cursor.
     pub complete: bool,
+    /// The last few entries of some of those conversations, one after another, each in rising order.
+    pub backlog: Vec<Stored>,
 }
 
 /// The end of a conversation, for one account.
@@ -281,6 +339,8 @@ pub struct Head {
     pub chat: ChatId,
     /// The last place that the account may read.
     pub seq: u64,
+    /// The running hash there.
+    pub hash: LogHash,
     /// When the store took that entry.
     pub at_ms: u64,
 }

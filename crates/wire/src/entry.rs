@@ -7,7 +7,7 @@ use lanternpost_crypto::{Hash, Seal, Signature, SigningKey};
 use lanternpost_identity::{AccountId, DeviceId, EpochId};
 use serde::{Deserialize, Serialize};
 
-use crate::{ChatId, MessageId, account_prefix, to_bytes};
+use crate::{ChatId, LogHash, MessageId, account_prefix, to_bytes};
 
 /// The version of [`Entry`] that this build writes.
 pub const ENTRY_VERSION: u8 = 1;
@@ -55,7 +55,7 @@ pub enum Body {
     },
     /// A new generation, with any change of members.
     Key(Box<KeyRecord>),
-    /// The author's account leaves the group.
+    /// As [`LeaveAt`](Self::LeaveAt), as version 0.2.0 wrote it.
     Leave,
     /// The last entry here of an out device of the author's account.
     Cut {
@@ -100,6 +100,22 @@ pub enum Body {
         /// The epoch that the key is sealed to.
         epoch: EpochId,
     },
+    /// The author's account leaves the group.
+    LeaveAt {
+        /// The current generation, so that this can't be offered again once the account is back.
+        generation: u64,
+    },
+}
+
+impl Body {
+    /// If it is a leaving, the latest generation whose roster it can take its author out of.
+    pub fn leaves_by(&self) -> Option<u64> {
+        match self {
+            Self::Leave => Some(u64::MAX),
+            Self::LeaveAt { generation } => Some(*generation),
+            _ => None,
+        }
+    }
 }
 
 /// Starts a generation of a conversation's channel key.
@@ -166,11 +182,44 @@ pub struct Position {
     pub seq: u64,
 }
 
+/// The entry that a hint names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Target {
+    /// Its conversation.
+    pub chat: ChatId,
+    /// Its place there.
+    pub seq: u64,
+    /// The start of its hash, since a rollback can give that place to another. It is zero for a
+    /// message that was sent or hinted at by version 0.2.0.
+    pub entry: LogHash,
+    /// Greater for each message that its device learns to be saved, or zero from version 0.2.0. It is
+    /// all that orders two messages whose hints name lost ones.
+    pub rank: u64,
+}
+
+impl Target {
+    /// The entry with `hash`, at `seq` in `chat`, with no rank.
+    pub fn new(chat: ChatId, seq: u64, hash: &Hash) -> Self {
+        Self { chat, seq, entry: LogHash::of(hash), rank: 0 }
+    }
+
+    /// A place that no log has. A hint at it stands for all of its device's messages up to `rank`.
+    pub fn all_up_to(rank: u64) -> Self {
+        Self { chat: ChatId([0; 16]), seq: u64::MAX, entry: LogHash([u8::MAX; 8]), rank }
+    }
+
+    /// Whether the entry with `hash` is known not to be this one.
+    pub fn differs_from(&self, hash: &Hash) -> bool {
+        self.entry != LogHash::default() && self.entry != LogHash::of(hash)
+    }
+}
+
 /// An earlier entry of the same device elsewhere, to be shown before this one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "(Position, HintRest)", into = "(Position, HintRest)")]
 pub struct Hint {
     /// The earlier entry.
-    pub target: Position,
+    pub target: Target,
     /// Who is told, besides the author's own account.
     pub audience: Audience,
 }
@@ -184,6 +233,39 @@ pub enum Audience {
     Only(Vec<[u8; 8]>),
 }
 
+/// What follows a hint's place when it is encoded. Version 0.2.0 stored the first two.
+#[derive(Serialize, Deserialize)]
+enum HintRest {
+    Everyone,
+    Only(Vec<[u8; 8]>),
+    HashedForEveryone(LogHash, u64),
+    HashedForOnly(LogHash, u64, Vec<[u8; 8]>),
+}
+
+impl From<(Position, HintRest)> for Hint {
+    fn from((Position { chat, seq }, rest): (Position, HintRest)) -> Self {
+        let (entry, rank, audience) = match rest {
+            HintRest::Everyone => (LogHash::default(), 0, Audience::Everyone),
+            HintRest::Only(readers) => (LogHash::default(), 0, Audience::Only(readers)),
+            HintRest::HashedForEveryone(entry, rank) => (entry, rank, Audience::Everyone),
+            HintRest::HashedForOnly(entry, rank, readers) => (entry, rank, Audience::Only(readers)),
+        };
+        Self { target: Target { chat, seq, entry, rank }, audience }
+    }
+}
+
+impl From<Hint> for (Position, HintRest) {
+    fn from(Hint { target: Target { chat, seq, entry, rank }, audience }: Hint) -> Self {
+        let rest = match (audience, (entry, rank) == Default::default()) {
+            (Audience::Everyone, true) => HintRest::Everyone,
+            (Audience::Only(readers), true) => HintRest::Only(readers),
+            (Audience::Everyone, false) => HintRest::HashedForEveryone(entry, rank),
+            (Audience::Only(readers), false) => HintRest::HashedForOnly(entry, rank, readers),
+        };
+        (Position { chat, seq }, rest)
+    }
+}
+
 /// An entry as one reader gets it from the store.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stored {
@@ -194,10 +276,12 @@ pub struct Stored {
     pub prev_seq: u64,
     /// When the store took it, in Unix time. For display only.
     pub at_ms: u64,
+    /// The log's running hash with it.
+    pub hash: LogHash,
     /// The entry.
     pub entry: Arc<Entry>,
     /// The hints meant for the reader.
-    pub hints: Vec<Position>,
+    pub hints: Vec<Target>,
     /// The seal meant for the reader's account, beside a key record or a repair.
     pub seal: Option<Seal>,
 }
@@ -230,10 +314,30 @@ pub fn chain_hash(prev: &Hash, digest: &Hash) -> Hash {
 }
 
 /// The hints beside an entry of `author` that `reader` is told.
-pub fn hints_for(hints: &[Hint], author: &AccountId, reader: &AccountId) -> Vec<Position> {
+pub fn hints_for(hints: &[Hint], author: &AccountId, reader: &AccountId) -> Vec<Target> {
     let told = |hint: &&Hint| match &hint.audience {
         Audience::Everyone => true,
         Audience::Only(prefixes) => author == reader || prefixes.contains(&account_prefix(reader)),
     };
     hints.iter().filter(told).map(|hint| hint.target).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hint_with_no_hash_is_encoded_as_in_version_0_2_0() {
+        let (chat, seq) = (ChatId([1; 16]), 300);
+        for audience in [Audience::Everyone, Audience::Only(vec![[2; 8]])] {
+            let old = to_bytes(&(Position { chat, seq }, &audience));
+            for (entry, rank) in [Default::default(), (LogHash([3; 8]), 4)] {
+                let hint =
+                    Hint { target: Target { chat, seq, entry, rank }, audience: audience.clone() };
+                let new = to_bytes(&hint);
+                assert_eq!(new == old, entry == LogHash::default());
+                assert_eq!(postcard::from_bytes(&new), Ok(hint));
+            }
+        }
+    }
 }

@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
+use crate::Limit;
+
 /// A call that did not succeed.
 #[derive(Clone, Debug, PartialEq, Eq, Error, Serialize, Deserialize)]
 pub enum Failure {
@@ -40,6 +42,9 @@ pub enum Outage {
     /// The account has as many connections to this node as it may.
     #[error("this account has too many connections")]
     TooManyConnections,
+    /// The account is past a limit, and may soon be within it.
+    #[error("{0}")]
+    Limit(Limit),
 }
 
 /// Why the store will not do what was asked.
@@ -109,6 +114,23 @@ pub enum Denial {
     /// The roster or its seals don't follow from the members and the stated change.
     #[error("the roster does not follow from the conversation's members")]
     BadRoster,
+    /// The device's removal is pending.
+    #[error("this device is barred while its removal is pending")]
+    Barred,
+    /// The account or the conversation is past a limit, and will be for a while.
+    #[error("{0}")]
+    Limit(Limit),
+    /// Someone can't be added to a group by the caller.
+    #[error("@{name} can't be added to the group: {limit}")]
+    Unwelcome {
+        /// Who.
+        name: String,
+        /// Why.
+        limit: Limit,
+    },
+    /// The invitation is genuine, but its terms rule this sign-up out.
+    #[error("the invitation {0}; ask the cluster's operator for a new one")]
+    InvitationTerms(String),
 }
 
 impl Denial {

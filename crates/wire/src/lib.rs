@@ -5,19 +5,27 @@
 
 mod answer;
 mod cluster;
+mod encoded_facts;
 mod entry;
 mod failure;
+mod fork;
 mod frame;
 mod ids;
 pub mod limits;
 mod members;
+mod pending;
+mod quota;
 mod request;
 
 pub use answer::*;
 pub use cluster::*;
+pub use encoded_facts::*;
 pub use entry::*;
 pub use failure::*;
+pub use fork::*;
 pub use frame::*;
 pub use ids::*;
 pub use members::*;
+pub use pending::*;
+pub use quota::*;
 pub use request::*;

@@ -21,6 +21,8 @@ pub const PAGE_ENTRIES: u32 = 4096;
 /// The most unsaved entries that a device may have in flight in one conversation. The store
 /// remembers this many message ids for each device there.
 pub const PIPELINE_WINDOW: usize = 256;
+/// The most checkpoints that one call asks about.
+pub const MAX_CHECKPOINTS: usize = 64;
 /// The most unanswered calls on one connection.
 pub const MAX_CALLS_IN_FLIGHT: usize = 1024;
 /// A call whose id is this far below the connection's highest is dropped like a duplicate.
@@ -38,3 +40,11 @@ pub const MAX_SECRETS_ASKED: usize = 512;
 pub const MAX_PROPOSALS: usize = 16;
 /// The largest link offer.
 pub const MAX_OFFER_BYTES: usize = 8 * 1024;
+/// How long the other devices of an account have to answer one that acts alone: three days.
+pub const REMOVAL_WAIT_MS: u64 = 3 * 24 * 60 * 60 * 1000;
+/// The most groups that one stranger may have added an account to, and that it has not answered.
+pub const MAX_GROUP_REQUESTS: usize = 100;
+/// How many groups all strangers together may add an account to in a day.
+pub const STRANGERS_GROUPS_PER_DAY: u64 = 5_000;
+/// What a conversation's founder may write in a day, until another member accepts it or writes.
+pub const UNANSWERED_BYTES_PER_DAY: u64 = 64 << 20;

@@ -7,7 +7,9 @@ use lanternpost_crypto::{PublicKey, Seal, Signature, SigningKey};
 use lanternpost_identity::{AccountId, DeviceId, EpochId, Fact, FactSecrets, Proposal, ProposalId};
 use serde::{Deserialize, Serialize};
 
-use crate::{ChatId, Entry, Hint, NodeId, OfferId};
+use crate::{
+    ChatId, Checkpoint, Entry, Hint, LogHash, LostFact, NodeId, OfferId, Run, Stance, Vote,
+};
 
 /// A frame from a device.
 ///
@@ -29,7 +31,7 @@ pub enum Request {
     /// Proves a key. Answered `Welcome`, or `NotAMember` if the account has never held the key.
     /// It may be repeated on a connection, with the same or another key.
     SignIn(SignIn),
-    /// Creates an account. Safe to repeat. Answered `Done`.
+    /// Creates an account. Safe to repeat. Answered `Receipt`.
     SignUp(Box<SignUp>),
     /// Answered `Account`.
     FindName(String),
@@ -55,7 +57,8 @@ pub enum Request {
     },
     /// The caller's own seals, and the links and notes, of these epochs. Answered `Secrets`.
     Secrets(Vec<EpochId>),
-    /// Adds facts to the caller's account, all or none. Safe to repeat. Answered `Done` or `Missed`.
+    /// Adds facts to the caller's account, all or none. Safe to repeat. Answered `Done`, `Missed`
+    /// or `Pending`.
     Submit(Vec<(Fact, FactSecrets)>),
     /// Stores a proposal, or merges its attestations into the stored one. Answered `Proposals`.
     Propose(Box<Proposal>),
@@ -104,10 +107,52 @@ pub enum Request {
     Moved {
         /// From an earlier answer.
         cursor: Bytes,
+        /// Asks for a short backlog too: the entries that the store took after this time.
+        backlog_after_ms: Option<u64>,
     },
-    /// `Some`: stop pushing here, and say when that node goes silent. `None`: push again.
-    /// Answered `Done`.
-    Standby(Option<NodeId>),
+    /// Asks to be told at once if that node should be shunned. It is open to guests, and answered
+    /// `Done`, behind any notice of nodes to shun.
+    Standby(NodeId),
+    /// Waits until a following backup holds all that is saved in the conversation, or has stopped.
+    /// Answered `BackedUp`.
+    BackedUp(ChatId),
+    /// Whether the log still has what the device has seen of it. Answered `Checked`.
+    Check {
+        /// The conversation.
+        chat: ChatId,
+        /// What was seen.
+        checkpoints: Vec<Checkpoint>,
+    },
+    /// Makes `run` the device's latest, if `after` is. Safe to repeat. Answered `Run`, with the one
+    /// that is the latest then.
+    BeginRun {
+        /// The latest run, as far as the device knows.
+        after: Run,
+        /// The new one.
+        run: Run,
+    },
+
+    /// The account's pending removals. Answered `Pending`.
+    Pending,
+    /// Signs pending removals, or takes a signature back. Answered `Pending`.
+    Vote {
+        /// The devices to be removed.
+        devices: Vec<DeviceId>,
+        /// Which of the two.
+        vote: Vote,
+    },
+    /// Returns a fact that a restore lost, even an account's first. It is open to guests, and
+    /// answered as `Submit` or `SignUp` is.
+    GiveBack(Box<LostFact>),
+    /// Says how another account's conversations are to be treated. Safe to repeat. Answered `Done`.
+    SetStance {
+        /// The other account.
+        account: AccountId,
+        /// How.
+        stance: Stance,
+    },
+    /// Says that a conversation is wanted, which lifts the limits on a request. Answered `Done`.
+    Accept(ChatId),
 }
 
 /// Proof that the caller holds a key of an account.
@@ -121,8 +166,6 @@ pub struct SignIn {
     pub signature: Signature,
     /// The version of the node list that the device holds, or 0.
     pub nodes_version: u64,
-    /// Starts the session as by [`Request::Standby`].
-    pub standby: Option<NodeId>,
 }
 
 /// Ties a sign-in to one connection: TLS keying material exported under [`BINDING_LABEL`], with no
@@ -136,7 +179,7 @@ impl SignIn {
     /// Signs in to `account` on the connection with this binding.
     pub fn new(account: AccountId, key: &SigningKey, binding: &Binding) -> Self {
         let signature = key.sign(SIGN_IN_CONTEXT, &[&binding[..], &account.0].concat());
-        Self { account, key: key.public(), signature, nodes_version: 0, standby: None }
+        Self { account, key: key.public(), signature, nodes_version: 0 }
     }
 
     /// Whether this was signed for the connection with this binding.
@@ -167,6 +210,9 @@ pub struct Append {
     pub seals: Vec<(AccountId, Seal)>,
     /// Entries to be shown before this one.
     pub hints: Vec<Hint>,
+    /// The start of the entry hash of the key record that a message is under, or that a key record
+    /// follows. After a loss of data another record may have its generation. Zero is not checked.
+    pub key_record: LogHash,
 }
 
 /// Asks for the entries with `after < seq <= until` that the caller's account may read.

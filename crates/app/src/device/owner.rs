@@ -1,6 +1,6 @@
 //! The process that runs the device, for itself and for the others.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -10,7 +10,7 @@ use lanternpost_crypto::Secret;
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{interval, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::Link;
@@ -24,9 +24,12 @@ const GRACE: Duration = Duration::from_millis(300);
 const LAST_ANSWERS: Duration = Duration::from_millis(1_500);
 /// How long a leaving owner waits for a follower that may be frozen.
 const FAREWELL: Duration = Duration::from_secs(10);
+/// How often the owner looks whether its socket has been cleaned away.
+const SOCKET_CHECK: Duration = Duration::from_millis(500);
 const MAX_IN_FLIGHT: usize = 4096;
 
 pub(super) struct Owner {
+    home: PathBuf,
     client: Client,
     key: Secret,
     listener: Option<UnixListener>,
@@ -49,7 +52,7 @@ impl Owner {
         mut rendezvous: Rendezvous,
         pulse: &watch::Sender<Pulse>,
     ) -> Result<Self, Error> {
-        // With a full disk there may be no socket. Then others wait their turn.
+        // With a full disk there may be no socket. Then others wait until there is.
         let listener = rendezvous.listen(home).ok();
         let pulse = pulse.clone();
         let mut options = Options::home(home, key.clone());
@@ -57,12 +60,13 @@ impl Owner {
         let client = Client::open(options, move |event| {
             pulse.send_modify(|pulse| pulse.record(&event));
         })?;
-        Ok(Self { client, key: key.clone(), listener, rendezvous })
+        Ok(Self { home: home.to_owned(), client, key: key.clone(), listener, rendezvous })
     }
 
-    pub(super) async fn run(self, link: &mut Link) {
+    pub(super) async fn run(mut self, link: &mut Link) {
         let exit = Exit::default();
         let mut followers = JoinSet::new();
+        let mut socket_check = interval(SOCKET_CHECK);
         loop {
             tokio::select! {
                 call = link.next() => {
@@ -75,6 +79,11 @@ impl Owner {
                     followers.spawn(serve(stream, client, key, link.pulse.subscribe(), exit.clone()));
                 }
                 Some(_) = followers.join_next() => {}
+                _ = socket_check.tick() => {
+                    if !self.rendezvous.can_be_found(&self.home) {
+                        self.listener = self.rendezvous.listen(&self.home).ok();
+                    }
+                }
             }
         }
         drop(self.listener);

@@ -4,7 +4,7 @@ use std::io;
 
 use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt};
-use lanternpost_client::{ChatCommand, Command, Error, Event, Reply};
+use lanternpost_client::{ChatCommand, ChatEvent, Command, Error, Event, Reply};
 use lanternpost_crypto::Secret;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -45,7 +45,15 @@ pub(crate) struct Pulse {
     pub chats: u64,
     /// Differs whenever the account or its proposals may have changed.
     pub account: u64,
-    /// Whether the device is connected and caught up.
+    /// Differs whenever drafts, unsent messages or unconfirmed shares may have changed.
+    pub vault: u64,
+    /// Differs whenever what is held back may have changed.
+    pub held: u64,
+    /// Whether the device has caught up since it connected, but for what it holds back.
+    pub has_synced: bool,
+    /// Whether it still is.
+    pub caught_up: bool,
+    /// Whether it is, and holds nothing back.
     pub current: bool,
     /// The latest warning, with a number that tells it from a repetition.
     pub warning: Option<(u64, String)>,
@@ -53,7 +61,8 @@ pub(crate) struct Pulse {
 
 impl Pulse {
     pub(super) fn fresh() -> Self {
-        Self { chats: rand::random(), account: rand::random(), current: false, warning: None }
+        let [chats, account, vault, held] = rand::random();
+        Self { chats, account, vault, held, ..Self::default() }
     }
 
     /// Events may have been missed while the device changed hands.
@@ -63,12 +72,18 @@ impl Pulse {
 
     pub(super) fn record(&mut self, event: &Event) {
         match event {
+            Event::Chat(ChatEvent::Held { .. }) => self.held = self.held.wrapping_add(1),
             Event::Chat(_) => self.chats = self.chats.wrapping_add(1),
-            Event::Current => {
-                self.current = true;
+            Event::VaultWritten => self.vault = self.vault.wrapping_add(1),
+            Event::Current | Event::Holding => {
+                (self.has_synced, self.caught_up) = (true, true);
+                self.current = matches!(event, Event::Current);
                 self.chats = self.chats.wrapping_add(1);
             }
-            Event::Online { .. } | Event::Offline => self.current = false,
+            Event::Behind => (self.caught_up, self.current) = (false, false),
+            Event::Online { .. } | Event::Offline => {
+                (self.has_synced, self.caught_up, self.current) = (false, false, false)
+            }
             Event::Warning(warning) => self.warning = Some((rand::random(), warning.to_string())),
             _ => self.account = self.account.wrapping_add(1),
         }
@@ -99,6 +114,7 @@ impl Repeat {
             | Command::Chat(Chat::CreateGroup { .. } | Chat::Send { key: None, .. }) => Self::Never,
             Command::Remove(_)
             | Command::Decline(_)
+            | Command::InstallShares { .. }
             | Command::Rotate
             | Command::SetPolicy { .. }
             | Command::Chat(

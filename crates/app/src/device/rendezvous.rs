@@ -1,7 +1,8 @@
 //! How the processes of one home find each other: a lock file that names the owner's socket.
 //!
 //! The socket is in a private temporary folder, because a home's path may be too long for one and
-//! because a socket would break tools that copy the home.
+//! because a socket would break tools that copy the home. Systems clean such folders away, so the
+//! owner keeps looking whether it can still be found.
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
@@ -29,8 +30,18 @@ impl Rendezvous {
         Ok(try_lock(&home.join(LOCK_FILE))?.map(|lock| Self { folder: None, lock }))
     }
 
+    /// Whether the lock file still leads to this owner's socket.
+    pub(super) fn can_be_found(&self, home: &Path) -> bool {
+        let own = self.folder.as_ref().map(TempDir::path);
+        own.is_some_and(|own| advertised(home).as_deref() == Some(own) && own.join(SOCKET).exists())
+    }
+
     /// Opens the socket and tells others where it is.
     pub(super) fn listen(&mut self, home: &Path) -> io::Result<UnixListener> {
+        // The lock can be taken again only if its file has been deleted.
+        if let Ok(Some(lock)) = try_lock(&home.join(LOCK_FILE)) {
+            self.lock = lock;
+        }
         if let Some(abandoned) = advertised(home) {
             fs::remove_file(abandoned.join(SOCKET)).and_then(|()| fs::remove_dir(abandoned)).ok();
         }

@@ -6,6 +6,7 @@
 
 mod page;
 mod settings;
+mod shares;
 mod table;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -20,13 +21,15 @@ use serde::{Deserialize, Serialize};
 use self::page::Said;
 pub(crate) use self::page::{Page, View};
 pub(crate) use self::settings::Settings;
+pub(crate) use self::shares::{HeldShare, Shares};
 pub(crate) use self::table::Row;
-use crate::Shown;
 use crate::device::{Device, ask_chat};
-use crate::note::{Kept, Note, Target, place};
+use crate::note::{Kept, Note, Origin, Target, place};
+use crate::{Quote, Shown};
 
 /// Begins every key. A release that folds differently changes it, and so folds everything anew.
-const PREFIX: &[u8] = b"index1";
+const PREFIX: &[u8] = b"index2";
+const FORMER_PREFIX: &[u8] = b"index1";
 const BATCH: usize = 1024;
 /// How many messages may be folded in memory only: at rest, and while more are coming.
 const UNSAVED_AT_REST: usize = 256;
@@ -50,16 +53,7 @@ pub(crate) struct Index {
 struct Head {
     cursor: u64,
     settings: Settings,
-    shares: BTreeMap<AccountId, HeldShare>,
-}
-
-/// The latest share that someone entrusted to this account.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct HeldShare {
-    pub from: String,
-    pub at_ms: u64,
-    pub sealed: Bytes,
-    seq: u64,
+    shares: Shares,
 }
 
 /// A walk over one conversation's pages.
@@ -73,7 +67,10 @@ pub(crate) struct Walk {
 
 impl Index {
     pub(crate) async fn load(device: Device, me: AccountId) -> Result<Self, Error> {
-        let (row, head) = Row::read(&device, PREFIX).await?;
+        let (row, head) = Row::read::<Head>(&device, PREFIX).await?;
+        if head.cursor == 0 {
+            table::clear(&device, FORMER_PREFIX).await?;
+        }
         let (unsaved, recent) = Default::default();
         Ok(Self { device, me, row, head: Arc::new(head), unsaved, unsaved_weight: 0, recent })
     }
@@ -113,7 +110,7 @@ impl Index {
         &self.head.settings
     }
 
-    pub(crate) fn shares(&self) -> &BTreeMap<AccountId, HeldShare> {
+    pub(crate) fn shares(&self) -> &Shares {
         &self.head.shares
     }
 
@@ -158,13 +155,15 @@ impl Index {
     pub(crate) async fn show(&mut self, chat: ChatId, post: View<'_>) -> Result<Shown, Error> {
         let mut shown = post.show(chat, |account| self.settings().blocks(account));
         if let Some(quote) = &mut shown.reply_to {
-            let page = self.page(chat, quote.seq).await?;
-            let quoted = page.post(Target { seq: quote.seq, id: quote.id });
-            if let Some(quoted) = quoted.filter(|quoted| !self.hides(*quoted)) {
-                *quote = quoted.quote();
-            }
+            *quote = self.quote(chat, Target { seq: quote.seq, id: quote.id }).await?;
         }
         Ok(shown)
+    }
+
+    /// The start of a message as it now stands. It is blank if the message is not to be seen here.
+    pub(crate) async fn quote(&mut self, chat: ChatId, at: Target) -> Result<Quote, Error> {
+        let page = self.page(chat, at.seq).await?;
+        Ok(page.post(at).filter(|post| !self.hides(*post)).map_or(at.into(), View::quote))
     }
 
     async fn fold(&mut self, mut message: Message) -> Result<(), Error> {
@@ -186,21 +185,20 @@ impl Index {
                 None
             }
             (Some(Note::Setting(setting)), _) => {
-                if message.account == self.me {
+                if message.account == self.me && setting.may_come_from(message.device) {
                     Arc::make_mut(&mut self.head).settings.apply(message.seq, setting);
                 }
                 None
             }
             (Some(Note::Share { keeper, sealed }), _) => {
-                if keeper == self.me {
-                    let (from, at_ms, seq) = (message.from.clone(), message.at_ms, message.seq);
-                    self.keep_share(message.account, HeldShare { from, at_ms, sealed, seq });
-                }
-                Some(Said::Share)
+                Some(self.fold_share(&message, keeper, sealed, None))
+            }
+            (Some(Note::Entrusted { keeper, sealed, origin }), _) => {
+                Some(self.fold_share(&message, keeper, sealed, Some(origin)))
             }
             (Some(Note::Kept(all)), _) => {
                 if message.account == self.me {
-                    all.into_iter().for_each(|kept| self.take_back(message.seq, kept));
+                    all.into_iter().for_each(|kept| self.take_back(&message, kept));
                 }
                 None
             }
@@ -216,27 +214,36 @@ impl Index {
         Ok(())
     }
 
+    fn fold_share(
+        &mut self,
+        message: &Message,
+        keeper: AccountId,
+        sealed: Bytes,
+        origin: Option<Origin>,
+    ) -> Said {
+        let shares = &mut Arc::make_mut(&mut self.head).shares;
+        if keeper == self.me {
+            shares.receive(message, sealed, origin);
+        } else if message.account == self.me {
+            shares.give(message, keeper, origin);
+        }
+        Said::Share
+    }
+
     /// All that the account's devices share.
     pub(crate) fn kept(&self) -> Vec<Kept> {
-        let shares = self.shares().iter().map(|(&owner, held)| Kept::Share {
-            owner,
-            share: HeldShare { seq: place(held.seq), ..held.clone() },
-        });
-        self.settings().kept().chain(shares).collect()
+        self.settings().kept().chain(self.shares().kept()).collect()
     }
 
-    fn take_back(&mut self, note_seq: u64, kept: Kept) {
+    fn take_back(&mut self, note: &Message, kept: Kept) {
+        let Head { settings, shares, .. } = Arc::make_mut(&mut self.head);
         match kept {
-            Kept::Setting { seq, setting } => {
-                Arc::make_mut(&mut self.head).settings.apply(seq.min(place(note_seq)), setting);
+            Kept::Setting { seq, setting } if setting.may_come_from(note.device) => {
+                settings.apply(seq.min(place(note.seq)), setting);
             }
-            Kept::Share { owner, share } => self.keep_share(owner, share),
-        }
-    }
-
-    fn keep_share(&mut self, owner: AccountId, share: HeldShare) {
-        if self.shares().get(&owner).is_none_or(|held| held.seq < share.seq) {
-            Arc::make_mut(&mut self.head).shares.insert(owner, share);
+            Kept::Setting { .. } => {}
+            Kept::Share { owner, share } => shares.hold(owner, share, None),
+            Kept::Entrusted { owner, share, origin } => shares.hold(owner, share, Some(origin)),
         }
     }
 

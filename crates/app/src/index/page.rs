@@ -157,8 +157,6 @@ impl<'a> View<'a> {
                 text.is_ok() && !mark.value.is_empty() && !hidden(account)
             })
             .map(|(_, mark)| Reaction { from: mark.from.clone(), emoji: mark.value.clone() });
-        let blank =
-            |to: Target| Quote { id: to.id, seq: to.seq, from: "".into(), excerpt: "".into() };
         Shown {
             id: at.id,
             chat,
@@ -168,9 +166,10 @@ impl<'a> View<'a> {
             seq: at.seq,
             at_ms: self.post.at_ms,
             edited: text.is_ok() && self.own_mark(MarkKind::Edit).is_some(),
-            reply_to: reply_to.map(blank),
+            reply_to: reply_to.map(Quote::from),
             reactions: reactions.collect(),
             position: None,
+            excerpt: None,
             title: None,
         }
     }
@@ -178,6 +177,12 @@ impl<'a> View<'a> {
     /// Only its author's account may edit or delete a message.
     fn own_mark(self, kind: MarkKind) -> Option<&'a Mark> {
         self.page.marks.get(&(self.at(), kind, self.author().account))
+    }
+}
+
+impl From<Target> for Quote {
+    fn from(Target { seq, id }: Target) -> Self {
+        Self { id, seq, from: String::new(), excerpt: String::new() }
     }
 }
 

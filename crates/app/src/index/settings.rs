@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternpost_client::ChatId;
-use lanternpost_identity::AccountId;
+use lanternpost_identity::{AccountId, DeviceId};
 use serde::{Deserialize, Serialize};
 
 use crate::Standing;
@@ -14,13 +14,14 @@ pub(crate) struct Settings {
     read: BTreeMap<ChatId, u64>,
     pub accepted: BTreeSet<ChatId>,
     pub people: BTreeMap<AccountId, Person>,
+    labels: BTreeMap<DeviceId, (u64, String)>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Person {
     pub name: String,
     pub standing: Standing,
-    seq: u64,
+    pub seq: u64,
 }
 
 impl Settings {
@@ -32,6 +33,11 @@ impl Settings {
                 *read = place(seq).max(place(*read));
             }
             Setting::Accept(chat) => drop(self.accepted.insert(chat)),
+            Setting::Label { device, label } => {
+                if self.labels.get(&device).is_none_or(|(before, _)| *before < seq) {
+                    self.labels.insert(device, (seq, label));
+                }
+            }
             Setting::Person { account, name, standing } => {
                 if self.people.get(&account).is_none_or(|person| person.seq < seq) {
                     self.people.insert(account, Person { name, standing, seq });
@@ -47,7 +53,14 @@ impl Settings {
         });
         let accepted = self.accepted.iter().map(|&chat| (0, Setting::Accept(chat)));
         let read = self.read.iter().map(|(&chat, &seq)| (0, Setting::Read { chat, seq }));
-        people.chain(accepted).chain(read).map(|(seq, setting)| Kept::Setting { seq, setting })
+        let labels = self.labels.iter().map(|(&device, (seq, label))| {
+            (place(*seq), Setting::Label { device, label: label.clone() })
+        });
+        people
+            .chain(accepted)
+            .chain(read)
+            .chain(labels)
+            .map(|(seq, setting)| Kept::Setting { seq, setting })
     }
 
     /// Whether the message at `seq` is at or before the read mark of `chat`.
@@ -55,8 +68,18 @@ impl Settings {
         self.read.get(&chat).is_some_and(|read| place(seq) <= place(*read))
     }
 
+    /// What a device has called itself since it was linked.
+    pub(crate) fn label(&self, device: &DeviceId) -> Option<&String> {
+        self.labels.get(device).map(|(_, label)| label)
+    }
+
     pub(crate) fn standing(&self, account: &AccountId) -> Standing {
         self.people.get(account).map(|person| person.standing).unwrap_or_default()
+    }
+
+    pub(crate) fn blocks_name(&self, name: &str) -> bool {
+        let mut blocked = self.people.values().filter(|it| it.standing == Standing::Blocked);
+        blocked.any(|person| person.name.eq_ignore_ascii_case(name))
     }
 
     pub(crate) fn blocks(&self, account: &AccountId) -> bool {

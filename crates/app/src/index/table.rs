@@ -1,4 +1,4 @@
-//! The app's own rows in the device's encrypted cache.
+//! The app's own rows in the device's encrypted storage.
 
 use bytes::Bytes;
 use lanternpost_client::{AppRow, Command, Error, Reply};
@@ -6,6 +6,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::device::{Device, ask};
+
+const CLEARED_AT_ONCE: usize = 32;
 
 /// One row, as last read or written. Any process may replace it, but only the version that it saw.
 #[derive(Clone)]
@@ -22,6 +24,28 @@ impl Row {
         let seen = get(device, key).await?;
         let value = seen.as_deref().map(decode).transpose()?.unwrap_or_default();
         Ok((Self { key: Bytes::copy_from_slice(key), seen }, value))
+    }
+
+    /// Changes a row, starting over if another process changes it meanwhile.
+    pub(crate) async fn update<T: Serialize + DeserializeOwned + Default + Clone + PartialEq, R>(
+        device: &Device,
+        key: &[u8],
+        change: impl Fn(&mut T) -> Result<R, Error>,
+    ) -> Result<R, Error> {
+        loop {
+            let (mut row, before) = Self::read::<T>(device, key).await?;
+            let mut after = before.clone();
+            let result = change(&mut after)?;
+            if after == before || row.replace(device, &after, Vec::new()).await? {
+                return Ok(result);
+            }
+        }
+    }
+
+    /// Deletes the row. False if another process has changed it since it was read.
+    pub(crate) async fn delete(self, device: &Device) -> Result<bool, Error> {
+        let (batch, expect) = (vec![(self.key.clone(), None)], Some((self.key, self.seen)));
+        ask!(device, Command::AppWrite { expect, batch }, Reply::AppWritten(won) => won).await
     }
 
     /// Writes `value` and `also` together. False if another process got there first.
@@ -57,6 +81,18 @@ pub(super) fn scan(
     limit: usize,
 ) -> impl Future<Output = Result<Vec<(Bytes, Bytes)>, Error>> + use<> {
     ask!(device, Command::AppRead { from, to, backward, limit }, Reply::AppRows(rows) => rows)
+}
+
+pub(super) async fn clear(device: &Device, prefix: &[u8]) -> Result<(), Error> {
+    let (from, to) = (Bytes::copy_from_slice(prefix), Bytes::from([prefix, &[u8::MAX]].concat()));
+    loop {
+        let rows = scan(device, from.clone(), to.clone(), false, CLEARED_AT_ONCE).await?;
+        if rows.is_empty() {
+            return Ok(());
+        }
+        let batch = rows.into_iter().map(|(key, _)| (key, None)).collect();
+        device.call(Command::AppWrite { expect: None, batch }).await?;
+    }
 }
 
 pub(super) fn encode<T: Serialize>(value: &T) -> Bytes {

@@ -64,7 +64,7 @@ fn a_removed_device_says_who_removed_it_and_repeating_the_removal_is_harmless() 
         (&true.into(), &alice.device()?.into())
     );
     let sent = laptop.run(&["send", "@bob", "after"])?;
-    assert_eq!((sent.code, sent.field("status")?), (3, "refused"));
+    assert_eq!((sent.code, sent.field("status")?, sent.field("code")?), (3, "refused", "removed"));
     assert_eq!(bob.texts(&["sync"])?, ["before"]);
     Ok(())
 }
@@ -324,5 +324,28 @@ fn one_foreign_certificate_does_not_turn_an_outage_into_a_refusal() -> Result<()
     stage.cluster.restart_all()?;
     let mut lines = (0..30).map_while(|_| watch.line().ok()?);
     assert!(lines.any(|line| line["event"] == "ready"));
+    Ok(())
+}
+
+#[test]
+fn a_second_lone_removal_is_pending_and_bars_its_target_until_the_shares_decide() -> Result<()> {
+    let World { stage, alice, shares, .. } = world()?;
+    stage.link("alice", "laptop", &[&alice])?;
+    let stolen = stage.link("alice", "stolen", &[&alice])?;
+    assert_eq!(stolen.run(&["device", "remove", "laptop"])?.done()?.field("status")?, "confirmed");
+    let second = stolen.run(&["device", "remove", &alice.device()?])?;
+    assert_eq!((second.code, second.field("status")?), (5, "pending"));
+    assert!(second.last()?["barred"] == true && second.last()?["wait_ms"].is_u64());
+
+    let sent = alice.run(&["send", "@bob", "barred"])?;
+    assert_eq!((sent.code, sent.field("code")?), (3, "denied"));
+    assert!(sent.field("reason")?.contains("has asked to remove this one"));
+    assert_eq!(alice.run(&["sync"])?.code, 3);
+    assert_eq!(alice.run(&["status"])?.done()?.field("barred_by")?, stolen.device()?);
+
+    let used = alice.run_with(&["shares", "use"], &shares[..2].join("\n"))?.done()?;
+    assert_eq!(used.field("status")?, "confirmed");
+    alice.send("@bob", "back")?;
+    assert_eq!(stolen.run(&["send", "@bob", "thief"])?.code, 3);
     Ok(())
 }

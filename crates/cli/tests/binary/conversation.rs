@@ -30,6 +30,11 @@ fn members_read_from_their_joining_to_their_leaving() -> Result<()> {
     assert_eq!(bob.texts(&["history", &id])?, ["one", "two"]);
     assert_eq!(carol.texts(&["history", &id])?, ["two", "three"]);
     assert_eq!(chat(&bob, "book club")?["chat"], id);
+    let log = |home: &Home| -> Result<String> {
+        Ok(String::from_utf8(home.command().args(["group", "log", &id]).output()?.stdout)?)
+    };
+    let seen = "@alice added @carol\n@bob left or was removed\n@carol left or was removed\n";
+    assert_eq!([log(&alice)?, log(&carol)?], [seen; 2]);
     Ok(())
 }
 

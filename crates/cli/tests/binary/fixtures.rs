@@ -2,10 +2,10 @@
 //!
 //! Each archive in `tests/fixtures` holds a one-node cluster and a device's home, as the binary left
 //! them. Their keys protect nothing else. Never replace one. At each release, add one that the
-//! released binary has written. Number 1 is by version 0.1, and 2 by commit `6cc6501`.
+//! released binary has written. Number 2 is by commit `6cc6501`, 3 by version 0.2.0, and 4 by 0.3.0.
 //!
 //! ```sh
-//! FIXTURE=3 WRITER=/path/to/lanternpost cargo test -p lanternpost --test binary -- --ignored write_a_fixture
+//! FIXTURE=5 WRITER=/path/to/lanternpost cargo test -p lanternpost --test binary -- --ignored write_a_fixture
 //! ```
 
 use std::fs;
@@ -70,12 +70,20 @@ fn stored_data_of_every_format_still_opens() -> Result<()> {
         shell(Command::new("tar").arg("-xzf").arg(archive.path()).arg("-C").arg(folder.path()))?;
         move_node(&folder.path().join("cluster"))?;
         let shares = fs::read_to_string(folder.path().join("shares.txt"))?;
+        let file = folder.path().join("cluster/cluster.json");
         let stage = stage(PROGRAM, folder)?;
-        // The home alone, and then the node alone, through a device that has only the shares.
-        check_history(&stage.home("laptop"), &["--no-sync"])?;
+        let laptop = stage.home("laptop");
+        check_history(&laptop, &["--no-sync"])?;
+        // The home's cursors, chains and keys still serve. This refusal gives it the new address.
+        ensure!(laptop.run(&["link", "alice", "--cluster", &file.to_string_lossy()])?.code != 0);
+        assert_eq!(laptop.texts(&["sync"])?, [DIRECT[1]], "the one message that was still unread");
+        laptop.send("@alice", "from the old home")?;
+        laptop.run(&["group", "add", "garden", "@bob"])?.done()?;
+        // The node alone, through a device that has only the shares.
         let (recovered, ran) = stage.join("recovered", &["recover"], &shares)?;
         ran.done()?;
         check_history(&recovered, &[])?;
+        assert_eq!(recovered.texts(&["history", "@alice"])?, ["from the old home"]);
         recovered.send("@bob", "and it goes on")?;
         recovered.send("garden", "and so does the group")?;
     }

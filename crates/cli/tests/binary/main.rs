@@ -3,11 +3,17 @@
 mod account;
 mod conversation;
 mod crashes;
+mod everyday;
 mod fixtures;
+mod held;
+mod names;
 mod page;
 mod processes;
+mod proxy;
 mod restore;
+mod shares;
 mod terminal;
+mod unsent;
 
 use std::path::Path;
 use std::process::Command;
@@ -41,7 +47,7 @@ fn send_all(home: &Home, chat: &str, texts: &[String]) -> Result<()> {
     home.run_with(&["send", chat, "--lines"], &texts.join("\n"))?.done().map(drop)
 }
 
-/// Starts `watch`, and waits until it is current.
+/// Starts `watch`, and waits until it has caught up.
 fn watch(home: &Home) -> Result<Running> {
     let watch = home.spawn(&["watch"])?;
     watch.until(|line| line["event"] == "ready")?;

@@ -131,3 +131,18 @@ fn a_bot_resumes_from_its_own_position_and_its_retries_are_saved_once() -> Resul
     assert_eq!(bot.run(&["sync", "--after", &position])?.done()?.column("event"), ["reset"]);
     Ok(())
 }
+
+#[test]
+fn a_command_that_starts_while_its_account_is_suspended_says_so() -> Result<()> {
+    let World { stage, alice, .. } = world()?;
+    alice.send("@bob", "before")?;
+    let operator = stage.cluster.dir().join("operator");
+    let operator = operator.to_string_lossy();
+    alice.run(&["cluster", "--operator", &operator, "account", "suspend", "alice"])?.done()?;
+    // A send may be saved until the news has reached its node.
+    let sends = (0..100).map(|_| alice.run(&["send", "@bob", "hi"]));
+    let mut refused = sends.filter(|ran| !ran.as_ref().is_ok_and(|ran| ran.code == 0));
+    let ran = refused.next().expect("the suspension holds")?;
+    assert!(ran.code == 3 && ran.field("reason")?.contains("suspended"), "{ran:?}");
+    Ok(())
+}

@@ -66,6 +66,7 @@ fn a_removal_from_a_group_outlasts_a_restore() -> Result<()> {
     let World { mut stage, alice, bob, .. } = world()?;
     let (carol, _) = stage.sign_up("carol", "carol")?;
     alice.run(&["group", "create", "club", "@bob", "@carol"])?.done()?;
+    bob.run(&["contact", "add", "alice"])?.done()?;
     let _nodes = restore_after(&mut stage, || {
         alice.run(&["group", "remove", "club", "@carol"])?.done()?;
         alice.run(&["group", "create", "new", "@bob"])?.done()?;
@@ -137,5 +138,35 @@ fn a_device_that_stays_connected_gives_a_lost_block_back() -> Result<()> {
     while tablet.run(&["contact", "list"])?.done()?.column("standing") != ["blocked"] {
         assert!(Instant::now() < deadline, "the block has not come back");
     }
+    Ok(())
+}
+
+#[test]
+fn each_kind_of_removal_says_when_the_backup_has_stopped() -> Result<()> {
+    let World { mut stage, alice, shares, .. } = world()?;
+    let phone = stage.link("alice", "phone", &[&alice])?.device()?;
+    alice.run(&["group", "create", "club", "@bob"])?.done()?;
+    let remove_all = |shares: &[String]| -> Result<_> {
+        let ran = [
+            alice.run(&["group", "remove", "club", "@bob"])?.done()?,
+            alice.run(&["device", "remove", &phone])?.done()?,
+            alice.run_with(&["shares", "replace"], &shares.join("\n"))?.done()?,
+        ];
+        let mut backed_up = Vec::new();
+        for line in ran.iter().map(|ran| ran.last()) {
+            let line = line?;
+            assert_eq!(line["status"], "confirmed", "{line}");
+            backed_up.push(line["backed_up"].as_bool());
+        }
+        let shares: Vec<String> = serde_json::from_value(ran[2].last()?["shares"].clone())?;
+        Ok((backed_up, shares))
+    };
+
+    stage.cluster.follow(Duration::from_secs(60))?;
+    stage.cluster.kill_follower()?;
+    let (backed_up, shares) = remove_all(&shares)?;
+    assert_eq!(backed_up, [Some(false); 3]);
+    stage.cluster.follow(Duration::from_secs(60))?;
+    assert_eq!(remove_all(&shares)?.0, [None; 3]);
     Ok(())
 }

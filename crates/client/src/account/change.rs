@@ -3,14 +3,16 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use lanternpost_identity::{Change, DeviceId, MAX_NOTE_BYTES, Policy, Proposal, ProposalId};
-use lanternpost_wire::{Answer, ChatId, Denial, Request};
+use lanternpost_identity::{
+    Change, DeviceId, Invalid, MAX_MEMBERS, MAX_NOTE_BYTES, Policy, Proposal, ProposalId,
+};
+use lanternpost_wire::{Answer, ChatId, Denial, Pending, Request};
 
 use super::code::{LinkCode, Note};
-use super::describe;
 use super::flow::{Env, Flow, call, done, sleep, synced, try_call, unexpected, when};
-use super::submit::{confirm_removals, submit};
-use crate::{ChangeStatus, Error, RemovalPreview, Reply};
+use super::submit::{Verdict, confirm_removals, submit};
+use super::{describe, pending};
+use crate::{ChangeStatus, Error, ProposalInfo, RemovalPreview, Reply};
 
 /// How often a change is made afresh because the account moved under it.
 const MAX_REMAKES: u32 = 3;
@@ -51,8 +53,27 @@ fn fetch_offer(code: LinkCode, retries: u32) -> Flow {
 pub(super) fn remove(devices: Vec<DeviceId>) -> Flow {
     synced(move |env| {
         check_targets(env, &devices)?;
-        make(env, Change::remove(devices), String::new(), 0)
+        let me = env.cx.me().device;
+        if devices.contains(&me) && devices.iter().any(|it| *it != me) {
+            return Err(Error::refused(
+                "a device that is out can't see a removal through; remove the others first, and then this one",
+            ));
+        }
+        remove_now(env, devices)
     })
+}
+
+fn remove_known(env: &mut Env<'_>, devices: Vec<DeviceId>) -> Flow {
+    check_targets(env, &devices)?;
+    remove_now(env, devices)
+}
+
+fn remove_now(env: &mut Env<'_>, devices: Vec<DeviceId>) -> Flow {
+    match env.cx.standing.out {
+        false => make(env, Change::remove(devices), String::new(), 0),
+        true if devices == [env.cx.me().device] => changed(ChangeStatus::Done),
+        true => pending::answer(devices),
+    }
 }
 
 pub(super) fn rotate() -> Flow {
@@ -73,16 +94,25 @@ pub(super) fn set_policy(grant: Option<u8>, revoke: Option<u8>) -> Flow {
 }
 
 pub(super) fn sign(id: ProposalId) -> Flow {
-    live_proposals(move |env, proposals| {
+    all_waiting(move |env, proposals, pending| {
+        if let Some(devices) = pending::targets(env, &pending, id) {
+            // A target may be newer than this device's facts, and must not pass for one that is out.
+            return synced(move |env| remove_known(env, devices));
+        }
         match proposals.into_iter().find(|proposal| proposal.id() == id) {
             Some(proposal) => advance(env, proposal, None),
             None => synced(move |env| {
                 let journal = env.journal()?;
                 let latest =
                     journal.ids().rev().take(256).filter_map(|fact| journal.fact(&env.cx.db, fact));
-                let fact = { latest }
-                    .find(|fact| fact.proposal_id() == Some(id))
-                    .ok_or_else(|| not_waiting(id))?;
+                let fact = { latest }.find(|fact| {
+                    let removed = fact.change().map(Change::removed).unwrap_or_default();
+                    fact.proposal_id() == Some(id) || pending::id_of(fact.account(), removed) == id
+                });
+                let Some(fact) = fact else {
+                    let devices = pending::regrouped(env, &pending, id);
+                    return remove_known(env, devices.ok_or_else(|| not_waiting(env, id))?);
+                };
                 conclude(env, fact.change().is_some_and(|change| !change.removed().is_empty()))
             }),
         }
@@ -90,29 +120,63 @@ pub(super) fn sign(id: ProposalId) -> Flow {
 }
 
 pub(super) fn decline(id: ProposalId) -> Flow {
-    live_proposals(move |_, proposals| {
-        if proposals.iter().all(|proposal| proposal.id() != id) {
-            return Err(not_waiting(id));
+    all_waiting(move |env, proposals, pending| {
+        if let Some(devices) = pending::targets(env, &pending, id) {
+            return pending::withdraw(env, &pending, devices);
         }
-        call(Request::Withdraw(id), |_, _| changed(ChangeStatus::Done))
+        let proposal =
+            proposals.iter().find(|it| it.id() == id).ok_or_else(|| not_waiting(env, id))?;
+        let newcomer = proposal.change.device().map(|device| device.id);
+        call(Request::Withdraw(id), move |env, _| match newcomer {
+            Some(device) => super::declined::tell(env, device, || changed(ChangeStatus::Done)),
+            None => changed(ChangeStatus::Done),
+        })
     })
 }
 
-fn not_waiting(id: ProposalId) -> Error {
+fn not_waiting(env: &Env<'_>, id: ProposalId) -> Error {
+    if env.journal().is_ok_and(|journal| journal.members().len() >= MAX_MEMBERS) {
+        return Error::refused(format!(
+            "no proposal {id:.8} is waiting. If it was to add a device: {}",
+            Invalid::Full
+        ));
+    }
     Error::NotFound(format!("no proposal {id} is waiting; list the proposals to see which are"))
 }
 
 pub(super) fn list_proposals() -> Flow {
-    live_proposals(|env, proposals| {
+    list_waiting(|_, waiting| done(Reply::Proposals(waiting)))
+}
+
+pub(super) fn list_waiting(
+    then: impl FnOnce(&mut Env<'_>, Vec<ProposalInfo>) -> Flow + Send + 'static,
+) -> Flow {
+    all_waiting(|env, proposals, pending| {
         let journal = env.journal()?;
-        let described =
-            proposals.iter().filter_map(|proposal| describe::proposal(env.cx, journal, proposal));
-        done(Reply::Proposals(described.collect()))
+        let mut all = pending::describe(journal.account(), &pending);
+        all.extend(proposals.iter().filter_map(|it| describe::proposal(env.cx, journal, it)));
+        let members = journal.members();
+        all.iter_mut().for_each(|info| pending::note_non_voters(info, &pending, &members));
+        then(env, all)
+    })
+}
+
+/// Fetches the pending removals, and the proposals unless this device is out.
+pub(super) fn all_waiting(
+    then: impl FnOnce(&mut Env<'_>, Vec<Proposal>, Pending) -> Flow + Send + 'static,
+) -> Flow {
+    pending::fetch(|env, pending| match env.cx.standing.out {
+        true => then(env, Vec::new(), pending),
+        false => live_proposals(|env, proposals| then(env, proposals, pending)),
     })
 }
 
 pub(super) fn preview_removal(devices: Vec<DeviceId>) -> Flow {
-    synced(|_| preview(devices))
+    // A device that is out only votes, and is given no proposals.
+    synced(|env| match env.cx.standing.out {
+        true => done(Reply::RemovalPreview(RemovalPreview::default())),
+        false => preview(devices),
+    })
 }
 
 fn preview(devices: Vec<DeviceId>) -> Flow {
@@ -135,9 +199,7 @@ fn preview(devices: Vec<DeviceId>) -> Flow {
 }
 
 /// Fetches the proposals that can still succeed, with the facts that they build on.
-pub(super) fn live_proposals(
-    then: impl FnOnce(&mut Env<'_>, Vec<Proposal>) -> Flow + Send + 'static,
-) -> Flow {
+fn live_proposals(then: impl FnOnce(&mut Env<'_>, Vec<Proposal>) -> Flow + Send + 'static) -> Flow {
     call(Request::Proposals, |env, answer| {
         let Answer::Proposals(mut proposals) = answer else { return Err(unexpected()) };
         if proposals.is_empty() {
@@ -164,7 +226,7 @@ fn check_targets(env: &Env<'_>, devices: &[DeviceId]) -> Result<(), Error> {
 
 /// Makes `change` on today's heads: alone if the policy allows, or else by signing the waiting
 /// proposal for it, or by leaving one. What has already happened is not done again.
-fn make(env: &mut Env<'_>, mut change: Change, label: String, remakes: u32) -> Flow {
+pub(super) fn make(env: &mut Env<'_>, mut change: Change, label: String, remakes: u32) -> Flow {
     if env.cx.standing.out {
         return Err(env.denied(Denial::Removed));
     }
@@ -189,6 +251,14 @@ fn make(env: &mut Env<'_>, mut change: Change, label: String, remakes: u32) -> F
     if journal.signatures_missing(&fresh, Some(me.device))? == 0 {
         return advance(env, fresh, Some(remakes));
     }
+    join_waiting(fresh, |env, proposal| advance(env, proposal, None))
+}
+
+/// Goes on with the proposal that waits for the same change as `fresh`, or else with `fresh`.
+fn join_waiting(
+    fresh: Proposal,
+    then: impl FnOnce(&mut Env<'_>, Proposal) -> Flow + Send + 'static,
+) -> Flow {
     live_proposals(|env, proposals| {
         // A thief can leave a proposal for the same change on an old view, which this device could
         // not sign, or which would void others. Only an explicit `sign` takes up such a one.
@@ -198,28 +268,32 @@ fn make(env: &mut Env<'_>, mut change: Change, label: String, remakes: u32) -> F
                 && journal.signatures_missing(proposal, Some(me)).is_ok()
                 && journal.would_void(proposal).is_empty()
         });
-        advance(
-            env,
-            waiting.max_by_key(|proposal| proposal.attestations.len()).unwrap_or(fresh),
-            None,
-        )
+        let best = waiting.max_by_key(|proposal| proposal.attestations.len());
+        then(env, best.unwrap_or(fresh))
     })
 }
 
 /// Adds this device's signature, and completes the proposal if that is the last one needed.
 /// `remakes` is set if no one else has signed, so that the change can be made afresh.
-fn advance(env: &mut Env<'_>, mut proposal: Proposal, remakes: Option<u32>) -> Flow {
+fn advance(env: &mut Env<'_>, proposal: Proposal, remakes: Option<u32>) -> Flow {
     let me = env.cx.me().device;
     if env.journal()?.signatures_missing(&proposal, Some(me))? == 0 {
         return complete(env, proposal, remakes);
     }
+    post(env, proposal, 0)
+}
+
+/// Leaves `proposal` with this device's signature. The cluster has found `too_few` signers wanting.
+fn post(env: &mut Env<'_>, mut proposal: Proposal, too_few: usize) -> Flow {
+    let me = env.cx.me().device;
     proposal.attest(env.cx.keyring().keys());
     call(Request::Propose(Box::new(proposal.clone())), move |env, answer| {
         let Answer::Proposals(stored) = answer else { return Err(unexpected()) };
+        proposal.change.device().inspect(|new| pending::note_approval(env.cx, new.id));
         // Others may have signed meanwhile, each as short of the threshold as this device was.
         stored.iter().filter(|other| other.check().is_ok()).for_each(|other| proposal.merge(other));
         match env.journal()?.signatures_missing(&proposal, Some(me))? {
-            0 => complete(env, proposal, None),
+            0 if proposal.attestations.len() > too_few => complete(env, proposal, None),
             _ => changed(ChangeStatus::Pending(proposal.id())),
         }
     })
@@ -246,27 +320,38 @@ fn author_now(env: &mut Env<'_>, proposal: Proposal, mut note: Note, remakes: Op
     let cx = &mut *env.cx;
     let me = cx.standing.me.as_ref().ok_or(Error::NoAccount)?;
     let journal = cx.contacts.journal(&me.account).ok_or(Error::NotCurrent)?;
-    let bytes = proposal.change.device().map(|_| note.encode()).unwrap_or_default();
+    let bytes = note.encode_at(cx.now_ms);
     let full = me.keyring.author(&cx.db, journal, &proposal, &bytes, &mut cx.rng)?;
-    let removes = !proposal.change.removed().is_empty();
+    let (signers, leaves) =
+        (full.fact.signers().count(), proposal.change.removed().contains(&me.device));
+    // A device that is out can't learn how its removal ends. The others see it through.
+    let removes = !proposal.change.removed().is_empty() && !leaves;
     let stored = if removes { ChangeStatus::Removing } else { ChangeStatus::Done };
     submit(env, full, Ok(Reply::Change(stored)), move |env, verdict| {
         let journal = env.journal()?;
         let moved = journal.heads() != proposal.parents;
         let added = proposal.change.device().is_some_and(|new| journal.is_member(new.id));
         match (verdict, remakes) {
-            (Ok(()), _) if proposal.change.policy().is_some_and(|set| set != journal.policy()) => {
+            (Verdict::Admitted, _)
+                if proposal.change.policy().is_some_and(|set| set != journal.policy()) =>
+            {
                 Err(Error::refused(
                     "another change of policy crossed this one and won; check the policy, and set it again if need be",
                 ))
             }
-            (Ok(()), _) => conclude(env, removes),
-            (Err(_), _) if added => conclude(env, false),
-            (Err(_), Some(remakes)) if moved && remakes < MAX_REMAKES => {
+            (Verdict::Admitted, _) => conclude(env, removes),
+            _ if added => conclude(env, false),
+            (Verdict::Pending(pending), _) if !proposal.change.removed().is_empty() => {
+                pending::report(env, &pending, proposal.change.removed())
+            }
+            (Verdict::Pending(_), _) => {
+                join_waiting(proposal, move |env, proposal| post(env, proposal, signers))
+            }
+            (_, Some(remakes)) if moved && remakes < MAX_REMAKES => {
                 make(env, proposal.change, note.label, remakes + 1)
             }
-            (Err(_), _) if env.cx.standing.out => Err(env.denied(Denial::Removed)),
-            (Err(denial), _) => Err(env.denied(denial)),
+            _ if env.cx.standing.out => Err(env.denied(Denial::Removed)),
+            (Verdict::Denied(denial), _) => Err(env.denied(denial)),
         }
     })
 }
@@ -287,7 +372,7 @@ fn find_heads(
     calls: u32,
     then: impl FnOnce(&mut Env<'_>, Option<Vec<(ChatId, u64)>>) -> Flow + Send + 'static,
 ) -> Flow {
-    call(Request::Moved { cursor }, move |env, answer| {
+    call(Request::Moved { cursor, backlog_after_ms: None }, move |env, answer| {
         let Answer::Moved(moved) = answer else { return Err(unexpected()) };
         let pause_ms = if moved.heads.is_empty() && !moved.complete { 100 } else { 0 };
         heads.latest.extend(moved.heads.iter().map(|head| (head.chat, head.seq)));
@@ -308,7 +393,7 @@ fn find_heads(
 }
 
 /// Answers for a change that is in the journal.
-fn conclude(env: &mut Env<'_>, removes: bool) -> Flow {
+pub(super) fn conclude(env: &mut Env<'_>, removes: bool) -> Flow {
     if !removes {
         return changed(ChangeStatus::Done);
     }
@@ -316,6 +401,6 @@ fn conclude(env: &mut Env<'_>, removes: bool) -> Flow {
     confirm_removals(|_, status| changed(status))
 }
 
-fn changed(status: ChangeStatus) -> Flow {
+pub(super) fn changed(status: ChangeStatus) -> Flow {
     done(Reply::Change(status))
 }

@@ -13,7 +13,8 @@ use lanternpost_identity::{AccountId, Enrolment};
 use lanternpost_wire::{ChatId, OfferId};
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
+use super::payload;
+use crate::{Error, Quorum};
 
 const MAX_LABEL_BYTES: usize = 256;
 
@@ -46,6 +47,16 @@ pub(super) struct Note {
     pub(super) heads: Option<Vec<(ChatId, u64)>>,
 }
 
+/// What follows the [`Note`] of a fact.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Details {
+    /// When it was written, by its author's clock.
+    pub(super) at_ms: Option<u64>,
+    /// If it brings in a recovery key: the digest in that key's shares, and how many there are.
+    pub(super) set: Option<[u8; 3]>,
+    pub(super) quorum: Option<Quorum>,
+}
+
 impl LinkCode {
     pub(super) fn generate(rng: &mut impl CryptoRng) -> Self {
         let mut code = Self([0; 16]);
@@ -74,11 +85,11 @@ impl LinkCode {
     }
 
     pub(super) fn seal(self, offer: &Offer, rng: &mut impl CryptoRng) -> Bytes {
-        self.key().encrypt(&[], &lanternpost_wire::encode(offer), rng).into()
+        self.key().encrypt(&[], &payload::encode(offer), rng).into()
     }
 
     pub(super) fn open(self, ciphertext: &[u8]) -> Option<Offer> {
-        lanternpost_wire::decode(&self.key().decrypt(&[], ciphertext)?).ok()
+        payload::decode(&self.key().decrypt(&[], ciphertext)?)
     }
 
     fn key(self) -> Secret {
@@ -88,25 +99,38 @@ impl LinkCode {
 
 impl Note {
     pub(super) fn encode(&self) -> Bytes {
-        lanternpost_wire::encode(self)
+        payload::encode(self)
     }
 
-    /// For a fact that brings in a recovery key: the note, and then the digest in its shares.
-    pub(super) fn encode_with_set(&self, secret: &RecoverySecret) -> Bytes {
-        lanternpost_wire::encode(&(self, secret.set()))
+    /// For a fact: the note, and then its [`Details`].
+    pub(super) fn encode_at(&self, now_ms: u64) -> Bytes {
+        payload::encode(&(self, Details { at_ms: Some(now_ms), ..Details::default() }))
+    }
+
+    /// For a fact that brings in a recovery key.
+    pub(super) fn encode_with_shares(
+        &self,
+        now_ms: u64,
+        secret: &RecoverySecret,
+        quorum: Quorum,
+    ) -> Bytes {
+        let (set, quorum) = (Some(secret.set()), Some(quorum));
+        payload::encode(&(self, Details { at_ms: Some(now_ms), set, quorum }))
     }
 
     /// An absent or unreadable note is an empty one.
     pub(super) fn decode(bytes: Option<Vec<u8>>) -> Self {
-        Self::decode_with_set(bytes).0
+        Self::decode_with_details(bytes).0
     }
 
-    pub(super) fn decode_with_set(bytes: Option<Vec<u8>>) -> (Self, Option<[u8; 3]>) {
+    /// Version 0.2 wrote the set alone, or nothing. Details are always longer than a set.
+    pub(super) fn decode_with_details(bytes: Option<Vec<u8>>) -> (Self, Details) {
         let bytes = bytes.unwrap_or_default();
-        match lanternpost_wire::decode(&bytes) {
-            Ok((note, set)) => (note, Some(set)),
-            Err(_) => (lanternpost_wire::decode(&bytes).unwrap_or_default(), None),
-        }
+        let with_set = |(note, set)| (note, Details { set: Some(set), ..Details::default() });
+        payload::decode(&bytes)
+            .map(with_set)
+            .or_else(|| payload::decode(&bytes))
+            .unwrap_or_else(|| (payload::decode(&bytes).unwrap_or_default(), Details::default()))
     }
 }
 
@@ -122,6 +146,19 @@ pub(super) fn checked_label(label: &str) -> Result<String, Error> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn notes_of_every_version_are_told_apart() {
+        let note = Note { label: "phone".into(), heads: None };
+        let read = |bytes: Bytes| {
+            let (note, details) = Note::decode_with_details(Some(bytes.into()));
+            assert_eq!(note.label, "phone");
+            (details.at_ms, details.set)
+        };
+        assert_eq!(read(note.encode()), (None, None));
+        assert_eq!(read(payload::encode(&(&note, [0u8; 3]))), (None, Some([0; 3])));
+        assert_eq!(read(note.encode_at(0)), (Some(0), None));
+    }
 
     #[test]
     fn a_code_is_read_as_people_type_it() {

@@ -22,9 +22,11 @@ pub(super) fn status(env: &Env<'_>) -> Result<Status, Error> {
         grant: policy.grant,
         revoke: policy.revoke,
         // Being out is final, so there is nothing left to catch up with.
-        current: env.own.is_current(cx) || cx.standing.out,
+        current: env.own.is_current(cx) && cx.chats_are_current || cx.standing.out,
+        account_current: env.own.is_current(cx) || cx.standing.out,
         removed: cx.standing.out,
         removed_by: env.own.removed_by(cx),
+        barred_by: cx.standing.barred_by,
         removing: env.own.removing && !cx.standing.out,
     })
 }
@@ -48,7 +50,15 @@ pub(super) fn notice(cx: &Ctx, id: EpochId) -> Option<Notice> {
     let journal = cx.journal(&cx.member()?.account)?;
     let fact = journal.fact(&cx.db, id)?;
     let change = change(fact.change()?, || label(cx, id));
+    let named = match &change {
+        ChangeInfo::Created(device) | ChangeInfo::Add { device, .. } => vec![*device],
+        ChangeInfo::Remove(devices) => devices.clone(),
+        _ => Vec::new(),
+    };
+    let labelled = |device| Some((device, label(cx, journal.device(device)?.added_in)));
     Some(Notice {
+        at_ms: Note::decode_with_details(cx.keyring().note(&cx.db, id)).1.at_ms,
+        labels: named.into_iter().chain(fact.signers()).filter_map(labelled).collect(),
         fact: id,
         epoch: journal.depth_at(id)?,
         change,
@@ -58,7 +68,8 @@ pub(super) fn notice(cx: &Ctx, id: EpochId) -> Option<Notice> {
 
 /// `None` for a proposal that can no longer succeed.
 pub(super) fn proposal(cx: &Ctx, journal: &Journal, proposal: &Proposal) -> Option<ProposalInfo> {
-    let needs = journal.signatures_missing(proposal, None).ok()?;
+    // One that the policy would allow is here because the cluster asks for a second device (S7).
+    let needs = journal.signatures_missing(proposal, None).ok()?.max(1);
     let label = || Note::decode(cx.keyring().proposal_note(&cx.db, proposal)).label;
     let (change, signed_by) = (change(&proposal.change, label), proposal.signers().collect());
     Some(ProposalInfo {
@@ -67,6 +78,9 @@ pub(super) fn proposal(cx: &Ctx, journal: &Journal, proposal: &Proposal) -> Opti
         signed_by,
         needs,
         voids: journal.would_void(proposal),
+        bars: false,
+        wait_ms: None,
+        non_voters: Vec::new(),
     })
 }
 

@@ -5,8 +5,10 @@ use lanternpost_identity::{FullFact, HolderKeys, Policy, create_account};
 use lanternpost_wire::{self as wire, Answer, Denial, Facts, Request};
 
 use super::code::{LinkCode, Note, Offer, checked_label};
+use super::declined;
 use super::flow::{Env, Flow, call, done, sleep, synced, try_call, unexpected};
 use super::profile::Stage;
+use super::submit::whole_key;
 use crate::contacts::canonical_name;
 use crate::storage::Table;
 use crate::{Error, Linking, Quorum, Reply, SignUp, SignedUp};
@@ -37,15 +39,17 @@ pub(super) fn sign_up(env: &mut Env<'_>, request: SignUp) -> Flow {
             return Err(Error::HasAccount);
         }
         match answer {
-            Ok(_) => {}
+            Ok(Answer::Receipt(receipt)) => env.cx.keep_receipt(full.fact.id(), receipt),
+            Ok(_) => return Err(unexpected()),
             Err(Denial::NameTaken) => return Err(Error::NameTaken(name)),
             Err(denial) => return Err(env.denied(denial)),
         }
         let (account, keyring) = (full.fact.account(), env.own.keyring(full.fact.account()));
+        env.cx.db.put(whole_key(full.fact.id()), &full);
         let own_secrets = (full.fact.id(), full.secrets.for_holder(keyring.id()));
         env.cx.take_facts(
             account,
-            Facts { facts: vec![full.fact], next: 1, more: false, current: true },
+            Facts { facts: vec![full.fact], next: 1, current: true, ..Facts::default() },
             None,
         );
         let journal = env.cx.contacts.journal(&account).ok_or(Error::NotCurrent)?;
@@ -60,7 +64,7 @@ fn first_fact(env: &mut Env<'_>, name: &str, request: &SignUp) -> Result<FullFac
     let note = Note { label: checked_label(&request.label)?, heads: None };
     let rng = &mut env.cx.rng;
     let secret = RecoverySecret::generate(rng);
-    let note = note.encode_with_set(&secret);
+    let note = note.encode_with_shares(env.cx.now_ms, &secret, request.recovery);
     let shares =
         secret.split(request.recovery.need, request.recovery.of, rng).map_err(Error::invalid)?;
     let (device, recovery) = (&env.own.profile.keys, HolderKeys::recovery(&secret));
@@ -76,11 +80,11 @@ fn hand_out_shares(env: &mut Env<'_>, quorum: Quorum) -> Flow {
         return Err(Error::HasAccount);
     }
     // An earlier attempt may have asked for another quorum than the one that the user will rely on.
-    let combine = |count: usize| RecoverySecret::from_shares(&shares[..count].join("\n"));
-    let need = (1..=shares.len()).find(|count| combine(*count).is_ok());
-    if (need, shares.len()) != (Some(quorum.need.into()), quorum.of.into()) {
+    if super::shares::quorum_of(&shares)? != quorum {
         let split = |secret: RecoverySecret| secret.split(quorum.need, quorum.of, &mut env.cx.rng);
-        shares = combine(shares.len()).and_then(split).map_err(Error::invalid)?;
+        let secret = RecoverySecret::from_shares(&shares.join("\n"));
+        shares = secret.and_then(split).map_err(Error::invalid)?;
+        env.cx.db.put(Table::Unshown.key(), &shares);
     }
     done(Reply::SignedUp(SignedUp {
         account: env.cx.me().account,
@@ -112,8 +116,8 @@ pub(super) fn link(env: &mut Env<'_>, name: &str, label: &str) -> Flow {
         let ciphertext =
             code.seal(&Offer { account, enrolment: keys.enrol(account), label }, &mut env.cx.rng);
         env.cx.db.put(Table::Offer.key(), &ciphertext);
-        call(Request::PutOffer { id: code.offer_id(), ciphertext }, |_, _| {
-            done(Reply::Linking(linking))
+        call(Request::PutOffer { id: code.offer_id(), ciphertext }, move |env, _| {
+            declined::forget_earlier(env, account, |_| done(Reply::Linking(linking)))
         })
     })
 }
@@ -121,14 +125,14 @@ pub(super) fn link(env: &mut Env<'_>, name: &str, label: &str) -> Flow {
 /// Posts the offer again if the cluster has lost it, to a flood of others or to a restore.
 pub(super) fn keep_offer(_: &mut Env<'_>) -> Flow {
     sleep(OFFER_CHECK_MS, |env| {
-        let (Stage::Joining { code: Some(code), .. }, Some(ciphertext)) =
+        let (&Stage::Joining { code: Some(code), account }, Some(ciphertext)) =
             (&env.own.profile.stage, env.cx.db.get(&Table::Offer.key()))
         else {
             return done(Reply::Done);
         };
         let id = code.offer_id();
-        try_call(Request::GetOffer(id), move |_, found| match found {
-            Ok(_) => done(Reply::Done),
+        try_call(Request::GetOffer(id), move |env, found| match found {
+            Ok(_) => declined::check(env, account),
             Err(_) => call(Request::PutOffer { id, ciphertext }, |_, _| done(Reply::Done)),
         })
     })

@@ -21,12 +21,18 @@ type Then<T> = Box<dyn FnOnce(&mut Env<'_>, T) -> Flow + Send>;
 type Condition = Box<dyn Fn(&Env<'_>) -> bool + Send>;
 
 pub(super) enum Step {
-    Done(Reply),
+    Done(Box<Reply>),
     Call(Box<Request>, Then<Result<Answer, Denial>>),
     Sleep(u64, Then<()>),
-    Sync { must: bool, then: Then<()> },
-    When(Condition, Then<()>),
+    Sync {
+        must: bool,
+        then: Then<()>,
+    },
+    /// With a patience, it goes on after that long or at its deadline in any case.
+    When(Condition, Option<u64>, Then<()>),
     Resolve(String, Then<AccountId>),
+    /// Runs the first flow to its end, drops its result, and goes on with the second.
+    Both(Then<()>, Then<()>),
 }
 
 /// What a flow works with.
@@ -47,6 +53,8 @@ pub(super) enum Purpose {
     Settle,
     FinishRemoval,
     Proposals,
+    /// A removal or a link that this device has signed may have waited long enough.
+    FinishWaiting,
     Resubmit,
     /// The cluster has lost the facts that made this device a member.
     Rejoin,
@@ -59,6 +67,8 @@ pub(super) struct Running {
     deadline_ms: u64,
     at_deadline: Result<Reply, Error>,
     wait: Option<Wait>,
+    /// What follows once the flow in hand has ended, and what to answer at the deadline meanwhile.
+    rest: Option<(Then<()>, Result<Reply, Error>)>,
 }
 
 enum Wait {
@@ -66,7 +76,7 @@ enum Wait {
     Until(u64, Then<()>),
     /// For this round of syncing to end current, or to give up on it from the given time on.
     Round(u64, Option<u64>, Then<()>),
-    When(Condition, Then<()>),
+    When(Condition, Option<u64>, Then<()>),
     Name(String, Then<AccountId>),
 }
 
@@ -81,7 +91,7 @@ struct Call {
 }
 
 pub(super) fn done(reply: Reply) -> Flow {
-    Ok(Step::Done(reply))
+    Ok(Step::Done(Box::new(reply)))
 }
 
 /// Makes a call, and hands on its answer or its denial.
@@ -124,7 +134,15 @@ pub(super) fn when(
     condition: impl Fn(&Env<'_>) -> bool + Send + 'static,
     then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
 ) -> Flow {
-    Ok(Step::When(Box::new(condition), plain(then)))
+    Ok(Step::When(Box::new(condition), None, plain(then)))
+}
+
+/// As [`when`], but goes on without after a short while.
+pub(super) fn when_if_soon(
+    condition: impl Fn(&Env<'_>) -> bool + Send + 'static,
+    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
+) -> Flow {
+    Ok(Step::When(Box::new(condition), Some(GIVE_UP_MS), plain(then)))
 }
 
 pub(super) fn resolve(
@@ -132,6 +150,14 @@ pub(super) fn resolve(
     then: impl FnOnce(&mut Env<'_>, AccountId) -> Flow + Send + 'static,
 ) -> Flow {
     Ok(Step::Resolve(name, Box::new(then)))
+}
+
+/// Runs `first`, which must not use this itself, and goes on however that ends.
+pub(super) fn after(
+    first: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
+    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
+) -> Flow {
+    Ok(Step::Both(plain(first), plain(then)))
 }
 
 /// The error for an answer of the wrong kind.
@@ -153,6 +179,7 @@ impl Env<'_> {
         match denial {
             Denial::Version(_) => Error::Upgrade,
             Denial::Removed => Error::Removed { by: self.own.removed_by(self.cx) },
+            Denial::Barred => self.cx.shut_out().unwrap_or_else(|| Error::refused(denial)),
             Denial::NoSuchOffer => {
                 Error::NotFound(format!("{denial}; check it, or run link again"))
             }
@@ -172,7 +199,7 @@ pub(super) enum Wake {
 
 impl Running {
     pub(super) fn new(purpose: Purpose, deadline_ms: u64) -> Self {
-        Self { purpose, deadline_ms, at_deadline: Err(Error::Unreachable), wait: None }
+        Self { purpose, deadline_ms, at_deadline: Err(Error::Unreachable), wait: None, rest: None }
     }
 
     pub(super) fn awaits_name(&self, name: &str) -> bool {
@@ -183,7 +210,7 @@ impl Running {
         let wait_ms = match &self.wait {
             Some(Wait::Call(call)) => call.send_ms,
             Some(Wait::Until(at_ms, _)) => Some(*at_ms),
-            Some(Wait::Round(_, give_up_ms, _)) => *give_up_ms,
+            Some(Wait::Round(_, give_up_ms, _) | Wait::When(_, give_up_ms, _)) => *give_up_ms,
             _ => None,
         };
         let times = wait_ms.into_iter().chain([self.deadline_ms]);
@@ -209,6 +236,16 @@ impl Running {
         };
         let wait = loop {
             next = match next {
+                Next::Run(Ok(Step::Both(first, then))) => {
+                    self.rest = Some((then, env.at_deadline.clone()));
+                    Next::Run(first(env, ()))
+                }
+                Next::Run(Ok(Step::Done(_)) | Err(_))
+                    if let Some((then, at_deadline)) = self.rest.take() =>
+                {
+                    *env.at_deadline = at_deadline;
+                    Next::Run(then(env, ()))
+                }
                 Next::Run(Err(error)) => return Some(Err(error)),
                 Next::Run(Ok(step)) => match Wait::begin(env, step) {
                     Ok(wait) => wait.check(env, id, expired),
@@ -217,9 +254,18 @@ impl Running {
                 Next::Wait(wait) => break wait,
             };
         };
+        // A recovery can bring back more than this device can.
+        if let (Purpose::Command(_), Wait::Round(_, None, _), Some(lost)) =
+            (self.purpose, &wait, &env.cx.standing.lost)
+        {
+            return Some(Err(lost.clone()));
+        }
         if !expired {
             self.wait = Some(wait);
             return None;
+        }
+        if let Some((_, at_deadline)) = self.rest.take() {
+            return Some(at_deadline);
         }
         Some(match (&wait, &self.at_deadline) {
             (Wait::Call(call), Err(Error::Unreachable)) if call.may_have_acted() => {
@@ -240,15 +286,18 @@ impl Wait {
     fn begin(env: &mut Env<'_>, step: Step) -> Result<Self, Box<Reply>> {
         let now_ms = env.cx.now_ms;
         Ok(match step {
-            Step::Done(reply) => return Err(Box::new(reply)),
+            Step::Done(reply) => return Err(reply),
             Step::Call(request, then) => {
                 Self::Call(Call { request, then, send_ms: Some(0), failures: 0, uncertain: false })
             }
+            Step::Both(..) => unreachable!("the runner takes this step itself"),
             Step::Sleep(pause_ms, then) => Self::Until(now_ms + pause_ms, then),
             Step::Sync { must, then } => {
                 Self::Round(env.own.want_round(), (!must).then_some(now_ms + GIVE_UP_MS), then)
             }
-            Step::When(condition, then) => Self::When(condition, then),
+            Step::When(condition, patience_ms, then) => {
+                Self::When(condition, patience_ms.map(|ms| now_ms + ms), then)
+            }
             Step::Resolve(name, then) => match env.cx.resolve(&name) {
                 Some(account) => Self::Until(0, Box::new(move |env, ()| then(env, account))),
                 None => Self::Name(name, then),
@@ -269,7 +318,10 @@ impl Wait {
             {
                 Next::Run(then(env, ()))
             }
-            Self::When(condition, then) if env.cx.signals.is_empty() && condition(env) => {
+            Self::When(condition, give_up_ms, then)
+                if env.cx.signals.is_empty() && condition(env)
+                    || give_up_ms.is_some_and(|at_ms| expired || now_ms >= at_ms) =>
+            {
                 Next::Run(then(env, ()))
             }
             Self::Call(mut call) => {
@@ -307,8 +359,10 @@ impl Call {
     }
 
     fn may_have_acted(&self) -> bool {
-        let changes =
-            matches!(*self.request, Request::Submit(_) | Request::Propose(_) | Request::SignUp(_));
+        let changes = matches!(
+            *self.request,
+            Request::Submit(_) | Request::Propose(_) | Request::SignUp(_) | Request::Vote { .. }
+        );
         changes && (self.uncertain || self.send_ms.is_none())
     }
 }

@@ -1,25 +1,32 @@
 //! The device's own account: joining it, staying in step with it, and changing it.
 
 mod acting;
+mod backup;
 mod change;
 mod code;
+mod declined;
 mod describe;
 mod enrol;
 mod flow;
+mod give_back;
 mod own;
+mod payload;
+mod pending;
 mod people;
 mod profile;
 mod recover;
+mod shares;
 mod submit;
+mod syncing;
 mod upkeep;
 
 use std::collections::BTreeMap;
 use std::mem;
 
 use lanternpost_identity::AccountId;
-use lanternpost_wire::{Answer, ClusterFile, Denial, Failure, Notice};
+use lanternpost_wire::{Answer, ClusterFile, Denial, Failure, Notice, Request};
 
-use self::flow::{Env, Flow, Purpose, Running, Wake, done, synced, synced_if_possible, when};
+use self::flow::{Env, Flow, Purpose, Running, Wake, done, synced_if_possible};
 use self::own::Own;
 use self::profile::Stage;
 use crate::ctx::Signal;
@@ -38,8 +45,8 @@ pub(crate) enum Tag {
 /// What the account's flows need to know of the conversations.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ChatsState {
-    /// They have caught up.
-    pub(crate) current: bool,
+    /// They have shown all that the store had, or reported it as held.
+    pub(crate) caught_up: bool,
     /// They know where history ends.
     pub(crate) bounded: bool,
 }
@@ -142,6 +149,8 @@ impl Account {
 
     pub(crate) fn on_link_changed(&mut self, cx: &mut Ctx) {
         self.own.sign_out(cx);
+        // A rotation that has not left may be needless by the next connection, whose facts will say.
+        self.flows.retain(|_, flow| flow.purpose != Purpose::Settle);
     }
 
     pub(crate) fn on_answer(&mut self, cx: &mut Ctx, tag: Tag, answer: Result<Answer, Lost>) {
@@ -162,14 +171,17 @@ impl Account {
             }
             Notice::Nodes { version, nodes } => self.own.profile.learn_nodes(cx, version, nodes),
             Notice::Out | Notice::GoAway => self.want_facts(),
+            Notice::Role => self.own.sign_out(cx),
             Notice::Resync => {
+                // One may have ended unseen. The node tells of any that are new.
+                self.own.due.proposals |= !self.own.announced.is_empty();
                 self.want_facts();
                 cx.signals.extend(cx.online().then_some(Signal::Refresh));
             }
             Notice::Closing(Failure::Denied(Denial::Version(_))) => {
                 cx.emit(Event::Warning(Warning::Failed(Error::Upgrade)));
             }
-            Notice::Entry(_) | Notice::Silent(_) | Notice::Closing(_) => {}
+            Notice::Entry(_) | Notice::Shun(_) | Notice::Closing(_) => {}
         }
     }
 
@@ -178,10 +190,6 @@ impl Account {
         for id in waiting.map(|(id, _)| *id).collect::<Vec<_>>() {
             self.run(cx, id, ChatsState::default(), Wake::Name(found.clone()));
         }
-    }
-
-    pub(crate) fn on_store_behind(&mut self, cx: &mut Ctx) {
-        self.own.on_store_behind(cx);
     }
 
     pub(crate) fn want_facts(&mut self) {
@@ -210,6 +218,9 @@ impl Account {
                 (self.own.unapproved_round >= round, cx.now_ms >= deadline_ms);
             if cx.member().is_some() {
                 cx.signals.push_back(Signal::Resume(id, deadline_ms, Box::new(parked.command)));
+            } else if self.own.declined && unapproved {
+                let why = "a device of the account declined this one; to have it approved after all, link it again";
+                cx.reply(id, Err(Error::refused(why)));
             } else if expired || (unapproved && !matches!(parked.command, Command::Joined)) {
                 let error = match self.own.profile.stage {
                     _ if !unapproved => Error::Unreachable,
@@ -233,18 +244,27 @@ impl Account {
             return;
         }
         type Begin = fn(&mut Env<'_>) -> Flow;
-        let chores: [(Purpose, Begin); 6] = [
+        let chores: [(Purpose, Begin); 7] = [
             (Purpose::Settle, upkeep::settle),
             (Purpose::FinishRemoval, upkeep::finish_removal),
             (Purpose::Proposals, upkeep::announce_proposals),
-            (Purpose::Resubmit, upkeep::restore),
-            (Purpose::Rejoin, upkeep::rejoin),
+            (Purpose::FinishWaiting, upkeep::finish_waiting),
+            (Purpose::Resubmit, give_back::restore),
+            (Purpose::Rejoin, give_back::rejoin),
             (Purpose::KeepOffer, enrol::keep_offer),
         ];
         for (purpose, begin) in chores {
-            if (cx.online() || matches!(purpose, Purpose::Rejoin | Purpose::KeepOffer))
+            let may_run = match purpose {
+                Purpose::Rejoin | Purpose::KeepOffer => true,
+                // A device can be barred before it has finished joining.
+                Purpose::Proposals if cx.member().is_none() => false,
+                // A lost fact may be what lifts a bar.
+                Purpose::Resubmit | Purpose::Proposals if cx.standing.barred_by.is_some() => true,
+                _ => cx.online(),
+            };
+            if may_run
                 && self.flows.values().all(|flow| flow.purpose != purpose)
-                && self.own.take_due(purpose)
+                && self.own.take_due(purpose, cx.now_ms)
             {
                 self.start(cx, purpose, u64::MAX, begin);
             }
@@ -294,15 +314,21 @@ fn begin(env: &mut Env<'_>, command: Command) -> Flow {
         Command::Link { name, label } => enrol::link(env, &name, &label),
         Command::Recover { shares, label } => recover::recover(env, &shares, &label),
         Command::LocalStatus => status(env),
-        Command::Status => synced_if_possible(status),
+        Command::Status => syncing::status(env),
         Command::Devices => synced_if_possible(|env| {
             done(Reply::Devices(describe::devices(env.cx, env.journal()?)))
         }),
         Command::Notices => synced_if_possible(|env| {
             done(Reply::Notices(describe::notices(env.cx, env.journal()?)))
         }),
-        Command::SharesShown(shares) => recover::forget_shares(env, &shares),
+        Command::Shares => shares::describe(env),
+        Command::SharesShown(shown) => shares::forget(env, &shown),
         Command::Unseal(sealed) => people::unseal(&sealed),
+        Command::PreviewRemoval(devices) => change::preview_removal(devices),
+        Command::Remove(devices) => change::remove(devices),
+        Command::Proposals => change::list_proposals(),
+        Command::Sign(proposal) => change::sign(proposal),
+        Command::Decline(proposal) => change::decline(proposal),
         _ if env.cx.standing.out => Err(env.denied(Denial::Removed)),
         Command::Joined => {
             let me = env.cx.me();
@@ -313,43 +339,26 @@ fn begin(env: &mut Env<'_>, command: Command) -> Flow {
             }))
         }
         Command::Approve { code } => change::approve(&code),
-        Command::PreviewRemoval(devices) => change::preview_removal(devices),
-        Command::Remove(devices) => change::remove(devices),
+        Command::ConfirmGroup(chat) => backup::confirm_chat(env, chat),
+        Command::ConfirmRemovals => change::conclude(env, true),
         Command::Rotate => change::rotate(),
         Command::SetPolicy { grant, revoke } => change::set_policy(grant, revoke),
-        Command::ReplaceShares { shares, quorum } => recover::replace_shares(&shares, quorum),
-        Command::CheckShare(share) => recover::check_share(&share),
-        Command::Proposals => change::list_proposals(),
-        Command::Sign(proposal) => change::sign(proposal),
-        Command::Decline(proposal) => change::decline(proposal),
-        Command::Sync => sync(env),
+        Command::ReplaceShares { shares, quorum } => shares::replace(&shares, quorum),
+        Command::InstallShares { old, new } => shares::install(&old, &new),
+        Command::CheckShare(share) => shares::check(&share),
+        Command::Sync => syncing::sync(env),
         Command::Contact { name } => people::contact(name),
+        Command::SetStance { account, stance } => {
+            people::tell(Request::SetStance { account, stance })
+        }
+        Command::Accept(chat) => people::accept(chat),
         Command::SealFor { name, plaintext } => people::seal_for(name, plaintext),
         Command::UseCluster(_)
         | Command::AppRead { .. }
         | Command::AppWrite { .. }
+        | Command::Confirmed(_)
         | Command::Chat(_) => {
             unreachable!("the device handles these before they become flows")
         }
-    }
-}
-
-fn sync(env: &mut Env<'_>) -> Flow {
-    *env.at_deadline = Err(Error::NotCurrent);
-    env.cx.signals.extend(env.cx.online().then_some(Signal::Refresh));
-    let is_current = |env: &Env<'_>| env.cx.standing.out || (env.cx.online() && env.chats.current);
-    synced(move |env| upkeep::after_resubmitting(env, move |_| when(is_current, caught_up)))
-}
-
-/// A process may end with its sync, so it first finishes any removal that was left half done.
-fn caught_up(env: &mut Env<'_>) -> Flow {
-    if env.cx.standing.out {
-        return Err(env.denied(Denial::Removed));
-    }
-    *env.at_deadline = Ok(Reply::Done);
-    if env.own.removing {
-        submit::confirm_removals(|_, _| done(Reply::Done))
-    } else {
-        done(Reply::Done)
     }
 }

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use lanternpost_identity::{
-    AccountId, DeviceState, EpochId, HolderKeys, Journal, Keyring, OwnSecrets, ProposalId,
+    AccountId, DeviceState, EpochId, Fact, HolderKeys, Journal, Keyring, OwnSecrets, ProposalId,
 };
 use lanternpost_wire::limits::MAX_SECRETS_ASKED;
 use lanternpost_wire::{Answer, Denial, Facts, Failure, NodeId, Request, Role, SignIn, Welcome};
@@ -49,6 +49,8 @@ struct Progress {
 pub(super) struct Due {
     pub(super) settle: bool,
     pub(super) proposals: bool,
+    /// When to look whether a change that this device has signed has waited long enough.
+    pub(super) waiting_ms: Option<u64>,
     pub(super) resubmit: bool,
     pub(super) rejoin: bool,
     pub(super) offer: bool,
@@ -60,9 +62,13 @@ pub(super) struct Own {
     pub(super) recovery: Option<Acting>,
     /// Whether a removal may be unconfirmed.
     pub(super) removing: bool,
+    /// Whether a change may be waiting for this device to finish it.
+    pub(super) waiting: bool,
     pub(super) due: Due,
     /// The latest round at whose start the cluster said that this device had not been added.
     pub(super) unapproved_round: u64,
+    /// Whether the account has declined to add this device.
+    pub(super) declined: bool,
     /// The proposals that the user has been told of.
     pub(super) announced: Vec<ProposalId>,
     /// The facts that the cluster has been given again since it lost some, and has taken.
@@ -100,8 +106,10 @@ impl Own {
             profile,
             recovery: None,
             removing: false,
+            waiting: false,
             due: Due::default(),
             unapproved_round: 0,
+            declined: false,
             announced: Vec::new(),
             returned: BTreeSet::new(),
             role: None,
@@ -180,15 +188,20 @@ impl Own {
         self.current && cx.online() && cx.session.is_fresh(cx.now_ms)
     }
 
+    /// Whether the cluster takes this device for a member, although its own facts put it out.
+    pub(super) fn is_out_only_here(&self, cx: &Ctx) -> bool {
+        cx.standing.out && self.role.is_some_and(|role| role != Role::Out)
+    }
+
     pub(super) fn looks_unreachable(&self, cx: &Ctx) -> bool {
         cx.session.link().is_none() || self.failures > 0
     }
 
     pub(super) fn can_ask(&self, cx: &Ctx, request: &Request) -> bool {
-        use Request::{FindName, FindRecovery, GetOffer, PutOffer, SignUp};
+        use Request::{FindName, FindRecovery, GetOffer, GiveBack, PutOffer, SignUp};
         let open_to_guests = matches!(
             request,
-            SignUp(_) | FindName(_) | FindRecovery(_) | PutOffer { .. } | GetOffer(_)
+            SignUp(_) | FindName(_) | FindRecovery(_) | PutOffer { .. } | GetOffer(_) | GiveBack(_)
         ) || (self.forgotten && matches!(request, Request::Submit(_)));
         self.role.is_some() || (open_to_guests && cx.session.link().is_some())
     }
@@ -211,7 +224,7 @@ impl Own {
         code: Option<LinkCode>,
     ) {
         self.profile.set_stage(cx, Stage::Joining { account, code });
-        self.progress.secrets = 0;
+        (self.progress.secrets, self.declined) = (0, false);
         cx.db.delete(Table::Unshown.key());
         cx.load_journal(&account);
         self.sign_out(cx);
@@ -225,10 +238,13 @@ impl Own {
     }
 
     /// Whether background work of this kind is due. The caller is to start it.
-    pub(super) fn take_due(&mut self, purpose: Purpose) -> bool {
+    pub(super) fn take_due(&mut self, purpose: Purpose, now_ms: u64) -> bool {
         match purpose {
             Purpose::Settle => std::mem::take(&mut self.due.settle),
             Purpose::Proposals => std::mem::take(&mut self.due.proposals),
+            Purpose::FinishWaiting => {
+                self.due.waiting_ms.take_if(|at_ms| *at_ms <= now_ms).is_some()
+            }
             Purpose::Resubmit => std::mem::take(&mut self.due.resubmit),
             Purpose::Rejoin => std::mem::take(&mut self.due.rejoin),
             Purpose::KeepOffer => std::mem::take(&mut self.due.offer),
@@ -243,7 +259,7 @@ impl Own {
     }
 
     pub(super) fn next_wake_ms(&self, now_ms: u64) -> Option<u64> {
-        Some(self.retry_ms).filter(|retry_ms| *retry_ms > now_ms)
+        self.due.waiting_ms.into_iter().chain([self.retry_ms]).filter(|at_ms| *at_ms > now_ms).min()
     }
 
     /// Signs in, or begins a round, if either is due.
@@ -281,6 +297,7 @@ impl Own {
             Ok(Answer::Facts(page)) => self.on_facts(cx, account, page),
             Ok(Answer::Secrets(secrets)) => self.on_secrets(cx, account, secrets),
             Err(Lost::Failed(Failure::Denied(Denial::NotAMember))) if cx.member().is_none() => {
+                cx.session.awaits_approval(cx.now_ms);
                 (self.unapproved_round, self.due.offer) = (self.begun, true);
                 self.retry_ms = cx.now_ms + (100 + 20 * self.begun).min(1_000);
             }
@@ -293,7 +310,7 @@ impl Own {
                     && cx.member().is_some()
                     && matches!(denial, Denial::NotAMember | Denial::NoSuchAccount);
                 self.due.rejoin = self.forgotten;
-                if self.failures == SIGN_INS_PER_NODE {
+                if self.failures == SIGN_INS_PER_NODE && cx.standing.lost.is_none() {
                     cx.emit(Event::Warning(Warning::Failed(Error::refused(denial))));
                 }
                 self.fail(cx, 0);
@@ -305,10 +322,11 @@ impl Own {
 
     /// The cluster has lost data. Facts are never forgotten here, so that an old store can't undo
     /// a removal; the cluster's are fetched afresh, and those that it lacks are offered again.
-    pub(super) fn on_store_behind(&mut self, cx: &mut Ctx) {
+    fn on_store_behind(&mut self, cx: &mut Ctx) {
         let Some(account) = self.profile.account() else { return };
         cx.rewind_facts(account);
         self.returned.clear();
+        cx.db.put(Table::Refill.key(), &true);
         self.want_round();
         cx.emit(Event::Warning(Warning::StoreRestored));
     }
@@ -353,13 +371,27 @@ impl Own {
     fn on_welcome(&mut self, cx: &mut Ctx, account: AccountId, welcome: Welcome) {
         self.role = Some(welcome.role);
         (self.forgotten, self.due.rejoin) = (false, false);
-        self.removing |= welcome.removing;
+        // A replica that may be behind can't say that nothing is open, so the device asks.
+        let is_stale = !welcome.current;
+        let has_removed = |journal: &Journal| !journal.out_devices().is_empty();
+        self.removing |=
+            welcome.removing || is_stale && cx.journal(&account).is_some_and(has_removed);
         self.welcomed = welcome.facts;
-        self.due.proposals |= welcome.proposals > 0;
+        let may_wait = welcome.proposals > 0 || is_stale;
+        self.due.proposals |= may_wait || !self.announced.is_empty();
+        self.waiting = may_wait || !super::pending::approvals(cx).is_empty();
+        Self::take_role(cx, welcome.role);
         self.profile.learn_nodes(cx, welcome.nodes_version, welcome.nodes);
         let last = cx.db.get::<LastSession>(&Table::Session.key());
         let was = last.unwrap_or(LastSession { era: welcome.era, ..LastSession::default() });
-        let behind = welcome.current && welcome.facts < cx.fact_cursor(account);
+        // With as many facts as before, only their reduction shows that some are others now.
+        let fetched = cx.fact_cursor(account);
+        let is_other = |journal: &Journal| {
+            (journal.len() as u64, fetched) == (welcome.facts, welcome.facts)
+                && journal.root() != welcome.root
+        };
+        let behind = welcome.current
+            && (welcome.facts < fetched || cx.journal(&account).is_some_and(is_other));
         let relapses = was.relapses + u64::from(behind);
         let this = LastSession { era: welcome.era, home: welcome.home.or(was.home), relapses };
         if last != Some(this) {
@@ -369,13 +401,11 @@ impl Own {
         if behind || was.era != this.era {
             self.on_store_behind(cx);
         }
+        if welcome.role == Role::Member && welcome.current {
+            cx.on_latest_run(welcome.run);
+        }
         if welcome.role == Role::Member {
-            cx.session.signed_in(
-                cx.now_ms,
-                account,
-                self.profile.keys.signing().clone(),
-                welcome.home,
-            );
+            cx.session.signed_in(cx.now_ms, welcome.home);
         }
         self.vouched = welcome.current;
         // A removal may have overtaken the count.
@@ -386,6 +416,14 @@ impl Own {
         }
     }
 
+    fn take_role(cx: &mut Ctx, role: Role) {
+        cx.standing.lost = None;
+        let barred_by = if let Role::Barred { by } = role { Some(by) } else { None };
+        if std::mem::replace(&mut cx.standing.barred_by, barred_by) != barred_by {
+            cx.emit(Event::Barred { by: barred_by });
+        }
+    }
+
     fn ask_facts(&mut self, cx: &mut Ctx, account: AccountId) {
         self.ask(cx, Request::Facts { account, after: cx.fact_cursor(account) });
     }
@@ -393,10 +431,13 @@ impl Own {
     fn on_facts(&mut self, cx: &mut Ctx, account: AccountId, page: Facts) {
         let (more, current) = (page.more && !page.facts.is_empty(), page.current);
         let out_before = cx.journal(&account).map_or(0, |journal| journal.out_devices().len());
+        // A removal that the cluster has got back is no news here, but its cuts may be lost.
+        let removes = |fact: &Fact| fact.change().is_some_and(|it| !it.removed().is_empty());
+        let has_new_removal = page.next > self.welcomed && page.facts.iter().any(removes);
         let taken = cx.take_facts(account, page, None);
         let Some(journal) = cx.journal(&account) else { return self.fail(cx, 0) };
-        self.removing |=
-            journal.len() as u64 > self.welcomed && journal.out_devices().len() > out_before;
+        self.removing |= has_new_removal
+            || journal.len() as u64 > self.welcomed && journal.out_devices().len() > out_before;
         self.vouched = current && (taken.whole || journal.needs_upgrade());
         if more && taken.whole {
             self.ask_facts(cx, account);
@@ -427,6 +468,7 @@ impl Own {
         let (keyring, mut asked) = (self.keyring(account), self.lacking(cx));
         let Some(journal) = cx.contacts.journal(&account) else { return self.fail(cx, 0) };
         let mut view = View::new(&mut cx.db, &mut self.recovery);
+        let journal_len = journal.len() as u64;
         let came = |id: &EpochId| secrets.iter().any(|(epoch, _)| epoch == id);
         let settled =
             asked.iter().take_while(|id| came(id) || keyring.secret(&view, **id).is_some());
@@ -438,6 +480,8 @@ impl Own {
         keyring.learn(&mut view, journal, secrets);
         whole.iter().for_each(|full| cx.db.put(whole_key(full.fact.id()), full));
         if asked.is_empty() {
+            // The cluster may have lost a fact before this device could fetch its secrets.
+            self.due.rejoin |= self.vouched && journal_len > cx.fact_cursor(account);
             return self.fail(cx, 0);
         }
         if let Some(acting) = &mut self.recovery {
@@ -464,7 +508,8 @@ impl Own {
             && keyring.must_rotate(&cx.db, journal);
         self.due.resubmit |= self.vouched
             && member
-            && journal.len() as u64 > cx.fact_cursor(account)
+            && (journal.len() as u64 > cx.fact_cursor(account)
+                || super::give_back::must_refill(cx))
             && !journal.needs_upgrade();
         self.vouched &= self.role != Some(Role::Out) || journal.is_out(keyring.id());
         let mut was_out = cx.standing.out;
@@ -487,6 +532,7 @@ impl Own {
             return;
         }
         cx.standing.out = out;
+        cx.standing.barred_by.take_if(|_| out);
         cx.standing.unvouched = !self.vouched;
         cx.standing.facts_opened = self.progress.secrets;
         if out && !was_out {
@@ -497,7 +543,7 @@ impl Own {
             self.save_progress(cx);
         }
         cx.signals.push_back(Signal::Journal(account));
-        let admitted = self.role == Some(Role::Member) || cx.config.ignore_removal;
+        let admitted = self.role == Some(Role::Member) || cx.config.plays_thief();
         if let Some((_, node)) =
             cx.session.link().filter(|_| admitted && !cx.online() && !cx.removed())
         {

@@ -3,10 +3,13 @@
 use bytes::Bytes;
 use lanternpost_crypto::{Seal, Secret};
 use lanternpost_identity::{AccountId, EpochId};
+use lanternpost_wire::{ChatId, Request};
 use serde::{Deserialize, Serialize};
 
-use super::flow::{Env, Flow, done, resolve, synced_if_possible, when};
+use super::flow::{Env, Flow, call, done, resolve, synced_if_possible, when};
+use super::payload;
 use crate::contacts::safety_number;
+use crate::storage::Table;
 use crate::{Contact, Error, Reply};
 
 const SEAL: &str = "lanternpost 1 sealed for an account";
@@ -27,7 +30,20 @@ pub(super) fn contact(name: String) -> Flow {
             account,
             safety_number: safety_number(env.cx.me().account, account),
             devices: journal.members().len(),
+            recovery_key: journal.recovery_key(),
+            shares_replaced: journal.recovery_grant() != journal.ids().next(),
         }))
+    })
+}
+
+pub(super) fn tell(request: Request) -> Flow {
+    call(request, |_, _| done(Reply::Done))
+}
+
+pub(super) fn accept(chat: ChatId) -> Flow {
+    call(Request::Accept(chat), move |env, _| {
+        env.cx.db.put(Table::Accepted.key().bytes(&chat.0), &());
+        done(Reply::Done)
     })
 }
 
@@ -42,14 +58,13 @@ pub(super) fn seal_for(name: String, plaintext: Bytes) -> Flow {
         let secret = Secret::generate(&mut cx.rng);
         let key = public.seal(SEAL, &epoch.0, &secret, &mut cx.rng);
         let ciphertext = secret.encrypt(&[], &plaintext, &mut cx.rng).into();
-        done(Reply::Bytes(lanternpost_wire::encode(&Sealed { epoch, key, ciphertext })))
+        done(Reply::Bytes(payload::encode(&Sealed { epoch, key, ciphertext })))
     })
 }
 
 pub(super) fn unseal(sealed: &[u8]) -> Flow {
     let unreadable = || Error::invalid("this was not sealed for this account, or is damaged");
-    let Sealed { epoch, key, ciphertext } =
-        lanternpost_wire::decode(sealed).map_err(|_| unreadable())?;
+    let Sealed { epoch, key, ciphertext } = payload::decode(sealed).ok_or_else(unreadable)?;
     synced_if_possible(move |env| {
         let secret =
             env.cx.keyring().kem(&env.cx.db, epoch).and_then(|kem| kem.open(SEAL, &epoch.0, &key));

@@ -1,7 +1,7 @@
 //! What the vault says of this device: its keys, its cluster, and how far it has come in joining.
 
 use lanternpost_identity::{AccountId, FullFact, HolderKeys};
-use lanternpost_wire::{ClusterFile, NodeAddress};
+use lanternpost_wire::{ClusterFile, NodeId, NodeList, or_default};
 use serde::{Deserialize, Serialize};
 
 use super::code::LinkCode;
@@ -19,6 +19,9 @@ pub(super) struct Profile {
     /// The version of the node list in `cluster`, or 0 if that came from a file.
     pub(super) nodes_version: u64,
     pub(super) stage: Stage,
+    /// The nodes of each zone, as of the last list from the cluster.
+    #[serde(deserialize_with = "or_default")]
+    zones: Vec<Vec<NodeId>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -44,10 +47,16 @@ impl Profile {
         if cx.db.get::<u8>(&key).is_some_and(|format| format > FORMAT) {
             return Err(Error::Upgrade);
         }
-        Ok(cx.db.get(&key).unwrap_or_else(|| {
-            let keys = HolderKeys::generate(&mut cx.rng);
-            Self { format: FORMAT, keys, cluster: None, nodes_version: 0, stage: Stage::Fresh }
-        }))
+        let profile = cx.db.get(&key).unwrap_or_else(|| Self {
+            format: FORMAT,
+            keys: HolderKeys::generate(&mut cx.rng),
+            cluster: None,
+            nodes_version: 0,
+            stage: Stage::Fresh,
+            zones: Vec::new(),
+        });
+        cx.session.set_zones(profile.zones.clone());
+        Ok(profile)
     }
 
     pub(super) fn save(&self, cx: &mut Ctx) {
@@ -68,10 +77,12 @@ impl Profile {
     }
 
     /// Takes the cluster's own list of its nodes. An empty one means that it has not changed.
-    pub(super) fn learn_nodes(&mut self, cx: &mut Ctx, version: u64, nodes: Vec<NodeAddress>) {
+    pub(super) fn learn_nodes(&mut self, cx: &mut Ctx, version: u64, list: NodeList) {
+        let NodeList { addresses: nodes, zones } = list;
         if let Some(cluster) = self.cluster.as_mut().filter(|_| !nodes.is_empty()) {
             cx.session.set_nodes(nodes.clone());
-            (cluster.nodes, self.nodes_version) = (nodes, version);
+            cx.session.set_zones(zones.clone());
+            (cluster.nodes, self.nodes_version, self.zones) = (nodes, version, zones);
             self.save(cx);
         }
     }

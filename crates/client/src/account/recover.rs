@@ -1,4 +1,4 @@
-//! What the recovery key does (K6): take the account back, or hand over to a new recovery key.
+//! Taking an account back with its recovery key (K6).
 //!
 //! The key lives only in these flows' memory, and is gone when they end.
 
@@ -9,10 +9,10 @@ use lanternpost_wire::{Answer, Denial, Request};
 use super::acting::{Acting, View};
 use super::code::{Note, checked_label};
 use super::flow::{Env, Flow, done, synced, try_call, unexpected, when};
-use super::submit::{confirm_removals, submit};
-use super::upkeep::resubmit;
-use crate::storage::Table;
-use crate::{ChangeStatus, Error, Quorum, Recovered, Reply};
+use super::give_back::resubmit;
+use super::pending;
+use super::submit::{Verdict, confirm_removals, submit};
+use crate::{ChangeStatus, Error, Recovered, Reply};
 
 /// A removal is never refused and ends the thief's writing, so two or three facts are enough. This
 /// only bounds a cluster that misbehaves.
@@ -71,12 +71,13 @@ fn take_over(env: &mut Env<'_>, keyring: Keyring, label: String, written: u32) -
         true if !journal.is_member(keys.id()) => Change::DeviceAdded(keys.enrol(keyring.account())),
         true => return finish(env, &keyring),
     };
-    let note = change.device().map(|_| Note { label: label.clone(), heads: None }.encode());
-    let full = author(env, &keyring, change, &note.unwrap_or_default())?;
+    let note = change.device().map(|_| Note { label: label.clone(), heads: None });
+    let note = note.unwrap_or_default().encode_at(env.cx.now_ms);
+    let full = author(env, &keyring, change, &note)?;
     submit(env, full, Err(Error::Unconfirmed), move |env, verdict| match verdict {
         _ if written < MAX_FACTS => take_over(env, keyring, label, written + 1),
-        Ok(()) => Err(Error::Unconfirmed),
-        Err(denial) => Err(env.denied(denial)),
+        Verdict::Denied(denial) => Err(env.denied(denial)),
+        _ => Err(Error::Unconfirmed),
     })
 }
 
@@ -86,80 +87,17 @@ fn finish(env: &mut Env<'_>, keyring: &Keyring) -> Flow {
     *env.at_deadline = Ok(recovered(ChangeStatus::Removing));
     env.own.end_recovery(env.cx);
     when(
-        |env| env.cx.online() && env.chats.bounded,
-        move |_| confirm_removals(move |_, status| done(recovered(status))),
+        |env| env.cx.online() && (env.chats.bounded || env.cx.session.is_suspended),
+        move |_| {
+            confirm_removals(move |env, status| {
+                *env.at_deadline = Ok(recovered(status));
+                pending::finish_all(env, move |_| done(recovered(status)))
+            })
+        },
     )
 }
 
-/// The new shares stay in the vault from before they can be in force until they have been handed
-/// out. Otherwise a lost answer could leave the account with shares that no one has seen.
-pub(super) fn replace_shares(shares: &[String], quorum: Quorum) -> Flow {
-    let old = recovery_keys(shares)?;
-    synced(move |env| {
-        let account = env.cx.me().account;
-        let unshown: Option<Vec<String>> = env.cx.db.get(&Table::Unshown.key());
-        let secret = match unshown {
-            Some(shares) => {
-                RecoverySecret::from_shares(&shares.join("\n")).map_err(Error::invalid)?
-            }
-            None => RecoverySecret::generate(&mut env.cx.rng),
-        };
-        let (journal, reused) = (env.journal()?, HolderKeys::recovery(&secret).id());
-        let in_force = journal.recovery_key() == Some(reused) && journal.is_out(old.id());
-        let spent = !in_force && (journal.is_holder(reused) || journal.is_out(reused));
-        let secret = if spent { RecoverySecret::generate(&mut env.cx.rng) } else { secret };
-        let shares =
-            secret.split(quorum.need, quorum.of, &mut env.cx.rng).map_err(Error::invalid)?;
-        if in_force {
-            return done(Reply::Shares(shares));
-        }
-        let keyring = Keyring::new(account, old);
-        check_holder(env, &keyring)?;
-        let new = HolderKeys::recovery(&secret);
-        let recovery = Some(new.enrol(account));
-        let full = author(
-            env,
-            &keyring,
-            Change::PolicyChanged { policy: env.journal()?.policy(), recovery },
-            &Note::default().encode_with_set(&secret),
-        )?;
-        env.cx.db.put(Table::Unshown.key(), &shares);
-        submit(env, full, Ok(Reply::Shares(shares.clone())), move |env, verdict| match verdict {
-            // The fact of an earlier attempt may have arrived first, with the same new key.
-            Err(denial) if env.journal()?.recovery_key() != Some(new.id()) => {
-                Err(env.denied(denial))
-            }
-            _ => done(Reply::Shares(shares)),
-        })
-    })
-}
-
-/// Erases the vault's shares if they are these, and not those of a replacement begun since.
-pub(super) fn forget_shares(env: &mut Env<'_>, shown: &[String]) -> Flow {
-    if let Some(held) = env.cx.db.get::<Vec<String>>(&Table::Unshown.key())
-        && recovery_keys(&held)?.id() == recovery_keys(shown)?.id()
-    {
-        env.cx.db.erase(Table::Unshown.key());
-    }
-    done(Reply::Done)
-}
-
-/// One share can't give the recovery key, so it is compared with the digest noted beside that key.
-pub(super) fn check_share(share: &str) -> Flow {
-    let set = RecoverySecret::set_of(share).map_err(Error::invalid)?;
-    synced(move |env| {
-        let grant = env.journal()?.recovery_grant();
-        let note = grant.and_then(|grant| env.cx.keyring().note(&env.cx.db, grant));
-        match Note::decode_with_set(note).1 {
-            Some(in_force) if in_force != set => Err(Error::refused(
-                "that share is another account's, or has been replaced; use one of this account's newest shares",
-            )),
-            noted => done(Reply::ShareChecked(noted.is_some())),
-        }
-    })
-}
-
-fn check_holder(env: &Env<'_>, keyring: &Keyring) -> Result<(), Error> {
+pub(super) fn check_holder(env: &Env<'_>, keyring: &Keyring) -> Result<(), Error> {
     match env.journal()? {
         journal if journal.needs_upgrade() => Err(Error::Upgrade),
         journal if journal.recovery_key() == Some(keyring.id()) => Ok(()),
@@ -172,7 +110,7 @@ fn check_holder(env: &Env<'_>, keyring: &Keyring) -> Result<(), Error> {
     }
 }
 
-fn author(
+pub(super) fn author(
     env: &mut Env<'_>,
     keyring: &Keyring,
     change: Change,

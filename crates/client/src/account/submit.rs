@@ -1,21 +1,29 @@
 //! Gets a fact into the store, and a removal from there to its confirmation.
 
 use lanternpost_identity::{FullFact, Invalid, Keyring};
-use lanternpost_wire::{Answer, Denial, Request};
+use lanternpost_wire::{Answer, Denial, Pending, Request};
 
 use super::acting::View;
 use super::flow::{Env, Flow, call, sleep, synced, try_call, unexpected};
-use super::upkeep::after_resubmitting;
+use super::give_back::after_resubmitting;
 use crate::ctx::Signal;
 use crate::storage::{Key, Table};
 use crate::{ChangeStatus, Error};
 
 /// How often a submission may lose a race with other facts before it is given up.
 const MAX_ATTEMPTS: u32 = 16;
-const FIRST_POLL_MS: u64 = 5;
-const LAST_POLL_MS: u64 = 1_000;
+pub(super) const FIRST_POLL_MS: u64 = 5;
+pub(super) const LAST_POLL_MS: u64 = 1_000;
 
-type Then = Box<dyn FnOnce(&mut Env<'_>, Result<(), Denial>) -> Flow + Send>;
+type Then = Box<dyn FnOnce(&mut Env<'_>, Verdict) -> Flow + Send>;
+
+/// What the cluster made of a fact.
+pub(super) enum Verdict {
+    Admitted,
+    /// This device may not make the change alone (S7).
+    Pending(Pending),
+    Denied(Denial),
+}
 
 impl From<Invalid> for Error {
     fn from(invalid: Invalid) -> Self {
@@ -38,7 +46,7 @@ pub(super) fn submit(
     env: &mut Env<'_>,
     full: FullFact,
     stored: Result<crate::Reply, Error>,
-    then: impl FnOnce(&mut Env<'_>, Result<(), Denial>) -> Flow + Send + 'static,
+    then: impl FnOnce(&mut Env<'_>, Verdict) -> Flow + Send + 'static,
 ) -> Flow {
     let submission = Submission { full, stored, then: Box::new(then), attempts: 0 };
     after_resubmitting(env, |env| attempt(env, submission))
@@ -74,15 +82,16 @@ fn attempt(env: &mut Env<'_>, mut submission: Submission) -> Flow {
         synced(move |env| match answer {
             _ if env.journal()?.contains(submission.full.fact.id()) => {
                 *env.at_deadline = submission.stored;
-                (submission.then)(env, Ok(()))
+                (submission.then)(env, Verdict::Admitted)
             }
             Ok(Answer::Missed(_)) if submission.attempts < MAX_ATTEMPTS => attempt(env, submission),
             Ok(Answer::Missed(_)) => Err(Error::refused(
                 "another device keeps changing the account; remove that device, then try again",
             )),
+            Ok(Answer::Pending(pending)) => (submission.then)(env, Verdict::Pending(pending)),
             Ok(_) if env.cx.standing.out => Err(env.denied(Denial::Removed)),
             Ok(_) => Err(Error::Unconfirmed),
-            Err(denial) => (submission.then)(env, Err(denial)),
+            Err(denial) => (submission.then)(env, Verdict::Denied(denial)),
         })
     })
 }
@@ -106,7 +115,7 @@ fn poll_removal(env: &mut Env<'_>, pause_ms: u64, then: Confirmed) -> Flow {
         let held = env.journal()?.len() as u64;
         if removal.is_confirmed() && removal.facts >= held {
             env.own.removing = false;
-            return then(env, ChangeStatus::Confirmed);
+            return then(env, removal.backed_up.into());
         }
         if removal.unsettled || removal.facts > held {
             env.own.want_round();

@@ -1,13 +1,16 @@
 //! What a device is asked about conversations, what it answers, and what it reports unprompted.
 
 use std::convert::Infallible;
+use std::fmt;
 use std::str::FromStr;
 
 use lanternpost_identity::{AccountId, DeviceId};
 pub use lanternpost_wire::{ChatId, MessageId};
 use serde::{Deserialize, Serialize};
 
-pub use super::content::Content;
+use crate::Error;
+
+pub use crate::chat::content::Content;
 
 /// A way to name a conversation.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -18,7 +21,9 @@ pub enum ChatRef {
     Account(AccountId),
     /// The one with this id.
     Id(ChatId),
-    /// The group with this title.
+    /// The group with this title. Anyone can give a group any title, so it means one that this
+    /// account has made, written in or [accepted](crate::Client::accept), even after it has left.
+    /// It is an error if there are two. If there is none, it serves only to read or leave another.
     Title(String),
 }
 
@@ -113,6 +118,8 @@ pub enum ChatCommand {
     /// As `TakeSettled`, but each is handed out again until `ForgetSettled` names it.
     Settled,
     ForgetSettled(Vec<Sent>),
+    Held,
+    MemberChanges(ChatRef),
 }
 
 /// The answer to a [`ChatCommand`].
@@ -128,6 +135,8 @@ pub enum ChatReply {
     Recorded(Vec<(u64, Message)>),
     Unsettled(Vec<Sent>),
     Era(u64),
+    Held(Vec<Held>),
+    MemberChanges(Vec<MemberChange>),
 }
 
 /// Something that happened in a conversation. It is on disk by the time it is reported.
@@ -153,6 +162,60 @@ pub enum ChatEvent {
     },
     /// A conversation appeared, or its members changed.
     Changed(ChatId),
+    /// What a conversation holds back has changed. While it holds anything, the device is not current.
+    Held {
+        /// The conversation.
+        chat: ChatId,
+        /// All that it waits for now. Empty once it waits for nothing.
+        held: Vec<Held>,
+    },
+}
+
+/// Why saved messages of a conversation, or a change of its members, can't be shown yet.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Held {
+    /// The conversation.
+    pub chat: ChatId,
+    /// What is missing.
+    pub waits_for: HeldFor,
+    /// Whose removal, facts or earlier message that is.
+    pub account: Option<AccountId>,
+    /// That account's name. Empty if there is none, or its facts have not come.
+    pub name: String,
+}
+
+/// What held messages wait for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HeldFor {
+    /// A device was removed, and its account has yet to sign where its messages end. Until then
+    /// they can't be told from a thief's.
+    Removal,
+    /// An account's latest changes to its devices.
+    Facts,
+    /// A key record, or the proof that its author may write it.
+    Members,
+    /// A repair of a key that does not open.
+    Key,
+    /// An earlier message of the same device.
+    EarlierMessage,
+}
+
+impl fmt::Display for Held {
+    /// What it waits for, to follow the words "waiting for".
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let who =
+            if self.name.is_empty() { "a member".to_owned() } else { format!("@{}", self.name) };
+        match self.waits_for {
+            HeldFor::Removal => write!(f, "{who} to connect and finish removing a device"),
+            HeldFor::Facts => write!(f, "the cluster to supply the list of devices of {who}"),
+            HeldFor::Members => {
+                f.write_str("the cluster to supply the proof of who is in the chat")
+            }
+            HeldFor::Key => f.write_str("another member to supply a key"),
+            HeldFor::EarlierMessage => write!(f, "an earlier message from {who}"),
+        }
+    }
 }
 
 /// How a send ended.
@@ -164,6 +227,23 @@ pub struct Sent {
     pub chat: ChatId,
     /// What became of it.
     pub status: SendStatus,
+    /// Why it was refused, unless that is only that it was not saved before its deadline.
+    pub cause: Option<Error>,
+}
+
+impl Sent {
+    pub(crate) fn new(id: MessageId, chat: ChatId, status: SendStatus) -> Self {
+        Self { id, chat, status, cause: None }
+    }
+
+    pub(crate) fn refused(id: MessageId, chat: ChatId, cause: Error) -> Self {
+        Self { id, chat, status: SendStatus::Refused(cause.to_string()), cause: Some(cause) }
+    }
+
+    /// Whether it is not known to be saved, and the same send may succeed later.
+    pub fn is_worth_repeating(&self) -> bool {
+        self.status != SendStatus::Saved && self.cause.as_ref().is_none_or(Error::is_passing)
+    }
 }
 
 /// What became of a send.
@@ -222,6 +302,17 @@ pub struct ChatMember {
     pub admin: bool,
 }
 
+/// An account's coming into a group, or its going.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberChange {
+    /// It comes before the messages from this place on.
+    pub seq: u64,
+    /// Who came or went. The name is empty until this device has fetched the account's facts.
+    pub name: String,
+    /// The name of the admin who added it. `None` if it left or was removed.
+    pub added_by: Option<String>,
+}
+
 /// A conversation as this device knows it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChatInfo {
@@ -231,6 +322,8 @@ pub struct ChatInfo {
     pub title: String,
     /// Whether it is a group.
     pub group: bool,
+    /// The account that made it, if it is a group.
+    pub creator: Option<AccountId>,
     /// Its members, this account included unless it has left.
     pub members: Vec<ChatMember>,
     /// Whether this account has left or been removed. Its history stays readable.

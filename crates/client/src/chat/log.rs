@@ -1,42 +1,47 @@
-//! How far each conversation's log has been read.
+//! How far a conversation's log has been read.
 //!
 //! A cursor only saves fetching. What has been shown is decided by each sender's chain, so an
 //! entry may come twice, early or from any source.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternpost_wire::{ChatId, Tip};
+use lanternpost_wire::{ChatId, Stored, Tip, or_default};
 use serde::{Deserialize, Serialize};
 
-use super::tables::Table;
+use crate::chat::checkpoints::Checkpoints;
+use crate::chat::common::tables::Table;
+use crate::chat::common::tracked::Tracked;
 use crate::storage::Db;
 
 /// History longer than this is split, so that its end is usable before the rest has loaded.
 const UNSPLIT_ENTRIES: u64 = 2048;
 /// How much of a split history the live lane takes.
 const RECENT_ENTRIES: u64 = 64;
-/// The most places remembered beyond the cursor. Any others are simply fetched again.
+/// The most entries remembered beyond the cursor. Any others are simply fetched again.
 const MAX_AHEAD: usize = 4096;
 
 /// A part of a log that is read from its start, with chains of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Lane {
+pub enum Lane {
     /// Everything after the split.
     Live,
     /// Old history, up to the split.
     Backfill,
 }
 
+/// A log's count of rewinds, and a `seq` in it. What was reached before a rewind is below all after it.
+pub type Reach = (u64, u64);
+
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Log {
+pub struct Log {
     pub chat: ChatId,
-    /// The last place known to exist for this account.
+    /// The last `seq` known to exist for this account.
     pub head: u64,
     pub at_ms: u64,
-    /// Places up to this one are history. Nothing is accepted until it is known.
+    /// Entries up to this `seq` are history. Nothing is accepted until it is known.
     pub boundary: Option<u64>,
     pub split: u64,
-    /// For each lane, the place up to which the store has handed over everything.
+    /// For each lane, the `seq` up to which the store has handed over everything.
     cursors: [u64; 2],
     /// The same for key records and leavings alone.
     pub control_cursor: u64,
@@ -45,16 +50,91 @@ pub(super) struct Log {
     pub attempt: u32,
     pub last_message: u64,
     pub answered: bool,
-    /// How many of the last places of history may follow news elsewhere. Stored apart.
+    #[serde(deserialize_with = "or_default")]
+    pub checkpoints: Checkpoints,
+    /// The `seq` up to which the device's `Moved` cursor covers it.
+    #[serde(deserialize_with = "or_default")]
+    pub listed: u64,
+    /// How often it has been rewound. An answer from before a rewind is void.
+    #[serde(deserialize_with = "or_default")]
+    pub rewinds: u64,
+    /// How many of those times the store announced no restore, and so used a `seq` again.
+    #[serde(deserialize_with = "or_default")]
+    pub rollbacks: u64,
+    /// When the store took an entry that is no earlier than the end of history, or zero.
+    #[serde(deserialize_with = "or_default")]
+    pub boundary_ms: u64,
+    /// How many of the last entries of history may follow news elsewhere. Stored apart.
     #[serde(skip)]
-    fringe: u64,
-    /// Places beyond the live cursor that were pushed.
+    overlap: u64,
+    /// Entries beyond the live cursor that were pushed.
     #[serde(skip)]
     ahead: BTreeSet<u64>,
+    /// For each conversation that hints here have named, how far this log reached when the store was
+    /// last asked about that one.
+    #[serde(skip)]
+    pub confirmed: BTreeMap<ChatId, Reach>,
+    /// Whether it is to be read again, although nothing is lost.
+    #[serde(skip)]
+    pub wants_rewind: bool,
+    /// Whether the store has lost a message of this device's that the cache knew nothing of.
+    #[serde(skip)]
+    pub has_lost_own: bool,
+    /// Whether this process has written a key record in it.
+    #[serde(skip)]
+    pub has_rekeyed: bool,
+}
+
+impl Lane {
+    /// In the order in which they matter.
+    pub const BOTH: [Self; 2] = [Self::Live, Self::Backfill];
 }
 
 impl Log {
-    /// The log has an entry at `seq`, of this time, or zero if that is not known. Its place says
+    /// A log that is new to this device gets `boundary`.
+    pub fn load(db: &Db, chat: ChatId, boundary: Option<u64>) -> Tracked<Self> {
+        let stored = db.get::<Self>(&Table::Logs.of(chat)).map(|mut log| {
+            if log.checkpoints.reach() == 0 {
+                log.checkpoints = Checkpoints::unhashed(log.head);
+            }
+            let overlap = db.get::<(ChatId, u64)>(&Table::Overlaps.of(chat));
+            Self { overlap: overlap.map_or(0, |(_, overlap)| overlap), ..log }
+        });
+        Tracked::new(stored, || Self { chat, boundary, ..Self::default() })
+    }
+
+    /// Forgets every position at the store, and keeps what describes local history.
+    pub fn rewind(&mut self, is_rollback: bool) {
+        let Self { chat, at_ms, boundary, attempt, last_message, answered, overlap, .. } = *self;
+        *self = Self {
+            chat,
+            at_ms,
+            boundary,
+            attempt,
+            last_message,
+            answered,
+            overlap,
+            boundary_ms: self.boundary_ms,
+            has_lost_own: self.has_lost_own,
+            rewinds: self.rewinds + 1,
+            rollbacks: self.rollbacks + u64::from(is_rollback),
+            ..Self::default()
+        };
+    }
+
+    /// Replaces the end of history, which stays true only while the store uses no `seq` twice.
+    pub fn reset_boundary(&mut self, db: &mut Db, boundary: Option<u64>) {
+        (self.boundary, self.overlap) = (boundary, 0);
+        db.delete(Table::Overlaps.of(self.chat));
+    }
+
+    /// Above `seq`, what lies within history may be news, and so keeps its turn.
+    pub fn doubt_history(&mut self, db: &mut Db, seq: u64) {
+        self.overlap = self.overlap.max(self.boundary.unwrap_or(0).saturating_sub(seq));
+        db.put(Table::Overlaps.of(self.chat), &(self.chat, self.overlap));
+    }
+
+    /// The log has an entry at `seq`, of this time, or zero if that is not known. Its `seq` says
     /// whether it is the latest, never its time.
     pub fn reach(&mut self, seq: u64, at_ms: u64) {
         if seq >= self.head {
@@ -66,28 +146,31 @@ impl Log {
     /// History ends at `boundary`, and nothing up to `old` follows any news.
     pub fn set_boundary(&mut self, db: &mut Db, old: u64, boundary: u64) {
         let old = old.min(boundary);
-        (self.boundary, self.fringe) = (Some(boundary), boundary - old);
+        (self.boundary, self.overlap) = (Some(boundary), boundary - old);
         self.split = if old > UNSPLIT_ENTRIES { old - RECENT_ENTRIES } else { 0 };
         self.cursors = [self.split, 0];
-        self.save_fringe(db);
+        if self.overlap > 0 {
+            db.put(Table::Overlaps.of(self.chat), &(self.chat, self.overlap));
+        }
     }
 
-    fn save_fringe(&self, db: &mut Db) {
-        if self.fringe > 0 {
-            db.put(Table::Fringes.of(self.chat), &(self.chat, self.fringe));
-        }
+    /// Whether an entry is history. A restore that follows a rollback hides it, so once the log has
+    /// been rewound, the entry's time has to agree.
+    pub fn is_history(&self, stored: &Stored) -> bool {
+        let is_later = self.rewinds > 0 && (1..stored.at_ms).contains(&self.boundary_ms);
+        self.boundary >= Some(stored.seq) && !is_later
     }
 
     /// Whether the entry at `seq` is history, and so is all that its sender had saved before it.
     pub fn is_old(&self, seq: u64) -> bool {
-        self.boundary.is_some_and(|boundary| seq <= boundary.saturating_sub(self.fringe))
+        self.boundary.is_some_and(|boundary| seq <= boundary.saturating_sub(self.overlap))
     }
 
     pub fn lane_of(&self, seq: u64) -> Lane {
         if seq > self.split { Lane::Live } else { Lane::Backfill }
     }
 
-    /// The places of `lane` that are still to be read: above the first number, up to the second.
+    /// The entries of `lane` that are still to be read: above the first number, up to the second.
     pub fn unread(&self, lane: Lane) -> (u64, u64) {
         let end = if lane == Lane::Live { self.head } else { self.split };
         (self.cursors[lane as usize], end)
@@ -100,6 +183,12 @@ impl Log {
 
     pub fn is_caught_up(&self) -> bool {
         self.is_read(Lane::Live) && self.is_read(Lane::Backfill)
+    }
+
+    /// How many entries of both lanes are still to be read.
+    pub fn backlog(&self) -> u64 {
+        let spans = Lane::BOTH.into_iter().map(|lane| self.unread(lane));
+        spans.map(|(cursor, end)| end.saturating_sub(cursor)).fold(0, u64::saturating_add)
     }
 
     /// Whether the lane of `seq` has been read up to it.
@@ -138,76 +227,14 @@ impl Log {
         }
     }
 
+    /// Whether more has been seen of it than the `Moved` cursor covers.
+    pub fn is_unlisted(&self) -> bool {
+        self.checkpoints.reach() > self.listed
+    }
+
     pub fn learn_tip(&mut self, tip: Tip) {
         if tip.n > self.tip.n {
             self.tip = tip;
-        }
-    }
-}
-
-/// Every conversation's [`Log`].
-pub(super) struct Logs {
-    all: BTreeMap<ChatId, Log>,
-    dirty: BTreeSet<ChatId>,
-    /// The boundary of a conversation that is new to this device.
-    pub default_boundary: Option<u64>,
-}
-
-impl Logs {
-    pub fn load(db: &Db, default_boundary: Option<u64>) -> Self {
-        let logs = Table::Logs.all::<Log>(db).into_iter();
-        let mut all: BTreeMap<_, _> = logs.map(|log| (log.chat, log)).collect();
-        for (chat, fringe) in Table::Fringes.all::<(ChatId, u64)>(db) {
-            all.entry(chat).and_modify(|log| log.fringe = fringe);
-        }
-        Self { all, dirty: BTreeSet::new(), default_boundary }
-    }
-
-    pub fn get(&self, chat: ChatId) -> Option<&Log> {
-        self.all.get(&chat)
-    }
-
-    /// The log, which will be saved with this batch.
-    pub fn edit(&mut self, chat: ChatId) -> &mut Log {
-        self.dirty.insert(chat);
-        let boundary = self.default_boundary;
-        self.all.entry(chat).or_insert_with(|| Log { chat, boundary, ..Log::default() })
-    }
-
-    pub fn has_any_boundary(&self) -> bool {
-        self.all.values().any(|log| log.boundary.is_some())
-    }
-
-    pub fn chats(&self) -> Vec<ChatId> {
-        self.all.keys().copied().collect()
-    }
-
-    /// Forgets every position at the store, and keeps what describes local history. Where
-    /// history ends stays true only if the store uses no place again.
-    pub fn start_over(&mut self, db: &mut Db, keeps_boundaries: bool) {
-        for chat in self.chats() {
-            let default = self.default_boundary;
-            let log = self.edit(chat);
-            let (boundary, fringe) =
-                if keeps_boundaries { (log.boundary, log.fringe) } else { (default, 0) };
-            let Log { at_ms, attempt, last_message, answered, .. } = *log;
-            *log = Log {
-                chat,
-                at_ms,
-                boundary,
-                attempt,
-                last_message,
-                answered,
-                fringe,
-                ..Log::default()
-            };
-            log.save_fringe(db);
-        }
-    }
-
-    pub fn save(&mut self, db: &mut Db) {
-        while let Some(chat) = self.dirty.pop_first() {
-            db.put(Table::Logs.of(chat), &self.all[&chat]);
         }
     }
 }

@@ -1,307 +1,310 @@
 //! Everything that a device does in conversations.
 //!
-//! An entry comes in through `fetch` (or a push), has its signature checked in `intake`, and is
-//! judged in `accept`. Key records go to `verify`. What must wait is parked by `held` and fetched
-//! by `probe`. What is shown goes to `history`.
+//! A [`Conversation`](conversation::Conversation) owns all the state of one: its log, members,
+//! keys, chains and outbox. [`Chats`] hands each event to the conversation that it concerns, and
+//! gives a turn only to those that have work.
 //!
-//! A command goes through `commands` to a conversation's `outbox`, is signed in `compose` or
-//! `rekey`, and ends in `answer`, or in `settle` if no answer came.
+//! A module uses only those above it in this table. `tests/layers.rs` checks that.
 //!
-//! Changes of members also go to `ledger`, from which `put_back` repeats those that a restore lost.
+//! | Module | Job |
+//! |---|---|
+//! | `content`, `api` | The public types |
+//! | `common` | Tables, timers, and questions to account journals |
+//! | `checkpoints` | Whether all that was seen of a log is one log |
+//! | `log` | How far the store's log has been read |
+//! | `chains` | Each sender's hash chain, its signatures, and its cut |
+//! | `wait`, `calls` | Why an entry waits, and why a call was made |
+//! | `keys` | Key records, and opening their keys |
+//! | `membership` | Verifying who is in |
+//! | `repair` | Keys that do not open, and what a restore undid |
+//! | `history`, `shared` | The messages held, and all else that conversations share |
+//! | `receiving` | From entries to messages |
+//! | `sending` | From jobs to saved entries |
+//! | `conversation` | One conversation, made of those parts |
+//! | `schedule` | Whose turn it is |
+//! | `sync`, `commands` | Work that spans conversations, and what callers ask for |
 
-mod accept;
-mod answer;
 pub(crate) mod api;
-mod boundary;
-mod chain;
-pub mod cipher;
+mod calls;
+mod chains;
+mod checkpoints;
 mod commands;
-mod compose;
+mod common;
 mod content;
-mod cut;
-mod facts;
-mod fetch;
-mod first_sight;
-mod generation;
-mod handle;
-mod held;
+mod conversation;
 mod history;
-mod ids;
-mod intake;
-mod job;
-mod ledger;
+mod keys;
 mod log;
-mod moved;
-mod order;
-mod outbox;
-mod overtaken;
-mod own_ids;
-mod probe;
-mod put_back;
-mod recall;
-mod rekey;
-mod renew;
+mod membership;
+mod receiving;
 mod repair;
-mod roster;
-mod settle;
-mod succession;
-mod tables;
-mod timing;
-mod verify;
+mod schedule;
+mod sending;
+mod shared;
+mod sync;
+mod wait;
 
-use std::collections::{BTreeMap, VecDeque};
+use lanternpost_identity::AccountId;
+use lanternpost_identity::sabotage::{Rule, broken};
+use lanternpost_wire::{Answer, ChatId, ERA_SHIFT, MessageId, MissingCut, Stored};
 
-pub use api::*;
-use lanternpost_crypto::Secret;
-use lanternpost_identity::{AccountId, DeviceId};
-use lanternpost_wire::{Answer, Denial, Failure, Position, Read};
+use self::api::{ChatCommand, SendStatus, Sent};
+use self::calls::Purpose;
+pub(crate) use self::calls::Tag;
+pub(crate) use self::chains::signed::preverify;
+use self::commands::{Commands, NameState, OpenCommand};
+use self::common::timing::Alarm;
+use self::common::watchers::Topic;
+pub use self::keys::cipher;
+use self::log::Lane;
+use self::schedule::Scheduler;
+use self::sync::moved::Heads;
+use self::sync::own_sends::FindOwnSends;
+use self::sync::renewal::Renewal;
+use crate::{CommandId, Ctx, Error, Lost};
 
-use crate::{Ctx, Error, Lost};
-
-/// The most entries of a backlog that one commit takes, so that live traffic gets its turn.
-const BATCH_ENTRIES: usize = 4096;
-/// The same while a send is under way, each of whose round trips waits for a commit.
-const HURRIED_BATCH_ENTRIES: usize = 512;
-/// How long a backlog is left alone after connecting, for the sake of a send that was waiting.
+/// How long after connecting no long read starts, for the sake of a send that was waiting.
 const HEAD_START_MS: u64 = 150;
-
-/// What a request was for. `restores` tells an answer from before the device started over.
-#[derive(Debug)]
-pub(crate) enum Tag {
-    Moved { restores: u64 },
-    Page { chat: ChatId, lane: log::Lane, after: u64, restores: u64 },
-    Control { chat: ChatId, after: u64, restores: u64 },
-    Search { chat: ChatId, until: u64, restores: u64 },
-    Probe(held::Waiter, Box<Read>),
-    HintHead(held::Waiter, Position),
-    Proof(Box<cut::ProofStep>),
-    Latest(ChatId),
-    Open { chat: ChatId, known: (u64, u64), restores: u64, for_outbox: bool },
-    Register(ChatId),
-    Append(answer::Sending),
-    Fence(ChatId),
-}
+/// How long after connecting old history stands aside for a caller who waits. A cold send takes
+/// several round trips, and each would wait for a batch of it.
+const BACKFILL_YIELDS_MS: u64 = 1_000;
 
 /// A device's conversations.
 pub(crate) struct Chats {
-    sync: moved::Sync,
-    survey: boundary::Survey,
-    logs: log::Logs,
-    fetches: BTreeMap<ChatId, fetch::Fetch>,
-    rosters: roster::Rosters,
-    unverified: generation::Unverified,
-    successions: BTreeMap<ChatId, succession::Succession>,
-    /// Whether the table of goings that need no proof may have rows.
-    may_have_excused: bool,
-    keys: generation::Keys,
-    chains: chain::Chains,
-    cuts: cut::Cuts,
-    held: held::Held,
-    void_hints: VecDeque<(DeviceId, Position)>,
-    history: history::History,
-    repairs: repair::Repairs,
-
-    calls: Vec<commands::Call>,
-    calls_due: bool,
-    failed_name: Option<(String, Error)>,
-    outboxes: BTreeMap<ChatId, Box<outbox::Outbox>>,
-    /// By conversation, and by how often the device had started over.
-    searches: BTreeMap<(ChatId, u64), own_ids::Search>,
-    /// Set for good by [`ChatCommand::HoldSends`].
-    holds_sends: bool,
-    settling: BTreeMap<ChatId, settle::Settling>,
-    /// The latest sends that [`ChatCommand::TakeSettled`] has called refused.
-    told_refused: VecDeque<Sent>,
-    renewal: renew::Renewal,
-    doubts: put_back::Doubts,
-    marks: order::Marks,
-    recall: recall::Recall,
-    serial: u64,
-    last_id: u128,
-
+    scheduler: Scheduler,
+    heads: Heads,
+    own_sends: FindOwnSends,
+    renewal: Renewal,
+    commands: Commands,
+    /// When the device last connected.
     online_ms: u64,
-    alarm: timing::Alarm,
+    alarm: Alarm,
 }
 
 impl Chats {
     pub(crate) fn open(cx: &mut Ctx) -> Self {
-        let sync = moved::Sync::load(&cx.db);
-        let mut chats = Self {
-            logs: log::Logs::load(&cx.db, sync.knows_boundary.then_some(0)),
-            survey: Default::default(),
-            fetches: BTreeMap::new(),
-            rosters: Default::default(),
-            unverified: Default::default(),
-            successions: BTreeMap::new(),
-            may_have_excused: true,
-            keys: Default::default(),
-            chains: Default::default(),
-            cuts: Default::default(),
-            held: held::Held::load(&cx.db),
-            void_hints: VecDeque::new(),
-            history: history::History::load(cx, sync.relapses),
-            repairs: repair::Repairs::load(cx),
-            calls: Vec::new(),
-            calls_due: false,
-            failed_name: None,
-            outboxes: BTreeMap::new(),
-            searches: BTreeMap::new(),
-            holds_sends: false,
-            settling: settle::load(&cx.db),
-            told_refused: VecDeque::new(),
-            renewal: Default::default(),
-            doubts: put_back::Doubts::load(&cx.db),
-            marks: Default::default(),
-            recall: recall::Recall::load(cx),
-            serial: 0,
-            last_id: 0,
+        let heads = Heads::load(&cx.db);
+        Self {
+            scheduler: Scheduler::open(cx, heads.baseline(&cx.db)),
+            heads,
+            own_sends: FindOwnSends::default(),
+            renewal: Renewal::default(),
+            commands: Commands::default(),
             online_ms: 0,
-            alarm: Default::default(),
-            sync,
-        };
-        chats.begin_survey();
-        chats.logs.chats().into_iter().for_each(|chat| chats.note_backlog(chat, 0));
-        chats
-    }
-
-    pub(crate) fn on_online(&mut self, cx: &mut Ctx) {
-        self.online_ms = cx.now_ms;
-        self.check_era(cx);
-        self.refresh(cx);
-        for outbox in self.outboxes.values_mut() {
-            outbox.retry.due_ms = 0;
-        }
-        // If the account has a new epoch, a waiting send will probably need new key records too.
-        let (me, epoch) = (cx.me().account, facts::own_epoch(cx));
-        for chat in self.outboxes.keys().copied().collect::<Vec<_>>() {
-            let seats = &self.rosters.get(&cx.db, chat).seats;
-            if seats.iter().any(|seat| seat.account == me && Some(seat.epoch) != epoch) {
-                self.want_control(cx, chat);
-            }
+            alarm: Alarm::default(),
         }
     }
 
-    pub(crate) fn on_offline(&mut self, _: &mut Ctx) {
-        self.sync.begin_round();
-    }
-
-    /// Begins a round of catching up.
-    pub(crate) fn refresh(&mut self, cx: &mut Ctx) {
-        self.sync.begin_round();
-        self.held.renew(cx.now_ms);
-        self.doubts.hurry();
-    }
-
-    /// Whether all that the store had, and would hand over, has been taken in.
+    /// Whether every message that the store had has been shown.
     pub(crate) fn is_current(&self) -> bool {
-        self.sync.is_done()
-            && self.fetches.is_empty()
-            && self.held.is_quiet()
-            && self.settling.is_empty()
-            && !self.outboxes.values().any(|it| it.is_repairing() || it.is_putting_back())
+        self.is_caught_up() && (self.scheduler.load().holding == 0 || broken(Rule::D8))
+    }
+
+    /// Whether all that the store had has been read, and then either shown or reported as held.
+    pub(crate) fn is_caught_up(&self) -> bool {
+        self.heads.are_known() && self.scheduler.load().unfinished == 0
     }
 
     /// Whether it is known where history ends and new messages begin.
     pub(crate) fn has_boundary(&self) -> bool {
-        self.sync.knows_boundary
-    }
-
-    pub(crate) fn on_journal(&mut self, cx: &mut Ctx, account: AccountId) {
-        self.held.on_journal(account, account == cx.me().account);
-        if account == cx.me().account {
-            self.repairs.may_open = true;
-            self.plan_renewal(cx);
-        }
-        self.rosters.doubt(&account);
-        for outbox in self.outboxes.values_mut() {
-            outbox.awaited.remove(&account);
-        }
-    }
-
-    pub(crate) fn on_answer(&mut self, cx: &mut Ctx, tag: Tag, answer: Result<Answer, Lost>) {
-        let now = self.sync.restores;
-        match tag {
-            Tag::Moved { restores } => self.on_moved(cx, restores, answer),
-            Tag::Page { restores, .. }
-            | Tag::Control { restores, .. }
-            | Tag::Search { restores, .. }
-                if restores != now => {}
-            Tag::Page { chat, lane, after, .. } => self.on_page(cx, chat, lane, after, answer),
-            Tag::Control { chat, after, .. } => self.on_control(cx, chat, after, answer),
-            Tag::Search { chat, until, .. } => self.on_search(cx, chat, until, answer),
-            Tag::Probe(waiter, read) => self.on_probe(cx, waiter, *read, answer),
-            Tag::HintHead(waiter, target) => self.on_hint_head(cx, waiter, target, answer),
-            Tag::Proof(step) => self.on_proof(cx, *step, answer),
-            Tag::Latest(chat) => self.on_latest(cx, chat, answer),
-            Tag::Open { chat, known, restores, for_outbox } => {
-                let known = if restores == now { known } else { (0, 0) };
-                self.on_open(cx, chat, known, for_outbox, answer);
-            }
-            Tag::Register(chat) => self.on_register(chat, answer),
-            Tag::Append(sending) => self.on_append(cx, sending, answer),
-            Tag::Fence(chat) => self.on_fence(cx, chat, answer),
-        }
-    }
-
-    /// Does all the work that is due, and writes what the batch has changed.
-    pub(crate) fn flush(&mut self, cx: &mut Ctx) {
-        self.alarm = Default::default();
-        let mut budget =
-            if self.outboxes.is_empty() { BATCH_ENTRIES } else { HURRIED_BATCH_ENTRIES };
-        self.release_ready(cx, &mut budget);
-        self.digest_pages(cx, &mut budget);
-        self.watch_calls(cx);
-        self.recall(cx);
-        self.pump_all(cx);
-        if cx.online() {
-            self.settle_all(cx);
-            self.ask_moved(cx);
-            self.probe(cx);
-            self.renew(cx);
-            self.put_back(cx);
-            self.request_keys(cx);
-            self.answer_requests(cx);
-            let is_hurried = !self.recall.needs_backlog
-                && !self.outboxes.is_empty()
-                && !self.alarm.is_due(cx, self.online_ms + HEAD_START_MS);
-            self.ask_pages(cx, is_hurried);
-        }
-        if self.is_current() {
-            self.end_first_sights(cx);
-            self.searches.retain(|(chat, _), _| self.outboxes.contains_key(chat));
-            // A title that no group has is certain only now.
-            self.watch_calls(cx);
-        }
-        if self.held.has_ready() {
-            self.alarm.set(cx.now_ms);
-        }
-        self.save(cx);
+        self.heads.knows_boundary
     }
 
     pub(crate) fn next_wake_ms(&self) -> Option<u64> {
         self.alarm.0
     }
 
+    /// The commands that wait for a message to be saved.
+    pub(crate) fn open_sends(&self) -> impl Iterator<Item = (CommandId, Sent)> {
+        self.scheduler.active().flat_map(|(conversation, _)| {
+            let jobs = conversation.outbox.iter().flat_map(|outbox| &outbox.jobs);
+            jobs.filter(|job| job.is_message()).flat_map(|job| {
+                let sent = Sent::new(job.id, conversation.chat, SendStatus::Unconfirmed);
+                job.commands.iter().map(move |command| (*command, sent.clone()))
+            })
+        })
+    }
+
+    pub(crate) fn is_unsettled(&self, chat: ChatId, id: MessageId) -> bool {
+        self.scheduler.if_loaded(chat).is_some_and(|it| it.unsettled.contains(id))
+    }
+
     /// Every channel key that has been opened.
-    pub(crate) fn secrets(&self, cx: &Ctx) -> Vec<Secret> {
-        generation::all_keys(&cx.db)
+    #[cfg(feature = "testing")]
+    pub(crate) fn secrets(&self, cx: &Ctx) -> Vec<lanternpost_crypto::Secret> {
+        keys::generation::all_keys(&cx.db)
     }
 
-    fn save(&mut self, cx: &mut Ctx) {
-        self.logs.save(&mut cx.db);
-        self.rosters.save(&mut cx.db);
-        self.unverified.save(&mut cx.db);
-        self.chains.save(&mut cx.db);
-        self.history.save(&mut cx.db);
-        self.keys.clear();
-        self.cuts.clear();
+    pub(crate) fn on_online(&mut self, cx: &mut Ctx) {
+        self.online_ms = cx.now_ms;
+        self.refresh(cx);
+        self.heads.note_era(cx, &mut self.scheduler);
+        self.scheduler.update_active(cx, |cx, conversation, _| conversation.on_online(cx));
     }
-}
 
-/// Why the store will never do what was asked, if that is what it said.
-fn denial(answer: &Result<Answer, Lost>) -> Option<&Denial> {
-    match answer {
-        Err(Lost::Failed(Failure::Denied(denial))) => Some(denial),
-        _ => None,
+    pub(crate) fn on_offline(&mut self) {
+        self.heads.on_interruption();
+        self.scheduler.shared.on_interruption();
+    }
+
+    /// Begins a round of catching up.
+    pub(crate) fn refresh(&mut self, cx: &mut Ctx) {
+        self.heads.on_interruption();
+        self.scheduler.shared.on_interruption();
+        self.scheduler.update_active(cx, |cx, conversation, _| conversation.on_interruption(cx));
+    }
+
+    pub(crate) fn on_journal(&mut self, cx: &mut Ctx, account: AccountId) {
+        self.scheduler.notify(cx, Topic::Facts(account));
+        if account == cx.me().account {
+            self.renewal.plan(cx);
+        }
+    }
+
+    pub(crate) fn on_command(
+        &mut self,
+        cx: &mut Ctx,
+        id: CommandId,
+        deadline_ms: u64,
+        command: ChatCommand,
+    ) {
+        // The push that brings the group may still be on its way.
+        if commands::title_of(&command).is_some_and(|it| self.scheduler.titled(cx, it).is_empty()) {
+            self.heads.begin_round();
+        }
+        let (names, open) = (self.names(), OpenCommand { id, deadline_ms, command });
+        self.commands.attempt(cx, &mut self.scheduler, names, open);
+    }
+
+    pub(crate) fn on_name(&mut self, cx: &mut Ctx, name: &str, found: Result<AccountId, Error>) {
+        let names =
+            NameState { failed: found.as_ref().err().map(|why| (name, why)), ..self.names() };
+        self.commands.retry(cx, &mut self.scheduler, names);
+    }
+
+    /// Ends the chains of this account's barred devices (S6).
+    pub(crate) fn write_cuts(&mut self, cx: &mut Ctx, cuts: Vec<MissingCut>) {
+        self.renewal.postpone(cx.now_ms);
+        for cut in cuts {
+            self.scheduler
+                .update(cx, cut.chat, |cx, it, around| it.sender(around).add_cut(cx, cut));
+        }
+    }
+
+    /// Entries up to `heads` are history. With `None`, the device takes the heads itself.
+    pub(crate) fn set_history_boundary(&mut self, cx: &mut Ctx, heads: Option<Vec<(ChatId, u64)>>) {
+        self.heads.set_boundary(cx, &mut self.scheduler, heads);
+    }
+
+    pub(crate) fn on_push(&mut self, cx: &mut Ctx, stored: Stored) {
+        // A push can come before the device is online, and even before it has heard of a restore.
+        // The round that follows that news finds the entry.
+        if stored.seq >> ERA_SHIFT > cx.restores() {
+            return;
+        }
+        self.heads.note_era(cx, &mut self.scheduler);
+        self.heads.latest_ms = stored.at_ms;
+        self.scheduler.update(cx, stored.entry.chat, |cx, conversation, around| {
+            // This process has not sent it, so another copy of the home may be running.
+            if stored.entry.device == cx.me().device && !conversation.has_sent(&stored.entry) {
+                cx.runs.doubt();
+            }
+            conversation.receiver(around).on_push(cx, stored);
+        });
+    }
+
+    pub(crate) fn on_answer(&mut self, cx: &mut Ctx, tag: Tag, answer: Result<Answer, Lost>) {
+        match tag {
+            Tag::Moved { resets } => self.heads.on_moved(cx, &mut self.scheduler, resets, answer),
+            Tag::LatestSend { chat, losses } => self.own_sends.on_answer(cx, chat, losses, answer),
+            Tag::Conversation { chat, rewinds, purpose } => {
+                let is_answered =
+                    matches!(answer, Ok(Answer::Chat(_))) || calls::denial(&answer).is_some();
+                if matches!(purpose, Purpose::Open { for_outbox: false, .. }) && !is_answered {
+                    self.heads.begin_round();
+                }
+                self.scheduler.update(cx, chat, |cx, conversation, around| {
+                    conversation.on_answer(cx, around, (purpose, rewinds), answer);
+                });
+                if std::mem::take(&mut self.scheduler.shared.has_forked) {
+                    self.heads.on_fork(cx, &mut self.scheduler);
+                }
+            }
+        }
+    }
+
+    /// Does all the work that is due, and writes what the batch has changed.
+    pub(crate) fn flush(&mut self, cx: &mut Ctx) {
+        self.alarm = Alarm::default();
+        let last_lane = self.last_lane(cx);
+        self.scheduler.receive(cx, last_lane);
+        self.retry_commands(cx);
+        self.open_gates(cx);
+        self.scheduler.step_due(cx);
+        let last_lane = self.last_lane(cx);
+        if cx.online() {
+            self.heads.ask(cx, &mut self.scheduler, &mut self.alarm);
+            self.renewal.step(cx, &mut self.scheduler, &mut self.alarm);
+            let allows_long = self.own_sends.needs_backlog
+                || self.scheduler.load().outboxes == 0
+                || self.alarm.is_due(cx, self.online_ms + HEAD_START_MS);
+            self.scheduler.start_reads(cx, last_lane, allows_long);
+        }
+        if self.is_caught_up() {
+            // A title that no group has is certain only now.
+            self.retry_commands(cx);
+        }
+        let wakes =
+            [self.scheduler.next_wake_ms(cx.now_ms, last_lane), self.commands.next_deadline_ms()];
+        wakes.into_iter().flatten().for_each(|at_ms| self.alarm.set(at_ms));
+        self.scheduler.save(&mut cx.db);
+    }
+
+    /// Whether the store may have lost changes of members that this device knows of.
+    pub(crate) fn may_lack_changes(&mut self, cx: &Ctx, chat: ChatId) -> bool {
+        let is_informed = cx.online() && self.scheduler.shared.has_heard_heads;
+        let group = self.scheduler.get(&cx.db, chat);
+        let is_compared = group.log.listed > 0 || self.heads.are_known();
+        !(is_informed
+            && is_compared
+            && group.log.checkpoints.are_sure()
+            && group.repair.members.allows_sending())
+    }
+
+    /// Tells the conversations what the device as a whole has come to know.
+    fn open_gates(&mut self, cx: &mut Ctx) {
+        if std::mem::take(&mut self.scheduler.shared.wants_heads) {
+            self.heads.begin_round();
+        }
+        let knew_heads =
+            std::mem::replace(&mut self.scheduler.shared.knows_heads, self.heads.are_known());
+        if self.heads.are_known() && !knew_heads {
+            self.scheduler.update_active(cx, |_, conversation, _| conversation.holds.wake_hinted());
+        }
+        let may_send =
+            self.own_sends.step(cx, &mut self.scheduler, &mut self.alarm, self.online_ms);
+        self.scheduler.shared.may_send = may_send;
+        if may_send {
+            self.scheduler.notify(cx, Topic::MaySend);
+        }
+    }
+
+    /// The last of the lanes that are being read.
+    fn last_lane(&mut self, cx: &Ctx) -> Lane {
+        let yields = self.scheduler.load().callers > 0
+            && !self.own_sends.needs_backlog
+            && !self.alarm.is_due(cx, self.online_ms + BACKFILL_YIELDS_MS);
+        if yields { Lane::Live } else { Lane::Backfill }
+    }
+
+    fn names(&self) -> NameState<'static> {
+        NameState { failed: None, is_complete: self.is_caught_up() }
+    }
+
+    fn retry_commands(&mut self, cx: &mut Ctx) {
+        if self.commands.are_due(cx.now_ms) {
+            let names = self.names();
+            self.commands.retry(cx, &mut self.scheduler, names);
+        }
     }
 }

@@ -8,7 +8,6 @@ use std::thread;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use lanternpost_crypto::Hash;
 use lanternpost_wire::{Call, FromNode, Notice};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
@@ -16,11 +15,14 @@ use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
 use super::link;
-use super::shaper::{Shaper, Traffic};
+use super::shaper::Shaper;
+use super::traffic::Traffic;
 use crate::{
-    Command, CommandId, Device, Error, Event, Filter, HomeStorage, Input, LinkId, Options, Output,
-    Reply, Secrets, Shaping, Storage, StorageOptions,
+    Command, CommandId, Device, Error, Event, HomeStorage, Input, LinkId, Options, Output, Reply,
+    Storage, StorageOptions,
 };
+#[cfg(feature = "testing")]
+use crate::{Filter, Secrets, Shaping};
 
 /// Frames read ahead of the device. Beyond this, TCP pushes back on the node.
 const INBOUND_FRAMES: usize = 64;
@@ -36,9 +38,13 @@ type OnEvent = Box<dyn FnMut(Event) + Send>;
 pub(super) enum Control {
     Command(Box<Command>, Duration, Answer<Reply>),
     Online(bool),
+    #[cfg(feature = "testing")]
     Shape(Shaping),
+    #[cfg(feature = "testing")]
     CutOff(bool),
+    #[cfg(feature = "testing")]
     Withhold(Option<Filter>),
+    #[cfg(feature = "testing")]
     Secrets(Answer<Secrets>),
     Close,
 }
@@ -75,12 +81,11 @@ pub(super) fn start(
     options: Options,
     on_event: OnEvent,
 ) -> Result<mpsc::UnboundedSender<Control>, Error> {
+    let (seed, shaper) = (options.device_seed(), Shaper::new(&options));
     let (storage, blocks): (Box<dyn Storage>, _) = match options.storage {
         StorageOptions::Memory(memory) => (Box::new(memory), false),
         StorageOptions::Home { dir, key } => (Box::new(HomeStorage::open(&dir, &key)?), true),
     };
-    let expand = |seed: u64| Hash::of("lanternpost test seed", &[&seed.to_le_bytes()]).0;
-    let seed = options.seed.map_or_else(rand::random, expand);
     options.cluster.as_ref().map(link::trust).transpose()?;
     let mut clock = Clock::new();
     let mut device = Device::open(storage, options.config, options.cluster, seed, clock.now_ms())?;
@@ -98,7 +103,7 @@ pub(super) fn start(
         inbound,
         tls: None,
         obstacle: link::Obstacle::default(),
-        shaper: Shaper::new(options.shaping, options.seed.unwrap_or_else(rand::random)),
+        shaper,
         stranded: None,
     };
     let run = async move {
@@ -153,6 +158,9 @@ impl Driver {
             self.device.tick(self.clock.now_ms());
         }
         self.carry_out();
+        self.device.stop(self.clock.now_ms());
+        // Nothing is reported any more, but the first poll commits.
+        self.device.poll();
     }
 
     fn next_wake(&mut self) -> Instant {
@@ -181,17 +189,22 @@ impl Driver {
                 self.device.command(now_ms, id, *command, timeout_ms);
             }
             Control::Online(online) => self.device.set_online(now_ms, online),
+            #[cfg(feature = "testing")]
             Control::Shape(shaping) => self.shaper.shaping = shaping,
+            #[cfg(feature = "testing")]
             Control::CutOff(true) => {
                 let links = self.links.drain().map(|(_, link)| link);
                 self.stranded.get_or_insert_default().extend(links);
             }
+            #[cfg(feature = "testing")]
             Control::CutOff(false) => {
                 if self.stranded.take().is_some() {
                     self.device.network_changed(now_ms);
                 }
             }
+            #[cfg(feature = "testing")]
             Control::Withhold(filter) => self.shaper.filter = filter,
+            #[cfg(feature = "testing")]
             Control::Secrets(answer) => drop(answer.send(self.device.secrets())),
             Control::Close => return false,
         }

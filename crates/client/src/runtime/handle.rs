@@ -12,10 +12,12 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::driver::{self, Control};
 use crate::{
-    AppRow, ChangeStatus, Command, Contact, DeviceInfo, Error, Event, Filter, Linking, Membership,
-    Notice, Options, ProposalInfo, Quorum, Recovered, RemovalPreview, Reply, Secrets, Shaping,
-    SignUp, SignedUp, Status,
+    AppRow, ChangeStatus, Command, Contact, DeviceInfo, Error, Event, Linking, Membership, Notice,
+    Options, ProposalInfo, Quorum, Recovered, RemovalPreview, Reply, SharesInfo, SignUp, SignedUp,
+    Status,
 };
+#[cfg(feature = "testing")]
+use crate::{Filter, Secrets, Shaping};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -115,6 +117,16 @@ impl Client {
         ask!(self, Command::PreviewRemoval(devices) => RemovalPreview)
     }
 
+    /// Waits until a backup that follows the cluster holds the removals and leavings saved in a group.
+    pub fn confirm_group(&self, chat: crate::ChatId) -> Pending<ChangeStatus> {
+        ask!(self, Command::ConfirmGroup(chat) => Change)
+    }
+
+    /// Waits until the account's removals are confirmed, such as that of replaced shares.
+    pub fn confirm_removals(&self) -> Pending<ChangeStatus> {
+        ask!(self, Command::ConfirmRemovals => Change)
+    }
+
     /// Removes `devices` and waits for that to be confirmed. Repeating it, on any device, resumes.
     pub fn remove(&self, devices: Vec<DeviceId>) -> Pending<ChangeStatus> {
         ask!(self, Command::Remove(devices) => Change)
@@ -135,13 +147,24 @@ impl Client {
         ask!(self, Command::ReplaceShares { shares, quorum } => Shares)
     }
 
+    /// As [`replace_shares`](Self::replace_shares), with a whole `new` set that the caller made. The
+    /// user can then put the new ones away while the old ones still work.
+    pub fn install_shares(&self, old: Vec<String>, new: Vec<String>) -> Pending<()> {
+        self.ask(Command::InstallShares { old, new }, |_| Some(()))
+    }
+
+    /// Describes the shares in force, from what this device already holds.
+    pub fn shares(&self) -> Pending<SharesInfo> {
+        ask!(self, Command::Shares => SharesInfo)
+    }
+
     /// Erases these new shares from the device. See [`Config::hold_shares`](crate::Config).
     pub fn shares_shown(&self, shares: Vec<String>) -> Pending<()> {
         self.ask(Command::SharesShown(shares), |_| Some(()))
     }
 
     /// Refuses a share that is not of the account's set in force. False if that can't be told,
-    /// as for a set made by version 0.1.
+    /// because the fact that brought the set in has no note that this device can read.
     pub fn check_share(&self, share: impl Into<String>) -> Pending<bool> {
         ask!(self, Command::CheckShare(share.into()) => ShareChecked)
     }
@@ -189,6 +212,19 @@ impl Client {
     /// Looks up another account, and pins its name on first use.
     pub fn contact(&self, name: impl Into<String>) -> Pending<Contact> {
         ask!(self, Command::Contact { name: name.into() } => Contact)
+    }
+
+    /// Tells the cluster how to treat another account's conversations. A known account may add this
+    /// one to any number of groups. A blocked one is muted: its one-to-one conversation, and the
+    /// unanswered groups that it has added this account to, bring no news until the block ends.
+    pub fn set_stance(&self, account: crate::AccountId, stance: crate::Stance) -> Pending<()> {
+        self.ask(Command::SetStance { account, stance }, |_| Some(()))
+    }
+
+    /// Tells the cluster that a conversation is wanted, which lifts the limits on a request. On this
+    /// device, a group's [title](crate::ChatRef::Title) then serves to write there.
+    pub fn accept(&self, chat: crate::ChatId) -> Pending<()> {
+        self.ask(Command::Accept(chat), |_| Some(()))
     }
 
     /// Encrypts `plaintext` so that only the account `name` can read it, and this one cannot.
@@ -243,6 +279,7 @@ impl Client {
 }
 
 /// Fault injection, for tests and load generators.
+#[cfg(feature = "testing")]
 impl Client {
     /// Replaces the faults on this device's traffic.
     pub fn shape(&self, shaping: Shaping) {

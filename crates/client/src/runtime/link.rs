@@ -1,4 +1,4 @@
-//! One connection to a node: a WebSocket on TLS on TCP.
+//! One connection to a node: WebSocket frames on TLS on TCP.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt};
+use lanternpost_dial::{Proxies, connect};
 use lanternpost_wire::limits::MAX_FRAME_BYTES;
-use lanternpost_wire::{BINDING_LABEL, ClusterFile, Denial, SOCKET_PATH, TLS_SERVER_NAME};
+use lanternpost_wire::{BINDING_LABEL, ClusterFile, DEVICE_PROTOCOL, Denial, TLS_SERVER_NAME};
 use rustls::client::Resumption;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
-use rustls::{CertificateError, ClientConfig, NamedGroup, RootCertStore};
+use rustls::{CertificateError, CipherSuite, ClientConfig, NamedGroup, RootCertStore};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::{Sender, UnboundedReceiver};
 use tokio::time::Instant;
@@ -20,7 +21,7 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::Message;
-use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
 use tokio_util::io::InspectReader;
 
 use crate::{Error, Input, LinkId};
@@ -109,10 +110,16 @@ pub(super) fn trust(cluster: &ClusterFile) -> Result<Arc<ClientConfig>, Error> {
         // Offered P-384, a node takes it. That costs more than all the rest of a handshake, and adds
         // nothing to the strength of a P-256 certificate.
         provider.kx_groups.retain(|group| group.name() == NamedGroup::X25519);
+        // Nor does AES-256, whose handshake uses a hash that few processors have instructions for.
+        provider
+            .cipher_suites
+            .retain(|suite| suite.suite() != CipherSuite::TLS13_AES_256_GCM_SHA384);
         let mut config = ClientConfig::builder_with_provider(provider.into())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(roots)
             .with_no_client_auth();
+        // With the second, a node of another version gets as far as showing that it is the cluster's.
+        config.alpn_protocols = vec![DEVICE_PROTOCOL.into(), b"http/1.1".into()];
         config.resumption = Resumption::disabled();
         Ok(Arc::new(config))
     };
@@ -135,12 +142,15 @@ pub(super) async fn run(
     obstacle.dialling(&addr);
     let carry = async {
         let tls = tls.ok_or("no certificate to trust")?;
-        let tcp = TcpStream::connect(&addr).await?;
-        tcp.set_nodelay(true)?;
-        inbound.send(Box::new(Input::Progress(link))).await?;
-        let tcp = InspectReader::new(tcp, report_progress(link, inbound.clone()));
+        let greet = |tcp| async {
+            inbound.send(Box::new(Input::Progress(link))).await.map_err(io::Error::other)?;
+            let tcp = InspectReader::new(tcp, report_progress(link, inbound.clone()));
+            let name = ServerName::try_from(TLS_SERVER_NAME).map_err(io::Error::other)?;
+            TlsConnector::from(tls.clone()).connect(name, tcp).await
+        };
         // Boxed, so that the handshake's state is freed once it is over.
-        let socket = Box::pin(shake_hands(tcp, tls)).await?;
+        let opening = async { frame(connect(Proxies::from_env(), &addr, greet).await?).await };
+        let socket = Box::pin(opening).await?;
         obstacle.passed(&addr);
         let binding =
             socket.get_ref().get_ref().1.export_keying_material([0; 32], BINDING_LABEL, None)?;
@@ -167,19 +177,16 @@ fn report_progress(link: LinkId, inbound: Sender<Box<Input>>) -> OnRead {
     })
 }
 
-async fn shake_hands(
-    tcp: InspectReader<TcpStream, OnRead>,
-    tls: Arc<ClientConfig>,
-) -> Result<Socket, Failure> {
-    let stream =
-        TlsConnector::from(tls).connect(ServerName::try_from(TLS_SERVER_NAME)?, tcp).await?;
+async fn frame(stream: TlsStream<InspectReader<TcpStream, OnRead>>) -> Result<Socket, Failure> {
+    if stream.get_ref().1.alpn_protocol() != Some(DEVICE_PROTOCOL) {
+        return Err(Denial::Version(0).into());
+    }
     let config = WebSocketConfig::default()
         .read_buffer_size(READ_BUFFER_BYTES)
         .write_buffer_size(WRITE_BUFFER_BYTES)
         .max_frame_size(Some(MAX_FRAME_BYTES))
         .max_message_size(Some(MAX_FRAME_BYTES));
-    let url = format!("wss://{TLS_SERVER_NAME}{SOCKET_PATH}");
-    Ok(tokio_tungstenite::client_async_with_config(url, stream, Some(config)).await?.0)
+    Ok(WebSocketStream::from_raw_socket(stream, Role::Client, Some(config)).await)
 }
 
 async fn exchange(

@@ -4,10 +4,15 @@ mod driver;
 mod handle;
 mod link;
 mod options;
+#[cfg(feature = "testing")]
 mod probe;
+#[cfg_attr(not(feature = "testing"), path = "unshaped.rs")]
 mod shaper;
+mod traffic;
 
 pub use handle::{Client, Pending};
 pub use options::{Options, StorageOptions};
+#[cfg(feature = "testing")]
 pub use probe::Probe;
+#[cfg(feature = "testing")]
 pub use shaper::{Filter, Shaping};

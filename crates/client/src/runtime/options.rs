@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use lanternpost_crypto::Secret;
 use lanternpost_wire::ClusterFile;
 
-use crate::{Config, MemoryStorage, Shaping};
+use crate::{Config, MemoryStorage};
 
 /// Where a device lives and how it behaves.
 #[derive(Clone, Debug)]
@@ -18,10 +18,12 @@ pub struct Options {
     /// Its settings.
     pub config: Config,
     /// Faults to put on its network traffic.
-    pub shaping: Shaping,
+    #[cfg(feature = "testing")]
+    pub shaping: crate::Shaping,
     /// Whether to connect at once, or wait for [`Client::set_online`](crate::Client::set_online).
     pub online: bool,
-    /// Seeds every random choice, **private keys included**. For tests and load generators only.
+    /// Seeds every random choice, **private keys included**.
+    #[cfg(feature = "testing")]
     pub seed: Option<u64>,
 }
 
@@ -52,8 +54,25 @@ impl Options {
 
     /// The device in `storage`.
     pub fn new(storage: StorageOptions) -> Self {
-        let (config, shaping) = Default::default();
-        Self { storage, cluster: None, config, shaping, online: true, seed: None }
+        Self {
+            storage,
+            cluster: None,
+            config: Config::default(),
+            #[cfg(feature = "testing")]
+            shaping: Default::default(),
+            online: true,
+            #[cfg(feature = "testing")]
+            seed: None,
+        }
+    }
+
+    /// What the device draws its keys and nonces from.
+    pub(super) fn device_seed(&self) -> [u8; 32] {
+        #[cfg(feature = "testing")]
+        if let Some(seed) = self.seed {
+            return lanternpost_crypto::Hash::of("lanternpost test seed", &[&seed.to_le_bytes()]).0;
+        }
+        rand::random()
     }
 
     /// Sets the cluster.

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanternpost_wire::{Answer, Call, FromNode, Notice, Request};
+use lanternpost_wire::{Answer, FromNode, Notice, Request};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::Instant;
 
-use crate::{Input, LinkId};
+use super::traffic::Traffic;
+use crate::{Input, Options};
 
 const DUPLICATE_AFTER: Duration = Duration::from_millis(100);
 
@@ -30,12 +31,6 @@ pub struct Shaping {
 /// to pass it on.
 pub type Filter = Arc<dyn Fn(&mut FromNode) -> bool + Send + Sync>;
 
-#[derive(Clone)]
-pub(super) enum Traffic {
-    In(Box<Input>),
-    Out(LinkId, Box<Call>),
-}
-
 pub(super) struct Shaper {
     pub(super) shaping: Shaping,
     pub(super) filter: Option<Filter>,
@@ -45,7 +40,8 @@ pub(super) struct Shaper {
 }
 
 impl Shaper {
-    pub(super) fn new(shaping: Shaping, seed: u64) -> Self {
+    pub(super) fn new(options: &Options) -> Self {
+        let (shaping, seed) = (options.shaping, options.seed.unwrap_or_else(rand::random));
         let rng = SmallRng::seed_from_u64(seed);
         Self { shaping, filter: None, held: BTreeMap::new(), arrivals: 0, rng }
     }

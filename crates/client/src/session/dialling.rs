@@ -4,7 +4,9 @@
 //! other quickly. A dial that has *reached* a server may be queueing there for its handshake, so
 //! few are open, far apart, and one that fails slowly makes the device pause.
 
-use super::{DEAD_MS, Link, STANDBY_AFTER_MS, Session};
+use super::nodes::Need;
+use super::standby::{Member, STANDBY_AFTER_MS, Watch};
+use super::{DEAD_MS, Link, Session};
 use crate::{LinkId, Output};
 
 /// A dial that has not finished by now is raced by another.
@@ -18,7 +20,8 @@ const MAX_SPARES: usize = 64;
 const UNANSWERED_MS: u64 = 2_000;
 /// A handshake that fails after this long has waited in a queue.
 const CROWDED_MS: u64 = 1_000;
-/// An answer this late has the standby dialled at once.
+/// Silence that lasts this much longer than the sign-in did, while an answer is awaited, has
+/// the standby dialled at once.
 const LATE_MS: u64 = 200;
 const NO_NODE_FIT_MS: u64 = 1_000;
 
@@ -57,13 +60,14 @@ impl<T> Session<T> {
     }
 
     fn standby_due_ms(&self) -> Option<u64> {
-        let (.., standby_ms) =
-            self.member.as_ref().filter(|_| self.spares.is_empty() && self.wants_spare())?;
+        let Member { standby_ms, sign_in_ms } =
+            self.member.filter(|_| self.spares.is_empty() && self.wants_spare())?;
+        let active = self.active.as_ref()?;
         // A late answer is no proof of silence, but a standby would know.
-        let pinged_ms = self.active.as_ref().and_then(|link| link.pinged_ms);
-        let asked = self.calls.oldest_ms().into_iter().chain(pinged_ms);
+        let asked = self.calls.oldest_ms().into_iter().chain(active.pinged_ms);
         let asked = asked.filter(|asked_ms| *asked_ms > self.spare_sought_ms);
-        Some(asked.map(|asked_ms| asked_ms + LATE_MS).fold(*standby_ms, u64::min))
+        let late = |asked_ms: u64| asked_ms.max(active.heard_ms) + LATE_MS + sign_in_ms;
+        Some(asked.map(late).fold(standby_ms, u64::min))
     }
 
     /// Dials a node, or else puts off the next attempt.
@@ -72,13 +76,18 @@ impl<T> Session<T> {
         let hopeful = |link: &&Link| link.is_reached() || now_ms < link.dialled_ms + UNANSWERED_MS;
         let links = self.active.iter().chain(&self.spares).filter(hopeful);
         let taken: Vec<_> = links.map(|link| link.node.id).collect();
-        let Some(node) = self.nodes.pick(now_ms, &taken, self.active.is_none()) else {
+        let need = match &self.active {
+            None => Need::Any,
+            Some(_) if !urgent && self.is_homeward() => Need::Home,
+            Some(_) => Need::Second,
+        };
+        let Some(node) = self.nodes.pick(now_ms, &taken, need) else {
             if self.nodes.swept() > 0 {
                 return self.nodes.end_sweep(now_ms);
             }
             let until_ms = now_ms + self.nodes.jitter(NO_NODE_FIT_MS);
             match &mut self.member {
-                Some((_, _, standby_ms)) if !urgent => *standby_ms = until_ms,
+                Some(member) if !urgent => member.standby_ms = until_ms,
                 _ => self.rest_until_ms = until_ms,
             }
             return;
@@ -97,10 +106,13 @@ impl<T> Session<T> {
             node,
             binding: None,
             dialled_ms: now_ms,
+            handshake_ms: 0,
+            is_signing_in: false,
             progress_ms: None,
             heard_ms: now_ms,
             pinged_ms: None,
-            standby_call: None,
+            watch: Watch::Unasked,
+            shunned: Vec::new(),
         });
         self.due(now_ms, now_ms + DEAD_MS);
     }
@@ -121,10 +133,11 @@ impl<T> Session<T> {
         self.rest_until_ms = 0;
         self.nodes.shun(now_ms, link.node.id);
         let queued = link.progress_ms.is_some_and(|reached_ms| now_ms >= reached_ms + CROWDED_MS);
+        let leaving = self.is_leaving();
         match &mut self.member {
             // A lost standby says nothing of the active link, so it must not slow a failover.
-            Some((_, _, standby_ms)) if !self.leaving => {
-                *standby_ms = now_ms + self.nodes.jitter(STANDBY_AFTER_MS);
+            Some(member) if !leaving => {
+                member.standby_ms = now_ms + self.nodes.jitter(2 * STANDBY_AFTER_MS);
             }
             _ if queued || link.binding.is_some() => self.nodes.failed(now_ms, link.node.id),
             _ => {}

@@ -9,15 +9,14 @@ mod dialling;
 mod nodes;
 mod overload;
 mod refusals;
+mod standby;
 #[cfg(test)]
 mod tests;
 
 use std::collections::VecDeque;
 
-use lanternpost_crypto::SigningKey;
-use lanternpost_identity::AccountId;
 use lanternpost_wire::{
-    Answer, Binding, Failure, FromNode, NodeAddress, NodeId, Notice, Outage, Request, SignIn,
+    Answer, Binding, Denial, Failure, FromNode, Limit, NodeAddress, NodeId, Notice, Outage, Request,
 };
 
 use self::calls::Calls;
@@ -25,10 +24,13 @@ pub(crate) use self::calls::Lost;
 use self::nodes::Nodes;
 use self::overload::{Lane, Overload};
 use self::refusals::Refusals;
+use self::standby::{Member, Watch};
 use crate::{Failover, Input, LinkId, Output};
 
 /// A call with no answer for this long is followed by a ping, and a ping by doubt.
 const DOUBT_MS: u64 = 1_000;
+/// The same for a sign-in, plus the time that the link's handshake took.
+const FIRST_DOUBT_MS: u64 = 250;
 /// A dial or a ping with no answer for this long has failed.
 const DEAD_MS: u64 = 6_000;
 /// A node answers every call, so one that waits this long shows a broken link.
@@ -37,8 +39,6 @@ const CALL_MS: u64 = 30_000;
 const IDLE_PING_MS: u64 = 15_000;
 /// A standby link is pinged less often: it only has to outlast middleboxes.
 const STANDBY_PING_MS: u64 = 60_000;
-/// The standby is dialled within this long of a sign-in, so that devices don't all dial at once.
-const STANDBY_AFTER_MS: u64 = 2_000;
 /// How often a link is pinged while it waits for a standby, and so is the device's only watch.
 const UNGUARDED_PING_MS: u64 = 1_000;
 /// A link that has lasted this long shows that the network is well again.
@@ -65,13 +65,17 @@ struct Link {
     /// Set once the link is open.
     binding: Option<Binding>,
     dialled_ms: u64,
+    handshake_ms: u64,
+    /// A sign-in has been made on it, and no answer of any kind has come since.
+    is_signing_in: bool,
     /// When its last [`Input::Progress`] came.
     progress_ms: Option<u64>,
     heard_ms: u64,
     /// When a ping left that nothing has followed yet.
     pinged_ms: Option<u64>,
-    /// The sign-in call that makes this link a standby.
-    standby_call: Option<u64>,
+    watch: Watch,
+    /// The nodes that its node last said to shun.
+    shunned: Vec<NodeId>,
 }
 
 impl Link {
@@ -89,6 +93,8 @@ pub(crate) struct Session<T> {
     pub(crate) wanted: bool,
     /// Whether someone is waiting on a command.
     pub(crate) hurried: bool,
+    /// Whether a call has been denied, since this was last cleared, because the account is suspended.
+    pub(crate) is_suspended: bool,
     failover: Failover,
     nodes: Nodes,
     calls: Calls<(T, Option<Lane>)>,
@@ -98,18 +104,21 @@ pub(crate) struct Session<T> {
     last_link: u64,
     active: Option<Link>,
     spares: Vec<Link>,
-    /// The active link's node has asked devices to leave, or another has reported it silent.
-    leaving: bool,
+    /// The active link's node has asked devices to leave.
+    sent_away: bool,
+    /// When the active link was dialled, or was promoted if it had stood by.
+    needed_ms: u64,
     /// Multiplies the waits before a link is doubted. It grows when doubts keep recurring.
     patience: u64,
     idle_ping_ms: u64,
-    /// Set while signed in as a member: the credentials for a standby, and when to dial one.
-    member: Option<(AccountId, SigningKey, u64)>,
+    member: Option<Member>,
     /// Whether to move to the home node once no call is open. Done once, to settle a new device.
     homing: bool,
     /// Until when to look for no successor to a doubted link, because no node was fit.
     rest_until_ms: u64,
     spare_sought_ms: u64,
+    /// Until when a standby is kept although it shares the active link's zone.
+    keep_standby_until_ms: u64,
     wake_ms: Option<u64>,
 }
 
@@ -120,6 +129,7 @@ impl<T> Session<T> {
             outputs: VecDeque::new(),
             happenings: VecDeque::new(),
             wanted: true,
+            is_suspended: false,
             hurried: false,
             failover,
             idle_ping_ms: IDLE_PING_MS * 3 / 4 + nodes.jitter(IDLE_PING_MS / 4),
@@ -130,18 +140,24 @@ impl<T> Session<T> {
             last_link: 0,
             active: None,
             spares: Vec::new(),
-            leaving: false,
+            sent_away: false,
+            needed_ms: 0,
             patience: 1,
             member: None,
             homing: false,
             rest_until_ms: 0,
             spare_sought_ms: 0,
+            keep_standby_until_ms: 0,
             wake_ms: None,
         }
     }
 
     pub(crate) fn set_nodes(&mut self, nodes: Vec<NodeAddress>) {
         self.nodes.list = nodes;
+    }
+
+    pub(crate) fn set_zones(&mut self, zones: Vec<Vec<NodeId>>) {
+        self.nodes.zones = zones;
     }
 
     pub(crate) fn set_home(&mut self, home: Option<NodeId>) {
@@ -159,22 +175,11 @@ impl<T> Session<T> {
         self.active.as_ref().is_some_and(lately) && !self.unanswered(now_ms)
     }
 
-    /// The active link is signed in as a member, whose account `home` leads.
-    pub(crate) fn signed_in(
-        &mut self,
-        now_ms: u64,
-        account: AccountId,
-        key: SigningKey,
-        home: Option<NodeId>,
-    ) {
-        self.nodes.relent();
-        self.homing |= self.nodes.home.is_none();
-        self.nodes.home = home.or(self.nodes.home);
-        self.member = Some((account, key, now_ms + self.nodes.jitter(STANDBY_AFTER_MS)));
-    }
-
     pub(crate) fn call(&mut self, now_ms: u64, tag: T, request: Request) {
         let lane = Lane::of(&request);
+        if let Some(link) = &mut self.active {
+            link.is_signing_in |= matches!(request, Request::SignIn(_));
+        }
         match (&self.active, lane.and_then(|lane| self.overloads[lane as usize].refusal(now_ms))) {
             (None, _) => self.refuse(tag),
             (Some(_), None) => self.calls.push((tag, lane), request),
@@ -223,6 +228,7 @@ impl<T> Session<T> {
             Input::Progress(_) => link.progress_ms = Some(now_ms),
             Input::Closed(_) => self.reject_node(now_ms),
             Input::Frame(_, FromNode::Answer { id, result }) => {
+                link.is_signing_in = false;
                 let (tag, lane) = self.calls.answered(id).unzip();
                 match (&result, lane.flatten()) {
                     (Err(Failure::Unavailable { why: Outage::NoMajority, .. }), _) => {
@@ -236,14 +242,20 @@ impl<T> Session<T> {
                             overload.note(now_ms, *retry_ms, |span_ms| self.nodes.jitter(span_ms));
                         }
                     }
+                    (Err(Failure::Denied(Denial::Limit(Limit::Suspended))), _) => {
+                        self.is_suspended = true
+                    }
                     (Ok(_), Some(lane)) => self.overloads[lane as usize].note_served(),
                     _ => {}
                 }
                 let answer = |tag| Happening::Answer(tag, result.map_err(Lost::Failed));
                 self.happenings.extend(tag.map(answer));
             }
+            Input::Frame(_, FromNode::Notice(Notice::Shun(nodes))) => {
+                self.shun_as_told(now_ms, nodes)
+            }
             Input::Frame(_, FromNode::Notice(notice)) => {
-                self.leaving |= notice == Notice::GoAway;
+                self.sent_away |= notice == Notice::GoAway;
                 self.happenings.push_back(Happening::Notice(notice))
             }
         }
@@ -254,9 +266,21 @@ impl<T> Session<T> {
         let link = &mut self.spares[at];
         (link.heard_ms, link.pinged_ms) = (now_ms, None);
         match input {
-            Input::Connected(_, binding) => link.binding = Some(binding),
-            Input::Frame(_, FromNode::Notice(Notice::Silent(node))) => {
-                self.leaving |= self.active.as_ref().is_some_and(|active| active.node.id == node);
+            Input::Connected(_, binding) => {
+                (link.binding, link.handshake_ms) = (Some(binding), now_ms - link.dialled_ms)
+            }
+            Input::Frame(_, FromNode::Notice(Notice::Shun(nodes))) => {
+                self.nodes.hear(now_ms, link.node.id, &nodes);
+                link.shunned = nodes;
+                // With no other link, even a node that is cut off can say that a send is refused.
+                if link.is_unfit() && self.active.is_some() {
+                    self.fail_spare(now_ms, at);
+                }
+            }
+            Input::Frame(_, FromNode::Answer { id, result: Ok(_) })
+                if link.watch == Watch::Asked(id) =>
+            {
+                link.watch = Watch::Watching;
             }
             Input::Closed(_)
             | Input::Frame(
@@ -303,7 +327,11 @@ impl<T> Session<T> {
     /// How long silence may last before a ping, and again after it before the link is doubted.
     fn doubt_ms(&self) -> u64 {
         let most = |bytes: u64| (bytes / BYTES_PER_PATIENCE).max(SMALL_CALL_PATIENCE);
-        DOUBT_MS * self.calls.oldest_bytes().map_or(1, most).min(self.patience)
+        // Until it has signed in, a device has no standby that could tell it to leave.
+        match self.active.as_ref().filter(|link| link.is_signing_in && self.patience == 1) {
+            Some(link) => (FIRST_DOUBT_MS + link.handshake_ms).min(DOUBT_MS),
+            None => DOUBT_MS * self.calls.oldest_bytes().map_or(1, most).min(self.patience),
+        }
     }
 
     fn unanswered(&self, now_ms: u64) -> bool {
@@ -312,7 +340,7 @@ impl<T> Session<T> {
     }
 
     fn doubted(&self, now_ms: u64) -> bool {
-        self.leaving || self.unanswered(now_ms)
+        self.is_leaving() || self.unanswered(now_ms)
     }
 
     fn watch_active(&mut self, now_ms: u64) {
@@ -350,7 +378,7 @@ impl<T> Session<T> {
             let mut asked_ms = if binding.is_some() { pinged_ms } else { Some(dialled_ms) };
             // Whatever silenced the active link may have silenced this one too.
             let unproven = self.active.as_ref().and_then(|link| link.pinged_ms) > Some(heard_ms);
-            let unproven = unproven && self.unanswered(now_ms) && !self.leaving;
+            let unproven = unproven && self.unanswered(now_ms) && !self.is_leaving();
             if asked_ms.is_none() && (unproven || self.due(now_ms, heard_ms + STANDBY_PING_MS)) {
                 asked_ms = Some(self.ping(id, now_ms));
                 self.spares[at].pinged_ms = asked_ms;
@@ -363,21 +391,26 @@ impl<T> Session<T> {
 
     /// Makes an open spare the active link, if there is reason to.
     fn promote(&mut self, now_ms: u64) {
-        let (doubted, idle) = (self.doubted(now_ms), self.calls.oldest_ms().is_none());
+        let (leaving, unanswered) = (self.is_leaving(), self.unanswered(now_ms));
+        let idle = self.calls.oldest_ms().is_none();
         // A call that is cut off may yet take effect, so a send could no longer be called refused.
         let refused = idle && self.refusals.suggest_moving(now_ms);
         let better = |spare: &Link| {
             let homeward = self.homing && idle && Some(spare.node.id) == self.nodes.home;
-            spare.binding.is_some()
-                && spare.pinged_ms.is_none()
-                && (self.active.is_none() || doubted || refused || homeward)
+            // Unless it waited for the other node's word, a device would hop between nodes that
+            // are all cut off.
+            let invited = leaving && spare.is_sound_standby();
+            let is_open = spare.binding.is_some() && spare.pinged_ms.is_none();
+            invited || (is_open && (self.active.is_none() || unanswered || refused || homeward))
         };
         let Some(at) = self.spares.iter().position(better) else { return };
         let mut link = self.spares.remove(at);
+        let doubted = leaving || unanswered;
         if doubted {
-            self.patience = (self.patience * if self.leaving { 1 } else { 2 }).min(MAX_PATIENCE);
+            self.patience = (self.patience * if leaving { 1 } else { 2 }).min(MAX_PATIENCE);
             self.reject_node(now_ms);
         }
+        self.needed_ms = if link.watch == Watch::Unasked { link.dialled_ms } else { now_ms };
         self.refusals.moved(now_ms);
         self.homing &= self.active.is_none() && !doubted;
         self.close_active();
@@ -386,45 +419,6 @@ impl<T> Session<T> {
         self.active = Some(link);
         self.nodes.drop_sweep();
         self.happenings.push_back(Happening::Up);
-    }
-
-    /// Signs in an open spare as the standby, and closes spares that have no purpose left.
-    fn stand_by(&mut self, now_ms: u64) {
-        let Some(watched) = self.active.as_ref().map(|link| link.node.id) else { return };
-        if self.doubted(now_ms) || self.refusals.suggest_moving(now_ms) {
-            return;
-        }
-        if !self.wants_spare() {
-            return self.close_spares();
-        }
-        // What is left of a sweep may include dials that nothing will answer.
-        self.spares.sort_by_key(|spare| !spare.is_reached());
-        for spare in self.spares.drain(self.spares.len().min(1)..) {
-            self.outputs.push_back(Output::Close(spare.id));
-        }
-        if let (Some((account, key, _)), Some(spare)) = (&self.member, self.spares.first_mut())
-            && let (Some(binding), None) = (spare.binding, spare.standby_call)
-        {
-            self.homing &= Some(spare.node.id) == self.nodes.home;
-            let sign_in = SignIn { standby: Some(watched), ..SignIn::new(*account, key, &binding) };
-            let frame = self.calls.untracked(Request::SignIn(sign_in));
-            spare.standby_call = Some(frame.id);
-            self.outputs.push_back(Output::Send { link: spare.id, frame });
-        }
-    }
-
-    /// Whether a healthy active link should have a spare beside it.
-    fn wants_spare(&self) -> bool {
-        let away = |link: &Link| self.nodes.home.is_some_and(|home| home != link.node.id);
-        let homing = self.homing && self.active.as_ref().is_some_and(away);
-        self.member.is_some()
-            && self.nodes.list.len() > 1
-            && (self.failover == Failover::Standby || homing)
-    }
-
-    fn is_unguarded(&self) -> bool {
-        let standing_by = self.spares.iter().any(|spare| spare.standby_call.is_some());
-        self.failover == Failover::Standby && self.wants_spare() && !standing_by
     }
 
     fn ping(&mut self, link: LinkId, now_ms: u64) -> u64 {
@@ -437,7 +431,7 @@ impl<T> Session<T> {
         self.outputs.push_back(Output::Close(link.id));
         let lost = self.calls.abandon().map(|((tag, _), lost)| Happening::Answer(tag, Err(lost)));
         self.happenings.extend(lost.chain([Happening::Down]));
-        (self.leaving, self.member, self.rest_until_ms) = (false, None, 0);
+        (self.sent_away, self.member, self.rest_until_ms) = (false, None, 0);
     }
 
     fn close_spares(&mut self) {

@@ -12,6 +12,8 @@ use rand::{RngExt, SeedableRng};
 
 /// How long a node that failed is passed over while others remain.
 const SHUN_MS: u64 = 3_000;
+/// How long other nodes are preferred to one that a node has said to shun.
+const REPORTED_MS: u64 = 30_000;
 /// This many links in a row may fail before the device starts to wait between them.
 const FREE_FAILURES: u32 = 2;
 const FIRST_BACKOFF_MS: u64 = 100;
@@ -20,11 +22,26 @@ const MAX_BACKOFF_MS: u64 = 7_000;
 /// The longest pause while someone waits on a command, for every three addresses just tried.
 const HURRIED_BACKOFF_MS: u64 = 400;
 
+/// What a dial is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Need {
+    /// The device has no link, so even the node that failed longest ago will do.
+    Any,
+    /// To stand by for the active link, or to replace it.
+    Second,
+    /// To move to the home node, whatever its zone.
+    Home,
+}
+
 pub(super) struct Nodes {
     pub(super) list: Vec<NodeAddress>,
+    /// The nodes of each zone.
+    pub(super) zones: Vec<Vec<NodeId>>,
     /// The node that led the account's shard when last heard.
     pub(super) home: Option<NodeId>,
     shunned_until_ms: BTreeMap<NodeId, u64>,
+    /// Nodes that another has said to shun: which one, and until when that counts.
+    reported: BTreeMap<NodeId, (NodeId, u64)>,
     /// The nodes that the sweep under way has dialled, and how many the last one did.
     swept: BTreeSet<NodeId>,
     last_swept: u64,
@@ -38,6 +55,8 @@ impl Nodes {
     pub(super) fn new(seed: u64) -> Self {
         Self {
             list: Vec::new(),
+            zones: Vec::new(),
+            reported: BTreeMap::new(),
             home: None,
             shunned_until_ms: BTreeMap::new(),
             swept: BTreeSet::new(),
@@ -49,14 +68,16 @@ impl Nodes {
         }
     }
 
-    /// The home node if it is fit, else any fit node. Only a device with no connection is
-    /// `desperate` enough for the one that failed longest ago.
+    /// A fit node: by preference one that no node has reported, then one in a zone where none is
+    /// `taken`, then the home node.
     pub(super) fn pick(
         &mut self,
         now_ms: u64,
         taken: &[NodeId],
-        desperate: bool,
+        need: Need,
     ) -> Option<NodeAddress> {
+        let desperate = need == Need::Any;
+        self.reported.retain(|_, (_, until_ms)| now_ms < *until_ms);
         self.shunned_until_ms.retain(|id, _| self.list.iter().any(|node| node.id == *id));
         let until_ms =
             |node: &NodeAddress| self.shunned_until_ms.get(&node.id).copied().unwrap_or(0);
@@ -71,8 +92,21 @@ impl Nodes {
             least_ms.max(now_ms)
         };
         let fit = free.filter(|node| until_ms(node) <= fit_ms);
-        let home = fit.clone().find(|node| Some(node.id) == self.home);
-        home.or_else(|| fit.choose(&mut self.rng)).cloned()
+        let is_used = |zone: &&Vec<NodeId>| taken.iter().any(|node| zone.contains(node));
+        let used: BTreeSet<_> = self.zones.iter().filter(is_used).flatten().collect();
+        let rank = |node: &NodeAddress| {
+            let is_home = Some(node.id) == self.home;
+            let shares_zone = used.contains(&node.id) && !(is_home && need == Need::Home);
+            (self.reported.contains_key(&node.id), shares_zone, !is_home)
+        };
+        let best = fit.clone().map(rank).min()?;
+        fit.filter(|node| rank(node) == best).choose(&mut self.rng).cloned()
+    }
+
+    /// Takes the nodes that `from` says to shun, in place of those that it named before.
+    pub(super) fn hear(&mut self, now_ms: u64, from: NodeId, nodes: &[NodeId]) {
+        self.reported.retain(|node, (by, _)| *by != from && *node != from);
+        self.reported.extend(nodes.iter().map(|node| (*node, (from, now_ms + REPORTED_MS))));
     }
 
     pub(super) fn shun(&mut self, now_ms: u64, node: NodeId) {
@@ -158,7 +192,7 @@ mod tests {
         nodes.home = Some(3);
         let dial = |attempt: u64| {
             let now_ms = attempt * MAX_BACKOFF_MS;
-            let node = nodes.pick(now_ms, &[], true).unwrap().id;
+            let node = nodes.pick(now_ms, &[], Need::Any).unwrap().id;
             nodes.failed(now_ms, node);
             node
         };

@@ -2,7 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use lanternpost_wire::{Answer, ChatId, Failure, FromNode, NodeAddress, NodeId, Outage, Request};
+use lanternpost_crypto::SigningKey;
+use lanternpost_identity::AccountId;
+use lanternpost_wire::{
+    Answer, ChatId, Failure, FromNode, NodeAddress, NodeId, Outage, Request, SignIn,
+};
+use rand::{SeedableRng, rngs::StdRng};
 
 use super::{Happening, Session};
 use crate::{Failover, Input, LinkId, Output};
@@ -166,6 +171,16 @@ fn however_many_links_fell_silent_the_next_is_given_up_within_10_s() {
 }
 
 #[test]
+fn a_node_that_falls_silent_before_the_sign_in_is_left_within_a_second() {
+    let mut bench = Bench::new(1, vec![Behind::Mute, Behind::Node]);
+    bench.run_until_up(1_000);
+    let key = SigningKey::generate(&mut StdRng::seed_from_u64(0));
+    let sign_in = SignIn::new(AccountId([0; 32]), &key, &[0; 32]);
+    bench.session.call(bench.now_ms, (), Request::SignIn(sign_in));
+    assert!(bench.run_until_up(600_000) <= 1_000);
+}
+
+#[test]
 fn a_link_is_kept_while_a_long_answer_trickles_in() {
     let mut bench = Bench::new(1, vec![Behind::Mute; 3]);
     bench.run_until_up(1_000);
@@ -177,8 +192,10 @@ fn a_link_is_kept_while_a_long_answer_trickles_in() {
 
 #[test]
 fn a_refusal_to_catch_up_holds_up_no_live_call_but_a_live_refusal_holds_up_both() {
-    let (live, moved) =
-        (Request::Open(ChatId([0; _])), Request::Moved { cursor: [].as_slice().into() });
+    let (live, moved) = (
+        Request::Open(ChatId([0; _])),
+        Request::Moved { cursor: [].as_slice().into(), backlog_after_ms: None },
+    );
     let sent_after_refusal_of = |refused: &Request| {
         let mut bench = Bench::new(0, vec![Behind::Mute]);
         bench.run_until_up(1_000);

@@ -66,22 +66,48 @@ pub(crate) enum Table {
     FactCursor = 4,
     /// How far this account's secrets have been fetched.
     Progress = 5,
-    /// The account that each name was first seen with.
-    Pins = 6,
+    /// As `Pins`, where version 0.2.0 kept them. Each moves when it is next used.
+    CachedPins = 6,
     /// The application's own.
     App = 7,
     /// Facts with all their seals, in case the cluster loses them.
     WholeFacts = 8,
+    /// The cluster's receipts for facts.
+    Receipts = 9,
+    /// One row or none: the cluster has lost data, and may have facts back without their secrets.
+    Refill = 11,
+    /// The devices that this one has approved, and that still wait for another signature.
+    Approvals = 12,
+    /// The account that each name was first seen with. The cluster can't be trusted to give it back.
+    Pins = 10,
+    /// The application's own, for what the cluster can't give back.
+    AppVault = 16,
+    /// How often this device had been declined when it last asked to be linked.
+    Declines = 17,
     /// One row or none: a secret has been deleted, and the vault's files may still hold a copy.
     Unscrubbed = 14,
     /// The offer that this device has left, while it waits to be approved.
     Offer = 15,
+    /// One row: the device's latest run, and whether this home knows how it ended.
+    Runs = 20,
+    /// The conversations that the user has accepted on this device.
+    Accepted = 21,
 }
 
 impl Table {
     pub(crate) fn key(self) -> Key {
-        let in_vault =
-            matches!(self, Self::Profile | Self::Offer | Self::Unshown | Self::Unscrubbed);
+        let in_vault = matches!(
+            self,
+            Self::Profile
+                | Self::Offer
+                | Self::Pins
+                | Self::Runs
+                | Self::Accepted
+                | Self::Unshown
+                | Self::Unscrubbed
+                | Self::AppVault
+                | Self::Declines
+        );
         Key::new(if in_vault { Space::Vault } else { Space::Cache }, self as u8)
     }
 }

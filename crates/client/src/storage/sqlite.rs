@@ -16,7 +16,9 @@ use rusqlite::{Connection, OptionalExtension, params};
 use super::{Batch, Direction, Range, Rows, Space, Storage};
 use crate::Error;
 
-const FORMAT: i64 = 1;
+/// A file's `user_version`. Format 1 is read as it is, but version 0.2.0 must not read what has been
+/// written since, and refuses a higher number.
+const FORMAT: i64 = 2;
 
 /// Sorts below every key that a device uses. Its value ties a cache to its vault.
 const STAMP: &[u8] = b"";
@@ -31,7 +33,7 @@ const SETUP: &str = "PRAGMA locking_mode = EXCLUSIVE;
 
 const SCHEMA: &str = "BEGIN;
     CREATE TABLE kv (key BLOB NOT NULL UNIQUE, value BLOB NOT NULL);
-    PRAGMA user_version = 1;
+    PRAGMA user_version = 2;
     COMMIT;";
 
 /// Durable, encrypted storage in a folder, locked for as long as this value lives.
@@ -45,6 +47,7 @@ struct Database {
     path: PathBuf,
     connection: Connection,
     key: Secret,
+    format: i64,
 }
 
 impl HomeStorage {
@@ -70,6 +73,8 @@ impl HomeStorage {
         cache.stamp(|| {
             Error::invalid(format!("{}/cache belongs to another device; delete it", dir.display()))
         })?;
+        vault.raise_format()?;
+        cache.raise_format()?;
         Ok(Self { dir: dir.to_owned(), files: [vault, cache], _lock: lock })
     }
 }
@@ -130,6 +135,7 @@ impl Database {
                 connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
             if format == 0 {
                 connection.execute_batch(SCHEMA)?;
+                return Ok((connection, FORMAT));
             }
             Ok::<_, rusqlite::Error>((connection, format))
         };
@@ -137,7 +143,17 @@ impl Database {
         if format > FORMAT {
             return Err(Error::Upgrade);
         }
-        Ok(Self { path, connection, key })
+        Ok(Self { path, connection, key, format })
+    }
+
+    /// Shuts earlier versions out of the file.
+    fn raise_format(&mut self) -> Result<(), Error> {
+        if self.format < FORMAT {
+            let raised = self.connection.pragma_update(None, "user_version", FORMAT);
+            raised.map_err(|cause| self.failed(cause))?;
+            self.format = FORMAT;
+        }
+        Ok(())
     }
 
     /// The file's random stamp, written on first use. Reading it proves the key.

@@ -48,7 +48,7 @@ struct Token {
     line: usize,
     /// `None` if it is not in the word list.
     index: Option<u16>,
-    /// On a line that is mostly list words, and not part of its label.
+    /// On a line of a share, and not part of its label.
     in_share_line: bool,
 }
 
@@ -130,23 +130,37 @@ fn tokens(text: &str) -> Vec<Token> {
     let words = |text: &str| -> Vec<_> {
         text.split(|c: char| !c.is_alphabetic()).filter(|w| !w.is_empty()).map(look_up).collect()
     };
+    let lines = text.split(['\n', '\r', '"']).map(split_label);
+    let lines = lines.map(|(label, rest)| (words(label), words(rest)));
+    let lines: Vec<_> = lines.filter(|(label, rest)| label.len() + rest.len() > 0).collect();
+    let in_share = share_lines(&lines.iter().map(|(_, rest)| &rest[..]).collect::<Vec<_>>());
     let mut tokens = Vec::new();
-    for (line, text) in text.split(['\n', '\r', '"']).enumerate() {
-        let (label, rest) = split_label(text);
-        let rest = words(rest);
-        let mostly_listed = rest.len() == 1 || 4 * rest.iter().flatten().count() >= 3 * rest.len();
-        tokens.extend(words(label).into_iter().map(|index| Token {
-            line,
-            index,
-            in_share_line: false,
-        }));
-        tokens.extend(rest.into_iter().map(|index| Token {
-            line,
-            index,
-            in_share_line: mostly_listed,
-        }));
+    for (line, ((label, rest), in_share)) in lines.into_iter().zip(in_share).enumerate() {
+        for (words, in_share_line) in [(label, false), (rest, in_share)] {
+            tokens.extend(words.into_iter().map(|index| Token { line, index, in_share_line }));
+        }
     }
     tokens
+}
+
+/// Tells a share's lines from the text around it: by their words, or if many of those are misspelt,
+/// by their being as long as a share or as the row beside them.
+fn share_lines(lines: &[&[Option<u16>]]) -> Vec<bool> {
+    let listed = |line: &[Option<u16>]| line.iter().flatten().count();
+    let by_itself = |line: &&[Option<u16>]| match line.len() {
+        0 => false,
+        1 => true,
+        SHARE_WORDS => 3 * listed(line) >= SHARE_WORDS,
+        words => 4 * listed(line) >= 3 * words,
+    };
+    let mut in_share: Vec<_> = lines.iter().map(by_itself).collect();
+    let downward = (1..lines.len()).map(|at| (at - 1, at));
+    for (from, to) in downward.clone().chain(downward.rev().map(|(above, below)| (below, above))) {
+        let (row, words) = (lines[from].len(), lines[to].len());
+        let is_last_row = from < to && words > 0 && SHARE_WORDS.checked_rem(row) == Some(words);
+        in_share[to] |= in_share[from] && (words == row || is_last_row);
+    }
+    in_share
 }
 
 /// Splits off a label such as `share 2 of 3:`, since `share` is itself in the word list.

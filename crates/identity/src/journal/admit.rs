@@ -12,7 +12,7 @@ use crate::kv::Table;
 use crate::sabotage::{Rule, broken};
 use crate::{
     Change, DeviceId, EpochId, Fact, FactId, FactSecrets, FullFact, Invalid, Kv, OwnSecrets,
-    Refusal,
+    Policy, Refusal,
 };
 
 /// Past this many heads, a batch that adds another must put a holder out. So a thief can't grow
@@ -29,7 +29,7 @@ const WHOLE_FACTS: usize = 64;
 /// What [`Journal::admit`] changed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Admitted {
-    /// The facts that were new. Empty if the batch was a repeat.
+    /// The facts that were new, or whose secrets were. Empty if the batch was a repeat.
     pub added: Vec<FactId>,
     /// The devices that became members.
     pub joined: Vec<DeviceId>,
@@ -38,6 +38,49 @@ pub struct Admitted {
     /// The new [`Journal::published_epoch`], if it moved.
     pub published: Option<EpochId>,
 }
+
+/// An account's holders and policy at one moment.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Holders {
+    /// The member devices, ascending.
+    pub members: Vec<DeviceId>,
+    /// The recovery key.
+    pub recovery: Option<DeviceId>,
+    /// The policy in force.
+    pub policy: Policy,
+}
+
+/// A valid fact, and what admitting it would do.
+#[derive(Debug)]
+pub struct Candidate<'a> {
+    /// The fact.
+    pub fact: &'a Fact,
+    /// The account without it.
+    pub before: Holders,
+    /// The account with it. More may be out than it names (J4).
+    pub after: Holders,
+    /// What S1 makes of it.
+    pub today: Result<(), Refusal>,
+}
+
+/// Has the last word on which valid facts the store admits.
+pub trait Referee {
+    /// Called for each new fact of a batch, in order. An error refuses the whole batch.
+    fn rule(&mut self, candidate: Candidate<'_>) -> Result<(), Refusal> {
+        candidate.today
+    }
+
+    /// Whether the facts were held once and lost (S8). Then they may come without their secrets,
+    /// and leave any number of heads.
+    fn is_restoring(&self) -> bool {
+        false
+    }
+}
+
+/// Adds nothing to S1 and S2.
+struct Plain;
+
+impl Referee for Plain {}
 
 /// Who is asking for an account's facts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,21 +100,37 @@ impl Journal {
         kv: &mut (impl Kv + ?Sized),
         batch: &[FullFact],
     ) -> Result<Admitted, Refusal> {
+        self.admit_under(&mut Plain, kv, batch)
+    }
+
+    /// As [`admit`](Self::admit), with `referee` deciding on each fact.
+    pub fn admit_under(
+        &mut self,
+        referee: &mut impl Referee,
+        kv: &mut (impl Kv + ?Sized),
+        batch: &[FullFact],
+    ) -> Result<Admitted, Refusal> {
         let (len, summary, members) = (self.len(), self.summary.clone(), self.members());
-        let new = self.try_admit(batch).inspect_err(|_| self.roll_back(len, &summary))?;
+        let refills: Vec<_> = batch.iter().filter(|full| self.is_refill(kv, full)).collect();
+        let mut new =
+            self.try_admit(referee, batch).inspect_err(|_| self.roll_back(len, &summary))?;
+        new.extend(refills);
         if new.is_empty() {
             return Ok(Admitted::default());
-        }
-        if let Some(sending) = self.sending() {
-            let rotated = new.iter().any(|full| full.fact.change() == Some(&Change::EpochRotated));
-            if rotated || !self.is_safe(self.summary.published) {
-                self.summary.published = sending;
-            }
-            self.summary.settled_len = self.end();
         }
         for FullFact { fact, secrets } in &new {
             Table::Fact.put(kv, self.account, &fact.id().0, fact);
             Table::Secrets.put(kv, self.account, &fact.id().0, secrets);
+        }
+        if let Some(sending) = self.sending() {
+            let rotated = new.iter().any(|full| full.fact.change() == Some(&Change::EpochRotated));
+            // No new device could open an epoch whose secrets are missing.
+            if (rotated || !self.is_safe(self.summary.published))
+                && !self.lacks_secrets(kv, self.id_at(sending))
+            {
+                self.summary.published = sending;
+            }
+            self.summary.settled_len = self.end();
         }
         self.save(kv, len);
         Ok(Admitted {
@@ -82,6 +141,11 @@ impl Journal {
                 .published_epoch()
                 .filter(|_| len == 0 || self.summary.published != summary.published),
         })
+    }
+
+    /// Today's holders and policy.
+    pub fn holders_today(&self) -> Holders {
+        Holders { members: self.members(), recovery: self.recovery_key(), policy: self.policy() }
     }
 
     /// The epoch that conversations should seal to (S3). It moves to the sending epoch after a
@@ -138,11 +202,27 @@ impl Journal {
         Some(own)
     }
 
+    fn lacks_secrets(&self, kv: &(impl Kv + ?Sized), id: FactId) -> bool {
+        Table::Secrets.get(kv, self.account, &id.0).is_some_and(|it: FactSecrets| it.are_missing())
+    }
+
+    /// Whether `full` brings the secrets of a fact that came back without them.
+    fn is_refill(&self, kv: &(impl Kv + ?Sized), FullFact { fact, secrets }: &FullFact) -> bool {
+        self.contains(fact.id())
+            && self.lacks_secrets(kv, fact.id())
+            && secrets.within_limits()
+            && fact.body().is_some_and(|body| body.secrets == secrets.hash())
+    }
+
     fn end_for(&self, audience: Audience) -> u32 {
         if audience == Audience::Own { self.end() } else { self.summary.settled_len }
     }
 
-    fn try_admit<'a>(&mut self, batch: &'a [FullFact]) -> Result<Vec<&'a FullFact>, Refusal> {
+    fn try_admit<'a>(
+        &mut self,
+        referee: &mut impl Referee,
+        batch: &'a [FullFact],
+    ) -> Result<Vec<&'a FullFact>, Refusal> {
         let (holders, heads) = (self.holders(), self.summary.heads.len());
         let mut new = Vec::new();
         let mut crossings_left = FREE_CROSSINGS + MAX_REPLAYED_FACTS / self.len().max(1);
@@ -151,7 +231,7 @@ impl Journal {
                 if full.fact.parents().len() > 1 || full.fact.parents() != self.heads() {
                     crossings_left = crossings_left.checked_sub(1).ok_or(Refusal::TooTangled)?;
                 }
-                self.admit_one(full)?;
+                self.admit_one(referee, full)?;
                 new.push(full);
             }
         }
@@ -160,6 +240,7 @@ impl Journal {
             changes().any(|change| change.enrolments().next().is_some()) && !broken(Rule::S2);
         let puts_out = holders.iter().any(|id| !self.is_holder(*id));
         let most_heads = match (brings_in, puts_out) {
+            _ if referee.is_restoring() => usize::MAX,
             (true, _) => 1,
             (false, true) => usize::MAX,
             (false, false) => heads.max(MAX_HEADS),
@@ -167,20 +248,25 @@ impl Journal {
         if self.summary.heads.len() > most_heads { Err(Refusal::Behind) } else { Ok(new) }
     }
 
-    fn admit_one(&mut self, FullFact { fact, secrets }: &FullFact) -> Result<(), Refusal> {
+    fn admit_one(
+        &mut self,
+        referee: &mut impl Referee,
+        FullFact { fact, secrets }: &FullFact,
+    ) -> Result<(), Refusal> {
         let record = self.judge(fact).map_err(Refusal::Invalid)?;
         let body = fact.body().ok_or(Refusal::Invalid(Invalid::UnknownVersion))?;
-        if !self.is_empty() {
-            self.check_today(fact, &body.change)?;
-        }
+        let mut today = if self.is_empty() { Ok(()) } else { self.check_today(fact, &body.change) };
+        // No referee may waive this, since `roll_back` relies on it.
+        self.check_new_today(&body.change).map_err(Refusal::Outdated)?;
+        let before = self.holders_today();
         let (at, view) = (self.end(), record.view.clone());
         self.push(record, fact);
         self.refresh();
         let sealed_to = secrets.seals.iter().map(|(id, _)| *id);
-        if !secrets.within_limits()
-            || secrets.hash() != body.secrets
-            || !sealed_to.eq(view.holders.iter().map(|seat| self.key(*seat)))
-        {
+        let are_right = secrets.within_limits()
+            && secrets.hash() == body.secrets
+            && sealed_to.eq(view.holders.iter().map(|seat| self.key(*seat)));
+        if !(are_right || (secrets.are_missing() && referee.is_restoring())) {
             return Err(Refusal::Invalid(Invalid::BadSecrets));
         }
         // A grant that would be void from the start is refused, so that its author is told.
@@ -193,10 +279,10 @@ impl Journal {
                 None => sound < effect.need.into(),
             };
             if void {
-                return Err(Refusal::Outdated(Invalid::Void));
+                today = today.and(Err(Refusal::Outdated(Invalid::Void)));
             }
         }
-        Ok(())
+        referee.rule(Candidate { fact, before, after: self.holders_today(), today })
     }
 
     /// S1: J1 once more, against today's holders and keys.
@@ -207,7 +293,6 @@ impl Journal {
         }
         let signers =
             self.seats_today(&fact.signers().collect::<Vec<_>>()).map_err(Refusal::Outdated)?;
-        self.check_new_today(change).map_err(Refusal::Outdated)?;
         self.meets_threshold(today, change, &signers).map_err(Refusal::Outdated)?;
         let below_revoke = signers[0].role == Role::Device
             && signers.len() < capped(today, today.policy.revoke).into();

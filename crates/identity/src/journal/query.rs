@@ -1,5 +1,7 @@
 //! What a journal says: about today, and about any one epoch.
 
+use std::collections::{HashMap, HashSet};
+
 use lanternpost_crypto::{Hash, KemPublic};
 
 use super::view::{Role, View};
@@ -74,6 +76,11 @@ impl Journal {
         self.position(id).and_then(|_| Table::Fact.get(kv, self.account, &id.0))
     }
 
+    /// The same, as it is stored and sent.
+    pub fn encoded_fact(&self, kv: &(impl Kv + ?Sized), id: FactId) -> Option<Vec<u8>> {
+        self.position(id).and_then(|_| kv.get(&Table::Fact.key(self.account, &id.0)))
+    }
+
     /// The facts that no other descends from, ascending.
     pub fn heads(&self) -> Vec<FactId> {
         let mut heads: Vec<_> = self.summary.heads.iter().map(|head| self.id_at(*head)).collect();
@@ -144,9 +151,12 @@ impl Journal {
     }
 
     /// D3: whether a device that holds these facts may send under `epoch`. No one who knows its
-    /// secret is out, and it is or descends from every revocation.
+    /// secret is out, and every key that is out was out by then.
     pub fn is_safe_epoch(&self, epoch: EpochId) -> bool {
-        !self.needs_upgrade() && self.position(epoch).is_some_and(|at| self.is_safe(at))
+        !self.needs_upgrade()
+            && self
+                .position(epoch)
+                .is_some_and(|at| self.is_safe(at) || self.follows_every_going(at))
     }
 
     /// The root commitment of `epoch` and its past.
@@ -202,7 +212,7 @@ impl Journal {
 
     fn describe(&self, wanted: impl Fn(DeviceId) -> bool) -> Vec<DeviceInfo> {
         let signers = |at| self.effect(at).signers.iter().map(|seat| self.key(*seat)).collect();
-        let mut removals = std::collections::HashMap::new();
+        let mut removals = HashMap::new();
         for (at, record) in (0..).zip(&self.records) {
             let revoked = record.effect.iter().flat_map(|effect| &effect.revokes);
             for key in revoked.map(|seat| self.key(*seat)).filter(|key| wanted(*key)) {
@@ -248,10 +258,27 @@ impl Journal {
     }
 
     pub(super) fn is_safe(&self, at: Position) -> bool {
+        self.record(at).view.revocations == self.summary.today.revocations
+            && self.is_known_only_to_holders(at)
+    }
+
+    /// A removal that a restore has lost can be made again, but nothing at the store will ever
+    /// descend from the first one. Either removal keeps the device from every later epoch.
+    fn follows_every_going(&self, at: Position) -> bool {
+        if !self.is_known_only_to_holders(at) {
+            return false;
+        }
+        let tips = self.record(at).view.tips.iter();
+        let past: HashSet<_> = tips.flat_map(|tip| self.effects_behind(*tip, 0)).collect();
+        self.grants.iter().all(|(key, seats)| {
+            self.is_holder(*key) || seats.iter().all(|seat| past.contains(&seat.grant))
+        })
+    }
+
+    fn is_known_only_to_holders(&self, at: Position) -> bool {
         let record = self.record(at);
         let mut knowers = record.view.holders.iter().chain([&record.author]);
-        record.view.revocations == self.summary.today.revocations
-            && knowers.all(|seat| self.is_holder(self.key(*seat)))
+        knowers.all(|seat| self.is_holder(self.key(*seat)))
     }
 
     fn keys(&self, view: &View, role: Role) -> impl Iterator<Item = DeviceId> {

@@ -144,7 +144,11 @@ fn assert_matches(journal: &Journal, reference: &Reference, seed: u64) {
         assert_eq!(journal.is_out(*id), !holders.contains(id), "seed {seed}");
     }
     for &id in &set {
-        assert_eq!(journal.is_safe_epoch(id), reference.is_safe(&set, &holders, id), "seed {seed}");
+        assert_eq!(
+            journal.is_safe_epoch(id),
+            reference.may_send_under(&set, &holders, id),
+            "seed {seed}"
+        );
     }
 }
 

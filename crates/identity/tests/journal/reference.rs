@@ -135,8 +135,18 @@ impl Reference {
         }
     }
 
-    /// D3.
-    pub fn is_safe(&self, set: &Set, holders: &BTreeSet<DeviceId>, epoch: FactId) -> bool {
+    /// D3: safe, or else known only to holders and after every grant of a key that is out.
+    pub fn may_send_under(&self, set: &Set, holders: &BTreeSet<DeviceId>, epoch: FactId) -> bool {
+        let valid = &self.0[&epoch];
+        let mut undone =
+            set.iter().filter(|id| self.0[id].grants().iter().any(|key| !holders.contains(key)));
+        self.is_safe(set, holders, epoch)
+            || (valid.knowers.is_subset(holders)
+                && undone.all(|id| *id == epoch || valid.past.contains(id)))
+    }
+
+    /// K2.
+    fn is_safe(&self, set: &Set, holders: &BTreeSet<DeviceId>, epoch: FactId) -> bool {
         let valid = &self.0[&epoch];
         let mut revocations = set.iter().filter(|id| !self.0[id].revokes.is_empty());
         valid.knowers.is_subset(holders)

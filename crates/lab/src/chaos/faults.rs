@@ -55,6 +55,30 @@ pub enum Fault {
     RollingRestart,
     /// A node joins, and then another is drained, each with a fault while shards move.
     Move,
+    /// One or two disks take 20 ms to 2.5 s longer over each write.
+    SlowDisk,
+    /// One disk takes no more writes, and reports no error.
+    HungDisk,
+    /// What one node sends is delayed, partly lost or throttled.
+    BadLink,
+    /// One node is frozen for part of every 50 to 800 ms.
+    Stutter,
+    /// Every third node, which is one zone of three, is cut off, frozen or killed.
+    Zone,
+    /// The backup that follows is killed or frozen, and then goes on.
+    StopBackup,
+    /// Every node is lost for good, and the cluster is restored from that backup.
+    Restore,
+    /// A second process starts under a running node's name, from a copy or from its token.
+    Twin,
+    /// The same while the node is frozen, so that the twin takes its place for a while.
+    TwinTakesOver,
+    /// Two nodes start with each other's data folders.
+    SwapDisks,
+    /// One machine reboots, with its own disk or with an old one.
+    Reboot,
+    /// All machines reboot at once.
+    RebootAll,
 }
 
 impl Nemesis {
@@ -136,6 +160,22 @@ impl Nemesis {
                 }
             }
             Fault::Move => self.move_shards()?,
+            Fault::SlowDisk => self.slow_disks()?,
+            Fault::HungDisk => {
+                let node = self.pick_one();
+                self.cluster.hang_disk(node)?;
+                self.hold(1.0)?;
+            }
+            Fault::BadLink => self.degrade_link()?,
+            Fault::StopBackup => self.stop_backup()?,
+            Fault::Restore => self.restore()?,
+            Fault::Stutter => self.stutter()?,
+            Fault::Zone => self.lose_zone()?,
+            Fault::Twin => self.start_twin()?,
+            Fault::TwinTakesOver => self.let_twin_take_over()?,
+            Fault::SwapDisks => self.swap_disks()?,
+            Fault::Reboot => self.reboot()?,
+            Fault::RebootAll => self.reboot_all()?,
         }
         self.heal()
     }
@@ -232,7 +272,11 @@ impl Nemesis {
         // One address in the devices' cluster file has to last, as the operator's guide says. A
         // device that knows only retired nodes can't find the cluster.
         let leaver = self.pick_one();
-        let leaver = if leaver == 0 { self.note(joiner) } else { leaver };
+        let leaver = if self.cluster.nodes()[leaver].addr == self.cluster.nodes()[0].addr {
+            self.note(joiner)
+        } else {
+            leaver
+        };
         self.cluster.operator().drain(&self.cluster.nodes()[leaver].name)?;
         self.disturb_a_move()?;
         self.await_health()?;

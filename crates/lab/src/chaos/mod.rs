@@ -5,18 +5,21 @@
 
 mod disks;
 mod faults;
+mod identity;
 mod nemesis;
 mod outcome;
+mod restore;
+mod slow;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
-use lanternpost_server::{LocalCluster, LocalOptions};
+use lanternpost_server::{LocalCluster, LocalOptions, Tuning};
 use rand::seq::SliceRandom;
 use tempfile::TempDir;
 
@@ -29,7 +32,7 @@ use crate::fleet::Fleet;
 use crate::nodes::read_cluster_file;
 use crate::report::Report;
 use crate::schedule::{self, Schedule};
-use crate::workload::{EventKind, Target, Workload};
+use crate::workload::{EventKind, Workload};
 use crate::{Micros, SECOND_US, User, micros};
 
 /// A device that came online more recently than this is still catching up, and is not compared.
@@ -61,6 +64,9 @@ pub struct ChaosArgs {
     /// How many nodes to start
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u16).range(3..=64))]
     nodes: u16,
+    /// How many zones to deal them into, or 0 for none
+    #[arg(long, default_value_t = 0)]
+    zones: u8,
     /// A workload whose last phase is the load [default: 150 users, 200 sends a second]
     #[arg(long)]
     workload: Option<PathBuf>,
@@ -86,13 +92,19 @@ impl ChaosArgs {
         let workload = self.load(seed)?;
         let mut schedule = Schedule::of(&workload);
         // To the crowd the run is one long fault, so it leaves comparing devices until the end.
-        let (kind, until_us) = (EventKind::Kill, schedule.end_us());
-        schedule.faults =
-            vec![schedule::Fault { kind, from_us: 0, until_us, target: Target::Random, count: 0 }];
+        schedule.faults = vec![schedule::Fault::new(EventKind::Kill, 0, schedule.end_us())];
 
         let temporary = TempDir::with_prefix("lanternpost-chaos-")?;
         let dir = self.dir.as_deref().unwrap_or(temporary.path());
         let options = LocalOptions::new(std::env::current_exe()?, dir, self.nodes.into());
+        // So small that faults meet history being regrouped.
+        let tuning = Tuning {
+            flush_every_ms: 2_000,
+            regroup_after_bytes: 4 << 10,
+            regroup_growth: 3,
+            ..options.tuning
+        };
+        let options = LocalOptions { zones: self.zones.into(), tuning, ..options };
         let cluster = tokio::task::block_in_place(|| LocalCluster::start(options))?;
         let file = read_cluster_file(&cluster.cluster_file())?;
         let longest = Duration::from_secs(self.hold_secs);
@@ -100,7 +112,10 @@ impl ChaosArgs {
         let mut nemesis = Nemesis::new(cluster, seed, shortest..=longest);
         let fleet = &mut Fleet::solo();
         let crowd = Crowd::new(schedule, shaping(&workload), fleet, |_| {
-            device_options(&file, Default::default())
+            let mut options = device_options(&file, Default::default());
+            // Only a device that keeps ids shows nothing twice after a restore.
+            options.config.keep_messages = Some(1);
+            options
         })
         .await?;
         crowd.set_up(fleet).await?;
@@ -117,7 +132,11 @@ impl ChaosArgs {
         }
         playing.await?;
         crowd.drain(fleet).await?;
-        let record = crowd.finish(fleet).await?;
+        let mut record = crowd.finish(fleet).await?;
+        let ago_us = |at: &Instant| micros(at.elapsed().as_secs_f64());
+        let clock = &crowd.stage.clock;
+        record.run.losses_us =
+            nemesis.losses.iter().map(|at| clock.now_us() - ago_us(at)).collect();
 
         let report = Report::of(&record);
         episodes.iter_mut().for_each(|episode| episode.complete(&report.deliveries, &record));
@@ -168,6 +187,11 @@ impl ChaosArgs {
         };
         let last_start_us = crowd.stage.schedule.end_us() - micros(self.hold_secs as f64);
         let mut deck = Vec::new();
+        // Once a backup follows, it has to last through every other fault too.
+        let is_followed = wanted(&Fault::Restore) || wanted(&Fault::StopBackup);
+        if is_followed {
+            nemesis.cluster.follow(nemesis::PATIENCE)?;
+        }
         nemesis.wait(clock.until(0) + CALM)?;
         while clock.now_us() < last_start_us {
             if deck.is_empty() {
@@ -180,6 +204,7 @@ impl ChaosArgs {
             episodes.push(
                 episode.with_context(|| format!("in fault {}, {fault:?}", episodes.len() + 1))?,
             );
+            ensure!(nemesis.cluster.is_followed() == is_followed, "the backup stopped by itself");
             nemesis.wait(CALM)?;
         }
         let done: BTreeSet<_> = episodes.iter().map(|episode| episode.fault).collect();

@@ -33,6 +33,8 @@ pub(super) struct Nemesis {
     pub supervised_restarts: u32,
     /// How many faults began while shards were seen to be moving.
     pub moves_disturbed: u32,
+    /// When the whole cluster was lost, each time.
+    pub losses: Vec<Instant>,
 }
 
 impl Nemesis {
@@ -49,6 +51,7 @@ impl Nemesis {
             small_disks,
             supervised_restarts,
             moves_disturbed,
+            losses: Vec::new(),
         }
     }
 
@@ -86,9 +89,19 @@ impl Nemesis {
         self.cluster.kill_together(nodes)
     }
 
+    /// Lets these nodes stop by themselves. A heal starts them again.
+    pub fn expect_exit(&mut self, nodes: &[usize]) {
+        self.down.extend(nodes);
+    }
+
     pub fn restart(&mut self, node: usize) -> Result<()> {
         self.down.remove(&node);
         self.cluster.restart(node)
+    }
+
+    /// The nodes that are down are lost for good, with their disks.
+    pub fn forget_nodes(&mut self) {
+        (self.down, self.damaged) = Default::default();
     }
 
     /// Mends every link, and starts every node that was killed.

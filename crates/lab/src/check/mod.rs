@@ -4,8 +4,9 @@ pub mod index;
 #[cfg(test)]
 pub(crate) mod tests;
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 
+use lanternpost_sim::SendOrder;
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -117,9 +118,7 @@ fn describe(device: &Device, send: &Send) -> String {
 #[derive(Default)]
 struct Seen {
     positions: HashSet<usize>,
-    /// When the latest-begun message shown began: of each sender in each conversation, and of each sender anywhere.
-    in_chat: HashMap<(DeviceNo, ChatNo), Micros>,
-    anywhere: HashMap<DeviceNo, Micros>,
+    order: SendOrder<DeviceNo, ChatNo, Micros>,
 }
 
 impl Seen {
@@ -127,14 +126,10 @@ impl Seen {
         if !self.positions.insert(position) {
             return Some(Violation::Duplicate);
         }
-        let in_chat = self.in_chat.entry((send.device, send.chat)).or_insert(send.begun_us);
-        let anywhere = self.anywhere.entry(send.device).or_insert(send.begun_us);
         // History is read one conversation at a time, so only new messages have an order across conversations.
-        let overtaken = !show.history && send.saved_us.is_some_and(|saved_us| saved_us < *anywhere);
-        let late = overtaken || send.begun_us < *in_chat;
-        *in_chat = send.begun_us.max(*in_chat);
-        *anywhere = send.begun_us.max(*anywhere);
-        late.then_some(Violation::OutOfOrder)
+        let saved_us = send.saved_us.filter(|_| !show.history);
+        let shown = self.order.show(send.device, send.chat, send.begun_us, saved_us);
+        shown.is_err().then_some(Violation::OutOfOrder)
     }
 }
 
@@ -149,7 +144,7 @@ fn check_shows(index: &Index, device: &Device, verdict: &mut Verdict) {
         let send = &index.sends[position];
         let violation = if index.is_forbidden(send) {
             Some(Violation::RemovedSent)
-        } else if show.offer != send.refusals {
+        } else if show.offer != send.refusals && !index.is_of_lost_offer(device, send, show) {
             Some(Violation::Unsent)
         } else if removed_us
             .is_some_and(|at_us| send.begun_us > at_us.saturating_add(index.clock_error_us))
@@ -161,6 +156,8 @@ fn check_shows(index: &Index, device: &Device, verdict: &mut Verdict) {
             // A device that is being removed is right not to be able to read.
             let leaving = device.removal.is_some_and(|removal| removal.begun_us <= show.at_us);
             (!leaving).then_some(Violation::Unreadable)
+        } else if show.offer != send.refusals {
+            None
         } else {
             seen[usize::from(show.history)].admit(position, send, show)
         };

@@ -50,6 +50,7 @@ pub(crate) fn clean() -> Record {
         user,
         joins: true,
         due_us: span.begun_us,
+        is_retried: false,
         span,
     };
     let mut removed = Device { removal: Some(span(4, 5)), ..device(2, 1, &[1, 2, 3]) };
@@ -130,6 +131,62 @@ fn a_message_that_crosses_a_join_reaches_all_of_a_users_devices_or_none() {
 }
 
 #[test]
+fn a_restore_may_lose_the_last_two_seconds_and_no_more() {
+    let lose_the_last = |later_us: Micros| {
+        found(|r| {
+            let last = r.devices[1].shows.pop().unwrap().message;
+            let saved_us = r.sends.iter().find(|send| send.message == last).unwrap().saved_us;
+            r.run.losses_us = vec![saved_us.unwrap() + later_us];
+        })
+    };
+    assert_eq!(lose_the_last(1_900 * MS), []);
+    assert_eq!(lose_the_last(2_100 * MS), [Violation::Missing]);
+    assert_eq!(lose_the_last(-SECOND_US), [Violation::Missing]);
+}
+
+#[test]
+fn a_message_that_outlasted_a_restore_is_owed_to_all() {
+    let another_shows_it_after = |later_us: Micros, was_connected: bool| {
+        found(|r| {
+            let last = r.devices[1].shows.pop().unwrap().message;
+            let loss_us =
+                r.sends.iter().find(|send| send.message == last).unwrap().saved_us.unwrap();
+            let mut shows = r.devices.iter_mut().flat_map(|device| &mut device.shows);
+            shows.find(|show| show.message == last).unwrap().at_us = loss_us + later_us;
+            r.run.losses_us = vec![loss_us];
+            let stay = crate::record::Stay {
+                arrival: crate::record::Arrival::Swap,
+                from_us: 0,
+                until_us: None,
+            };
+            r.devices.iter_mut().for_each(|it| it.stays = vec![stay; usize::from(was_connected)]);
+        })
+    };
+    assert_eq!(another_shows_it_after(SECOND_US, false), []);
+    assert_eq!(another_shows_it_after(3 * SECOND_US, true), []);
+    assert_eq!(another_shows_it_after(3 * SECOND_US, false), [Violation::Missing]);
+}
+
+#[test]
+fn a_refused_offer_may_have_been_shown_only_if_a_restore_lost_it() {
+    let shown_before_the_loss = |earlier_us: Micros| {
+        found(|r| {
+            let Send { message, begun_us, .. } = r.sends[0];
+            let loss_us = begun_us - MS;
+            (r.sends[0].handed_us, r.sends[0].refusals) = (loss_us - 5 * SECOND_US, 1);
+            let shows = r.devices.iter_mut().flat_map(|device| &mut device.shows);
+            shows.filter(|show| show.message == message).for_each(|show| show.offer = 1);
+            r.devices[1].stays.clear();
+            r.devices[1].shows.insert(0, Show { at_us: loss_us - earlier_us, ..show(message) });
+            r.run.losses_us = vec![loss_us];
+        })
+    };
+    assert_eq!(shown_before_the_loss(SECOND_US), []);
+    assert_eq!(shown_before_the_loss(3 * SECOND_US), [Violation::Unsent]);
+    assert_eq!(shown_before_the_loss(-3 * SECOND_US), [Violation::Unsent]);
+}
+
+#[test]
 fn a_leaver_is_owed_nothing_later() {
     let leave = |r: &mut Record| {
         r.memberships.push(Membership {
@@ -137,8 +194,39 @@ fn a_leaver_is_owed_nothing_later() {
             user: 1,
             joins: false,
             due_us: 4 * SECOND_US,
+            is_retried: false,
             span: span(4, 5),
         });
     };
     assert_eq!(found(leave), [Violation::Outsider]);
+}
+
+/// What is found if user 2 makes these changes in conversation 1, which fell due in this order.
+/// Each is `(joins, is_retried, span)`. Its device shows message 6, or does not.
+fn after_changes(changes: &[(bool, bool, Span)], shows: bool) -> Vec<Violation> {
+    found(|r| {
+        let first = r.memberships.pop().unwrap();
+        for (due_us, &(joins, is_retried, span)) in (0..).zip(changes) {
+            r.memberships.push(Membership { joins, due_us, is_retried, span, ..first });
+        }
+        r.devices[3].shows.retain(|_| shows);
+    })
+}
+
+#[test]
+fn a_change_that_is_tried_again_may_undo_one_that_fell_due_after_it() {
+    let [outer, inner] = [(3_100, 5_000), (4_000, 4_500)]
+        .map(|(from, to)| Span { begun_us: from * MS, confirmed_us: Some(to * MS) });
+    // The first try was saved unanswered, the user left, and the second try added it again.
+    for shows in [false, true] {
+        assert_eq!(after_changes(&[(true, true, outer), (false, false, inner)], shows), []);
+    }
+    let tried_once = [(true, false, outer), (false, false, inner)];
+    assert_eq!(after_changes(&tried_once, true), [Violation::Outsider]);
+    let ended_first = [(true, true, span(3, 4)), (false, true, span(5, 5))];
+    assert_eq!(after_changes(&ended_first, true), [Violation::Outsider]);
+    // A join that fell due after a leaving, but was over before that began.
+    let early = [(true, false, span(3, 4)), (false, false, span(5, 5)), (true, true, span(3, 4))];
+    assert_eq!(after_changes(&early, false), []);
+    assert_eq!(after_changes(&early, true), [Violation::Outsider]);
 }

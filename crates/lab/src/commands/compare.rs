@@ -136,7 +136,7 @@ impl VersusArgs {
                         crate::micros(report.phases.iter().map(|phase| phase.secs).sum());
                     svg = plot::svg(
                         &shown.chain(saved).collect::<Vec<_>>(),
-                        &report.faults,
+                        &Vec::from_iter(report.faults.iter().map(|cost| cost.fault.clone())),
                         until_us,
                     );
                 }

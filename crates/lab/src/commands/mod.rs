@@ -32,10 +32,13 @@ enum Command {
     Versus(compare::VersusArgs),
     /// Takes single measurements on three nodes.
     Bench(compare::BenchArgs),
+    Aged(crate::aged::AgedArgs),
     Chaos(crate::chaos::ChaosArgs),
     Scenario(crate::scenario::ScenarioArgs),
     #[command(hide = true)]
     Node(lanternpost_server::NodeArgs),
+    #[command(hide = true)]
+    Cluster(lanternpost_server::ClusterArgs),
 }
 
 impl Cli {
@@ -44,8 +47,10 @@ impl Cli {
         let out = Output { json: self.json };
         let clean = match self.command {
             Command::Node(args) => return args.run(self.json),
+            Command::Cluster(args) => return args.run(self.json),
             Command::Chaos(args) => return generate(args.run(self.json)),
             Command::Scenario(args) => generate(args.run(out)),
+            Command::Aged(args) => generate(args.run(out)),
             Command::Run(args) => args.run(out),
             Command::Check(args) => args.run(out),
             Command::Versus(args) => args.run(out),

@@ -10,6 +10,7 @@ use lanternpost_client::Failover;
 use lanternpost_wire::ClusterFile;
 
 use super::{FailoverArg, Output, generate};
+use crate::dormant::Dormant;
 use crate::driver::{self, Crowd};
 use crate::fleet::Fleet;
 use crate::nodes::{Local, Servers, read_cluster_file};
@@ -26,7 +27,7 @@ const SPARE_FILES: usize = 700;
 pub struct RunArgs {
     /// The workload file.
     workload: PathBuf,
-    /// Multiplies the users, groups, sleepers and rates, in place of the file's own scale.
+    /// Multiplies the users, dormant users, groups, sleepers and rates, in place of the file's own scale.
     #[arg(long)]
     scale: Option<f64>,
     /// Starts this many nodes, and injects the file's faults into them.
@@ -35,6 +36,9 @@ pub struct RunArgs {
     /// Keeps those nodes' data and logs in this folder.
     #[arg(long, conflicts_with = "cluster")]
     dir: Option<PathBuf>,
+    /// Has a backup follow those nodes, in the folder `backup-0` beside theirs.
+    #[arg(long, conflicts_with = "cluster")]
+    follow: bool,
     /// Uses a running cluster that allows open sign-up. Faults are then left to be injected from outside.
     #[arg(long, value_name = "FILE")]
     cluster: Option<PathBuf>,
@@ -115,7 +119,7 @@ impl RunArgs {
             "this generator would hold {sockets} connections, but may open only {limit} files; \
              raise `ulimit -n`, lower --scale, add generators, or use --failover background"
         );
-        let (cluster, mut nodes) = self.nodes()?;
+        let (cluster, mut nodes) = self.nodes(schedule.zones)?;
         let mut fleet = match (&self.meet, self.generator, self.generators) {
             (Some(addr), Some(index), Some(count)) => Fleet::meet(addr, index, count).await?,
             _ => Fleet::solo(),
@@ -124,17 +128,28 @@ impl RunArgs {
         let crowd = Crowd::new(schedule, driver::shaping(workload), &mut fleet, options).await?;
         let start =
             self.start_at.map(|secs| SystemTime::UNIX_EPOCH + Duration::from_secs(secs.into()));
-        driver::run(&crowd, &mut fleet, &mut *nodes, start).await
+        crowd.make(&mut fleet).await?;
+        // In between, so that the active accounts are the oldest in the store, and in no cache.
+        let dormant = Dormant::preload(workload, &cluster, &fleet).await?;
+        fleet.barrier().await?;
+        crowd.connect().await?;
+        crowd.start(&mut fleet, start).await?;
+        let mut record = driver::conclude(&crowd, &mut fleet, &mut *nodes, crowd.play()).await?;
+        record.run.dormant = dormant.examine(&cluster, &mut fleet).await?;
+        Ok(record)
     }
 
-    fn nodes(&self) -> Result<(ClusterFile, Box<dyn Servers>)> {
+    fn nodes(&self, zones: usize) -> Result<(ClusterFile, Box<dyn Servers>)> {
         let Some(path) = &self.cluster else {
-            let local = Local::start(
+            let mut local = Local::start(
                 &std::env::current_exe()?,
                 self.dir.as_deref(),
                 self.nodes.into(),
-                |_| {},
+                |options| options.zones = zones,
             )?;
+            if self.follow {
+                local.cluster.follow(Duration::from_secs(600))?;
+            }
             return Ok((local.file.clone(), Box::new(local)));
         };
         let cluster = read_cluster_file(path)?;

@@ -179,6 +179,10 @@ impl Crowd {
             record.devices.push(puppet.take_log());
         }
         self.puppets.values().for_each(|puppet| record.sends.append(&mut puppet.sends.lock()));
+        for reason in self.puppets.values().flat_map(|it| std::mem::take(&mut *it.refusals.lock()))
+        {
+            *record.run.refusals.entry(reason).or_default() += 1;
+        }
 
         let (before, after) =
             (self.offset.get().copied().unwrap_or_default(), fleet.compare_clocks(clock).await?);

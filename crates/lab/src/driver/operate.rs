@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use lanternpost_client::{ChangeStatus, ChatInfo, SignUp};
+use lanternpost_client::{
+    ChangeStatus, ChatCommand, ChatInfo, Client, Command, ProposalId, SignUp,
+};
 
 use super::Crowd;
 use super::puppet::Puppet;
@@ -38,7 +40,12 @@ pub async fn persist<T, F: Future<Output = Result<T>>>(
 /// Connects a device until it is current.
 pub async fn catch_up(puppet: &Arc<Puppet>) {
     let _hold = puppet.hold();
-    persist("catching up", || async { Ok(puppet.client.sync().await?) }).await;
+    let device = puppet.log.lock().device;
+    let sync = || async {
+        let Err(error) = puppet.client.sync().await else { return Ok(()) };
+        bail!("on device {device}, which holds back {:?}: {error}", puppet.client.held().await?)
+    };
+    persist("catching up", sync).await;
 }
 
 impl Crowd {
@@ -105,8 +112,9 @@ impl Crowd {
             if let ChangeStatus::Pending(proposal) = status {
                 let second =
                     add.by.get(1).context("a second signature is asked of a lone device")?;
-                let status = self.puppet(*second).client.sign(proposal).await?;
-                ensure!(status == ChangeStatus::Done, "two signatures left it {status:?}");
+                if self.puppet(*second).client.sign(proposal).await? != ChangeStatus::Done {
+                    self.sign_on_voters(user, add, proposal).await?;
+                }
             }
             Ok(())
         });
@@ -116,6 +124,26 @@ impl Crowd {
             new.admit();
         };
         tokio::join!(join, meanwhile);
+    }
+
+    /// Follows the advice for a link that two signatures have left pending. That is right only if the
+    /// device says that one of the two has no vote (S7), and two that have one must then be enough.
+    async fn sign_on_voters(&self, user: User, add: &Add, proposal: ProposalId) -> Result<()> {
+        let all = self.puppet(add.by[0]).client.proposals().await?;
+        let info = all.iter().find(|it| it.proposal == proposal).context("it no longer waits")?;
+        let votes = |device: &&DeviceNo| {
+            self.puppet(**device).id.get().is_some_and(|id| !info.non_voters.contains(id))
+        };
+        let missing = add.by.len() - add.by.iter().filter(votes).count();
+        let others = self.person(user).devices.iter().filter(|it| !add.by.contains(it));
+        let voters = others.filter(votes).map(|it| self.puppet(*it)).filter(|it| it.is_member());
+        for voter in voters.take(missing) {
+            let _hold = voter.hold();
+            if voter.client.sign(proposal).await? == ChangeStatus::Done {
+                return Ok(());
+            }
+        }
+        bail!("the voters' signatures left it pending: {info:?}")
     }
 
     /// Starts a new epoch on a device.
@@ -142,7 +170,16 @@ impl Crowd {
         let (target, by) = (self.puppet(remove.target), self.puppet(remove.by));
         let _hold = by.hold();
         target.set_connected(true);
-        self.removing(&[remove.target], confirm_removal(by, vec![target])).await;
+        // After a restore only the devices of that time have a vote, so any of them may be needed.
+        let user = self.stage.schedule.devices[remove.target as usize].user;
+        let others = self.person(user).devices.iter().filter(|it| self.puppet(**it).is_member());
+        let signers = remove
+            .seconder
+            .iter()
+            .chain(others)
+            .filter(|it| ![remove.by, remove.target].contains(it));
+        let signers: Vec<_> = signers.chain([&remove.target]).map(|it| self.puppet(*it)).collect();
+        self.removing(&[remove.target], confirm_removal(by, &signers, vec![target])).await;
         if let Some(message) = remove.forbidden {
             let (stage, target) = (self.stage.clone(), target.clone());
             self.chores.spawn(async move {
@@ -176,8 +213,12 @@ impl Crowd {
             new.id.get_or_init(|| device);
             new.admit();
             if status != ChangeStatus::Confirmed {
-                confirm_removal(new, lost.iter().map(|&device| self.puppet(device)).collect())
-                    .await;
+                confirm_removal(
+                    new,
+                    &[new],
+                    lost.iter().map(|&device| self.puppet(device)).collect(),
+                )
+                .await;
             }
         };
         self.removing(lost, recovery).await;
@@ -191,37 +232,84 @@ impl Crowd {
             let info = client.chat_info(self.stage.chat(chat).into()).await?;
             ensure!(
                 !info.left && allows(&info),
-                "an earlier change of group {chat} has not applied"
+                "device {by} lacks an earlier change of group {chat}, whose users are {:?}",
+                self.members(&info)
             );
             Ok(())
         };
         persist("waiting for a group", look).await;
     }
 
-    /// Records that `change` makes `user` join or leave.
-    async fn regrouping(&self, mut membership: Membership, change: impl Future<Output = ()>) {
+    /// A group's users as a device sees them.
+    fn members(&self, info: &ChatInfo) -> Vec<User> {
+        let user =
+            |account| (0..self.stage.schedule.users).find(|it| self.stage.account(*it) == account);
+        info.members.iter().filter_map(|member| user(member.account)).collect()
+    }
+
+    /// Tries `change` until it has made `user` join or leave, and sees that no restore undoes it.
+    async fn regrouping<F: Future<Output = Result<()>>>(
+        &self,
+        mut membership: Membership,
+        client: &Client,
+        change: impl Fn() -> F,
+    ) {
+        let id = self.stage.chat(membership.chat);
         membership.span = Span { begun_us: self.stage.clock.now_us(), confirmed_us: None };
         let place = {
             let mut record = self.record.lock();
             record.memberships.push(membership);
             record.memberships.len() - 1
         };
-        change.await;
-        self.record.lock().memberships[place].span.confirmed_us = Some(self.stage.clock.now_us());
+        let Membership { user, chat, joins, .. } = membership;
+        let what =
+            format!("{} user {user} of group {chat}", if joins { "adding" } else { "dropping" });
+        let attempt = || async {
+            let Err(error) = change().await else { return Ok(()) };
+            self.record.lock().memberships[place].is_retried = true;
+            let members = self.members(&client.chat_info(id.into()).await?);
+            Err(error.context(format!("among users {members:?}")))
+        };
+        persist(&what, attempt).await;
+        let saved_us = self.stage.clock.now_us();
+        // A restore waits for the backup to be back. But if one has come between, the change may have
+        // been lost, and holds only since the device made it again.
+        let confirm = || async {
+            let status = client.confirm_group(id).await?;
+            ensure!(status.is_confirmed(), "it is still {status:?}");
+            Ok(())
+        };
+        let holds_us = match confirm().await {
+            Ok(()) => saved_us,
+            Err(_) => {
+                persist("confirming a change of a group", confirm).await;
+                self.stage.clock.now_us()
+            }
+        };
+        self.record.lock().memberships[place].span.confirmed_us = Some(holds_us);
     }
 
     async fn leave(&self, user: User, chat: ChatNo, by: DeviceNo, due_us: Micros) {
         let _hold = self.puppet(by).hold();
         self.await_group(by, chat, |_| true).await;
         let (client, id) = (&self.puppet(by).client, self.stage.chat(chat));
-        let leave = persist("leaving a group", || async {
-            match client.leave_group(id.into()).await {
-                Err(error) if !client.chat_info(id.into()).await?.left => bail!(error),
+        // An account whose joining a restore has lost is no member either, but will be again.
+        let has_left = || async {
+            let is_settled = client.confirm_group(id).await?.is_confirmed();
+            anyhow::Ok(is_settled && client.chat_info(id.into()).await?.left)
+        };
+        let leave = || async {
+            match client.call(Command::Chat(ChatCommand::LeaveGroup(id.into()))).await {
+                Err(error) if !has_left().await? => bail!(error),
                 _ => Ok(()),
             }
-        });
-        self.regrouping(Membership { chat, user, joins: false, due_us, span: Span::SETUP }, leave)
-            .await;
+        };
+        self.regrouping(
+            Membership { chat, user, joins: false, due_us, is_retried: false, span: Span::SETUP },
+            client,
+            leave,
+        )
+        .await;
     }
 
     async fn invite(&self, joiner: User, chat: ChatNo, by: DeviceNo, due_us: Micros) {
@@ -232,21 +320,34 @@ impl Crowd {
         })
         .await;
         let (client, id) = (&self.puppet(by).client, self.stage.chat(chat));
-        let add = persist("adding to a group", || async {
-            Ok(client.add_to_group(id.into(), vec![account.into()]).await.map(drop)?)
-        });
+        let add =
+            || async { Ok(client.add_to_group(id.into(), vec![account.into()]).await.map(drop)?) };
         self.regrouping(
-            Membership { chat, user: joiner, joins: true, due_us, span: Span::SETUP },
+            Membership {
+                chat,
+                user: joiner,
+                joins: true,
+                due_us,
+                is_retried: false,
+                span: Span::SETUP,
+            },
+            client,
             add,
         )
         .await;
     }
 }
 
-async fn confirm_removal(by: &Puppet, targets: Vec<&Arc<Puppet>>) {
+async fn confirm_removal(by: &Puppet, signers: &[&Arc<Puppet>], targets: Vec<&Arc<Puppet>>) {
     let ids: Vec<_> = targets.iter().filter_map(|target| target.id.get().copied()).collect();
     let remove = || async {
-        let status = by.client.remove(ids.clone()).await?;
+        let mut status = by.client.remove(ids.clone()).await?;
+        for signer in signers {
+            let ChangeStatus::Pending(proposal) = status else { break };
+            let _hold = signer.hold();
+            signer.client.sign(proposal).await?;
+            status = by.client.remove(ids.clone()).await?;
+        }
         ensure!(status == ChangeStatus::Confirmed, "it is still {status:?}");
         Ok(())
     };

@@ -141,6 +141,7 @@ impl Outbox {
             send.refusals = send.refusals.saturating_add(1);
             if member {
                 tracing::debug!(send.device, send.message, send.chat, now_us, reason, "refused");
+                self.puppet.refusals.lock().push(reason);
                 self.paused_until_us = self.paused_until_us.max(Some(now_us + wait_us));
                 self.waiting.insert(place);
                 return;

@@ -23,6 +23,8 @@ pub struct Puppet {
     /// The place in its conversation of each message that the log has as history.
     history_seqs: Arc<Mutex<Vec<u64>>>,
     pub(super) sends: Mutex<Vec<record::Send>>,
+    /// Why each of its offers was refused, while it was a member.
+    pub(super) refusals: Mutex<Vec<String>>,
     pub(super) progress: watch::Sender<Progress>,
     jobs: mpsc::UnboundedSender<Job>,
     holds: Mutex<Holds>,
@@ -87,6 +89,7 @@ impl Puppet {
             log,
             history_seqs,
             sends: Mutex::default(),
+            refusals: Mutex::default(),
             progress: watch::Sender::default(),
             jobs,
             holds: Mutex::default(),

@@ -49,6 +49,12 @@ impl Crowd {
 
     /// Makes all that exists when the first phase begins.
     pub async fn set_up(self: &Arc<Self>, fleet: &mut Fleet) -> Result<()> {
+        self.make(fleet).await?;
+        self.connect().await
+    }
+
+    /// The first part of [`set_up`](Self::set_up), which leaves every device offline.
+    pub async fn make(self: &Arc<Self>, fleet: &mut Fleet) -> Result<()> {
         let users: Vec<User> = self.people.keys().copied().collect();
         let accounts =
             self.each(users.clone(), |crowd, user| async move { (user, crowd.enrol(user).await) });
@@ -71,17 +77,20 @@ impl Crowd {
         self.write_backlogs(fleet).await.context("while writing the sleepers' backlogs")?;
         self.progress("backlogs written");
 
-        let settle = |crowd: Arc<Self>, device: DeviceNo| async move {
-            let puppet = crowd.puppet(device);
-            if crowd.stage.schedule.devices[device as usize].start == Start::Online {
-                puppet.arrive(Arrival::Setup, -NEVER);
-            }
-            catch_up(puppet).await;
-        };
-        self.each(self.starting(&[Start::Offline]), settle)
+        self.each(self.starting(&[Start::Offline]), bring_up)
             .await
             .context("while devices caught up")?;
-        self.each(self.starting(&[Start::Online]), settle)
+        self.progress("offline devices current");
+        Ok(())
+    }
+
+    /// The second part of [`set_up`](Self::set_up), in which the devices that start online come online.
+    pub async fn connect(self: &Arc<Self>) -> Result<()> {
+        let arrive = |crowd: Arc<Self>, device| async move {
+            crowd.puppet(device).arrive(Arrival::Setup, -NEVER);
+            catch_up(crowd.puppet(device)).await;
+        };
+        self.each(self.starting(&[Start::Online]), arrive)
             .await
             .context("while devices caught up")?;
         for (&device, puppet) in &self.puppets {

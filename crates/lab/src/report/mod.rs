@@ -1,5 +1,6 @@
 //! The report of a run: its timings, costs and violations.
 
+pub mod faults;
 pub mod plot;
 pub mod slow;
 #[cfg(test)]
@@ -11,16 +12,20 @@ use std::fmt;
 
 use serde::Serialize;
 
+use self::faults::Cost;
 use self::slow::Slow;
-use self::timing::{Delivery, Spread, Timings, between, worst_window};
+pub(crate) use self::timing::Spread;
+use self::timing::{Delivery, Timings, between, worst_window};
 use crate::check::index::Index;
 use crate::check::{Verdict, check};
-use crate::record::{Arrival, Fault, Record, Send};
+use crate::record::{Arrival, Census, Record, Send};
 use crate::workload::Churn;
 use crate::{Micros, NEVER, SECOND_US};
 
 /// Above this p99 of generator lag, a run measured the generator.
 const MAX_LAG_MS: f64 = 10.0;
+/// How many reasons for refusals are printed. Some name an account or a time, so there can be many.
+const MAX_REASONS: usize = 10;
 
 /// What a run found. Times leave out the first phase, unless it is the only one.
 #[derive(Debug, Serialize)]
@@ -31,6 +36,8 @@ pub struct Report {
     pub violation_kinds: Verdict,
     /// Sends never saved and operations never confirmed, by the end of the drain.
     pub unfinished: usize,
+    /// The reasons for refused offers in all phases, each with its count, commonest first.
+    pub refusals: Vec<(String, u64)>,
     /// Whether the generator lagged too much for the timings to count.
     pub void: bool,
     /// From due until handed to the device.
@@ -61,10 +68,14 @@ pub struct Report {
     pub operations: BTreeMap<Churn, Spread>,
     /// The slowest message of each of the worst few seconds.
     pub slowest: Vec<Slow>,
-    /// The faults.
-    pub faults: Vec<Fault>,
+    /// The faults, and what each cost.
+    pub faults: Vec<Cost>,
     /// The number of devices.
     pub devices: usize,
+    /// Those that were online when the first phase began.
+    pub online: usize,
+    /// The accounts that took no part. Their devices are not among `devices`.
+    pub dormant: Census,
     /// The number of shows that were checked.
     pub shows: usize,
     /// Arrivals that had no eligible subject.
@@ -206,6 +217,9 @@ impl Report {
             run.usage.as_ref().map(|usage| usage.phase_cpu_s.iter().skip(warm_ups).sum::<f64>());
         let saved: usize = phases[warm_ups..].iter().map(|phase| phase.saved).sum();
         let operations = record.operations.iter().filter(|operation| operation.due_us >= from_us);
+        let first_stays = record.devices.iter().filter_map(|device| device.stays.first());
+        let mut refusals = Vec::from_iter(run.refusals.clone());
+        refusals.sort_by_key(|(_, count)| std::cmp::Reverse(*count));
         Self {
             violations: verdict.total(),
             violation_kinds: verdict,
@@ -215,6 +229,7 @@ impl Report {
                     .iter()
                     .filter(|operation| operation.confirmed_us.is_none())
                     .count(),
+            refusals,
             void: generator_lag.p99_ms > MAX_LAG_MS,
             generator_lag,
             worst_window_p99_ms,
@@ -235,8 +250,10 @@ impl Report {
                     .map(|o| (o.kind, o.confirmed_us.map_or(NEVER, |at_us| at_us - o.due_us))),
             ),
             slowest: slow::slowest(record, &index, between(&deliveries, from_us, NEVER)),
-            faults: record.faults.clone(),
+            faults: faults::costs(record, &index, &deliveries),
             devices: record.devices.len(),
+            online: first_stays.filter(|stay| stay.arrival == Arrival::Setup).count(),
+            dormant: run.dormant,
             shows: record.devices.iter().map(|device| device.shows.len()).sum(),
             skipped: run.skipped,
             clock_error_ms: seconds(run.clock_error_us) * 1e3,
@@ -248,7 +265,7 @@ impl Report {
 
     /// Whether every promise held and everything that fell due was done.
     pub fn is_clean(&self) -> bool {
-        self.violations == 0 && self.unfinished == 0
+        self.violations == 0 && self.unfinished == 0 && self.dormant.whole == self.dormant.sampled
     }
 }
 
@@ -256,9 +273,18 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(
             f,
-            "{} devices; setup {:.1} s, drain {:.1} s",
-            self.devices, self.setup_s, self.drain_s
+            "{} devices, {} online; setup {:.1} s, drain {:.1} s",
+            self.devices, self.online, self.setup_s, self.drain_s
         )?;
+        if let Census { accounts: accounts @ 1.., devices, conversations, sampled, whole } =
+            self.dormant
+        {
+            writeln!(
+                f,
+                "dormant: {accounts} accounts, {devices} devices, {conversations} conversations; \
+                 {whole} of a sample of {sampled} recovered whole"
+            )?;
+        }
         for (nth, phase) in self.phases.iter().enumerate() {
             let Phase { due, refused, saved_per_s, shows_per_s, .. } = phase;
             let note = if phase.warm_up { " (warm-up)" } else { "" };
@@ -270,20 +296,16 @@ impl fmt::Display for Report {
             )?;
             writeln!(f, "  bystanders  {}", phase.bystanders)?;
         }
-        for Fault { kind, nodes, from_us, until_us } in &self.faults {
-            writeln!(
-                f,
-                "fault: {kind:?} of nodes {nodes:?}, {:.1} to {:.1} s",
-                seconds(*from_us),
-                seconds(*until_us)
-            )?;
-        }
+        self.faults.iter().try_for_each(|cost| writeln!(f, "{cost}"))?;
         write!(
             f,
             "worst 10 s: p99 {:.1} ms, from {:.0} s",
             self.worst_window_p99_ms, self.worst_window_at_s
         )?;
         writeln!(f, "; ordinary sends {:.1} ms", self.ordinary_worst_window_p99_ms)?;
+        for (reason, count) in self.refusals.iter().take(MAX_REASONS) {
+            writeln!(f, "refused {count} times: {reason}")?;
+        }
         self.slowest.iter().try_for_each(|slow| writeln!(f, "{slow}"))?;
         self.catch_up
             .iter()

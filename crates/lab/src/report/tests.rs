@@ -1,6 +1,7 @@
 use super::*;
 use crate::check::tests::clean;
-use crate::record::Stay;
+use crate::record::{Fault, Stay};
+use crate::workload::EventKind;
 
 fn report(change: impl FnOnce(&mut Record)) -> Report {
     let mut record = clean();
@@ -42,6 +43,18 @@ fn a_device_just_arrived_is_catching_up_and_in_no_audience() {
 }
 
 #[test]
+fn refusals_are_given_by_reason_for_all_generators_commonest_first() {
+    let report = report(|r| {
+        r.run.refusals = [("busy".into(), 2), ("slow".into(), 1)].into();
+        let mut other = Record::default();
+        other.run.refusals = [("slow".into(), 4)].into();
+        r.merge(other);
+    });
+    let text = report.to_string();
+    assert!(text.contains("refused 5 times: slow\nrefused 2 times: busy\n"), "{text}");
+}
+
+#[test]
 fn a_lagging_generator_voids_the_run() {
     assert!(report(|r| r.sends[1].handed_us += 10_001).void);
 }
@@ -60,4 +73,22 @@ fn a_sender_just_arrived_is_no_bystander() {
     assert_eq!((report.phases[1].delivery.count, report.phases[1].bystanders.count), (4, 0));
     let saved: usize = report.phases.iter().map(|phase| phase.saved).sum();
     assert_eq!(report.timeline.saved.iter().sum::<u32>() as usize, saved);
+}
+
+#[test]
+fn a_fault_answers_for_its_own_span_and_its_aftermath() {
+    let pause = |from_s, until_s| Fault {
+        kind: EventKind::Pause,
+        nodes: vec![0],
+        from_us: from_s * SECOND_US,
+        until_us: until_s * SECOND_US,
+    };
+    let report = report(|r| {
+        r.faults = vec![pause(1, 4), pause(5, 6)];
+        r.devices[1].shows[0].at_us += 500_000;
+        r.devices[1].shows[2].at_us += 100_000;
+        r.devices[3].shows[0].at_us += 900_000;
+    });
+    let figures = |cost: &Cost| (cost.after_onset.p99_ms, cost.slowest[0].shown_ms);
+    assert_eq!(Vec::from_iter(report.faults.iter().map(figures)), [(108.0, 508.0), (0.0, 908.0)]);
 }

@@ -1,7 +1,7 @@
 //! The three failures that Lanternpost is built to survive, each on real node processes.
 
 mod compaction;
-mod probe;
+pub(crate) mod probe;
 mod race;
 mod sleeper;
 
@@ -79,16 +79,21 @@ impl Scale {
 
 /// What a scenario saw.
 #[derive(Default, Serialize)]
-struct Findings {
-    violations: usize,
+pub(crate) struct Findings {
+    pub violations: usize,
     checks: BTreeMap<&'static str, bool>,
     figures: BTreeMap<&'static str, f64>,
 }
 
 impl Findings {
-    fn check(&mut self, claim: &'static str, holds: bool) {
+    pub fn check(&mut self, claim: &'static str, holds: bool) {
         self.violations += usize::from(!holds);
         *self.checks.entry(claim).or_insert(true) &= holds;
+    }
+
+    /// Keeps three decimals.
+    pub fn note(&mut self, name: &'static str, figure: f64) {
+        self.figures.insert(name, (figure * 1e3).round() / 1e3);
     }
 
     fn count(&mut self, name: &'static str, count: usize) {

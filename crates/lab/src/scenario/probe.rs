@@ -13,7 +13,7 @@ use lanternpost_wire::{
 const TRIES: usize = 100;
 
 /// A signed-in connection.
-pub(super) struct Holder {
+pub(crate) struct Holder {
     probe: Probe,
     account: AccountId,
     pub welcome: Welcome,

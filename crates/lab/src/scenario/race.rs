@@ -73,7 +73,7 @@ pub(super) async fn run(nodes: &Local, scale: Scale) -> Result<Findings> {
     crowd.puppet(LAPTOP).arrive(Arrival::NewDevice, clock.now_us());
     crowd.puppet(PHONE).depart(clock.now_us());
     let add = Add { new: LAPTOP, by: APPROVERS.into() };
-    let remove = Remove { target: PHONE, by: REMOVER, forbidden: Some(forbidden) };
+    let remove = Remove { target: PHONE, by: REMOVER, seconder: None, forbidden: Some(forbidden) };
     // The add's signers are far away, so that the remover can't have heard of the add.
     let far = Shaping { delay: Duration::from_millis(150), ..Shaping::default() };
     APPROVERS.iter().for_each(|&device| crowd.puppet(device).client.shape(far));
@@ -180,9 +180,11 @@ async fn copy_store(crowd: &Crowd, nodes: &Local) -> Result<(Vec<FullFact>, Vec<
         {
             for stored in holder.entries(crowd.stage.chat(chat)).await? {
                 let saved = entries.entry((chat, stored.seq)).or_insert_with(|| SavedEntry {
+                    bars: Vec::new(),
                     seq: stored.seq,
                     prev_seq: stored.prev_seq,
                     at_ms: stored.at_ms,
+                    hash: stored.hash,
                     entry: stored.entry,
                     hints: Vec::new(),
                     seals: Vec::new(),

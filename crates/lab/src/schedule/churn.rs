@@ -36,14 +36,14 @@ impl World<'_> {
         let operation = match kind {
             Churn::Add => Operation::Add(self.add(user, self.handiest(&devices))),
             Churn::Remove => {
-                Operation::Remove(self.remove(user, devices[0], self.handiest(&devices[1..])[0]))
+                Operation::Remove(self.remove(user, devices[0], &self.handiest(&devices[1..])))
             }
             Churn::Rotate => Operation::Rotate(self.handiest(&devices)[0]),
             Churn::Race => {
                 let others = self.handiest(&devices[1..]);
                 Operation::Race(
                     self.add(user, others[1..].to_vec()),
-                    self.remove(user, devices[0], others[0]),
+                    self.remove(user, devices[0], &others),
                 )
             }
             Churn::Recover => {
@@ -77,11 +77,12 @@ impl World<'_> {
         }
     }
 
-    fn remove(&mut self, user: User, target: DeviceNo, by: DeviceNo) -> Remove {
+    fn remove(&mut self, user: User, target: DeviceNo, others: &[DeviceNo]) -> Remove {
         self.set_state(target, State::Gone);
         let person = &self.people[user as usize];
         let chat = person.contacts.first().or(person.groups.first()).copied();
-        Remove { target, by, forbidden: chat.map(|chat| self.add_message(target, chat)) }
+        let (by, seconder) = (others[0], others.get(1).copied());
+        Remove { target, by, seconder, forbidden: chat.map(|chat| self.add_message(target, chat)) }
     }
 
     /// Schedules the admin's invitation, and returns the user's leaving. The invitation comes first, so that an

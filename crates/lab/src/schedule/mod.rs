@@ -31,6 +31,8 @@ pub struct Schedule {
     pub steps: Vec<Step>,
     /// The faults to inject, in time order.
     pub faults: Vec<Fault>,
+    /// How many zones the nodes are dealt into, or 0 for none.
+    pub zones: usize,
     /// When each phase ends.
     pub phase_ends_us: Vec<Micros>,
     /// Arrivals that had no eligible subject.
@@ -187,6 +189,8 @@ pub struct Remove {
     pub by: DeviceNo,
     /// The message that the target sends afterwards, if its user has a conversation.
     pub forbidden: Option<MessageNo>,
+    /// Signs too, if the account has had a lone removal lately. With no such device, the target does.
+    pub seconder: Option<DeviceNo>,
 }
 
 impl Operation {
@@ -227,6 +231,25 @@ pub struct Fault {
     pub target: Target,
     /// How many nodes it hits.
     pub count: u32,
+    /// How bad it is, for the kinds that have a size.
+    pub size: FaultSize,
+}
+
+/// The keys of an event that say how slow it makes a node.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[expect(missing_docs, reason = "the fields are the file's keys")]
+pub struct FaultSize {
+    pub ms: u32,
+    pub every_ms: u32,
+    pub share: f64,
+    pub mbit_s: Option<f64>,
+}
+
+impl Fault {
+    /// A fault of one random node, with no size.
+    pub fn new(kind: EventKind, from_us: Micros, until_us: Micros) -> Self {
+        Self { kind, from_us, until_us, target: Target::Random, count: 1, size: Default::default() }
+    }
 }
 
 impl Schedule {
@@ -235,7 +258,7 @@ impl Schedule {
         let mut world =
             population::World::new(workload, draw::Rng::seed_from_u64(workload.seed as u64));
         world.play();
-        world.schedule
+        Self { zones: workload.zones.into(), ..world.schedule }
     }
 
     /// When the last phase ends.
@@ -261,8 +284,14 @@ impl Schedule {
 
     /// The record of a conversation's first members.
     pub fn founders(&self, chat: ChatNo) -> impl Iterator<Item = Membership> {
-        let joins =
-            move |&user| Membership { chat, user, joins: true, due_us: -NEVER, span: Span::SETUP };
+        let joins = move |&user| Membership {
+            chat,
+            user,
+            joins: true,
+            due_us: -NEVER,
+            is_retried: false,
+            span: Span::SETUP,
+        };
         self.chats[chat as usize].users.iter().map(joins)
     }
 

@@ -6,7 +6,7 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 
 use super::population::{State, World};
-use super::{Action, ChatKind, Fault, draw};
+use super::{Action, ChatKind, Fault, FaultSize, draw};
 use crate::record::Arrival;
 use crate::workload::{Event, EventKind, Phase};
 use crate::{ChatNo, DeviceNo, Micros, micros};
@@ -85,7 +85,8 @@ impl<'a> World<'a> {
         let end_us = micros(self.workload.secs());
         let for_us = micros(event.for_s.unwrap_or(0.0));
         if event.kind.is_fault() {
-            let until_us = if for_us == 0 { end_us } else { end_us.min(self.now_us + for_us) };
+            let lasts = for_us == 0 && event.kind != EventKind::Restart;
+            let until_us = if lasts { end_us } else { end_us.min(self.now_us + for_us) };
             let (target, count) = (event.target.unwrap_or_default(), event.count.unwrap_or(1));
             self.schedule.faults.push(Fault {
                 kind: event.kind,
@@ -93,6 +94,12 @@ impl<'a> World<'a> {
                 until_us,
                 target,
                 count,
+                size: FaultSize {
+                    ms: event.ms.unwrap_or(0),
+                    every_ms: event.every_ms.unwrap_or(0),
+                    share: event.share.unwrap_or(0.0),
+                    mbit_s: event.mbit_s,
+                },
             });
             return;
         }

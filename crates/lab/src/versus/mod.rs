@@ -107,13 +107,8 @@ impl Load {
         if let Case::Kill | Case::Freeze = case {
             let kind = if case == Case::Kill { EventKind::Kill } else { EventKind::Pause };
             let from_us = micros(WARM_UP_S + f64::from(self.secs) / 4.0);
-            schedule.faults.push(Fault {
-                kind,
-                from_us,
-                until_us: micros(end_s),
-                target: Target::Busiest,
-                count: 1,
-            });
+            let fault = Fault::new(kind, from_us, micros(end_s));
+            schedule.faults.push(Fault { target: Target::Busiest, ..fault });
         }
         schedule
     }

@@ -11,6 +11,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 use crate::nodes::{Reading, Servers};
+use crate::schedule::Fault;
 use crate::workload::EventKind;
 
 /// The server processes. Dropping this kills them.
@@ -118,9 +119,9 @@ impl Servers for NatsServers {
             .collect()
     }
 
-    fn begin(&mut self, kind: EventKind, servers: &[usize]) -> Result<bool> {
+    fn begin(&mut self, fault: &Fault, servers: &[usize]) -> Result<bool> {
         self.read();
-        match kind {
+        match fault.kind {
             EventKind::Kill => self.signal(servers, Signal::KILL)?,
             EventKind::Pause => self.signal(servers, Signal::STOP)?,
             _ => bail!("NATS servers can only be killed or paused"),
@@ -128,13 +129,8 @@ impl Servers for NatsServers {
         Ok(true)
     }
 
-    fn end(
-        &mut self,
-        kind: EventKind,
-        servers: &[usize],
-        _: &[(EventKind, Vec<usize>)],
-    ) -> Result<()> {
-        if kind == EventKind::Pause {
+    fn end(&mut self, fault: &Fault, servers: &[usize], _: &[(Fault, Vec<usize>)]) -> Result<()> {
+        if fault.kind == EventKind::Pause {
             return self.signal(servers, Signal::CONT);
         }
         for &index in servers {

@@ -1,13 +1,13 @@
 //! Takes the results of shards' work to whoever waits for them.
 
-use lanternpost_store::Outcome;
-use lanternpost_wire::{Answer, Denial, Failure};
+use lanternpost_store::{Outcome, Query};
+use lanternpost_wire::{BackedUp, Denial, EncodedFacts, Failure};
 
 use super::{Caller, Owner, Waiter};
 use crate::{
     Node,
-    plan::{Plan, Planned, Step, StepResult, Then, unexpected},
-    router::Got,
+    plan::{Plan, Planned, Step, StepResult, Then, ThenBackedUp, ThenConfirmed, unexpected},
+    router::{Freshness, Got},
 };
 
 /// A plan whose steps are being taken.
@@ -18,22 +18,24 @@ pub(crate) struct Running {
     then: Then,
 }
 
+/// A plan that waits for a backup.
+pub(crate) struct Paused {
+    owner: Owner,
+    then: ThenBackedUp,
+}
+
+/// What waits for a round.
+pub(crate) enum AfterRound {
+    Plan(Owner, ThenConfirmed),
+    /// A question that will make do with a stale answer, if it must.
+    Question(Box<(Query, Waiter)>),
+}
+
 impl Node {
     pub(crate) fn finish_done(&mut self) {
-        self.hand_out();
-        while self.start_page() {
-            self.hand_out();
-        }
-    }
-
-    fn hand_out(&mut self) {
         while let Some((waiter, got)) = self.router.next_done() {
-            if let Waiter::Page(_, turn) = waiter {
-                let bytes = if let Ok(Got::Frame(frame)) = &got { frame.len() } else { 0 };
-                self.pages.ended(self.now.steady_ms, turn, bytes);
-            }
             let (result, current) = match (got, &waiter) {
-                (Ok(Got::Frame(frame)), Waiter::Page(caller, _)) => {
+                (Ok(Got::Frame(frame)), Waiter::Call(caller)) => {
                     self.answer_with_frame(*caller, frame);
                     continue;
                 }
@@ -42,10 +44,9 @@ impl Node {
                 (Err(failure), _) => (Err(failure), false),
             };
             match waiter {
-                Waiter::Call(caller) | Waiter::Page(caller, _) => {
-                    self.call_done(caller, result, current)
-                }
+                Waiter::Call(caller) => self.call_done(caller, result, current),
                 Waiter::Journal(account) => self.journal_fetched(account, result, current),
+                Waiter::Report(shard, usage) => self.reported(shard, usage, result),
                 Waiter::Plan { plan, step } => self.step_done(plan, step, result),
                 Waiter::SignIn { caller, nodes_version } => {
                     self.signed_in(caller, nodes_version, result, current)
@@ -59,18 +60,24 @@ impl Node {
     }
 
     pub(super) fn call_done(&mut self, caller: Caller, result: StepResult, current: bool) {
+        if let Ok(Outcome::Facts(page)) = &result {
+            return self.answer_with_facts(caller, page, current);
+        }
         let result = result.and_then(|outcome| match outcome {
-            Outcome::Answer(Answer::Facts(facts)) => {
-                Ok(Answer::Facts(lanternpost_wire::Facts { current, ..facts }))
-            }
             Outcome::Answer(answer) => Ok(answer),
             _ => unexpected(),
         });
-        let removed = result == Err(Failure::Denied(Denial::Removed));
+        let removed = matches!(result, Err(Failure::Denied(Denial::Removed | Denial::Barred)));
         self.answer(caller, result);
         if removed {
             self.check_role(caller.conn);
         }
+    }
+
+    pub(super) fn answer_with_facts(&mut self, caller: Caller, page: &EncodedFacts, current: bool) {
+        let own = self.sessions.user(caller.conn).map(|user| user.account);
+        let receipts = crate::receipt::for_page(&self.config.receipt_key, page, own);
+        self.answer_with_frame(caller, page.frame(caller.id, receipts, current));
     }
 
     pub(super) fn run_plan(&mut self, owner: Owner, planned: Planned) {
@@ -85,13 +92,57 @@ impl Node {
                 }
                 return;
             }
+            (Ok(Plan::AwaitBackup(shards, then)), _) if self.backups.is_followed => {
+                let (markers, now_ms) = (self.backups.markers, self.now.steady_ms);
+                return self.awaiting_backup.wait(Paused { owner, then }, shards, markers, now_ms);
+            }
+            (Ok(Plan::AwaitBackup(_, then)), _) => {
+                return self.run_plan(owner, then(BackedUp::Unfollowed));
+            }
+            (Ok(Plan::AwaitRound(then)), _) => {
+                let waiter = AfterRound::Plan(owner, then);
+                return self.rounds.join(waiter, self.now.steady_ms, &self.links);
+            }
+            (Ok(Plan::Consult(then)), _) => {
+                let planned = then(&self.follower, &mut self.stats);
+                return self.run_plan(owner, planned);
+            }
             (Ok(Plan::Answer(answer)), _) => Ok(answer),
             (Err(failure), _) | (_, Err(failure)) => Err(failure),
         };
         match owner {
             Owner::Call(caller) => self.answer(caller, result),
+            Owner::Nobody => {}
             Owner::Outbox(debt) => self.outbox.ended(debt, result.is_ok()),
         }
+    }
+
+    pub(crate) fn resume_backed_up(&mut self) {
+        for (Paused { owner, then }, verdict) in self.awaiting_backup.take_ended(self.now.steady_ms)
+        {
+            self.run_plan(owner, then(verdict));
+        }
+    }
+
+    pub(crate) fn resume_confirmed(&mut self) {
+        while let Some((waiters, leaders)) =
+            self.rounds.next_ended(self.now.steady_ms, &self.host, &self.links)
+        {
+            for waiter in waiters {
+                match waiter {
+                    AfterRound::Plan(owner, then) => self.run_plan(owner, then(leaders.clone())),
+                    AfterRound::Question(question) => {
+                        let (query, waiter) = *question;
+                        let step = leaders.ask(query, Freshness::BestEffort);
+                        self.route(step.task(leaders.shards()), waiter);
+                    }
+                }
+            }
+        }
+    }
+
+    pub(crate) fn run_unowned(&mut self, planned: Planned) {
+        self.run_plan(Owner::Nobody, planned);
     }
 
     fn step_done(&mut self, plan: u64, step: usize, result: StepResult) {

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use lanternpost_identity::AccountId;
 use lanternpost_store::{Outcome, Query};
-use lanternpost_wire::{Answer, Facts};
+use lanternpost_wire::EncodedFacts;
 
 use super::{Caller, Waiter};
 use crate::{
@@ -29,7 +29,8 @@ const FETCHES_PER_CONNECTION: usize = 8;
 pub(crate) struct Journals {
     /// Who waits for each fetch that is under way.
     waiting: BTreeMap<AccountId, Vec<Caller>>,
-    kept: BTreeMap<AccountId, Facts>,
+    /// Each page, and whether it was current.
+    kept: BTreeMap<AccountId, (EncodedFacts, bool)>,
     /// When each was fetched, oldest first.
     ages: VecDeque<(u64, AccountId)>,
     kept_facts: usize,
@@ -49,7 +50,7 @@ impl Journals {
             && (fetched_ms + KEEP_MS <= now_ms || self.kept_facts > MAX_KEPT_FACTS)
         {
             self.ages.pop_front();
-            self.kept_facts -= self.kept.remove(&account).map_or(0, |page| page.facts.len());
+            self.kept_facts -= self.kept.remove(&account).map_or(0, |(page, _)| page.facts.len());
         }
     }
 }
@@ -58,8 +59,8 @@ impl Node {
     /// Answers with the first page of another account's facts.
     pub(super) fn share_journal(&mut self, caller: Caller, account: AccountId, shards: u16) {
         self.journals.trim(self.now.steady_ms);
-        if let Some(page) = self.journals.kept.get(&account) {
-            return self.answer(caller, Ok(Answer::Facts(page.clone())));
+        if let Some((page, current)) = self.journals.kept.get(&account).cloned() {
+            return self.answer_with_facts(caller, &page, current);
         }
         if let Some(waiting) = self.journals.waiting.get_mut(&account) {
             return waiting.push(caller);
@@ -99,11 +100,11 @@ impl Node {
         current: bool,
     ) {
         let callers = self.journals.waiting.remove(&account).unwrap_or_default();
-        if let Ok(Outcome::Answer(Answer::Facts(page))) = &result
+        if let Ok(Outcome::Facts(page)) = &result
             && !page.facts.is_empty()
         {
             let journals = &mut self.journals;
-            journals.kept.insert(account, Facts { current, ..page.clone() });
+            journals.kept.insert(account, (page.clone(), current));
             journals.ages.push_back((self.now.steady_ms, account));
             journals.kept_facts += page.facts.len();
             journals.trim(self.now.steady_ms);

@@ -2,24 +2,25 @@
 
 mod finish;
 mod journals;
+mod meter;
 mod sign_in;
 mod start;
 
-pub(crate) use finish::Running;
+pub(crate) use finish::{AfterRound, Paused, Running};
 pub(crate) use journals::Journals;
 use lanternpost_crypto::PublicKey;
 use lanternpost_identity::{AccountId, EpochId};
 use lanternpost_wire::{
     Answer, Denial, Failure, FromNode, Outage, Request, Role, encode, limits::MAX_CALLS_IN_FLIGHT,
 };
+pub(crate) use meter::{Known, Meter};
 
 use crate::{
     Checked, ConnId, Node, Output,
+    admission::Class,
     outbox::Debt,
-    pages::Turn,
     router::unavailable,
     sessions::{Session, Trust},
-    turns::Line,
 };
 
 /// A call that is owed an answer.
@@ -27,8 +28,13 @@ use crate::{
 pub(crate) struct Caller {
     conn: ConnId,
     id: u64,
-    /// When it was started or refused.
-    began_ms: u64,
+    bill: Option<meter::Bill>,
+}
+
+impl Caller {
+    fn of(conn: ConnId, call: &Checked) -> Self {
+        Self { conn, id: call.id, bill: None }
+    }
 }
 
 /// Whom a check is about. One key can be in two accounts, and a connection can sign in again.
@@ -39,8 +45,6 @@ type Whose = (AccountId, PublicKey);
 pub(crate) enum Waiter {
     /// The result is the call's answer.
     Call(Caller),
-    /// The same, for a read of history.
-    Page(Caller, Turn),
     Plan {
         plan: u64,
         step: usize,
@@ -62,13 +66,17 @@ pub(crate) enum Waiter {
         whose: Whose,
         epoch: EpochId,
     },
+    /// The meter, which has told this shard what these accounts have used.
+    Report(lanternpost_replica::ShardId, Vec<(AccountId, lanternpost_store::Usage)>),
 }
 
 /// Who waits for a plan.
 #[derive(Clone, Copy, Debug)]
-enum Owner {
+pub(crate) enum Owner {
     Call(Caller),
     Outbox(Debt),
+    /// The plan passes its result on by itself.
+    Nobody,
 }
 
 /// Calls of one kind start in the order that they came.
@@ -86,7 +94,7 @@ enum Kind {
 fn kind(call: &Checked) -> Kind {
     match &call.request {
         Err(_) | Ok(Request::Ping) => Kind::Open,
-        Ok(Request::SignIn(_) | Request::Standby(_)) => Kind::Session,
+        Ok(Request::SignIn(_)) => Kind::Session,
         Ok(Request::Append(_) | Request::Fence { .. }) => Kind::Write,
         Ok(_) => Kind::Other,
     }
@@ -99,13 +107,9 @@ impl Node {
         session.open_calls += 1;
         session.last_call_ms = self.now.steady_ms;
         if let Err(why) = self.within_limits(conn, &call) {
-            return self.answer(self.caller(conn, &call), Err(unavailable(why)));
+            return self.answer(Caller::of(conn, &call), Err(unavailable(why)));
         }
         self.offer(conn, call);
-    }
-
-    fn caller(&self, conn: ConnId, call: &Checked) -> Caller {
-        Caller { conn, id: call.id, began_ms: self.now.steady_ms }
     }
 
     /// Starts the call, unless it must wait for a check on its session or for an earlier call.
@@ -119,7 +123,7 @@ impl Node {
         let ready = kind == Kind::Open
             || (!session.waiting.iter().any(goes_first) && self.session_allows(conn, kind, &call));
         if ready {
-            self.start(self.caller(conn, &call), call);
+            self.start(Caller::of(conn, &call), call);
         } else if let Some(session) = self.sessions.by_conn.get_mut(&conn) {
             session.waiting.push_back(call);
         }
@@ -165,17 +169,17 @@ impl Node {
         let (failed, kept): (Vec<_>, Vec<_>) = session.waiting.drain(..).partition(hit);
         session.waiting = kept.into();
         for call in failed {
-            self.answer(self.caller(conn, &call), Err(failure.clone()));
+            self.answer(Caller::of(conn, &call), Err(failure.clone()));
         }
     }
 
     /// Whether a message would be refused for load, so that its signature need not be checked.
     pub fn is_full(&self) -> bool {
-        self.router.len() >= self.router.room()
+        self.router.scheduler.is_full()
     }
 
     fn within_limits(&mut self, conn: ConnId, call: &Checked) -> Result<(), Outage> {
-        let (limits, room) = (self.config.limits, self.router.room());
+        let (limits, scheduler) = (self.config.limits, &self.router.scheduler);
         let Some(Session { user, open_calls, guest_rate, .. }) =
             self.sessions.by_conn.get_mut(&conn)
         else {
@@ -185,11 +189,11 @@ impl Node {
             return Err(Outage::RateLimited);
         }
         let now_ms = self.now.steady_ms;
-        let signed_in = user.as_ref().filter(|user| user.role != Some(Role::Out));
+        let signed_in = user.as_ref().filter(|user| !user.is_shut_out());
         let Some(user) = signed_in else {
             let fits = guest_rate.take(now_ms, limits.guest_calls_per_s, limits.burst_s);
-            let room = self.router.len() < limits.open_calls
-                && self.router.turns.is_moving(Line::SignIn, now_ms);
+            let room =
+                scheduler.open() < limits.open_calls && scheduler.admits(Class::SignIn, now_ms);
             return if !fits {
                 Err(Outage::RateLimited)
             } else if room {
@@ -198,28 +202,27 @@ impl Node {
                 Err(Outage::Overloaded)
             };
         };
-        let most_open = match &call.request {
+        let fits = match &call.request {
             // A thief who uses up the account's rate must not hold up its own removal. Calls that
             // can be large pass only at the connection's own rate, which no one else can use up.
-            Ok(Request::Submit(_) | Request::Propose(_))
-                if guest_rate.take(now_ms, limits.guest_calls_per_s, limits.burst_s) =>
-            {
+            Ok(
+                Request::Submit(_)
+                | Request::Propose(_)
+                | Request::GiveBack(_)
+                | Request::Vote { .. },
+            ) if guest_rate.take(now_ms, limits.guest_calls_per_s, limits.burst_s) => {
                 return Ok(());
             }
             Ok(request) if serves_removal(request, &user.account) => return Ok(()),
-            // They wait in lines of their own.
-            Ok(Request::Read(_)) => limits.open_calls,
+            // A read's class depends on its reader, so it is judged as it joins the queue.
+            Ok(Request::Read(_)) => true,
             Ok(Request::Moved { .. }) => {
-                let turns = &self.router.turns;
-                let fits = turns.is_moving(Line::Shards, now_ms)
-                    && turns.waiting() < 4 * limits.open_calls;
-                if fits { limits.open_calls } else { 0 }
+                scheduler.admits(Class::Shards, now_ms)
+                    && self.rounds.waiting() < 4 * limits.open_calls
             }
-            // The runtime stops messages once the room is full. Those that it had let in by then
-            // have been paid for, and refusing one would void the rest of its chain.
-            _ => limits.open_calls.min(2 * room),
+            _ => scheduler.admits(Class::Live, now_ms),
         };
-        if self.router.len() >= most_open || self.router.command_bytes() >= limits.open_bytes {
+        if !fits || self.router.command_bytes() >= limits.open_bytes {
             return Err(Outage::Overloaded);
         }
         // Only a key that the store has vouched for spends the account's rate.
@@ -231,10 +234,12 @@ impl Node {
     }
 
     fn answer(&mut self, caller: Caller, result: Result<Answer, Failure>) {
+        if let Some(bill) = caller.bill {
+            self.settle_bill(bill, &result);
+        }
         match &result {
             Ok(Answer::Saved(_)) => {
                 self.stats.saved += 1;
-                self.pages.headroom.note_saved(self.now.steady_ms - caller.began_ms);
                 self.just_saved = Some(caller.conn);
             }
             Ok(Answer::Stale(_)) => self.stats.stale += 1,
@@ -269,9 +274,9 @@ fn serves_removal(request: &Request, own: &AccountId) -> bool {
         Request::Facts { account, .. } => account == own,
         Request::Ping
         | Request::SignIn(_)
-        | Request::Standby(_)
         | Request::Secrets(_)
         | Request::Proposals
+        | Request::Pending
         | Request::Removal => true,
         _ => false,
     }
@@ -279,5 +284,9 @@ fn serves_removal(request: &Request, own: &AccountId) -> bool {
 
 /// Why a key with this role may not make a call.
 fn not_allowed(role: Option<Role>) -> Failure {
-    if role == Some(Role::Out) { Denial::Removed } else { Denial::NotSignedIn }.into()
+    Failure::Denied(match role {
+        Some(Role::Out) => Denial::Removed,
+        Some(Role::Barred { .. }) => Denial::Barred,
+        _ => Denial::NotSignedIn,
+    })
 }

@@ -1,13 +1,10 @@
 //! Learns from an account's shard what a session's key may do, and keeps that true.
 
 use lanternpost_identity::{DeviceId, EpochId};
-use lanternpost_replica::Liveness;
 use lanternpost_store::{self as store, Outcome, Placed, Query};
-use lanternpost_wire::{
-    Answer, Denial, Failure, NodeId, Notice, Outage, Request, Role, SignIn, Welcome,
-};
+use lanternpost_wire::{Answer, Denial, Failure, Notice, Outage, Request, Role, SignIn, Welcome};
 
-use super::{Caller, Kind, Waiter, Whose, kind};
+use super::{AfterRound, Caller, Kind, Waiter, Whose, kind};
 use crate::{
     Checked, ConnId, Node, Output,
     addresses::Addresses,
@@ -28,7 +25,7 @@ fn session(result: StepResult) -> Result<store::Session, Failure> {
 
 impl Node {
     pub(super) fn sign_in(&mut self, caller: Caller, proof: SignIn, shards: u16) {
-        let SignIn { account, key, standby, nodes_version, .. } = proof;
+        let SignIn { account, key, nodes_version, .. } = proof;
         let user = User {
             account,
             key,
@@ -36,16 +33,24 @@ impl Node {
             role: None,
             voucher: 0,
             facts: 0,
-            standby,
             trust: Trust::Asking,
             epochs: Vec::new(),
             checking_epoch: false,
             expects_pushes: false,
         };
+        self.sessions.by_conn.entry(caller.conn).and_modify(|session| session.watches = None);
+        self.advise(caller.conn);
         // Presence goes first, so that a removal after the answer is pushed here.
         self.sessions.set_user(caller.conn, Some(user), &mut self.links);
-        let step = Step::Ask(Query::SignIn { account, key }, Freshness::BestEffort);
-        self.route(step.task(shards), Waiter::SignIn { caller, nodes_version });
+        let query = Query::SignIn { account, key };
+        let waiter = Waiter::SignIn { caller, nodes_version };
+        // A barrier takes fewer packets than a round, unless the round is going anyway.
+        if self.rounds.is_busy(self.now.steady_ms) {
+            let question = AfterRound::Question(Box::new((query, waiter)));
+            self.rounds.join(question, self.now.steady_ms, &self.links);
+        } else {
+            self.route(Step::Ask(query, Freshness::BestEffort).task(shards), waiter);
+        }
     }
 
     pub(super) fn signed_in(
@@ -62,7 +67,6 @@ impl Node {
             Ok(welcome) => {
                 self.answer(caller, Ok(Answer::Welcome(welcome)));
                 self.close_surplus(conn);
-                self.warn_if_silent(conn);
                 self.resume_as_checked(conn, current);
             }
             Err(failure) => {
@@ -90,6 +94,7 @@ impl Node {
         user.epochs.extend(session.epoch);
         let account = user.account;
         self.sessions.announce(&account, &mut self.links);
+        self.learn_quota(&account, *session.quota);
 
         let map = self.host.map().ok_or(unavailable(Outage::NoMajority))?;
         let Addresses { version, nodes, .. } = &self.addresses;
@@ -100,11 +105,12 @@ impl Node {
             home: self.host.leader(account.shard(map.placement.len() as u16)),
             era: map.era,
             nodes_version: *version,
-            nodes: if *version == nodes_version { Vec::new() } else { nodes.clone() },
+            nodes: if *version == nodes_version { Default::default() } else { nodes.clone() },
             facts: session.facts,
             root: session.root,
             proposals: session.proposals,
             removing: session.removing,
+            run: session.run,
         })
     }
 
@@ -126,50 +132,19 @@ impl Node {
         }
     }
 
-    /// Lets the waiting calls go on the answer just had, which lasts only if it was current and the
-    /// session is one that removals are pushed to.
+    /// Lets the waiting calls go on the answer just had, which lasts only if it was current.
     fn resume_as_checked(&mut self, conn: ConnId, current: bool) {
         let Some(user) = self.sessions.user(conn) else { return };
-        let lasts = current && user.standby.is_none();
         user.trust = Trust::Watched;
         self.resume(conn);
         if let Some(user) =
-            self.sessions.user(conn).filter(|user| !lasts && user.trust == Trust::Watched)
+            self.sessions.user(conn).filter(|user| !current && user.trust == Trust::Watched)
         {
             user.trust = Trust::Lapsed;
         }
     }
 
-    pub(super) fn stand_by(
-        &mut self,
-        conn: ConnId,
-        watched: Option<NodeId>,
-    ) -> Result<(), Failure> {
-        let user = self.sessions.user(conn).ok_or(Denial::NotSignedIn)?;
-        let was = std::mem::replace(&mut user.standby, watched);
-        if (was.is_some() || watched.is_some()) && user.trust == Trust::Watched {
-            user.trust = Trust::Lapsed;
-        }
-        let account = user.account;
-        self.sessions.announce(&account, &mut self.links);
-        if was.is_some() && watched.is_none() {
-            self.check_role(conn);
-        }
-        self.warn_if_silent(conn);
-        Ok(())
-    }
-
-    fn warn_if_silent(&mut self, conn: ConnId) {
-        if let Some(node) = self.sessions.user(conn).and_then(|user| user.standby)
-            && node != self.config.me
-            && self.host.liveness(node) != Liveness::Up
-            && !self.is_isolated()
-        {
-            self.notify(conn, Notice::Silent(node));
-        }
-    }
-
-    pub(super) fn check_role(&mut self, conn: ConnId) {
+    pub(crate) fn check_role(&mut self, conn: ConnId) {
         let Ok(shards) = self.shards() else { return };
         let Some(user) = self.sessions.user(conn) else { return };
         if user.role != Some(Role::Out)
@@ -200,7 +175,14 @@ impl Node {
                 user.facts = session.facts;
                 if session.role == Role::Out {
                     self.put_out(conn);
+                } else if user.role != Some(session.role) {
+                    let by = if let Role::Barred { by } = session.role { Some(by) } else { None };
+                    self.change_bar(conn, by);
+                } else if current && session.proposals > 0 {
+                    // Their own notices may be among those that were missed.
+                    self.notify(conn, Notice::Account { facts: session.facts });
                 }
+                self.learn_quota(&whose.0, *session.quota);
                 self.resume_as_checked(conn, current);
             }
             Err(failure) => {

@@ -2,16 +2,16 @@
 
 use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, DeviceId};
-use lanternpost_store::{self as store, Claim, Command, Placed, Query};
-use lanternpost_wire::{Answer, Denial, Failure, Outage, Read, Request, Role};
+use lanternpost_store::{self as store, Claim, Command, Consent, Origin, Placed, Query, Times};
+use lanternpost_wire::{Answer, Body, Denial, Failure, Outage, Read, Request, Role};
 
 use super::{Caller, Owner, Waiter, not_allowed};
 use crate::{
     Checked, Node,
+    admission::Reader,
     allowance::Change,
     links::{Barrier, Work},
-    pages::Reader,
-    plan::{self, Plan, Planned, Step},
+    plan::{self, Adder, Plan, Planned, Step},
     router::{Freshness, Task, unavailable},
 };
 
@@ -23,9 +23,11 @@ enum Start {
 }
 
 impl Node {
-    pub(super) fn start(&mut self, caller: Caller, call: Checked) {
+    pub(super) fn start(&mut self, mut caller: Caller, call: Checked) {
         let started = self.shards().and_then(|shards| {
-            let task = match call.request? {
+            let request = call.request?;
+            self.meter(&mut caller, &request, call.bytes)?;
+            let task = match request {
                 Request::SignIn(proof) => {
                     self.sign_in(caller, proof, shards);
                     return Ok(());
@@ -61,42 +63,26 @@ impl Node {
         shards: u16,
     ) -> Result<(), Failure> {
         let reader = Reader { conn: caller.conn, is_short: read.is_short() };
-        let query = Query::Read { account, read };
+        let asker = self.sessions.user(caller.conn).ok_or(Denial::NotSignedIn)?.asker();
+        let query = Query::Read { account, asker, read };
         let task = Task {
             shard: query.shard(shards),
             work: Work::Page { query, call: caller.id, barrier: Barrier::Without },
             freshness: Freshness::Any,
         };
-        let most = self.config.limits.open_calls;
-        let has_joined = self.pages.join(self.now.steady_ms, reader, (task, caller), most);
+        let work = (task, Waiter::Call(caller));
+        let has_joined = self.router.scheduler.join_read(reader, self.now.steady_ms, work);
         has_joined.then_some(()).ok_or(unavailable(Outage::Overloaded))
-    }
-
-    /// Asks for a page whose turn has come, if there is one. Catching up yields to messages, but
-    /// for a share that no flood of them can take.
-    pub(super) fn start_page(&mut self) -> bool {
-        let room = self.router.room();
-        let most = if self.router.len() < room / 2 { room } else { room.div_ceil(16) };
-        let Some((turn, (task, caller))) = self.pages.next(self.now.steady_ms, most) else {
-            return false;
-        };
-        if self.sessions.by_conn.contains_key(&caller.conn) {
-            self.route(task, Waiter::Page(caller, turn));
-        } else {
-            self.pages.ended(self.now.steady_ms, turn, 0);
-        }
-        true
-    }
-
-    pub(crate) fn sweep_pages(&mut self) {
-        while let Some((_, caller)) = self.pages.next_overdue(self.now.steady_ms) {
-            self.answer(caller, Err(unavailable(Outage::Overloaded)));
-        }
-        self.pages.sweep(self.now.steady_ms);
     }
 
     pub(super) fn route(&mut self, task: Task, waiter: Waiter) {
         self.router.start(task, waiter, self.now.steady_ms, &self.host, &mut self.links);
+    }
+
+    /// The low half of a restored cluster's era is the Unix time of the restore, in seconds.
+    fn times(&self) -> Times {
+        let era = self.host.map().map_or(0, |map| map.era);
+        Times { now_ms: self.clocks.unix_ms(self.now), restored_ms: u64::from(era as u32) * 1000 }
     }
 
     fn work_for(
@@ -118,7 +104,7 @@ impl Node {
         Ok(match request {
             Request::Ping => done,
             Request::SignUp(sign_up) => {
-                Start::Plan(plan::sign_up(*sign_up, self.config.invitation_key.as_ref()))
+                Start::Plan(plan::sign_up(*sign_up, &self.config, self.clocks.unix_ms(self.now)))
             }
             Request::FindName(name) => {
                 Start::Step(Step::Ask(Query::Find(Claim::Name(name)), Freshness::Any))
@@ -135,11 +121,10 @@ impl Node {
                 Start::Plan(plan::get_offer(id, member.map(|user| user.account)))
             }
             Request::Submit(facts) if self.sessions.user(caller.conn).is_none() => {
-                Start::Plan(plan::submit_as_guest(facts))
+                Start::Plan(plan::submit_as_guest(facts, self.times()))
             }
-            Request::Standby(watched) => {
-                self.stand_by(caller.conn, watched)?;
-                done
+            Request::GiveBack(lost) => {
+                Start::Plan(plan::give_back(*lost, self.times(), &self.config.receipt_key))
             }
             request => return self.signed_in_work(caller, request, hash, shards),
         })
@@ -152,13 +137,13 @@ impl Node {
         hash: Hash,
         shards: u16,
     ) -> Result<Start, Failure> {
-        let at_ms = self.clocks.unix_ms(self.now);
-        let era = self.host.map().map_or(0, |map| map.era);
+        let times = self.times();
+        let at_ms = times.now_ms;
         let user = self.sessions.user(caller.conn).ok_or(Denial::NotSignedIn)?;
         let (account, key, voucher) = (user.account, user.key, user.voucher);
         let who = store::Caller { account, device: DeviceId(key.0) };
         let member = user.role == Some(Role::Member);
-        let holder = user.is_holder();
+        let (holder, asker) = (user.is_holder(), user.asker());
 
         Ok(Start::Step(match request {
             // Facts prove themselves, and a device that holds none of a contact's has nothing to
@@ -174,7 +159,7 @@ impl Node {
                 Step::Ask(Query::Secrets { account, key, epochs }, Freshness::BestEffort)
             }
             Request::Submit(facts) if holder => {
-                return Ok(Start::Plan(plan::submit(account, facts)));
+                return Ok(Start::Plan(plan::submit(account, facts, times, Origin::New)));
             }
             Request::Propose(proposal) if holder => {
                 Step::Do(Command::Propose { account, by: key, proposal })
@@ -183,28 +168,63 @@ impl Node {
             Request::Withdraw(proposal) if holder => {
                 Step::Do(Command::Withdraw { account, by: key, proposal })
             }
+            Request::Pending => Step::current(Query::Pending { caller: who, times }),
+            Request::Vote { devices, vote } => {
+                Step::Do(Command::Vote { caller: who, devices, vote, times })
+            }
             _ if !member => return Err(not_allowed(user.role)),
 
             Request::Append(append)
                 if (append.entry.account, append.entry.device) == (account, who.device) =>
             {
-                Step::Do(Command::Append { append, hash, voucher, at_ms })
+                let entry = append.entry.clone();
+                let step = Step::Do(Command::Append { append, hash, voucher, at_ms });
+                match &entry.body {
+                    Body::Key(record) if !record.added.is_empty() => {
+                        let adder = Adder { account, chat: entry.chat, at_ms };
+                        return Ok(Start::Plan(adder.add(&record.added, step)));
+                    }
+                    _ => step,
+                }
             }
             Request::Fence { chat, attempt } => {
-                Step::Do(Command::Fence { chat, caller: who, voucher, attempt })
+                let fence = Step::Do(Command::Fence { chat, caller: who, voucher, attempt });
+                match self.byte_limit(&account) {
+                    Some(limit) => {
+                        return Ok(Start::Plan(plan::fence_if_joined(chat, who, fence, limit)));
+                    }
+                    None => fence,
+                }
             }
-            Request::Open(chat) => Step::current(Query::Open { chat, caller: who }),
+            Request::SetStance { account: other, stance } => {
+                return Ok(Start::Plan(plan::set_stance(account, other, stance)));
+            }
+            Request::Accept(chat) => Step::Do(Command::Consent {
+                chat,
+                is_direct: false,
+                account,
+                consent: Consent::Accept,
+            }),
+            Request::Open(chat) => Step::current(Query::Open { chat, caller: who, asker }),
             Request::Proof { chat, device, after_n } => {
-                Step::current(Query::Proof { account, chat, device, after_n })
+                Step::current(Query::Proof { account, asker, chat, device, after_n })
+            }
+            Request::Check { chat, checkpoints } => {
+                Step::current(Query::Check { account, asker, chat, checkpoints })
+            }
+            Request::BeginRun { after, run } => {
+                Step::Do(Command::BeginRun { caller: who, after, run })
             }
             Request::Read(read) => return Ok(Start::Page(account, read)),
-            Request::Removal => return Ok(Start::Plan(plan::removal(who))),
+            Request::BackedUp(chat) => return Ok(Start::Plan(plan::backed_up(chat.shard(shards)))),
+            Request::Removal => return Ok(Start::Plan(plan::removal(who, shards))),
             Request::Register { chat, accounts } => {
-                return Ok(Start::Plan(plan::register(chat.shard(shards), accounts)));
+                let adder = Adder { account, chat, at_ms };
+                return Ok(Start::Plan(plan::register(adder, chat.shard(shards), accounts)));
             }
-            Request::Moved { cursor } => {
+            Request::Moved { cursor, backlog_after_ms } => {
                 user.expects_pushes = true;
-                return Ok(Start::Plan(plan::moved(account, &cursor, era)));
+                return Ok(Start::Plan(plan::moved((account, asker), &cursor, backlog_after_ms)));
             }
             _ => {
                 return Err(Denial::Malformed(

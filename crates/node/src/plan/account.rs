@@ -1,37 +1,91 @@
 //! Plans that change an account, or follow a change to its end.
 
-use lanternpost_crypto::Secret;
+use lanternpost_crypto::{Hash, Secret};
 use lanternpost_identity::{AccountId, Fact, FactSecrets, Invalid};
-use lanternpost_store::{Caller, Claim, Command, Outcome, Progress, Query};
-use lanternpost_wire::{Answer, Denial, Failure, OfferId, Removal, Role, SignUp};
+use lanternpost_store::{Caller, Claim, Command, Origin, Outcome, Placed, Progress, Query, Times};
+use lanternpost_wire::{
+    Answer, Denial, Failure, LostFact, OfferId, Receipt, Removal, Role, SignUp,
+};
 
 use super::{Plan, Planned, Step, all, answer, each, unexpected};
-use crate::{invitation, router::Freshness};
+use crate::{Config, Invitation, receipt, router::Freshness};
 
 /// Takes the invitation, the name and the recovery key, then creates the account. Every step is
 /// safe to repeat, so a device that is interrupted starts again with the same first fact.
-pub(crate) fn sign_up(sign_up: SignUp, invitation_key: Option<&Secret>) -> Planned {
+pub(crate) fn sign_up(sign_up: SignUp, config: &Config, now_ms: u64) -> Planned {
     let SignUp { fact, secrets, invitation } = sign_up;
     let account = fact.account();
     let name = fact.name().ok_or_else(|| Denial::Fact("it does not create an account".into()))?;
+    let receipt = receipt::issue(&config.receipt_key, fact.id());
+    let invited = |key| match invitation.and_then(|typed| Invitation::parse(key, &typed)) {
+        Some(it) if it.is_for(key, name) => Ok(it),
+        Some(_) => Err(Denial::InvitationTerms("is for another name".into())),
+        None => Err(Denial::Invitation),
+    };
+    let invitation = config.invitation_key.as_ref().map(invited).transpose()?;
+    let expired = invitation.filter(|it| it.has_expired(now_ms)).map(|it| Claim::Invitation(it.id));
+    let invitation = invitation.map(|it| Claim::Invitation(it.id));
     let name = Claim::Name(name.to_owned());
-    let invitation = invitation_key
-        .map(|key| {
-            invitation.and_then(|typed| invitation::check(key, &typed)).ok_or(Denial::Invitation)
-        })
-        .transpose()?
-        .map(Claim::Invitation);
     let claim = move |claim| Step::Do(Command::Claim { claim, account });
 
     // Looking first spares the invitation of someone whose name is taken.
-    vacate(invitation.clone(), account, Denial::Invitation, move || {
-        vacate(Some(name.clone()), account, Denial::NameTaken, move || {
-            all(invitation.map(claim).into_iter().collect(), move |_| {
-                let claims = [name].into_iter().chain(recovery_claim(&fact)).map(claim).collect();
-                let (fact, secrets) = (fact.into(), secrets.into());
-                all(claims, move |_| Step::Do(Command::Create { account, fact, secrets }).last())
+    let begin = move || {
+        vacate(invitation.clone(), account, Denial::Invitation, move || {
+            vacate(Some(name.clone()), account, Denial::NameTaken, move || {
+                all(invitation.map(claim).into_iter().collect(), move |_| {
+                    create(name, fact, secrets, receipt)
+                })
             })
         })
+    };
+    // A sign-up that took its invitation in time may still finish.
+    let Some(expired) = expired else { return begin() };
+    Step::current(Query::Find(expired)).with_result(move |owner| match owner {
+        Ok(Outcome::Answer(Answer::Account(owner))) if owner == account => begin(),
+        Ok(_) | Err(Failure::Denied(_)) => {
+            Err(Denial::InvitationTerms("has expired".into()).into())
+        }
+        Err(failure) => Err(failure),
+    })
+}
+
+/// Claims an invitation for no one, unless an account was made with it.
+pub(crate) fn revoke(id: Hash) -> Planned {
+    let (claim, account) = (Claim::Invitation(id), Invitation::REVOKED);
+    vacate(Some(claim.clone()), account, Denial::Invitation, move || {
+        Step::Do(Command::Claim { claim, account }).last()
+    })
+}
+
+fn create(name: Claim, fact: Fact, secrets: FactSecrets, receipt: Receipt) -> Planned {
+    let account = fact.account();
+    let claims = [name].into_iter().chain(Claim::recovery_in(&fact));
+    let claims = claims.map(|claim| Step::Do(Command::Claim { claim, account })).collect();
+    let create = Step::Do(Command::Create { account, fact: fact.into(), secrets: secrets.into() });
+    all(claims, move |_| create.then(move |_| Ok(Plan::Answer(Answer::Receipt(receipt)))))
+}
+
+/// S8. An account that was lost whole needs no second invitation. Soon after the restore it also
+/// gets its name back from anyone who has taken it since, because the name was never really free.
+pub(crate) fn give_back(lost: LostFact, times: Times, receipt_key: &Secret) -> Planned {
+    let LostFact { fact, secrets, receipt } = lost;
+    receipt::check(receipt_key, &fact, &receipt)?;
+    let account = fact.account();
+    let Some(name) = fact.name().map(|name| Claim::Name(name.to_owned())) else {
+        return submit(account, vec![(fact, secrets)], times, Origin::Lost);
+    };
+    Step::current(Query::Find(name.clone())).with_result(move |owner| {
+        // If its name outlasted it, whoever took that has had it abandoned as a sign-up that stopped.
+        let (claim, revive) = (name.clone(), Step::Do(Command::Revive { account }));
+        let create = move || revive.then(move |_| create(name, fact, secrets, receipt));
+        match owner {
+            Ok(Outcome::Answer(Answer::Account(owner)))
+                if owner != account && times.is_soon_after_restore() =>
+            {
+                Step::Do(Command::Release { claim, account: owner }).then(|_| create())
+            }
+            _ => vacate(Some(claim), account, Denial::NameTaken, create),
+        }
     })
 }
 
@@ -45,6 +99,11 @@ fn vacate(
 ) -> Planned {
     let Some(claim) = claim else { return then() };
     Step::current(Query::Find(claim.clone())).with_result(move |owner| match owner {
+        Ok(Outcome::Answer(Answer::Account(Invitation::REVOKED)))
+            if account != Invitation::REVOKED =>
+        {
+            Err(Denial::InvitationTerms("has been revoked".into()).into())
+        }
         Ok(Outcome::Answer(Answer::Account(owner))) if owner != account => {
             Step::Do(Command::Abandon { account: owner }).with_result(move |ended| match ended {
                 Ok(_) => Step::Do(Command::Release { claim, account: owner }).then(|_| then()),
@@ -70,33 +129,37 @@ pub(crate) fn get_offer(id: OfferId, member: Option<AccountId>) -> Planned {
 }
 
 /// Adds facts, once any new recovery key in them leads to the account.
-pub(crate) fn submit(account: AccountId, facts: Vec<(Fact, FactSecrets)>) -> Planned {
+pub(crate) fn submit(
+    account: AccountId,
+    facts: Vec<(Fact, FactSecrets)>,
+    times: Times,
+    origin: Origin,
+) -> Planned {
     // A key has consented only to the account that its fact names.
     if facts.iter().any(|(fact, _)| fact.account() != account) {
         return Err(Denial::Fact(Invalid::WrongAccount.to_string()).into());
     }
-    let claims = facts.iter().filter_map(|(fact, _)| recovery_claim(fact));
+    let claims = facts.iter().filter_map(|(fact, _)| Claim::recovery_in(fact));
     let claims = claims.map(|claim| Step::Do(Command::Claim { claim, account })).collect();
-    all(claims, move |_| Step::Do(Command::Submit { account, facts }).last())
+    all(claims, move |_| Step::Do(Command::Admit { account, facts, times, origin }).last())
 }
 
 /// A device that joined after a backup can't sign in to the restored cluster until it has given
 /// back the facts that added it. Those prove themselves, but a stranger's must not reach the log.
-pub(crate) fn submit_as_guest(facts: Vec<(Fact, FactSecrets)>) -> Planned {
+pub(crate) fn submit_as_guest(facts: Vec<(Fact, FactSecrets)>, times: Times) -> Planned {
     let (first, _) = facts.first().ok_or(Denial::NotSignedIn)?;
     let (account, key) = (first.account(), first.author().key());
     Step::current(Query::SignIn { account, key }).then(move |outcome| match outcome {
-        Outcome::Session(session) if session.role != Role::Out => submit(account, facts),
+        Outcome::Session(session) if session.role != Role::Out => {
+            submit(account, facts, times, Origin::New)
+        }
         _ => Err(Denial::Removed.into()),
     })
 }
 
-fn recovery_claim(fact: &Fact) -> Option<Claim> {
-    Some(Claim::Recovery(fact.change()?.recovery()?.id.key()))
-}
-
-/// Gathers what is left of an account's removals (S6), and records when nothing is.
-pub(crate) fn removal(caller: Caller) -> Planned {
+/// Gathers what is left of an account's removals (S6), and records when nothing is and a following
+/// backup has had its chance.
+pub(crate) fn removal(caller: Caller, all_shards: u16) -> Planned {
     let account = caller.account;
     Step::current(Query::Progress { account }).then(move |outcome| {
         let Outcome::Progress(Progress { index, facts, removing, unsettled, untold, shards }) =
@@ -104,12 +167,10 @@ pub(crate) fn removal(caller: Caller) -> Planned {
         else {
             return unexpected();
         };
-        let mut removal = Removal { facts, unsettled, untold, cuts: Vec::new() };
-        if !removing {
-            return Ok(Plan::Answer(Answer::Removal(removal)));
-        }
-        let asks =
-            shards.into_iter().map(|shard| Step::current(Query::MissingCuts { shard, caller }));
+        let mut removal = Removal { facts, unsettled, untold, ..Removal::default() };
+        let touched = shards.iter().copied().chain([account.shard(all_shards)]).collect();
+        let shards = shards.into_iter().filter(|_| removing);
+        let asks = shards.map(|shard| Step::current(Query::MissingCuts { shard, caller }));
         each(asks.collect(), move |results| {
             for result in results {
                 match result {
@@ -118,9 +179,15 @@ pub(crate) fn removal(caller: Caller) -> Planned {
                     _ => removal.untold += 1,
                 }
             }
-            let record =
-                removal.is_confirmed().then_some(Step::Do(Command::Confirmed { account, index }));
-            each(record.into_iter().collect(), |_| Ok(Plan::Answer(Answer::Removal(removal))))
+            if !removal.is_confirmed() {
+                return Ok(Plan::Answer(Answer::Removal(removal)));
+            }
+            let confirm = move |backed_up| {
+                let record = removing.then_some(Step::Do(Command::Confirmed { account, index }));
+                let answer = Answer::Removal(Removal { backed_up, ..removal });
+                each(record.into_iter().collect(), |_| Ok(Plan::Answer(answer)))
+            };
+            Ok(Plan::AwaitBackup(touched, Box::new(confirm)))
         })
     })
 }

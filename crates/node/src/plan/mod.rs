@@ -3,14 +3,22 @@
 
 mod account;
 mod chat;
+mod moved;
+mod requests;
 
-pub(crate) use account::{get_offer, removal, sign_up, submit, submit_as_guest};
-pub(crate) use chat::{moved, register};
+pub(crate) use account::{get_offer, give_back, removal, revoke, sign_up, submit, submit_as_guest};
+pub(crate) use chat::{backed_up, fence_if_joined, register};
+use lanternpost_replica::ShardId;
 use lanternpost_store::{Command, Outcome, Placed, Query};
-use lanternpost_wire::{Answer, Failure};
+use lanternpost_wire::{Answer, BackedUp, Failure};
+pub(crate) use moved::moved;
+pub(crate) use requests::{Adder, set_stance};
 
 use crate::{
+    Stats,
+    follow::Follower,
     links::{Barrier, Work},
+    rounds::Leaders,
     router::{Freshness, Task},
 };
 
@@ -22,12 +30,21 @@ pub(crate) enum Step {
 
 pub(crate) type StepResult = Result<Outcome, Failure>;
 pub(crate) type Then = Box<dyn FnOnce(Vec<StepResult>) -> Planned + Send>;
+pub(crate) type ThenBackedUp = Box<dyn FnOnce(BackedUp) -> Planned + Send>;
+pub(crate) type ThenConfirmed = Box<dyn FnOnce(Leaders) -> Planned + Send>;
+pub(crate) type WithSummaries = Box<dyn FnOnce(&Follower, &mut Stats) -> Planned + Send>;
 pub(crate) type Planned = Result<Plan, Failure>;
 
 pub(crate) enum Plan {
     Answer(Answer),
     /// Steps to take side by side, and what follows from their results, in the same order.
     Steps(Vec<Step>, Then),
+    /// Waits until a following backup holds all that earlier steps saw of these shards.
+    AwaitBackup(Vec<ShardId>, ThenBackedUp),
+    /// Waits for a round, which finds how far each shard had come by now.
+    AwaitRound(ThenConfirmed),
+    /// Looks at the summaries that this gateway follows, and counts what they save.
+    Consult(WithSummaries),
 }
 
 impl Step {

@@ -6,9 +6,12 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
 use raft::eraftpb::Entry;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use super::{
-    Disk, DiskError, LogOp, LogStore, Piece, Records, Slot, Space, StateStore, StateWrite, View,
+    Disk, DiskError, LogOp, LogStore, Miss, Pairs, Records, Regrouped, Slot, Snapshot, Space,
+    StateStore, StateWrite, Steps, Tiers,
 };
 
 /// A disk in memory. Clones share it, and it outlives hosts.
@@ -23,6 +26,11 @@ struct Inner {
     contents: Contents,
     last_synced: Option<Contents>,
     fault: Option<DiskError>,
+    is_hung: bool,
+    /// Damaged data has been set aside, and takes all but a little of the space.
+    holds_damaged: bool,
+    /// Chooses the reads that miss the cache, each with this chance.
+    misses: Option<(ChaCha8Rng, f64)>,
 }
 
 #[derive(Clone, Default)]
@@ -59,7 +67,11 @@ impl MemoryDisk {
 
     /// The handle that a host opens.
     pub fn disk(&self) -> Disk {
-        Disk { log: Arc::new(self.clone()), state: Arc::new(self.clone()), was_damaged: false }
+        Disk {
+            log: Arc::new(self.clone()),
+            state: Arc::new(self.clone()),
+            was_damaged: self.holds_damaged(),
+        }
     }
 
     /// An independent copy, to roll back to.
@@ -87,6 +99,31 @@ impl MemoryDisk {
         self.lock().fault = fault;
     }
 
+    /// Hangs the disk, or lets it go on. A simulator holds back each job that writes to a hung disk.
+    pub fn set_hung(&self, is_hung: bool) {
+        self.lock().is_hung = is_hung;
+    }
+
+    /// See [`MemoryDisk::set_hung`].
+    pub fn is_hung(&self) -> bool {
+        self.lock().is_hung
+    }
+
+    /// Makes each read miss the cache with this chance. Until then none does.
+    pub fn set_miss_rate(&self, chance: f64, seed: u64) {
+        self.lock().misses = Some((ChaCha8Rng::seed_from_u64(seed), chance));
+    }
+
+    /// Sets all its data aside as damaged, where it leaves too little space for a rebuild.
+    pub fn set_aside(&self) {
+        *self.lock() = Inner { holds_damaged: true, ..Inner::default() };
+    }
+
+    /// Whether it still has what [`MemoryDisk::set_aside`] set aside.
+    pub fn holds_damaged(&self) -> bool {
+        self.lock().holds_damaged
+    }
+
     /// Makes the flushed state of one replica, chosen by `pick`, fail its checksums.
     pub fn damage(&self, pick: usize) {
         let states = &mut self.lock().contents.states;
@@ -108,6 +145,12 @@ impl MemoryDisk {
         inner.fault.clone().map_or(Ok(()), Err)?;
         change(&mut inner.contents);
         Ok(())
+    }
+
+    /// Damage is found only by a read of the disk.
+    fn cached<T>(&self, read: impl FnOnce() -> Result<T, DiskError>) -> Result<T, Miss> {
+        let misses = self.lock().misses.as_mut().is_some_and(|(rng, it)| rng.random_bool(*it));
+        if misses { Err(Miss) } else { read().map_err(|_| Miss) }
     }
 
     fn state<T: Default>(
@@ -182,7 +225,11 @@ impl LogStore for MemoryDisk {
         let inner = self.lock();
         let entries = inner.contents.logs.values().flat_map(|log| log.entries.values());
         Ok(Space {
-            free_bytes: if inner.fault == Some(DiskError::Full) { 0 } else { u64::MAX },
+            free_bytes: match inner.fault {
+                Some(DiskError::Full) => 0,
+                _ if inner.holds_damaged => 64 << 20,
+                _ => u64::MAX,
+            },
             log_bytes: entries.map(|entry| entry.data.len() as u64).sum(),
         })
     }
@@ -251,20 +298,96 @@ impl StateStore for MemoryDisk {
         })
     }
 
-    fn view(&self, slot: Slot) -> View {
-        match self.state(slot, State::clone) {
-            Ok(State { damaged_deep: true, .. }) => Box::new(std::iter::once(Err(bit_flip()))),
-            Ok(State { keys, records, .. }) => {
-                let keys = keys.into_iter().map(|(key, value)| Piece::Key(key, value));
-                let records =
-                    records.into_iter().map(|((log, pos), record)| Piece::Record(log, pos, record));
-                Box::new(keys.chain(records).map(Ok))
-            }
-            Err(error) => Box::new(std::iter::once(Err(error))),
-        }
+    fn cache(&self) -> &dyn super::StateCache {
+        self
+    }
+
+    fn snapshot(&self, slot: Slot) -> Box<dyn Snapshot> {
+        Box::new(self.lock().contents.states.get(&slot).cloned().unwrap_or_default())
+    }
+
+    fn regroup(&self, _: &[Slot], _: Tiers, _: u64) -> Result<Regrouped, DiskError> {
+        Ok(Regrouped::default())
+    }
+
+    fn repair(&self, _: Slot, _: u64, _: &[(u64, Bytes)]) -> Result<bool, DiskError> {
+        Ok(false)
+    }
+
+    fn duplicate(self: Arc<Self>, from: Slot, to: Slot) -> Steps {
+        Box::new(move || {
+            let state = State { checkpoint: None, ..self.state(from, State::clone)? };
+            self.change(|contents| drop(contents.states.insert(to, state))).map(|()| false)
+        })
+    }
+
+    fn discard_damaged(&self) -> Result<(), DiskError> {
+        self.lock().holds_damaged = false;
+        Ok(())
     }
 
     fn erase(&self, slot: Slot, _from: Bytes) -> Result<Option<Bytes>, DiskError> {
         self.change(|contents| drop(contents.states.remove(&slot))).map(|()| None)
+    }
+}
+
+impl super::StateCache for MemoryDisk {
+    fn get(&self, slot: Slot, key: &[u8]) -> Result<Option<Bytes>, Miss> {
+        self.cached(|| StateStore::get(self, slot, key))
+    }
+
+    fn scan(
+        &self,
+        slot: Slot,
+        prefix: &[u8],
+        from: Bound<&[u8]>,
+        visit: &mut dyn FnMut(Bytes, Bytes) -> bool,
+    ) -> Result<(), Miss> {
+        self.cached(|| StateStore::scan(self, slot, prefix, from, visit))
+    }
+
+    fn records(
+        &self,
+        slot: Slot,
+        log: u64,
+        positions: Range<u64>,
+        visit: &mut dyn FnMut(u64, Bytes) -> bool,
+    ) -> Result<(), Miss> {
+        self.cached(|| StateStore::records(self, slot, log, positions, visit))
+    }
+}
+
+impl State {
+    fn check(&self) -> Result<(), DiskError> {
+        if self.damaged || self.damaged_deep { Err(bit_flip()) } else { Ok(()) }
+    }
+}
+
+impl Snapshot for State {
+    fn keys(&self, from: &[u8]) -> Pairs {
+        let pairs = self.keys.range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
+        let pairs: Vec<_> = pairs.map(|(key, value)| Ok((key.clone(), value.clone()))).collect();
+        Box::new(self.check().err().map(Err).into_iter().chain(pairs))
+    }
+
+    fn next_log(&self, from: u64) -> Result<Option<u64>, DiskError> {
+        self.check().map(|()| self.records.range((from, 0)..).next().map(|(at, _)| at.0))
+    }
+
+    fn last(&self, log: u64) -> Result<Option<u64>, DiskError> {
+        let mut records = self.records.range((log, 0)..=(log, u64::MAX));
+        self.check().map(|()| records.next_back().map(|(at, _)| at.1))
+    }
+
+    fn records(
+        &self,
+        log: u64,
+        positions: Range<u64>,
+        visit: &mut dyn FnMut(u64, Bytes) -> bool,
+    ) -> Result<(), DiskError> {
+        self.check()?;
+        let keys = (log, positions.start)..(log, positions.end.max(positions.start));
+        self.records.range(keys).all(|(&(_, pos), record)| visit(pos, record.clone()));
+        Ok(())
     }
 }

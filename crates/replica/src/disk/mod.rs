@@ -1,22 +1,34 @@
 //! What a host needs of a disk: one shared log, and a store for applied state.
 
+mod cached;
+mod flushed;
+#[cfg(feature = "fuzzing")]
+pub(crate) mod fuzzing;
+mod index;
+mod layout;
+mod log_file;
+mod manifest;
 mod memory;
+mod recent;
+mod regroup;
+mod salvage;
 mod segments;
 mod spares;
 mod state;
+mod strays;
 mod tree;
 mod wal;
 
 use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
 use bytes::Bytes;
 use raft::eraftpb::Entry;
-use serde::{Deserialize, Serialize};
 
+use crate::stored::NODE_SLOT;
 pub use memory::MemoryDisk;
 
 /// Names one replica's data on one disk. A copy of a shard is received into a new slot, so that
@@ -26,9 +38,13 @@ pub(crate) type Slot = u32;
 pub(crate) type Keys = BTreeMap<Bytes, Option<Bytes>>;
 /// History records by log and position.
 pub(crate) type Records = BTreeMap<(u64, u64), Bytes>;
-/// All of a slot as it was at one moment. Each history log's records come in order.
-pub(crate) type View = Box<dyn Iterator<Item = Result<Piece, DiskError>> + Send>;
+/// Keys with their values, in order.
+pub(crate) type Pairs = Box<dyn Iterator<Item = Result<(Bytes, Bytes), DiskError>> + Send>;
+/// Long work. Each call does a bounded part, and says whether more is left.
+pub(crate) type Steps = Box<dyn FnMut() -> Result<bool, DiskError> + Send>;
 
+/// A run of history is closed at this size, which bounds what is read to get one record.
+pub(crate) const RUN_BYTES: usize = 32 << 10;
 /// Whether writes wait for the disk.
 const FSYNC: bool = !cfg!(feature = "no-fsync");
 
@@ -41,6 +57,16 @@ pub enum DiskError {
     /// Stored bytes fail their checksum.
     #[error("stored data is damaged: {0}")]
     Damaged(String),
+    /// Some records fail their checksum, and the rest of the replica may be sound.
+    #[error("stored history is damaged: {cause}")]
+    DamagedRecords {
+        /// Their log.
+        log: u64,
+        /// Their positions.
+        positions: Range<u64>,
+        /// What was found.
+        cause: String,
+    },
     /// Anything else.
     #[error("the disk failed: {0}")]
     Failed(String),
@@ -90,15 +116,12 @@ impl Disk {
 
     /// Opens or creates a data folder, with a read cache of the given size.
     ///
-    /// If it is too damaged to open, its contents move to `damaged/` within it and the node starts
-    /// empty, to be rebuilt from the other replicas.
+    /// What is sound of a damaged tree is salvaged. If the folder is too damaged for that, its contents
+    /// move to `damaged/` within it and the node starts empty, to be rebuilt from the other replicas.
     pub fn open_with_cache(dir: &Path, cache_bytes: u64) -> Result<Self, DiskError> {
         match Self::open_parts(dir, cache_bytes) {
             Err(DiskError::Damaged(cause)) => {
-                let aside = (0..u32::MAX)
-                    .map(|n| dir.join(format!("damaged/{n}")))
-                    .find(|path| !path.exists());
-                let aside = aside.ok_or(DiskError::Full)?;
+                let aside = place_aside(dir)?;
                 tracing::error!(%cause, kept = %aside.display(), "the data is damaged; starting empty");
                 fs::create_dir_all(&aside)?;
                 // The log goes first: state without a log belongs to no replica.
@@ -114,12 +137,35 @@ impl Disk {
     fn open_parts(dir: &Path, cache_bytes: u64) -> Result<Self, DiskError> {
         fs::create_dir_all(dir)?;
         let log = Arc::new(wal::Wal::open(&dir.join("log"))?);
-        let state = Arc::new(state::State::open(&dir.join("state"), cache_bytes)?);
-        state.slots()?;
+        let open_state = || {
+            let state = state::State::open(&dir.join("state"), cache_bytes)?;
+            state.slots().map(|_| Arc::new(state))
+        };
+        let slots = Vec::from_iter(log.slots().into_iter().filter(|slot| *slot != NODE_SLOT));
+        let state = match open_state() {
+            // No log names the slots of a restored backup yet, so they would be lost without a sign.
+            Err(DiskError::Damaged(cause)) if !slots.is_empty() => {
+                let aside = place_aside(dir)?;
+                tracing::error!(%cause, kept = %aside.display(), "the tree is damaged; salvaging it");
+                salvage::salvage(&dir.join("state"), &slots, &aside).map_err(|error| {
+                    // It stays if anything has been moved there.
+                    fs::remove_dir(&aside).ok();
+                    DiskError::Damaged(format!("{cause}, and can't be salvaged: {error}"))
+                })?;
+                open_state()
+            }
+            opened => opened,
+        }?;
         sync_folder(dir)?;
         dir.canonicalize()?.parent().map_or(Ok(()), sync_folder)?;
         Ok(Self { log, state, was_damaged: dir.join("damaged").exists() })
     }
+}
+
+/// A name for a new folder of damaged data.
+fn place_aside(dir: &Path) -> Result<PathBuf, DiskError> {
+    let mut places = (0..u32::MAX).map(|n| dir.join(format!("damaged/{n}")));
+    places.find(|path| !path.exists()).ok_or(DiskError::Full)
 }
 
 fn sync_folder(dir: &Path) -> io::Result<()> {
@@ -165,6 +211,18 @@ pub(crate) struct Space {
 pub(crate) trait StateStore: Send + Sync {
     /// Makes all of `writes`, which are in slot order, durable, or none.
     fn write(&self, writes: &[StateWrite]) -> Result<(), DiskError>;
+    /// As [`StateStore::write`], for parts of copies, whose records are side by side already.
+    fn load(&self, writes: &[StateWrite]) -> Result<(), DiskError> {
+        self.write(writes)
+    }
+    /// Does one step of regrouping these slots' history, within `room_bytes` of free space. Nothing
+    /// else may write to the store meanwhile, but for compaction.
+    fn regroup(
+        &self,
+        slots: &[Slot],
+        tiers: Tiers,
+        room_bytes: u64,
+    ) -> Result<Regrouped, DiskError>;
     /// Does one step of background merging, and says whether there was one to do.
     fn compact(&self) -> Result<bool, DiskError>;
     fn slots(&self) -> Result<Vec<Slot>, DiskError>;
@@ -185,10 +243,42 @@ pub(crate) trait StateStore: Send + Sync {
         positions: Range<u64>,
         visit: &mut dyn FnMut(u64, Bytes) -> bool,
     ) -> Result<(), DiskError>;
-    fn view(&self, slot: Slot) -> View;
+    /// What it can read without the disk.
+    fn cache(&self) -> &dyn StateCache;
+    /// It reads no disk itself.
+    fn snapshot(&self, slot: Slot) -> Box<dyn Snapshot>;
+    /// Replaces the records that [`DiskError::DamagedRecords`] named, if these are all of them.
+    fn repair(&self, slot: Slot, log: u64, records: &[(u64, Bytes)]) -> Result<bool, DiskError>;
+    /// Gives the unused slot `to` the keys and history that `from` has at the first step.
+    fn duplicate(self: Arc<Self>, from: Slot, to: Slot) -> Steps;
+    /// Deletes the data that was set aside as damaged, to make room for the rebuild.
+    fn discard_damaged(&self) -> Result<(), DiskError>;
     /// Deletes a bounded part of a slot from `from` on, and says where to go on, if anywhere.
     fn erase(&self, slot: Slot, from: Bytes) -> Result<Option<Bytes>, DiskError>;
 }
+
+/// The reads of a [`StateStore`], as far as memory can answer them.
+pub(crate) trait StateCache {
+    fn get(&self, slot: Slot, key: &[u8]) -> Result<Option<Bytes>, Miss>;
+    fn scan(
+        &self,
+        slot: Slot,
+        prefix: &[u8],
+        from: Bound<&[u8]>,
+        visit: &mut dyn FnMut(Bytes, Bytes) -> bool,
+    ) -> Result<(), Miss>;
+    fn records(
+        &self,
+        slot: Slot,
+        log: u64,
+        positions: Range<u64>,
+        visit: &mut dyn FnMut(u64, Bytes) -> bool,
+    ) -> Result<(), Miss>;
+}
+
+/// Only the disk can answer a read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Miss;
 
 #[derive(Clone)]
 pub(crate) struct StateWrite {
@@ -198,9 +288,38 @@ pub(crate) struct StateWrite {
     pub records: Arc<Records>,
 }
 
-/// One item of a [`View`].
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Piece {
-    Key(Bytes, Bytes),
-    Record(u64, u64, Bytes),
+impl StateWrite {
+    pub(crate) fn of_checkpoint(slot: Slot, checkpoint: Bytes) -> Self {
+        Self { slot, checkpoint: Some(checkpoint), keys: Arc::default(), records: Arc::default() }
+    }
+}
+
+/// All of a slot as it was at one moment, for reading much of it once.
+pub(crate) trait Snapshot: Send + Sync {
+    /// The keys from `from` on.
+    fn keys(&self, from: &[u8]) -> Pairs;
+    /// The first log from `from` on that has a record.
+    fn next_log(&self, from: u64) -> Result<Option<u64>, DiskError>;
+    /// The position of a log's last record.
+    fn last(&self, log: u64) -> Result<Option<u64>, DiskError>;
+    fn records(
+        &self,
+        log: u64,
+        positions: Range<u64>,
+        visit: &mut dyn FnMut(u64, Bytes) -> bool,
+    ) -> Result<(), DiskError>;
+}
+
+/// The size at which history leaves the lowest tier, and the factor for each further one.
+#[derive(Clone, Copy)]
+pub(crate) struct Tiers {
+    pub first_bytes: u64,
+    pub growth: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Regrouped {
+    pub has_more: bool,
+    /// The slots that could not be read.
+    pub failures: Vec<(Slot, DiskError)>,
 }

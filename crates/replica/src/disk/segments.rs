@@ -1,7 +1,7 @@
-//! History, written once to append-only files: a folder of numbered segments per slot.
+//! History's files: append-only segments, in a folder for each slot.
 //!
-//! The unit is a *run*: one log's records from one flush, side by side, under one checksum. The
-//! index names runs, so bytes that a crash left at the end of a segment are simply never read.
+//! The unit is a *run*: consecutive records of one log, side by side, under one checksum. The index
+//! names runs, so bytes that a crash left at the end of a segment are simply never read.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -9,86 +9,135 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
-use super::{DiskError, FSYNC, Records, Slot, sync_folder};
+use super::{DiskError, FSYNC, RUN_BYTES, sync_folder};
 
 const SEGMENT_BYTES: u64 = 1 << 30;
-/// A run is closed at this size, which bounds what is read to get one record.
-const RUN_BYTES: usize = 16 << 10;
 
-/// Where a run is. The index keeps it under the run's log and last position.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Place {
-    segment: u32,
-    offset: u64,
-    length: usize,
+/// An entry of the index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Run {
+    pub log: u64,
+    /// Version 0.2.0 did not store it.
+    pub first: Option<u64>,
+    pub last: u64,
+    pub segment: u32,
+    pub offset: u64,
+    pub length: usize,
 }
 
-/// One slot's segments, with the one last read kept open.
+/// Runs on their way to a segment.
+#[derive(Default)]
+pub(super) struct Batch {
+    bytes: Vec<u8>,
+    closed: Vec<Run>,
+    open: Option<Run>,
+}
+
+/// One generation's segments, with the one last read kept open.
 pub(super) struct Segments {
     dir: PathBuf,
+    generation: u64,
     open: Option<(u32, File)>,
 }
 
-/// The files in a folder whose names are numbers.
-pub(super) fn numbered(dir: &Path) -> io::Result<Vec<u32>> {
-    let names =
-        fs::read_dir(dir)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>()?;
-    Ok(names.iter().filter_map(|name| name.to_str()?.parse().ok()).collect())
+/// Generation 0 is what version 0.2.0 wrote, so its names have no prefix.
+fn name(generation: u64, segment: u32) -> String {
+    if generation == 0 { segment.to_string() } else { format!("{generation}.{segment}") }
+}
+
+/// The segments in a slot's folder, each with its generation and number.
+pub(super) fn list(dir: &Path) -> io::Result<Vec<(u64, u32, PathBuf)>> {
+    let parse = |found: &str| {
+        let (generation, segment) = found.split_once('.').unwrap_or(("0", found));
+        let (generation, segment) = (generation.parse().ok()?, segment.parse().ok()?);
+        (name(generation, segment) == found).then(|| (generation, segment, dir.join(found)))
+    };
+    if !dir.try_exists()? {
+        return Ok(Vec::new());
+    }
+    let segment = |entry: fs::DirEntry| parse(entry.file_name().to_str()?);
+    fs::read_dir(dir)?.filter_map(|entry| entry.map(segment).transpose()).collect()
 }
 
 /// The checksum covers what the run is, so a right run in the wrong place fails it too.
-fn checksum(log: u64, last: u64, run: &[u8]) -> [u8; 4] {
+pub(super) fn checksum(log: u64, last: u64, run: &[u8]) -> [u8; 4] {
     let mut hasher = crc32fast::Hasher::new();
     [&log.to_le_bytes(), &last.to_le_bytes(), run].into_iter().for_each(|part| hasher.update(part));
     hasher.finalize().to_le_bytes()
 }
 
-impl Segments {
-    pub(super) fn new(root: &Path, slot: Slot) -> Self {
-        Self { dir: root.join(slot.to_string()), open: None }
+/// A run's records with their positions, if it is whole.
+pub(super) fn parse(log: u64, last: u64, bytes: &Bytes) -> Option<Vec<(u64, Bytes)>> {
+    let (mut rest, _) =
+        bytes.split_last_chunk().filter(|(run, sum)| checksum(log, last, run) == **sum)?;
+    let (mut records, mut pos) = (Vec::new(), 0_u64);
+    while !rest.is_empty() {
+        let ((gap, record), after) = postcard::take_from_bytes::<(u64, &[u8])>(rest).ok()?;
+        (pos, rest) = (pos.checked_add(gap).filter(|_| gap > 0 || records.is_empty())?, after);
+        records.push((pos, bytes.slice_ref(record)));
+    }
+    (records.last()?.0 == last).then_some(records)
+}
+
+impl Batch {
+    /// Within a log, positions must rise.
+    pub(super) fn push(&mut self, log: u64, pos: u64, record: &[u8]) {
+        if self.open.is_some_and(|run| run.log != log) {
+            self.close();
+        }
+        let offset = self.bytes.len() as u64;
+        let empty = Run { log, first: Some(pos), last: 0, segment: 0, offset, length: 0 };
+        let run = self.open.get_or_insert(empty);
+        let gap = pos - std::mem::replace(&mut run.last, pos);
+        postcard::to_io(&(gap, record.len()), &mut self.bytes).expect("numbers always serialise");
+        self.bytes.extend_from_slice(record);
+        if self.bytes.len() - run.offset as usize >= RUN_BYTES {
+            self.close();
+        }
     }
 
-    /// Appends and syncs `records`, and returns each run's log, last position and place, in order.
-    pub(super) fn append(&self, records: &Records) -> Result<Vec<(u64, u64, Place)>, DiskError> {
+    /// Ends the current run, and gives all that there are.
+    pub(super) fn close(&mut self) -> &[Run] {
+        if let Some(run) = self.open.take() {
+            let start = run.offset as usize;
+            self.bytes.extend_from_slice(&checksum(run.log, run.last, &self.bytes[start..]));
+            self.closed.push(Run { length: self.bytes.len() - start, ..run });
+        }
+        &self.closed
+    }
+
+    pub(super) fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl Segments {
+    pub(super) fn new(dir: &Path, generation: u64) -> Self {
+        Self { dir: dir.into(), generation, open: None }
+    }
+
+    /// Appends and syncs a batch, and says where its runs are.
+    pub(super) fn append(&self, mut batch: Batch) -> Result<Vec<Run>, DiskError> {
+        if batch.close().is_empty() {
+            return Ok(Vec::new());
+        }
         let (segment, mut file) = self.last_segment()?;
         let end = file.metadata()?.len();
-        let mut bytes = Vec::with_capacity(records.values().map(|record| record.len() + 12).sum());
-        let (mut runs, mut start, mut before) = (Vec::new(), 0, 0);
-        let mut records = records.iter().peekable();
-        while let Some((&(log, pos), record)) = records.next() {
-            postcard::to_io(&(pos - before, record.len()), &mut bytes)
-                .expect("numbers always serialise");
-            bytes.extend_from_slice(record);
-            before = pos;
-            if bytes.len() - start >= RUN_BYTES
-                || records.peek().is_none_or(|((next, _), _)| *next != log)
-            {
-                bytes.extend_from_slice(&checksum(log, pos, &bytes[start..]));
-                runs.push((
-                    log,
-                    pos,
-                    Place { segment, offset: end + start as u64, length: bytes.len() - start },
-                ));
-                (start, before) = (bytes.len(), 0);
-            }
-        }
-        file.write_all(&bytes).or_else(|error| file.set_len(end).and(Err(error)))?;
+        file.write_all(&batch.bytes).or_else(|error| file.set_len(end).and(Err(error)))?;
         if FSYNC {
             // After a failed sync nothing is known of the file, whatever the cause.
             file.sync_data().map_err(|error| DiskError::Failed(error.to_string()))?;
         }
-        Ok(runs)
+        let placed = |run: Run| Run { segment, offset: end + run.offset, ..run };
+        Ok(batch.closed.into_iter().map(placed).collect())
     }
 
     fn last_segment(&self) -> io::Result<(u32, File)> {
         fs::create_dir_all(&self.dir)?;
-        for segment in numbered(&self.dir)?.into_iter().max().unwrap_or(0).. {
-            let file = File::options()
-                .append(true)
-                .create(true)
-                .open(self.dir.join(segment.to_string()))?;
+        let own = list(&self.dir)?.into_iter().filter(|found| found.0 == self.generation);
+        for segment in own.map(|found| found.1).max().unwrap_or(0)..u32::MAX {
+            let file = File::options().append(true).create(true).open(self.path(segment))?;
             match file.metadata()?.len() {
                 SEGMENT_BYTES.. => continue,
                 0 => self.dir.ancestors().take(2).try_for_each(sync_folder)?,
@@ -100,37 +149,21 @@ impl Segments {
     }
 
     /// A run's records, with their positions.
-    pub(super) fn read(
-        &mut self,
-        log: u64,
-        last: u64,
-        place: Place,
-    ) -> Result<Vec<(u64, Bytes)>, DiskError> {
-        let file = match self.open.take().filter(|(segment, _)| *segment == place.segment) {
+    pub(super) fn read(&mut self, run: &Run) -> Result<Vec<(u64, Bytes)>, DiskError> {
+        let file = match self.open.take().filter(|(segment, _)| *segment == run.segment) {
             Some((_, file)) => file,
-            None => File::open(self.dir.join(place.segment.to_string()))?,
+            None => File::open(self.path(run.segment))?,
         };
-        let mut bytes = vec![0; place.length];
-        file.read_exact_at(&mut bytes, place.offset)?;
-        self.open = Some((place.segment, file));
-        let bytes = Bytes::from(bytes);
-        let damaged =
-            || DiskError::Damaged(format!("a run in {} fails its checksum", self.dir.display()));
-        let (mut rest, _) = bytes
-            .split_last_chunk()
-            .filter(|(run, sum)| checksum(log, last, run) == **sum)
-            .ok_or_else(damaged)?;
-        let (mut records, mut pos) = (Vec::new(), 0);
-        while !rest.is_empty() {
-            let ((gap, record), after) =
-                postcard::take_from_bytes::<(u64, &[u8])>(rest).map_err(|_| damaged())?;
-            (pos, rest) = (pos + gap, after);
-            records.push((pos, bytes.slice_ref(record)));
-        }
-        Ok(records)
+        let mut bytes = vec![0; run.length];
+        file.read_exact_at(&mut bytes, run.offset)?;
+        self.open = Some((run.segment, file));
+        parse(run.log, run.last, &bytes.into()).ok_or_else(|| {
+            let path = self.path(run.segment);
+            DiskError::Damaged(format!("a run in {} fails its checksum", path.display()))
+        })
     }
 
-    pub(super) fn erase(&self) -> io::Result<()> {
-        if self.dir.exists() { fs::remove_dir_all(&self.dir) } else { Ok(()) }
+    fn path(&self, segment: u32) -> PathBuf {
+        self.dir.join(name(self.generation, segment))
     }
 }

@@ -8,9 +8,11 @@ use std::fs::{self, File};
 use std::io::{Result, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use raft_engine::env::{DefaultFileSystem, FileSystem, Permission};
+
+use super::log_file::LogFile;
 
 pub(super) const FILE_BYTES: u64 = 8 << 20;
 /// Enough for what is written between two flushes.
@@ -19,6 +21,8 @@ const MOST_SPARES: usize = 5;
 /// The log's file system. A spare also takes the writes that must go on once the disk is full.
 pub(super) struct Spares {
     dir: PathBuf,
+    /// Files that the log has let go of. They stay until its manifest no longer names them.
+    purged: Mutex<Vec<PathBuf>>,
 }
 
 fn is_log_file(path: &Path) -> bool {
@@ -35,7 +39,24 @@ fn is_reusable(path: &Path) -> bool {
 
 impl Spares {
     pub(super) fn new(dir: &Path) -> Self {
-        Self { dir: dir.into() }
+        Self { dir: dir.into(), purged: Mutex::default() }
+    }
+
+    fn purged(&self) -> MutexGuard<'_, Vec<PathBuf>> {
+        self.purged.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(super) fn has_purged(&self) -> bool {
+        !self.purged().is_empty()
+    }
+
+    /// Deletes the purged files, or keeps them as spares.
+    pub(super) fn release_purged(&self) -> Result<()> {
+        let purged = std::mem::take(&mut *self.purged());
+        purged.iter().try_for_each(|path| match is_reusable(path) {
+            true => self.keep(path),
+            false => fs::remove_file(path),
+        })
     }
 
     fn paths(&self) -> impl Iterator<Item = PathBuf> {
@@ -76,23 +97,27 @@ impl Spares {
 }
 
 impl FileSystem for Spares {
-    type Handle = <DefaultFileSystem as FileSystem>::Handle;
+    type Handle = LogFile;
     type Reader = <DefaultFileSystem as FileSystem>::Reader;
     type Writer = <DefaultFileSystem as FileSystem>::Writer;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> Result<Self::Handle> {
         match self.paths().find(|spare| is_log_file(path.as_ref()) && spare.exists()) {
             Some(spare) => self.reuse_and_open(spare.as_path(), path.as_ref()),
-            None => DefaultFileSystem.create(path),
+            None => {
+                DefaultFileSystem.create(&path)?;
+                self.open(path, Permission::ReadWrite)
+            }
         }
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> Result<()> {
-        if is_reusable(path.as_ref()) { self.keep(path.as_ref()) } else { fs::remove_file(path) }
+        self.purged().push(path.as_ref().into());
+        Ok(())
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> Result<Self::Handle> {
-        DefaultFileSystem.open(path, permission)
+        Ok(LogFile::new(path.as_ref(), permission))
     }
 
     fn rename<P: AsRef<Path>>(&self, from: P, to: P) -> Result<()> {
@@ -100,10 +125,10 @@ impl FileSystem for Spares {
     }
 
     fn new_reader(&self, handle: Arc<Self::Handle>) -> Result<Self::Reader> {
-        DefaultFileSystem.new_reader(handle)
+        DefaultFileSystem.new_reader(handle.descriptor()?)
     }
 
     fn new_writer(&self, handle: Arc<Self::Handle>) -> Result<Self::Writer> {
-        DefaultFileSystem.new_writer(handle)
+        DefaultFileSystem.new_writer(handle.descriptor()?)
     }
 }

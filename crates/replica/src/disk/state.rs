@@ -3,63 +3,38 @@
 use std::fs;
 use std::ops::{Bound, Range};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 
-use super::segments::{Segments, numbered};
-use super::tree::{Pairs, Tree};
-use super::{DiskError, Piece, Slot, StateStore, StateWrite, View, sync_folder};
+use super::flushed::Flushed;
+use super::index::{CHECKPOINT, Index, KEY, LAYOUT, PREFIX_BYTES, key};
+use super::layout::{Generation, Layout};
+use super::recent::RecentRuns;
+use super::regroup::Pins;
+use super::segments::{self, Batch, Segments};
+use super::tree::{Change, Changes, Keys, Tree};
+use super::{
+    DiskError, Miss, Pairs, Regrouped, Slot, Snapshot, StateStore, StateWrite, Steps, Tiers,
+    sync_folder,
+};
+use crate::stored;
 
 const ERASE_STEP_KEYS: usize = 200_000;
+const DUPLICATE_STEP_BYTES: usize = 8 << 20;
 /// A file by this name says that the tree was found to be damaged.
-const CONDEMNED: &str = "condemned";
-
-// A key in the tree is its slot, one of these, and then its own bytes.
-const CHECKPOINT: u8 = 0;
-const KEY: u8 = 1;
-const RUN: u8 = 2;
-const PREFIX_BYTES: usize = 5;
+pub(super) const CONDEMNED: &str = "condemned";
 
 pub(super) struct State {
     tree: Tree,
     dir: PathBuf,
     history: PathBuf,
+    pub(super) pins: Pins,
+    recent: Arc<RecentRuns>,
 }
 
-fn key(slot: Slot, space: u8, rest: &[u8]) -> Vec<u8> {
-    [&slot.to_be_bytes()[..], &[space], rest].concat()
-}
-
-/// Each number is its length and then its significant bytes, which is short and sorts rightly.
-fn run_key(slot: Slot, log: u64, last: u64) -> Vec<u8> {
-    let mut key = Vec::with_capacity(PREFIX_BYTES + 18);
-    key.extend(slot.to_be_bytes().into_iter().chain([RUN]));
-    for number in [log, last] {
-        let zeros = number.leading_zeros() as usize / 8;
-        key.push(8 - zeros as u8);
-        key.extend_from_slice(&number.to_be_bytes()[zeros..]);
-    }
-    key
-}
-
-fn take_number(bytes: &[u8]) -> Option<(u64, &[u8])> {
-    let (length, rest) = bytes.split_first()?;
-    let (digits, rest) = rest.split_at_checked(usize::from(*length))?;
-    Some((digits.iter().fold(0, |number, digit| number << 8 | u64::from(*digit)), rest))
-}
-
-/// The log and the records of the run that an index entry names.
-fn read_run(
-    segments: &mut Segments,
-    (key, place): (Bytes, Bytes),
-) -> Result<(u64, Vec<(u64, Bytes)>), DiskError> {
-    let parse = || {
-        let (log, rest) = take_number(&key[PREFIX_BYTES..])?;
-        Some((log, take_number(rest)?.0, postcard::from_bytes(&place).ok()?))
-    };
-    let (log, last, place) =
-        parse().ok_or_else(|| DiskError::Damaged("a bad index entry".into()))?;
-    Ok((log, segments.read(log, last, place)?))
+pub(super) fn put_layout(slot: Slot, layout: &Layout) -> (Vec<u8>, Change) {
+    (key(slot, LAYOUT, &[]), Change::Put(stored::encode(layout).into()))
 }
 
 impl State {
@@ -71,14 +46,68 @@ impl State {
         fs::create_dir_all(&history)?;
         let tree = Tree::open(&dir.join("tree"), cache_bytes)?;
         sync_folder(dir)?;
-        Ok(Self { tree, dir: dir.into(), history })
+        Ok(Self { tree, dir: dir.into(), history, pins: Pins::default(), recent: Arc::default() })
+    }
+
+    pub(super) fn flushed(&self, slot: Slot) -> Flushed {
+        let _pin = self.pins.pin(slot);
+        let (dir, version) = (self.folder(slot), self.tree.version());
+        Flushed { slot, dir, version, layout: OnceLock::new(), recent: None, _pin }
+    }
+
+    /// Makes a batch durable in a generation, and adds its runs to `changes`.
+    pub(super) fn append(
+        &self,
+        flushed: &Flushed,
+        generation: &mut Generation,
+        batch: Batch,
+        changes: &mut Changes,
+    ) -> Result<(), DiskError> {
+        let index = Index::of(flushed.slot, generation.number);
+        for run in Segments::new(&flushed.dir, generation.number).append(batch)? {
+            generation.bytes += run.length as u64;
+            changes.push(index.put(&run));
+        }
+        Ok(())
+    }
+
+    pub(super) fn commit(&self, mut changes: Changes) -> Result<(), DiskError> {
+        changes.sort_by(|a, b| a.0.cmp(&b.0));
+        self.condemn_if_damaged(self.tree.write(changes))
+    }
+
+    fn add(&self, writes: &[StateWrite], sorted: bool) -> Result<(), DiskError> {
+        let mut changes = Changes::new();
+        for writes in writes.chunk_by(|a, b| a.slot == b.slot) {
+            let (slot, mut batch) = (writes[0].slot, Batch::default());
+            for StateWrite { checkpoint, keys, records, .. } in writes {
+                let checkpoint = checkpoint.clone().map(Change::Put);
+                changes.extend(checkpoint.map(|change| (key(slot, CHECKPOINT, &[]), change)));
+                changes.extend(keys.iter().map(|(name, value)| {
+                    (key(slot, KEY, name), value.clone().map_or(Change::Delete, Change::Put))
+                }));
+                records.iter().for_each(|(&(log, pos), record)| batch.push(log, pos, record));
+                batch.close();
+            }
+            if !batch.bytes().is_empty() {
+                let flushed = self.flushed(slot);
+                let mut layout = self.condemn_if_damaged(flushed.layout().cloned())?;
+                self.append(&flushed, layout.for_new(sorted), batch, &mut changes)?;
+                changes.push(put_layout(slot, &layout));
+            }
+        }
+        self.commit(changes)
+    }
+
+    fn folder(&self, slot: Slot) -> PathBuf {
+        self.history.join(slot.to_string())
     }
 
     fn between(&self, from: Vec<u8>, to: Vec<u8>) -> Pairs {
-        self.tree.range((Bound::Included(from), Bound::Excluded(to)))
+        self.tree.version().range((Bound::Included(from), Bound::Excluded(to)))
     }
 
-    /// A damaged table can be neither compacted nor erased, so the next start leaves it all behind.
+    /// A damaged table can be neither compacted nor erased, so the next start salvages the rest.
     fn condemn_if_damaged<T>(&self, outcome: Result<T, DiskError>) -> Result<T, DiskError> {
         if let Err(DiskError::Damaged(cause)) = &outcome {
             fs::write(self.dir.join(CONDEMNED), cause)?;
@@ -91,38 +120,90 @@ impl State {
         let step = pairs
             .by_ref()
             .take(ERASE_STEP_KEYS)
-            .map(|pair| pair.map(|(key, _)| (key.to_vec(), None)));
+            .map(|pair| pair.map(|(key, _)| (key.to_vec(), Change::Delete)));
         self.tree.write(step.collect::<Result<_, _>>()?)?;
         Ok(pairs.next().transpose()?.map(|(key, _)| key))
+    }
+
+    /// Gives `to` the segments of `from`, and returns the pairs that go with them. Both may append
+    /// to a file that they share, since each names only its own runs.
+    fn link(&self, from: Slot, to: Slot) -> Result<Pairs, DiskError> {
+        let folder = self.folder(to);
+        fs::create_dir_all(&folder)?;
+        for (_, _, path) in segments::list(&self.folder(from))? {
+            // Not every file system has hard links, and a copy can do without a duplicate.
+            fs::hard_link(&path, folder.join(path.file_name().unwrap_or_default()))
+                .map_err(|error| DiskError::Damaged(format!("it can't be linked: {error}")))?;
+        }
+        let synced = folder.ancestors().take(2).try_for_each(sync_folder);
+        synced.map_err(|error| failed_write(error.into()))?;
+        Ok(self.tree.version().sweep(&key(from, KEY, &[]), &key(from + 1, 0, &[])))
+    }
+}
+
+/// A slot's keys from `from` on that start with `prefix`.
+fn under(slot: Slot, prefix: &[u8], from: Bound<&[u8]>) -> Keys {
+    let end = lsm_tree::range::prefix_to_range(&key(slot, KEY, prefix)).1;
+    (from.map(|name| key(slot, KEY, name)), end.map(|end| end.to_vec()))
+}
+
+impl super::StateCache for State {
+    fn get(&self, slot: Slot, name: &[u8]) -> Result<Option<Bytes>, Miss> {
+        self.tree.version().cached.get(&key(slot, KEY, name))
+    }
+
+    fn scan(
+        &self,
+        slot: Slot,
+        prefix: &[u8],
+        from: Bound<&[u8]>,
+        visit: &mut dyn FnMut(Bytes, Bytes) -> bool,
+    ) -> Result<(), Miss> {
+        let visit = &mut |key: Bytes, value| visit(key.slice(PREFIX_BYTES..), value);
+        self.tree.version().cached.range(under(slot, prefix, from), visit)
+    }
+
+    fn records(
+        &self,
+        _: Slot,
+        _: u64,
+        _: Range<u64>,
+        _: &mut dyn FnMut(u64, Bytes) -> bool,
+    ) -> Result<(), Miss> {
+        Err(Miss)
+    }
+}
+
+/// Tells a duplicate's failed write, which ends the node, from damage to the original, which does not.
+fn failed_write(error: DiskError) -> DiskError {
+    match error {
+        DiskError::Damaged(cause) => DiskError::Failed(cause),
+        other => other,
     }
 }
 
 impl StateStore for State {
     fn write(&self, writes: &[StateWrite]) -> Result<(), DiskError> {
-        let mut sorted = Vec::new();
-        for StateWrite { slot, checkpoint, keys, records } in writes {
-            sorted.extend(
-                checkpoint
-                    .iter()
-                    .map(|checkpoint| (key(*slot, CHECKPOINT, &[]), Some(checkpoint.clone()))),
-            );
-            sorted.extend(keys.iter().map(|(name, value)| (key(*slot, KEY, name), value.clone())));
-            if !records.is_empty() {
-                for (log, last, place) in Segments::new(&self.history, *slot).append(records)? {
-                    let place = postcard::to_stdvec(&place).expect("numbers always serialise");
-                    sorted.push((run_key(*slot, log, last), Some(place.into())));
-                }
-            }
-        }
-        self.condemn_if_damaged(self.tree.write(sorted))
+        self.add(writes, false)
+    }
+
+    fn load(&self, writes: &[StateWrite]) -> Result<(), DiskError> {
+        self.add(writes, true)
     }
 
     fn compact(&self) -> Result<bool, DiskError> {
         self.condemn_if_damaged(self.tree.compact())
     }
 
+    fn regroup(&self, slots: &[Slot], tiers: Tiers, room: u64) -> Result<Regrouped, DiskError> {
+        self.regroup_step(slots, tiers, room)
+    }
+
     fn slots(&self) -> Result<Vec<Slot>, DiskError> {
-        let mut slots = numbered(&self.history)?;
+        let mut slots = Vec::new();
+        for entry in fs::read_dir(&self.history)? {
+            slots.extend(entry?.file_name().to_str().and_then(|name| name.parse::<Slot>().ok()));
+        }
         let mut from = 0;
         while let Some((found, _)) =
             self.between(key(from, 0, &[]), key(Slot::MAX, 0, &[])).next().transpose()?
@@ -137,11 +218,11 @@ impl StateStore for State {
     }
 
     fn checkpoint(&self, slot: Slot) -> Result<Option<Bytes>, DiskError> {
-        self.tree.get(&key(slot, CHECKPOINT, &[]))
+        self.tree.version().get(&key(slot, CHECKPOINT, &[]))
     }
 
     fn get(&self, slot: Slot, name: &[u8]) -> Result<Option<Bytes>, DiskError> {
-        self.tree.get(&key(slot, KEY, name))
+        self.tree.version().get(&key(slot, KEY, name))
     }
 
     fn scan(
@@ -151,9 +232,7 @@ impl StateStore for State {
         from: Bound<&[u8]>,
         visit: &mut dyn FnMut(Bytes, Bytes) -> bool,
     ) -> Result<(), DiskError> {
-        let end =
-            lsm_tree::range::prefix_to_range(&key(slot, KEY, prefix)).1.map(|end| end.to_vec());
-        for pair in self.tree.range((from.map(|name| key(slot, KEY, name)), end)) {
+        for pair in self.tree.version().range(under(slot, prefix, from)) {
             let (key, value) = pair?;
             if !visit(key.slice(PREFIX_BYTES..), value) {
                 break;
@@ -169,40 +248,70 @@ impl StateStore for State {
         positions: Range<u64>,
         visit: &mut dyn FnMut(u64, Bytes) -> bool,
     ) -> Result<(), DiskError> {
-        let mut segments = Segments::new(&self.history, slot);
-        for entry in self.between(run_key(slot, log, positions.start), run_key(slot, log, u64::MAX))
-        {
-            let (_, records) = read_run(&mut segments, entry?)?;
-            let mut records = records.into_iter().filter(|(pos, _)| *pos >= positions.start);
-            if !records.all(|(pos, record)| {
-                pos < positions.end && visit(pos, record) && pos + 1 < positions.end
-            }) {
-                break;
-            }
+        Flushed { recent: Some(self.recent.clone()), ..self.flushed(slot) }
+            .records(log, positions, visit)
+    }
+
+    fn cache(&self) -> &dyn super::StateCache {
+        self
+    }
+
+    fn snapshot(&self, slot: Slot) -> Box<dyn Snapshot> {
+        Box::new(self.flushed(slot))
+    }
+
+    fn repair(&self, slot: Slot, log: u64, records: &[(u64, Bytes)]) -> Result<bool, DiskError> {
+        let (flushed, mut batch) = (self.flushed(slot), Batch::default());
+        if !records.is_sorted_by(|a, b| a.0 < b.0) {
+            return Ok(false);
         }
+        records.iter().for_each(|(pos, record)| batch.push(log, *pos, record));
+        let (&[new], Ok(layout)) = (batch.close(), flushed.layout()) else { return Ok(false) };
+        // The same records make the same bytes, so any other length shows that some are missing.
+        let has_it = |generation: &&Generation| {
+            let old = flushed.runs(generation, (log, new.last), (log, new.last)).next();
+            old.is_some_and(|old| old.is_ok_and(|old| old.length == new.length))
+        };
+        let Some(generation) = layout.generations.iter().find(has_it) else { return Ok(false) };
+        let mut changes = Changes::new();
+        self.append(&flushed, &mut generation.clone(), batch, &mut changes)?;
+        self.commit(changes).map(|()| true)
+    }
+
+    fn duplicate(self: Arc<Self>, from: Slot, to: Slot) -> Steps {
+        let mut rest = None;
+        Box::new(move || {
+            let pairs = match &mut rest {
+                Some(pairs) => pairs,
+                None => rest.insert(self.link(from, to)?),
+            };
+            let (mut changes, mut bytes) = (Changes::new(), 0);
+            while bytes < DUPLICATE_STEP_BYTES
+                && let Some((name, value)) = pairs.next().transpose()?
+            {
+                bytes += name.len() + value.len();
+                let (space, name) = (name[PREFIX_BYTES - 1], &name[PREFIX_BYTES..]);
+                changes.push((key(to, space, name), Change::Put(value)));
+            }
+            self.commit(changes).map_err(failed_write).map(|()| bytes >= DUPLICATE_STEP_BYTES)
+        })
+    }
+
+    fn discard_damaged(&self) -> Result<(), DiskError> {
+        let damaged = self.dir.with_file_name("damaged");
+        tracing::warn!(folder = ?damaged, "short of space, and every shard serves; deleting the damaged data");
+        // Failing to is no reason to stop the node.
+        fs::remove_dir_all(&damaged)
+            .unwrap_or_else(|error| tracing::warn!(%error, "it can't be deleted"));
         Ok(())
     }
 
-    fn view(&self, slot: Slot) -> View {
-        let mut segments = Segments::new(&self.history, slot);
-        let mut pieces = move |(key, value): (Bytes, Bytes)| {
-            if key[PREFIX_BYTES - 1] == KEY {
-                return Ok(vec![Ok(Piece::Key(key.slice(PREFIX_BYTES..), value))]);
-            }
-            let (log, records) = read_run(&mut segments, (key, value))?;
-            Ok(records
-                .into_iter()
-                .map(|(pos, record)| Ok(Piece::Record(log, pos, record)))
-                .collect())
-        };
-        let pairs = self.tree.sweep(&key(slot, KEY, &[]), &key(slot + 1, 0, &[]));
-        Box::new(pairs.flat_map(move |pair| {
-            pair.and_then(&mut pieces).unwrap_or_else(|error| vec![Err(error)])
-        }))
-    }
-
     fn erase(&self, slot: Slot, from: Bytes) -> Result<Option<Bytes>, DiskError> {
-        Segments::new(&self.history, slot).erase()?;
+        if self.folder(slot).exists() {
+            fs::remove_dir_all(self.folder(slot))?;
+        }
+        self.pins.forget(slot);
+        self.recent.forget(slot);
         self.condemn_if_damaged(self.erase_keys(slot, from.to_vec().max(key(slot, 0, &[]))))
     }
 }

@@ -7,7 +7,7 @@ use std::fs;
 use std::ops::Bound;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
-use std::sync::{Arc, PoisonError, RwLock};
+use std::sync::{Arc, Mutex, PoisonError, RwLock};
 
 use bytes::Bytes;
 use lsm_tree::compaction::Leveled;
@@ -21,32 +21,49 @@ use lsm_tree::{
 };
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::DiskError;
+use super::cached::{CachedTables, Opener};
+use super::{DiskError, Pairs, strays};
 
 const OPEN_FILES: usize = 256;
 const TABLE_BYTES: u64 = 16 << 20;
 /// Compaction starts at the first number of fresh tables, and writers help at the second.
 const FRESH_TABLES: (u8, usize) = (6, 24);
+/// Past this many, writers wait for compaction. `lsm-tree` stores their number in one byte, and can't
+/// open a tree again that had more than 255.
+const MOST_FRESH_TABLES: usize = 64;
 /// How much of the newest tables is checked at a start.
 const VERIFY_BYTES: u64 = 64 << 20;
 
 pub(super) type Keys = (Bound<Vec<u8>>, Bound<Vec<u8>>);
-pub(super) type Pairs = Box<dyn Iterator<Item = Result<(Bytes, Bytes), DiskError>> + Send>;
+pub(super) type Changes = Vec<(Vec<u8>, Change)>;
+type Range = Box<dyn DoubleEndedIterator<Item = Result<(Bytes, Bytes), DiskError>> + Send>;
+
+pub(super) enum Change {
+    Put(Bytes),
+    Delete,
+    /// Deletes a key that was put once. The two vanish as soon as compaction brings them together.
+    Retract,
+}
 
 pub(super) struct Tree {
     tree: AnyTree,
-    readers: RwLock<Arc<Readers>>,
+    version: RwLock<Arc<Version>>,
+    /// Held during a compaction. A second one beside it would find the fresh tables taken, and do nothing.
+    compacting: Mutex<()>,
     /// Holds nothing.
     no_cache: Arc<Cache>,
+    opener: Arc<Opener>,
 }
 
 /// Reads of one version of the tree. The tree's own reads wait while it syncs a new version, which
 /// would stall the core thread. These are closures because a version's type can't be named.
-struct Readers {
+pub(super) struct Version {
     get: Box<GetFn>,
-    range: Box<dyn Fn(Keys) -> Pairs + Send + Sync>,
+    range: Box<dyn Fn(Keys) -> Range + Send + Sync>,
     /// The tables of each run, in order. Their files last as long as they do.
     runs: Vec<Vec<Table>>,
+    pub cached: CachedTables,
+    no_cache: Arc<Cache>,
 }
 
 type GetFn = dyn Fn(&[u8]) -> lsm_tree::Result<Option<Bytes>> + Send + Sync;
@@ -60,12 +77,18 @@ impl From<lsm_tree::Error> for DiskError {
     }
 }
 
-impl Readers {
-    fn of(tree: &AnyTree) -> Arc<Self> {
+impl Version {
+    fn of(
+        tree: &AnyTree,
+        no_cache: Arc<Cache>,
+        opener: &Arc<Opener>,
+        earlier: &CachedTables,
+    ) -> Arc<Self> {
         let (tables, version) =
             (tree.current_version(), tree.get_version_history_lock().latest_version());
         let runs = tables.iter_levels().flat_map(|level| level.iter());
-        let runs = runs.map(|run| run.iter().cloned().collect()).collect();
+        let runs: Vec<_> = runs.map(|run| run.iter().cloned().collect()).collect();
+        let cached = opener.open(&runs, earlier);
         let get = move |key: &[u8]| {
             let hash = standard_bloom::Builder::get_hash(key);
             let runs = tables.iter_levels().flat_map(|level| level.iter());
@@ -79,26 +102,76 @@ impl Readers {
                 .map(|item| Bytes::copy_from_slice(&item.value)))
         };
         let range =
-            move |keys: Keys| -> Pairs {
+            move |keys: Keys| -> Range {
                 let items =
                     lsm_tree::Tree::create_internal_range(version.clone(), &keys, SeqNo::MAX, None);
                 Box::new(items.map(|item| {
                     Ok(item.map(|item| (item.key.user_key.into(), item.value.into()))?)
                 }))
             };
-        Arc::new(Self { get: Box::new(get), range: Box::new(range), runs })
+        Arc::new(Self { get: Box::new(get), range: Box::new(range), runs, cached, no_cache })
+    }
+
+    pub(super) fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        Ok((self.get)(key)?)
+    }
+
+    /// The pairs within `keys`.
+    pub(super) fn range(&self, keys: Keys) -> Range {
+        (self.range)(keys)
+    }
+
+    /// As [`Version::range`], for reading much, once. It goes to the files, and leaves the cache to the
+    /// blocks that are in use.
+    pub(super) fn sweep(self: &Arc<Self>, from: &[u8], to: &[u8]) -> Pairs {
+        let version = self.clone();
+        let bounds = (Bound::Included(from), Bound::Excluded(to));
+        let read_run = |run: &Vec<Table>| {
+            let overlaps = |table: &&Table| table.metadata.key_range.overlaps_with_bounds(&bounds);
+            let tables: Vec<_> = run.iter().filter(overlaps).cloned().collect();
+            let (keys, cache) = (UserKey::from(from)..UserKey::from(to), self.no_cache.clone());
+            tables.into_iter().flat_map(move |table| reopen(table, &cache).range(keys.clone()))
+        };
+        let newest = MvccStream::new(Merger::new(version.runs.iter().map(read_run).collect()));
+        Box::new(newest.filter_map(move |item| {
+            let _files = &version;
+            match item {
+                Ok(item) if item.is_tombstone() => None,
+                Ok(item) => Some(Ok((item.key.user_key.into(), item.value.into()))),
+                Err(error) => Some(Err(error.into())),
+            }
+        }))
     }
 }
 
 impl Tree {
     pub(super) fn open(dir: &Path, cache_bytes: u64) -> Result<Self, DiskError> {
+        let opened = Self::open_unverified(dir, cache_bytes)?;
+        let mut checked_bytes = 0;
+        for table in opened.tree.current_version().iter_tables() {
+            let path = dir.join(format!("tables/{}", table.id()));
+            checked_bytes += path.metadata()?.len();
+            if checked_bytes <= VERIFY_BYTES {
+                verify(&path, table.checksum().into_u128())?;
+            }
+        }
+        Ok(opened)
+    }
+
+    /// Damage to a table then shows only when its block is read.
+    pub(super) fn open_unverified(dir: &Path, cache_bytes: u64) -> Result<Self, DiskError> {
         verify_manifest(dir)?;
+        strays::move_out(&dir.join("tables"), |entry| {
+            let is_number = |name: &str| name.parse().is_ok_and(|id: u64| id.to_string() == name);
+            entry.path().is_dir() || !entry.file_name().to_str().is_some_and(is_number)
+        })?;
         let seqno = SequenceNumberCounter::default();
         let open = || {
             lsm_tree::Config::new(dir, seqno.clone(), seqno.clone())
                 .use_cache(Arc::new(Cache::with_capacity_bytes(cache_bytes)))
                 .use_descriptor_table(Some(Arc::new(DescriptorTable::new(OPEN_FILES))))
-                // Indexes and filters live in the cache, in pieces, so memory doesn't grow with the data.
+                // Indexes and filters live in the cache, in pieces. Only each table's top-level index
+                // stays in memory: about 0.7 MiB for each GiB of tables.
                 .index_block_pinning_policy(PinningPolicy::all(false))
                 .filter_block_pinning_policy(PinningPolicy::all(false))
                 .index_block_partitioning_policy(PartitioningPolicy::all(true))
@@ -107,62 +180,38 @@ impl Tree {
         };
         let tree = catch_unwind(open).map_err(DiskError::from_recovery)??;
         seqno.set(tree.get_highest_persisted_seqno().map_or(1, |highest| highest + 1));
-        let mut checked_bytes = 0;
-        for table in tree.current_version().iter_tables() {
-            let path = dir.join(format!("tables/{}", table.id()));
-            checked_bytes += path.metadata()?.len();
-            if checked_bytes <= VERIFY_BYTES {
-                verify(&path, table.checksum().into_u128())?;
-            }
-        }
         let no_cache = Arc::new(Cache::with_capacity_bytes(0));
-        Ok(Self { readers: RwLock::new(Readers::of(&tree)), no_cache, tree })
+        let opener = Opener::new(tree.id(), tree.tree_config().cache.clone())
+            .map_err(|error| DiskError::Failed(format!("/dev/null: {error}")))?;
+        let version = Version::of(&tree, no_cache.clone(), &opener, &CachedTables::default());
+        Ok(Self {
+            version: RwLock::new(version),
+            opener,
+            compacting: Mutex::default(),
+            no_cache,
+            tree,
+        })
     }
 
-    pub(super) fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
-        Ok((self.readers().get)(key)?)
-    }
-
-    /// The pairs within `keys` as they are now, however long the iterator is kept.
-    pub(super) fn range(&self, keys: Keys) -> Pairs {
-        (self.readers().range)(keys)
-    }
-
-    /// As [`Tree::range`], for reading much, once. It goes to the files, and leaves the cache to the
-    /// blocks that are in use.
-    pub(super) fn sweep(&self, from: &[u8], to: &[u8]) -> Pairs {
-        let readers = self.readers();
-        let bounds = (Bound::Included(from), Bound::Excluded(to));
-        let read_run = |run: &Vec<Table>| {
-            let overlaps = |table: &&Table| table.metadata.key_range.overlaps_with_bounds(&bounds);
-            let tables: Vec<_> = run.iter().filter(overlaps).cloned().collect();
-            let (keys, cache) = (UserKey::from(from)..UserKey::from(to), self.no_cache.clone());
-            tables.into_iter().flat_map(move |table| reopen(table, &cache).range(keys.clone()))
-        };
-        let newest = MvccStream::new(Merger::new(readers.runs.iter().map(read_run).collect()));
-        Box::new(newest.filter_map(move |item| {
-            let _files = &readers;
-            match item {
-                Ok(item) if item.is_tombstone() => None,
-                Ok(item) => Some(Ok((item.key.user_key.into(), item.value.into()))),
-                Err(error) => Some(Err(error.into())),
-            }
-        }))
-    }
-
-    /// Makes all of `sorted` durable, or none. `None` deletes.
-    pub(super) fn write(&self, sorted: Vec<(Vec<u8>, Option<Bytes>)>) -> Result<(), DiskError> {
+    /// Makes all of `sorted` durable, or none.
+    pub(super) fn write(&self, sorted: Changes) -> Result<(), DiskError> {
         if sorted.is_empty() {
             return Ok(());
         }
-        if self.tree.l0_run_count() > FRESH_TABLES.1 {
+        if self.tree.l0_run_count() > FRESH_TABLES.1 && self.compacting.try_lock().is_ok() {
             self.compact()?;
         }
+        while self.tree.l0_run_count() > MOST_FRESH_TABLES {
+            if !self.compact()? && self.tree.l0_run_count() > MOST_FRESH_TABLES {
+                return Err(DiskError::Failed("the tree can't be compacted".into()));
+            }
+        }
         let mut table = self.tree.ingestion()?;
-        for (key, value) in sorted {
-            match value {
-                Some(value) => table.write(&key[..], value)?,
-                None => table.write_tombstone(&key[..])?,
+        for (key, change) in sorted {
+            match change {
+                Change::Put(value) => table.write(&key[..], value)?,
+                Change::Delete => table.write_tombstone(&key[..])?,
+                Change::Retract => table.write_weak_tombstone(&key[..])?,
             }
         }
         table.finish()?;
@@ -172,6 +221,7 @@ impl Tree {
 
     /// Does one step of compaction, and says whether there was one to do.
     pub(super) fn compact(&self) -> Result<bool, DiskError> {
+        let _turn = self.compacting.lock().unwrap_or_else(PoisonError::into_inner);
         let before = self.tree.current_version().id();
         let strategy = Leveled::default()
             .with_table_target_size(TABLE_BYTES)
@@ -181,17 +231,19 @@ impl Tree {
         Ok(self.tree.current_version().id() != before)
     }
 
-    fn readers(&self) -> Arc<Readers> {
-        self.readers.read().unwrap_or_else(PoisonError::into_inner).clone()
+    /// The tree as it is now, however long that is kept.
+    pub(super) fn version(&self) -> Arc<Version> {
+        self.version.read().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
     fn publish(&self) {
         // One publisher at a time, so that an older version can't replace a newer one.
         let _turn = self.tree.get_flush_lock();
-        let readers = Readers::of(&self.tree);
+        let version =
+            Version::of(&self.tree, self.no_cache.clone(), &self.opener, &self.version().cached);
         let _freed_outside_the_lock = std::mem::replace(
-            &mut *self.readers.write().unwrap_or_else(PoisonError::into_inner),
-            readers,
+            &mut *self.version.write().unwrap_or_else(PoisonError::into_inner),
+            version,
         );
     }
 }
@@ -234,6 +286,29 @@ mod tests {
     use super::*;
 
     #[test]
+    fn writers_wait_for_a_long_compaction_before_the_tree_becomes_unreadable() {
+        let dir = tempfile::tempdir().unwrap();
+        let tree = Tree::open(dir.path(), 1 << 20).unwrap();
+        let write =
+            |n: u16| tree.write(vec![(vec![0], Change::Put(n.to_string().into()))]).unwrap();
+        std::thread::scope(|scope| {
+            let _compaction = tree.compacting.lock().unwrap();
+            let writer = scope.spawn(|| (0..300).for_each(write));
+            while tree.tree.l0_run_count() <= MOST_FRESH_TABLES {
+                std::thread::sleep(std::time::Duration::from_millis(5));
+            }
+            std::thread::sleep(std::time::Duration::from_millis(300));
+            assert_eq!(
+                (tree.tree.l0_run_count(), writer.is_finished()),
+                (MOST_FRESH_TABLES + 1, false)
+            );
+        });
+        drop(tree);
+        let reopened = Tree::open(dir.path(), 1 << 20).unwrap();
+        assert_eq!(reopened.version().get(&[0]), Ok(Some("299".into())));
+    }
+
+    #[test]
     fn a_sweep_reads_one_version_whole_and_caches_nothing() {
         let (dir, mut rng) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(1));
         let tree = Tree::open(dir.path(), 64 << 20).unwrap();
@@ -244,7 +319,9 @@ mod tests {
             let value =
                 |nth: usize| (!nth.is_multiple_of(5)).then(|| Bytes::from(vec![round; 8_000]));
             let batch: BTreeMap<_, _> = (0..800).map(|nth| (key(), value(nth))).collect();
-            tree.write(batch.clone().into_iter().collect()).unwrap();
+            let change = |value: Option<Bytes>| value.map_or(Change::Delete, Change::Put);
+            tree.write(batch.clone().into_iter().map(|(key, it)| (key, change(it))).collect())
+                .unwrap();
             model.extend(batch);
             while tree.compact().unwrap() {}
 
@@ -254,9 +331,9 @@ mod tests {
                 Some((Bytes::from(key.clone()), value.clone()?))
             };
             let expected: Vec<_> = model.range(from.clone()..to.clone()).filter_map(live).collect();
-            sweeps.push((tree.sweep(&from, &to), expected));
+            sweeps.push((tree.version().sweep(&from, &to), expected));
         }
-        assert!(tree.readers().runs.iter().any(|run| run.len() > 1));
+        assert!(tree.version().runs.iter().any(|run| run.len() > 1));
         let cached_bytes = || tree.tree.tree_config().cache.size();
         let before = cached_bytes();
         for (sweep, expected) in sweeps {

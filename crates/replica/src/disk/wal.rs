@@ -1,20 +1,42 @@
 //! The shared log, on `raft-engine`.
 
+use std::fs::{self, File};
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::path::Path;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use raft::eraftpb::Entry;
-use raft_engine::internals::{FileId, FileNameExt, LogQueue};
+use raft_engine::internals::{EventListener, FileBlockHandle, FileId, FileNameExt, LogQueue};
 use raft_engine::{Command, Engine, LogBatch, MessageExt, ReadableSize};
 
+use super::manifest::Manifest;
 use super::spares::{FILE_BYTES, Spares};
-use super::{DiskError, FSYNC, LogOp, LogStore, Slot, Space};
+use super::{DiskError, FSYNC, LogOp, LogStore, Slot, Space, strays};
 
 pub(super) struct Wal {
     engine: Engine<Spares>,
     spares: Arc<Spares>,
+    dir: PathBuf,
+    rewritten: Arc<Rewritten>,
+}
+
+/// Where the rewrite queue's last write ends: its file's number, and an offset.
+#[derive(Default)]
+struct Rewritten(Mutex<(u64, u64)>);
+
+impl Rewritten {
+    fn end(&self) -> MutexGuard<'_, (u64, u64)> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl EventListener for Rewritten {
+    fn on_append_log_file(&self, write: FileBlockHandle) {
+        if write.id.queue == LogQueue::Rewrite {
+            *self.end() = (write.id.seq, write.offset + write.len as u64);
+        }
+    }
 }
 
 struct Entries;
@@ -46,7 +68,15 @@ impl From<raft_engine::Error> for DiskError {
 
 impl Wal {
     pub(super) fn open(dir: &Path) -> Result<Self, DiskError> {
-        let spares = Arc::new(Spares::new(dir));
+        let (spares, rewritten) = (Arc::new(Spares::new(dir)), Arc::<Rewritten>::default());
+        strays::move_out(dir, |entry| {
+            let name = entry.file_name();
+            // It panics on a name that it can't slice, and takes a file's copy for that file.
+            let is_copy =
+                |name| FileId::parse_file_name(name).is_some_and(|id| id.build_file_name() != name);
+            name.to_str().is_none_or(|name| !name.is_ascii() || is_copy(name))
+        })?;
+        forget_cached_writes(dir)?;
         let config = raft_engine::Config {
             dir: dir
                 .to_str()
@@ -59,9 +89,30 @@ impl Wal {
             enable_log_recycle: false,
             ..raft_engine::Config::default()
         };
-        let engine = catch_unwind(|| Engine::open_with_file_system(config, spares.clone()));
-        let engine = engine.map_err(DiskError::from_recovery)??;
-        Ok(Self { engine, spares })
+        let open = || Engine::open_with(config, spares.clone(), vec![rewritten.clone()]);
+        let engine = catch_unwind(open).map_err(DiskError::from_recovery)??;
+        let (append, rewrite) =
+            (engine.file_span(LogQueue::Append), engine.file_span(LogQueue::Rewrite));
+        Manifest::load(dir)?.map_or(Ok(()), |manifest| manifest.check(dir, append, rewrite))?;
+        let last = FileId { queue: LogQueue::Rewrite, seq: rewrite.1 };
+        *rewritten.end() = (last.seq, last.build_file_path(dir).metadata()?.len());
+        let wal = Self { engine, spares, dir: dir.into(), rewritten };
+        wal.save_manifest()?;
+        Ok(wal)
+    }
+
+    fn save_manifest(&self) -> Result<(), DiskError> {
+        let (append, rewrite) =
+            (self.engine.file_span(LogQueue::Append), self.engine.file_span(LogQueue::Rewrite));
+        let (seq, end) = *self.rewritten.end();
+        let rewritten_bytes = if seq == rewrite.1 { end } else { 0 };
+        let saved = Manifest { append, rewrite, rewritten_bytes }.save(&self.dir);
+        saved.map_err(|error| DiskError::Failed(error.to_string()))
+    }
+
+    /// Changes whenever a purge lets go of a file.
+    fn first_files(&self) -> [u64; 2] {
+        [LogQueue::Append, LogQueue::Rewrite].map(|queue| self.engine.file_span(queue).0)
     }
 
     /// `raft-engine` reports a failed fsync by panicking.
@@ -84,6 +135,26 @@ impl Wal {
             .map_err(|error| DiskError::Failed(error.to_string()))?;
         Err(error.into())
     }
+}
+
+/// Makes recovery read what the disk holds. After a failed fsync, Linux keeps the pages that it could
+/// not write in its cache, marked as written. That ends the node, so only a queue's last file has any.
+fn forget_cached_writes(dir: &Path) -> std::io::Result<()> {
+    if !dir.exists() {
+        return Ok(());
+    }
+    let names = fs::read_dir(dir)?.map(|entry| Ok(entry?.file_name()));
+    let names = names.collect::<std::io::Result<Vec<_>>>()?;
+    let files = names.iter().filter_map(|name| FileId::parse_file_name(name.to_str()?));
+    for queue in [LogQueue::Append, LogQueue::Rewrite] {
+        if let Some(last) = files.clone().filter(|id| id.queue == queue).max_by_key(|id| id.seq) {
+            let file = File::open(last.build_file_path(dir))?;
+            // Only clean pages can be dropped. If this fails, the next start drops those too.
+            file.sync_data().map_err(std::io::Error::other)?;
+            rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+        }
+    }
+    Ok(())
 }
 
 impl LogStore for Wal {
@@ -127,19 +198,30 @@ impl LogStore for Wal {
         indexes: Range<u64>,
         max_bytes: usize,
     ) -> Result<Vec<Entry>, DiskError> {
-        let mut entries = Vec::new();
-        self.engine.fetch_entries_to::<Entries>(
-            slot.into(),
-            indexes.start,
-            indexes.end,
-            Some(max_bytes),
-            &mut entries,
-        )?;
-        Ok(entries)
+        loop {
+            let (mut entries, files) = (Vec::new(), self.first_files());
+            match self.engine.fetch_entries_to::<Entries>(
+                slot.into(),
+                indexes.start,
+                indexes.end,
+                Some(max_bytes),
+                &mut entries,
+            ) {
+                // A purge has moved the entries since they were looked up.
+                Err(_) if self.first_files() != files => {}
+                outcome => return Ok(outcome.map(|_| entries)?),
+            }
+        }
     }
 
     fn purge(&self) -> Result<(), DiskError> {
-        self.writing(LogQueue::Rewrite, || self.engine.purge_expired_files())
+        let outcome = self.writing(LogQueue::Rewrite, || self.engine.purge_expired_files());
+        // A purge that ran out of space may still have let go of some files.
+        if matches!(outcome, Ok(()) | Err(DiskError::Full)) && self.spares.has_purged() {
+            self.save_manifest()?;
+            self.spares.release_purged()?;
+        }
+        outcome
     }
 
     fn space(&self) -> Result<Space, DiskError> {
@@ -151,44 +233,4 @@ impl LogStore for Wal {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::fs;
-
-    use super::*;
-
-    fn put(wal: &Wal, value: Vec<u8>) {
-        wal.write(&[LogOp::Put(1, 0, value)]).unwrap();
-    }
-
-    #[test]
-    fn a_file_that_could_not_be_started_does_not_spoil_the_log() {
-        let (live, crashed) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-        let wal = Wal::open(live.path()).unwrap();
-        let out_of_space = || -> raft_engine::Result<()> {
-            fs::write(live.path().join("0000000000000002.raftlog"), [])?;
-            Err(std::io::Error::from(std::io::ErrorKind::StorageFull).into())
-        };
-        assert_eq!(wal.writing(LogQueue::Append, out_of_space), Err(DiskError::Full));
-        put(&wal, vec![7]);
-        for file in fs::read_dir(live.path()).unwrap().map(Result::unwrap) {
-            fs::copy(file.path(), crashed.path().join(file.file_name())).unwrap();
-        }
-        assert_eq!(Wal::open(crashed.path()).unwrap().get(1, 0), Some(vec![7]));
-    }
-
-    #[test]
-    fn no_spare_can_bring_old_writes_back() {
-        let dir = tempfile::tempdir().unwrap();
-        let file = |seq| dir.path().join(FileId { queue: LogQueue::Append, seq }.build_file_name());
-        drop(Wal::open(dir.path()).unwrap());
-        // Twice, a crash comes between a spare's renaming and the writing of its header.
-        fs::write(file(2), [0; 4_096]).unwrap();
-        let wal = Wal::open(dir.path()).unwrap();
-        (1..=20).for_each(|number| put(&wal, vec![number; 1 << 20]));
-        wal.purge().unwrap();
-        let next = wal.engine.file_span(LogQueue::Append).1 + 1;
-        drop(wal);
-        fs::rename(dir.path().join("spare-1"), file(next)).unwrap();
-        assert_eq!(Wal::open(dir.path()).unwrap().get(1, 0).unwrap()[0], 20);
-    }
-}
+mod tests;

@@ -1,26 +1,28 @@
 //! The safe return of a replica whose disk may be an old one.
 //!
 //! An old disk looks like any restart, but it has forgotten votes and entries that others rely on.
-//! So a replica takes no part after a start until it has asked its fellows where they stand. It
-//! then votes in no term that they have seen, and for no log shorter than the best of theirs.
+//! So in a new incarnation a replica takes no part until it has asked its fellows where they stand.
+//! It then votes in no term that they have seen, and for no log shorter than the best of theirs.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use raft::StateRole;
+
 use super::Group;
 use crate::context::Context;
-use crate::frame::{Item, Standing};
-use crate::stored::{Position, node_of};
+use crate::disk::LogOp;
+use crate::frame::{Answer, Item, Standing};
+use crate::incarnation::Incarnation;
+use crate::stored::{self, Members, Position, ReplicaId, WHOLE_IN_KEY, node_of};
 use crate::{Event, Machine, NodeId};
 
 #[derive(Clone)]
 pub(crate) struct Doubt {
     state: State,
-    /// Each node's latest answer since the doubt began.
-    answers: BTreeMap<NodeId, Option<Standing>>,
-    /// The last run ended with the replica cleared, so a witness to its end can clear it again.
-    was_cleared: bool,
-    /// It was on the disk when that turned out to be an old one. A later copy was not.
-    is_old: bool,
+    /// Each node's latest answer in this round of questions.
+    pub(super) answers: BTreeMap<NodeId, Answer>,
+    /// The incarnation in which the replica was created, or last cleared.
+    whole_in: Incarnation,
 }
 
 #[derive(Clone)]
@@ -31,19 +33,10 @@ enum State {
     Cleared,
 }
 
-/// What the node has learnt about its disk since it started.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Evidence {
-    None,
-    /// A peer watched the last run stop, and the disk has all that the peer saw.
-    Witnessed,
-    /// A peer saw the log further on than it is now.
-    RolledBack,
-}
-
 impl Doubt {
-    pub(crate) fn new(was_cleared: bool) -> Self {
-        Self { state: State::Waiting, answers: BTreeMap::new(), was_cleared, is_old: false }
+    pub(super) fn new(whole_in: Incarnation, is_cleared: bool) -> Self {
+        let state = if is_cleared { State::Cleared } else { State::Waiting };
+        Self { state, answers: BTreeMap::new(), whole_in }
     }
 
     pub(crate) fn is_waiting(&self) -> bool {
@@ -52,6 +45,10 @@ impl Doubt {
 
     pub(crate) fn is_cleared(&self) -> bool {
         matches!(self.state, State::Cleared)
+    }
+
+    pub(crate) fn forget_answers(&mut self) {
+        self.answers.clear();
     }
 
     /// Whether a candidate whose log ends here may have this replica's vote.
@@ -69,11 +66,21 @@ impl<M: Machine> Group<M> {
         self.doubt.is_cleared() && !self.kv.is_lost() && (!self.limping || self.is_leader())
     }
 
+    /// Whether it is known to have forgotten something, and has yet to catch up.
+    pub(crate) fn is_old(&self, cx: &Context<M>) -> bool {
+        self.doubt.whole_in.number < cx.incarnations.old_before
+    }
+
     /// Where it stands, for a node that has applied up to `applied`. `None` until it knows.
-    pub(crate) fn standing(&mut self, asker: NodeId, applied: Position) -> Option<Standing> {
+    pub(crate) fn standing(
+        &mut self,
+        cx: &Context<M>,
+        asker: NodeId,
+        applied: Position,
+    ) -> Option<Standing> {
         self.note_present(asker);
         // With no leader, this may be the only way for it to learn that it has become a voter.
-        if !self.is_leader() {
+        if !self.is_leader() && applied.index <= self.last().index {
             self.raft.raft.raft_log.maybe_commit(applied.index, applied.term);
         }
         (self.applied.at.index >= self.record.commit).then(|| Standing {
@@ -81,73 +88,93 @@ impl<M: Machine> Group<M> {
             term: self.term(),
             last: self.last(),
             members: self.applied.members.clone(),
+            proposed: self.proposed_members(),
             trusted: self.doubt.is_cleared(),
+            is_old: self.is_old(cx),
         })
     }
 
-    /// Asks every node that may hold the shard, if the replica is in doubt or may have been removed.
-    pub(crate) fn ask(&self, cx: &mut Context<M>, run: u32) {
-        let homes = cx.homes(self.shard());
-        if self.doubt.is_cleared() && homes.contains(&cx.me()) {
-            return;
+    /// Asks every node that may hold the shard, if the replica is in doubt, may have been removed, or
+    /// may have to go on without a majority.
+    pub(crate) fn ask(&mut self, cx: &mut Context<M>) {
+        let is_home = cx.homes(self.shard()).contains(&cx.me());
+        // The question also tells its fellows that a damaged replica is back.
+        if self.doubt.is_cleared() && is_home && !self.limping && self.lost_voters(cx).is_empty() {
+            return self.doubt.forget_answers();
         }
-        let mut nodes: BTreeSet<_> = self.newest_voters().chain(homes.iter().copied()).collect();
+        let mut nodes = self.everyone(cx);
         nodes.extend(cx.directory.get(&self.shard()).map(|(leader, _)| *leader));
-        nodes
-            .into_iter()
-            .for_each(|node| cx.links.send(node, &Item::Ask(self.shard(), run, self.applied.at)));
+        let question = Item::Ask(self.shard(), cx.round, self.applied.at);
+        nodes.into_iter().for_each(|node| cx.links.send(node, &question));
     }
 
-    pub(crate) fn take_answer(&mut self, from: NodeId, answer: Option<Standing>) {
-        if answer.is_none() {
-            self.missing
-                .extend(self.applied.members.voters.iter().filter(|id| node_of(**id) == from));
+    pub(crate) fn take_answer(&mut self, from: NodeId, answer: Answer) {
+        match answer.standing() {
+            Some(standing) => self.removed |= standing.members.have_removed(self.record.id),
+            None => self
+                .missing
+                .extend(self.applied.members.voters.iter().filter(|id| node_of(**id) == from)),
         }
-        if let Some(Standing { members, .. }) = &answer {
-            self.removed |= members.have_removed(self.record.id);
-        }
-        if !self.doubt.is_cleared() {
-            self.doubt.answers.insert(from, answer);
-        }
+        self.doubt.answers.insert(from, answer);
     }
 
-    /// The nodes that it has yet to hear from.
+    /// The other nodes that hold the shard, or should.
+    pub(super) fn everyone(&self, cx: &Context<M>) -> BTreeSet<NodeId> {
+        let lists = self.possible_members();
+        let members = lists.iter().flat_map(Members::all).map(node_of);
+        members.chain(cx.homes(self.shard()).to_vec()).filter(|node| *node != cx.me()).collect()
+    }
+
+    /// Whether all of them have answered, but for those that an operator has given up.
+    pub(super) fn has_heard_everyone(&self, cx: &Context<M>) -> bool {
+        let is_heard = |node| self.doubt.answers.contains_key(&node) || cx.is_given_up(node);
+        self.everyone(cx).into_iter().all(is_heard)
+    }
+
+    /// The voters' nodes that it has yet to hear from.
     pub(crate) fn unanswered(&self) -> Vec<NodeId> {
-        let answers = &self.doubt.answers;
-        self.newest_voters()
-            .filter(|node| *node != node_of(self.record.id) && !answers.contains_key(node))
-            .collect()
+        let voters = self.possible_members().into_iter().flat_map(|members| members.voters);
+        let others = voters.map(node_of).filter(|node| *node != node_of(self.record.id));
+        others.filter(|node| !self.doubt.answers.contains_key(node)).collect()
     }
 
-    fn answers(&self) -> impl Iterator<Item = &Standing> {
-        self.doubt.answers.values().flatten()
+    pub(super) fn answers(&self) -> impl Iterator<Item = &Standing> {
+        self.doubt.answers.values().filter_map(Answer::standing)
     }
 
-    fn voters_answers(&self) -> impl Iterator<Item = &Standing> {
-        self.answers().filter(|answer| self.newest_members().voters.contains(&answer.id))
+    pub(super) fn answer_of(&self, id: ReplicaId) -> Option<&Standing> {
+        self.doubt.answers.get(&node_of(id))?.standing().filter(|answer| answer.id == id)
     }
 
-    /// An old disk has an old list of members too, so go by the newest that anyone knows.
-    fn newest_members(&self) -> &crate::stored::Members {
-        let lists = self.answers().map(|answer| &answer.members);
-        lists.fold(
-            &self.applied.members,
-            |newest, list| if list.index > newest.index { list } else { newest },
-        )
+    /// An old disk has an old list of members too. The first of these is the newest that anyone has
+    /// applied. The others are in a log after that, and the replica may have known them to be committed.
+    fn possible_members(&self) -> Vec<Members> {
+        let newest = self
+            .answers()
+            .map(|answer| &answer.members)
+            .fold(&self.applied.members, |a, b| if b.index > a.index { b } else { a });
+        let theirs = self.answers().flat_map(|answer| answer.proposed.iter().cloned());
+        let later = theirs.chain(self.proposed_members()).filter(|list| list.index > newest.index);
+        [newest.clone()].into_iter().chain(later).collect()
     }
 
-    fn newest_voters(&self) -> impl Iterator<Item = NodeId> {
-        self.newest_members().voters.iter().map(|id| node_of(*id))
-    }
-
-    /// Moves on as far as the answers and the evidence allow.
-    pub(crate) fn weigh_doubt(&mut self, cx: &mut Context<M>, evidence: Evidence) {
+    /// Moves on as far as the answers allow.
+    pub(crate) fn weigh_doubt(&mut self, cx: &mut Context<M>) {
         if self.doubt.is_cleared() {
-            return;
+            return self.salvage(cx);
         }
-        if self.has_enough_answers() {
-            // A learner's entries count toward no majority, and it couldn't be elected to hand them out.
-            let floor = self.voters_answers().map(|answer| answer.last).max().unwrap_or_default();
+        let lists = self.possible_members();
+        if lists.iter().all(|members| self.has_enough_answers(cx, members))
+            || cx.trust.is_some() && self.has_heard_everyone(cx)
+        {
+            // A learner couldn't be elected to hand its entries out, and nor could one that does not
+            // know of its promotion. Only an odd number of voters has a majority that needs its log:
+            // any three of four include two of the earlier three.
+            let may_matter = |list: &&Members| list.voters.len() % 2 == 1 && cx.trust.is_none();
+            let counted = lists[..1].iter().chain(lists[1..].iter().filter(may_matter));
+            let voters = counted.flat_map(|members| &members.voters);
+            let logs = voters.filter_map(|id| self.answer_of(*id)).map(|answer| answer.last);
+            let floor = logs.max().unwrap_or_default();
             match &mut self.doubt.state {
                 // Any one set of answers is enough, and whoever had the longest log may have lost it.
                 State::CatchingUp(earlier) => *earlier = floor.min(*earlier),
@@ -156,40 +183,34 @@ impl<M: Machine> Group<M> {
         }
         let log = &self.raft.raft.raft_log;
         let saved = Position { term: log.term(log.persisted).unwrap_or(0), index: log.persisted };
-        if self.doubt.admits(saved) || evidence == Evidence::Witnessed && self.doubt.was_cleared {
-            self.trust(cx);
+        if self.doubt.admits(saved) {
+            self.doubt.whole_in = cx.incarnations.own;
+            self.set_doubt(cx, State::Cleared);
+            self.save_doubt(cx);
         }
     }
 
     fn start_catching_up(&mut self, cx: &mut Context<M>, floor: Position) {
         let term = self.answers().map(|answer| answer.term).fold(self.term(), u64::max);
         self.raft.raft.become_follower(term, raft::INVALID_ID);
-        if self.raft.raft.vote == raft::INVALID_ID {
-            self.raft.raft.vote = self.record.id;
-        }
+        // Whatever vote the disk shows for this term, another incarnation may have given another.
+        self.raft.raft.vote = self.record.id;
         self.set_doubt(cx, State::CatchingUp(floor));
     }
 
-    fn has_enough_answers(&self) -> bool {
-        let members = self.newest_members();
-
-        if self.doubt.is_old {
-            // A fellow that has lost its replica may have had the only other copy of what this forgot.
-            return members.voters.iter().all(|id| {
-                *id == self.record.id || self.voters_answers().any(|answer| answer.id == *id)
-            });
-        }
+    fn has_enough_answers(&self, cx: &Context<M>, members: &Members) -> bool {
+        let fellows = members.voters.iter().filter(|id| **id != self.record.id);
+        let answers: Vec<_> = fellows.map(|id| self.answer_of(*id)).collect();
         // This many share a voter with every majority that the replica can have been part of.
-        let enough = members.voters.len() - members.majority() + 1;
-        let has_company =
-            self.voters_answers().next().is_some() || members.voters == [self.record.id];
-        self.unanswered().is_empty() && has_company
-            || self.voters_answers().filter(|answer| answer.trusted).count() >= enough
-    }
-
-    pub(crate) fn trust(&mut self, cx: &mut Context<M>) {
-        self.set_doubt(cx, State::Cleared);
-        self.save_without_promises(cx);
+        let enough = members.voters.len() + 1 - members.majority();
+        if answers.iter().flatten().filter(|answer| answer.trusted).count() >= enough {
+            return true;
+        }
+        // As after a power cut, too few can vouch for themselves. If all are there, any one of them
+        // may have forgotten without harm, provided that no other is known to have.
+        let all_seem_whole = answers.iter().all(|answer| answer.is_some_and(|it| !it.is_old));
+        // A sole voter may have forgotten that it has had fellows since.
+        all_seem_whole && !self.is_old(cx) && (!answers.is_empty() || self.has_heard_everyone(cx))
     }
 
     /// Its term and vote.
@@ -200,27 +221,64 @@ impl<M: Machine> Group<M> {
     /// Takes over the doubt of the same replica's earlier state.
     pub(crate) fn inherit(&mut self, cx: &mut Context<M>, doubt: Doubt) {
         self.doubt = doubt;
+        self.save_doubt(cx);
+    }
+
+    pub(super) fn save_doubt(&mut self, cx: &mut Context<M>) {
+        cx.ops.push(LogOp::Put(self.kv.slot(), WHOLE_IN_KEY, stored::encode(&self.doubt.whole_in)));
         self.save_without_promises(cx);
     }
 
-    /// Goes back to waiting: the disk has turned out to be an old one.
+    /// Goes back to waiting, in a new incarnation. What the last one had yet to say stays unsaid.
     pub(crate) fn distrust(&mut self, cx: &mut Context<M>) {
         self.raft.raft.become_follower(self.term(), raft::INVALID_ID);
-        (self.doubt.was_cleared, self.doubt.is_old) = (false, true);
+        self.raft.raft.msgs.clear();
+        self.unsynced.iter_mut().for_each(|round| round.messages.clear());
+        self.abandon(cx);
         self.set_doubt(cx, State::Waiting);
-        self.save_without_promises(cx);
+    }
+
+    /// Stops counting the votes and acknowledgements of a node's earlier incarnations.
+    pub(crate) fn fence(&mut self, cx: &mut Context<M>, node: NodeId) {
+        if !self.applied.members.all().any(|id| node_of(id) == node) {
+            return;
+        }
+        if self.raft.raft.state == StateRole::Candidate {
+            self.raft.raft.become_follower(self.term(), raft::INVALID_ID);
+        }
+        self.reprobe(node, true);
+        self.fail_barriers(cx);
     }
 
     fn set_doubt(&mut self, cx: &mut Context<M>, state: State) {
         let was_cleared = self.doubt.is_cleared();
-        if !matches!(state, State::CatchingUp(_)) {
-            self.doubt.answers.clear();
-        }
         self.doubt.state = state;
         if was_cleared != self.doubt.is_cleared() {
             cx.report(self.shard(), Event::Reset { shard: self.shard() });
         }
         self.election.note_term(self.term());
         cx.news = true;
+    }
+}
+
+#[cfg(test)]
+impl<M: Machine> Group<M> {
+    /// Leaves it with a vote for `candidate`, and with answers that wait for Raft and for the disk.
+    pub(crate) fn owe_vote(&mut self, candidate: ReplicaId) {
+        self.raft.raft.vote = candidate;
+        self.raft.raft.msgs.push(Default::default());
+        let messages = vec![Default::default()];
+        self.unsynced.push_back(super::Unsynced { write: u64::MAX, round: 0, messages });
+    }
+
+    pub(crate) fn owes_messages(&self) -> bool {
+        !self.raft.raft.msgs.is_empty() || self.unsynced.iter().any(|it| !it.messages.is_empty())
+    }
+}
+
+#[cfg(test)]
+impl Doubt {
+    pub(crate) fn has_answers(&self) -> bool {
+        !self.answers.is_empty()
     }
 }

@@ -14,6 +14,9 @@ use crate::{Machine, NodeId, Refusal};
 /// How long a node must have been up before leadership returns to it.
 const SETTLE_MS: u64 = 1_000;
 
+/// How long a slow leader has to hand over, before its followers elect another without it.
+const DEPOSE_MS: u64 = 200;
+
 #[derive(Default)]
 pub(crate) struct Election {
     pub claim: Option<Claim>,
@@ -56,7 +59,9 @@ impl<M: Machine> Group<M> {
         if cx.disk_full || self.election.disks_full {
             return Some(Refusal::DiskFull);
         }
-        (cx.is_backed_up(4) || cx.proposed_bytes > 32 << 20).then_some(Refusal::Busy)
+        let is_overloaded =
+            cx.is_backed_up(4) || cx.proposed_bytes > 32 << 20 || self.backlog.is_full();
+        (is_overloaded || self.is_becoming_a_pair()).then_some(Refusal::Busy)
     }
 
     /// Another member's node, if that member can be expected to answer.
@@ -74,12 +79,27 @@ impl<M: Machine> Group<M> {
             .count()
     }
 
+    /// Whether a leader has had its time to hand over, and a majority can do without it.
+    fn is_deposed(&self, cx: &Context<M>, leader: NodeId) -> bool {
+        let is_quick = |id: &&ReplicaId| {
+            let is_fit = match **id == self.record.id {
+                true => !cx.unfit && self.doubt.is_cleared(),
+                false => self.fellow(cx, **id).is_some_and(|peer| !peer.beat.unfit),
+            };
+            is_fit && !cx.speeds.is_slow(node_of(**id))
+        };
+        let members = &self.applied.members;
+        cx.speeds.slow_for_ms(leader).is_some_and(|ms| ms >= DEPOSE_MS)
+            && members.voters.iter().filter(is_quick).count() >= members.majority()
+    }
+
     /// The node that claims to lead in this replica's term or a later one.
     fn claimant(&self, cx: &Context<M>) -> Option<NodeId> {
         let other = cx
             .directory
             .get(&self.shard())
-            .filter(|(node, claim)| *node != cx.me() && claim.term >= self.term());
+            .filter(|(node, claim)| *node != cx.me() && claim.term >= self.term())
+            .filter(|(node, _)| !self.is_deposed(cx, *node));
         self.election.claim.map(|_| cx.me()).or(other.map(|(node, _)| *node))
     }
 
@@ -145,6 +165,7 @@ impl<M: Machine> Group<M> {
                 voters.any(|id| {
                     node_of(*id) == **node
                         && self.fellow(cx, *id).is_some_and(|peer| !peer.beat.unfit)
+                        && !cx.speeds.is_slow(**node)
                 })
             };
             let ahead = cx
@@ -153,7 +174,7 @@ impl<M: Machine> Group<M> {
                 .take_while(|node| **node != cx.me())
                 .filter(is_ahead)
                 .count();
-            cx.now_ms + turn_ms * (ahead as u64 + if cx.unfit { 3 } else { 0 })
+            cx.now_ms + turn_ms * (ahead as u64 + if cx.should_not_lead() { 3 } else { 0 })
         });
         self.election.campaign_at_ms = Some(due_ms);
         if due_ms <= cx.now_ms
@@ -174,7 +195,7 @@ impl<M: Machine> Group<M> {
         let lately = |stood_ms| cx.now_ms < stood_ms + cx.config.tuning.silence_ms;
         self.raft.raft.state == StateRole::PreCandidate
             && first == Some(&cx.me())
-            && !cx.unfit
+            && !cx.should_not_lead()
             && self.election.stood_ms.is_some_and(lately)
     }
 
@@ -250,7 +271,7 @@ impl<M: Machine> Group<M> {
         let homes = cx.homes(self.shard());
         if !self.is_serving()
             || cx.now_ms < self.election.hand_over_ms
-            || homes.first() == Some(&cx.me()) && !cx.unfit
+            || homes.first() == Some(&cx.me()) && !cx.should_not_lead()
         {
             return false;
         }
@@ -273,10 +294,19 @@ impl<M: Machine> Group<M> {
             };
             let is_calm = peer.limit_ms == cx.config.tuning.silence_ms
                 && cx.now_ms >= peer.since_ms + SETTLE_MS;
-            cx.unfit || rank(node_of(*id)) < rank(cx.me()) && is_calm
+            let node = node_of(*id);
+            let is_wanted = if cx.speeds.is_slow(node) {
+                !homes.contains(&cx.me()) && homes.contains(&node) && is_calm
+            } else if cx.speeds.is_slow(cx.me()) {
+                homes.contains(&node)
+            } else {
+                rank(node) < rank(cx.me()) && is_calm && !cx.speeds.is_too_soon(node, self.shard())
+            };
+            cx.unfit || is_wanted
         };
         let voters = self.applied.members.voters.iter().copied();
-        let Some(heir) = voters.filter(is_better).min_by_key(|id| rank(node_of(*id))) else {
+        let order = |id: &ReplicaId| (cx.speeds.is_slow(node_of(*id)), rank(node_of(*id)));
+        let Some(heir) = voters.filter(is_better).min_by_key(order) else {
             return false;
         };
         self.submit_batch(cx);

@@ -2,8 +2,8 @@
 
 use std::cell::Cell;
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering};
 
 use raft::eraftpb::{Entry, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
@@ -13,23 +13,37 @@ use crate::stored::{Position, ReplicaId};
 
 /// Applied entries stay in memory for slow followers up to this size.
 const CACHE_BYTES: usize = 256 << 10;
+/// About the most that one message carries, and so the most that is read back at once.
+pub(super) const MESSAGE_BYTES: usize = 128 << 10;
+/// Reading one entry back means reading the whole write that it was part of.
+const READ_ENTRIES: u64 = 256;
 
 /// Recent entries are in memory, always including all that are not yet applied. Older ones are read
-/// back only for a follower that is behind.
+/// back only for a follower that is behind, on another thread.
 pub(super) struct Log {
     pub initial: RaftState,
     pub store: Arc<dyn LogStore>,
     pub slot: Slot,
-    pub read_budget_bytes: Arc<AtomicI64>,
     pub trimmed: Position,
     /// The entry before the first cached one.
     pub before: Position,
     pub cache: VecDeque<Entry>,
     pub cache_bytes: usize,
-    /// A read had to wait for the budget.
-    pub starved: Cell<bool>,
+    /// The last entry of each term that ends between `trimmed` and `before`.
+    pub term_ends: VecDeque<Position>,
+    /// The first old entry that a follower waits for.
+    pub wanted: Cell<Option<u64>>,
+    /// Set only while they are being sent.
+    pub old: Option<OldEntries>,
     /// A follower that needs entries which are gone.
     pub stranded: Cell<Option<ReplicaId>>,
+}
+
+/// Entries that are no longer cached. None are there until they are read, or if that fails.
+pub(crate) struct OldEntries {
+    pub slot: Slot,
+    indexes: Range<u64>,
+    entries: Vec<Entry>,
 }
 
 impl Log {
@@ -42,20 +56,65 @@ impl Log {
         self.cache.extend(entries.iter().cloned());
     }
 
+    pub(super) fn cached(&self, index: u64) -> Option<&Entry> {
+        self.cache.get(index.checked_sub(self.before.index + 1)? as usize)
+    }
+
     /// Drops cached entries that are applied, and that either no follower needs or don't fit.
     pub(super) fn evict(&mut self, applied: u64, shared: u64) {
         while let Some(entry) = self.cache.pop_front_if(|entry| {
             entry.index <= applied && (entry.index <= shared || self.cache_bytes > CACHE_BYTES)
         }) {
             self.cache_bytes -= entry.data.len();
+            self.term_ends.extend((entry.term != self.before.term).then_some(self.before));
             self.before = Position { term: entry.term, index: entry.index };
         }
     }
 
-    /// Entries that can't be read count as trimmed: the follower then gets a copy instead.
-    fn read(&self, low: u64, high: u64, max_bytes: usize) -> raft::Result<Vec<Entry>> {
-        let entries = self.store.entries(self.slot, low..high, max_bytes).ok();
-        entries.filter(|entries| !entries.is_empty()).ok_or(StorageError::Compacted.into())
+    /// Finds where each term ends among the entries that are only on the disk. Those that can't be
+    /// read count as trimmed.
+    pub(super) fn find_terms(&mut self) {
+        let mut start = self.trimmed;
+        while start.term != self.before.term {
+            let Some((end, next)) = self.end_of_term(start) else {
+                self.trimmed = self.before;
+                return self.term_ends.clear();
+            };
+            self.term_ends.push_back(end);
+            start = next;
+        }
+    }
+
+    /// The last entry with the term of `from`, and the one after it.
+    fn end_of_term(&self, from: Position) -> Option<(Position, Position)> {
+        let (mut low, mut high) = (from, self.before);
+        while low.index + 1 < high.index {
+            let index = low.index.midpoint(high.index);
+            let term = self.store.entries(self.slot, index..index + 1, 0).ok()?.first()?.term;
+            *if term == from.term { &mut low } else { &mut high } = Position { term, index };
+        }
+        Some((low, high))
+    }
+
+    pub(super) fn trim(&mut self, to: Position) {
+        self.evict(to.index, to.index);
+        self.trimmed = to;
+        self.term_ends.retain(|end| end.index > to.index);
+    }
+
+    /// The read that a follower waits for, if one does.
+    pub(super) fn take_wanted(&self) -> Option<OldEntries> {
+        let from = self.wanted.take()?;
+        let until = (self.before.index + 1).min(from + READ_ENTRIES);
+        Some(OldEntries { slot: self.slot, indexes: from..until, entries: Vec::new() })
+    }
+}
+
+impl OldEntries {
+    /// Waits for the disk.
+    pub(crate) fn read(self, store: &dyn LogStore) -> Self {
+        let entries = store.entries(self.slot, self.indexes.clone(), MESSAGE_BYTES);
+        Self { entries: entries.unwrap_or_default(), ..self }
     }
 }
 
@@ -76,16 +135,19 @@ impl Storage for Log {
             return Err(StorageError::Compacted.into());
         }
         if low <= self.before.index {
-            if self.read_budget_bytes.load(Ordering::Relaxed) <= 0 {
-                self.starved.set(true);
+            let Some(old) = self.old.as_ref().filter(|old| old.indexes.start == low) else {
+                self.wanted.set(self.wanted.get().or(Some(low)));
                 return Err(StorageError::LogTemporarilyUnavailable.into());
-            }
-            let entries =
-                self.read(low, high.min(self.before.index + 1).min(low + 48), max_bytes)?;
-            // Reading one entry back means reading the whole write that it was part of.
-            let cost_bytes: usize = entries.iter().map(|entry| entry.data.len() + 1024).sum();
-            self.read_budget_bytes.fetch_sub(cost_bytes as i64, Ordering::Relaxed);
-            return Ok(entries);
+            };
+            // Entries that can't be read count as trimmed: the follower then gets a copy instead.
+            let mut entries: Vec<_> =
+                old.entries.iter().take((high - low) as usize).cloned().collect();
+            raft::util::limit_size(&mut entries, Some(max_bytes as u64));
+            return if entries.is_empty() {
+                Err(StorageError::Compacted.into())
+            } else {
+                Ok(entries)
+            };
         }
         let offset = |index| (index - self.before.index - 1) as usize;
         let mut bytes = 0;
@@ -99,16 +161,19 @@ impl Storage for Log {
 
     fn term(&self, index: u64) -> raft::Result<u64> {
         if index > self.before.index {
-            let entry = self.cache.get((index - self.before.index - 1) as usize);
-            return entry.map(|entry| entry.term).ok_or(StorageError::Unavailable.into());
+            return self
+                .cached(index)
+                .map(|entry| entry.term)
+                .ok_or(StorageError::Unavailable.into());
         }
         match index {
             _ if index == self.before.index => Ok(self.before.term),
             _ if index < self.trimmed.index => Err(StorageError::Compacted.into()),
-            _ if index == self.trimmed.index || self.trimmed.term == self.before.term => {
-                Ok(self.trimmed.term)
+            _ if index == self.trimmed.index => Ok(self.trimmed.term),
+            _ => {
+                let at = self.term_ends.partition_point(|end| end.index < index);
+                Ok(self.term_ends.get(at).unwrap_or(&self.before).term)
             }
-            _ => Ok(self.read(index, index + 1, 0)?[0].term),
         }
     }
 

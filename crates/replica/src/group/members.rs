@@ -1,13 +1,15 @@
 //! A leader moves its group's members toward the map, one change at a time.
 
+use std::collections::BTreeSet;
+
 use protobuf::Message as _;
 use raft::ProgressState;
-use raft::eraftpb::{ConfChange, ConfChangeType, Entry};
+use raft::eraftpb::{ConfChange, ConfChangeType, Entry, EntryType};
 
 use super::Group;
 use crate::context::Context;
 use crate::links::Peer;
-use crate::stored::{Members, ReplicaId, node_of, replica_id};
+use crate::stored::{Members, ORIGIN, ReplicaId, node_of, replica_id};
 use crate::{Machine, NodeId};
 
 impl<M: Machine> Group<M> {
@@ -39,7 +41,7 @@ impl<M: Machine> Group<M> {
         }
     }
 
-    /// How many voters are within reach and have their replicas. A wiped node says what it lacks
+    /// How many voters are within reach and can store an entry. A wiped node says what it lacks
     /// before any probe has found that out, but only of the shards that the map gives it. So a voter
     /// that is being moved away counts once it has answered this leader.
     pub(crate) fn healthy_voters(&self, cx: &Context<M>) -> usize {
@@ -47,34 +49,50 @@ impl<M: Machine> Group<M> {
             cx.homes(self.shard()).contains(&node_of(id))
                 || self.raft.raft.prs().get(id).is_some_and(|progress| progress.matched > 0)
         };
-        let has_replica = |peer: &Peer| peer.beat.lacking.binary_search(&self.shard()).is_err();
-        let is_healthy = |id| {
-            id == self.record.id || is_known(id) && self.fellow(cx, id).is_some_and(has_replica)
+        // Only a leader knows. One that lacks what was flushed can't stand in for another at once.
+        let is_behind = |id| {
+            let progress = self.raft.raft.prs().get(id).filter(|_| self.is_leader());
+            progress.is_some_and(|progress| progress.matched.max(ORIGIN.index) < self.flushed.index)
+        };
+        let can_store = |Peer { beat, .. }: &Peer| {
+            !beat.disk_full && !beat.disk_hung && beat.lacking.binary_search(&self.shard()).is_err()
+        };
+        let is_healthy = |id| match id == self.record.id {
+            true => !cx.disk_full && !cx.disk_hung,
+            false => is_known(id) && !is_behind(id) && self.fellow(cx, id).is_some_and(can_store),
         };
         self.applied.members.voters.iter().filter(|id| is_healthy(**id)).count()
     }
 
-    /// Whether so many voters have lost their replicas that no majority can ever form.
-    pub(crate) fn has_lost_majority(&self) -> bool {
-        let members = &self.applied.members;
-        members.voters.iter().filter(|id| !self.missing.contains(id)).count() < members.majority()
+    /// The members after each change that is in the log, and not yet applied.
+    pub(super) fn proposed_members(&self) -> Vec<Members> {
+        let unapplied = self.raft.store().cache.iter().filter(|entry| {
+            entry.index > self.applied.at.index && entry.entry_type != EntryType::EntryNormal
+        });
+        let mut members = self.applied.members.clone();
+        let after = |entry: &Entry| {
+            let change = ConfChange::parse_from_bytes(&entry.data).ok()?;
+            members.index = entry.index;
+            members.voters.retain(|id| *id != change.node_id);
+            members.learners.retain(|id| *id != change.node_id);
+            match change.change_type {
+                ConfChangeType::AddNode => members.voters.push(change.node_id),
+                ConfChangeType::AddLearnerNode => members.learners.push(change.node_id),
+                ConfChangeType::RemoveNode => {}
+            }
+            Some(members.clone())
+        };
+        unapplied.filter_map(after).collect()
     }
 
-    /// Strikes out the lost voters without a majority's consent, if there can never be one.
-    pub(crate) fn salvage(&mut self, cx: &Context<M>) {
-        if !self.has_lost_majority() {
-            return;
-        }
-        tracing::warn!(shard = self.shard(), node = cx.me(), "going on without a lost majority");
-        for node_id in self.missing.clone() {
-            let change = ConfChange {
-                change_type: ConfChangeType::RemoveNode,
-                node_id,
-                ..ConfChange::default()
-            };
-            self.apply_change(&change, self.applied.members.index);
-            self.struck_out.push(node_id);
-        }
+    /// Whether a change is under way that leaves two voters. Either of those may have to go on alone,
+    /// so no command may be committed behind that change by a majority that one of them is not in.
+    pub(super) fn is_becoming_a_pair(&self) -> bool {
+        let present = self.applied.members.voters.iter().filter(|id| !self.missing.contains(id));
+        let is_new_pair = |list: &Members| {
+            list.voters.len() == 2 && BTreeSet::from_iter(&list.voters) != present.clone().collect()
+        };
+        self.raft.raft.has_pending_conf() && self.proposed_members().iter().any(is_new_pair)
     }
 
     /// A member that can't catch up from the log. A new leader may need it to commit anything.
@@ -108,6 +126,8 @@ impl<M: Machine> Group<M> {
         {
             return;
         }
+        // Commands that have been taken go ahead of the change.
+        self.submit_batch(cx);
         if let Some((change_type, node_id)) = self.next_change(cx) {
             tracing::debug!(
                 shard = self.shard(),
@@ -146,7 +166,8 @@ impl<M: Machine> Group<M> {
             let all_keep_up = members.voters.iter().all(keeps_up);
             let mut extra =
                 members.voters.iter().filter(|id| !is_home(id) && **id != self.record.id);
-            if let Some(id) = extra.find(|id| all_keep_up || self.fellow(cx, **id).is_none()) {
+            let is_down = |id| self.fellow(cx, id).is_none_or(|peer| peer.beat.disk_hung);
+            if let Some(id) = extra.find(|id| all_keep_up || is_down(**id)) {
                 return Some((ConfChangeType::RemoveNode, *id));
             }
         }
@@ -165,7 +186,7 @@ impl<M: Machine> Group<M> {
         self.apply_change(&change, entry.index);
     }
 
-    fn apply_change(&mut self, change: &ConfChange, index: u64) {
+    pub(super) fn apply_change(&mut self, change: &ConfChange, index: u64) {
         let Ok(state) = self.raft.apply_conf_change(change) else { return };
         self.applied.members = Members { index, voters: state.voters, learners: state.learners };
         self.applied.members.voters.sort_unstable();

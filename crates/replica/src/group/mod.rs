@@ -3,30 +3,36 @@
 //! Raft's own timers never run. Liveness is tracked per pair of nodes, and the host starts
 //! elections and heartbeats from that, so an idle group costs nothing and every run repeats.
 
+mod apply;
+mod backup;
 mod doubt;
 mod election;
 mod log;
 mod members;
 mod requests;
+mod salvage;
 
 use std::cell::Cell;
 use std::collections::{BTreeSet, VecDeque};
 
-use bytes::Bytes;
-use raft::eraftpb::{Entry, EntryType, HardState, Message, MessageType};
-use raft::{RaftState, RawNode, StateRole, Storage};
+use raft::eraftpb::{EntryType, HardState, Message, MessageType};
+use raft::{RaftState, RawNode, ReadState, StateRole, Storage};
 
-pub(crate) use self::doubt::{Doubt, Evidence};
+use self::apply::Backlog;
+pub(crate) use self::doubt::Doubt;
 use self::election::Election;
 use self::log::Log;
+pub(crate) use self::log::OldEntries;
 use self::requests::Requests;
 use crate::context::Context;
-use crate::disk::{LogOp, Slot, StateWrite, View};
+use crate::disk::{LogOp, Slot, StateWrite};
 use crate::frame::{Item, RaftMessage};
+use crate::kv::Pinned;
 use crate::stored::{
-    self, Checkpoint, MAP_GROUP, ORIGIN, Position, REPLICA_KEY, ReplicaId, ReplicaRecord, node_of,
+    self, Checkpoint, MAP_GROUP, ORIGIN, Position, REPLICA_KEY, ReplicaId, ReplicaRecord,
+    WHOLE_IN_KEY, node_of,
 };
-use crate::{DiskError, Event, Kv, Machine, ShardId};
+use crate::{DiskError, Kv, Machine, ShardId};
 
 /// The map group's only key.
 const MAP_KEY: &[u8] = b"map";
@@ -44,13 +50,20 @@ pub(crate) struct Group<M> {
     pub doubt: Doubt,
     pub election: Election,
     requests: Requests,
+    backlog: Backlog,
     /// Raft's rounds that wait for a write to the log.
     unsynced: VecDeque<Unsynced>,
+    /// This node's disk has the log up to here. What is applied may be further.
+    durable: u64,
+    /// The writes to come, and how far each takes that.
+    appends: VecDeque<(u64, u64)>,
     /// Every replica has the log up to here.
     shared: u64,
+    /// A backup has the log up to here, and waits for the rest.
+    pub keep_after: u64,
     /// Members whose nodes say that they have no such replica.
     missing: BTreeSet<ReplicaId>,
-    /// Lost voters that an operator has struck out here, and that the log has yet to remove.
+    /// Lost voters that are struck out here, and that the log has yet to remove.
     struck_out: Vec<ReplicaId>,
     /// It is known to be damaged somewhere, and is kept only for its vote.
     pub limping: bool,
@@ -109,20 +122,22 @@ impl<M: Machine> Group<M> {
             initial: RaftState::new(hard_state, flushed.members.conf_state()),
             store: cx.disk.log.clone(),
             slot,
-            read_budget_bytes: cx.read_budget_bytes.clone(),
             trimmed: record.trimmed,
             before: flushed.at,
             cache: VecDeque::new(),
             cache_bytes: 0,
-            starved: Cell::new(false),
+            term_ends: VecDeque::new(),
+            wanted: Cell::new(None),
+            old: None,
             stranded: Cell::new(None),
         };
+        log.find_terms();
         log.append(&entries);
         let config = raft::Config {
             applied: flushed.at.index,
             pre_vote: true,
             skip_bcast_commit: true,
-            max_size_per_msg: 128 << 10,
+            max_size_per_msg: log::MESSAGE_BYTES as u64,
             max_inflight_msgs: 64,
             max_committed_size_per_ready: 16 << 10,
             ..raft::Config::new(record.id)
@@ -136,9 +151,15 @@ impl<M: Machine> Group<M> {
         {
             cx.applied_map = Some(stored::decode(&map)?);
         }
+        let whole_in = match cx.disk.log.get(slot, WHOLE_IN_KEY) {
+            Some(bytes) => stored::decode(&bytes)?,
+            // Version 0.2.0 had no incarnations.
+            None if cx.disk.log.get(slot, REPLICA_KEY).is_some() => Default::default(),
+            None => cx.incarnations.own,
+        };
         let mut group = Self {
             raft: raft.map_err(|error| DiskError::Damaged(error.to_string()))?,
-            doubt: Doubt::new(!record.doubted),
+            doubt: Doubt::new(whole_in, !record.doubted && whole_in == cx.incarnations.own),
             record,
             machine,
             kv,
@@ -147,12 +168,16 @@ impl<M: Machine> Group<M> {
             sealed: None,
             election: Election::default(),
             requests: Requests::default(),
+            backlog: Backlog::default(),
             unsynced: VecDeque::from([Unsynced {
                 write: cx.next_write,
                 round: 0,
                 messages: Vec::new(),
             }]),
+            durable: last,
+            appends: VecDeque::new(),
             shared: 0,
+            keep_after: u64::MAX,
             missing: BTreeSet::new(),
             struck_out: Vec::new(),
             limping: false,
@@ -160,6 +185,7 @@ impl<M: Machine> Group<M> {
             queued: false,
         };
         group.save(cx);
+        group.save_doubt(cx);
         Ok(group)
     }
 
@@ -194,7 +220,8 @@ impl<M: Machine> Group<M> {
         }
         match message.msg_type {
             MessageType::MsgAppend
-                if !message.entries.is_empty() && (cx.disk_full || cx.is_backed_up(8)) =>
+                if !message.entries.is_empty()
+                    && (cx.disk_full || cx.is_backed_up(8) || self.backlog.is_full()) =>
             {
                 return;
             }
@@ -208,24 +235,35 @@ impl<M: Machine> Group<M> {
     }
 
     pub(crate) fn has_work(&self) -> bool {
-        self.raft.has_ready()
+        self.raft.has_ready() || self.backlog.is_ready()
     }
 
-    /// Whether a follower was refused old entries since the last call.
-    pub(crate) fn take_starved(&self) -> bool {
-        self.raft.store().starved.take()
+    /// Whether a follower waits for old entries.
+    pub(crate) fn is_starved(&self) -> bool {
+        self.raft.store().wanted.get().is_some()
     }
 
-    /// Sends more old entries to the followers that are behind.
-    pub(crate) fn feed_laggards(&mut self) {
+    /// The read that gets them.
+    pub(crate) fn take_wanted(&self) -> Option<OldEntries> {
+        self.raft.store().take_wanted()
+    }
+
+    /// Sends old entries to the followers that wait for them, and notes what is wanted next.
+    pub(crate) fn feed_laggards(&mut self, old: OldEntries) {
+        self.raft.store().wanted.take();
+        self.raft.mut_store().old = (old.slot == self.kv.slot()).then_some(old);
         let cached = self.raft.store().before.index;
-        for id in self.applied.members.all().filter(|id| *id != self.record.id) {
-            if self.raft.raft.state == StateRole::Leader
-                && self.raft.raft.prs().get(id).is_some_and(|progress| progress.next_idx <= cached)
-            {
-                self.raft.raft.send_append(id);
+        // The second pass finds what they lack after that.
+        for _ in 0..2 {
+            for id in self.applied.members.all().filter(|id| *id != self.record.id) {
+                if self.raft.raft.state == StateRole::Leader
+                    && self.raft.raft.prs().get(id).is_some_and(|it| it.next_idx <= cached)
+                {
+                    self.raft.raft.send_append(id);
+                }
             }
         }
+        self.raft.mut_store().old = None;
     }
 
     /// Whether it leads a follower that is within reach, and has yet to get flushed entries.
@@ -254,13 +292,18 @@ impl<M: Machine> Group<M> {
     /// Carries out one round of what Raft wants: send, write, apply.
     pub(crate) fn advance(&mut self, cx: &mut Context<M>) {
         self.submit_barriers(cx);
+        self.pass_own_disk();
         if !self.raft.has_ready() {
+            if self.backlog.is_ready() {
+                self.catch_up(cx, Vec::new(), false);
+            }
             return;
         }
         let mut ready = self.raft.ready();
         if self.is_leader() {
             let matched = self.raft.raft.prs().iter().map(|(_, progress)| progress.matched);
-            self.shared = matched.min().unwrap_or(0).min(self.raft.raft.raft_log.committed);
+            self.shared =
+                matched.fold(self.durable.min(self.raft.raft.raft_log.committed), u64::min);
         }
         self.send(cx, ready.take_messages());
         let entries = ready.take_entries();
@@ -268,7 +311,11 @@ impl<M: Machine> Group<M> {
         // changes behind the log. Otherwise it is learnt again.
         let must_save = (self.term(), self.raft.raft.vote) != (self.record.term, self.record.vote)
             || entries.iter().any(|entry| entry.entry_type != EntryType::EntryNormal);
-        if !entries.is_empty() {
+        if let Some(first) = entries.first() {
+            // They may replace entries that are on the disk, or on their way there.
+            self.durable = self.durable.min(first.index - 1);
+            self.appends.retain(|(_, last)| *last < first.index);
+            self.appends.push_back((cx.next_write, self.last().index));
             self.raft.mut_store().append(&entries);
             cx.ops.push(LogOp::Append(self.kv.slot(), entries));
         }
@@ -288,28 +335,47 @@ impl<M: Machine> Group<M> {
             self.unsynced.back().map_or(0, |last| last.write)
         };
         self.unsynced.push_back(Unsynced { write, round: ready.number(), messages });
-        let (committed, read_states) = (ready.take_committed_entries(), ready.take_read_states());
+        self.backlog.extend(ready.take_committed_entries());
+        let read_states = ready.take_read_states();
         let role_changed = ready.ss().is_some();
         self.raft.advance_append_async(ready);
         self.synced(cx, 0);
+        self.catch_up(cx, read_states, role_changed || must_save);
+    }
 
-        for entry in committed {
-            self.apply(cx, entry);
-        }
+    /// Applies what it can, and ends the requests that waited for that.
+    fn catch_up(&mut self, cx: &mut Context<M>, read_states: Vec<ReadState>, must_review: bool) {
+        self.apply_backlog(cx);
         if self.kv.is_lost() {
             return;
         }
         self.raft.advance_apply_to(self.applied.at.index);
-        let needed = if self.is_leader() { self.shared } else { u64::MAX };
-        self.raft.mut_store().evict(self.applied.at.index, needed);
+        let needed = if self.is_leader() { self.needed_after() } else { u64::MAX };
+        self.raft.mut_store().evict(self.applied.at.index.min(self.durable), needed);
         self.settle_barriers(cx, read_states);
-        if role_changed || must_save || self.election.claim.is_some_and(|claim| !claim.serving) {
+        if must_review || self.election.claim.is_some_and(|claim| !claim.serving) {
             self.review(cx);
+        }
+    }
+
+    /// Lets a leader apply what its followers have committed without it. Raft would wait for its own
+    /// disk as well. Calling committed entries persisted adds to no majority that they lacked.
+    fn pass_own_disk(&mut self) {
+        let committed = self.raft.raft.raft_log.committed;
+        if self.is_leader()
+            && committed > self.raft.raft.raft_log.persisted
+            && !self.raft.raft.has_pending_conf()
+            && let Ok(term) = self.raft.raft.raft_log.term(committed)
+        {
+            self.raft.raft.on_persist_entries(committed, term);
         }
     }
 
     /// The log's writes up to this one are durable.
     pub(crate) fn synced(&mut self, cx: &mut Context<M>, write: u64) {
+        while let Some((_, last)) = self.appends.pop_front_if(|(after, _)| *after <= write) {
+            self.durable = last;
+        }
         while let Some(done) = self.unsynced.pop_front_if(|round| round.write <= write) {
             self.raft.on_persist_ready(done.round);
             self.send(cx, done.messages);
@@ -324,44 +390,6 @@ impl<M: Machine> Group<M> {
         }
     }
 
-    fn apply(&mut self, cx: &mut Context<M>, entry: Entry) {
-        if self.kv.is_lost() {
-            return;
-        }
-        let at = Position { term: entry.term, index: entry.index };
-        let mut tokens = self.take_proposers(cx, at).into_iter();
-        cx.unflushed_bytes += entry.data.len() as u64;
-        if entry.entry_type != EntryType::EntryNormal {
-            self.change_members(&entry);
-            self.record.commit = self.record.commit.max(entry.index);
-            self.save_without_promises(cx);
-        } else {
-            let mut rest = &entry.data[..];
-            while let Ok((command, after)) = postcard::take_from_bytes::<&[u8]>(rest) {
-                rest = after;
-                let Some(output) = self.execute(cx, entry.data.slice_ref(command)) else {
-                    continue;
-                };
-                if self.kv.is_lost() {
-                    return self.fail(cx, tokens, crate::Fate::Unknown);
-                }
-                let (shard, index) = (self.shard(), self.applied.commands);
-                cx.events.push_back(Event::Applied { shard, index, output, token: tokens.next() });
-            }
-        }
-        self.applied.at = at;
-    }
-
-    fn execute(&mut self, cx: &mut Context<M>, command: Bytes) -> Option<M::Output> {
-        self.applied.commands += 1;
-        if let Some(machine) = &mut self.machine {
-            return Some(machine.apply(self.applied.commands, &command, &mut self.kv));
-        }
-        cx.applied_map = stored::decode(&command).ok();
-        self.kv.put(MAP_KEY, command);
-        None
-    }
-
     /// Queues its record for the next write to the log.
     fn save(&mut self, cx: &mut Context<M>) {
         let raft = &self.raft.raft;
@@ -372,7 +400,8 @@ impl<M: Machine> Group<M> {
 
     /// Freezes what was applied since the last flush, if anything was.
     pub(crate) fn seal(&mut self) -> Option<StateWrite> {
-        if self.applied.at == self.flushed {
+        // A restart must not find members struck out that the log has yet to remove.
+        if self.applied.at == self.flushed || !self.struck_out.is_empty() {
             return None;
         }
         if let Some(machine) = &mut self.machine {
@@ -385,11 +414,11 @@ impl<M: Machine> Group<M> {
     }
 
     /// The state as it is now, to be read on another thread.
-    pub(crate) fn pin(&mut self) -> (Checkpoint, View) {
+    pub(crate) fn pin(&mut self) -> (Checkpoint, Pinned) {
         if let Some(machine) = &mut self.machine {
             machine.flush(&mut self.kv);
         }
-        (self.applied.clone(), self.kv.view())
+        (self.applied.clone(), self.kv.pin())
     }
 
     pub(crate) fn flush_done(&mut self) {
@@ -399,16 +428,19 @@ impl<M: Machine> Group<M> {
         }
     }
 
-    /// Drops the entries that are flushed and, unless `forced`, that every replica has.
+    fn needed_after(&self) -> u64 {
+        self.shared.min(self.keep_after)
+    }
+
+    /// Drops the entries that are flushed and, unless `forced`, that every replica and backup has.
     pub(crate) fn trim(&mut self, cx: &mut Context<M>, forced: bool) {
-        let index = self.flushed.index.min(if forced { u64::MAX } else { self.shared });
+        let needed = if forced { u64::MAX } else { self.needed_after() };
+        let index = self.flushed.index.min(self.durable).min(needed);
         if index > self.record.trimmed.index
             && let Ok(term) = self.raft.store().term(index)
         {
             self.record.trimmed = Position { term, index };
-            let log = self.raft.mut_store();
-            log.evict(index, index);
-            log.trimmed = self.record.trimmed;
+            self.raft.mut_store().trim(self.record.trimmed);
             cx.ops.push(LogOp::Trim(self.kv.slot(), index));
             self.save_without_promises(cx);
         }

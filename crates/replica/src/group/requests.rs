@@ -111,6 +111,10 @@ impl<M: Machine> Group<M> {
         Vec::new()
     }
 
+    pub(crate) fn has_applied_all(&self) -> bool {
+        self.applied.at.index >= self.raft.raft.raft_log.committed
+    }
+
     pub(crate) fn read_barrier(&mut self, token: Token) {
         self.requests.new_barriers.push(token);
     }
@@ -166,6 +170,13 @@ impl<M: Machine> Group<M> {
         while let Some(barrier) =
             self.requests.barriers.pop_front_if(|barrier| barrier.deadline_ms <= now_ms)
         {
+            self.fail(cx, barrier.tokens, Fate::Never);
+        }
+    }
+
+    /// Fails the barriers that a majority has yet to confirm.
+    pub(super) fn fail_barriers(&mut self, cx: &mut Context<M>) {
+        while let Some(barrier) = self.requests.barriers.pop_back_if(|it| it.index.is_none()) {
             self.fail(cx, barrier.tokens, Fate::Never);
         }
     }

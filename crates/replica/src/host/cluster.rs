@@ -21,6 +21,9 @@ const ADMIN_TIMEOUT_MS: u64 = 10_000;
 /// How long a node that was given up for dead must stay up before it takes shards again.
 const PROBATION_MS: u64 = 5_000;
 
+/// How many maps are remembered, so that a node that returns gets back the shards that it still has.
+const EARLIER_MAPS: usize = 64;
+
 /// Operators' requests that are still open, by token, with their deadlines.
 pub(super) type Wishes = BTreeMap<u64, (Admin, u64)>;
 
@@ -52,6 +55,14 @@ impl<M: Machine> Host<M> {
 
     pub(super) fn cluster_id(&self) -> Option<u32> {
         self.cx.cluster.as_ref().map(|(charter, _)| charter.id)
+    }
+
+    /// Whether the node has been in a cluster, though its disk may no longer show it.
+    pub(super) fn has_past(&self) -> bool {
+        self.cx.cluster.is_some()
+            || self.identity.outside.has_joined
+            || self.cx.disk.was_damaged
+            || self.identity.was_counted && self.restored.is_none()
     }
 
     pub(super) fn tick_cluster(&mut self) {
@@ -91,7 +102,7 @@ impl<M: Machine> Host<M> {
             let mark = if node == config.me.id {
                 self.mark
             } else {
-                self.cx.links.up(node).filter(is_blank)?.latest?.mark
+                self.cx.links.up(node).filter(is_blank)?.latest?.1
             };
             Some((node, mark.disk))
         };
@@ -152,7 +163,11 @@ impl<M: Machine> Host<M> {
         else {
             return;
         };
-        cluster.1 = map;
+        let earlier = std::mem::replace(&mut cluster.1, map);
+        if self.earlier_maps.len() == EARLIER_MAPS {
+            self.earlier_maps.pop_front();
+        }
+        self.earlier_maps.push_back(earlier);
         self.map_changed_ms = self.cx.now_ms;
         self.cx.ops.push(LogOp::Put(NODE_SLOT, CLUSTER_KEY, stored::encode(cluster)));
         self.cx.events.push_back(Event::MapChanged);
@@ -191,21 +206,27 @@ impl<M: Machine> Host<M> {
         self.propose(MAP_GROUP, stored::encode(map).into()).ok();
     }
 
-    /// Gives up nodes that stay out of reach, and takes back those that return.
+    /// Gives up nodes that stay out of reach or whose disks stay hung, and takes back those that return.
     fn watch_nodes(&mut self) {
         let Some(map) = self.map_to_change() else { return };
         let next = map.nodes.values().find_map(|member| {
             let id = member.info.id;
             let since_ms =
                 self.cx.links.peers.get(&id).map_or(self.map_changed_ms, |peer| peer.since_ms);
-            let state = match (member.state, self.cx.is_up(id), self.cx.now_ms - since_ms) {
-                (NodeState::Active, false, ms) if ms >= self.cx.config.tuning.replace_after_ms => {
-                    NodeState::Dead
-                }
-                (NodeState::Dead, true, ms) if ms >= PROBATION_MS => NodeState::Active,
-                _ => return None,
-            };
-            map.with(Member { state, ..member.clone() }).ok().flatten()
+            let is_hung = self.cx.links.up(id).is_some_and(|peer| peer.beat.disk_hung);
+            let state =
+                match (member.state, self.cx.is_up(id) && !is_hung, self.cx.now_ms - since_ms) {
+                    (NodeState::Active, false, ms)
+                        if ms >= self.cx.config.tuning.replace_after_ms =>
+                    {
+                        NodeState::Dead
+                    }
+                    (NodeState::Dead, true, ms) if ms >= PROBATION_MS => NodeState::Active,
+                    _ => return None,
+                };
+            let next = map.with(Member { state, ..member.clone() }).ok().flatten()?;
+            let has_returned = state == NodeState::Active;
+            Some(if has_returned { next.placed_as_before(self.earlier_maps.iter()) } else { next })
         });
         next.iter().for_each(|map| self.propose_map(map));
     }

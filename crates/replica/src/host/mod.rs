@@ -1,15 +1,21 @@
 //! The host: its interface, and the order of one round of work.
 
+mod backup;
 mod cluster;
 mod copies;
+#[cfg(feature = "fuzzing")]
+pub(crate) mod fuzzing;
+mod identity;
+mod partials;
 mod peers;
+mod repair;
 mod report;
 mod scrub;
 mod storage;
+mod terms;
+mod verdicts;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
@@ -17,19 +23,20 @@ use rand_chacha::ChaCha8Rng;
 
 use self::cluster::Wishes;
 use self::copies::Copies;
+use self::identity::Identity;
+pub use self::storage::DiskProbe;
 use self::storage::{Retired, Storage};
+pub use self::terms::{Confirmed, Terms};
 use crate::context::Context;
 use crate::frame::{Beat, Restored};
-use crate::group::{Evidence, Group};
-use crate::stored::{self, CLUSTER_KEY, MAP_GROUP, MARK_KEY, Mark, NODE_SLOT, RESTORED_KEY};
-use crate::{
-    ClusterMap, Config, Disk, DiskError, Event, Export, Kv, Machine, NodeId, Refusal, ShardId,
-    Token,
+use crate::group::Group;
+use crate::stored::{
+    self, CLUSTER_KEY, INCARNATIONS_KEY, MAP_GROUP, MARK_KEY, Mark, NODE_SLOT, RESTORED_KEY,
 };
-
-/// How much old log may be read per millisecond for followers that are behind. The core thread does
-/// it, so a little often is better than a lot per tick.
-const READ_BUDGET_BYTES: i64 = 96 << 10;
+use crate::{
+    ClusterMap, Config, Disk, Event, Kv, Load, Loaded, Machine, NodeId, OpenError, Outside,
+    Refusal, ShardId, Token,
+};
 
 /// All of one node's replicas. Times are milliseconds on any clock that never goes back.
 ///
@@ -46,19 +53,19 @@ pub struct Host<M: Machine> {
     retired: BTreeMap<ShardId, Retired>,
     storage: Storage,
     copies: Copies,
+    partials: partials::Partials,
+    repairs: repair::Repairs,
     scrub: scrub::Scrub,
     wishes: Wishes,
+    earlier_maps: VecDeque<ClusterMap>,
     /// The log's durable mark, and the one that the disk had at this start.
     mark: Mark,
     found: Mark,
-    evidence: Evidence,
-    /// When a witness first vouched for the disk.
-    vouched_ms: Option<u64>,
+    identity: Identity,
     restored: Option<Restored>,
     /// What heartbeats say to every peer.
     beat: Beat,
-    /// The driver's time at the start, and at the last advance.
-    started_ms: u64,
+    /// The driver's time at the last advance.
     clock_ms: u64,
     next_tick_ms: u64,
     map_changed_ms: u64,
@@ -71,19 +78,33 @@ pub struct Host<M: Machine> {
 }
 
 impl<M: Machine> Host<M> {
-    /// Loads what the disk holds. The time that takes doesn't grow with the shards' size.
+    /// As [`Host::open_with`], for a node that keeps nothing outside its disk.
     pub fn open(
         config: Config,
         machines: M::Config,
         disk: Disk,
         now_ms: u64,
-    ) -> Result<Self, DiskError> {
+    ) -> Result<Self, OpenError> {
+        Self::open_with(config, machines, disk, Outside::default(), now_ms)
+    }
+
+    /// Loads what the disk holds. The time that takes doesn't grow with the shards' size.
+    pub fn open_with(
+        config: Config,
+        machines: M::Config,
+        disk: Disk,
+        outside: Outside,
+        now_ms: u64,
+    ) -> Result<Self, OpenError> {
         let mut rng = ChaCha8Rng::seed_from_u64(config.seed ^ u64::from(config.me.id) << 48);
         let stored = |key| disk.log.get(NODE_SLOT, key);
         let found = stored(MARK_KEY).map(|bytes| stored::decode(&bytes)).transpose()?;
         let found = found.unwrap_or_else(|| Mark { disk: rng.random(), ..Mark::default() });
         let cluster = stored(CLUSTER_KEY).map(|bytes| stored::decode(&bytes)).transpose()?;
         let restored = stored(RESTORED_KEY).map(|bytes| stored::decode(&bytes)).transpose()?;
+        let incarnations = stored(INCARNATIONS_KEY).map(|bytes| stored::decode(&bytes));
+        let incarnations = incarnations.transpose()?.unwrap_or_default();
+        let (round, scrub) = (rng.random(), scrub::Scrub::load(&disk));
         let mut host = Self {
             mark: Mark { run: rng.random(), ..found },
             cx: Context {
@@ -95,18 +116,23 @@ impl<M: Machine> Host<M> {
                 events: VecDeque::new(),
                 links: Default::default(),
                 cluster,
+                incarnations,
+                round,
+                trust: None,
                 applied_map: None,
                 directory: BTreeMap::new(),
                 ops: Vec::new(),
                 next_write: found.writes + 1,
-                read_budget_bytes: Arc::default(),
                 unflushed_bytes: 0,
                 proposed_bytes: 0,
                 patience: Default::default(),
+                speeds: Default::default(),
                 disk_full: false,
+                disk_hung: false,
                 unfit: false,
                 news: true,
                 elections_won: 0,
+                reads: Default::default(),
             },
             groups: BTreeMap::new(),
             queue: Vec::new(),
@@ -116,14 +142,15 @@ impl<M: Machine> Host<M> {
             retired: BTreeMap::new(),
             storage: Storage::default(),
             copies: Copies::default(),
-            scrub: Default::default(),
+            partials: Default::default(),
+            repairs: Default::default(),
+            scrub,
             wishes: Wishes::default(),
+            earlier_maps: VecDeque::new(),
             found,
-            evidence: Evidence::None,
-            vouched_ms: None,
+            identity: Identity::new(outside),
             restored,
             beat: Beat::default(),
-            started_ms: now_ms,
             clock_ms: now_ms,
             next_tick_ms: 0,
             map_changed_ms: 0,
@@ -133,7 +160,10 @@ impl<M: Machine> Host<M> {
             must_ask: false,
             stepping_aside: false,
         };
+        host.claim_disk()?;
+        host.resume()?;
         host.load()?;
+        host.groups.values().for_each(|group| _ = group.kv.take_blocking_reads());
         Ok(host)
     }
 
@@ -170,10 +200,29 @@ impl<M: Machine> Host<M> {
 
     /// Looks at the local replica, which may be behind. `None` if there is none, or it is damaged,
     /// or its disk may be an old one. [`Event::Reset`] says when that changes.
+    ///
+    /// Reading the [`Kv`] may wait for the disk, so a node does that through [`Host::try_read`].
     pub fn read<R>(&mut self, shard: ShardId, look: impl FnOnce(&mut M, &Kv) -> R) -> Option<R> {
         let group = self.groups.get_mut(&shard).filter(|group| group.may_answer())?;
         let seen = look(group.machine.as_mut()?, &group.kv);
+        self.cx.reads.blocking += group.kv.take_blocking_reads();
         (!group.kv.is_lost()).then_some(seen)
+    }
+
+    /// As [`Host::read`], without waiting for the disk. If `look` needs it, run the [`Load`] on
+    /// another thread, and try again with what that has loaded.
+    pub fn try_read<R>(
+        &mut self,
+        shard: ShardId,
+        loaded: Loaded,
+        look: impl FnOnce(&mut M, &Kv) -> R,
+    ) -> Option<Result<R, Load>> {
+        let seen = self.read(shard, |machine, kv| kv.try_read(loaded, |kv| look(machine, kv)))?;
+        if let Err(load) = &seen {
+            self.cx.reads.misses += load.reads() as u64;
+            self.cx.reads.waits += 1;
+        }
+        Some(seen)
     }
 
     /// How many commands the local replica has applied, if [`Host::read`] would answer.
@@ -182,13 +231,6 @@ impl<M: Machine> Host<M> {
             .get(&shard)
             .filter(|group| group.may_answer())
             .map(|group| group.applied.commands)
-    }
-
-    /// Pins the local replica as it is now, for a backup, if [`Host::read`] would answer.
-    pub fn export(&mut self, shard: ShardId) -> Option<Export> {
-        let (checkpoint, view) =
-            self.groups.get_mut(&shard).filter(|group| group.may_answer())?.pin();
-        Some(Export::new(checkpoint.commands, view))
     }
 
     /// Who leads a shard, if that node is within reach. This is known on nodes with no replica too.
@@ -220,17 +262,6 @@ impl<M: Machine> Host<M> {
             .count()
     }
 
-    /// An operator's word that this disk has all that matters. If not, saved commands are lost.
-    ///
-    /// Replicas that wait in case the disk is an old one go on. So do shards that lost their
-    /// majority because the other replicas' disks are gone: use it on one node only.
-    pub fn trust_disk(&mut self) {
-        for group in self.groups.values_mut() {
-            group.salvage(&self.cx);
-            group.trust(&mut self.cx);
-        }
-    }
-
     /// The next event.
     pub fn next_event(&mut self) -> Option<Event<M::Output>> {
         self.cx.events.pop_front()
@@ -242,11 +273,11 @@ impl<M: Machine> Host<M> {
             !self.queue.is_empty() || self.must_review || self.cx.news || self.storage.is_sealing();
         let write_ms =
             self.next_write_ms().filter(|_| !self.cx.ops.is_empty() || !self.batching.is_empty());
-        let read_ms = (!self.starved.is_empty()).then_some(self.cx.now_ms + 1);
+        let batch_ms = (!self.batching.is_empty()).then_some(self.storage.batch_at_ms);
         let due_ms = if is_busy {
             0
         } else {
-            write_ms.into_iter().chain(read_ms).fold(self.next_tick_ms, u64::min)
+            write_ms.into_iter().chain(batch_ms).fold(self.next_tick_ms, u64::min)
         };
         self.clock_ms + due_ms.saturating_sub(self.cx.now_ms)
     }
@@ -255,23 +286,13 @@ impl<M: Machine> Host<M> {
     pub fn advance(&mut self, now_ms: u64) {
         let passed_ms = now_ms.saturating_sub(self.clock_ms);
         self.clock_ms += passed_ms;
+        self.time_round(passed_ms.saturating_sub(self.next_tick_ms.saturating_sub(self.cx.now_ms)));
         self.cx.now_ms += passed_ms.min(2 * self.cx.tick_ms());
         self.cx.patience.fade(passed_ms);
         self.cx.patience.add_lateness(passed_ms.saturating_sub(2 * self.cx.tick_ms()));
         self.cx.news |= self.beat.silence_ms != self.cx.silence_ms();
-        if passed_ms >= self.cx.config.tuning.silence_ms {
-            self.cx.links.forget_stops();
-        }
         if self.storage.has_failed() {
             return;
-        }
-        if passed_ms > 0 {
-            self.cx.read_budget_bytes.store(READ_BUDGET_BYTES, Ordering::Relaxed);
-        }
-        while self.cx.read_budget_bytes.load(Ordering::Relaxed) > 0
-            && let Some(shard) = self.starved.pop_front()
-        {
-            self.with_group(shard, |group, _| group.feed_laggards());
         }
         let is_tick = self.cx.now_ms >= self.next_tick_ms;
         if is_tick {
@@ -288,7 +309,7 @@ impl<M: Machine> Host<M> {
         if is_tick || self.must_review {
             self.review();
         }
-        if self.log_keeps_up() {
+        if self.take_batch_turn() {
             for shard in std::mem::take(&mut self.batching) {
                 self.with_group(shard, |group, cx| group.submit_batch(cx));
             }
@@ -303,6 +324,7 @@ impl<M: Machine> Host<M> {
             self.publish();
         }
         self.start_jobs();
+        self.cx.speeds.note_write(self.storage.write_under_way());
         self.send_frames(is_tick);
     }
 
@@ -310,8 +332,9 @@ impl<M: Machine> Host<M> {
         let Some(group) = self.groups.get_mut(&shard) else { return };
         group.queued = false;
         group.advance(&mut self.cx);
-        group.weigh_doubt(&mut self.cx, self.evidence);
-        if group.take_starved() && !self.starved.contains(&shard) {
+        self.cx.reads.blocking += group.kv.take_blocking_reads();
+        group.weigh_doubt(&mut self.cx);
+        if group.is_starved() && !self.starved.contains(&shard) {
             self.starved.push_back(shard);
         }
         if !group.is_synced() {
@@ -330,22 +353,29 @@ impl<M: Machine> Host<M> {
         self.cx.links.peers.values_mut().for_each(|peer| peer.patience.fade(tick_ms));
         self.judge_peers();
         self.must_ask |= self.ticks.is_multiple_of(8);
+        self.cx.trust.take_if(|trust| trust.until_ms <= self.cx.now_ms);
         self.tick_retired();
         let is_limping = self.groups.values().any(|group| group.limping);
         // Under overload the log's thread is late too, and no other node would do better.
         let grace_ms = self.cx.silence_ms() - self.cx.config.tuning.silence_ms;
-        let is_stalled = self.storage.is_stalled(self.cx.now_ms.saturating_sub(grace_ms));
+        let is_stalled = self.storage.is_hung(self.cx.now_ms.saturating_sub(grace_ms));
+        if std::mem::replace(&mut self.cx.disk_hung, is_stalled) != is_stalled {
+            tracing::warn!(is_hung = is_stalled, "the disk's state has changed");
+            self.cx.news = true;
+        }
+        self.cx.news |= self.ticks.is_multiple_of(4) && self.beat.degraded != self.leads_degraded();
         let unfit = self.stepping_aside || is_limping || self.cx.disk_full || is_stalled;
         self.cx.unfit = unfit;
         self.cx.news |= self.beat.unfit != self.shuns_leadership();
         // Each hand-over pauses its shard for a moment, so those that aren't urgent take turns.
-        let mut hand_overs = if unfit { usize::MAX } else { 2 };
+        let must_leave = unfit || self.cx.speeds.is_slow(self.cx.me());
+        let mut hand_overs = if must_leave { usize::MAX } else { 2 };
         for group in self.groups.values_mut() {
             group.tick(&mut self.cx, self.ticks.is_multiple_of(2));
             group.reconcile(&mut self.cx);
             group.stop_limping(&self.cx);
             if hand_overs > 0
-                && (unfit || !self.copies.is_sending(group.shard()))
+                && (must_leave || !self.copies.is_sending(group.shard()))
                 && group.hand_over(&mut self.cx)
             {
                 hand_overs -= 1;
@@ -353,6 +383,8 @@ impl<M: Machine> Host<M> {
         }
         self.tick_cluster();
         self.tick_copies();
+        self.tick_partials();
+        self.tick_repairs();
     }
 
     /// A node that is behind keeps what it leads, but would stall any shard that it was handed.
@@ -363,14 +395,15 @@ impl<M: Machine> Host<M> {
     /// Has every group look at liveness and the directory again.
     fn review(&mut self) {
         if std::mem::take(&mut self.must_review) {
+            self.count_votes();
             self.rebuild_directory();
         }
         let must_ask = std::mem::take(&mut self.must_ask);
         for (shard, group) in &mut self.groups {
             if must_ask {
-                group.ask(&mut self.cx, self.mark.run);
+                group.ask(&mut self.cx);
             }
-            group.weigh_doubt(&mut self.cx, self.evidence);
+            group.weigh_doubt(&mut self.cx);
             group.review(&mut self.cx);
             if (group.has_work() || group.kv.is_lost())
                 && !std::mem::replace(&mut group.queued, true)

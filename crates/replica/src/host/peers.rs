@@ -5,22 +5,23 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 
 use super::Host;
-use crate::frame::{Beat, Claim, Header, Item, Sighting, VERSION};
-use crate::group::Evidence;
-use crate::stored::{Mark, node_of};
-use crate::{Event, Liveness, Machine, NodeId, ShardId};
+use crate::frame::{Beat, Claim, Header, Item, VERSION};
+use crate::stored::node_of;
+use crate::{Event, Liveness, Machine, NodeId, Priority, ShardId};
 
 impl<M: Machine> Host<M> {
     /// A link to `peer` is open.
     pub fn link_up(&mut self, peer: NodeId) {
         let link = self.cx.links.entry(peer, self.cx.now_ms);
-        (link.linked, link.beat_due) = (true, true);
+        (link.linked, link.beat_due, link.has_fences) = (true, true, false);
+        self.cx.speeds.forget_link(peer);
         self.judge_peers();
     }
 
     /// The link to `peer` was closed from the other end, or broke. This starts failover at once.
     pub fn link_down(&mut self, peer: NodeId) {
         self.cx.links.entry(peer, self.cx.now_ms).close();
+        self.cx.speeds.forget_link(peer);
         self.judge_peers();
     }
 
@@ -32,27 +33,52 @@ impl<M: Machine> Host<M> {
 
     /// Takes a frame from a peer. One of another version or cluster is dropped.
     pub fn receive(&mut self, from: NodeId, frame: Bytes) {
-        let Ok((header, mut rest)) = postcard::take_from_bytes::<Header>(&frame) else { return };
-        let is_foreign =
-            header.cluster.zip(self.cluster_id()).is_some_and(|(theirs, ours)| theirs != ours);
+        let ours = self.cluster_id();
         let Some(peer) = self.cx.links.peers.get_mut(&from).filter(|peer| peer.linked) else {
             return;
         };
-        peer.foreign = header.version != VERSION || is_foreign;
+        // Only the first byte of another version's header can be read.
+        if frame.first().is_some_and(|version| *version != VERSION) {
+            if !std::mem::replace(&mut peer.foreign, true) {
+                tracing::error!("node {from} runs another version; upgrade the older node");
+            }
+            return;
+        }
+        let Ok((header, mut rest)) = postcard::take_from_bytes::<Header>(&frame) else { return };
+        peer.foreign = header.cluster.zip(ours).is_some_and(|(theirs, ours)| theirs != ours);
         if peer.foreign || self.storage.has_failed() {
             return;
         }
-        if peer.hear(header.mark, self.cx.now_ms) {
-            self.groups.values_mut().for_each(|group| group.reprobe(from, true));
-            self.judge_peers();
-        }
-        while let Ok((item, after)) = postcard::take_from_bytes(rest) {
+        let counts = match header.is_bulk {
+            true => self.cx.incarnations.others.get(&from) == Some(&header.incarnation),
+            false => self.take_header(from, header),
+        };
+        while counts && let Ok((item, after)) = postcard::take_from_bytes(rest) {
             rest = after;
             self.take_item(from, item);
         }
     }
 
-    fn take_item(&mut self, from: NodeId, item: Item) {
+    /// Says whether the frame is from the latest incarnation of its node.
+    fn take_header(&mut self, from: NodeId, header: Header) -> bool {
+        let Header { incarnation, mark, .. } = header;
+        // Only a machine that was put back together with its memory counts its writes backwards.
+        let latest = self.cx.links.entry(from, self.cx.now_ms).latest;
+        let went_back = latest.is_some_and(|it| it.0 == incarnation && it.1.writes > mark.writes);
+        self.learn(from, if went_back { incarnation.ended() } else { incarnation });
+        self.take_fences(header.fences.unwrap_or_default());
+        if self.cx.incarnations.others.get(&from) != Some(&incarnation) {
+            return false;
+        }
+        if self.cx.links.entry(from, self.cx.now_ms).hear(incarnation, mark, self.cx.now_ms) {
+            self.groups.values_mut().for_each(|group| group.reprobe(from, true));
+            self.judge_peers();
+        }
+        header.stamp.into_iter().for_each(|stamp| self.cx.speeds.hear(from, stamp));
+        true
+    }
+
+    pub(super) fn take_item(&mut self, from: NodeId, item: Item) {
         match item {
             Item::Beat(beat) => self.take_beat(from, beat),
             Item::Cluster(cluster) => self.adopt_cluster(cluster.0, cluster.1),
@@ -67,24 +93,18 @@ impl<M: Machine> Host<M> {
             }
             Item::Raft(..) => {}
             Item::Missing(shard, id) => self.with_group(shard, |group, _| group.note_missing(id)),
-            Item::Ask(shard, run, applied) => {
-                match self.groups.get_mut(&shard).map(|group| group.standing(from, applied)) {
-                    Some(None) => {}
-                    standing => {
-                        self.cx.links.send(from, &Item::Answer(shard, run, standing.flatten()))
-                    }
-                }
-                self.enqueue(shard);
-            }
-            Item::Answer(shard, run, answer) if run == self.mark.run => {
-                answer.iter().for_each(|answer| self.drop_retired(shard, &answer.members));
+            Item::Ask(shard, round, applied) => self.take_question(from, shard, round, applied),
+            Item::Answer(shard, round, answer) if round == self.cx.round => {
+                answer.standing().iter().for_each(|it| self.drop_retired(shard, &it.members));
                 self.with_group(shard, |group, _| group.take_answer(from, answer));
             }
             Item::Answer(..) => {}
             Item::Admin(token, request) => self.take_admin(from, token, &request),
             Item::AdminAnswer(token, result) => self.end_wish(token, result),
             Item::Chunk(chunk) => self.take_chunk(from, *chunk),
-            Item::ChunkAnswer(copy, is_stored) => self.take_chunk_answer(copy, is_stored),
+            Item::ChunkAnswer(copy, answer) => self.take_chunk_answer(copy, *answer),
+            Item::AskRecords(shard, asked) => self.take_records_question(from, shard, asked),
+            Item::Records(shard, asked, records) => self.take_records(shard, asked, records),
         }
     }
 
@@ -101,42 +121,21 @@ impl<M: Machine> Host<M> {
         self.must_review = true;
         self.must_ask |= peer.beat.map_version == 0;
         let sighting = beat.saw.filter(|_| beat.hears == Some(self.mark.run));
+        if peer.beat.disk_hung != beat.disk_hung {
+            peer.since_ms = self.cx.now_ms;
+        }
         peer.beat = beat;
         self.judge_peers();
-        if let Some(sighting) = sighting.filter(|sighting| sighting.mark.disk == self.found.disk) {
-            self.weigh_sighting(from, sighting);
-        }
-    }
-
-    /// Compares what a peer saw of an earlier run with what the disk held at this start.
-    fn weigh_sighting(&mut self, from: NodeId, Sighting { mark, watched_stop }: Sighting) {
-        if mark.writes > self.found.writes {
-            if std::mem::replace(&mut self.evidence, Evidence::RolledBack) != Evidence::RolledBack {
-                tracing::warn!(
-                    peer = from,
-                    seen = mark.writes,
-                    found = self.found.writes,
-                    "this disk is an old one"
-                );
-                self.groups.values_mut().for_each(|group| group.distrust(&mut self.cx));
-                self.must_ask = true;
-            }
-        } else if watched_stop
-            && mark.run == self.found.run
-            // Later writes would mean that the link broke while the node ran on.
-            && self.found.uptime_ms <= mark.uptime_ms + self.cx.config.tuning.silence_ms
-        {
-            self.vouched_ms.get_or_insert(self.cx.now_ms);
+        if let Some((incarnation, writes)) = sighting {
+            self.weigh_sighting(incarnation, writes);
         }
     }
 
     pub(super) fn judge_peers(&mut self) {
         let (now_ms, silence_ms) = (self.cx.now_ms, self.cx.config.tuning.silence_ms);
-        let (own_ms, mut fell_quiet) = (self.cx.silence_ms(), false);
+        let own_ms = self.cx.silence_ms();
         for (&node, peer) in &mut self.cx.links.peers {
-            let was_prompt = peer.is_prompt;
             let liveness = peer.judge(self.mark.run, now_ms, silence_ms, own_ms);
-            fell_quiet |= was_prompt && !peer.is_prompt;
             let before = std::mem::replace(&mut peer.liveness, liveness);
             if before == liveness {
                 continue;
@@ -152,15 +151,6 @@ impl<M: Machine> Host<M> {
             self.must_review = true;
             self.cx.events.push_back(Event::Peer { node, liveness });
         }
-        if fell_quiet && self.cx.links.peers.values().all(|peer| !peer.is_prompt) {
-            self.cx.links.forget_stops();
-        }
-        // A witness is believed only once other peers have had time to contradict it.
-        if self.evidence == Evidence::None
-            && self.vouched_ms.is_some_and(|at_ms| now_ms >= at_ms + silence_ms)
-        {
-            self.evidence = Evidence::Witnessed;
-        }
     }
 
     /// Refreshes what heartbeats say, and sends them at once.
@@ -171,11 +161,14 @@ impl<M: Machine> Host<M> {
             hears: None,
             saw: None,
             map_version: self.cx.map().map_or(0, |map| map.version),
-            is_new: self.cx.cluster.is_none() && !self.cx.disk.was_damaged,
+            is_new: !self.has_past(),
             restored: self.restored.filter(|_| self.cx.cluster.is_none()),
             disk_full: self.cx.disk_full,
+            disk_hung: self.cx.disk_hung,
+            degraded: self.leads_degraded(),
             unfit: self.shuns_leadership(),
             silence_ms: self.cx.silence_ms(),
+            suspects: self.cx.speeds.votes(),
             claims: self.groups.values().filter_map(|group| group.election.claim).collect(),
             waiting: waiting.map(|(shard, _)| *shard).collect(),
             lacking: self.lacking().collect(),
@@ -213,28 +206,57 @@ impl<M: Machine> Host<M> {
         if self.mark.writes < self.storage.speak_after_write {
             return;
         }
-        let mark = Mark { uptime_ms: self.clock_ms - self.started_ms, ..self.mark };
-        let header = Header { version: VERSION, cluster: self.cluster_id(), mark };
+        let mut leaving = Vec::new();
         for (&to, peer) in self.cx.links.peers.iter_mut().filter(|(_, peer)| peer.linked) {
             let has_news = std::mem::take(&mut peer.beat_due);
-            let urgent = std::mem::take(&mut peer.urgent) || has_news;
             let is_round = is_tick && self.ticks.is_multiple_of(2);
             let is_quiet = is_round && !std::mem::take(&mut peer.spoken_to);
+            // A quiet link's heartbeat is all that times it, so it must not wait.
+            let urgent = std::mem::take(&mut peer.urgent) || has_news || is_quiet;
             if !urgent && !is_round {
                 continue;
             }
-            peer.spoken_to = !is_round;
+            let is_spoken_to = has_news || !peer.outbox.is_empty();
+            peer.spoken_to = !is_round && (is_spoken_to || peer.spoken_to);
             // A heartbeat's content is repeated now and then, since it is what asks for a newer map.
             if has_news || is_quiet || is_tick && self.ticks.is_multiple_of(16) {
-                let hears = peer.heard_ms.and(peer.latest).map(|latest| latest.mark.run);
-                peer.push(&Item::Beat(Beat { hears, saw: peer.earlier, ..self.beat.clone() }));
+                let hears = peer.heard_ms.and(peer.latest).map(|(_, mark)| mark.run);
+                let saw = peer.earlier.map(|(incarnation, mark)| (incarnation, mark.writes));
+                peer.push(&Item::Beat(Beat { hears, saw, ..self.beat.clone() }));
             }
-            for body in peer.outbox.drain(..) {
-                let mut frame = Vec::with_capacity(body.len() + 48);
-                postcard::to_io(&header, &mut frame).expect("a header always serialises");
-                frame.extend_from_slice(&body);
-                self.cx.events.push_back(Event::Send { to, frame: frame.into(), urgent });
-            }
+            let live = if urgent { Priority::Urgent } else { Priority::Lazy };
+            let bulk = peer.bulk_outbox.drain(..).map(|body| (body, Priority::Bulk));
+            let bodies = peer.outbox.drain(..).map(|body| (body, live)).chain(bulk);
+            leaving.extend(bodies.map(|(body, priority)| (to, body, priority)));
         }
+        leaving.into_iter().for_each(|(to, body, priority)| self.send_frame(to, &body, priority));
+    }
+
+    /// Says that other traffic leaves for `peer` at once, which a stamp can ride with. Heartbeats
+    /// alone are too far apart to meet a short stall.
+    pub fn time_link(&mut self, peer: NodeId) {
+        let may_speak = self.mark.writes >= self.storage.speak_after_write;
+        if may_speak && self.cx.speeds.is_stamp_due(peer) && self.cx.links.up(peer).is_some() {
+            self.send_frame(peer, &[], Priority::Urgent);
+        }
+    }
+
+    fn send_frame(&mut self, to: NodeId, body: &[u8], priority: Priority) {
+        let is_bulk = priority == Priority::Bulk;
+        let peer = self.cx.links.entry(to, self.cx.now_ms);
+        let is_told = is_bulk || std::mem::replace(&mut peer.has_fences, true);
+        let header = Header {
+            version: VERSION,
+            cluster: self.cluster_id(),
+            mark: self.mark,
+            incarnation: self.cx.incarnations.own,
+            fences: (!is_told).then(|| self.cx.incarnations.others.clone()),
+            stamp: (priority == Priority::Urgent).then(|| self.cx.speeds.stamp(to)),
+            is_bulk,
+        };
+        let mut frame = Vec::with_capacity(body.len() + 64);
+        postcard::to_io(&header, &mut frame).expect("a header always serialises");
+        frame.extend_from_slice(body);
+        self.cx.events.push_back(Event::Send { to, frame: frame.into(), priority });
     }
 }

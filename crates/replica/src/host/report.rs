@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::Host;
-use crate::group::{Evidence, Group};
+use crate::group::Group;
 use crate::stored::{MAP_GROUP, node_of};
 use crate::{Machine, Role, ShardId, ShardStatus, Status};
 
@@ -21,6 +21,14 @@ impl<M: Machine> Host<M> {
                 .map(|(_, group)| self.shard_status(group))
                 .collect(),
             leaderless: (0..shards).filter(|shard| self.leader(*shard).is_none()).count(),
+            leaders: (0..shards).map(|shard| self.leader(shard)).collect(),
+            degraded: self.degraded().filter(|shard| *shard != MAP_GROUP).count(),
+            any_degraded: self.leads_degraded()
+                || self
+                    .peers()
+                    .iter()
+                    .flat_map(|peer| self.cx.links.up(peer.id))
+                    .any(|peer| peer.beat.degraded),
             map_voters: self.cx.homes(MAP_GROUP).to_vec(),
             map_is_whole: self
                 .groups
@@ -30,25 +38,52 @@ impl<M: Machine> Host<M> {
                 }),
             keeps_map: self.groups.contains_key(&MAP_GROUP),
             disk_full: self.cx.disk_full,
+            disk_hung: self.cx.disk_hung,
+            slow: self.slow_nodes().collect(),
+            catching_up: self.lacking().next().is_some()
+                || self
+                    .groups
+                    .values()
+                    .any(|group| matches!(self.role(group), Role::Waiting | Role::Learner)),
             waiting: self.troubles(),
             elections_won: self.cx.elections_won,
             log_writes: self.mark.writes - self.found.writes,
             log_bytes: self.storage.log_bytes,
             copied_bytes: self.copies.sent_bytes,
+            repairs: self.repairs.count,
+            reads: self.cx.reads,
+            awaits_repair: self.groups.values().filter(|it| it.kv.damage().is_some()).count(),
+        }
+    }
+
+    /// The groups led here that have fewer healthy voters than they should.
+    fn degraded(&self) -> impl Iterator<Item = ShardId> {
+        let replicas = self.cx.map().map_or(0, |map| usize::from(map.replicas));
+        let is_short = move |group: &&Group<M>| {
+            let wanted = replicas.max(group.applied.members.voters.len());
+            group.is_leader() && group.healthy_voters(&self.cx) < wanted
+        };
+        self.groups.values().map(Box::as_ref).filter(is_short).map(Group::shard)
+    }
+
+    pub(super) fn leads_degraded(&self) -> bool {
+        self.degraded().next().is_some()
+    }
+
+    fn role(&self, group: &Group<M>) -> Role {
+        match () {
+            () if !group.doubt.is_cleared() => Role::Waiting,
+            () if group.is_leader() => Role::Leader,
+            () if group.applied.members.voters.contains(&group.record.id) => Role::Follower,
+            () => Role::Learner,
         }
     }
 
     fn shard_status(&self, group: &Group<M>) -> ShardStatus {
         let voters = &group.applied.members.voters;
-        let role = match () {
-            () if !group.doubt.is_cleared() => Role::Waiting,
-            () if group.is_leader() => Role::Leader,
-            () if voters.contains(&group.record.id) => Role::Follower,
-            () => Role::Learner,
-        };
         ShardStatus {
             shard: group.shard(),
-            role,
+            role: self.role(group),
             term: group.term(),
             applied: group.applied.commands,
             voters: voters.iter().map(|id| node_of(*id)).collect(),
@@ -74,19 +109,28 @@ impl<M: Machine> Host<M> {
                 "its data was damaged and is set aside; it waits for the other nodes to rebuild it"
                     .into(),
             );
+        } else if self.cx.cluster.is_none() && self.has_past() {
+            troubles.push("its data folder is empty, though it has been in a cluster; it waits for a node that has data. If every folder is like this, mount the disks and restart, or restore a backup".into());
         } else if self.cx.cluster.is_none() {
             troubles.push("it has not met its cluster yet; a new cluster needs all its founders up at once, with empty disks or the same backup".into());
         }
         let doubted = self.groups.values().filter(|group| !group.doubt.is_cleared()).count();
         if doubted > 0 {
-            let disk = if self.evidence == Evidence::RolledBack { "is" } else { "may be" };
+            let disk = if self.groups.values().any(|group| group.is_old(&self.cx)) {
+                "is"
+            } else {
+                "may be"
+            };
             let silent: BTreeSet<_> = self
                 .groups
                 .values()
                 .filter(|group| group.doubt.is_waiting())
                 .flat_map(|group| group.unanswered())
                 .collect();
-            let until = if silent.is_empty() {
+            let is_waiting = self.groups.values().any(|group| group.doubt.is_waiting());
+            let until = if silent.is_empty() && is_waiting {
+                "enough fellows prove whole, or `cluster trust-disk` accepts the risk".into()
+            } else if silent.is_empty() {
                 "they have caught up from whole fellows".into()
             } else {
                 format!("nodes {silent:?} answer")
@@ -97,7 +141,7 @@ impl<M: Machine> Host<M> {
         }
         let lost = self.groups.values().filter(|group| group.has_lost_majority()).count();
         if lost > 0 {
-            troubles.push(format!("{lost} shards have lost most of their disks; restore a backup, or trust this disk to go on from it"));
+            troubles.push(format!("{lost} shards have lost most of their disks; restore a backup, or go on from what is left with `cluster trust-disk`"));
         }
         let damaged =
             self.retired.len() + self.groups.values().filter(|group| group.limping).count();
@@ -113,7 +157,7 @@ impl<M: Machine> Host<M> {
         }
         for (node, _) in self.cx.links.peers.iter().filter(|(_, peer)| peer.foreign) {
             troubles
-                .push(format!("node {node} belongs to another cluster, or speaks another version"));
+                .push(format!("node {node} belongs to another cluster, or speaks another version; if so, upgrade the older node"));
         }
         troubles
     }

@@ -1,22 +1,33 @@
-//! Reads all stored state slowly, after each start and then rarely, to find damage while the other
-//! replicas can still repair it.
+//! Reads all stored state slowly, to find damage while the other replicas can still repair it. A
+//! pass begins at each start, unless one was under way, and then rarely.
 
 use super::Host;
-use crate::disk::{Slot, View};
+use crate::disk::LogOp;
 use crate::job::Work;
-use crate::{DiskError, Machine, ShardId};
+use crate::stored::{self, NODE_SLOT, SCRUB_KEY};
+use crate::transfer::Cursor;
+use crate::{Disk, DiskError, Machine, ShardId};
 
-/// Stands in for a copy's number in the scrub's reads.
-pub(super) const SCRUB: u64 = 0;
 /// One chunk is read this often, which is about 10 MB/s.
 const GAP_MS: u64 = 100;
+/// Its place is saved after this many chunks.
+const SAVE_EVERY: u32 = 64;
 
-#[derive(Default)]
 pub(super) struct Scrub {
-    /// The replica being read, or the last one that was.
-    at: Option<(ShardId, Slot)>,
-    view: Option<View>,
+    /// Where the pass goes on.
+    at: (ShardId, Cursor),
     due_ms: u64,
+    unsaved_chunks: u32,
+    /// The log holds a place other than the start.
+    is_saved: bool,
+}
+
+impl Scrub {
+    pub(super) fn load(disk: &Disk) -> Self {
+        let saved = disk.log.get(NODE_SLOT, SCRUB_KEY).and_then(|it| stored::decode(&it).ok());
+        let at = saved.unwrap_or((0, Cursor::START));
+        Self { is_saved: at != (0, Cursor::START), at, due_ms: 0, unsaved_chunks: 0 }
+    }
 }
 
 impl<M: Machine> Host<M> {
@@ -24,34 +35,47 @@ impl<M: Machine> Host<M> {
         if self.cx.now_ms < self.scrub.due_ms {
             return None;
         }
-        let Some(view) = self.scrub.view.take().or_else(|| self.next_view()) else {
-            self.scrub.due_ms = self.cx.now_ms + self.cx.config.tuning.scrub_every_ms;
+        let mut rest = self.groups.range(self.scrub.at.0..);
+        let Some((&shard, group)) = rest.find(|(_, group)| !group.limping) else {
+            self.end_scrub();
             return None;
         };
-        Some(Work::Read { copy: SCRUB, view })
-    }
-
-    fn next_view(&mut self) -> Option<View> {
-        let done = self.scrub.at.take().map(|(shard, _)| shard);
-        let (&shard, group) = self.groups.iter().find(|(shard, _)| Some(**shard) > done)?;
-        self.scrub.at = Some((shard, group.kv.slot()));
-        Some(self.cx.disk.state.view(group.kv.slot()))
-    }
-
-    pub(super) fn scrubbed(&mut self, result: Result<Option<View>, DiskError>) {
-        let Some((shard, slot)) = self.scrub.at else { return };
-        match (
-            result,
-            self.groups.get(&shard).filter(|group| group.kv.slot() == slot && !group.limping),
-        ) {
-            (Ok(Some(rest)), Some(_)) => {
-                (self.scrub.view, self.scrub.due_ms) = (Some(rest), self.cx.now_ms + GAP_MS)
-            }
-            (Err(error @ DiskError::Damaged(_)), Some(group)) => {
-                tracing::error!(shard, %error, "the scrub found damage");
-                group.kv.mark_lost();
-            }
-            _ => {}
+        if shard != self.scrub.at.0 {
+            self.scrub.at = (shard, Cursor::START);
         }
+        let from = self.scrub.at.1.clone();
+        group.kv.damage().is_none().then(|| Work::Scrub(group.kv.pin_flushed(), from))
+    }
+
+    /// The replica has noted any damage itself. The same place is read again once that is repaired.
+    pub(super) fn scrubbed(&mut self, result: Result<Option<Cursor>, DiskError>) {
+        let (shard, scrub) = (self.scrub.at.0, &mut self.scrub);
+        match (result, shard.checked_add(1)) {
+            (Ok(Some(next)), _) => {
+                (scrub.at.1, scrub.due_ms) = (next, self.cx.now_ms + GAP_MS);
+                scrub.unsaved_chunks += 1;
+                if scrub.unsaved_chunks == SAVE_EVERY {
+                    self.save_scrub();
+                }
+            }
+            (Err(DiskError::DamagedRecords { .. }), _) => {}
+            (Err(DiskError::Failed(_)), _) => scrub.due_ms = self.cx.now_ms + GAP_MS,
+            (_, Some(next)) => scrub.at = (next, Cursor::START),
+            (_, None) => self.end_scrub(),
+        }
+    }
+
+    fn end_scrub(&mut self) {
+        self.scrub.at = (0, Cursor::START);
+        self.scrub.due_ms = self.cx.now_ms + self.cx.config.tuning.scrub_every_ms;
+        self.scrub.unsaved_chunks = 0;
+        if self.scrub.is_saved {
+            self.save_scrub();
+        }
+    }
+
+    fn save_scrub(&mut self) {
+        (self.scrub.is_saved, self.scrub.unsaved_chunks) = (self.scrub.at != (0, Cursor::START), 0);
+        self.cx.ops.push(LogOp::Put(NODE_SLOT, SCRUB_KEY, stored::encode(&self.scrub.at)));
     }
 }

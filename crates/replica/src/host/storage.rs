@@ -7,12 +7,13 @@ use std::mem::take;
 use bytes::Bytes;
 
 use super::Host;
-use crate::disk::{LogOp, Slot, Space, StateWrite};
+use crate::disk::{LogOp, Regrouped, Slot, Space, StateWrite};
 use crate::frame::Item;
 use crate::group::Group;
 use crate::job::{Outcome, Work};
 use crate::stored::{
-    self, MARK_KEY, Mark, Members, NODE_SLOT, ORIGIN, REPLICA_KEY, ReplicaId, ReplicaRecord,
+    self, MARK_KEY, Mark, Members, NODE_SLOT, ORIGIN, PARTIAL_KEY, REPLICA_KEY, ReplicaId,
+    ReplicaRecord,
 };
 use crate::{DiskError, Done, Event, Job, Machine, ShardId};
 
@@ -20,8 +21,12 @@ use crate::{DiskError, Done, Event, Job, Machine, ShardId};
 const SURVEY_MS: u64 = 250;
 /// A node whose log takes longer than this over one write gives up leadership.
 const STALL_MS: u64 = 1_000;
+/// The same for other work, some of which takes seconds on a sound disk.
+const STATE_STALL_MS: u64 = 60_000;
 /// A write of this many appends, and no vote, shows heavy load. The gap after it is doubled.
 const MANY_APPENDS: usize = 24;
+/// The longest that commands pile up behind a write, before they go to the followers without it.
+const BATCH_MS: u64 = 3;
 /// Room for one step of compaction. One that runs out of space leaves its files until the next start.
 const COMPACTION_BYTES: u64 = 256 << 20;
 /// A damaged replica is opened again once its shard has had no leader for this long.
@@ -34,6 +39,7 @@ pub(super) struct Storage {
     /// The write to the log that is out: its number, and when it began.
     writing: Option<(u64, u64)>,
     write_at_ms: u64,
+    pub batch_at_ms: u64,
     /// A write to the log, or a flush, waits for space.
     log_is_stuck: bool,
     flush_is_stuck: bool,
@@ -41,14 +47,20 @@ pub(super) struct Storage {
     low_on_space: bool,
     flush: Flush,
     flush_at_ms: u64,
+    /// The write to the log that holds all that the sealed flush covers.
+    flush_after_write: u64,
     /// How many of the unflushed bytes the flush under way covers.
     flushing_bytes: u64,
-    /// Work for the state lane, and whether some is out.
+    /// Work for the state lane, and when the work that is out began.
     pub chores: VecDeque<Work>,
-    state_is_busy: bool,
+    state_since_ms: Option<u64>,
     bulk_is_busy: bool,
+    /// Old log is read for one replica at a time, which leaves the other readers to commands.
+    reads_old_log: bool,
     must_compact: bool,
-    has_room_to_compact: bool,
+    must_regroup: bool,
+    /// The free space that background work may use.
+    room_bytes: u64,
     survey_at_ms: u64,
     /// Work that must wait until a write to the log is durable.
     deferred: VecDeque<(u64, Work)>,
@@ -56,12 +68,24 @@ pub(super) struct Storage {
     failed: bool,
 }
 
+/// A test of the disk that is under way.
+#[derive(Clone, Copy, Debug)]
+pub struct DiskProbe(u64);
+
 /// A damaged replica. Its data is kept until the shard is known to be safe elsewhere.
 pub(super) struct Retired {
     id: ReplicaId,
     slot: Slot,
+    /// It has lost only its checkpoint and its keys, so a copy can build on it.
+    is_salvaged: bool,
     /// Since when its shard counts as having had no leader.
     led_ms: u64,
+}
+
+impl Retired {
+    pub(super) fn salvaged_slot(&self) -> Option<Slot> {
+        self.is_salvaged.then_some(self.slot)
+    }
 }
 
 #[derive(Default)]
@@ -81,6 +105,15 @@ impl Storage {
 
     pub(super) fn is_stalled(&self, now_ms: u64) -> bool {
         self.writing.is_some_and(|(_, since_ms)| now_ms >= since_ms + STALL_MS)
+    }
+
+    pub(super) fn write_under_way(&self) -> Option<u64> {
+        self.writing.map(|(write, _)| write)
+    }
+
+    pub(super) fn is_hung(&self, now_ms: u64) -> bool {
+        self.is_stalled(now_ms)
+            || self.state_since_ms.is_some_and(|since_ms| now_ms >= since_ms + STATE_STALL_MS)
     }
 
     pub(super) fn has_failed(&self) -> bool {
@@ -109,6 +142,13 @@ impl<M: Machine> Host<M> {
                 self.open_group(slot, stored::decode(&record)?);
             }
         }
+        for &slot in logged.iter().filter(|slot| **slot != NODE_SLOT) {
+            let stored = |key| self.cx.disk.log.get(slot, key);
+            if let (None, Some(shard)) = (stored(REPLICA_KEY), stored(PARTIAL_KEY)) {
+                self.load_partial(stored::decode(&shard)?, slot);
+            }
+        }
+        self.storage.must_regroup = true;
         // Before founding, state without a log is a restored backup. After, it is a leftover.
         if self.cx.cluster.is_some() || self.restored.is_none() {
             stored
@@ -124,18 +164,25 @@ impl<M: Machine> Host<M> {
     /// Opens a replica in place of whatever the node had of its shard.
     pub(super) fn open_group(&mut self, slot: Slot, record: ReplicaRecord) {
         let (shard, id) = (record.shard, record.id);
-        self.groups.get_mut(&shard).into_iter().for_each(|group| group.removed = true);
+        if let Some(replaced) = self.groups.get_mut(&shard) {
+            replaced.removed = true;
+            replaced.kv.mark_lost();
+        }
         self.close_group(shard);
         self.retired.remove(&shard).into_iter().for_each(|old| self.discard(old.slot));
         match Group::open(&mut self.cx, slot, record) {
             Ok(group) => {
                 self.groups.insert(shard, Box::new(group));
+                self.share_memory();
                 self.enqueue(shard);
                 self.must_ask = true;
             }
             Err(error) => {
                 tracing::error!(shard, %error, "a replica can't be opened; it will be rebuilt");
-                self.retired.insert(shard, Retired { id, slot, led_ms: self.cx.now_ms });
+                let checkpoint = self.cx.disk.state.checkpoint(slot).ok().flatten();
+                let is_salvaged = checkpoint.is_some_and(|it| it == stored::NO_CHECKPOINT);
+                self.retired
+                    .insert(shard, Retired { id, slot, is_salvaged, led_ms: self.cx.now_ms });
             }
         }
         self.cx.news = true;
@@ -146,13 +193,21 @@ impl<M: Machine> Host<M> {
     pub(super) fn close_group(&mut self, shard: ShardId) {
         let Some(mut group) = self.groups.remove(&shard) else { return };
         group.abandon(&mut self.cx);
-        if group.removed {
+        self.share_memory();
+        if group.removed && (group.limping || group.kv.is_lost()) {
             self.discard(group.kv.slot());
+        } else if group.removed {
+            self.keep_as_partial(shard, group.kv.slot());
         } else {
             tracing::error!(shard, "a replica is damaged; it will be rebuilt");
             self.retired.insert(
                 shard,
-                Retired { id: group.record.id, slot: group.kv.slot(), led_ms: self.cx.now_ms },
+                Retired {
+                    id: group.record.id,
+                    slot: group.kv.slot(),
+                    is_salvaged: false,
+                    led_ms: self.cx.now_ms,
+                },
             );
             for node in group.applied.members.all().map(stored::node_of) {
                 self.cx.links.send(node, &Item::Missing(shard, group.record.id));
@@ -162,9 +217,34 @@ impl<M: Machine> Host<M> {
         self.cx.report(shard, Event::Reset { shard });
     }
 
-    fn discard(&mut self, slot: Slot) {
+    fn share_memory(&mut self) {
+        let replicas = self.groups.values().filter(|group| group.machine.is_some()).count();
+        for machine in self.groups.values_mut().filter_map(|group| group.machine.as_mut()) {
+            machine.share(&self.cx.machines, replicas);
+        }
+    }
+
+    pub(super) fn discard(&mut self, slot: Slot) {
         self.cx.ops.push(LogOp::Remove(slot));
         self.storage.deferred.push_back((self.cx.next_write, Work::Erase(slot, Bytes::new())));
+    }
+
+    /// Makes sure that a write is on its way, since an idle node would never find that its disk hangs.
+    pub fn probe_disk(&mut self) -> DiskProbe {
+        if self.storage.writing.is_none() && self.cx.ops.is_empty() {
+            self.cx.ops.push(LogOp::Put(NODE_SLOT, MARK_KEY, stored::encode(&self.mark)));
+        }
+        DiskProbe(self.mark.writes)
+    }
+
+    /// Whether a write to the disk is overdue.
+    pub fn is_disk_hung(&self) -> bool {
+        self.cx.disk_hung
+    }
+
+    /// Whether [`Host::status`] now tells how the disk took the probe.
+    pub fn has_probed(&self, probe: DiskProbe) -> bool {
+        self.mark.writes > probe.0 || self.cx.disk_hung || self.cx.disk_full
     }
 
     /// When the next write to the log may start, unless one is out.
@@ -173,9 +253,16 @@ impl<M: Machine> Host<M> {
     }
 
     /// Whether commands should become entries now. Followers can then store them while this node
-    /// waits out the gap between its own writes. Behind a slow write they pile up instead.
-    pub(super) fn log_keeps_up(&self) -> bool {
-        self.storage.writing.is_none() || self.cx.now_ms < self.storage.write_at_ms
+    /// waits out the gap between its own writes. Behind a write they pile up for a moment.
+    pub(super) fn take_batch_turn(&mut self) -> bool {
+        let (storage, now_ms) = (&mut self.storage, self.cx.now_ms);
+        let is_due = storage.writing.is_none()
+            || now_ms < storage.write_at_ms
+            || now_ms >= storage.batch_at_ms;
+        if is_due {
+            storage.batch_at_ms = now_ms + BATCH_MS;
+        }
+        is_due
     }
 
     /// Looks after damaged replicas, which are still better than none.
@@ -184,7 +271,7 @@ impl<M: Machine> Host<M> {
             if let Some(&(leader, _)) = self.cx.directory.get(&shard) {
                 if !self.cx.homes(shard).contains(&self.cx.me()) {
                     // No copy will replace it, and its vote may be needed until it is removed.
-                    self.cx.links.send(leader, &Item::Ask(shard, self.mark.run, ORIGIN));
+                    self.cx.links.send(leader, &Item::Ask(shard, self.cx.round, ORIGIN));
                 }
                 // The leader of an idle shard would never find out by itself. This must follow the
                 // question, which the leader takes as a sign of a replica.
@@ -232,11 +319,7 @@ impl<M: Machine> Host<M> {
     pub(super) fn start_jobs(&mut self) {
         let now_ms = self.cx.now_ms;
         if !self.cx.ops.is_empty() && self.next_write_ms().is_some_and(|due_ms| due_ms <= now_ms) {
-            let mark = Mark {
-                writes: self.cx.next_write,
-                uptime_ms: self.clock_ms - self.started_ms,
-                ..self.mark
-            };
+            let mark = Mark { writes: self.cx.next_write, ..self.mark };
             let is_append = |op: &LogOp| matches!(op, LogOp::Append(..));
             let is_steady = self.cx.ops.len() >= MANY_APPENDS && self.cx.ops.iter().all(is_append);
             let gaps = if is_steady { 2 } else { 1 };
@@ -245,21 +328,30 @@ impl<M: Machine> Host<M> {
             self.storage.writing = Some((mark.writes, now_ms));
             self.storage.write_at_ms = now_ms + gaps * self.cx.config.tuning.write_gap_ms;
             let ops = take(&mut self.cx.ops);
-            self.start(Work::Log(ops));
+            let count =
+                self.count(mark).map(|count| (self.identity.outside.counter.clone(), count));
+            self.start(Work::Log(ops, count));
         }
         if !self.storage.bulk_is_busy {
-            let must_compact =
-                self.storage.has_room_to_compact && take(&mut self.storage.must_compact);
+            let must_compact = self.storage.room_bytes > 0 && take(&mut self.storage.must_compact);
             if let Some(work) = must_compact.then_some(Work::Compact).or_else(|| self.next_read()) {
                 self.storage.bulk_is_busy = true;
                 self.start(work);
             }
         }
+        while !self.storage.reads_old_log
+            && let Some(shard) = self.starved.pop_front()
+        {
+            if let Some(wanted) = self.groups.get(&shard).and_then(|group| group.take_wanted()) {
+                self.storage.reads_old_log = true;
+                self.start(Work::OldLog(shard, wanted));
+            }
+        }
         self.advance_flush();
-        if !self.storage.state_is_busy
+        if self.storage.state_since_ms.is_none()
             && let Some(work) = self.next_state_work()
         {
-            self.storage.state_is_busy = true;
+            self.storage.state_since_ms = Some(now_ms);
             self.start(work);
         }
     }
@@ -283,7 +375,11 @@ impl<M: Machine> Host<M> {
                 let mut rest = std::iter::from_fn(|| shards.pop());
                 match rest.find_map(|shard| self.groups.get_mut(&shard)?.seal()) {
                     Some(write) => writes.push(write),
-                    None => storage.flush = Flush::Sealed(take(writes)),
+                    None => {
+                        storage.flush = Flush::Sealed(take(writes));
+                        storage.flush_after_write =
+                            self.cx.next_write - u64::from(self.cx.ops.is_empty());
+                    }
                 }
             }
             _ => {}
@@ -296,7 +392,10 @@ impl<M: Machine> Host<M> {
             storage.survey_at_ms = self.cx.now_ms + SURVEY_MS;
             return Some(Work::Survey);
         }
+        // A leader applies entries ahead of its own log. State that is ahead of the log costs a
+        // restart its vote for a while, which is worth risking only to make room on a full disk.
         if !storage.flush_is_stuck
+            && (self.mark.writes >= storage.flush_after_write || storage.log_is_stuck)
             && let Flush::Sealed(writes) = &mut storage.flush
         {
             let mut writes = take(writes);
@@ -306,16 +405,32 @@ impl<M: Machine> Host<M> {
             storage.flush = Flush::Writing;
             return Some(Work::Flush(writes));
         }
-        storage.chores.pop_front()
+        // A flush that waits for space may hold writes of the replica that the slot once was.
+        if let Some(Work::Begin { slot, .. }) = storage.chores.front()
+            && let Flush::Sealing(_, writes) | Flush::Sealed(writes) = &mut storage.flush
+        {
+            writes.retain(|write| write.slot != *slot);
+        }
+        storage.chores.pop_front().or_else(|| {
+            let sound = self.groups.values().filter(|it| !it.limping && it.kv.damage().is_none());
+            let (slots, tiers) = (sound.map(|it| it.kv.slot()), self.cx.config.tuning.tiers());
+            take(&mut storage.must_regroup)
+                .then(|| Work::Regroup(slots.collect(), tiers, storage.room_bytes))
+        })
     }
 
     /// Takes a job's result.
     pub fn job_done(&mut self, done: Done) {
         match done.0 {
-            Outcome::Log(_) => {}
-            Outcome::Read(..) | Outcome::Compact(_) => self.storage.bulk_is_busy = false,
-            Outcome::Space(_) => self.storage.state_is_busy = false,
-            _ => (self.storage.state_is_busy, self.storage.must_compact) = (false, true),
+            Outcome::Log(_) | Outcome::Load(..) => {}
+            Outcome::OldLog(..) => self.storage.reads_old_log = false,
+            Outcome::Answer(..)
+            | Outcome::Receive(..)
+            | Outcome::Supply(..)
+            | Outcome::Scrub(_)
+            | Outcome::Compact(_) => self.storage.bulk_is_busy = false,
+            Outcome::Space(_) => self.storage.state_since_ms = None,
+            _ => (self.storage.state_since_ms, self.storage.must_compact) = (None, true),
         }
         let outcome = match done.0 {
             Outcome::Log(result) => self.log_written(result),
@@ -326,12 +441,47 @@ impl<M: Machine> Host<M> {
             Outcome::Space(result) => result.map(|space| self.surveyed(space)),
             Outcome::Erase(slot, result) => result
                 .map(|rest| self.storage.chores.extend(rest.map(|from| Work::Erase(slot, from)))),
-            Outcome::Receive(slot, result) => {
-                self.chunk_stored(slot, result.is_ok());
+            Outcome::Regroup(result) => result.map(|step| self.regrouped(step)),
+            Outcome::Duplicate(_, Err(error @ DiskError::Failed(_))) => Err(error),
+            Outcome::Duplicate(shard, result) => {
+                self.duplicated(shard, result);
+                Ok(())
+            }
+            Outcome::Begin(copy, result) => {
+                let outcome = result.as_ref().map(|_| ()).map_err(DiskError::clone);
+                self.received(copy, result.ok());
+                outcome
+            }
+            Outcome::Receive(copy, received) => {
+                self.received(copy, Some(received));
+                Ok(())
+            }
+            Outcome::Store(result) => {
+                self.parts_stored(result.is_ok());
                 result
             }
-            Outcome::Read(copy, result) => {
-                self.chunk_read(copy, result);
+            Outcome::Repair(shard, damage, result) => result.map(|is_repaired| {
+                is_repaired.then(|| self.repaired(shard, &damage));
+                self.storage.must_regroup = true;
+            }),
+            Outcome::Answer(copy, result) => {
+                self.part_read(copy, result);
+                Ok(())
+            }
+            Outcome::Supply(to, shard, asked, records) => {
+                self.cx.links.send(to, &Item::Records(shard, asked, records));
+                Ok(())
+            }
+            Outcome::OldLog(shard, old) => {
+                self.with_group(shard, |group, _| group.feed_laggards(old));
+                Ok(())
+            }
+            Outcome::Load(shard, loaded) => {
+                self.with_group(shard, |group, _| group.take_loaded(loaded));
+                Ok(())
+            }
+            Outcome::Scrub(result) => {
+                self.scrubbed(result);
                 Ok(())
             }
         };
@@ -364,6 +514,7 @@ impl<M: Machine> Host<M> {
             return Err(error);
         }
         self.mark.writes = write;
+        self.answer_questions();
         for shard in take(&mut self.unsynced) {
             self.with_group(shard, |group, cx| group.synced(cx, write));
         }
@@ -384,7 +535,7 @@ impl<M: Machine> Host<M> {
             self.storage.flush_is_stuck = true;
             return Err(error);
         }
-        self.storage.flush = Flush::Idle;
+        (self.storage.flush, self.storage.must_regroup) = (Flush::Idle, true);
         self.cx.unflushed_bytes -= self.storage.flushing_bytes;
         let (log_bytes, limit_bytes) =
             (self.storage.log_bytes, self.cx.config.tuning.retain_log_bytes);
@@ -407,9 +558,29 @@ impl<M: Machine> Host<M> {
         Ok(())
     }
 
+    fn regrouped(&mut self, step: Regrouped) {
+        // Each part of a copy would wait for a step, so then there is only one after each flush.
+        let is_copying = self.copies.is_active() || self.partials.is_active();
+        self.storage.must_regroup |= step.has_more && !is_copying;
+        for (slot, error) in step.failures {
+            let group = self.groups.values().find(|group| group.kv.slot() == slot);
+            group.into_iter().for_each(|group| group.kv.note_failure(&error));
+        }
+    }
+
     fn surveyed(&mut self, space: Space) {
         self.storage.log_bytes = space.log_bytes;
-        self.storage.has_room_to_compact = space.free_bytes > COMPACTION_BYTES;
+        self.storage.room_bytes = space.free_bytes.saturating_sub(COMPACTION_BYTES);
+        // Once every shard serves, what was set aside holds nothing that the cluster needs.
+        let shards = self.cx.map().map_or(0, |map| map.placement.len() as ShardId);
+        if self.cx.disk.was_damaged
+            && self.storage.room_bytes == 0
+            && shards > 0
+            && (0..shards).all(|shard| self.leader(shard).is_some())
+        {
+            self.cx.disk.was_damaged = false;
+            self.storage.chores.push_back(Work::DiscardDamaged);
+        }
         self.storage.low_on_space = space.free_bytes < self.cx.config.tuning.reserve_bytes;
         // A flush waits until it would fit, and leave room for the log.
         self.storage.flush_is_stuck =

@@ -1,19 +1,24 @@
 //! Random faults, one schedule per seed. `SEEDS=FIRST..END` runs others.
 
-use lanternpost_replica::{Admin, DiskError, MemoryDisk, NodeId};
+use lanternpost_replica::{Admin, DiskError, MemoryDisk, NodeId, OpenError};
 use rand::RngExt;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 
-use crate::world::World;
+use crate::world::{Drag, TWIN, World};
 
 fn any_node(world: &mut World) -> NodeId {
-    world.rng.random_range(1..=world.nodes.len() as NodeId)
+    *world.nodes.keys().choose(&mut world.rng).expect("a node")
 }
 
 /// A fault that loses nothing that a disk has synced. Any number may strike at once.
-fn disturb(world: &mut World) {
+fn disturb(world: &mut World, reboots: bool) {
     let (a, b) = (any_node(world), any_node(world));
-    match world.rng.random_range(0..16) {
+    let count = world.nodes.range(..TWIN).count() as NodeId;
+    match world.rng.random_range(0..20) {
+        0 if reboots => world.reboot(a),
+        2 if reboots && world.rng.random() => {
+            world.running().into_iter().for_each(|id| world.reboot(id));
+        }
         0 | 1 => world.kill(a),
         2 => world.running().into_iter().for_each(|id| world.kill(id)),
         3 => world.isolate(a),
@@ -24,19 +29,25 @@ fn disturb(world: &mut World) {
         8 => world.node(a).disk.set_fault(Some(DiskError::Failed("fsync".into()))),
         9 => world.disk_ms = *[0, 3, 40].choose(&mut world.rng).expect("a choice"),
         10 => {
-            let request = if world.rng.random() { Admin::Drain(b) } else { Admin::Resume(b) };
+            let request = if world.rng.random() { Admin::Drain } else { Admin::Resume }(b % TWIN);
             world.node(a).host.as_mut().map(|host| host.admin(request));
         }
-        11 if world.nodes.len() < 7 => world.start(world.nodes.len() as NodeId + 1),
+        11 if count < 7 => world.start(count + 1),
         12 => world.cuts.clear(),
         13 => heal(world),
+        16 => world.node(a).disk.set_hung(true),
+        17 => world.node(a).drag.disk_ms = world.rng.random_range(20..400),
+        18 => world.node(a).drag.delay_ms = world.rng.random_range(20..400),
+        19 => world.node(a).drag.stutter_ms = Some((world.rng.random_range(30..240), 250)),
         _ => revive(world, a),
     }
 }
 
 fn revive(world: &mut World, id: NodeId) {
     world.node(id).paused = false;
+    world.node(id).drag = Drag::default();
     world.node(id).disk.set_fault(None);
+    world.node(id).disk.set_hung(false);
     if world.node(id).host.is_none() {
         world.start(id);
     }
@@ -45,26 +56,69 @@ fn revive(world: &mut World, id: NodeId) {
 fn heal(world: &mut World) {
     world.cuts.clear();
     world.disk_ms = 3;
-    (1..=world.nodes.len() as NodeId).for_each(|id| revive(world, id));
+    world.nodes.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| revive(world, id));
 }
 
-/// Loses some of one disk, which only a whole cluster is sure to survive.
-fn lose_data(world: &mut World) {
-    let (victim, other) = (any_node(world), any_node(world));
-    let kind = world.rng.random_range(0..4);
-    if kind == 0 {
-        let pick = world.rng.random_range(0..100);
-        return world.node(victim).disk.damage(pick);
+/// Gives one node another's data folder, which it must refuse.
+fn swap_folders(world: &mut World) {
+    let (a, b) = (any_node(world), any_node(world));
+    if a != b {
+        world.kill(a);
+        let disk = world.node(b).disk.copy().disk();
+        assert_eq!(world.try_start_on(a, disk), Err(OpenError::OtherNode(format!("n{b}"))));
     }
-    let old = if kind == 1 { MemoryDisk::new() } else { world.node(victim).disk.copy() };
-    if kind == 3 {
+}
+
+/// What makes one node forget, which only a whole cluster is sure to survive.
+#[derive(Clone, Copy)]
+enum Loss {
+    Damage,
+    Wipe,
+    RollBack,
+    /// The machine goes back with its memory, and so does its counter.
+    RollBackMachine,
+    Twin,
+    EmptyTwin,
+}
+
+/// Prepares a loss, and returns the step that brings it about.
+fn lose_data(world: &mut World, victim: NodeId) -> impl FnOnce(&mut World) + use<> {
+    use Loss::{Damage, EmptyTwin, RollBack, RollBackMachine, Twin, Wipe};
+    let kinds = [Damage, Wipe, RollBack, RollBack, RollBackMachine, Twin, Twin, EmptyTwin];
+    let kind = *kinds.choose(&mut world.rng).expect("a choice");
+    let node = world.node(victim);
+    let disk = if let Wipe | EmptyTwin = kind { MemoryDisk::new() } else { node.disk.copy() };
+    let count = node.outside.counter.read();
+    let pause_ms = world.rng.random_range(400..2_000);
+    if let RollBackMachine = kind {
+        // Only a peer that remembers can tell, so this one strikes with every node in reach.
+        world.run(pause_ms);
+        world.kill(victim);
+        world.node(victim).outside.counter.write(&count).expect("memory");
+        world.node(victim).disk = disk.clone();
+        world.start(victim);
+        world.run(300);
+    } else if world.rng.random() {
+        let other = any_node(world);
         world.isolate(other);
+        world.run(pause_ms);
     }
-    let ms = world.rng.random_range(400..2_000);
-    world.run(ms);
-    world.kill(victim);
-    world.node(victim).disk = old;
-    world.cuts.clear();
+    move |world: &mut World| match kind {
+        Damage => {
+            let pick = world.rng.random_range(0..100);
+            world.node(victim).disk.damage(pick);
+        }
+        Wipe | RollBack => {
+            if world.rng.random() {
+                world.kill(victim)
+            } else {
+                world.reboot(victim)
+            }
+            world.node(victim).disk = disk;
+        }
+        RollBackMachine => {}
+        Twin | EmptyTwin => world.start_twin(victim, disk),
+    }
 }
 
 fn run(seed: u64) -> World {
@@ -73,20 +127,42 @@ fn run(seed: u64) -> World {
     let mut world = World::new(seed, nodes, 4, replicas);
     // Damage must be found within its round, or the next round's lost disk would be a second one.
     world.config.tuning.scrub_every_ms = 4_000;
+    world.miss_rate = [0.0, 0.1, 1.0][seed as usize % 3];
     (1..=nodes).for_each(|id| world.start(id));
     for round in 0..3 {
-        if round > 0 && world.rng.random_bool(0.7) {
-            lose_data(&mut world);
+        let reboots = world.rng.random_bool(0.4);
+        // As many nodes forget as a shard can do without.
+        let most = if round > 0 && world.rng.random_bool(0.8) { replicas / 2 } else { 0 };
+        let victims = world.nodes.keys().copied().sample(&mut world.rng, most.into());
+        if round > 0 && victims.is_empty() {
+            swap_folders(&mut world);
         }
-        for _ in 0..12 {
-            disturb(&mut world);
+        let mut losses = Vec::new();
+        for victim in &victims {
+            // An old disk may come back after runs that some of the nodes never saw.
+            let step = world.rng.random_range(0..12_u32).saturating_sub(5);
+            world.cuts.clear();
+            losses.push((step, lose_data(&mut world, *victim)));
+        }
+        for step in 0..12 {
+            losses.extract_if(.., |(at, _)| *at == step).for_each(|(_, strike)| strike(&mut world));
+            disturb(&mut world, reboots);
             let longest_ms = *[10, 200, if round == 0 { 50 } else { 1_500 }]
                 .choose(&mut world.rng)
                 .expect("a choice");
             let ms = world.rng.random_range(0..longest_ms);
             world.run(ms);
         }
+        for twin in world.nodes.range(TWIN..).map(|(id, _)| *id).collect::<Vec<_>>() {
+            let twin_stays = world.rng.random();
+            world.end_twin(twin - TWIN, twin_stays);
+        }
         heal(&mut world);
+        if !victims.is_empty() && reboots {
+            // One disk is known to have forgotten, and no node can know that the rebooted ones have not.
+            world.run(1_000);
+            world.trust_disks(&[]);
+        }
         // Long enough for open requests to end and for nodes given up as dead to be taken back.
         world.run(11_000);
         world.settle();
@@ -118,7 +194,7 @@ fn the_checker_notices_disks_that_ignore_syncs() {
     let mut world = World::serving(1, 3, 4, 3);
     world.nodes.values().for_each(|node| node.disk.ignore_syncs());
     world.run(500);
-    (1..=3).for_each(|id| world.kill(id));
+    (1..=3).for_each(|id| world.reboot(id));
     heal(&mut world);
     world.run(2_000);
 }

@@ -99,7 +99,6 @@ fn roll_back(stop_to_copy: bool) -> World {
     world.isolate(3);
     if stop_to_copy {
         world.start(2);
-        world.host(2).trust_disk();
     }
     let saved = world.checker.saved;
     world.run(2_000);
@@ -130,7 +129,7 @@ fn two_stale_replicas_are_no_majority() {
 fn trusting_an_old_disk_loses_commands() {
     let mut world = roll_back(false);
     world.run(1_000);
-    world.host(2).trust_disk();
+    world.host(2).trust_disk(&[1]);
     world.run(3_000);
 }
 
@@ -161,13 +160,19 @@ fn a_node_that_once_had_an_old_disk_can_replace_a_dead_one() {
 }
 
 #[test]
-fn two_old_disks_recover_from_the_third() {
+fn two_old_disks_wait_for_an_operator_and_then_recover_from_the_third() {
     let mut world = World::serving(1, 3, 6, 3);
     let old = [world.node(1).disk.copy(), world.node(2).disk.copy()];
     world.run(2_000);
+    world.load = 0.0;
+    world.settle();
     (1..=3).for_each(|id| world.kill(id));
     [world.node(1).disk, world.node(2).disk] = old;
     (1..=3).for_each(|id| world.start(id));
+    // The two may have saved commands that the third never got.
+    world.run(3_000);
+    assert_eq!(world.host(3).status().leaderless, 6);
+    world.trust_disks(&[]);
     world.settle();
 }
 
@@ -260,7 +265,7 @@ fn a_lost_majority_waits_for_an_operator() {
     world.run(3_000);
     assert_eq!(world.host(3).status().leaderless, 6);
     assert!(world.host(3).status().waiting[0].contains("7 shards have lost most of their disks"));
-    world.host(3).trust_disk();
+    world.host(3).trust_disk(&[]);
     world.settle();
 }
 

@@ -3,8 +3,13 @@
 
 mod chaos;
 mod checker;
+mod cold;
+mod copies;
 mod damage;
 mod failover;
+mod health;
+mod identity;
 mod real_disk;
+mod slow;
 mod toy;
 mod world;

@@ -3,30 +3,33 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use lanternpost_replica::{Config, Disk, DiskError, NodeId};
+use crate::toy::Toy;
+use lanternpost_replica::{Config, Disk, DiskError, NodeId, Restore};
 use rand::RngExt;
 use tempfile::TempDir;
 
 use crate::world::{World, info};
 
-fn folder(root: &TempDir, id: NodeId) -> PathBuf {
+pub fn folder(root: &TempDir, id: NodeId) -> PathBuf {
     root.path().join(id.to_string())
 }
 
-fn start(world: &mut World, root: &TempDir, id: NodeId) {
+pub fn start(world: &mut World, root: &TempDir, id: NodeId) {
     world.start_on(id, Disk::open(&folder(root, id)).unwrap());
 }
 
-fn serving(seed: u64, root: &TempDir) -> World {
+pub fn serving(seed: u64, root: &TempDir) -> World {
     let mut world = World::new(seed, 3, 3, 3);
     (world.command_bytes, world.load) = (300, 0.05);
+    // History is being regrouped at every tier, whatever else happens.
+    (world.config.tuning.regroup_after_bytes, world.config.tuning.regroup_growth) = (1_000, 3);
     (1..=3).for_each(|id| start(&mut world, root, id));
     world.run(2_500);
     world.settle();
     world
 }
 
-fn files(dir: &Path) -> Vec<PathBuf> {
+pub fn files(dir: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(dir)
         .unwrap()
         .map(|entry| entry.unwrap().path())
@@ -109,7 +112,7 @@ fn two_damaged_histories_are_rebuilt_from_the_third() {
     world.run(3_000);
     world.settle();
     assert!((1..=3).all(|id| {
-        (0..3).all(|shard| world.host(id).export(shard).unwrap().all(|chunk| chunk.is_ok()))
+        (0..3).all(|shard| world.host(id).export(shard).unwrap().increment(Vec::new()).is_ok())
     }));
 }
 
@@ -143,13 +146,18 @@ fn a_backup_founds_a_cluster_of_another_size() {
     let mut world = World::new(4, 4, 3, 3);
     world.checker.outputs = old.checker.outputs.clone();
     old.run(1_500);
-    let backup: Vec<Vec<_>> = exports.into_iter().map(Iterator::collect).collect();
+    let chunks = |export: &lanternpost_replica::Export| {
+        let [pieces, _] = export.increment(Vec::new()).unwrap().unwrap();
+        [export.header()].into_iter().chain(pieces).map(Ok).collect()
+    };
+    let backup: Vec<Vec<_>> = exports.iter().map(chunks).collect();
     for id in 1..=4 {
         let config = Config { me: info(id), ..world.config.clone() };
         let disk = Disk::open(&folder(&new_root, id)).unwrap();
-        disk.restore(&config, 1, &mut |shard| {
+        Restore::<Toy>::begin(disk.clone(), &config, &(), 1, &mut |shard| {
             Box::new(backup[usize::from(shard)].clone().into_iter())
         })
+        .and_then(Restore::finish)
         .unwrap();
         world.start_on(id, disk);
     }

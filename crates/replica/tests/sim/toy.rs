@@ -8,6 +8,7 @@ pub const LOGS: u64 = 4;
 /// Keeps a hash of all commands in memory, and writes it back only on a flush.
 pub struct Toy {
     chain: u64,
+    kept: u64,
 }
 
 pub fn number(bytes: &[u8]) -> u64 {
@@ -20,7 +21,8 @@ impl Machine for Toy {
     type Output = (u64, u64);
 
     fn open((): &(), _: ShardId, _: u64, kv: &Kv) -> Self {
-        Self { chain: kv.get(b"chain").map_or(0, |bytes| number(&bytes)) }
+        let chain = kv.get(b"chain").map_or(0, |bytes| number(&bytes));
+        Self { chain, kept: chain }
     }
 
     fn apply(&mut self, index: u64, command: &Bytes, kv: &mut Kv) -> (u64, u64) {
@@ -39,6 +41,14 @@ impl Machine for Toy {
         }
         kv.append(index % LOGS, index, command.clone());
         (id, self.chain)
+    }
+
+    fn keep(&mut self, _: &mut Kv) {
+        self.kept = self.chain;
+    }
+
+    fn undo(&mut self) {
+        self.chain = self.kept;
     }
 
     fn flush(&mut self, kv: &mut Kv) {

@@ -4,14 +4,20 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use lanternpost_replica::{
-    Config, Disk, Event, Host, Job, Lane, MemoryDisk, NodeId, NodeInfo, Refusal, Role, ShardId,
-    Tuning,
+    Config, Disk, Event, Host, Job, Lane, Liveness, MemoryDisk, NodeId, NodeInfo, OpenError,
+    Outside, Priority, Refusal, Role, ShardId, Tuning,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::checker::{Checker, Open};
 use crate::toy::{LOGS, Toy, number};
+
+/// A frame, with when it arrives.
+type Flying = (u64, Priority, Bytes);
+
+/// Machine `TWIN + n` runs under the name of node `n`.
+pub const TWIN: NodeId = 100;
 
 pub struct World {
     pub rng: ChaCha8Rng,
@@ -22,14 +28,22 @@ pub struct World {
     /// Directions in which frames are held up, with the link still open.
     pub cuts: BTreeSet<(NodeId, NodeId)>,
     /// The frames in flight on each open link, with their arrival times.
-    links: BTreeMap<(NodeId, NodeId), std::collections::VecDeque<(u64, Bytes)>>,
+    links: BTreeMap<(NodeId, NodeId), std::collections::VecDeque<Flying>>,
     pub checker: Checker,
     /// The chance of a request in each millisecond.
     pub load: f64,
     pub command_bytes: usize,
     pub disk_ms: u64,
+    /// The chance that a read misses the cache, on nodes that start from now on.
+    pub miss_rate: f64,
+    /// How many zones there are, how many of them are far from the rest, and how far one way.
+    zones: (NodeId, NodeId, u64),
+    /// Whether any host has ever found a node slow.
+    pub has_demoted: bool,
     /// A hash of all traffic, to show that a seed repeats.
     pub trace: crc32fast::Hasher,
+    /// A count of this thread's reads of files, and how many of those were made by hosts themselves.
+    pub file_reads: Option<(fn() -> u64, u64)>,
     last_command: u64,
 }
 
@@ -37,9 +51,26 @@ pub struct World {
 pub struct Node {
     pub host: Option<Host<Toy>>,
     pub disk: MemoryDisk,
+    pub outside: Outside,
     pub paused: bool,
+    pub drag: Drag,
+    /// Writes to its log hang, while other work goes on.
+    pub holds_log: bool,
+    /// The same for the reads that commands wait for.
+    pub holds_loads: bool,
     jobs: BTreeMap<Lane, (u64, Job)>,
+    loads: Vec<(u64, Job)>,
     has_input: bool,
+}
+
+/// What slows a node.
+#[derive(Clone, Copy, Default)]
+pub struct Drag {
+    pub disk_ms: u64,
+    /// Added to all that it sends.
+    pub delay_ms: u64,
+    /// It is paused for the first of these times in each of the second.
+    pub stutter_ms: Option<(u64, u64)>,
 }
 
 pub fn info(id: NodeId) -> NodeInfo {
@@ -73,7 +104,11 @@ impl World {
             load: 0.2,
             command_bytes: 8,
             disk_ms: 3,
+            miss_rate: 0.0,
+            zones: (1, 0, 0),
+            has_demoted: false,
             trace: crc32fast::Hasher::new(),
+            file_reads: None,
             last_command: 0,
         }
     }
@@ -85,6 +120,12 @@ impl World {
         world.settle();
         world.run(1_500);
         world
+    }
+
+    /// Deals the founders out to zones, of which the first `far` are `one_way_ms` from all others.
+    pub fn set_zones(&mut self, zones: NodeId, far: NodeId, one_way_ms: u64) {
+        self.zones = (zones, far, one_way_ms);
+        self.config.founders.iter_mut().for_each(|it| it.zone = format!("z{}", it.id % zones));
     }
 
     pub fn node(&mut self, id: NodeId) -> &mut Node {
@@ -100,20 +141,59 @@ impl World {
     }
 
     pub fn start(&mut self, id: NodeId) {
+        let (miss_rate, seed) = (self.miss_rate, self.now_ms + u64::from(id));
+        self.node(id).disk.set_miss_rate(miss_rate, seed);
         let disk = self.node(id).disk.disk();
         self.start_on(id, disk);
     }
 
     pub fn start_on(&mut self, id: NodeId, disk: Disk) {
-        let config = Config { me: info(id), seed: self.rng.random(), ..self.config.clone() };
-        self.node(id).host =
-            Some(Host::open(config, (), disk, self.now_ms).expect("the disk opens"));
+        self.try_start_on(id, disk).expect("the disk opens");
+    }
+
+    pub fn try_start_on(&mut self, id: NodeId, disk: Disk) -> Result<(), OpenError> {
+        let founder = self.config.founders.iter().find(|it| it.id == id % TWIN);
+        let me = founder.cloned().unwrap_or_else(|| info(id % TWIN));
+        let config = Config { me, seed: self.rng.random(), ..self.config.clone() };
+        let outside = self.node(id).outside.clone();
+        self.node(id).host = Some(Host::open_with(config, (), disk, outside, self.now_ms)?);
+        Ok(())
+    }
+
+    /// Ends a node, and its machine's memory of it.
+    pub fn reboot(&mut self, id: NodeId) {
+        self.kill(id);
+        self.node(id).outside = self.node(id).outside.rebooted();
+    }
+
+    /// Starts a second process as node `id`, on another machine.
+    pub fn start_twin(&mut self, id: NodeId, disk: MemoryDisk) {
+        self.node(TWIN + id).disk = disk;
+        self.start(TWIN + id);
+    }
+
+    /// Takes away for good one of the two machines that run as node `id`.
+    pub fn end_twin(&mut self, id: NodeId, twin_stays: bool) {
+        self.kill(TWIN + id);
+        for other in self.nodes.keys().copied().collect::<Vec<_>>() {
+            self.close(TWIN + id, other);
+        }
+        let twin = self.nodes.remove(&(TWIN + id)).expect("a twin");
+        if twin_stays {
+            self.kill(id);
+            self.nodes.insert(id, twin);
+        }
+    }
+
+    /// Gives every running node an operator's word.
+    pub fn trust_disks(&mut self, gone: &[NodeId]) {
+        self.running().into_iter().for_each(|id| self.input(id, |host| host.trust_disk(gone)));
     }
 
     /// Ends a node at once. Each of its writes that is under way is either kept or lost.
     pub fn kill(&mut self, id: NodeId) {
         let node = self.node(id);
-        (node.host, node.paused) = (None, false);
+        (node.host, node.paused, node.loads) = (None, false, Vec::new());
         for (_, job) in std::mem::take(&mut node.jobs).into_values() {
             self.rng.random_bool(0.5).then(|| job.run());
         }
@@ -125,7 +205,7 @@ impl World {
     pub fn close(&mut self, a: NodeId, b: NodeId) {
         for (from, to) in [(a, b), (b, a)] {
             if self.links.remove(&(from, to)).is_some() {
-                self.input(to, |host| host.link_down(from));
+                self.input(to, |host| host.link_down(from % TWIN));
             }
         }
     }
@@ -242,7 +322,9 @@ impl World {
         let shard =
             self.rng.random_bool(self.load).then(|| self.rng.random_range(0..self.config.shards));
         for id in running {
-            if self.node(id).paused {
+            let stutter_ms = self.node(id).drag.stutter_ms;
+            let stutters = stutter_ms.is_some_and(|(ms, every_ms)| self.now_ms % every_ms < ms);
+            if self.node(id).paused || stutters {
                 continue;
             }
             // Every node is asked, so that a deposed leader would be caught answering.
@@ -259,16 +341,20 @@ impl World {
 
     fn mend_links(&mut self, running: &[NodeId]) {
         let ids: Vec<_> = self.nodes.keys().copied().collect();
-        for (a, b) in ids.iter().flat_map(|a| ids.iter().map(|b| (*a, *b))).filter(|(a, b)| a < b) {
+        for (a, b) in ids
+            .iter()
+            .flat_map(|a| ids.iter().map(|b| (*a, *b)))
+            .filter(|(a, b)| a < b && a % TWIN != b % TWIN)
+        {
             let is_clear = !self.cuts.contains(&(a, b))
                 && !self.cuts.contains(&(b, a))
                 && !self.nodes[&a].paused
                 && !self.nodes[&b].paused;
-            let is_known = |node: NodeId, peer| {
+            let is_known = |node: NodeId, peer: NodeId| {
                 self.nodes[&node]
                     .host
                     .as_ref()
-                    .is_some_and(|host| host.liveness(peer) != lanternpost_replica::Liveness::Down)
+                    .is_some_and(|host| host.liveness(peer % TWIN) != Liveness::Down)
             };
             let is_open = self.links.contains_key(&(a, b));
             if is_clear && is_open && !(is_known(a, b) && is_known(b, a)) {
@@ -278,53 +364,105 @@ impl World {
                 && running.contains(&a)
                 && running.contains(&b)
                 && self.rng.random_bool(0.3)
+                && self.make_way(a, b)
+                && self.make_way(b, a)
             {
                 for (from, to) in [(a, b), (b, a)] {
                     self.links.insert((from, to), Default::default());
-                    self.input(to, |host| host.link_up(from));
+                    self.input(to, |host| host.link_up(from % TWIN));
                 }
             }
         }
+    }
+
+    /// The machine at the other end of a machine's link to the node named `peer`.
+    fn far_end(&self, machine: NodeId, peer: NodeId) -> Option<NodeId> {
+        [peer, TWIN + peer].into_iter().find(|end| self.links.contains_key(&(machine, *end)))
+    }
+
+    /// A node has one link to each name. A server keeps the one that works, but nothing may rest on
+    /// that, so here twins sometimes take each other's links.
+    fn make_way(&mut self, at: NodeId, newcomer: NodeId) -> bool {
+        let Some(other) = self.far_end(at, newcomer % TWIN) else { return true };
+        if self.host(at).liveness(other % TWIN) == Liveness::Up && self.rng.random_bool(0.98) {
+            return false;
+        }
+        self.close(at, other);
+        true
     }
 
     fn step_node(&mut self, id: NodeId) {
         let now_ms = self.now_ms;
         let node = self.nodes.get_mut(&id).expect("a node");
         let host = node.host.as_mut().expect("a running node");
+        let mut counted = |act: &mut dyn FnMut()| {
+            let Some((count, total)) = &mut self.file_reads else { return act() };
+            let before = count();
+            act();
+            // Counting is a read too.
+            *total += count() - before - 1;
+        };
         for (&(from, _), frames) in
             self.links.iter_mut().filter(|(pair, _)| pair.1 == id && !self.cuts.contains(pair))
         {
-            while let Some((_, frame)) = frames.pop_front_if(|(at_ms, _)| *at_ms <= now_ms) {
-                host.receive(from, frame);
+            while let Some((.., frame)) = frames.pop_front_if(|(at_ms, ..)| *at_ms <= now_ms) {
+                counted(&mut || host.receive(from % TWIN, frame.clone()));
                 node.has_input = true;
             }
         }
-        for (_, (_, job)) in node.jobs.extract_if(.., |_, (at_ms, _)| *at_ms <= now_ms) {
+        let (is_hung, holds_log) = (node.disk.is_hung(), node.holds_log);
+        let is_done = |lane: &Lane, (at_ms, job): &mut (u64, Job)| {
+            *at_ms <= now_ms && !(is_hung && job.writes() || holds_log && *lane == Lane::Log)
+        };
+        let loads = node.loads.extract_if(.., |(at_ms, _)| *at_ms <= now_ms && !node.holds_loads);
+        for (_, job) in node.jobs.extract_if(.., is_done).map(|(_, job)| job).chain(loads) {
             host.job_done(job.run());
             node.has_input = true;
         }
         if !std::mem::take(&mut node.has_input) && now_ms < host.wake_at_ms() {
             return;
         }
-        host.advance(now_ms);
+        counted(&mut || host.advance(now_ms));
+        self.has_demoted |= host.slow_nodes().next().is_some();
         while let Some(event) = host.next_event() {
             match event {
-                Event::Send { to, frame, urgent } => {
+                Event::Send { to, frame, priority } => {
                     self.trace.update(&frame);
-                    let at_ms = now_ms + self.rng.random_range(1..=3) + if urgent { 0 } else { 20 };
+                    let at_ms = now_ms + self.rng.random_range(1..=3);
+                    let at_ms = at_ms
+                        + match priority {
+                            Priority::Urgent => 0,
+                            Priority::Lazy => 20,
+                            Priority::Bulk => self.rng.random_range(0..4_u64).pow(3),
+                        };
+                    let (zones, far, one_way_ms) = self.zones;
+                    let is_far = id % zones != to % zones && (id % zones).min(to % zones) < far;
+                    let at_ms = at_ms + node.drag.delay_ms + if is_far { one_way_ms } else { 0 };
+                    let to = if self.links.contains_key(&(id, to)) { to } else { TWIN + to };
                     self.links.get_mut(&(id, to)).into_iter().for_each(|frames| {
-                        // Frames that were waiting ride with this one.
-                        frames
-                            .iter_mut()
-                            .rev()
-                            .take_while(|(due_ms, _)| *due_ms > at_ms)
-                            .for_each(|(due_ms, _)| *due_ms = at_ms);
-                        frames.push_back((at_ms, frame.clone()));
+                        // It passes the bulk frames that are due later. Others ride with it.
+                        let is_later = |(due_ms, ..): &Flying| *due_ms > at_ms;
+                        let mut passed = Vec::new();
+                        if priority != Priority::Bulk {
+                            let from = frames.iter().position(is_later).unwrap_or(frames.len());
+                            for (due_ms, priority, frame) in frames.split_off(from) {
+                                match priority {
+                                    Priority::Bulk => passed.push((due_ms, priority, frame)),
+                                    _ => frames.push_back((due_ms.min(at_ms), priority, frame)),
+                                }
+                            }
+                        }
+                        frames.push_back((at_ms, priority, frame.clone()));
+                        frames.extend(passed);
                     });
+                }
+                Event::Job(job) if job.lane() == Lane::Load => {
+                    node.loads.push((now_ms + self.rng.random_range(0..=self.disk_ms.min(3)), job));
                 }
                 Event::Job(job) => {
                     let slowness = if job.lane() == Lane::Log { 1 } else { 10 };
                     let at_ms = now_ms + self.rng.random_range(0..=self.disk_ms * slowness);
+                    let at_ms = at_ms + if job.writes() { node.drag.disk_ms } else { 0 };
                     assert!(
                         node.jobs.insert(job.lane(), (at_ms, job)).is_none(),
                         "two jobs in one lane"

@@ -124,6 +124,7 @@ fn main() {
     let mut own = sched_getaffinity(None).unwrap();
     options.cpus = (0..CpuSet::MAX_CPU).filter(|&cpu| own.is_set(cpu)).take(args.cores).collect();
     options.shards = args.shards;
+    options.replicas = args.nodes.min(3) as u8;
     options.tuning.write_gap_ms = args.write_gap_ms.unwrap_or(options.tuning.write_gap_ms);
     options.limits.socket_threads = args.socket_threads;
     options.cpus.iter().for_each(|&cpu| own.unset(cpu));

@@ -150,7 +150,13 @@ impl Member {
             signature: Signature([0; 64]),
         };
         self.tip = entry.sign(self.keys.signing());
-        Append { attempt: 0, entry: entry.into(), seals: Vec::new(), hints: Vec::new() }
+        Append {
+            attempt: 0,
+            key_record: Default::default(),
+            entry: entry.into(),
+            seals: Vec::new(),
+            hints: Vec::new(),
+        }
     }
 
     async fn call(&mut self, request: Request) -> u64 {

@@ -1,5 +1,6 @@
 //! `cluster`: the operator's commands.
 
+use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -8,7 +9,7 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use serde_json::json;
 
-use super::say;
+use super::{backup, say};
 use crate::{ClusterStatus, Operator, Plan, Site, Token, files};
 
 /// The exit code of `status` when a shard is unavailable or short of a replica.
@@ -50,12 +51,8 @@ enum Command {
         #[arg(value_name = "NAME=HOST[:PORT][/ZONE]")]
         node: Site,
     },
-    /// Print invitations, each good for one account
-    Invite {
-        /// How many
-        #[arg(long, default_value_t = 1)]
-        count: u32,
-    },
+    #[command(flatten)]
+    People(super::accounts::Command),
     /// Show every node and the health of the shards. Exits 4 unless all shards have all their replicas
     Status,
     /// Wait until every shard is in place, with all its replicas
@@ -78,10 +75,18 @@ enum Command {
         #[command(flatten)]
         patience: Patience,
     },
-    /// Copy all that is saved to a new folder, while the cluster serves
+    /// Copy all that is saved to a folder while the cluster serves, or bring that folder up to date
     Backup {
         /// The folder
         dir: PathBuf,
+        /// Go on for good, adding all that is saved. Removals are then confirmed once the backup has them
+        #[arg(long)]
+        follow: bool,
+    },
+    /// Check that a backup is whole. It needs no cluster, and the backup may be following one
+    Verify {
+        /// The backup's folder
+        backup: PathBuf,
     },
     /// Replace a cluster that is lost: make tokens for new nodes that start from a backup
     Restore {
@@ -91,10 +96,13 @@ enum Command {
         #[arg(required = true, value_name = "NAME=HOST[:PORT][/ZONE]")]
         nodes: Vec<Site>,
     },
-    /// Let a waiting node vote with the disk it has. If that disk is an old one, saved messages are lost
+    /// Let shards that wait go on from the disks that are left. What only others had is lost
     TrustDisk {
-        /// The node's name
-        node: String,
+        /// Only this node's replicas [default: the whole cluster]
+        node: Option<String>,
+        /// Don't ask first. It asks only at a terminal
+        #[arg(long)]
+        yes: bool,
     },
 }
 
@@ -137,24 +145,21 @@ impl ClusterArgs {
                 say(json, json!({"cluster_file": file}), text)?;
             }
             Command::Token { node } => self.hand_out(&open()?.token(node)?, json)?,
-            Command::Invite { count } => {
-                let operator = open()?;
-                for _ in 0..*count {
-                    let invitation = operator.invite()?;
-                    say(json, json!({"invitation": invitation}), &invitation)?;
-                }
-            }
+            Command::People(command) => command.run(&open()?, json)?,
             Command::Status => {
                 let status = open()?.status()?;
                 say(json, serde_json::to_value(&status)?, &status)?;
                 return Ok(if status.is_healthy() { ExitCode::SUCCESS } else { UNHEALTHY.into() });
             }
             Command::Wait(patience) => {
+                let (mut risks, mut cost) = (Vec::new(), Vec::new());
                 open()?.wait(patience.timeout(), |status| {
                     progress(status);
+                    (risks, cost) = (status.risks.clone(), status.cost_of_a_loss());
                     status.unsettled(&[])
                 })?;
-                done("Every shard is in place.".into())?;
+                let text = format!("Every shard is in place.\n{}", cost.join("\n"));
+                say(json, json!({"status": "done", "risks": risks}), text.trim_end())?;
             }
             Command::Drain { node } => {
                 open()?.drain(node)?;
@@ -170,25 +175,34 @@ impl ClusterArgs {
                 open()?.remove(nodes, patience.timeout(), &mut progress)?;
                 done(format!("Removed, and safe to switch off: {}.", nodes.join(", ")))?;
             }
-            Command::Backup { dir } => {
-                let bytes = open()?.back_up(dir, &|done, all| {
-                    if !json && done * 10 / all > (done - 1) * 10 / all {
-                        eprintln!("{done} of {all} shards");
-                    }
-                })?;
-                let text =
-                    format!("Backed up {} MiB to {}.", bytes.div_ceil(1 << 20), dir.display());
-                say(json, json!({"status": "done", "bytes": bytes}), text)?;
-            }
+            Command::Backup { dir, follow } => backup::take(&open()?, dir, *follow, json)?,
+            Command::Verify { backup } => backup::verify(backup, json)?,
             Command::Restore { backup, nodes } => {
                 open()?
                     .restore(backup, nodes)?
                     .iter()
                     .try_for_each(|token| self.hand_out(token, json))?;
             }
-            Command::TrustDisk { node } => {
-                open()?.trust_disk(node)?;
-                done(format!("{node} votes with the disk it has."))?;
+            Command::TrustDisk { node, yes } => {
+                let operator = open()?;
+                let status = operator.status()?;
+                let evidence = status.evidence();
+                say(json, json!({"evidence": evidence}), evidence.join("\n"))?;
+                if !yes && !json && std::io::stdin().is_terminal() {
+                    eprint!("Go on from the disks that answer? Type yes: ");
+                    let answer = std::io::stdin().lines().next().transpose()?.unwrap_or_default();
+                    anyhow::ensure!(
+                        answer.trim().eq_ignore_ascii_case("yes"),
+                        "nothing was changed"
+                    );
+                }
+                if let Some(node) = node {
+                    operator.trust_disk(&status, node)?;
+                    done(format!("{node} goes on from the disks that answer."))?;
+                } else {
+                    operator.trust_disks(&status)?;
+                    done("Every shard serves.".into())?;
+                }
             }
         }
         Ok(ExitCode::SUCCESS)

@@ -1,6 +1,8 @@
 //! The `node`, `dev` and `cluster` commands, for a binary to mount. Each `run` blocks, and must be
 //! called outside any async runtime.
 
+mod accounts;
+mod backup;
 mod cluster;
 mod dev;
 mod node;

@@ -1,15 +1,17 @@
 //! `node`: setting up and running one storage node.
 
+use std::fs::File;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use serde_json::json;
 
 use super::say;
 use crate::pki::Credentials;
-use crate::{Settings, Token, files, runtime};
+use crate::{Settings, Token, runtime, token};
 
 /// Set up or run one storage node
 #[derive(Args, Debug)]
@@ -68,6 +70,9 @@ impl NodeArgs {
                         dir.display(),
                         node.name
                     );
+                    if !Credentials::load(&dir)?.names_its_issuers_key()? {
+                        token.credentials.save(&dir)?;
+                    }
                 } else {
                     let mut settings =
                         token.settings(data.map_or(Ok("data".into()), std::path::absolute)?);
@@ -106,11 +111,20 @@ impl NodeArgs {
 }
 
 fn read_token(source: &Path) -> Result<Token> {
-    match source.to_str() {
-        Some("-") => std::io::read_to_string(std::io::stdin())?.parse(),
-        Some(text) if text.starts_with(crate::token::PREFIX) => text.parse(),
-        _ => files::read_text(source)?.parse(),
-    }
+    let unreadable = || format!("can't read {}", source.display());
+    let input: Box<dyn Read> = match source.to_str() {
+        Some("-") => Box::new(std::io::stdin()),
+        Some(text) if text.starts_with(token::PREFIX) => return text.parse(),
+        _ => Box::new(File::open(source).with_context(unreadable)?),
+    };
+    let mut bytes = Vec::new();
+    input.take(token::MAX_BYTES + 1).read_to_end(&mut bytes).with_context(unreadable)?;
+    ensure!(
+        bytes.len() as u64 <= token::MAX_BYTES,
+        "that is not a node's token: it is over {} MiB long",
+        token::MAX_BYTES >> 20
+    );
+    String::from_utf8_lossy(&bytes).parse()
 }
 
 fn unit(dir: &Path, data: &Path, user: &str) -> Result<String> {

@@ -1,13 +1,14 @@
 //! What can be done to a local cluster's processes, disks, links and clocks.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
 
 use super::{LocalCluster, name};
-use crate::faults::Faults;
+use crate::faults::{Faults, LinkFaults};
 use crate::files;
 
 /// Links that are cut go silent, as on a real network: nothing is closed, and what was sent may
@@ -24,14 +25,25 @@ impl LocalCluster {
         indexes.iter().try_for_each(|&index| self.processes[index].wait_for_exit())
     }
 
+    /// Kills a node, and loses its machine's memory of it. It stays down until restarted.
+    pub fn reboot(&mut self, index: usize) -> Result<()> {
+        self.kill(index)?;
+        crate::counter::forget(&self.node_dir(index))
+    }
+
     /// Freezes a node, with its connections open.
     pub fn pause(&mut self, index: usize) -> Result<()> {
         self.processes[index].set_paused(true)
     }
 
-    /// Lets a frozen node go on.
+    /// Lets a frozen or stuttering node go on.
     pub fn resume(&mut self, index: usize) -> Result<()> {
         self.processes[index].set_paused(false)
+    }
+
+    /// Freezes a node for the first `frozen` of each `period`, until it is resumed.
+    pub fn stutter(&mut self, index: usize, frozen: Duration, period: Duration) {
+        self.processes[index].stutter(frozen, period);
     }
 
     /// Kills a node and empties its disk. It stays down until restarted.
@@ -42,11 +54,14 @@ impl LocalCluster {
 
     /// Keeps a copy of a node's disk, in place of any earlier one. A running node is frozen meanwhile.
     pub fn snapshot_disk(&mut self, index: usize) -> Result<()> {
-        let copy = self.snapshot_dir(index);
-        files::empty_dir(&copy)?;
+        self.copy_disk(index, &self.snapshot_dir(index))
+    }
+
+    pub(super) fn copy_disk(&mut self, index: usize, copy: &Path) -> Result<()> {
+        files::empty_dir(copy)?;
         let awake = self.processes[index].is_awake();
         self.pause(index)?;
-        let copied = files::copy_dir(&self.nodes[index].data, &copy);
+        let copied = files::copy_dir(&self.nodes[index].data, copy);
         self.processes[index].set_paused(!awake)?;
         copied
     }
@@ -59,6 +74,22 @@ impl LocalCluster {
         files::copy_dir(&copy, &self.nodes[index].data)
     }
 
+    /// Makes each write to a node's disk take this much longer, until [`Self::mend_disk`].
+    pub fn slow_disk(&mut self, index: usize, delay: Duration) -> Result<()> {
+        let delay_ms = u64::try_from(delay.as_millis()).unwrap_or(u64::MAX);
+        self.set_faults(index, |faults| faults.disk_delay_ms = delay_ms)
+    }
+
+    /// Makes writes to a node's disk wait until [`Self::mend_disk`]. Reads go on.
+    pub fn hang_disk(&mut self, index: usize) -> Result<()> {
+        self.slow_disk(index, Duration::MAX)
+    }
+
+    /// Ends a disk's slowness or hang.
+    pub fn mend_disk(&mut self, index: usize) -> Result<()> {
+        self.slow_disk(index, Duration::ZERO)
+    }
+
     fn snapshot_dir(&self, index: usize) -> PathBuf {
         self.node_dir(index).join("snapshot")
     }
@@ -68,6 +99,11 @@ impl LocalCluster {
         let senders: Vec<_> = from.iter().map(|&index| self.nodes[index].id).collect();
         to.iter()
             .try_for_each(|&index| self.set_faults(index, |faults| faults.deaf_to.extend(&senders)))
+    }
+
+    /// Delays, loses or throttles what a node sends, in place of any earlier such fault.
+    pub fn degrade_link(&mut self, index: usize, link: LinkFaults) -> Result<()> {
+        self.set_faults(index, |faults| faults.link = link)
     }
 
     /// Cuts all links between two sets of nodes, both ways.
@@ -91,12 +127,14 @@ impl LocalCluster {
         self.cut_devices(indexes)
     }
 
-    /// Mends every link that was cut. Clocks stay as they are.
+    /// Mends every link that was cut or degraded, and every slow or hung disk. Clocks stay as they are.
     pub fn heal(&mut self) -> Result<()> {
         (0..self.nodes.len()).try_for_each(|index| {
             self.set_faults(index, |faults| {
                 faults.deaf_to.clear();
                 faults.no_devices = false;
+                faults.disk_delay_ms = 0;
+                faults.link = LinkFaults::default();
             })
         })
     }

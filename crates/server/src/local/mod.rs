@@ -3,7 +3,9 @@
 //! Every method blocks, and none needs an async runtime. Nodes are named by their index, from 0,
 //! which is never reused.
 
+mod backup;
 mod faults;
+mod mistakes;
 mod ports;
 mod process;
 
@@ -16,6 +18,7 @@ use anyhow::{Context, Result, bail, ensure};
 use lanternpost_replica::{NodeId, Tuning};
 use serde::{Deserialize, Serialize};
 
+pub use self::mistakes::{Twin, TwinData};
 use self::ports::Ports;
 use self::process::Process;
 pub use self::process::Usage;
@@ -53,6 +56,8 @@ pub struct LocalOptions {
     pub limits: Limits,
     /// Each node's bounds on what accounts ask of it.
     pub load: lanternpost_node::Limits,
+    /// The limits of an account that has none of its own.
+    pub accounts: lanternpost_node::AccountLimits,
     /// Each node's replication timings.
     pub tuning: Tuning,
 }
@@ -70,6 +75,7 @@ impl LocalOptions {
             cpus: Vec::new(),
             invitations: false,
             limits: Limits::default(),
+            accounts: Default::default(),
             load: Default::default(),
             tuning: Tuning::default(),
         }
@@ -108,6 +114,8 @@ pub struct LocalCluster {
     processes: Vec<Process>,
     outsiders: BTreeSet<usize>,
     ports: Ports,
+    follower: Process,
+    restores: u32,
 }
 
 impl LocalCluster {
@@ -145,6 +153,8 @@ impl LocalCluster {
             processes: Vec::new(),
             outsiders: BTreeSet::new(),
             ports,
+            follower: Process::default(),
+            restores: 0,
         };
         for token in &tokens {
             cluster.install(token)?;
@@ -157,8 +167,16 @@ impl LocalCluster {
         let nodes: Vec<LocalNode> = files::read_json(&options.dir.join("nodes.json"))?;
         let processes = nodes.iter().map(|_| Process::default()).collect();
         let ports = Ports::held(nodes.iter().flat_map(|node| [&node.addr, &node.http]));
-        let mut cluster =
-            Self { options, operator, nodes, processes, outsiders: BTreeSet::new(), ports };
+        let mut cluster = Self {
+            options,
+            operator,
+            nodes,
+            processes,
+            outsiders: BTreeSet::new(),
+            ports,
+            follower: Process::default(),
+            restores: 0,
+        };
         for index in 0..cluster.nodes.len() {
             // The folder or the program may have moved.
             let (dir, argv) = (cluster.node_dir(index), cluster.argv(index));
@@ -199,6 +217,7 @@ impl LocalCluster {
         settings.http = Some(http.parse()?);
         settings.cpus.clone_from(&self.options.cpus);
         settings.limits = self.options.limits.clone();
+        settings.accounts = self.options.accounts;
         settings.load = self.options.load;
         settings.tuning = self.options.tuning.clone();
         settings.faults = Some("faults.json".into());
@@ -384,6 +403,16 @@ impl LocalCluster {
     /// The disk space that a node's data takes.
     pub fn stored_bytes(&self, index: usize) -> u64 {
         files::bytes_under(&self.nodes[index].data)
+    }
+}
+
+/// Leaves nothing behind in the machine's memory.
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        self.processes.clear();
+        for index in (0..self.nodes.len()).filter(|index| !self.outsiders.contains(index)) {
+            crate::counter::forget(&self.node_dir(index)).ok();
+        }
     }
 }
 

@@ -4,6 +4,8 @@ use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
@@ -30,6 +32,8 @@ pub struct Usage {
 pub(super) struct Process {
     child: Option<Child>,
     paused: bool,
+    /// The thread that keeps freezing it, which ends when the sender is dropped.
+    stutter: Option<(mpsc::Sender<()>, JoinHandle<()>)>,
     /// What earlier processes had used when last looked at.
     earlier: Usage,
     current: Usage,
@@ -54,6 +58,9 @@ impl Process {
 
     pub fn is_running(&mut self) -> bool {
         self.child.take_if(|child| !matches!(child.try_wait(), Ok(None)));
+        if self.child.is_none() {
+            self.end_stutter();
+        }
         self.child.is_some()
     }
 
@@ -71,8 +78,33 @@ impl Process {
     }
 
     pub fn set_paused(&mut self, paused: bool) -> Result<()> {
+        self.end_stutter();
         self.paused = paused;
         self.signal(if paused { Signal::STOP } else { Signal::CONT })
+    }
+
+    pub fn stutter(&mut self, frozen: Duration, period: Duration) {
+        self.end_stutter();
+        let Some(pid) = self.child.as_ref().map(Pid::from_child) else { return };
+        let (running, ended) = mpsc::channel();
+        let steps = [(Signal::STOP, frozen), (Signal::CONT, period.saturating_sub(frozen))];
+        let thread = std::thread::spawn(move || {
+            for (signal, time) in steps.into_iter().cycle() {
+                if kill_process(pid, signal).is_err()
+                    || ended.recv_timeout(time) != Err(RecvTimeoutError::Timeout)
+                {
+                    break;
+                }
+            }
+        });
+        self.stutter = Some((running, thread));
+    }
+
+    fn end_stutter(&mut self) {
+        if let Some((running, thread)) = self.stutter.take() {
+            drop(running);
+            thread.join().ok();
+        }
     }
 
     pub fn terminate(&mut self) -> Result<()> {
@@ -123,6 +155,7 @@ impl Process {
 
 impl Drop for Process {
     fn drop(&mut self) {
+        self.end_stutter();
         if let Some(child) = &mut self.child {
             let _ = child.kill();
             let _ = child.wait();

@@ -1,144 +1,303 @@
-//! Taking a backup from a running cluster.
-//!
-//! Shards refer to each other, so a backup must show them all at one instant. Every node's core
-//! stands still for two round trips, while each leader pins its shards. Then they stream at leisure.
+//! Taking a backup from a running cluster: the sockets, threads and files around a [`Follower`].
 
 use std::collections::BTreeMap;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::{self, Sender};
+use std::time::{Duration, Instant};
 
-use std::path::Path;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
-
-use anyhow::{Context, Result, bail, ensure};
-use lanternpost_replica::{NodeId, Role, ShardId, ShardStatus};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use lanternpost_node::backup::{Action, Answer, Ask, Catalog, Follower, Goal, Pin, Reader};
+use lanternpost_replica::{NodeId, ShardId};
+use rustls::ClientConfig;
 
 use super::{Line, ORDER_TIMEOUT, Operator};
-use crate::archive::{self, Manifest};
+use crate::archive::{
+    Backup, BackupSummary, CopyError, CopyFiles, NewCopy, Writer, read_chunk, write_chunk,
+};
 use crate::control::{Order, Reply};
 
-const ATTEMPTS: usize = 10;
-const RETRY_AFTER: Duration = Duration::from_millis(500);
+/// How long a node may take to answer before its connection is given up. Rounds don't wait so long.
+const ASK_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a single backup goes on while nothing comes of it.
+const STUCK: Duration = Duration::from_secs(30);
 
-/// A node that holds its shards pinned, and the state of all its replicas at that instant.
-struct Pinned {
-    node: NodeId,
-    line: Line,
-    replicas: Vec<ShardStatus>,
+/// What a backup tells its caller.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum BackupEvent {
+    /// One more shard has a whole copy.
+    Copied {
+        /// How many have.
+        shards: usize,
+        /// How many there are.
+        of: usize,
+    },
+    /// The folder holds all that was saved, and removals wait for it from now on.
+    Ready,
+    /// The backup has had no cut for a while, or its cuts leave shards behind. It says why.
+    Behind(String),
+    /// That is over.
+    CaughtUp,
+    /// A shard has lost entries that the backup has, and is copied again.
+    Forked {
+        /// The shard.
+        shard: ShardId,
+        /// A backup of its own, which holds the last cut from before.
+        kept: PathBuf,
+    },
+}
+
+enum Input {
+    Answered(NodeId, Result<Answer>),
+    Pinned(NodeId, Pin),
+    Copied { node: NodeId, copy: u64, files: Result<CopyFiles, CopyError> },
+}
+
+struct Driver<'a> {
+    dir: &'a Path,
+    tls: Arc<ClientConfig>,
+    follower: Follower,
+    writer: Writer,
+    inputs: Sender<Input>,
+    /// A thread for each node, which takes its address and a question.
+    askers: BTreeMap<NodeId, Sender<(String, Ask)>>,
+    copying: usize,
+    /// When a copy last ended well or the log grew, and when there last was a whole cut.
+    moved: Instant,
+    cut: Instant,
+    last_error: Option<anyhow::Error>,
+    tell: &'a mut dyn FnMut(BackupEvent) -> Result<()>,
 }
 
 impl Operator {
-    /// Writes all that the cluster had saved at one instant to the new folder `dir`, while it serves.
-    /// Returns the backup's size in bytes. `progress` is told how many shards are done, of how many.
-    pub fn back_up(&self, dir: &Path, progress: &(dyn Fn(usize, usize) + Sync)) -> Result<u64> {
-        ensure!(
-            dir.read_dir().map_or(true, |mut files| files.next().is_none()),
-            "{} is not empty; choose a new folder",
-            dir.display()
-        );
-        let plan = self.roster()?.plan;
-        let mut attempt = self.pin(plan.shards);
-        for _ in 1..ATTEMPTS {
-            attempt = attempt.or_else(|_| {
-                std::thread::sleep(RETRY_AFTER);
-                self.pin(plan.shards)
-            });
-        }
-        let (era, pinned, sources) = attempt.context("can't catch all shards at one instant")?;
-        let taken_at_s = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs();
-        let shards = std::sync::Mutex::new(BTreeMap::new());
-        let fetch = |Pinned { node, mut line, .. }: Pinned| -> Result<()> {
-            for (&shard, _) in sources.iter().filter(|(_, source)| **source == node) {
-                line.ask(&Order::Export(shard))?;
-                let file = archive::write_shard(dir, shard, &mut line.stream)
-                    .with_context(|| format!("can't copy shard {shard} from node {node}"))?;
-                let mut shards = shards.lock().expect("no holder of this lock panics");
-                shards.insert(shard, file);
-                progress(shards.len(), sources.len());
-            }
-            Ok(())
-        };
-        std::thread::scope(|scope| {
-            let threads: Vec<_> =
-                pinned.into_iter().map(|node| scope.spawn(|| fetch(node))).collect();
-            threads
-                .into_iter()
-                .try_for_each(|thread| thread.join().expect("fetching does not panic"))
-        })?;
-        let shards: Vec<_> = shards.into_inner()?.into_values().collect();
-        let bytes = shards.iter().map(|shard| shard.bytes).sum();
-        let authority = self.credentials.authority.clone();
-        Manifest { version: archive::VERSION, authority, era, taken_at_s, shards }.save(dir)?;
-        Ok(bytes)
+    /// Makes or extends a backup in `dir` while the cluster serves, until it holds all that was saved
+    /// before the call.
+    pub fn back_up(
+        &self,
+        dir: &Path,
+        tell: &mut dyn FnMut(BackupEvent) -> Result<()>,
+    ) -> Result<BackupSummary> {
+        self.drive(dir, Goal::Once, tell)?;
+        Ok(Backup::open(dir)?.summary())
     }
 
-    /// Returns the era, the nodes, and the node to take each shard from.
-    fn pin(&self, shards: u16) -> Result<(u64, Vec<Pinned>, BTreeMap<ShardId, NodeId>)> {
+    /// As [`Operator::back_up`], and then keeps up with the cluster. It returns only with an error.
+    pub fn follow(
+        &self,
+        dir: &Path,
+        tell: &mut dyn FnMut(BackupEvent) -> Result<()>,
+    ) -> Result<()> {
+        self.drive(dir, Goal::Follow, tell)
+    }
+
+    fn drive(
+        &self,
+        dir: &Path,
+        goal: Goal,
+        tell: &mut dyn FnMut(BackupEvent) -> Result<()>,
+    ) -> Result<()> {
         let status = self.status()?;
-        let mut lines = Vec::new();
-        for node in status.nodes.iter().filter(|node| node.is_in_cluster() && node.report.is_some())
-        {
-            let mut line = self.call(&node.info.addr, ORDER_TIMEOUT)?;
-            line.ask(&Order::Report)?;
-            lines.push((node.info.id, line));
-        }
-        lines.iter_mut().try_for_each(|(_, line)| line.send(&Order::Freeze))?;
-        lines.iter_mut().try_for_each(|(_, line)| line.receive().map(drop))?;
-        lines.iter_mut().try_for_each(|(_, line)| line.send(&Order::Pin))?;
-        let mut pinned = Vec::new();
-        for (node, mut line) in lines {
-            let Reply::Pinned(replicas) = line.receive()? else {
-                bail!("node {node} pinned nothing")
-            };
-            pinned.push(Pinned { node, line, replicas });
-        }
-        let views: Vec<_> = pinned.iter().map(|node| (node.node, &node.replicas[..])).collect();
-        let sources =
-            (0..shards).map(|shard| Ok((shard, source(shard, &views)?))).collect::<Result<_>>()?;
-        Ok((status.era, pinned, sources))
-    }
-}
-
-/// The node that led `shard` at that instant. Its claim counts only if a majority of its voters
-/// were in its term, since then no later leader can have existed.
-fn source(shard: ShardId, views: &[(NodeId, &[ShardStatus])]) -> Result<NodeId> {
-    let replicas = || {
-        views
-            .iter()
-            .filter_map(|(node, all)| Some((*node, all.iter().find(|one| one.shard == shard)?)))
-    };
-    let is_backed = |leader: &ShardStatus| {
-        let backers = replicas().filter(|(node, replica)| {
-            leader.voters.contains(node)
-                && replica.term == leader.term
-                && matches!(replica.role, Role::Leader | Role::Follower)
-        });
-        backers.count() * 2 > leader.voters.len()
-    };
-    let leader = replicas().find(|(_, replica)| replica.role == Role::Leader && is_backed(replica));
-    Ok(leader.with_context(|| format!("shard {shard} has no leader with a majority in reach"))?.0)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_leader_that_may_have_been_replaced_is_no_source() {
-        let replica = |role, term| {
-            [ShardStatus {
-                shard: 0,
-                role,
-                term,
-                applied: 0,
-                voters: vec![1, 2, 3],
-                healthy_voters: 3,
-                in_place: true,
-            }]
+        let nodes = status.nodes.iter().filter(|node| node.is_in_cluster());
+        let nodes: BTreeMap<_, _> = nodes.map(|it| (it.info.id, it.info.addr.clone())).collect();
+        ensure!(!nodes.is_empty(), "the cluster has not been founded yet; see `cluster status`");
+        let empty = Catalog::new(rand::random(), status.era, status.shards as u16);
+        let writer = Writer::open(dir, &self.credentials.authority, empty)?;
+        ensure!(writer.catalog().era == status.era, outdated(dir));
+        let follower = Follower::new(rand::random(), goal, writer.catalog().clone(), nodes);
+        let ((inputs, arrivals), started) = (mpsc::channel(), Instant::now());
+        let mut driver = Driver {
+            dir,
+            tls: self.tls.clone(),
+            follower,
+            writer,
+            inputs,
+            askers: BTreeMap::new(),
+            copying: 0,
+            moved: started,
+            cut: started,
+            last_error: None,
+            tell,
         };
-        let leader = replica(Role::Leader, 5);
-        assert_eq!(source(0, &[(1, &leader), (2, &replica(Role::Follower, 5))]).unwrap(), 1);
-        assert!(source(0, &[(1, &leader)]).is_err());
-        assert!(source(0, &[(1, &leader), (2, &replica(Role::Follower, 6))]).is_err());
-        assert!(source(0, &[(1, &leader), (2, &replica(Role::Waiting, 5))]).is_err());
-        assert!(source(0, &[(1, &leader), (4, &replica(Role::Follower, 5))]).is_err());
+        let now_ms = || started.elapsed().as_millis() as u64;
+        let (mut is_ready, mut is_behind) = (false, false);
+        loop {
+            while let Some(action) = driver.follower.next_action(now_ms()) {
+                is_ready |= matches!(action, Action::Ready);
+                if is_ready && goal == Goal::Once {
+                    return Ok(());
+                }
+                driver.act(action)?;
+            }
+            let is_stuck = driver.copying == 0 && driver.moved.elapsed() >= STUCK;
+            if goal == Goal::Once && is_stuck {
+                bail!(
+                    "the backup is unfinished, since {}; run it again to go on",
+                    driver.trouble()
+                );
+            }
+            let lags = if is_ready { driver.cut.elapsed() >= LATE } else { is_stuck };
+            if std::mem::replace(&mut is_behind, lags) != lags {
+                let event = if lags {
+                    BackupEvent::Behind(driver.trouble())
+                } else {
+                    BackupEvent::CaughtUp
+                };
+                (driver.tell)(event)?;
+            }
+            let rest = Duration::from_millis(driver.follower.wake_at_ms().saturating_sub(now_ms()));
+            for input in arrivals.recv_timeout(rest).into_iter().chain(arrivals.try_iter()) {
+                driver.take(input)?;
+            }
+        }
     }
+}
+
+/// A following backup that has had no whole cut for this long no longer keeps its promise.
+const LATE: Duration = Duration::from_millis(super::backup_status::KEEPS_UP_MS);
+
+fn outdated(dir: &Path) -> String {
+    format!(
+        "the cluster has been restored since {} was begun; back up to a new folder",
+        dir.display()
+    )
+}
+
+impl Driver<'_> {
+    fn act(&mut self, action: Action) -> Result<()> {
+        match action {
+            Action::Ask(node, ask) => {
+                let addr = self.address(node);
+                let start = || start_asker(node, self.tls.clone(), self.inputs.clone());
+                self.askers.entry(node).or_insert_with(start).send((addr, ask))?;
+            }
+            Action::Copy { node, shard, copy } => self.start_copy(node, shard, copy),
+            Action::Append(stretch) => {
+                self.writer.append(&stretch)?;
+                if self.follower.leaderless().is_empty() {
+                    self.moved = Instant::now();
+                }
+            }
+            Action::Save { catalog, is_current } => {
+                let (shards, of) = (catalog.copied(), catalog.heads.len());
+                let has_more = shards > self.writer.catalog().copied();
+                self.writer.save(catalog, is_current)?;
+                if is_current && self.follower.leaderless().is_empty() {
+                    (self.cut, self.last_error) = (Instant::now(), None);
+                }
+                if has_more {
+                    (self.tell)(BackupEvent::Copied { shards, of })?;
+                }
+            }
+            Action::Forked(shard) => {
+                if let Some(kept) = self.writer.set_aside()? {
+                    (self.tell)(BackupEvent::Forked { shard, kept })?;
+                }
+            }
+            Action::Ready => (self.tell)(BackupEvent::Ready)?,
+            Action::Outdated => bail!(outdated(self.dir)),
+        }
+        Ok(())
+    }
+
+    fn take(&mut self, input: Input) -> Result<()> {
+        match input {
+            Input::Answered(node, Ok(answer)) => self.follower.answered(node, answer),
+            Input::Answered(node, Err(error)) => {
+                self.follower.unanswered(node);
+                self.last_error = Some(error.context(format!("node {node}")));
+            }
+            Input::Pinned(node, at) => self.follower.pinned(node, at),
+            Input::Copied { files: Err(CopyError::Folder(error)), .. } => return Err(error),
+            Input::Copied { node, copy, files } => {
+                self.copying -= 1;
+                self.follower.copy_ended(node, files.as_ref().ok().map(CopyFiles::bytes));
+                self.writer.end_copy(copy, files.as_ref().ok().cloned());
+                match files {
+                    Ok(_) => self.moved = Instant::now(),
+                    Err(CopyError::Node(error) | CopyError::Folder(error)) => {
+                        self.last_error = Some(error.context(format!("node {node}")));
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn address(&self, node: NodeId) -> String {
+        self.follower.address(node).unwrap_or_default().into()
+    }
+
+    fn start_copy(&mut self, node: NodeId, shard: ShardId, copy: u64) {
+        let (addr, new) = (self.address(node), self.writer.begin_copy(shard, copy));
+        let (tls, inputs, reader) = (self.tls.clone(), self.inputs.clone(), self.follower.reader());
+        self.copying += 1;
+        std::thread::spawn(move || {
+            let files = export(tls, &addr, shard, reader).map_err(CopyError::Node).and_then(
+                |(at, line)| {
+                    inputs.send(Input::Pinned(node, at)).ok();
+                    take_copy(new, line)
+                },
+            );
+            inputs.send(Input::Copied { node, copy, files }).ok();
+        });
+    }
+
+    fn trouble(&self) -> String {
+        let cause = self.last_error.as_ref().map_or(String::new(), |error| format!(" ({error:#})"));
+        let Catalog { heads, .. } = self.writer.catalog();
+        match (self.follower.leaderless().len(), heads.len() - self.writer.catalog().copied()) {
+            (0, 0) => format!("it is fetching the shards' logs{cause}"),
+            (0, uncopied) => format!("{uncopied} shards are yet to be copied{cause}"),
+            (shards, _) => {
+                format!("{shards} shards have no leader with a majority in reach{cause}")
+            }
+        }
+    }
+}
+
+fn export(
+    tls: Arc<ClientConfig>,
+    addr: &str,
+    shard: ShardId,
+    reader: Reader,
+) -> Result<(Pin, Line)> {
+    let mut line = Line::open(tls, addr, ORDER_TIMEOUT)?;
+    match line.ask(&Order::Export(shard, reader))? {
+        Reply::Pinned(at) => Ok((at, line)),
+        other => Err(anyhow!("unexpected answer: {other:?}")),
+    }
+}
+
+fn take_copy(new: NewCopy, Line { mut stream }: Line) -> Result<CopyFiles, CopyError> {
+    let header = read_chunk(&mut stream).map_err(|error| CopyError::Node(error.into()))?;
+    new.take(&header.unwrap_or_default(), &mut |question| {
+        write_chunk(stream.get_mut(), question)?;
+        stream.get_mut().flush()?;
+        Ok(read_chunk(&mut stream)?.unwrap_or_default())
+    })
+}
+
+/// The thread ends with the sender.
+fn start_asker(
+    node: NodeId,
+    tls: Arc<ClientConfig>,
+    inputs: Sender<Input>,
+) -> Sender<(String, Ask)> {
+    let (asker, asks) = mpsc::channel::<(String, Ask)>();
+    std::thread::spawn(move || {
+        let mut kept: Option<Line> = None;
+        for (addr, ask) in asks {
+            let line = kept.take().map_or_else(|| Line::open(tls.clone(), &addr, ASK_TIMEOUT), Ok);
+            let answer = line.and_then(|mut line| {
+                line.ask(&Order::Backup(ask))?;
+                let chunk = read_chunk(&mut line.stream)?.unwrap_or_default();
+                let answer = postcard::from_bytes(&chunk).context("its answer makes no sense")?;
+                kept = Some(line);
+                Ok(answer)
+            });
+            inputs.send(Input::Answered(node, answer)).ok();
+        }
+    });
+    asker
 }

@@ -1,18 +1,21 @@
 //! An operator's connection to one node.
 
 use std::io::{BufRead, BufReader, ErrorKind, Read, Write};
-use std::net::{TcpStream, ToSocketAddrs};
+use std::net::TcpStream;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
+use lanternpost_dial::{Proxies, connect};
 use rustls::AlertDescription::{DecryptError, UnknownCA};
 use rustls::{ClientConfig, ClientConnection, Error, StreamOwned};
+use tokio_rustls::TlsConnector;
 
 use crate::control::{MAX_LINE_BYTES, Order, Reply};
 use crate::pki::Holder;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Long enough to get past a proxy or an address that accepts and then says nothing.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) struct Line {
     pub stream: BufReader<StreamOwned<ClientConnection, TcpStream>>,
@@ -21,16 +24,12 @@ pub(super) struct Line {
 impl Line {
     /// `timeout` bounds each wait for the node.
     pub fn open(tls: Arc<ClientConfig>, addr: &str, timeout: Duration) -> Result<Self> {
-        let mut socket = Err(anyhow!("{addr} has no address"));
-        for ip in addr.to_socket_addrs().with_context(|| format!("can't look up {addr}"))? {
-            socket = socket
-                .or_else(|_| TcpStream::connect_timeout(&ip, CONNECT_TIMEOUT).map_err(Into::into));
-        }
-        let socket = socket?;
-        socket.set_nodelay(true)?;
+        // On a thread of its own, since the caller may be inside a runtime.
+        let dialled = std::thread::scope(|scope| scope.spawn(|| dial(tls, addr)).join());
+        let (socket, tls) = dialled.map_err(|_| anyhow!("dialling failed"))?.map_err(explain)?;
+        socket.set_nonblocking(false)?;
         socket.set_read_timeout(Some(timeout))?;
         socket.set_write_timeout(Some(timeout))?;
-        let tls = ClientConnection::new(tls, Holder::AnyNode.name())?;
         Ok(Self { stream: BufReader::new(StreamOwned::new(tls, socket)) })
     }
 
@@ -55,12 +54,28 @@ impl Line {
     }
 }
 
+fn dial(tls: Arc<ClientConfig>, addr: &str) -> std::io::Result<(TcpStream, ClientConnection)> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let connector = TlsConnector::from(tls);
+    let greet = |socket| connector.connect(Holder::AnyNode.name(), socket);
+    let dialled = runtime.block_on(async {
+        let dialling = connect(Proxies::from_env(), addr, greet);
+        let (socket, tls) = tokio::time::timeout(CONNECT_TIMEOUT, dialling).await??.into_inner();
+        Ok((socket.into_std()?, tls))
+    });
+    // A look-up that hangs can't be cancelled.
+    runtime.shutdown_background();
+    dialled
+}
+
 fn explain(error: std::io::Error) -> anyhow::Error {
     match error.get_ref().and_then(|inner| inner.downcast_ref()) {
         Some(Error::InvalidCertificate(_) | Error::AlertReceived(DecryptError | UnknownCA)) => {
             anyhow!("the operator's credentials are for another cluster; check --operator")
         }
-        _ if error.kind() == ErrorKind::WouldBlock => anyhow!("it did not answer in time"),
+        _ if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::TimedOut) => {
+            anyhow!("it did not answer in time")
+        }
         _ => error.into(),
     }
 }

@@ -1,8 +1,12 @@
 //! The operator's folder, and what can be done to a cluster with it. Every method blocks.
 
+mod accounts;
 mod backup;
+mod backup_status;
+mod invitations;
 mod line;
 mod status;
+mod trust;
 
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
@@ -15,9 +19,13 @@ use lanternpost_wire::{CLUSTER_FILE_VERSION, ClusterFile, ERA_SHIFT, NodeAddress
 use rustls::ClientConfig;
 use serde::{Deserialize, Serialize};
 
+pub use self::accounts::AccountInfo;
+pub use self::backup::BackupEvent;
+pub use self::backup_status::{BackupState, BackupStatus};
+pub use self::invitations::{InvitationStatus, Issued};
 use self::line::Line;
-pub use self::status::{ClusterStatus, NodeStatus};
-use crate::archive::Manifest;
+pub use self::status::{ClusterStatus, NodeStatus, Risk};
+use crate::archive::Backup;
 use crate::control::{Order, Reply, Report};
 use crate::files;
 use crate::pki::{Authority, CONTROL_PROTOCOL, Credentials, Holder};
@@ -128,11 +136,16 @@ impl Roster {
         {
             bail!("node {} at {} already has that name or address", other.name, other.addr);
         }
+        // `A` and `a` are one zone, by the spelling that came first.
+        let zone = self
+            .current()
+            .map(|node| &node.zone)
+            .find(|zone| zone.eq_ignore_ascii_case(&site.zone));
         let node = NodeInfo {
             id,
             name: site.name.clone(),
             addr: site.addr.clone(),
-            zone: site.zone.clone(),
+            zone: zone.unwrap_or(&site.zone).clone(),
         };
         self.nodes.push(node.clone());
         Ok(node)
@@ -216,6 +229,22 @@ impl Operator {
         Ok(std::fs::set_permissions(self.cluster_file(), public)?)
     }
 
+    /// Records where nodes that have moved now are. A folder that can't be written stays as it is.
+    fn note_moves<'a>(&self, members: impl Iterator<Item = &'a NodeInfo>) {
+        let Ok(mut roster) = self.roster() else { return };
+        let mut has_moved = false;
+        for member in members {
+            let nodes = roster.nodes.iter_mut().chain(&mut roster.founders);
+            for node in nodes.filter(|node| node.id == member.id && node.addr != member.addr) {
+                node.addr.clone_from(&member.addr);
+                has_moved = true;
+            }
+        }
+        if has_moved {
+            self.save(&roster).ok();
+        }
+    }
+
     /// The path of the file that devices need. It is kept up to date as nodes come and go.
     pub fn cluster_file(&self) -> PathBuf {
         self.dir.join("cluster.json")
@@ -244,9 +273,9 @@ impl Operator {
 
     /// Gives up all present nodes, and returns tokens for nodes that found the cluster anew from `backup`.
     pub fn restore(&self, backup: &Path, sites: &[Site]) -> Result<Vec<Token>> {
-        let manifest = Manifest::load(backup)?;
+        let backup = Backup::open(backup)?;
         ensure!(
-            manifest.authority == self.credentials.authority,
+            backup.authority() == self.credentials.authority,
             "that is a backup of another cluster"
         );
         if let Ok(status) = self.status() {
@@ -259,14 +288,14 @@ impl Operator {
             bail!("a restore replaces the whole cluster, so first stop {}", running.join(", "));
         }
         let mut roster = self.roster()?;
-        (0..roster.plan.shards).try_for_each(|shard| manifest.verify(backup, shard))?;
+        backup.verify()?;
         roster.found(sites)?;
         // The time keeps it new even if this folder has come from a backup too.
         let now_s = std::time::UNIX_EPOCH.elapsed()?.as_secs();
-        let restores = (roster.era.max(manifest.era) >> ERA_SHIFT) + 1;
+        let restores = (roster.era.max(backup.era()) >> ERA_SHIFT) + 1;
         roster.era = restores << ERA_SHIFT | now_s;
         self.save(&roster)?;
-        let restore = Some(Restore { backup: manifest.id(), era: roster.era });
+        let restore = Some(Restore { backup: backup.id, era: roster.era });
         roster
             .founders
             .iter()
@@ -288,12 +317,6 @@ impl Operator {
             invitation_key: InvitationKey::load(&self.dir)?,
             restore: None,
         })
-    }
-
-    /// Makes an invitation, which is good for one account.
-    pub fn invite(&self) -> Result<String> {
-        let key = lanternpost_crypto::Secret::from_bytes(InvitationKey::load(&self.dir)?.0);
-        Ok(lanternpost_node::mint_invitation(&key, &mut rand::rng()))
     }
 
     /// Asks the node at `addr` about itself.
@@ -340,13 +363,6 @@ impl Operator {
         self.save(&roster)
     }
 
-    /// Tells a node that is waiting to rule out an old disk that its disk is the newest there is.
-    pub fn trust_disk(&self, name: &str) -> Result<()> {
-        self.call(&self.status()?.node(name)?.info.addr, ORDER_TIMEOUT)?
-            .ask(&Order::TrustDisk)
-            .map(drop)
-    }
-
     /// Waits until every shard is where the map wants it, with all its replicas voting.
     pub fn wait_settled(&self, timeout: Duration) -> Result<()> {
         self.wait(timeout, |status| status.unsettled(&[]))
@@ -374,13 +390,18 @@ impl Operator {
     }
 
     fn change(&self, status: &ClusterStatus, change: Admin) -> Result<()> {
+        self.call(self.best_addr(status)?, ORDER_TIMEOUT)?.ask(&Order::Change(change)).map(drop)
+    }
+
+    /// The address of the node that is fittest to act for the whole cluster.
+    fn best_addr<'a>(&self, status: &'a ClusterStatus) -> Result<&'a str> {
         let via = status.nodes.iter().filter_map(|node| Some((node, node.report.as_ref()?)));
         let (node, _) = via
             .min_by_key(|(node, report)| {
                 (report.unready.len(), node.state != Some(NodeState::Active))
             })
             .context("no node answers")?;
-        self.call(&node.info.addr, ORDER_TIMEOUT)?.ask(&Order::Change(change)).map(drop)
+        Ok(&node.info.addr)
     }
 
     fn call(&self, addr: &str, timeout: Duration) -> Result<Line> {

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use anyhow::{Context, Result, bail};
-use lanternpost_replica::{ClusterMap, NodeId, NodeInfo, NodeState, Role, ShardId, ShardStatus};
+use lanternpost_replica::{
+    ClusterMap, NodeId, NodeInfo, NodeState, Role, ShardId, ShardStatus, Slow,
+};
 use serde::Serialize;
 
 use super::Operator;
@@ -15,16 +17,31 @@ use crate::control::Report;
 pub struct ClusterStatus {
     /// How many shards there are.
     pub shards: usize,
-    /// Shards that refuse sends: no leader hears a majority that has room on its disks.
+    /// Shards that refuse sends: no leader hears a majority whose disks take writes.
     pub unavailable: usize,
-    /// Shards that serve, with fewer healthy replicas than they should have.
+    /// Shards that serve, with fewer healthy replicas than the cluster was founded with.
     pub degraded: usize,
     /// Shards that serve, and are not yet on the nodes that the map names.
     pub moving: usize,
+    /// Of the degraded shards, those that have all the replicas that so few nodes can hold.
+    pub too_few_nodes: usize,
+    /// Each node and zone that some serving shard can't do without.
+    pub risks: Vec<Risk>,
     /// Grows with every restore from a backup.
     pub era: u64,
+    /// The backup that follows the cluster, if one ever has.
+    pub backup: Option<super::BackupStatus>,
     /// Every node that has a token or has joined, in order of number.
     pub nodes: Vec<NodeStatus>,
+}
+
+/// What one more loss would cost.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Risk {
+    /// `node NAME` or `zone NAME`.
+    pub losing: String,
+    /// How many shards would then refuse sends.
+    pub shards: usize,
 }
 
 /// One node.
@@ -39,6 +56,8 @@ pub struct NodeStatus {
     pub replicas: usize,
     /// How many shards it leads.
     pub leads: usize,
+    /// Why it is demoted, if most of its peers find it slow.
+    pub slow: Option<Slow>,
     /// What it says, if it answers.
     pub report: Option<Report>,
     /// Why it doesn't answer.
@@ -54,9 +73,21 @@ impl NodeStatus {
         self.report.as_ref().is_some_and(|report| report.status.disk_full)
     }
 
+    fn has_hung_disk(&self) -> bool {
+        self.report.as_ref().is_some_and(|report| report.status.disk_hung)
+    }
+
+    /// Whether it answers, stays, and takes writes.
+    fn can_vote(&self) -> bool {
+        self.report.as_ref().is_some_and(|report| !report.stopping)
+            && !self.has_full_disk()
+            && !self.has_hung_disk()
+    }
+
     /// The shards that it votes in, by its own word.
     fn votes(&self) -> impl Iterator<Item = (NodeId, ShardId)> {
-        let shards = self.report.iter().flat_map(|report| &report.status.shards);
+        let shards =
+            self.report.iter().filter(|_| self.can_vote()).flat_map(|report| &report.status.shards);
         let voting = shards.filter(|shard| matches!(shard.role, Role::Leader | Role::Follower));
         voting.map(|shard| (self.info.id, shard.shard))
     }
@@ -92,6 +123,7 @@ impl Operator {
             nodes.entry(member.info.id).or_insert_with(|| unasked_node(&member.info)).state =
                 Some(member.state);
         }
+        self.note_moves(members().map(|member| &member.info));
         Ok(ClusterStatus::of(usize::from(roster.plan.shards), map.as_ref(), nodes))
     }
 
@@ -122,7 +154,15 @@ impl Operator {
 }
 
 fn unasked_node(info: &NodeInfo) -> NodeStatus {
-    NodeStatus { info: info.clone(), state: None, replicas: 0, leads: 0, report: None, error: None }
+    NodeStatus {
+        info: info.clone(),
+        state: None,
+        replicas: 0,
+        leads: 0,
+        slow: None,
+        report: None,
+        error: None,
+    }
 }
 
 /// Each shard's leader of the highest term, and what it says.
@@ -140,36 +180,87 @@ pub(super) fn leaders<'a>(
     claims.into_iter().map(|claim| (claim.1.shard, claim)).collect()
 }
 
+/// The shards whose leaders answer their peers but not the operator, as a fellow replica sees them.
+fn out_of_reach(nodes: &BTreeMap<NodeId, NodeStatus>) -> Vec<(ShardId, (NodeId, ShardStatus))> {
+    let statuses = nodes.values().filter_map(|node| Some(&node.report.as_ref()?.status));
+    let replicas =
+        statuses.flat_map(|status| status.shards.iter().map(move |shard| (status, shard)));
+    replicas
+        .filter_map(|(status, shard)| {
+            let leader = (*status.leaders.get(usize::from(shard.shard))?)?;
+            nodes.get(&leader)?.report.is_none().then(|| (shard.shard, (leader, shard.clone())))
+        })
+        .collect()
+}
+
+/// What a node fails together with. Zones that differ only in case are one.
+fn failure_domains(node: &NodeInfo) -> impl Iterator<Item = String> {
+    let zone = (!node.zone.is_empty()).then(|| format!("zone {}", node.zone.to_lowercase()));
+    [format!("node {}", node.name)].into_iter().chain(zone)
+}
+
 impl ClusterStatus {
     fn of(
         shards: usize,
         map: Option<&ClusterMap>,
         mut nodes: BTreeMap<NodeId, NodeStatus>,
     ) -> Self {
-        let era = map.map_or(0, |map| map.era);
-        let mut status =
-            Self { shards, unavailable: shards, degraded: 0, moving: 0, era, nodes: Vec::new() };
+        let mut status = Self {
+            shards,
+            unavailable: shards,
+            degraded: 0,
+            moving: 0,
+            too_few_nodes: 0,
+            risks: Vec::new(),
+            era: map.map_or(0, |map| map.era),
+            backup: super::BackupStatus::of(
+                nodes.values().filter_map(|it| it.report.as_ref()?.backup),
+            ),
+            nodes: Vec::new(),
+        };
+        // A slow node may be the last to hear of it.
+        let reports = nodes.values().filter_map(|node| node.report.as_ref());
+        for slow in reports.flat_map(|report| report.status.slow.clone()).collect::<Vec<_>>() {
+            nodes.entry(slow.node).and_modify(|node| node.slow = Some(slow));
+        }
         let votes: BTreeSet<_> = nodes.values().flat_map(NodeStatus::votes).collect();
-        for (leader, shard) in leaders(nodes.values()).into_values() {
+        let (mut leaders, mut risks) = (leaders(nodes.values()), BTreeMap::new());
+        for (shard, claim) in out_of_reach(&nodes) {
+            leaders.entry(shard).or_insert(claim);
+        }
+        for (leader, shard) in leaders.into_values() {
             nodes.entry(leader).and_modify(|node| node.leads += 1);
             for &voter in &shard.voters {
                 nodes.entry(voter).and_modify(|node| node.replicas += 1);
             }
-            let wanted =
-                map.and_then(|map| map.placement.get(usize::from(shard.shard))).map_or(0, Vec::len);
-            let is_full = |voter: &&NodeId| nodes.get(voter).is_some_and(NodeStatus::has_full_disk);
-            let full = shard.voters.iter().filter(is_full).count();
-            let writing = shard.healthy_voters.min(shard.voters.len() - full);
-            if writing * 2 <= shard.voters.len() {
+            let voters = || shard.voters.iter().filter_map(|voter| nodes.get(voter));
+            let stuck =
+                voters().filter(|node| node.has_full_disk() || node.has_hung_disk()).count();
+            let writing = shard.healthy_voters.min(shard.voters.len() - stuck);
+            let is_majority = |count: usize| count * 2 > shard.voters.len();
+            if !is_majority(writing) {
                 continue;
             }
             status.unavailable = status.unavailable.saturating_sub(1);
             // A leader's count is as old as the heartbeats behind it, so each voter must answer too.
-            let held = shard.voters.iter().filter(|&&voter| votes.contains(&(voter, shard.shard)));
-            let healthy = writing.min(held.count());
-            status.degraded += usize::from(healthy < wanted.max(shard.voters.len()));
+            let held = || voters().filter(|node| votes.contains(&(node.info.id, shard.shard)));
+            let healthy = writing.min(held().count());
+            let homes = map.and_then(|map| map.placement.get(usize::from(shard.shard)));
+            let possible = homes.map_or(0, Vec::len).max(shard.voters.len());
+            if healthy < possible.max(map.map_or(0, |map| map.replicas.into())) {
+                status.degraded += 1;
+                status.too_few_nodes += usize::from(healthy == possible);
+            }
             status.moving += usize::from(!shard.in_place);
+            let domains: Vec<_> = held().flat_map(|node| failure_domains(&node.info)).collect();
+            for domain in BTreeSet::from_iter(&domains) {
+                let lost = domains.iter().filter(|other| *other == domain).count();
+                if !is_majority(healthy.saturating_sub(lost)) {
+                    *risks.entry(domain.clone()).or_default() += 1;
+                }
+            }
         }
+        status.risks = risks.into_iter().map(|(losing, shards)| Risk { losing, shards }).collect();
         status.nodes = nodes.into_values().collect();
         status
     }
@@ -184,7 +275,31 @@ impl ClusterStatus {
 
     /// Whether every shard serves with all its replicas, and the map has all of its own.
     pub fn is_healthy(&self) -> bool {
-        self.unavailable == 0 && self.degraded == 0 && self.map_trouble().is_none()
+        self.unavailable == 0
+            && self.degraded == 0
+            && self.map_trouble().or_else(|| self.map_shortage()).is_none()
+    }
+
+    fn map_shortage(&self) -> Option<String> {
+        let maps = self.nodes.iter().filter_map(|node| node.report.as_ref()?.map.as_ref());
+        let keepers = &maps.max_by_key(|map| (map.era, map.version))?.keepers;
+        let node =
+            self.nodes.iter().find(|node| keepers.contains(&node.info.id) && !node.can_vote())?;
+        Some(format!("the map is short of its replica on {}", node.info.name))
+    }
+
+    /// What one more loss would cost, in sentences.
+    pub(crate) fn cost_of_a_loss(&self) -> Vec<String> {
+        let mut lines: Vec<_> = (self.risks.iter())
+            .map(|Risk { losing, shards }| format!("Losing {losing} would stop {shards} shards."))
+            .collect();
+        if self.too_few_nodes > 0 {
+            lines
+                .push("There are fewer nodes than a shard should have replicas; add nodes.".into());
+        } else if lines.is_empty() && self.is_healthy() {
+            lines.push("Every shard would go on without any one node.".into());
+        }
+        lines
     }
 
     fn map_trouble(&self) -> Option<String> {
@@ -210,8 +325,9 @@ impl ClusterStatus {
         if let Some(trouble) = self.map_trouble() {
             return Some(trouble);
         }
-        let busy =
-            self.unavailable + self.moving + if leaving.is_empty() { self.degraded } else { 0 };
+        // No wait gives a shard more replicas than there are nodes.
+        let mending = if leaving.is_empty() { self.degraded - self.too_few_nodes } else { 0 };
+        let busy = self.unavailable + self.moving + mending;
         let mut maps = self
             .nodes
             .iter()
@@ -222,7 +338,9 @@ impl ClusterStatus {
         if maps.any(|report| version(report) != first) {
             return Some("the newest map has not reached every node".into());
         }
-        (busy > 0).then(|| self.summary())
+        (busy > 0)
+            .then(|| self.summary())
+            .or_else(|| self.map_shortage().filter(|_| leaving.is_empty()))
     }
 
     pub(crate) fn summary(&self) -> String {
@@ -246,6 +364,7 @@ impl fmt::Display for ClusterStatus {
             "DEVICES",
             "MEMORY",
             "DISK FREE",
+            "VERSION",
         ];
         let mut rows = vec![header.map(String::from)];
         let shown = || {
@@ -260,6 +379,7 @@ impl fmt::Display for ClusterStatus {
                 (Some(NodeState::Removed), _) => "leaving",
                 (_, None) => "unreachable",
                 _ if node.has_full_disk() => "disk full",
+                _ if node.has_hung_disk() => "disk hung",
                 (Some(NodeState::Draining), _) => {
                     if node.replicas == 0 {
                         "drained"
@@ -267,6 +387,7 @@ impl fmt::Display for ClusterStatus {
                         "draining"
                     }
                 }
+                (_, Some(report)) if node.slow.is_some() && report.unready.is_empty() => "slow",
                 (_, Some(report)) => {
                     if report.unready.is_empty() {
                         "ready"
@@ -287,6 +408,7 @@ impl fmt::Display for ClusterStatus {
                 figure(|report| report.connections.to_string()),
                 figure(|report| format!("{} MiB", report.memory_bytes >> 20)),
                 figure(|report| format!("{} GiB", report.disk_free_bytes >> 30)),
+                figure(|report| report.release.clone()),
             ]);
         }
         let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
@@ -299,10 +421,14 @@ impl fmt::Display for ClusterStatus {
             writeln!(f, "{}", cells.join("  ").trim_end())?;
         }
         write!(f, "\n{}", self.summary())?;
-        self.map_trouble().iter().try_for_each(|trouble| write!(f, "\n{trouble}"))?;
+        self.backup.iter().try_for_each(|backup| write!(f, "\n{backup}"))?;
+        let troubles = self.map_trouble().or_else(|| self.map_shortage());
+        self.cost_of_a_loss().iter().chain(&troubles).try_for_each(|line| write!(f, "\n{line}"))?;
         for node in shown() {
+            let demoted = node.slow.map(|slow| format!("demoted, since {slow}"));
             node.problems()
                 .iter()
+                .chain(&demoted)
                 .try_for_each(|problem| write!(f, "\n{}: {problem}", node.info.name))?;
         }
         Ok(())

@@ -8,7 +8,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use lanternpost_crypto::Hash;
+use lanternpost_wire::{Binding, DEVICE_PROTOCOL};
 use rustls::ServerConfig;
+use rustls::pki_types::CertificateDer;
 use tokio::io::Interest;
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
@@ -16,31 +19,48 @@ use tokio::time::timeout;
 use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
 
-use crate::pki::{CONTROL_PROTOCOL, PEER_PROTOCOL};
+use crate::pki::{CONTROL_PROTOCOL, Credentials, PEER_PROTOCOL};
 
 /// Well within the time that a device gives a node.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 
 pub(super) struct Acceptor {
     config: Arc<ServerConfig>,
+    certificate: CertificateDer<'static>,
     turns: Semaphore,
 }
 
 impl Acceptor {
-    pub fn new(config: Arc<ServerConfig>, threads: usize) -> Self {
-        Self { config, turns: Semaphore::new(threads) }
+    pub fn new(credentials: &Credentials, threads: usize) -> Result<Self> {
+        let (config, certificate) = (credentials.server_config()?, credentials.certificate()?);
+        Ok(Self { config, certificate, turns: Semaphore::new(threads) })
     }
 
-    pub async fn accept(&self, socket: TcpStream) -> Result<TlsStream<TcpStream>> {
+    /// The binding for a device whose TLS library has no exporter. The challenge ties it to one
+    /// connection, and the certificate to one node, so no other node can pass a sign-in on.
+    pub fn binding(&self, challenge: &[u8]) -> Binding {
+        Hash::of("lanternpost 1 challenge binding", &[&self.certificate, challenge]).0
+    }
+
+    /// A device first waits for one of its address's `own_turns`, so that addresses take turns too.
+    /// Before that, one that will skip the upgrade by HTTP awaits `admit`, its last chance of a refusal.
+    pub async fn accept<T>(
+        &self,
+        socket: TcpStream,
+        own_turns: &Semaphore,
+        admit: impl Future<Output = Result<T>>,
+    ) -> Result<(TlsStream<TcpStream>, Option<T>)> {
         let start = LazyConfigAcceptor::new(rustls::server::Acceptor::default(), socket).await?;
-        let is_ours = |protocol| [PEER_PROTOCOL, CONTROL_PROTOCOL].contains(&protocol);
+        let offers = |wanted| {
+            start.client_hello().alpn().is_some_and(|mut offered| offered.any(|it| it == wanted))
+        };
+        let is_ours = offers(PEER_PROTOCOL) || offers(CONTROL_PROTOCOL);
+        let skips_upgrade = !is_ours && offers(DEVICE_PROTOCOL);
+        let admitted = if skips_upgrade { Some(admit.await?) } else { None };
         let mut turn = None;
-        if !start.client_hello().alpn().is_some_and(|mut offered| offered.any(is_ours)) {
-            turn = Some(
-                timeout(LONGEST_WAIT, self.turns.acquire())
-                    .await
-                    .context("too many are connecting")??,
-            );
+        if !is_ours {
+            let both = async { (own_turns.acquire().await, self.turns.acquire().await) };
+            turn = Some(timeout(LONGEST_WAIT, both).await.context("too many are connecting")?);
             // Handshakes that are further on go first, and the socket's state is brought up to date.
             tokio::task::yield_now().await;
             let ready =
@@ -51,6 +71,6 @@ impl Acceptor {
         // The key exchange and the signature happen here, before anything is awaited.
         let finishing = start.into_stream(self.config.clone());
         drop(turn);
-        Ok(finishing.await?)
+        Ok((finishing.await?, admitted))
     }
 }

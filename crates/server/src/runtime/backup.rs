@@ -1,105 +1,84 @@
-//! A node's part in a backup.
+//! A node's part in a backup: what follows its replies, in chunks.
 
-use std::collections::BTreeMap;
-use std::sync::mpsc;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use lanternpost_replica::{Export, Role, ShardId, ShardStatus, Status};
-use tokio::io::{AsyncWrite, AsyncWriteExt};
-use tokio::sync::oneshot;
+use anyhow::{Context, Result, ensure};
+use lanternpost_node::backup::{Ask, Pin, Reader};
+use lanternpost_replica::{Export, ShardId};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::{Input, Shared};
+use super::Shared;
+use super::orders::visit;
+use crate::control::MAX_LINE_BYTES;
 
-type Pins = (Vec<ShardStatus>, BTreeMap<ShardId, Export>);
-
-/// What one operator's connection holds.
+/// What an operator's connection is to be sent after the reply.
 #[derive(Default)]
-pub(super) struct Backup {
-    /// Takes the place for the pins, if the core is still frozen.
-    frozen: Option<mpsc::Sender<oneshot::Sender<Pins>>>,
-    pinned: BTreeMap<ShardId, Export>,
-    chosen: Option<Export>,
+pub(super) enum Backup {
+    #[default]
+    Nothing,
+    Answer(Vec<u8>),
+    Export(Export),
 }
 
 impl Backup {
-    /// Returns once the core stands still. It thaws by itself before its peers would miss it.
-    pub async fn freeze(&mut self, shared: &Shared) -> Result<()> {
-        let at_most = Duration::from_millis(shared.settings.tuning.silence_ms / 2);
-        let (pin, pin_asked) = mpsc::channel::<oneshot::Sender<Pins>>();
-        let (frozen, has_frozen) = oneshot::channel();
-        shared.core.send(Input::Visit(Box::new(move |node| {
-            frozen.send(()).ok();
-            if let Ok(answer) = pin_asked.recv_timeout(at_most) {
-                let Status { node: me, shards: replicas, .. } = node.host().status();
-                let led = replicas
-                    .iter()
-                    .filter(|replica| replica.role == Role::Leader)
-                    .map(|replica| replica.shard);
-                let serving: Vec<ShardId> =
-                    led.filter(|&shard| node.host().leader(shard) == Some(me)).collect();
-                let pins = serving
-                    .into_iter()
-                    .filter_map(|shard| Some((shard, node.host_mut().export(shard)?)))
-                    .collect();
-                answer.send((replicas, pins)).ok();
-            }
-        })));
-        self.frozen = Some(pin);
-        Ok(has_frozen.await?)
-    }
-
-    /// Returns the state of each replica, less those of leaders that could not be pinned.
-    pub async fn pin(&mut self) -> Result<Vec<ShardStatus>> {
-        let (answer, answered) = oneshot::channel();
-        self.frozen.take().map(|frozen| frozen.send(answer));
-        let mut replicas;
-        (replicas, self.pinned) = answered
-            .await
-            .ok()
-            .context("the nodes were too slow to answer the operator; run this nearer to them")?;
-        replicas.retain(|replica| {
-            replica.role != Role::Leader || self.pinned.contains_key(&replica.shard)
-        });
-        Ok(replicas)
-    }
-
-    pub fn choose(&mut self, shard: ShardId) -> Result<()> {
-        self.chosen = Some(self.pinned.remove(&shard).context("that shard is not pinned here")?);
+    pub async fn ask(&mut self, shared: &Shared, ask: Ask) -> Result<()> {
+        let answering = visit(shared, |node| node.ask_for_backup(ask)).await?;
+        *self =
+            Self::Answer(spawn_blocking(|| lanternpost_wire::to_bytes(&answering.run())).await?);
         Ok(())
     }
 
-    /// Sends the chosen shard, if any, at the rate of shard copies.
+    pub async fn pin(&mut self, shared: &Shared, shard: ShardId, reader: Reader) -> Result<Pin> {
+        let export = visit(shared, move |node| node.export(shard, reader)).await?;
+        let (pin, export) =
+            export.with_context(|| format!("it has no replica of shard {shard} to copy"))?;
+        *self = Self::Export(export);
+        Ok(pin)
+    }
+
+    /// An export is its header, and then an answer to each question until the line closes. It goes at
+    /// the rate of shard copies.
     pub async fn stream(
         &mut self,
         shared: &Shared,
-        to: &mut (impl AsyncWrite + Unpin),
+        line: &mut (impl AsyncRead + AsyncWrite + Unpin),
         patience: Duration,
     ) -> Result<()> {
-        let Some(mut export) = self.chosen.take() else { return Ok(()) };
+        let export = match std::mem::take(self) {
+            Self::Nothing => return Ok(()),
+            Self::Answer(answer) => return send(line, &answer, patience).await,
+            Self::Export(export) => Arc::new(export),
+        };
+        send(line, &export.header(), patience).await?;
         let bytes_per_s = shared.settings.tuning.copy_bytes_per_s.max(1) as f64;
         loop {
-            let started = Instant::now();
-            let chunk;
-            (chunk, export) = tokio::task::spawn_blocking(move || {
-                (export.find(|chunk| !chunk.as_ref().is_ok_and(|chunk| chunk.is_empty())), export)
-            })
-            .await?;
-            let chunk = chunk
-                .transpose()
-                .inspect_err(|error| tracing::error!("a backup failed: {error}"))?
-                .unwrap_or_default();
-            let send = async {
-                to.write_u32(chunk.len() as u32).await?;
-                to.write_all(&chunk).await?;
-                to.flush().await
-            };
-            timeout(patience, send).await??;
-            if chunk.is_empty() {
-                return Ok(());
-            }
-            sleep_until(started + Duration::from_secs_f64(chunk.len() as f64 / bytes_per_s)).await;
+            let (started, export) = (Instant::now(), export.clone());
+            let question = timeout(patience, receive(line)).await??;
+            let answer = spawn_blocking(move || export.answer(&question))
+                .await?
+                .inspect_err(|error| tracing::error!("a backup failed: {error}"))?;
+            send(line, &answer, patience).await?;
+            sleep_until(started + Duration::from_secs_f64(answer.len() as f64 / bytes_per_s)).await;
         }
     }
+}
+
+async fn receive(from: &mut (impl AsyncRead + Unpin)) -> Result<Vec<u8>> {
+    let length = from.read_u32().await?;
+    ensure!(u64::from(length) <= MAX_LINE_BYTES, "a backup's question is too long");
+    let mut chunk = vec![0; length as usize];
+    from.read_exact(&mut chunk).await?;
+    Ok(chunk)
+}
+
+async fn send(to: &mut (impl AsyncWrite + Unpin), chunk: &[u8], patience: Duration) -> Result<()> {
+    let send = async {
+        to.write_u32(chunk.len() as u32).await?;
+        to.write_all(chunk).await?;
+        to.flush().await
+    };
+    Ok(timeout(patience, send).await??)
 }

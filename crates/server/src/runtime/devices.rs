@@ -7,14 +7,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use lanternpost_node::{ConnId, Gate, Parsed};
-use lanternpost_wire::{Denial, Failure, FromNode, Notice, Outage, encode};
+use lanternpost_node::{ConnId, Door, Gate, Parsed, Visit};
+use lanternpost_wire::{Answer, Denial, Failure, FromNode, Notice, Outage, encode};
 use mio::{Events, Poll, Token};
 use slab::Slab;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::mailbox::MAIL;
-use super::shedding::{CATCH_UP_RETRY, Shedding};
+use super::pings::Pings;
 use super::stream::{Scratch, Stream};
 use super::websocket::{self, BINARY, CLOSE, Decoder, Message, PONG};
 use super::{Shared, driver};
@@ -29,8 +29,8 @@ const BATCH_CALLS: usize = 256;
 /// A connection with more than this waiting is written to after the others.
 const BULK_BYTES: usize = 32 * 1024;
 const BULK_WRITES: usize = 2;
-/// What a connection that is past its rate is told to wait.
-const RATE_RETRY: Duration = Duration::from_secs(1);
+/// What a connection that is past its rate is told.
+const RATE_LIMITED: Failure = Failure::Unavailable { why: Outage::RateLimited, retry_ms: 1_000 };
 /// Reading pauses while the core has this much waiting.
 const CORE_BACKLOG_BYTES: usize = 1 << 20;
 /// A connection that has bytes waiting and takes none for this long is dropped.
@@ -60,6 +60,7 @@ pub(super) struct Device {
     stream: Stream,
     decoder: Decoder,
     gate: Gate,
+    pings: Pings,
     /// Whether it is in the set's queue to be read, and in that to be written.
     to_read: bool,
     to_write: bool,
@@ -80,6 +81,7 @@ impl Device {
             stream,
             decoder: Decoder::default(),
             gate,
+            pings: Pings::default(),
             to_read: false,
             to_write: false,
             closed: false,
@@ -94,7 +96,8 @@ impl Device {
         &mut self,
         batch: &mut Batch,
         (now_ms, signatures_per_s): (u64, u32),
-        mut refuses: impl FnMut(&Parsed) -> Option<Duration>,
+        core_seen_ms: u64,
+        mut visit: Visit,
     ) -> Result<bool, Denial> {
         let mut at = 0;
         while let Some((message, length)) = self.decoder.next(&mut self.stream.inbound[at..])? {
@@ -102,15 +105,18 @@ impl Device {
             match message {
                 Message::Binary(frame) => {
                     let Some(call) = self.gate.parse(&frame)? else { continue };
-                    if let Some(wait) = refuses(&call) {
-                        self.refuse(&call, Outage::Overloaded, wait);
+                    if call.is_ping() && self.pings.skips_core(now_ms, core_seen_ms) {
+                        let pong = FromNode::Answer { id: call.id(), result: Ok(Answer::Done) };
+                        self.stream.push(BINARY, encode(&pong));
+                    } else if let Some(failure) = visit.refusal(&call) {
+                        self.refuse(&call, failure);
                         batch.shed += 1;
                     } else if self.gate.affords(&call, now_ms, signatures_per_s) {
                         batch.bytes += frame.len() + size_of::<Parsed>();
                         batch.conns.push(self.id);
                         batch.calls.push(call);
                     } else {
-                        self.refuse(&call, Outage::RateLimited, RATE_RETRY);
+                        self.refuse(&call, RATE_LIMITED);
                     }
                 }
                 Message::Ping(payload) => {
@@ -125,8 +131,8 @@ impl Device {
         Ok(false)
     }
 
-    fn refuse(&mut self, call: &Parsed, why: Outage, wait: Duration) {
-        let result = Err(Failure::Unavailable { why, retry_ms: wait.as_millis() as u32 });
+    fn refuse(&mut self, call: &Parsed, failure: Failure) {
+        let result = Err(failure);
         self.stream.push(BINARY, encode(&FromNode::Answer { id: call.id(), result }));
     }
 }
@@ -158,7 +164,7 @@ pub(super) struct Sockets {
     to_write: Vec<usize>,
     /// Those with pages or key records waiting, which take turns between rounds of messages.
     bulk: VecDeque<usize>,
-    shedding: Shedding,
+    door: Door,
     /// When this round began.
     now: Instant,
     batch: Batch,
@@ -186,7 +192,7 @@ impl Sockets {
             to_read: VecDeque::new(),
             to_write: Vec::new(),
             bulk: VecDeque::new(),
-            shedding: Shedding::default(),
+            door: Door::default(),
             now: Instant::now(),
             batch: Batch::default(),
             ended: Vec::new(),
@@ -353,18 +359,12 @@ impl Sockets {
                 device.stream.inbound = Vec::new();
                 Ok(false)
             } else {
-                let is_late = self.shedding.refuses(since, self.now);
-                let overloaded = is_late || self.shared.is_full.load(Relaxed);
-                let now_ms = (self.now - self.shared.started).as_millis() as u64;
-                let rate = (now_ms, self.shared.settings.load.account_signatures_per_s);
-                let mut wait = None;
-                device.parse(&mut self.batch, rate, |call| {
-                    if overloaded && call.is_message() {
-                        return Some(*wait.get_or_insert_with(|| self.shedding.put_off(self.now)));
-                    }
-                    let is_deferred = call.is_catch_up() && self.shedding.defers_catch_up(self.now);
-                    is_deferred.then_some(CATCH_UP_RETRY)
-                })
+                let Shared { started, settings, is_full, core_seen_ms, .. } = &*self.shared;
+                let [now_ms, waited_ms] =
+                    [*started, since].map(|at| (self.now - at).as_millis() as u64);
+                let visit = self.door.visit(now_ms, waited_ms, is_full.load(Relaxed));
+                let rate = (now_ms, settings.load.account_signatures_per_s);
+                device.parse(&mut self.batch, rate, core_seen_ms.load(Relaxed), visit)
             };
             if read.is_err() {
                 self.remove(slot);
@@ -388,13 +388,18 @@ impl Sockets {
         if shed > 0 {
             self.shared.counters.shed.fetch_add(shed, Relaxed);
         }
-        if !calls.is_empty() {
+        let is_urgent = !calls.is_empty();
+        if is_urgent {
             let checked = Gate::verify_batch(calls);
             self.shared.counters.core_backlog_bytes.fetch_add(bytes, Relaxed);
             self.to_core.push(driver::Input::Calls { conns, calls: checked, bytes });
         }
         self.to_core.extend(self.ended.drain(..).map(driver::Input::Disconnected));
-        self.shared.core.send_all(&mut self.to_core);
+        // Nobody waits for the core to hear that a connection has opened or closed.
+        match is_urgent {
+            true => self.shared.core.send_all(&mut self.to_core),
+            false => self.shared.core.leave_all(&mut self.to_core),
+        }
     }
 
     /// Writes to all who have little waiting, and queues the others for [`Sockets::write_bulk`].

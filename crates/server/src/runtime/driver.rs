@@ -11,11 +11,12 @@ use lanternpost_replica::{Admin, AdminError, Done, Liveness, NodeId, Token};
 use mio::{Events, Poll};
 use tokio::sync::oneshot;
 
+use super::bad_link::BadLink;
 use super::front::Dialler;
+use super::link::Link;
 use super::links::Links;
 use super::mailbox::MAIL;
 use super::pace::Pace;
-use super::stream::Stream;
 use super::workers::Workers;
 use super::{Shared, devices};
 use crate::faults::Faults;
@@ -30,7 +31,7 @@ pub(super) enum Input {
     Connected(ConnId),
     Calls { conns: Vec<ConnId>, calls: Vec<Checked>, bytes: usize },
     Disconnected(ConnId),
-    Link(NodeId, Box<Stream>),
+    Link(NodeId, Box<Link>),
     DialEnded(NodeId),
     JobDone(Done),
     ReadDone(ReadDone),
@@ -50,6 +51,7 @@ pub(super) struct Driver {
     to_devices: Vec<Vec<devices::Input>>,
     changes: BTreeMap<Token, oneshot::Sender<Result<(), AdminError>>>,
     faults: Faults,
+    bad_link: BadLink,
     stop_at: Option<Instant>,
 }
 
@@ -67,6 +69,7 @@ impl Driver {
             to_devices: shared.devices.iter().map(|_| Vec::new()).collect(),
             changes: BTreeMap::new(),
             faults: Faults::default(),
+            bad_link: BadLink::default(),
             stop_at: None,
             shared,
             node,
@@ -93,8 +96,16 @@ impl Driver {
             self.links.read(&mut self.node, now);
             if now >= tend_at {
                 tend_at = now + TEND_EVERY;
+                self.shared
+                    .core_seen_ms
+                    .store((now - self.shared.started).as_millis() as u64, Relaxed);
+                self.links.judge_rivals(&mut self.node, self.poll.registry(), now);
+                if self.links.is_refused(now) {
+                    bail!(crate::counter::twin(&self.shared.settings.node.name));
+                }
                 self.links.tend(&mut self.node, now);
                 round = pace.round(self.node.stats().saved, now);
+                self.node.host_mut().set_busy(pace.is_saturated());
                 self.shared.round_us.store(round.as_micros() as u64, Relaxed);
                 if self.has_stopped(now) {
                     match self.node.host().leading() {
@@ -113,7 +124,8 @@ impl Driver {
             self.shared.counters.core_rounds.record(done - now);
             pace.note(done - now);
             let due_ms = self.node.wake_at_ms().saturating_sub(self.steady_ms(done));
-            let wake_at = self.links.write_at().map_or(tend_at, |write_at| write_at.min(tend_at));
+            let dues = self.links.write_at().into_iter().chain(self.bad_link.due_at());
+            let wake_at = dues.fold(tend_at, Instant::min);
             timeout = if again {
                 Duration::ZERO
             } else {
@@ -146,8 +158,9 @@ impl Driver {
                 self.shared.counters.core_backlog_bytes.fetch_sub(bytes, Relaxed);
             }
             Input::Disconnected(conn) => self.node.disconnected(conn),
-            Input::Link(peer, stream) => {
-                self.links.adopt(&mut self.node, self.poll.registry(), peer, *stream)
+            Input::Link(peer, link) => {
+                self.bad_link.forget(peer);
+                self.links.adopt(&mut self.node, self.poll.registry(), peer, *link)
             }
             Input::DialEnded(peer) => self.links.dial_later(peer),
             Input::JobDone(done) => self.node.job_done(done),
@@ -160,6 +173,7 @@ impl Driver {
             Input::Faults => {
                 self.faults = self.shared.faults.borrow().clone();
                 self.links.deaf_to.clone_from(&self.faults.deaf_to);
+                self.bad_link.faults = self.faults.link;
             }
             Input::Stop => {
                 if !self.shared.stopping.swap(true, Relaxed) {
@@ -173,10 +187,17 @@ impl Driver {
         }
     }
 
+    fn next_output(&mut self, now: Instant) -> Option<Output> {
+        let mut outputs = std::iter::from_fn(|| self.node.next_output());
+        outputs
+            .find_map(|output| self.bad_link.pass(output, now))
+            .or_else(|| self.bad_link.pop(now))
+    }
+
     /// Returns whether that gave the node more to do.
     fn carry_out(&mut self, now: Instant) -> Result<bool> {
         let mut map_changed = false;
-        while let Some(output) = self.node.next_output() {
+        while let Some(output) = self.next_output(now) {
             match output {
                 Output::ToDevice { conn, frame } => {
                     self.to_devices[devices::thread_of(conn)]
@@ -185,8 +206,8 @@ impl Driver {
                 Output::Close(conn) => {
                     self.to_devices[devices::thread_of(conn)].push(devices::Input::Close(conn))
                 }
-                Output::ToPeer { to, channel, frame, urgent } => {
-                    self.links.send(to, channel, frame, urgent)
+                Output::ToPeer { to, channel, frame, priority } => {
+                    self.links.send(to, channel, frame, priority)
                 }
                 Output::Job(job) => self.workers.run(job),
                 Output::Read(job) => self.workers.read(job),

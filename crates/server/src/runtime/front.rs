@@ -2,19 +2,19 @@
 //!
 //! Handshakes have threads of their own, so that a storm of them doesn't hold up messages.
 
+use std::collections::BTreeMap;
 use std::io;
-use std::net::SocketAddr;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
-use lanternpost_node::Gate;
-use lanternpost_replica::NodeId;
-use lanternpost_wire::{BINDING_LABEL, SOCKET_PATH};
+use anyhow::{Result, ensure};
+use lanternpost_node::{Gate, Node};
+use lanternpost_replica::{NodeId, NodeState};
+use lanternpost_wire::{BINDING_LABEL, Binding, SOCKET_PATH};
 use rustix::net::sockopt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
@@ -22,39 +22,69 @@ use tokio_rustls::server::TlsStream;
 
 use super::acceptor::Acceptor;
 use super::devices::{self, Device};
+use super::link::Link;
+use super::sources::{Share, Source, Sources};
 use super::stream::Stream;
-use super::{Input, Shared, http, orders};
+use super::{Input, Shared, health, http, listen, orders, pace};
 use crate::pki::{CONTROL_PROTOCOL, Credentials, Holder, PEER_PROTOCOL};
 
-const BACKLOG: u32 = 16_384;
 const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
 /// The kernel probes a connection that has been idle for this long, to find devices that vanished.
 const KEEP_ALIVE: Duration = Duration::from_secs(300);
 /// How long a connection may stay silent while others wait for its place.
 const SILENT_IN_A_CROWD: Duration = Duration::from_secs(1);
 const HTTP_CONNECTIONS: usize = 64;
+/// The most connections of one address that wait for a place: as many as the kernel would hold.
+const WAITING_PER_ADDRESS: usize = 16_384;
+/// What a node says to a removed one, in place of its own number. No node has this one.
+const REMOVED: NodeId = 0;
+
+/// For each peer, a connection that waits for the other of its link, with the number that it gave.
+///
+/// A dial's two numbers are random, and differ only in their last bit, which the bulk one has set.
+#[derive(Default)]
+pub(super) struct Halves(Mutex<BTreeMap<NodeId, (u64, Stream)>>);
+
+impl Halves {
+    fn join(&self, peer: NodeId, number: u64, stream: Stream) -> Option<Link> {
+        let mut halves = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        match halves.remove(&peer).filter(|(other, _)| other ^ number == 1) {
+            Some((_, live)) if number & 1 == 1 => Some(Link::new(live, stream)),
+            Some((_, bulk)) => Some(Link::new(stream, bulk)),
+            None => {
+                halves.insert(peer, (number, stream));
+                None
+            }
+        }
+    }
+}
 
 /// What lets connections in.
 struct Gates {
     handshakes: Arc<Semaphore>,
     sockets: Arc<Semaphore>,
-    /// When either last had no permit.
+    sources: Arc<Sources>,
+    /// When a connection last had to wait for a permit.
     crowded_at: Mutex<Option<Instant>>,
 }
 
 impl Gates {
-    fn new(handshakes: usize, sockets: Arc<Semaphore>) -> Arc<Self> {
+    fn new(handshakes: usize, sockets: Arc<Semaphore>, sources: Arc<Sources>) -> Arc<Self> {
         Arc::new(Self {
             handshakes: Arc::new(Semaphore::new(handshakes)),
             sockets,
+            sources,
             crowded_at: Mutex::default(),
         })
     }
 
-    /// Whether connections have had to wait for a permit lately.
-    fn is_crowded(&self) -> bool {
+    /// Whether connections have had to wait for a permit lately, all or those of this `share`.
+    fn is_crowded(&self, share: &Share) -> bool {
         let mut crowded_at = self.crowded_at.lock().unwrap_or_else(PoisonError::into_inner);
-        if self.handshakes.available_permits().min(self.sockets.available_permits()) == 0 {
+        if [&*self.handshakes, &self.sockets, &share.places]
+            .iter()
+            .any(|it| it.available_permits() == 0)
+        {
             *crowded_at = Some(Instant::now());
         }
         crowded_at.is_some_and(|at| at.elapsed() < SILENT_IN_A_CROWD)
@@ -69,15 +99,19 @@ pub(super) fn start(
 ) -> Result<Dialler> {
     let limits = &shared.settings.limits;
     let patience = Duration::from_millis(limits.handshake_timeout_ms);
-    let acceptor = Arc::new(Acceptor::new(credentials.server_config()?, threads));
+    let acceptor = Arc::new(Acceptor::new(credentials, threads)?);
     let for_tls = shared.clone();
-    let gates = Gates::new(limits.handshakes, shared.sockets.clone());
-    tokio::spawn(accept(listen(shared.settings.listen)?, gates.clone(), move |socket, file| {
-        let (shared, acceptor, gates) = (for_tls.clone(), acceptor.clone(), gates.clone());
+    let sources = Sources::new(limits.handshakes_per_address, threads);
+    let gates = Gates::new(limits.handshakes, shared.sockets.clone(), sources);
+    let admitted = gates.clone();
+    let serve = move |socket, file, share: Arc<Share>| {
+        let (shared, acceptor, gates) = (for_tls.clone(), acceptor.clone(), admitted.clone());
         async move {
             let greeting = async {
-                first_bytes(&socket, &gates).await?;
-                greet(&shared, &acceptor, socket, file).await
+                match first_bytes(&socket, &gates, &share).await? {
+                    true => greet(&shared, &acceptor, (socket, &share), file).await,
+                    false => Ok(None),
+                }
             };
             let greeted = timeout(patience, greeting).await;
             match greeted.map_err(anyhow::Error::from).flatten() {
@@ -89,11 +123,15 @@ pub(super) fn start(
                 }
             }
         }
-    }));
+    };
+    listen::start(&shared.settings, move |listener| {
+        tokio::spawn(accept(listener, gates.clone(), serve.clone()));
+    })?;
     if let Some(addr) = shared.settings.http {
         let shared = shared.clone();
-        let gates = Gates::new(HTTP_CONNECTIONS, Arc::new(Semaphore::new(HTTP_CONNECTIONS)));
-        tokio::spawn(accept(listen(addr)?, gates, move |socket, _| {
+        let sockets = Arc::new(Semaphore::new(HTTP_CONNECTIONS));
+        let gates = Gates::new(HTTP_CONNECTIONS, sockets, Sources::new(HTTP_CONNECTIONS, 1));
+        tokio::spawn(accept(listen::bind(addr)?, gates, move |socket, _, _| {
             let shared = shared.clone();
             async move { drop(timeout(patience, http::serve_plain(&shared, socket)).await) }
         }));
@@ -105,21 +143,12 @@ pub(super) fn start(
     })
 }
 
-fn listen(addr: SocketAddr) -> Result<TcpListener> {
-    let socket = if addr.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket
-        .bind(addr)
-        .and_then(|()| socket.listen(BACKLOG))
-        .with_context(|| format!("can't listen on {addr}, which node.toml names"))
-}
-
 /// Accepts a connection once there is a permit from each gate; until then it waits in the kernel.
 /// The first permit lasts as long as `serve`, which is given the second.
 async fn accept<F>(
     listener: TcpListener,
     gates: Arc<Gates>,
-    serve: impl Fn(TcpStream, OwnedSemaphorePermit) -> F,
+    serve: impl Fn(TcpStream, OwnedSemaphorePermit, Arc<Share>) -> F,
 ) where
     F: Future<Output = ()> + Send + 'static,
 {
@@ -127,12 +156,15 @@ async fn accept<F>(
         && let Ok(file) = gates.sockets.clone().acquire_owned().await
     {
         match listener.accept().await {
-            Ok((socket, _)) => {
-                let served = serve(socket, file);
-                tokio::spawn(async move {
-                    served.await;
-                    drop(permit);
-                });
+            Ok((socket, from)) => {
+                let source = gates.sources.enter(from.ip());
+                let permit = (!gates.sources.is_surplus(&source)).then_some(permit);
+                // An address's line leaves others as many descriptors as it holds.
+                let longest_line = gates.sockets.available_permits().min(WAITING_PER_ADDRESS);
+                if permit.is_some() || source.ahead <= longest_line {
+                    let served = serve(socket, file, source.share.clone());
+                    tokio::spawn(in_turn(gates.clone(), source, permit, served));
+                }
             }
             Err(error) => {
                 tracing::warn!("can't accept a connection: {error}");
@@ -142,23 +174,47 @@ async fn accept<F>(
     }
 }
 
-/// Waits for a connection to speak.
-async fn first_bytes(socket: &TcpStream, gates: &Gates) -> Result<()> {
-    while timeout(SILENT_IN_A_CROWD, socket.peek(&mut [0])).await.is_err() {
-        ensure!(!gates.is_crowded(), "it is silent, and others wait");
+/// Runs `served` once its address has a place free. Without a `permit`, it holds none meanwhile.
+async fn in_turn(
+    gates: Arc<Gates>,
+    source: Source,
+    permit: Option<OwnedSemaphorePermit>,
+    served: impl Future<Output = ()>,
+) {
+    let _place = source.share.places.acquire().await;
+    let _permit = match permit {
+        Some(permit) => Ok(permit),
+        None => gates.handshakes.clone().acquire_owned().await,
+    };
+    served.await;
+}
+
+/// Waits for a connection to speak, and says whether it did. A balancer's check just hangs up.
+async fn first_bytes(socket: &TcpStream, gates: &Gates, share: &Share) -> Result<bool> {
+    loop {
+        match timeout(SILENT_IN_A_CROWD, socket.peek(&mut [0])).await {
+            Ok(peeked) => return Ok(peeked.is_ok_and(|bytes| bytes > 0)),
+            Err(_) => ensure!(!gates.is_crowded(share), "it is silent, and others wait"),
+        }
     }
-    Ok(())
 }
 
 /// Takes a connection through its handshakes and passes it on. Returns it if it is an operator's.
 async fn greet(
     shared: &Shared,
     acceptor: &Acceptor,
-    socket: TcpStream,
+    (socket, share): (TcpStream, &Share),
     file: OwnedSemaphorePermit,
 ) -> Result<Option<TlsStream<TcpStream>>> {
     socket.set_nodelay(true)?;
-    let mut tls = acceptor.accept(socket).await?;
+    let admit = async {
+        shared.faults.subscribe().wait_for(|faults| !faults.no_devices).await?;
+        take_seat(shared).map_err(anyhow::Error::msg)
+    };
+    let (mut tls, seat) = acceptor.accept(socket, &share.turns, admit).await?;
+    if let Some(seat) = seat {
+        return adopt(shared, tls, Vec::new(), None, [seat, file]).map(|()| None);
+    }
     match tls.get_ref().1.alpn_protocol() {
         Some(CONTROL_PROTOCOL) => {
             if Holder::Operator.is_behind(tls.get_ref().1) {
@@ -167,58 +223,81 @@ async fn greet(
             orders::refuse(&mut tls).await?;
         }
         Some(PEER_PROTOCOL) => {
-            let peer = tls.read_u16().await?;
+            let (peer, number) = (tls.read_u16().await?, tls.read_u64().await?);
             ensure!(
                 Holder::Node(peer).is_behind(tls.get_ref().1),
                 "it has no certificate for node {peer}"
             );
             ensure!(peer != shared.settings.node.id, "it claims to be this node");
             shared.faults.subscribe().wait_for(|faults| !faults.deaf_to.contains(&peer)).await?;
+            let state = move |node: &mut Node| Some(node.host().map()?.nodes.get(&peer)?.state);
+            if orders::visit(shared, state).await? == Some(NodeState::Removed) {
+                tls.write_u16(REMOVED).await?;
+                return Ok(tls.shutdown().await.map(|()| None)?);
+            }
             tls.write_u16(shared.settings.node.id).await?;
             tls.flush().await?;
             let (socket, tls) = tls.into_inner();
             let stream = Stream::new(socket, tls, Vec::new())?.closing_first(shared.peers_fd);
-            shared.core.send(Input::Link(peer, Box::new(stream)));
+            if let Some(link) = shared.halves.join(peer, number, stream) {
+                shared.core.send(Input::Link(peer, Box::new(link)));
+            }
         }
-        _ => greet_device(shared, tls, file).await?,
+        _ => greet_device(shared, acceptor, tls, file).await?,
     }
     Ok(None)
 }
 
 async fn greet_device(
     shared: &Shared,
+    acceptor: &Acceptor,
     mut tls: TlsStream<TcpStream>,
     file: OwnedSemaphorePermit,
 ) -> Result<()> {
-    static NEXT_THREAD: AtomicUsize = AtomicUsize::new(0);
     shared.faults.subscribe().wait_for(|faults| !faults.no_devices).await?;
     let request = http::read_request(&mut tls).await?;
     if request.path != SOCKET_PATH {
-        return Ok(http::respond(&mut tls, http::health(shared, &request.path).await).await?);
+        return Ok(request.answer(&mut tls, health::answer(shared, &request.path).await).await?);
     }
     let Some(key) = &request.websocket_key else {
-        return Ok(http::respond(
-            &mut tls,
-            (http::UPGRADE_REQUIRED, "open a WebSocket (version 13) here".into()),
-        )
-        .await?);
+        let how = "open a WebSocket (version 13) here".into();
+        return Ok(request.answer(&mut tls, (http::UPGRADE_REQUIRED, how)).await?);
     };
+    let seat = match take_seat(shared) {
+        Ok(seat) => seat,
+        Err(why) => return Ok(request.answer(&mut tls, (http::UNAVAILABLE, why.into())).await?),
+    };
+    let challenge = request.wants_challenge.then(rand::random::<[u8; 32]>);
+    http::upgrade(&mut tls, key, challenge).await?;
+    let binding = challenge.map(|challenge| acceptor.binding(&challenge));
+    adopt(shared, tls, request.rest, binding, [seat, file])
+}
+
+fn take_seat(shared: &Shared) -> Result<OwnedSemaphorePermit, &'static str> {
     let seat = match shared.seats.clone().try_acquire_owned() {
         _ if shared.stopping.load(Relaxed) => Err("this node is stopping; use another"),
         seat => seat.map_err(|_| "this node has as many connections as it takes; use another"),
     };
-    let seat = match seat {
-        Ok(seat) => seat,
-        Err(why) => {
-            shared.counters.turned_away.fetch_add(1, Relaxed);
-            return Ok(http::respond(&mut tls, (http::UNAVAILABLE, why.into())).await?);
-        }
-    };
-    http::upgrade(&mut tls, key).await?;
+    seat.inspect_err(|_| _ = shared.counters.turned_away.fetch_add(1, Relaxed))
+}
+
+/// Passes a device to a socket thread, with what has been read past its handshakes.
+fn adopt(
+    shared: &Shared,
+    tls: TlsStream<TcpStream>,
+    inbound: Vec<u8>,
+    binding: Option<Binding>,
+    permits: [OwnedSemaphorePermit; 2],
+) -> Result<()> {
+    static NEXT_THREAD: AtomicUsize = AtomicUsize::new(0);
     let (socket, tls) = tls.into_inner();
     keep_alive(&socket)?;
-    let gate = Gate::new(tls.export_keying_material([0; 32], BINDING_LABEL, None)?);
-    let device = Device::new(Stream::new(socket, tls, request.rest)?, gate, [seat, file]);
+    pace::note_handshake();
+    let gate = Gate::new(match binding {
+        Some(binding) => binding,
+        None => tls.export_keying_material([0; 32], BINDING_LABEL, None)?,
+    });
+    let device = Device::new(Stream::new(socket, tls, inbound)?, gate, permits);
     let thread = NEXT_THREAD.fetch_add(1, Relaxed) % shared.devices.len();
     shared.devices[thread].send(devices::Input::Adopt(device));
     Ok(())
@@ -248,11 +327,24 @@ impl Dialler {
                 .map_err(io::Error::from)
                 .flatten()
             {
-                Ok(stream) => core.send(Input::Link(peer, Box::new(stream))),
-                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                    tracing::warn!(
-                        "what answers at {addr} is not node {peer} of this cluster: {error}"
+                Ok(Some(link)) => core.send(Input::Link(peer, Box::new(link))),
+                // No more dials to this peer: the stop is under way.
+                Ok(None) => {
+                    tracing::error!(
+                        "node {peer} says that this node has been removed from the cluster, so it stops; \
+                         to use this machine again, give it a new token and an empty folder"
                     );
+                    return core.send(Input::Stop);
+                }
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                    let other_version =
+                        rustls::Error::AlertReceived(rustls::AlertDescription::NoApplicationProtocol);
+                    match error.get_ref().and_then(|error| error.downcast_ref()) == Some(&other_version) {
+                        true => tracing::error!("node {peer} runs another version; upgrade the older node"),
+                        false => tracing::warn!(
+                            "what answers at {addr} is not node {peer} of this cluster: {error}"
+                        ),
+                    }
                     tokio::time::sleep(DIAL_TIMEOUT).await;
                 }
                 Err(error) => tracing::debug!("can't reach node {peer} at {addr}: {error}"),
@@ -261,15 +353,27 @@ impl Dialler {
         });
     }
 
-    async fn open(&self, peer: NodeId, addr: &str) -> io::Result<Stream> {
-        let socket = TcpStream::connect(addr).await?;
-        socket.set_nodelay(true)?;
-        let mut tls = self.connector.connect(Holder::Node(peer).name(), socket).await?;
-        tls.write_u16(self.shared.settings.node.id).await?;
+    /// `None` if the peer says that this node has been removed.
+    async fn open(&self, peer: NodeId, addr: &str) -> io::Result<Option<Link>> {
+        let number = rand::random::<u64>() << 1;
+        let (live, bulk) = tokio::try_join!(
+            self.connect(peer, addr, number),
+            self.connect(peer, addr, number | 1)
+        )?;
+        Ok(live.zip(bulk).map(|(live, bulk)| Link::new(live, bulk)))
+    }
+
+    async fn connect(&self, peer: NodeId, addr: &str, number: u64) -> io::Result<Option<Stream>> {
+        let greet = |socket| self.connector.connect(Holder::Node(peer).name(), socket);
+        let mut tls = lanternpost_dial::direct(addr, greet).await?;
+        let me = self.shared.settings.node.id;
+        tls.write_all(&[&me.to_be_bytes()[..], &number.to_be_bytes()].concat()).await?;
         tls.flush().await?;
-        // The certificate has already proved who answers. This says that it takes the link.
-        tls.read_u16().await?;
+        // The certificate has already proved who answers. This says whether it takes the link.
+        if tls.read_u16().await? == REMOVED {
+            return Ok(None);
+        }
         let (socket, tls) = tls.into_inner();
-        Ok(Stream::new(socket, tls, Vec::new())?.closing_first(self.shared.peers_fd))
+        Ok(Some(Stream::new(socket, tls, Vec::new())?.closing_first(self.shared.peers_fd)))
     }
 }

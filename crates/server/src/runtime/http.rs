@@ -1,27 +1,29 @@
 //! Just enough HTTP/1.1 for a WebSocket's upgrade, health checks and metrics: one request a connection.
 
 use std::io;
-use std::time::Duration;
 
 use anyhow::{Result, bail};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use super::{Shared, metrics, orders};
+use super::{Shared, health, metrics};
 
 const MAX_HEAD_BYTES: usize = 8192;
-/// A core thread that takes longer than this to answer is stuck.
-const CORE_TIMEOUT: Duration = Duration::from_secs(5);
+const TEXT: &str = "text/plain; charset=utf-8";
 
-const OK: &str = "200 OK";
+pub(super) const OK: &str = "200 OK";
 pub(super) const UPGRADE_REQUIRED: &str = "426 Upgrade Required";
 pub(super) const UNAVAILABLE: &str = "503 Service Unavailable";
 
 /// A status and a text.
 pub(super) type Response = (&'static str, String);
 
+#[derive(Default)]
 pub(super) struct Request {
     pub path: String,
+    is_head: bool,
+    /// The device can't export from TLS, and asks for a challenge to sign in with.
+    pub wants_challenge: bool,
     pub websocket_key: Option<Vec<u8>>,
     /// What came after its head.
     pub rest: Vec<u8>,
@@ -43,7 +45,7 @@ pub(super) async fn read_request(
             Err(error) => break format!("not an HTTP request: {error}"),
         }
     };
-    respond(stream, ("400 Bad Request", fault.clone())).await?;
+    Request::default().answer(stream, ("400 Bad Request", fault.clone())).await?;
     bail!(fault)
 }
 
@@ -61,60 +63,74 @@ fn parse(head: &[u8]) -> Result<Option<Request>, httparse::Error> {
     let upgrades = request.method == Some("GET")
         && header("upgrade").is_some_and(|value| value.eq_ignore_ascii_case(b"websocket"))
         && header("sec-websocket-version") == Some(b"13");
+    let target = request.path.unwrap_or_default();
+    let (path, query) = target.split_once('?').unwrap_or((target, ""));
     Ok(Some(Request {
-        path: request.path.and_then(|path| path.split('?').next()).unwrap_or_default().into(),
+        path: path.into(),
+        is_head: request.method == Some("HEAD"),
+        wants_challenge: query.split('&').any(|pair| pair == "binding=challenge"),
         websocket_key: header("sec-websocket-key").filter(|_| upgrades).map(Vec::from),
         rest: head[length..].into(),
     }))
 }
 
-pub(super) async fn respond(
-    stream: &mut (impl AsyncWrite + Unpin),
-    (status, text): Response,
-) -> io::Result<()> {
-    let text = text.trim_end();
-    let retry = if status == UNAVAILABLE { "Retry-After: 1\r\n" } else { "" };
-    let response = format!(
-        "HTTP/1.1 {status}\r\nContent-Type: text/plain; version=0.0.4; charset=utf-8\r\n\
-         Content-Length: {}\r\n{retry}Connection: close\r\n\r\n{text}\n",
-        text.len() + 1
-    );
-    stream.write_all(response.as_bytes()).await?;
-    stream.shutdown().await
+impl Request {
+    pub async fn answer(
+        &self,
+        stream: &mut (impl AsyncWrite + Unpin),
+        response: Response,
+    ) -> io::Result<()> {
+        self.answer_as(stream, response, TEXT).await
+    }
+
+    async fn answer_as(
+        &self,
+        stream: &mut (impl AsyncWrite + Unpin),
+        (status, text): Response,
+        content_type: &str,
+    ) -> io::Result<()> {
+        let headers = match status {
+            UNAVAILABLE => "Retry-After: 1\r\nConnection: close",
+            UPGRADE_REQUIRED => {
+                "Upgrade: websocket\r\nSec-WebSocket-Version: 13\r\nConnection: upgrade, close"
+            }
+            _ => "Connection: close",
+        };
+        let body = format!("{}\n", text.trim_end());
+        let response = format!(
+            "HTTP/1.1 {status}\r\nContent-Type: {content_type}\r\nContent-Length: {}\r\n\
+             {headers}\r\n\r\n{}",
+            body.len(),
+            if self.is_head { "" } else { &body }
+        );
+        stream.write_all(response.as_bytes()).await?;
+        stream.shutdown().await
+    }
 }
 
-pub(super) async fn upgrade(stream: &mut (impl AsyncWrite + Unpin), key: &[u8]) -> io::Result<()> {
+pub(super) async fn upgrade(
+    stream: &mut (impl AsyncWrite + Unpin),
+    key: &[u8],
+    challenge: Option<[u8; 32]>,
+) -> io::Result<()> {
+    let challenge =
+        challenge.map(|bytes| format!("Lanternpost-Challenge: {}\r\n", hex::encode(bytes)));
     let response = format!(
         "HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\
-         Sec-WebSocket-Accept: {}\r\n\r\n",
-        tungstenite::handshake::derive_accept_key(key)
+         Sec-WebSocket-Accept: {}\r\n{}\r\n",
+        tungstenite::handshake::derive_accept_key(key),
+        challenge.unwrap_or_default()
     );
     stream.write_all(response.as_bytes()).await?;
     stream.flush().await
 }
 
-/// Answers the paths that are open to anyone.
-pub(super) async fn health(shared: &Shared, path: &str) -> Response {
-    let ready = match path {
-        "/health/alive" => false,
-        "/health/ready" => true,
-        _ => {
-            return ("404 Not Found", "nothing is here; try /health/alive or /health/ready".into());
-        }
-    };
-    match tokio::time::timeout(CORE_TIMEOUT, orders::unready(shared)).await {
-        Ok(Ok(_)) if !ready => (OK, "alive".into()),
-        Ok(Ok(reasons)) if reasons.is_empty() => (OK, "ready".into()),
-        Ok(Ok(reasons)) => (UNAVAILABLE, reasons.join("\n")),
-        _ => (UNAVAILABLE, "the node's core does not answer".into()),
-    }
-}
-
 /// Serves one connection to the plain port, which has metrics too.
 pub(super) async fn serve_plain(shared: &Shared, mut socket: TcpStream) -> Result<()> {
-    let response = match read_request(&mut socket).await?.path.as_str() {
-        "/metrics" => (OK, metrics::render(shared).await?),
-        path => health(shared, path).await,
+    let request = read_request(&mut socket).await?;
+    let (response, content_type) = match request.path.as_str() {
+        "/metrics" => ((OK, metrics::render(shared).await?), metrics::CONTENT_TYPE),
+        path => (health::answer(shared, path).await, TEXT),
     };
-    Ok(respond(&mut socket, response).await?)
+    Ok(request.answer_as(&mut socket, response, content_type).await?)
 }

@@ -1,4 +1,4 @@
-//! The core thread's links to its peers: one ordered TLS connection to each.
+//! The core thread's links to its peers: one to each, which it dials, judges and closes.
 //!
 //! The core reads and writes them itself, so a message between nodes passes through no other thread.
 
@@ -7,19 +7,15 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use lanternpost_node::{Channel, Node};
+use lanternpost_node::{Channel, Node, Priority};
 use lanternpost_replica::{NodeId, NodeInfo, NodeState};
+use mio::Registry;
 use mio::event::Event;
-use mio::{Registry, Token};
 
 use super::front::Dialler;
-use super::stream::{Scratch, Stream};
+use super::link::Link;
+use super::stream::Scratch;
 
-/// A frame is its channel, its length as four big-endian bytes, and its payload.
-const HEADER_BYTES: usize = 5;
-const REPLICA: u8 = 0;
-const GATEWAY: u8 = 1;
-const MAX_FRAME_BYTES: usize = 32 << 20;
 /// What one link may read before the node acts on it.
 const TURN_BYTES: usize = 256 * 1024;
 /// Failover doesn't wait for this. It only rids the link of TCP's long waits between retries.
@@ -31,16 +27,17 @@ const REDIAL: Duration = Duration::from_millis(100);
 const LATE_REDIAL: Duration = Duration::from_secs(2);
 /// How long a removed node keeps its links, to finish its devices' calls.
 const FAREWELL: Duration = Duration::from_secs(10);
-/// How long a frame that isn't urgent waits for one that is.
-const RIDE_ALONG: Duration = Duration::from_millis(20);
+/// A link that has been quiet for this long gives way to a new one.
+const GIVE_WAY: Duration = Duration::from_millis(500);
+/// A rival is refused after this many rounds, which take over a second, and closed after as many more.
+const RIVAL_ROUNDS: u32 = 25;
 
-struct Link {
-    stream: Stream,
-    heard: Instant,
-    /// Whether all that is queued should be written as soon as the socket takes it.
-    urgent: bool,
-    /// When it becomes urgent in any case.
-    write_at: Option<Instant>,
+/// A second link from a node whose link still works: a crossed dial, a restart that has yet
+/// to show, or a twin. It is not read unless the link fails. Safety never rests on which one wins.
+struct Rival {
+    link: Link,
+    /// How many rounds of tending the link has outlasted it.
+    rounds: u32,
 }
 
 /// A peer that should have a link.
@@ -53,6 +50,9 @@ struct Wanted {
 pub(super) struct Links {
     me: NodeId,
     links: BTreeMap<NodeId, Link>,
+    rivals: BTreeMap<NodeId, Rival>,
+    /// The peers that hear another process under this node's name.
+    refusers: BTreeSet<NodeId>,
     wanted: BTreeMap<NodeId, Wanted>,
     /// Nodes that have left for good, whose certificates no longer count, and since when.
     banned: BTreeMap<NodeId, Instant>,
@@ -67,6 +67,8 @@ impl Links {
         Self {
             me,
             links: BTreeMap::new(),
+            rivals: BTreeMap::new(),
+            refusers: BTreeSet::new(),
             wanted: BTreeMap::new(),
             banned: BTreeMap::new(),
             deaf_to: BTreeSet::new(),
@@ -93,23 +95,56 @@ impl Links {
         }
     }
 
-    /// Takes on a new connection, in place of any older one: the peer has given that up.
-    pub fn adopt(
-        &mut self,
-        node: &mut Node,
-        registry: &Registry,
-        peer: NodeId,
-        mut stream: Stream,
-    ) {
-        if self.banned.contains_key(&peer) || stream.register(registry, Token(peer.into())).is_err()
-        {
+    /// Takes on a new connection, in place of any older one that has gone quiet.
+    pub fn adopt(&mut self, node: &mut Node, registry: &Registry, peer: NodeId, mut link: Link) {
+        if self.is_heard(peer, Instant::now()) {
+            self.rivals.insert(peer, Rival { link, rounds: 0 });
+            return;
+        }
+        if self.banned.contains_key(&peer) || link.register(registry, peer).is_err() {
             return;
         }
         self.drop_link(node, peer, "it was replaced");
-        self.links
-            .insert(peer, Link { stream, heard: Instant::now(), urgent: false, write_at: None });
+        self.links.insert(peer, link);
         tracing::info!("linked to node {peer}");
         node.link_up(peer);
+    }
+
+    fn is_heard(&self, peer: NodeId, now: Instant) -> bool {
+        self.links.get(&peer).is_some_and(|link| now - link.heard < GIVE_WAY)
+    }
+
+    /// Lets rivals replace links that have failed, and refuses those whose links go on working.
+    pub fn judge_rivals(&mut self, node: &mut Node, registry: &Registry, now: Instant) {
+        for (peer, mut rival) in std::mem::take(&mut self.rivals) {
+            if rival.rounds < RIVAL_ROUNDS && !self.is_heard(peer, now) {
+                self.adopt(node, registry, peer, rival.link);
+                continue;
+            }
+            rival.rounds += 1;
+            if rival.rounds == RIVAL_ROUNDS {
+                tracing::warn!("refused a second link from node {peer}, whose first still works");
+                rival.link.refuse(&mut self.scratch);
+            }
+            if rival.rounds < 2 * RIVAL_ROUNDS {
+                self.rivals.insert(peer, rival);
+            }
+        }
+    }
+
+    /// Whether this process is the twin that should go.
+    ///
+    /// A peer writes only to the process that it hears. The host's idea of who is up won't do: it
+    /// starts over each time that it learns of its twin's incarnation.
+    pub fn is_refused(&mut self, now: Instant) -> bool {
+        if self.refusers.is_empty() {
+            return false;
+        }
+        let hearers = self.links.iter().filter(|(_, link)| link.has_spoken());
+        let hearers: BTreeSet<_> =
+            hearers.map(|(peer, _)| *peer).filter(|peer| self.is_heard(*peer, now)).collect();
+        self.refusers.retain(|peer| !hearers.contains(peer));
+        !self.refusers.is_empty() && loses(&hearers, &self.refusers)
     }
 
     /// Sets the time of the next dial, should one be needed.
@@ -130,39 +165,32 @@ impl Links {
 
     pub fn note(&mut self, event: &Event) {
         if let Some(link) = self.links.get_mut(&(event.token().0 as NodeId)) {
-            link.stream.note(event);
+            link.note(event);
         }
     }
 
     pub fn has_unread(&self) -> bool {
-        self.links
-            .iter()
-            .any(|(peer, link)| link.stream.is_readable() && !self.deaf_to.contains(peer))
+        self.links.iter().any(|(peer, link)| link.has_unread() && !self.deaf_to.contains(peer))
     }
 
     /// Gives the node what has arrived on each link.
     pub fn read(&mut self, node: &mut Node, now: Instant) {
         let mut failed = Vec::new();
-        for (&peer, link) in &mut self.links {
-            if link.stream.is_readable() && !self.deaf_to.contains(&peer) {
-                link.heard = now;
-                let read = link.stream.read(&mut self.scratch);
-                failed.extend(
-                    deliver(node, peer, &mut link.stream)
-                        .and(read)
-                        .err()
-                        .map(|error| (peer, error)),
-                );
+        for (&peer, link) in self.links.iter_mut().filter(|(peer, _)| !self.deaf_to.contains(peer))
+        {
+            let take = |channel, frame| node.peer_frame(peer, channel, frame);
+            if let Err(error) = link.read(&mut self.scratch, now, take) {
+                self.refusers.extend(link.is_refused.then_some(peer));
+                failed.push((peer, error));
             }
         }
         failed.into_iter().for_each(|(peer, error)| self.drop_link(node, peer, error));
     }
 
     /// Queues a frame. With no link it is lost, as the node has been told.
-    pub fn send(&mut self, peer: NodeId, channel: Channel, frame: Bytes, urgent: bool) {
+    pub fn send(&mut self, peer: NodeId, channel: Channel, frame: Bytes, priority: Priority) {
         if let Some(link) = self.links.get_mut(&peer) {
-            link.urgent |= urgent;
-            link.stream.push(if channel == Channel::Replica { REPLICA } else { GATEWAY }, frame);
+            link.send(channel, frame, priority);
         }
     }
 
@@ -174,20 +202,16 @@ impl Links {
     /// Writes what is due. Returns whether a link was lost, which the node has to act on.
     pub fn flush(&mut self, node: &mut Node, now: Instant) -> bool {
         let mut failed = Vec::new();
-        for (&peer, link) in
-            self.links.iter_mut().filter(|(_, link)| link.stream.unsent_bytes() > 0)
-        {
-            if !link.urgent && now < *link.write_at.get_or_insert(now + RIDE_ALONG) {
-                continue;
-            }
-            let flushed = link.stream.flush(&mut self.scratch, header);
-            (link.urgent, link.write_at) = (link.stream.unsent_bytes() > 0, None);
-            match flushed {
+        for (&peer, link) in &mut self.links {
+            failed.extend(link.flush_live(&mut self.scratch, now).err().map(|error| (peer, error)));
+        }
+        for (&peer, link) in &mut self.links {
+            match link.flush_bulk(&mut self.scratch) {
                 Err(error) => failed.push((peer, error)),
-                Ok(_) if link.stream.unsent_bytes() > self.max_unsent_bytes => {
+                Ok(()) if link.unsent_bytes() > self.max_unsent_bytes => {
                     failed.push((peer, io::Error::other("too much was waiting for it")));
                 }
-                Ok(_) => {}
+                Ok(()) => {}
             }
         }
         let lost = !failed.is_empty();
@@ -201,11 +225,14 @@ impl Links {
             .filter_map(|(peer, link)| {
                 match self.banned.get(peer).is_some_and(|&since| now - since > FAREWELL) {
                     true => Some((*peer, "it has left the cluster")),
-                    false => (now - link.heard > SILENCE).then_some((*peer, "it went silent")),
+                    false => {
+                        (now - link.silent_since() > SILENCE).then_some((*peer, "it went silent"))
+                    }
                 }
             })
             .collect();
         ended.into_iter().for_each(|(peer, why)| self.drop_link(node, peer, why));
+        self.links.values_mut().for_each(|link| link.keep_alive(now));
         for (&peer, wanted) in &mut self.wanted {
             let missing = !self.links.contains_key(&peer) && !self.deaf_to.contains(&peer);
             if missing && wanted.dial_at.take_if(|at| *at <= now).is_some() {
@@ -215,24 +242,22 @@ impl Links {
     }
 }
 
-fn header(channel: u8, length: usize, out: &mut Vec<u8>) {
-    out.push(channel);
-    out.extend((length as u32).to_be_bytes());
+/// Whether a twin has fewer peers than its rival. In a tie, the peer with the lowest number decides.
+fn loses(hearers: &BTreeSet<NodeId>, refusers: &BTreeSet<NodeId>) -> bool {
+    (hearers.len(), refusers.first()) < (refusers.len(), hearers.first())
 }
 
-fn deliver(node: &mut Node, peer: NodeId, stream: &mut Stream) -> io::Result<()> {
-    let mut rest = &stream.inbound[..];
-    while let Some(([channel, length @ ..], body)) = rest.split_first_chunk::<HEADER_BYTES>() {
-        let length = u32::from_be_bytes(*length) as usize;
-        let channel = match *channel {
-            REPLICA if length <= MAX_FRAME_BYTES => Channel::Replica,
-            GATEWAY if length <= MAX_FRAME_BYTES => Channel::Gateway,
-            _ => return Err(io::Error::other("it sent a malformed frame")),
-        };
-        let Some((frame, after)) = body.split_at_checked(length) else { break };
-        node.peer_frame(peer, channel, Bytes::copy_from_slice(frame));
-        rest = after;
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn however_the_peers_divide_just_one_twin_stops() {
+        for split in 0..16 {
+            let (these, those) =
+                (0..4).partition::<BTreeSet<NodeId>, _>(|peer| split >> peer & 1 == 1);
+            assert_ne!(loses(&these, &those), loses(&those, &these), "{these:?}");
+            assert!(these.len() >= those.len() || loses(&these, &those));
+        }
     }
-    stream.consume(stream.inbound.len() - rest.len());
-    Ok(())
 }

@@ -43,6 +43,13 @@ impl<T> Mailbox<T> {
         }
     }
 
+    /// The same, for what can wait until the owner wakes for something else.
+    pub fn leave_all(&self, batch: &mut Vec<T>) {
+        if !batch.is_empty() {
+            self.state().items.append(batch);
+        }
+    }
+
     fn deliver(&self, add: impl FnOnce(&mut Vec<T>)) {
         let mut state = self.state();
         add(&mut state.items);

@@ -1,17 +1,22 @@
 //! Metrics, in Prometheus's text format.
 
-use std::fmt::Write;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
-use lanternpost_replica::{Liveness, Role};
+use lanternpost_replica::{Cause, Liveness, Role};
+pub(super) use prometheus_client::encoding::prometheus_text::CONTENT_TYPE;
+use prometheus_client::encoding::prometheus_text::encode;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::Histogram;
+use prometheus_client::metrics::info::Info;
+use prometheus_client::registry::Registry;
 
 use super::{Shared, orders};
 
 /// The upper bounds of a histogram's buckets.
-const BOUNDS_US: [u64; 10] =
-    [100, 250, 500, 1_000, 2_500, 10_000, 25_000, 100_000, 250_000, 1_000_000];
+const BOUNDS_S: [f64; 10] = [0.0001, 0.00025, 0.0005, 0.001, 0.0025, 0.01, 0.025, 0.1, 0.25, 1.0];
 
 /// What the runtime's threads count.
 #[derive(Default)]
@@ -22,37 +27,22 @@ pub(super) struct Counters {
     pub malformed: AtomicU64,
     pub dropped: AtomicU64,
     pub shed: AtomicU64,
-    pub core_rounds: Histogram,
-    pub log_writes: Histogram,
+    pub core_rounds: Timings,
+    pub log_writes: Timings,
 }
 
-/// Aligned so that the threads that write different ones share no cache line.
-#[derive(Default)]
-#[repr(align(128))]
-pub(super) struct Histogram {
-    buckets: [AtomicU64; BOUNDS_US.len() + 1],
-    sum_ns: AtomicU64,
-}
+/// How long something took, each time.
+pub(super) struct Timings(Histogram);
 
-impl Histogram {
-    pub fn record(&self, took: Duration) {
-        let took_ns = took.as_nanos() as u64;
-        self.buckets[BOUNDS_US.partition_point(|&bound| bound * 1000 < took_ns)]
-            .fetch_add(1, Relaxed);
-        self.sum_ns.fetch_add(took_ns, Relaxed);
+impl Default for Timings {
+    fn default() -> Self {
+        Self(Histogram::new(BOUNDS_S))
     }
+}
 
-    fn render(&self, out: &mut String, name: &str, help: &str) -> std::fmt::Result {
-        writeln!(out, "# HELP lanternpost_{name} {help}\n# TYPE lanternpost_{name} histogram")?;
-        let mut count = 0;
-        for (index, bucket) in self.buckets.iter().enumerate() {
-            count += bucket.load(Relaxed);
-            let bound =
-                BOUNDS_US.get(index).map_or("+Inf".into(), |&us| (us as f64 / 1e6).to_string());
-            writeln!(out, "lanternpost_{name}_bucket{{le=\"{bound}\"}} {count}")?;
-        }
-        writeln!(out, "lanternpost_{name}_sum {}", self.sum_ns.load(Relaxed) as f64 / 1e9)?;
-        writeln!(out, "lanternpost_{name}_count {count}")
+impl Timings {
+    pub fn record(&self, took: Duration) {
+        self.0.observe(took.as_secs_f64());
     }
 }
 
@@ -62,8 +52,7 @@ pub(super) async fn render(shared: &Shared) -> Result<String> {
     let (status, counters) = (&report.status, &shared.counters);
     let with_role = |role| status.shards.iter().filter(move |shard| shard.role == role);
     let peers = |liveness| status.peers.iter().filter(|peer| peer.1 == liveness).count() as u64;
-    let degraded =
-        with_role(Role::Leader).filter(|shard| shard.healthy_voters < shard.voters.len());
+    let is_slow = |cause| status.slow.iter().any(|it| it.node == status.node && it.cause == cause);
     #[rustfmt::skip]
     let figures = [
         ("ready", "Whether devices should come here.", report.unready.is_empty().into()),
@@ -77,9 +66,12 @@ pub(super) async fn render(shared: &Shared) -> Result<String> {
         ("stale_total", "Entries sent back to be sealed again.", stats.stale),
         ("denied_total", "Calls denied.", stats.denied),
         ("refused_total", "Calls refused for load or for want of a majority.", stats.unavailable + counters.shed.load(Relaxed)),
+        ("limited_total", "Calls refused because their account is past a limit or suspended.", stats.limited),
         ("unconfirmed_total", "Calls whose outcome was unknown.", stats.unknown),
         ("pushes_total", "Entries pushed to devices.", stats.pushes),
         ("resyncs_total", "Times that a device was told it may have missed pushes.", stats.resyncs),
+        ("shards_asked_total", "Shards asked what had moved for a returning device.", stats.shards_asked),
+        ("shards_passed_over_total", "Shards not asked, since their summaries showed nothing.", stats.shards_passed_over),
         ("failed_handshakes_total", "Handshakes that failed or timed out.", counters.failed_handshakes.load(Relaxed)),
         ("turned_away_total", "Devices refused for want of room.", counters.turned_away.load(Relaxed)),
         ("malformed_total", "Connections closed for a bad frame.", counters.malformed.load(Relaxed)),
@@ -90,36 +82,59 @@ pub(super) async fn render(shared: &Shared) -> Result<String> {
         ("replicas_leading", "Shards led here.", with_role(Role::Leader).count() as u64),
         ("replicas_learning", "Replicas that are catching up.", with_role(Role::Learner).count() as u64),
         ("replicas_waiting", "Replicas that can't yet rule out an old disk.", with_role(Role::Waiting).count() as u64),
-        ("shards_degraded", "Shards led here that are short of a replica.", degraded.count() as u64),
+        ("shards_degraded", "Shards led here that are short of a replica.", status.degraded as u64),
         ("shards_leaderless", "Shards with no leader in reach.", status.leaderless as u64),
         ("elections_won_total", "Elections won, hand-overs included.", status.elections_won),
         ("log_bytes", "Commands in the write-ahead log.", status.log_bytes),
         ("copied_bytes_total", "Shard copies sent.", status.copied_bytes),
+        ("repairs_total", "Damaged runs of history replaced.", status.repairs),
+        ("repairs_waiting", "Replicas with a damaged run of history.", status.awaits_repair as u64),
+        ("cache_misses_total", "Reads of state that were left to a reader thread.", status.reads.misses),
+        ("cache_waits_total", "Times that a committed entry or a query waited for such reads.", status.reads.waits),
+        ("core_reads_total", "Reads of the disk that the core thread waited for.", status.reads.blocking),
         ("stored_bytes", "Disk space that the data takes.", report.stored_bytes),
         ("disk_free_bytes", "Free space on the data's disk.", report.disk_free_bytes),
         ("disk_full", "Whether writes are refused for want of space.", status.disk_full.into()),
+        ("disk_hung", "Whether a write to the disk is overdue.", status.disk_hung.into()),
+        ("slow_disk", "Whether this node is demoted for its disk.", is_slow(Cause::Disk).into()),
+        ("slow_link", "Whether this node is demoted for its network.", is_slow(Cause::Link).into()),
+        ("slow_process", "Whether this node is demoted for its pauses.", is_slow(Cause::Pauses).into()),
+        ("slow_nodes", "Nodes of the cluster that are demoted.", status.slow.len() as u64),
+        ("backup_followed", "Whether a backup follows this cluster, or once did.", report.backup.is_some().into()),
+        ("backup_age_seconds", "How much a restore from that backup would lose.", report.backup.map_or(0, |lag| lag.age_ms.map_or(report.uptime_s, |ms| ms / 1000))),
+        ("backup_stopped_shards", "Shards whose removals are confirmed without that backup.", report.backup.map_or(0, |lag| lag.stopped_shards as u64)),
         ("peak_memory_bytes", "The most resident memory so far.", report.peak_memory_bytes),
     ];
-    let process = [
-        ("process_cpu_seconds_total".into(), "User and system time.", report.cpu_s),
-        ("process_resident_memory_bytes".into(), "Resident memory.", report.memory_bytes as f64),
-    ];
-    let mut out = String::new();
-    let own =
-        figures.map(|(name, help, value)| (format!("lanternpost_{name}"), help, value as f64));
-    for (name, help, value) in own.into_iter().chain(process) {
-        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
-        writeln!(out, "# HELP {name} {help}\n# TYPE {name} {kind}\n{name} {value}")?;
+    let mut registry = Registry::default();
+    let cpu = ConstCounter::new(report.cpu_s);
+    registry.register("process_cpu_seconds", "User and system time", cpu);
+    let memory = ConstGauge::new(report.memory_bytes);
+    registry.register("process_resident_memory_bytes", "Resident memory", memory);
+    let own = registry.sub_registry_with_prefix("lanternpost");
+    for (name, help, value) in figures {
+        // The library adds both endings itself.
+        let help = help.trim_end_matches('.');
+        match name.strip_suffix("_total") {
+            Some(name) => own.register(name, help, ConstCounter::new(value)),
+            None => own.register(name, help, ConstGauge::new(value)),
+        }
     }
-    counters.log_writes.render(
-        &mut out,
+    own.register(
+        "build",
+        "The release that the node runs",
+        Info::new([("version", report.release)]),
+    );
+    own.register(
         "log_write_seconds",
-        "Writes to the log, with their fsync.",
-    )?;
-    counters.core_rounds.render(
-        &mut out,
+        "Writes to the log, with their fsync",
+        counters.log_writes.0.clone(),
+    );
+    own.register(
         "core_round_seconds",
-        "Rounds of the core thread's work.",
-    )?;
+        "Rounds of the core thread's work",
+        counters.core_rounds.0.clone(),
+    );
+    let mut out = String::new();
+    encode(&mut out, &registry)?;
     Ok(out)
 }

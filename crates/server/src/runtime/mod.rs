@@ -5,28 +5,35 @@
 //! | front | Accepting, dialling and handshakes; operators, metrics and health checks |
 //! | devices | Established devices' sockets, frames and signature checks |
 //! | core | The [`Node`](lanternpost_node::Node), and the links to its peers |
-//! | log, state, bulk, read | Whatever waits for the disk |
+//! | log, state, bulk, load, read, page | Whatever waits for the disk |
 //!
 //! Threads pass each other whole batches, and wake each other only when asleep. Under steady load they
 //! keep a beat instead: see [`pace`].
 
 mod acceptor;
 mod backup;
+mod bad_link;
 mod crew;
 mod devices;
 mod driver;
 mod front;
 mod gathering;
+mod health;
 mod http;
+mod link;
 mod links;
+mod listen;
 mod mailbox;
 mod memory;
 mod metrics;
 mod open;
 mod orders;
 mod pace;
+mod pings;
 mod process;
-mod shedding;
+mod queue;
+mod sources;
+mod stranded;
 mod stream;
 mod websocket;
 mod workers;
@@ -52,6 +59,8 @@ use crate::settings::Settings;
 
 /// Open files that devices can't take: the disk's, the peers' and the operators'.
 const RESERVED_FILES: usize = 2048;
+/// Threads for short reads mostly wait, and a disk answers many reads at once.
+const READERS_PER_CPU: usize = 4;
 /// The memory budget that it takes to put a CPU to use.
 const BYTES_PER_CPU: usize = 32 << 20;
 
@@ -67,9 +76,14 @@ struct Shared {
     sockets: Arc<Semaphore>,
     /// Where peers' descriptors begin: above those that devices get.
     peers_fd: RawFd,
+    halves: front::Halves,
     stopping: AtomicBool,
+    /// Whether a health check has seen all its replicas vote since it started.
+    has_caught_up: AtomicBool,
     /// Whether the core would refuse a message for load.
     is_full: AtomicBool,
+    /// When the core last showed that it runs, counted from `started`.
+    core_seen_ms: AtomicU64,
     /// The least time between two of the core's rounds.
     round_us: AtomicU64,
     faults: watch::Sender<Faults>,
@@ -81,6 +95,12 @@ pub(crate) fn run(dir: &Path) -> Result<()> {
     let settings = Settings::load(dir)?;
     let credentials = Credentials::load(dir)?;
     process::prepare(&settings.cpus)?;
+    if !credentials.names_its_issuers_key()? {
+        tracing::warn!(
+            "strict TLS clients refuse this node's certificate; to renew it, repeat \
+             `cluster token` and `node join` for this node"
+        );
+    }
     memory::prepare(&settings.limits)?;
     let files =
         usize::try_from(raise_open_file_limit()).unwrap_or(usize::MAX).min(Semaphore::MAX_PERMITS);
@@ -88,18 +108,19 @@ pub(crate) fn run(dir: &Path) -> Result<()> {
     // A full node keeps some for the handshakes of peers and operators, and to turn devices away.
     let seats = settings.limits.connections.min(sockets - sockets / 32);
     // Each thread keeps a heap and buffers of its own, so a small budget allows few of them.
-    let cpus = std::thread::available_parallelism()?
-        .get()
-        .min(settings.limits.memory_share(BYTES_PER_CPU));
+    let most_threads = settings.limits.memory_share(BYTES_PER_CPU);
+    let cpus = std::thread::available_parallelism()?.get().min(most_threads);
     let front_threads = cpus.div_ceil(4).min(4);
     let front = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(front_threads)
         .thread_name("front")
         .on_thread_start(|| process::yield_cpu(process::FRONT_NICENESS))
+        .on_thread_park(pace::rest_between_handshakes)
         .enable_all()
         .build()?;
     let _entered = front.enter();
     let signals = StopSignals::listen()?;
+    process::ignore_hang_ups()?;
     let _lock = open::claim(dir, &settings)?;
     let node = open::node(dir, &settings)?;
 
@@ -119,22 +140,23 @@ pub(crate) fn run(dir: &Path) -> Result<()> {
         seats: Arc::new(Semaphore::new(seats)),
         sockets: Arc::new(Semaphore::new(sockets)),
         peers_fd: RawFd::try_from(seats + (files - sockets) / 2).unwrap_or(0),
+        halves: front::Halves::default(),
         stopping: AtomicBool::new(false),
+        has_caught_up: AtomicBool::new(false),
         is_full: AtomicBool::new(false),
+        core_seen_ms: AtomicU64::new(0),
         round_us: AtomicU64::new(0),
         faults: watch::Sender::new(faults),
         counters: Counters::default(),
     });
     crew::start(&shared, device_polls)?;
-    let workers = workers::Workers::start(&shared, cpus.clamp(2, 8))?;
+    let readers = (READERS_PER_CPU * cpus).min(most_threads).clamp(2, 16);
+    let workers = workers::Workers::start(&shared, readers, cpus.clamp(2, 8))?;
     let dialler = front::start(&shared, &credentials, front_threads)?;
     process::watch_for_stop(&shared, signals)?;
-    let Settings { node: me, listen, .. } = &shared.settings;
-    tracing::info!(
-        "node {} ({}) listens on {listen}, with room for {seats} devices",
-        me.id,
-        me.name
-    );
+    front.spawn(stranded::watch(shared.clone()));
+    let me = &shared.settings.node;
+    tracing::info!("node {} ({}) has room for {seats} devices", me.id, me.name);
 
     let driver = Driver::new(shared.clone(), node, core_poll, workers, dialler);
     let core = std::thread::Builder::new().name("core".into()).spawn(|| driver.run())?;

@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use lanternpost_crypto::Secret;
 use lanternpost_node::Node;
-use lanternpost_replica::{Chunks, Config, Disk, DiskError, Host};
+use lanternpost_replica::{Config, Disk, DiskError, Host};
 
-use crate::archive::Manifest;
+use crate::archive::Backup;
 use crate::settings::Settings;
 use crate::token::{InvitationKey, Restore};
 
@@ -34,20 +34,30 @@ pub(super) fn claim(dir: &Path, settings: &Settings) -> Result<File> {
 }
 
 pub(super) fn node(dir: &Path, settings: &Settings) -> Result<Node> {
-    let invitation_key =
-        settings.cluster.invitations.then(|| InvitationKey::load(dir)).transpose()?;
+    let cluster_key = Secret::from_bytes(InvitationKey::load(dir)?.0);
     let share = |parts| settings.limits.memory_share(parts);
-    let shard =
-        lanternpost_store::Config { cache_bytes: share(4) / usize::from(settings.cluster.shards) };
-    let host = disk(&settings.data, settings)
-        .and_then(|disk| Host::open(host_config(settings), shard, disk, 0));
+    let shard = store_config(settings, 1);
+    let outside = crate::counter::open(dir, settings, PREDECESSOR)?;
+    let host = (disk(&settings.data, settings).map_err(Into::into))
+        .and_then(|disk| Host::open_with(host_config(settings), shard, disk, outside, 0));
     let host =
         host.with_context(|| format!("can't use the data in {}", settings.data.display()))?;
     let mut limits = settings.load;
     limits.open_bytes = limits.open_bytes.min(share(8));
     limits.ring_bytes = limits.ring_bytes.min(share(32));
-    let invitation_key = invitation_key.map(|key| Secret::from_bytes(key.0));
-    Ok(Node::new(lanternpost_node::Config { me: settings.node.id, invitation_key, limits }, host))
+    limits.summary_bytes = limits.summary_bytes.min(share(32));
+    let invitation_key = settings.cluster.invitations.then(|| cluster_key.clone());
+    let mut node = Node::new(
+        lanternpost_node::Config {
+            me: settings.node.id,
+            invitation_key,
+            receipt_key: cluster_key,
+            limits,
+        },
+        host,
+    );
+    node.set_account_limits(settings.accounts);
+    Ok(node)
 }
 
 /// Loads a founder's share of `backup` into its empty data folder.
@@ -57,20 +67,20 @@ pub(crate) fn restore(
     restore: &Restore,
     backup: &Path,
 ) -> Result<()> {
-    let manifest = Manifest::load(backup)?;
-    ensure!(manifest.id() == restore.backup, "this token was made for another backup");
-    let unreadable = |error: anyhow::Error| DiskError::Failed(format!("{error:#}"));
-    let mut chunks = |shard| -> Chunks {
-        match manifest.chunks(backup, shard) {
-            Ok(chunks) => {
-                Box::new(chunks.map(move |chunk| chunk.map_err(|error| unreadable(error.into()))))
-            }
-            Err(error) => Box::new(std::iter::once(Err(unreadable(error)))),
-        }
-    };
+    let backup = Backup::open(backup)?;
+    ensure!(backup.id == restore.backup, "this token was made for another backup");
     let data = dir.join(&settings.data);
-    let restored = disk(&data, settings)
-        .and_then(|disk| disk.restore(&host_config(settings), restore.era, &mut chunks));
+    let restored = disk(&data, settings).and_then(|disk| {
+        let (config, chunks) = (host_config(settings), &mut |shard| backup.chunks(shard));
+        let loaded = lanternpost_replica::Restore::begin(
+            disk,
+            &config,
+            &store_config(settings, settings.cluster.shards),
+            restore.era,
+            chunks,
+        )?;
+        backup.cut.replay(backup.log(), loaded)
+    });
     restored.with_context(|| {
         format!("can't restore into {}; empty it before trying again", data.display())
     })
@@ -78,6 +88,13 @@ pub(crate) fn restore(
 
 fn disk(data: &Path, settings: &Settings) -> Result<Disk, DiskError> {
     Disk::open_with_cache(data, settings.limits.memory_share(8) as u64)
+}
+
+/// A host divides the cache among the replicas that it holds. A restore has no host, so it asks for
+/// one of `parts`.
+fn store_config(settings: &Settings, parts: u16) -> lanternpost_store::Config {
+    let cache_bytes = settings.limits.memory_share(4) / usize::from(parts);
+    lanternpost_store::Config { cache_bytes }
 }
 
 fn host_config(settings: &Settings) -> Config {

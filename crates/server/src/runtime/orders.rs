@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use lanternpost_node::Node;
+use lanternpost_node::{Inquiry, Node};
 use lanternpost_replica::NodeState;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
@@ -15,11 +15,12 @@ use tokio::time::timeout;
 use tokio_rustls::server::TlsStream;
 
 use super::backup::Backup;
-use super::{Input, Shared};
+use super::{Input, Shared, stranded};
 use crate::control::{MAX_LINE_BYTES, Order, Reply, Report};
 
 /// An operator who says nothing for this long is gone, and what is pinned for them is let go.
 const PATIENCE: Duration = Duration::from_secs(600);
+const USAGE_LOOKS: usize = 50;
 
 /// Serves a connection that has proved to be an operator's.
 pub(super) async fn serve(shared: Arc<Shared>, tls: TlsStream<TcpStream>) -> Result<()> {
@@ -53,20 +54,51 @@ async fn send(stream: &mut (impl AsyncWrite + Unpin), reply: &Reply) -> io::Resu
 async fn obey(shared: &Shared, order: Order, backup: &mut Backup) -> Result<Reply> {
     match order {
         Order::Report => return Ok(Reply::Report(Box::new(report(shared).await?))),
+        Order::Inquire(inquiries) => return inquire(shared, inquiries).await,
+        Order::ReportUsage => {
+            visit(shared, Node::report_usage).await?;
+            // A busy node always has some report open, but those that were just begun end by then.
+            for _ in 0..USAGE_LOOKS {
+                if !visit(shared, |node| node.is_reporting_usage()).await? {
+                    break;
+                }
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        }
         Order::Change(change) => {
             let (answer, answered) = oneshot::channel();
             shared.core.send(Input::Change(change, answer));
             answered.await??;
         }
-        Order::Freeze => backup.freeze(shared).await?,
-        Order::Pin => return Ok(Reply::Pinned(backup.pin().await?)),
-        Order::Export(shard) => backup.choose(shard)?,
-        Order::TrustDisk => {
-            tracing::warn!("an operator vouches for this node's disk");
-            visit(shared, |node| node.host_mut().trust_disk()).await?;
+        Order::Backup(ask) => backup.ask(shared, ask).await?,
+        Order::Export(shard, reader) => {
+            return Ok(Reply::Pinned(backup.pin(shared, shard, reader).await?));
+        }
+        Order::TrustDisk(gone) => {
+            tracing::warn!(?gone, "an operator vouches for this node's disk");
+            visit(shared, move |node| node.host_mut().trust_disk(&gone)).await?;
         }
     }
     Ok(Reply::Done)
+}
+
+async fn inquire(shared: &Shared, inquiries: Vec<Inquiry>) -> Result<Reply> {
+    let start = |node: &mut Node, inquiry| {
+        if matches!(inquiry, Inquiry::Restrict(..) | Inquiry::Revoke(_)) {
+            tracing::info!("an operator asks: {inquiry:?}");
+        }
+        let (answer, answered) = oneshot::channel();
+        node.inquire(inquiry, |result| drop(answer.send(result)));
+        answered
+    };
+    let start_all =
+        move |node: &mut Node| Vec::from_iter(inquiries.into_iter().map(|it| start(node, it)));
+    let mut results = Vec::new();
+    for answered in visit(shared, start_all).await? {
+        results
+            .push(answered.await.map_err(|_| anyhow!("the node has not joined the cluster yet"))?);
+    }
+    Ok(Reply::Outcomes(results, shared.settings.accounts))
 }
 
 /// Runs `look` on the core thread.
@@ -79,7 +111,19 @@ pub(super) async fn visit<R: Send + 'static>(
     Ok(answered.await?)
 }
 
+/// Returns once the disk has taken a write, or is known not to.
+pub(super) async fn probe_disk(shared: &Shared) -> Result<()> {
+    let probe = visit(shared, |node| node.host_mut().probe_disk()).await?;
+    let mut pause = Duration::from_millis(1);
+    while !visit(shared, move |node| node.host().has_probed(probe)).await? {
+        tokio::time::sleep(pause).await;
+        pause = (2 * pause).min(Duration::from_millis(50));
+    }
+    Ok(())
+}
+
 pub(super) async fn report(shared: &Shared) -> Result<Report> {
+    probe_disk(shared).await?;
     let (status, map, stats) =
         visit(shared, |node| (node.host().status(), node.host().map().cloned(), node.stats()))
             .await?;
@@ -96,12 +140,14 @@ pub(super) async fn report(shared: &Shared) -> Result<Report> {
         release: env!("CARGO_PKG_VERSION").into(),
         uptime_s: shared.started.elapsed().as_secs(),
         unready: unready(shared).await?,
+        stopping: shared.stopping.load(Relaxed),
         connections: stats.connections,
         memory_bytes: usage.memory_bytes,
         peak_memory_bytes: usage.peak_memory_bytes,
         cpu_s: usage.cpu.as_secs_f64(),
         stored_bytes,
         disk_free_bytes: disk.map_or(0, |disk| disk.f_bavail * disk.f_frsize),
+        backup: visit(shared, |node| node.backup_lag()).await?,
         status,
         map,
     })
@@ -115,7 +161,8 @@ pub(super) async fn unready(shared: &Shared) -> Result<Vec<String>> {
     let me = shared.settings.node.id;
     let reason = visit(shared, move |node| {
         let Some(map) = node.host().map() else {
-            return Some("it has not joined a cluster yet".into());
+            let why = stranded::reason(node).map(|why| format!(": {why}"));
+            return Some(format!("it has not joined a cluster yet{}", why.unwrap_or_default()));
         };
         let shards = map.placement.len();
         let leaderless =
@@ -123,6 +170,9 @@ pub(super) async fn unready(shared: &Shared) -> Result<Vec<String>> {
         match map.nodes.get(&me).map(|member| member.state) {
             None => Some("it has not joined the cluster yet".into()),
             Some(NodeState::Removed) => Some("it has been removed from the cluster".into()),
+            _ if node.host().is_disk_hung() => {
+                Some("a write to its disk is overdue; check the disk".into())
+            }
             _ => (2 * leaderless >= shards)
                 .then(|| format!("{leaderless} of {shards} shards have no majority in reach")),
         }

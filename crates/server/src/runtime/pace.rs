@@ -5,9 +5,13 @@
 //! nobody has to wake them. A quiet node acts at once, and one with time to spare keeps a quick beat.
 //!
 //! Only saved entries count as load. Reads are larger and fewer, so a beat saves little on them, and
-//! one busy group's reads would slow everyone's messages.
+//! one busy group's reads would slow everyone's messages. Handshakes keep a beat of their own, which
+//! no message waits for.
 
+use std::cell::RefCell;
 use std::time::{Duration, Instant};
+
+use rustix::time::{ClockId, clock_gettime};
 
 /// Below this many entries a second, rounds would be too empty to save anything.
 const QUIET_PER_S: f64 = 1_000.0;
@@ -15,8 +19,58 @@ const QUIET_PER_S: f64 = 1_000.0;
 const BUSY_PER_S: f64 = 2_500.0;
 const BUSY_SHARE: f64 = 0.33;
 const LONGEST_ROUND: Duration = Duration::from_micros(600);
+/// A core that has a processor for this share of the time keeps others waiting.
+const SATURATED_SHARE: f64 = 0.7;
 /// How far back the load is averaged, so that one device's burst of sends doesn't slow it down.
 const MEMORY: Duration = Duration::from_millis(250);
+
+/// The round of a thread that makes handshakes, and from how many a second it keeps one.
+const HANDSHAKE_ROUND: Duration = Duration::from_millis(5);
+const MANY_HANDSHAKES_PER_S: f64 = 100.0;
+
+thread_local! {
+    static HANDSHAKES: RefCell<Handshakes> = RefCell::new(Handshakes::new(Instant::now()));
+}
+
+/// This thread has made a handshake with a device.
+pub(super) fn note_handshake() {
+    HANDSHAKES.with_borrow_mut(|it| it.new += 1);
+}
+
+/// To be called when a thread that makes handshakes has run out of work.
+pub(super) fn rest_between_handshakes() {
+    std::thread::sleep(HANDSHAKES.with_borrow_mut(|it| it.rest(Instant::now())));
+}
+
+struct Handshakes {
+    new: u64,
+    per_s: f64,
+    round_began: Instant,
+}
+
+impl Handshakes {
+    fn new(now: Instant) -> Self {
+        Self { new: 0, per_s: 0.0, round_began: now }
+    }
+
+    /// What is left of the round.
+    fn rest(&mut self, now: Instant) -> Duration {
+        let is_busy = self.per_s >= MANY_HANDSHAKES_PER_S;
+        let end = if is_busy { now.max(self.round_began + HANDSHAKE_ROUND) } else { now };
+        let passed = end - std::mem::replace(&mut self.round_began, end);
+        self.per_s = blend(self.per_s, std::mem::take(&mut self.new) as f64, passed);
+        end - now
+    }
+}
+
+/// A rate a second, brought up to date with the `new` amount of the time that has `passed`.
+fn blend(rate: f64, new: f64, passed: Duration) -> f64 {
+    (rate * MEMORY.as_secs_f64() + new) / (MEMORY + passed).as_secs_f64()
+}
+
+fn thread_cpu() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
 
 pub(super) struct Pace {
     saved: u64,
@@ -24,11 +78,22 @@ pub(super) struct Pace {
     counted_at: Instant,
     per_s: f64,
     busy: f64,
+    /// The processor time that the core has had, and its share of late.
+    cpu: Duration,
+    cpu_share: f64,
 }
 
 impl Pace {
     pub fn new(now: Instant) -> Self {
-        Self { saved: 0, worked: Duration::ZERO, counted_at: now, per_s: 0.0, busy: 0.0 }
+        Self {
+            saved: 0,
+            worked: Duration::ZERO,
+            counted_at: now,
+            per_s: 0.0,
+            busy: 0.0,
+            cpu: thread_cpu(),
+            cpu_share: 0.0,
+        }
     }
 
     /// The core has worked for this long.
@@ -36,14 +101,21 @@ impl Pace {
         self.worked += worked;
     }
 
+    /// Whether the core has more work than it can do. One that is starved of processor time never
+    /// rests either, but another node would do its work faster.
+    pub fn is_saturated(&self) -> bool {
+        self.cpu_share > SATURATED_SHARE
+    }
+
     /// Takes the number of entries `saved` since the start, and gives the length of the core's round.
     pub fn round(&mut self, saved: u64, now: Instant) -> Duration {
         let new = saved - std::mem::replace(&mut self.saved, saved);
         let passed = now - std::mem::replace(&mut self.counted_at, now);
-        let memory_s = MEMORY.as_secs_f64();
-        let blend = |old: f64, new: f64| (old * memory_s + new) / (memory_s + passed.as_secs_f64());
-        self.per_s = blend(self.per_s, new as f64);
-        self.busy = blend(self.busy, std::mem::take(&mut self.worked).as_secs_f64());
+        self.per_s = blend(self.per_s, new as f64, passed);
+        self.busy = blend(self.busy, std::mem::take(&mut self.worked).as_secs_f64(), passed);
+        let before = std::mem::replace(&mut self.cpu, thread_cpu());
+        self.cpu_share =
+            blend(self.cpu_share, self.cpu.saturating_sub(before).as_secs_f64(), passed);
         let by_rate = (self.per_s - QUIET_PER_S) / (BUSY_PER_S - QUIET_PER_S);
         LONGEST_ROUND.mul_f64(by_rate.min(self.busy / BUSY_SHARE).clamp(0.0, 1.0))
     }
@@ -52,6 +124,36 @@ impl Pace {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn handshakes_wait_for_a_round_only_if_they_are_many_and_their_thread_has_time() {
+        let mut now = Instant::now();
+        let mut handshakes = Handshakes::new(now);
+        let mut rest_after = |each_round: u64, worked_ms: u64| {
+            let step = |_| {
+                handshakes.new += each_round;
+                now += Duration::from_millis(worked_ms);
+                let rest = handshakes.rest(now);
+                now += rest;
+                rest.as_millis()
+            };
+            (0..500).map(step).fold(0, |_, rest_ms| rest_ms)
+        };
+        let rests = [(1, 20), (1, 1), (30, 6), (0, 1)].map(|(n, ms)| rest_after(n, ms));
+        assert_eq!(rests, [0, 4, 0, 0]);
+    }
+
+    #[test]
+    fn a_core_that_never_rests_is_saturated_only_if_it_gets_the_processor() {
+        let (start, span) = (Instant::now(), Duration::from_secs(60));
+        let mut pace = Pace::new(start);
+        pace.note(span);
+        pace.round(0, start + span);
+        assert!(pace.busy > 0.99 && !pace.is_saturated());
+        while thread_cpu() < pace.cpu + MEMORY {}
+        pace.round(0, start + span + MEMORY / 10);
+        assert!(pace.is_saturated());
+    }
 
     #[test]
     fn only_lasting_load_lengthens_the_round() {

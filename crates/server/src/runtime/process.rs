@@ -42,6 +42,18 @@ impl StopSignals {
     }
 }
 
+/// Survives SIGHUP, which log rotation and closing terminals send. Systemd would take death by it for
+/// a clean stop, and leave the node down. Needs a runtime.
+pub(super) fn ignore_hang_ups() -> io::Result<()> {
+    let mut hang_ups = signal(SignalKind::hangup())?;
+    tokio::spawn(async move {
+        while hang_ups.recv().await.is_some() {
+            tracing::info!("ignoring SIGHUP; settings are read only at a start");
+        }
+    });
+    Ok(())
+}
+
 /// Sets up logging, and the CPUs that later threads inherit.
 pub(super) fn prepare(cpus: &[usize]) -> anyhow::Result<()> {
     let filter = EnvFilter::try_from_env("LANTERNPOST_LOG").unwrap_or_else(|_| DEFAULT_LOG.into());

@@ -2,30 +2,32 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use crossbeam_channel::{Sender, unbounded};
 use lanternpost_node::ReadJob;
-use lanternpost_replica::{Job, Lane};
+use lanternpost_replica::{Done, Job, Lane};
 
+use super::queue::Queue;
 use super::{Input, Shared, process};
 
-/// The node bounds these queues: one job a lane, and its limit on open reads.
+/// The node bounds these queues: one job a lane, the reads that its replicas are yet to apply,
+/// and its limit on open reads.
 pub(super) struct Workers {
-    log: Sender<Job>,
-    state: Sender<Job>,
-    bulk: Sender<Job>,
-    reads: Sender<ReadJob>,
+    log: Arc<Queue<Job>>,
+    state: Arc<Queue<Job>>,
+    bulk: Arc<Queue<Job>>,
+    loads: Arc<Queue<Job>>,
+    reads: Arc<Queue<ReadJob>>,
     /// Pages of history, which a live message must not wait behind.
-    pages: Sender<ReadJob>,
+    pages: Arc<Queue<ReadJob>>,
 }
 
 impl Workers {
-    pub fn start(shared: &Arc<Shared>, readers: usize) -> io::Result<Self> {
-        let disk = |_: &Shared, job: Job| Input::JobDone(job.run());
+    pub fn start(shared: &Arc<Shared>, readers: usize, pagers: usize) -> io::Result<Self> {
+        let disk = |shared: &Shared, job: Job| Input::JobDone(run(shared, job));
         let log = |shared: &Shared, job: Job| {
             let started = Instant::now();
-            let done = job.run();
+            let done = run(shared, job);
             shared.counters.log_writes.record(started.elapsed());
             Input::JobDone(done)
         };
@@ -34,8 +36,9 @@ impl Workers {
             log: pool(shared, "log", 1, 0, log)?,
             state: pool(shared, "state", 1, 0, disk)?,
             bulk: pool(shared, "bulk", 1, 0, disk)?,
+            loads: pool(shared, "load", readers, 0, disk)?,
             reads: pool(shared, "read", readers, process::FEEDER_NICENESS, read)?,
-            pages: pool(shared, "page", readers, process::FEEDER_NICENESS, read)?,
+            pages: pool(shared, "page", pagers, process::FEEDER_NICENESS, read)?,
         })
     }
 
@@ -44,14 +47,27 @@ impl Workers {
             Lane::Log => &self.log,
             Lane::State => &self.state,
             Lane::Bulk => &self.bulk,
+            Lane::Load => &self.loads,
         };
-        lane.send(job).expect("workers outlive the core");
+        lane.push(job);
     }
 
     pub fn read(&self, job: ReadJob) {
         let pool = if job.is_bulk() { &self.pages } else { &self.reads };
-        pool.send(job).expect("workers outlive the core");
+        pool.push(job);
     }
+}
+
+/// Does a job, as slowly as the faults in force ask.
+fn run(shared: &Shared, job: Job) -> Done {
+    let started = Instant::now();
+    let delay = || Duration::from_millis(shared.faults.borrow().disk_delay_ms);
+    while job.writes()
+        && let Some(left) = delay().checked_sub(started.elapsed()).filter(|left| !left.is_zero())
+    {
+        std::thread::sleep(left.min(Duration::from_millis(10)));
+    }
+    job.run()
 }
 
 fn pool<J: Send + 'static>(
@@ -60,15 +76,16 @@ fn pool<J: Send + 'static>(
     threads: usize,
     niceness: i32,
     work: fn(&Shared, J) -> Input,
-) -> io::Result<Sender<J>> {
-    let (sender, jobs) = unbounded();
+) -> io::Result<Arc<Queue<J>>> {
+    let jobs = Arc::new(Queue::new());
     for _ in 0..threads {
         let (shared, jobs) = (shared.clone(), jobs.clone());
         process::spawn(name, move || {
             process::yield_cpu(niceness);
-            jobs.iter().for_each(|job| shared.core.send(work(&shared, job)));
-            Ok(())
+            loop {
+                shared.core.send(work(&shared, jobs.pop()));
+            }
         })?;
     }
-    Ok(sender)
+    Ok(jobs)
 }

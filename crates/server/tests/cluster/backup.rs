@@ -1,11 +1,29 @@
-//! A backup is taken under load, the cluster is lost, and a smaller one starts from the backup.
+//! Backups are taken under load and faults, the cluster is lost, and another starts from them.
 
 use std::fs;
+use std::path::Path;
+use std::process::Command;
 
-use lanternpost_client::MessageId;
+use lanternpost_client::{Client, MessageId, Options};
+use lanternpost_server::BackupState;
 
-use crate::commands::Shell;
-use crate::world::{Cluster, People};
+use crate::commands::{Shell, free_addr};
+use crate::raw::metric;
+use crate::world::{Cluster, PATIENCE, People, read_cluster_file, wait_until};
+
+/// The names of the shards' copies in a backup.
+fn copies(dir: &Path) -> Vec<String> {
+    let names =
+        dir.read_dir().unwrap().map(|file| file.unwrap().file_name().into_string().unwrap());
+    let mut names: Vec<_> =
+        names.filter(|name| name.starts_with("shard-") && !name.contains('.')).collect();
+    names.sort();
+    names
+}
+
+fn state(cluster: &Cluster) -> Option<BackupState> {
+    cluster.status().unwrap().backup.map(|backup| backup.state)
+}
 
 #[test]
 fn a_restored_cluster_has_all_that_was_saved_before_the_backup() {
@@ -22,7 +40,7 @@ fn a_restored_cluster_has_all_that_was_saved_before_the_backup() {
     cluster.kill(3).unwrap();
     let before = saved(&people);
     shell.run(&command("backup kept"));
-    shell.fails(&command("backup kept"), "not empty");
+    shell.fails(&command("backup ."), "not empty");
     people.wait_for_saves(20);
     people.stop();
     people.assert_no_send_failed();
@@ -33,10 +51,10 @@ fn a_restored_cluster_has_all_that_was_saved_before_the_backup() {
     let restore = command(&format!("restore kept {}", sites.join(" ")));
     shell.fails(&restore, "first stop n1, n2, n3");
     cluster.kill_together(&[0, 1, 2]).unwrap();
-    let shard = shell.path("kept/shard-5");
+    let shard = shell.path("kept").join(&copies(&shell.path("kept"))[5]);
     let whole = fs::read(&shard).unwrap();
     fs::write(&shard, &whole[1..]).unwrap();
-    shell.fails(&restore, "shard-5 is damaged");
+    shell.fails(&restore, &format!("{} is damaged", shard.file_name().unwrap().display()));
     fs::write(&shard, whole).unwrap();
     shell.run(&restore);
     let _nodes = ["n1", "n2", "n3"].map(|name| {
@@ -55,4 +73,131 @@ fn a_restored_cluster_has_all_that_was_saved_before_the_backup() {
         assert!(stored.starts_with(&before[person]) && after[person].starts_with(&stored));
         people.wait_until_shown(person, now[now.len() - 1]);
     }
+}
+
+#[test]
+fn a_backup_follows_through_the_death_of_a_node_and_its_own() {
+    let mut cluster = Cluster::with(3, |options| options.tuning.flush_every_ms = 200);
+    let (shell, dir) = (Shell::new(), cluster.backup_dir());
+    let operator = format!("cluster --operator {}", cluster.dir().join("operator").display());
+    let mut people = People::sign_up(&cluster.cluster_file(), 6);
+    people.start_chatting();
+    assert_eq!(state(&cluster), None);
+    cluster.follow(PATIENCE).unwrap();
+    let first = copies(&dir);
+    shell.fails(&format!("{operator} backup {}", dir.display()), "another backup");
+
+    cluster.kill(2).unwrap();
+    people.wait_for_saves(50);
+    shell.run(&format!("cluster verify {}", dir.display()));
+    cluster.kill_follower().unwrap();
+    wait_until("the backup is called stopped", || state(&cluster) == Some(BackupState::Stopped));
+    assert!(cluster.status().unwrap().to_string().contains("the backup has stopped"));
+    wait_until("a metric says so", || {
+        metric(&cluster, "lanternpost_backup_stopped_shards") == 12.0
+    });
+    assert!(metric(&cluster, "lanternpost_backup_age_seconds") >= 8.0);
+
+    people.stop();
+    cluster.follow(PATIENCE).unwrap();
+    assert_eq!(copies(&dir), first, "nothing is copied twice");
+    cluster.kill_together(&[0, 1]).unwrap();
+    cluster.restore().unwrap();
+    cluster.wait_ready(PATIENCE).unwrap();
+    shell.fails(&format!("{operator} backup {}", dir.display()), "has been restored since");
+    for person in 0..6 {
+        assert_eq!(people.stored(&cluster.cluster_file(), person), people.saved(person));
+    }
+}
+
+#[test]
+fn a_backup_that_has_fallen_behind_the_log_adds_only_what_is_new() {
+    let mut cluster = Cluster::with(3, |options| {
+        (options.tuning.flush_every_ms, options.tuning.retain_log_bytes) = (100, 1);
+    });
+    let mut people = People::sign_up(&cluster.cluster_file(), 6);
+    people.start(20_000, std::time::Duration::ZERO);
+    people.wait_for_saves(200);
+    people.stop();
+    let operator = lanternpost_server::Operator::open(&cluster.dir().join("operator")).unwrap();
+    let dir = cluster.backup_dir();
+    let back_up = || operator.back_up(&dir, &mut |_| Ok(())).unwrap().bytes;
+    let first = back_up();
+    let (full, mut bytes) = (copies(&dir), first);
+    wait_until("the nodes have trimmed what the backup needs", || {
+        people.all_send();
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        bytes = back_up();
+        copies(&dir).len() > full.len()
+    });
+    assert!(full.iter().all(|name| dir.join(name).exists()));
+    assert!(bytes < first + first / 10, "{first} grew to {bytes}");
+
+    cluster.kill_together(&[0, 1, 2]).unwrap();
+    cluster.restore().unwrap();
+    cluster.wait_ready(PATIENCE).unwrap();
+    for person in 0..6 {
+        assert_eq!(people.stored(&cluster.cluster_file(), person), people.saved(person));
+    }
+}
+
+#[test]
+fn a_single_backup_outlasts_the_death_of_a_node_that_it_copies_from() {
+    let mut cluster = Cluster::with(3, |options| options.tuning.copy_bytes_per_s = 20_000);
+    let _people = People::sign_up(&cluster.cluster_file(), 6);
+    let (dir, operator) = (cluster.backup_dir(), cluster.dir().join("operator"));
+    std::thread::scope(|scope| {
+        let operator = lanternpost_server::Operator::open(&operator).unwrap();
+        let backup = scope.spawn({
+            let dir = &dir;
+            move || operator.back_up(dir, &mut |_| Ok(()))
+        });
+        wait_until("each node streams", || dir.exists() && copies(&dir).len() >= 3);
+        assert!(!backup.is_finished());
+        cluster.kill(1).unwrap();
+        backup.join().unwrap().unwrap();
+    });
+    lanternpost_server::verify_backup(&dir).unwrap();
+}
+
+#[test]
+fn a_backup_of_the_first_format_restores() {
+    restore_fixture(1, "restored but not extended");
+}
+
+/// One of its two shards is a full copy, and the other has an increment.
+#[test]
+fn a_backup_of_the_second_format_restores() {
+    restore_fixture(2, "has been restored since");
+}
+
+/// Each archive holds a backup that a released version wrote, its operator's folder, and ada's shares.
+/// Their keys protect nothing else. `refusal` says why the backup can't be extended afterwards.
+fn restore_fixture(format: u8, refusal: &str) {
+    let shell = Shell::new();
+    let archive = format!("{}/tests/fixtures/backup-{format}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    let unpacked =
+        Command::new("tar").args(["-xzf", &archive]).current_dir(shell.0.path()).status();
+    assert!(unpacked.unwrap().success());
+    // The old node's address is not this test's to dial.
+    let (roster, addr) = (shell.path("operator/roster.json"), free_addr());
+    let text = fs::read_to_string(&roster).unwrap();
+    let old = serde_json::from_str::<serde_json::Value>(&text).unwrap()["nodes"][0]["addr"].clone();
+    fs::write(roster, text.replace(old.as_str().unwrap(), &addr)).unwrap();
+
+    shell.run("cluster verify backup");
+    shell.run(&format!("cluster restore backup n1={addr}"));
+    shell.run("node join operator/n1.token --dir n1 --no-run --backup backup");
+    let _node = shell.start_without_http("n1");
+    let shares = fs::read_to_string(shell.path("shares.txt")).unwrap();
+    let history = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let options = Options::memory(read_cluster_file(&shell.path("operator/cluster.json")));
+        let ada = Client::open(options, drop).unwrap().with_timeout(PATIENCE);
+        ada.recover(shares.lines().take(2).map(Into::into).collect(), "new").await.unwrap();
+        ada.sync().await.unwrap();
+        ada.history("@bob".parse().unwrap(), 0, 10).await.unwrap()
+    });
+    let texts: Vec<_> = history.iter().map(|message| message.content.text().unwrap()).collect();
+    assert_eq!(texts, ["hello", "from before the upgrade"]);
+    shell.fails("cluster backup backup", refusal);
 }

@@ -99,6 +99,7 @@ fn the_check_notices_when_every_disk_goes_back() {
     people.all_send();
     people.clients.iter().for_each(|client| people.runtime.block_on(client.sync()).unwrap());
     cluster.roll_back_disk(0).unwrap();
+    cluster.reboot(0).unwrap();
     cluster.revive(0);
     people.check(&cluster.cluster_file());
 }
@@ -129,4 +130,33 @@ fn a_cluster_is_not_called_healthy_in_the_moment_before_leaders_miss_a_frozen_no
     let status = cluster.status().unwrap();
     assert!(status.nodes[0].replicas > 0);
     assert!(status.degraded >= status.nodes[0].replicas, "{status}");
+}
+
+#[test]
+fn a_bad_block_among_a_replicas_keys_costs_none_of_its_history() {
+    let mut cluster = Cluster::with(3, |options| {
+        (options.shards, options.tuning.flush_every_ms) = (1, 200);
+    });
+    let mut people = People::sign_up(&cluster.cluster_file(), 8);
+    people.start(20_000, Duration::from_millis(50));
+    people.wait_for_saves(300);
+    people.stop();
+    let state = cluster.nodes()[0].data.join("state");
+    let history = || lanternpost_server::bytes_under(&state.join("history"));
+    wait_until("the history is flushed", || history() > 6_000_000);
+    cluster.stop(0).unwrap();
+    let tables = state.join("tree/tables").read_dir().unwrap().map(|it| it.unwrap().path());
+    // The largest table begins with the accounts' keys, and ends with the index of history.
+    let table = tables.max_by_key(|path| path.metadata().unwrap().len()).unwrap();
+    let mut bytes = std::fs::read(&table).unwrap();
+    bytes[100] ^= 1;
+    std::fs::write(table, bytes).unwrap();
+    cluster.revive(0);
+    assert!(cluster.nodes()[0].data.join("damaged/0/tree").exists());
+    let reports = cluster.status().unwrap().nodes.into_iter().filter_map(|node| node.report);
+    let copied: u64 = reports.map(|report| report.status.copied_bytes).sum();
+    assert!(copied > 0 && copied < history() / 2, "{copied}");
+    cluster.kill(1).unwrap();
+    people.all_send();
+    people.check(&cluster.cluster_file());
 }

@@ -6,7 +6,7 @@ use lanternpost_crypto::SigningKey;
 use lanternpost_identity::AccountId;
 use lanternpost_wire::limits::MAX_FRAME_BYTES;
 use lanternpost_wire::{
-    Answer, Call, ChatId, Denial, Failure, FromNode, Notice, Request, SignIn, encode,
+    Answer, Call, ChatId, Denial, Failure, FromNode, Notice, Request, SignIn, WIRE_VERSION, encode,
 };
 use tungstenite::Message;
 
@@ -28,7 +28,7 @@ fn bad_frames_are_named_and_harm_no_one_else() {
     for (bytes, cause) in [
         (frame(b""), "empty"),
         (frame(&[9, 1, 0]), "version 9"),
-        (frame(&[1, 1, 0xff, 0xff]), "malformed"),
+        (frame(&[WIRE_VERSION, 1, 0xff, 0xff]), "malformed"),
         (frame(&[&ping[..], b"more"].concat()), "bytes follow"),
         (frame(&vec![0; 4 * MAX_FRAME_BYTES]), "past the limit"),
         (frame_header(MAX_FRAME_BYTES + 1), "past the limit"),
@@ -177,4 +177,40 @@ fn an_idle_connection_takes_under_20_kib() {
     let each = (cluster.usage(0).memory_bytes - before) / CONNECTIONS;
     println!("{each} bytes a connection");
     assert!(each < 20 * 1024);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn one_address_that_stalls_its_handshakes_holds_up_only_itself() {
+    use rustix::net::{AddressFamily, SocketType, bind, connect, socket};
+
+    let cluster = Cluster::with(1, |options| {
+        options.limits.handshakes = 8;
+        options.limits.handshakes_per_address = 4;
+        options.limits.handshake_timeout_ms = 3_600_000;
+    });
+    let node: std::net::SocketAddr = cluster.nodes()[0].addr.parse().unwrap();
+    let from_elsewhere = |first_bytes: &[u8]| {
+        let socket = socket(AddressFamily::INET, SocketType::STREAM, None).unwrap();
+        bind(&socket, &std::net::SocketAddr::from(([127, 0, 0, 2], 0))).unwrap();
+        connect(&socket, &node).unwrap();
+        let mut stream = std::net::TcpStream::from(socket);
+        stream.set_read_timeout(Some(crate::world::PATIENCE)).unwrap();
+        stream.write_all(first_bytes).unwrap();
+        stream
+    };
+    // Each has sent the first byte of a handshake, and no more.
+    let stalled: Vec<_> = (0..100).map(|_| from_elsewhere(&[0x16])).collect();
+    let behind_them = from_elsewhere(b"this is not TLS");
+    let crowd: Vec<_> = std::thread::scope(|scope| {
+        let threads: Vec<_> = (0..100).map(|_| scope.spawn(|| Guest::connect(&cluster))).collect();
+        threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+    });
+    crowd.into_iter().for_each(|mut guest| assert_eq!(guest.call(Request::Ping), Ok(Answer::Done)));
+
+    drop(stalled);
+    exchange(behind_them, b"");
+    wait_until("each has had its turn", || {
+        metric(&cluster, "lanternpost_failed_handshakes_total") >= 101.0
+    });
 }

@@ -1,12 +1,19 @@
 //! Clusters of real node processes, with real devices.
 #![allow(clippy::unwrap_used)]
 
+mod addresses;
 mod backup;
 mod commands;
+mod connecting;
 mod failures;
 mod growth;
+mod health;
+mod identity;
 mod input;
+mod limits;
 mod neighbours;
 mod raw;
 mod restore;
+mod slow;
+mod tools;
 mod world;

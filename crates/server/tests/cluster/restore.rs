@@ -85,6 +85,10 @@ fn a_backup_is_one_cut_and_removals_hold_on_both_sides_of_a_restore() {
         (ada, bob, author, early, late, groups)
     });
 
+    // It sleeps until its signature is needed, so it has nothing to give back.
+    let (seconder, _) = runtime.block_on(link(&file, "ada", &[&ada, &author]));
+    seconder.set_online(false);
+
     // Each number is saved before the next is sent to another shard, while epochs are published.
     let (stop, counted) = (Arc::new(AtomicBool::new(false)), Arc::new(AtomicUsize::new(0)));
     let counting = (bob.clone(), groups.clone(), stop.clone(), counted.clone());
@@ -125,6 +129,12 @@ fn a_backup_is_one_cut_and_removals_hold_on_both_sides_of_a_restore() {
             say(&bob, *chat, "back").await;
         }
         let old_keys = bob.secrets().await.unwrap().channel_keys.len();
+        // So soon after a restore, a removal needs a second signature.
+        let ChangeStatus::Pending(proposal) = ada.remove(vec![late_id]).await.unwrap() else {
+            panic!("a lone removal did not wait");
+        };
+        seconder.set_online(true);
+        seconder.sign(proposal).await.unwrap();
         assert_eq!(ada.remove(vec![late_id]).await.unwrap(), ChangeStatus::Confirmed);
         for chat in &groups {
             say(&bob, *chat, "last").await;

@@ -7,7 +7,7 @@ use lanternpost_client::{
     ChangeStatus, ChatCommand, ChatEvent, ChatRef, ChatReply, Command, Error, Event, Quorum, Reply,
 };
 use lanternpost_identity::Journal;
-use lanternpost_wire::{Body, Stored};
+use lanternpost_wire::{Answer, Body, Request, Stored};
 
 use super::audit::{Truth, key_record, while_member};
 use super::ledger::{Actor, Hands};
@@ -20,7 +20,8 @@ use crate::Who;
 const AGREE_WITHIN_MS: u64 = 30_000;
 
 impl Run {
-    /// Recovers each account that has a thief in it, or no device left (P10).
+    /// Recovers each account that has a thief in it, a removal that would take days, or no device
+    /// left (P10).
     fn take_accounts_back(&mut self) -> Checked {
         // Only a new device that no one approves may wait for good.
         let is_busy = |actor: &Actor| actor.keys.is_some() || actor.id.is_none();
@@ -31,16 +32,28 @@ impl Run {
             let has = |hands| {
                 self.actors.values().any(|actor| actor.hands == hands && is_member(actor, journal))
             };
-            if has(Hands::Thief) || !has(Hands::Owner) {
+            if has(Hands::Thief) || !has(Hands::Owner) || self.has_barred_device(person)? {
                 self.recover(person)?;
             }
         }
         Ok(())
     }
 
+    fn has_barred_device(&mut self, person: usize) -> Checked<bool> {
+        let (node, person) = (self.world.node_ids()[0], &self.people[person]);
+        match self.world.ask(node, person.account, &person.recovery, Request::Pending) {
+            Ok(Answer::Pending(pending)) => Ok(pending.removals.iter().any(|it| it.is_barred)),
+            other => Err(format!("P4: the store does not serve: {other:?}")),
+        }
+    }
+
     /// Someone deletes a cache, or loses every device (P5, P10, P11).
-    pub(super) fn start_afresh(&mut self) -> Checked {
-        let journals = self.audit_journals()?;
+    pub(super) fn start_afresh(&mut self, mended_ms: u64) -> Checked {
+        // All can agree while a node that no one has asked is still on its way back.
+        let journals = self.audit_journals().or_else(|_| {
+            self.await_every_node(mended_ms)?;
+            self.audit_journals()
+        })?;
         let who = self.pick_actor(|actor| {
             actor.hands == Hands::Owner && is_member(actor, &journals[actor.person])
         });
@@ -66,6 +79,20 @@ impl Run {
                 run.agrees(who, &truth).map_err(|why| format!("{why} (d{})", who.0))?;
             }
             Ok(truth)
+        })
+    }
+
+    /// Each node must come to give a current answer about each account (P4).
+    pub(super) fn await_every_node(&mut self, mended_ms: u64) -> Checked {
+        self.retry_until(mended_ms + AGREE_WITHIN_MS, |run| {
+            for node in run.world.node_ids() {
+                for person in 0..run.people.len() {
+                    let keys = run.people[person].recovery.clone();
+                    run.read_journal(node, person, &keys)
+                        .map_err(|why| format!("{why} (node {node})"))?;
+                }
+            }
+            Ok(())
         })
     }
 
@@ -233,4 +260,34 @@ impl Run {
 
 fn is_member(actor: &Actor, journal: &Journal) -> bool {
     actor.keys.as_ref().is_some_and(|keys| journal.is_member(keys.id()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Mode, World};
+
+    /// A story in which each of these nodes has been cut off from all others for a second.
+    fn cut_off(nodes: impl Fn(&World) -> Vec<u16>) -> Run {
+        let mut run = Run::new(Mode::Cluster, 0);
+        run.introduce_people();
+        nodes(&run.world).into_iter().for_each(|node| run.world.partition(&[node]));
+        run.wait(1_000);
+        run
+    }
+
+    #[test]
+    fn nodes_have_the_promised_time_to_serve_again() {
+        let mut run = cut_off(World::node_ids);
+        run.world.after(2_000, World::heal);
+        assert_eq!(run.start_afresh(run.world.now_ms()), Ok(()));
+    }
+
+    #[test]
+    fn one_node_that_is_back_too_late_is_noticed() {
+        let mut run = cut_off(|_| vec![3]);
+        run.world.after(AGREE_WITHIN_MS + 10_000, World::heal);
+        let why = run.await_every_node(run.world.now_ms()).unwrap_err();
+        assert!(why.starts_with("P4") && why.ends_with("(node 3)"), "{why}");
+    }
 }

@@ -1,14 +1,17 @@
 //! What the store really holds, read over connections of the simulator's own.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use lanternpost_identity::{AccountId, HolderKeys, Journal, MemoryKv};
 use lanternpost_wire::{
-    Answer, Body, ChatId, End, Filter, KeyRecord, NodeId, Read, Request, Stored,
+    Answer, Body, ChatId, End, Filter, Head, KeyRecord, NodeId, Read, Request, Stored,
 };
 
+use rand::seq::IndexedRandom;
+
 use super::{Checked, Run};
+use crate::World;
 
 /// Each conversation's entries, by position.
 pub(super) type Logs = BTreeMap<ChatId, BTreeMap<u64, Stored>>;
@@ -28,7 +31,7 @@ pub(super) fn while_member(
     log.values().filter(move |stored| {
         match &stored.entry.body {
             Body::Key(record) => member = record.roster.iter().any(|seat| seat.account == account),
-            Body::Leave if stored.entry.account == account => member = false,
+            Body::Leave | Body::LeaveAt { .. } if stored.entry.account == account => member = false,
             _ => {}
         }
         member
@@ -46,8 +49,8 @@ impl Run {
             let mut members = self.actors.values().filter_map(|actor| actor.keys.clone());
             let keys = members.find(|keys| journal.is_member(keys.id()));
             let keys = keys.ok_or_else(|| format!("P10: {} has no device", journal.name()))?;
-            for chat in self.list_chats(person, &keys)? {
-                for stored in self.read_log(person, &keys, chat)? {
+            for (chat, log) in logs_of(&mut self.world, self.people[person].account, &keys)? {
+                for stored in log {
                     let first = logs
                         .entry(chat)
                         .or_default()
@@ -71,7 +74,7 @@ impl Run {
     pub(super) fn audit_journals(&mut self) -> Checked<Vec<Journal>> {
         let people = 0..self.people.len();
         let read = |person: usize| {
-            let (node, keys) = (self.any_node(), self.people[person].recovery.clone());
+            let (node, keys) = (any_node(&mut self.world), self.people[person].recovery.clone());
             self.read_journal(node, person, &keys)
         };
         people.map(read).collect()
@@ -108,45 +111,56 @@ impl Run {
             }
         }
     }
+}
 
-    fn list_chats(&mut self, person: usize, keys: &HolderKeys) -> Checked<BTreeSet<ChatId>> {
-        let (node, account) = (self.any_node(), self.people[person].account);
-        match self.world.ask(node, account, keys, Request::Moved { cursor: Bytes::new() }) {
-            Ok(Answer::Moved(moved)) if moved.complete => {
-                Ok(moved.heads.iter().map(|head| head.chat).collect())
-            }
-            other => Err(unanswered(&other)),
+/// All that an account may read.
+pub(super) fn logs_of(
+    world: &mut World,
+    account: AccountId,
+    keys: &HolderKeys,
+) -> Checked<BTreeMap<ChatId, Vec<Stored>>> {
+    let node = any_node(world);
+    match world.ask(
+        node,
+        account,
+        keys,
+        Request::Moved { cursor: Bytes::new(), backlog_after_ms: None },
+    ) {
+        Ok(Answer::Moved(moved)) if moved.complete => {
+            let read = |head: &Head| Ok((head.chat, read_log(world, account, keys, head)?));
+            moved.heads.iter().map(read).collect()
         }
+        other => Err(unanswered(&other)),
     }
+}
 
-    fn read_log(&mut self, person: usize, keys: &HolderKeys, chat: ChatId) -> Checked<Vec<Stored>> {
-        let (node, account) = (self.any_node(), self.people[person].account);
-        let (mut entries, mut after) = (Vec::new(), 0);
-        loop {
-            let read = Read {
-                chat,
-                after,
-                until: u64::MAX,
-                from: End::Oldest,
-                filter: Filter::All,
-                limit: 1_000,
-            };
-            match self.world.ask(node, account, keys, Request::Read(read)) {
-                Ok(Answer::Page(page)) => {
-                    entries.extend(page.entries);
-                    if page.until >= page.head || page.until <= after {
-                        return Ok(entries);
-                    }
-                    after = page.until;
+fn read_log(
+    world: &mut World,
+    account: AccountId,
+    keys: &HolderKeys,
+    head: &Head,
+) -> Checked<Vec<Stored>> {
+    let (node, mut entries, mut after) = (any_node(world), Vec::new(), 0);
+    loop {
+        let (from, filter) = (End::Oldest, Filter::All);
+        let read = Read { chat: head.chat, after, until: u64::MAX, from, filter, limit: 1_000 };
+        match world.ask(node, account, keys, Request::Read(read)) {
+            // A replica that is behind will have caught up in a moment.
+            Ok(Answer::Page(page)) if page.head < head.seq => world.run_for(10),
+            Ok(Answer::Page(page)) => {
+                entries.extend(page.entries);
+                if page.until >= page.head || page.until <= after {
+                    return Ok(entries);
                 }
-                other => return Err(unanswered(&other)),
+                after = page.until;
             }
+            other => return Err(unanswered(&other)),
         }
     }
+}
 
-    fn any_node(&mut self) -> NodeId {
-        self.pick(&self.world.node_ids()).expect("a cluster has nodes")
-    }
+fn any_node(world: &mut World) -> NodeId {
+    *world.node_ids().choose(&mut world.rng).expect("a cluster has nodes")
 }
 
 fn unanswered(answer: &Result<Answer, lanternpost_wire::Failure>) -> String {

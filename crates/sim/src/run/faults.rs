@@ -1,12 +1,12 @@
 //! What goes wrong, and the mending of it.
 
 use lanternpost_client::Command;
-use lanternpost_replica::{Admin, DiskError, MemoryDisk};
+use lanternpost_replica::{Admin, DiskError, MemoryDisk, NodeId};
 use rand::RngExt;
 
 use super::ledger::{Hands, Intent};
 use super::{Mode, Run};
-use crate::{Weather, Who, World};
+use crate::{Drag, Weather, Who, World};
 
 impl Run {
     /// Each story turns on a few kinds of bad weather, so that no kind hides another.
@@ -34,7 +34,12 @@ impl Run {
         }
         match self.world.rng.random_range(0..17) {
             0..=3 => {
-                self.mark("a device crashed");
+                if self.world.chance(0.3) {
+                    self.mark("a device was stopped");
+                    self.world.stop(who);
+                } else {
+                    self.mark("a device crashed");
+                }
                 self.world.restart(who);
             }
             4..=5 => self.world.disconnect(who),
@@ -56,9 +61,14 @@ impl Run {
                 None => self.actor(who).backup = Some(self.world.storage(who).snapshot()),
                 Some(backup) => {
                     self.mark("a device was rewound");
+                    if self.world.chance(0.5) {
+                        self.world.stop(who);
+                    }
                     self.world.crash(who);
                     backup.fill_after(None);
-                    *self.world.storage(who) = backup;
+                    let other = std::mem::replace(self.world.storage(who), backup);
+                    // The other copy may have its turn again.
+                    self.actor(who).backup = self.world.chance(0.5).then_some(other);
                     self.forgets_what_it_showed(who);
                     self.new_life(who);
                 }
@@ -106,7 +116,7 @@ impl Run {
         let (ids, lasts_ms) = (self.world.node_ids(), self.duration_ms());
         let [id, other] = [(); 2].map(|()| ids[self.world.rng.random_range(0..ids.len())]);
         let start = move |world: &mut World| world.start_node(id);
-        match self.world.rng.random_range(0..20) {
+        match self.world.rng.random_range(0..24) {
             0..=2 => {
                 self.mark("a node was killed");
                 self.world.kill_node(id);
@@ -118,9 +128,18 @@ impl Run {
                 self.world.after(lasts_ms, start);
             }
             6 => {
-                self.mark("every node lost power");
+                let keeps_power = self.world.chance(0.3);
+                self.mark(if keeps_power {
+                    "every node was killed"
+                } else {
+                    "every node lost power"
+                });
                 for id in ids {
-                    self.world.cut_power(id);
+                    if keeps_power {
+                        self.world.kill_node(id)
+                    } else {
+                        self.world.cut_power(id)
+                    }
                     let down_ms = self.duration_ms();
                     self.world.after(down_ms, move |world| world.start_node(id));
                 }
@@ -140,6 +159,14 @@ impl Run {
                 self.world.set_blocked(id, other, true);
                 self.world.after(lasts_ms, World::heal);
             }
+            13 if id != other
+                && self.world.node(other).is_some_and(|it| it.host().map().is_some())
+                && self.world.chance(0.5) =>
+            {
+                self.mark("a node was given another's data");
+                self.world.start_on_disk_of(id, other);
+                self.world.after(lasts_ms, start);
+            }
             13 => self.world.reset_link(id, other),
             14 => {
                 self.mark("a node's disk filled");
@@ -157,11 +184,32 @@ impl Run {
                 self.world.admin(other, Admin::Drain(id));
                 self.world.after(4 * lasts_ms, move |world| world.admin(other, Admin::Resume(id)));
             }
+            20 => {
+                self.mark("a node's disk hung");
+                let disk = self.world.disk(id).clone();
+                disk.set_hung(true);
+                self.world.after(2 * lasts_ms, move |_| disk.set_hung(false));
+            }
+            21..=23 => self.slow_down(id, 1_000 + lasts_ms),
             _ => {
                 let skew_ms = self.skew_ms();
                 self.world.skew_clock(id, skew_ms);
             }
         }
+    }
+
+    pub(super) fn slow_down(&mut self, id: NodeId, lasts_ms: u64) {
+        self.mark("a node turned slow");
+        let (ms, none) = (self.pick_of(&[20, 100, 250, 900]), Drag::default());
+        let drag = self.pick_of(&[
+            Drag { disk_ms: ms, ..none },
+            Drag { delay_ms: ms, ..none },
+            Drag { loss: 0.1, ..none },
+            Drag { kbit_s: Some(2 * ms), ..none },
+            Drag { stutter_ms: Some((ms, ms + 50)), ..none },
+        ]);
+        self.world.set_drag(id, drag);
+        self.world.after(lasts_ms, move |world| world.set_drag(id, Drag::default()));
     }
 
     /// Seconds, days or years, either way.
@@ -173,10 +221,19 @@ impl Run {
     /// Once in a story, since three replicas promise to survive the loss of one.
     fn lose_a_disk(&mut self, down_ms: u64) {
         let Some((id, old)) = self.fragile.take() else { return };
+        let (is_empty, is_twin) = (self.world.chance(0.4), self.world.chance(0.4));
+        let disk = if is_empty { MemoryDisk::new() } else { old };
+        if is_twin {
+            self.mark(if is_empty { "a token was used again" } else { "a node ran twice" });
+            return self.world.start_twin(id, disk);
+        }
         self.world.kill_node(id);
-        let wiped = self.world.chance(0.5);
-        self.mark(if wiped { "a node's disk was wiped" } else { "a node's disk was rolled back" });
-        *self.world.disk(id) = if wiped { MemoryDisk::new() } else { old };
+        self.mark(if is_empty {
+            "a node's disk was wiped"
+        } else {
+            "a node's disk was rolled back"
+        });
+        *self.world.disk(id) = disk;
         self.world.after(down_ms, move |world| world.start_node(id));
     }
 
@@ -190,10 +247,19 @@ impl Run {
         self.world.note(format_args!("* all is mended"));
         (self.world.weather, self.world.timeout_ms) = (Weather::default(), 10_000);
         self.world.heal();
+        self.world.end_twins();
+        let lost_power = self.marks.keys().any(|mark| mark.ends_with("node lost power"));
+        if lost_power && self.fragile.is_none() {
+            // One disk forgot, and only an operator knows that those which lost power did not.
+            self.world.after(3_000, World::trust_disks);
+        }
         self.actors.values_mut().for_each(|actor| actor.tour = 0);
         for id in self.world.node_ids() {
             self.world.disk(id).set_fault(None);
+            self.world.disk(id).set_hung(false);
+            self.world.set_drag(id, Drag::default());
             self.world.set_frozen(id, false);
+            self.world.set_reachable(id, true);
             self.world.start_node(id);
         }
         for (who, hands) in

@@ -49,6 +49,8 @@ pub(super) struct Actor {
     pub rewinds: Vec<usize>,
     pub backup: Option<MemoryStorage>,
     pub removed: bool,
+    /// The proposals that it has made, or has been asked to sign.
+    pub signed: BTreeSet<lanternpost_identity::ProposalId>,
     /// How many more messages it sends, each anywhere, as soon as the one before has ended.
     pub tour: u32,
 }
@@ -56,7 +58,6 @@ pub(super) struct Actor {
 /// Send number `n` has the text `mn`.
 pub(super) struct Send {
     pub who: Who,
-    pub life: u32,
     pub chat: ChatId,
     pub begun: u64,
     /// When it was answered, and how. `None` for good if the device died first.
@@ -109,9 +110,11 @@ impl Run {
                     Request::Append(append) => {
                         let Append { entry, seals, hints, .. } = append.clone();
                         wire.entries.push(SavedEntry {
+                            bars: Vec::new(),
                             seq: 0,
                             prev_seq: 0,
                             at_ms: 0,
+                            hash: Default::default(),
                             entry,
                             hints,
                             seals,
@@ -217,10 +220,12 @@ impl Run {
             }
             (intent, Ok(Reply::Change(ChangeStatus::Pending(proposal)))) => {
                 self.mark("a proposal waited");
-                let id = self.actors[&who].id;
+                self.actor(who).signed.insert(proposal);
                 if let Some(signer) = self.pick_actor(|other| {
-                    other.person == person && other.is_active() && other.id != id
+                    other.person == person && other.is_active() && !other.signed.contains(&proposal)
                 }) {
+                    // The answer may name another id for the same change, so this one is noted now.
+                    self.actor(signer).signed.insert(proposal);
                     self.begin(signer, Command::Sign(proposal), intent);
                 }
             }

@@ -40,7 +40,11 @@ impl Liar {
                     page.facts.extend(self.forged.iter().filter(asked).cloned());
                 }
                 Answer::Secrets(secrets) => self.list(secrets),
-                Answer::Moved(moved) => self.list(&mut moved.heads),
+                Answer::Moved(moved) => {
+                    self.list(&mut moved.heads);
+                    self.list(&mut moved.backlog);
+                    moved.backlog.iter_mut().for_each(|stored| self.entry(stored));
+                }
                 Answer::Page(page) => {
                     self.list(&mut page.entries);
                     page.entries.iter_mut().for_each(|stored| self.entry(stored));
@@ -116,6 +120,7 @@ impl Liar {
 
 impl Run {
     pub(super) fn start_lying(&mut self) {
+        self.world.check_current(false);
         self.mark("the store lied throughout");
         let chance = self.pick_of(&[0.02, 0.1, 0.3]);
         self.lie(chance, Vec::new());
@@ -149,6 +154,7 @@ impl Run {
             .collect();
         // A cut is no message, so agreement on histories does not mean that every cut has come.
         members.iter().for_each(|(who, _)| self.world.sync(*who));
+        self.world.check_current(false);
         self.offer_messages(truth, person, &keys, &members)?;
         self.offer_facts(truth, person, &keys, &members)
     }
@@ -196,6 +202,7 @@ impl Run {
                 seq,
                 prev_seq,
                 at_ms: 0,
+                hash: Default::default(),
                 entry: entry.into(),
                 hints: Vec::new(),
                 seal: None,

@@ -133,7 +133,6 @@ impl Run {
                 (self.confirmed.clone(), self.removals_known_to(who).filter(|_| honest).collect());
             self.sends.push(Send {
                 who,
-                life: self.actors[&who].life,
                 chat,
                 begun,
                 answer: None,

@@ -57,6 +57,7 @@ struct Story {
 
 pub(super) fn play(seed: u64) -> Checked<Passed> {
     let mut story = Story::new(seed);
+    story.world.check_current(true);
     for number in 0..story.world.rng.random_range(30..90) {
         story.act(number);
         let most_ms = *[5, 50, 1_500].choose(&mut story.world.rng).unwrap_or(&0);
@@ -75,6 +76,7 @@ pub(super) fn play(seed: u64) -> Checked<Passed> {
         return Err("P4: devices are still repeating changes".into());
     }
     story.marks.insert("a change of members was repeated", repeats);
+    story.marks.insert("a device said \"current\", and was", story.world.current_claims());
     Ok(Passed { digest: story.world.digest(), marks: story.marks, agreed_ms: 0 })
 }
 
@@ -313,7 +315,7 @@ impl Truth {
         let creator = *self.creators.entry(entry.chat).or_insert(entry.account);
         let (added, gone) = match &entry.body {
             Body::Key(record) => (record.added.clone(), record.removed.clone()),
-            Body::Leave => (Vec::new(), vec![entry.account]),
+            Body::Leave | Body::LeaveAt { .. } => (Vec::new(), vec![entry.account]),
             _ => return,
         };
         self.handed_on.extend(gone.contains(&creator).then_some(entry.chat));

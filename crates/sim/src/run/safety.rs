@@ -10,6 +10,7 @@ use lanternpost_wire::Body;
 use super::audit::{Logs, Truth, key_record};
 use super::ledger::Actor;
 use super::{Checked, Run};
+use crate::SendOrder;
 
 /// Which send a message is, by its text.
 pub(super) fn send_number(message: &Message) -> Option<usize> {
@@ -35,7 +36,8 @@ impl Run {
     }
 
     fn check_shown(&self, events: &[Event]) -> Checked {
-        let (mut ids, mut shown) = (BTreeSet::new(), Vec::<usize>::new());
+        let (mut ids, mut texts, mut order) =
+            (BTreeSet::new(), BTreeSet::new(), SendOrder::default());
         let honest_store = self.wire.borrow().liar.is_none();
         for event in events {
             let Event::Chat(ChatEvent::Message(message)) = event else { continue };
@@ -60,19 +62,15 @@ impl Run {
             {
                 return Err(format!("P7: a message was shown as another's, or elsewhere: m{n}"));
             }
-            let overtook = |&other: &usize| {
-                let later = &self.sends[other];
-                let ordered = send.chat == later.chat
-                    || honest_store && send.life == later.life && send.saved_before(later.begun);
-                later.who == send.who && other >= n && ordered
-            };
-            if let Some(other) = shown.iter().copied().find(overtook) {
-                let within = if self.sends[other].chat == send.chat { "within" } else { "across" };
-                return Err(format!(
-                    "P8: out of order {within} conversations: m{other} before m{n}"
-                ));
+            if !texts.insert(n) {
+                return Err(format!("P8: a message was shown twice: m{n}"));
             }
-            shown.push(n);
+            // No two moments are equal, so the number only names the send.
+            let saved =
+                send.answer.as_ref().filter(|_| honest_store && send.saved_before(u64::MAX));
+            order
+                .show(send.who, send.chat, (send.begun, n), saved.map(|(at, _)| (*at, usize::MAX)))
+                .map_err(|late| format!("{late}: m{} before m{n}", late.by.1))?;
         }
         Ok(())
     }
@@ -130,7 +128,7 @@ impl Run {
 
     /// Entries written when a group had no members left, such as cuts, are given to no reader.
     fn everyone_can_read(&self, log: &BTreeMap<u64, lanternpost_wire::Stored>) -> bool {
-        !log.values().any(|stored| stored.entry.body == Body::Leave)
+        !log.values().any(|stored| stored.entry.body.leaves_by().is_some())
     }
 
     /// P5, P11: from the stored facts alone, each member opens every epoch that a key was sealed to.

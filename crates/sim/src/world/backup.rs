@@ -1,41 +1,186 @@
-//! Backing the cluster up, and founding it anew from a backup.
+//! Backing the cluster up with the product's own follower, and founding it anew from a backup.
+
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use lanternpost_replica::{DiskError, MemoryDisk};
+use lanternpost_node::Node;
+use lanternpost_node::backup::{Action, Ask, Catalog, Follower, Goal, LogLimit, Stretch};
+use lanternpost_replica::{Export, MemoryDisk, Restore, ShardId};
+use lanternpost_store::{Query, Reply};
+use lanternpost_wire::NodeId;
+use rand::RngExt;
 
 use super::World;
+use super::nodes::info;
 
-/// Every shard as of one instant.
+/// How long a follower waits for a frozen node.
+const TIMEOUT_MS: u64 = 5_000;
+
+/// A backup's folder, as far as it has been saved.
 #[derive(Clone)]
-pub struct Backup(Vec<Vec<Result<Bytes, DiskError>>>);
+pub struct Backup {
+    catalog: Catalog,
+    copies: BTreeMap<u64, Vec<Bytes>>,
+    /// Each shard's newest copy, with its inventory.
+    newest: BTreeMap<ShardId, (u64, Vec<Bytes>)>,
+    log: Vec<Stretch>,
+    cut_ms: u64,
+    before_fork: Option<Box<Self>>,
+}
+
+impl Backup {
+    /// When the round began that made its cut.
+    pub fn cut_ms(&self) -> u64 {
+        self.cut_ms
+    }
+
+    /// The shards that its cut leaves behind.
+    pub fn behind(&self) -> &[ShardId] {
+        self.catalog.cut.as_ref().map_or(&[], |cut| &cut.behind)
+    }
+
+    /// What it was when a shard was first found to have lost entries.
+    pub fn before_fork(&self) -> Option<&Self> {
+        self.before_fork.as_deref()
+    }
+
+    /// How many commands a restore would apply.
+    pub fn replayed(&self) -> usize {
+        let (mut commands, log) = (0, self.log.iter().cloned().map(Ok));
+        let cut = self.catalog.cut.as_ref().expect("the backup has a cut");
+        let count = |stretch: Stretch, _: &_| {
+            commands += stretch.entries.commands.len();
+            Ok(())
+        };
+        cut.walk(log, count).expect("the backup is whole");
+        commands
+    }
+
+    /// How many copies of shards it has begun.
+    pub fn copies(&self) -> u64 {
+        self.catalog.copies
+    }
+
+    /// Stores a copy as an increment on the shard's newest if it can, and gives its size in all.
+    fn add(&mut self, shard: ShardId, copy: u64, export: &Export) -> Option<u64> {
+        let on_top = self.newest.get(&shard).and_then(|(base, inventory)| {
+            Some((&self.copies[base][1..], export.increment(inventory.clone()).ok()??))
+        });
+        let (earlier, [increment, inventory]) =
+            on_top.or_else(|| Some((&[][..], export.increment(Vec::new()).ok()??)))?;
+        let chunks = [&[export.header()], earlier, &increment].concat();
+        let bytes = chunks.iter().map(|chunk| chunk.len() as u64).sum();
+        self.copies.insert(copy, chunks);
+        self.newest.insert(shard, (copy, inventory));
+        Some(bytes)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Backups {
+    /// By run.
+    running: BTreeMap<u64, Process>,
+    following: Option<u64>,
+    delays_ms: BTreeMap<NodeId, u64>,
+    least_log_bytes: Option<u64>,
+}
+
+struct Process {
+    follower: Follower,
+    folder: Backup,
+    unsaved: Vec<Stretch>,
+    round_ms: u64,
+    wake_ms: u64,
+    is_ready: bool,
+}
 
 impl World {
-    /// Takes a backup at the first instant at which every shard's leader can give one.
+    /// Takes a backup into a new folder.
     pub fn back_up(&mut self) -> Backup {
-        let mut backup = None;
-        self.run_until(20_000, |world| {
-            backup = (0..world.setup.shards).map(|shard| world.export(shard)).collect();
-            backup.is_some()
-        });
-        Backup(backup.expect("every shard has a leader"))
+        let run = self.start_backup(Goal::Once, None);
+        let is_done = self.run_until(20_000, |world| world.backups.running[&run].is_ready);
+        assert!(is_done, "the backup did not end");
+        self.backups.running.remove(&run).expect("it is running").folder
+    }
+
+    /// Starts a backup that follows, in `folder` or a new one, and lets no time pass.
+    pub fn start_following(&mut self, folder: Option<Backup>) {
+        assert!(self.backups.following.is_none(), "a backup is following already");
+        self.note(format_args!("the follower starts"));
+        self.backups.following = Some(self.start_backup(Goal::Follow, folder));
+    }
+
+    /// Starts a backup that follows in a new folder, and runs until it is ready.
+    pub fn follow(&mut self) {
+        self.start_following(None);
+        assert!(self.run_until(60_000, |world| world.is_followed()), "the backup is not ready");
+    }
+
+    /// Whether a follower runs, and has said that it is ready.
+    pub fn is_followed(&self) -> bool {
+        self.backups.following.is_some_and(|run| self.backups.running[&run].is_ready)
+    }
+
+    /// What the follower has saved.
+    pub fn backup_so_far(&self) -> Backup {
+        self.backups.running[&self.backups.following.expect("a backup follows")].folder.clone()
+    }
+
+    /// Kills the follower, and returns what it had saved.
+    pub fn stop_following(&mut self) -> Option<Backup> {
+        self.note(format_args!("the follower is killed"));
+        let run = self.backups.following.take()?;
+        Some(self.backups.running.remove(&run)?.folder)
+    }
+
+    /// Sets how much longer backups' questions take to reach a node.
+    pub fn delay_backups(&mut self, node: NodeId, delay_ms: u64) {
+        self.backups.delays_ms.insert(node, delay_ms);
+    }
+
+    /// Has later followers take fresh copies once their logs have outgrown the copies and `bytes`.
+    pub fn limit_backup_logs(&mut self, bytes: u64) {
+        self.backups.least_log_bytes = Some(bytes);
     }
 
     /// Loses every node, and founds the cluster from `backup` in a new era. No time passes.
     pub fn restore(&mut self, backup: &Backup) {
-        self.era += 1 << lanternpost_wire::ERA_SHIFT;
+        let restores = (self.era >> lanternpost_wire::ERA_SHIFT) + 1;
+        self.era = restores << lanternpost_wire::ERA_SHIFT | (self.unix_ms() / 1000);
         self.note(format_args!("the cluster is restored"));
+        self.currency.forget_store();
+        self.stop_following();
         self.node_ids().into_iter().for_each(|id| self.kill_node(id));
+        let cut = backup.catalog.cut.as_ref().expect("the backup has a cut");
         for id in self.node_ids() {
             let disk = MemoryDisk::new();
             if id <= self.setup.nodes {
-                let chunks = |shard: u16| backup.0[usize::from(shard)].clone().into_iter();
-                disk.disk()
-                    .restore(&self.node_config(id), self.era, &mut |shard| Box::new(chunks(shard)))
-                    .expect("memory does not fail");
+                let copy = |shard: u16| backup.copies[&cut.points[usize::from(shard)].copy].clone();
+                let (config, store) = (self.node_config(id), self.setup.store);
+                Restore::begin(disk.disk(), &config, &store, self.era, &mut |shard| {
+                    Box::new(copy(shard).into_iter().map(Ok))
+                })
+                .and_then(|restore| cut.replay(backup.log.iter().cloned().map(Ok), restore))
+                .expect("the backup is whole");
             }
             *self.disk(id) = disk;
             self.start_node(id);
         }
+    }
+
+    /// What a shard's leader holds, asked with no session and no time passing.
+    pub fn query(&mut self, query: &Query) -> Option<Reply> {
+        let shard = lanternpost_store::Placed::shard(query, self.setup.shards);
+        let leader = self.leader(shard)?;
+        let host = self.slot(leader).process.as_mut()?.node.host_mut();
+        host.read(shard, |machine, kv| machine.query(query, kv))?.finish().ok()
+    }
+
+    /// The node that says it leads a shard.
+    pub fn leader(&self, shard: ShardId) -> Option<NodeId> {
+        let leads =
+            |id: &u16| self.node(*id).is_some_and(|it| it.host().leader(shard) == Some(*id));
+        self.node_ids().into_iter().find(leads)
     }
 
     /// Every node's disk, once all is quiet.
@@ -46,7 +191,8 @@ impl World {
 
     /// Puts every node back on its old disk, with no new era to announce it.
     pub fn roll_back(&mut self, disks: Vec<MemoryDisk>) {
-        self.node_ids().into_iter().for_each(|node| self.kill_node(node));
+        self.currency.forget_store();
+        self.node_ids().into_iter().for_each(|node| self.reboot(node));
         for (node, disk) in self.node_ids().into_iter().zip(disks) {
             *self.disk(node) = disk;
             self.start_node(node);
@@ -54,10 +200,141 @@ impl World {
         self.run_for(20_000);
     }
 
-    fn export(&mut self, shard: u16) -> Option<Vec<Result<Bytes, DiskError>>> {
-        let leads =
-            |id: &u16| self.node(*id).is_some_and(|it| it.host().leader(shard) == Some(*id));
-        let leader = self.node_ids().into_iter().find(leads)?;
-        Some(self.slot(leader).process.as_mut()?.node.host_mut().export(shard)?.collect())
+    fn start_backup(&mut self, goal: Goal, folder: Option<Backup>) -> u64 {
+        let run = self.next_number();
+        let mut folder = folder.unwrap_or_else(|| Backup {
+            catalog: Catalog::new(run, self.era, self.setup.shards),
+            copies: BTreeMap::new(),
+            newest: BTreeMap::new(),
+            log: Vec::new(),
+            cut_ms: 0,
+            before_fork: None,
+        });
+        // As a real folder does, it forgets the copies whose numbers were never saved, and will be used again.
+        folder.newest.retain(|_, (copy, _)| *copy <= folder.catalog.copies);
+        let nodes = self.node_ids().into_iter().map(|id| (id, info(id).addr)).collect();
+        let mut follower = Follower::new(run, goal, folder.catalog.clone(), nodes);
+        if let Some(bytes) = self.backups.least_log_bytes {
+            follower.limit_log(LogLimit { least_bytes: bytes, part_of_copies: 1 });
+        }
+        let (unsaved, round_ms, wake_ms, is_ready) = (Vec::new(), 0, u64::MAX, false);
+        let process = Process { follower, folder, unsaved, round_ms, wake_ms, is_ready };
+        self.backups.running.insert(run, process);
+        self.drive_backup(run);
+        run
+    }
+
+    /// Gives `input` to a backup that is still running, and carries out what follows.
+    fn feed_backup(&mut self, run: u64, input: impl FnOnce(&mut Process)) {
+        self.backups.running.get_mut(&run).map(input);
+        self.drive_backup(run);
+    }
+
+    fn drive_backup(&mut self, run: u64) {
+        let now_ms = self.now_ms;
+        while let Some(process) = self.backups.running.get_mut(&run) {
+            match process.follower.next_action(now_ms) {
+                Some(Action::Ask(node, ask)) => {
+                    if matches!(ask, Ask::Mark(_)) {
+                        process.round_ms = now_ms;
+                    }
+                    self.ask_for_backup(run, node, ask);
+                }
+                Some(Action::Copy { node, shard, copy }) => self.copy(run, node, shard, copy),
+                Some(Action::Append(stretch)) => process.unsaved.push(stretch),
+                Some(Action::Save { catalog, is_current }) => {
+                    process.folder.log.append(&mut process.unsaved);
+                    process.folder.catalog = catalog;
+                    if is_current {
+                        process.folder.cut_ms = process.round_ms;
+                    }
+                }
+                Some(Action::Forked(_)) => {
+                    let folder = process.folder.clone();
+                    process.folder.before_fork.get_or_insert(folder.into());
+                }
+                Some(Action::Ready) => process.is_ready = true,
+                Some(Action::Outdated) => panic!("the backup is of an earlier era"),
+                None => {
+                    let wake_ms = process.follower.wake_at_ms();
+                    if std::mem::replace(&mut process.wake_ms, wake_ms) != wake_ms {
+                        self.after(wake_ms - now_ms, move |world| world.drive_backup(run));
+                    }
+                    return;
+                }
+            }
+        }
+    }
+
+    fn ask_for_backup(&mut self, run: u64, node: NodeId, ask: Ask) {
+        self.visit(
+            node,
+            |node| node.ask_for_backup(ask),
+            move |world, answering| {
+                let answer = answering.map(|answering| answering.run());
+                world.feed_backup(run, |process| match answer {
+                    Some(answer) => process.follower.answered(node, answer),
+                    None => process.follower.unanswered(node),
+                });
+            },
+        );
+    }
+
+    fn copy(&mut self, run: u64, node: NodeId, shard: ShardId, copy: u64) {
+        let reader = self.backups.running[&run].follower.reader();
+        self.visit(
+            node,
+            move |node| node.export(shard, reader),
+            move |world, export| {
+                let (export, pinned_by) = (export.flatten(), world.process(node).map(|it| it.run));
+                if let Some((pin, _)) = export {
+                    world.feed_backup(run, |process| process.follower.pinned(node, pin));
+                }
+                let most_ms =
+                    if world.chance(world.weather.late_inside * 10.0) { 1_000 } else { 2 };
+                let stream_ms = world.rng.random_range(0..most_ms);
+                world.after(stream_ms, move |world| {
+                    let is_alive = world.process(node).map(|it| it.run) == pinned_by;
+                    world.feed_backup(run, |process| {
+                        let export = export.filter(|_| is_alive);
+                        let bytes = export.and_then(|(_, it)| process.folder.add(shard, copy, &it));
+                        process.follower.copy_ended(node, bytes);
+                    });
+                });
+            },
+        );
+    }
+
+    /// An operator's order on its way to a node and back. `None` if the node is down or stays frozen.
+    fn visit<R: 'static>(
+        &mut self,
+        id: NodeId,
+        order: impl FnOnce(&mut Node) -> R + 'static,
+        then: impl FnOnce(&mut Self, Option<R>) + 'static,
+    ) {
+        let delay_ms = self.backups.delays_ms.get(&id).copied().unwrap_or(0);
+        let there_ms = delay_ms + self.latency_ms(self.weather.late_inside);
+        let deadline_ms = self.now_ms + TIMEOUT_MS;
+        self.after(there_ms, move |world| world.obey(id, deadline_ms, order, then));
+    }
+
+    fn obey<R: 'static>(
+        &mut self,
+        id: NodeId,
+        deadline_ms: u64,
+        order: impl FnOnce(&mut Node) -> R + 'static,
+        then: impl FnOnce(&mut Self, Option<R>) + 'static,
+    ) {
+        let is_patient = self.now_ms < deadline_ms;
+        let result = match &mut self.slot(id).process {
+            Some(process) if process.frozen.is_none() => Some(order(&mut process.node)),
+            Some(_) if is_patient => {
+                return self.after(20, move |world| world.obey(id, deadline_ms, order, then));
+            }
+            _ => None,
+        };
+        self.operate(id, |_| ());
+        let back_ms = self.latency_ms(self.weather.late_inside);
+        self.after(back_ms, move |world| then(world, result));
     }
 }

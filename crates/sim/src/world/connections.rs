@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use lanternpost_client::{Input, LinkId};
 use lanternpost_identity::{AccountId, HolderKeys};
-use lanternpost_node::{ConnId, Gate};
+use lanternpost_node::{ConnId, Gate, Parsed};
 use lanternpost_wire::{
     Answer, Call, Failure, FromNode, NodeId, Notice, Request, SignIn, decode, encode,
 };
@@ -43,6 +43,8 @@ pub(super) struct Connections {
     filter: Option<Filter>,
     held: Vec<super::Step>,
     dials: usize,
+    /// The nodes that devices can't reach, and the frames that wait for each.
+    unreachable: BTreeMap<NodeId, Vec<super::Step>>,
 }
 
 struct Connection {
@@ -50,6 +52,7 @@ struct Connection {
     device: Option<(Who, u64, LinkId)>,
     /// The node and its run, while the node has the connection.
     node: Option<(NodeId, u64)>,
+    far_end: NodeId,
     gate: Gate,
     /// When the last frame arrives, each way.
     last_ms: [u64; 2],
@@ -110,6 +113,18 @@ impl World {
         }
     }
 
+    /// Holds back all that passes between devices and a node, or lets it through again. Dials
+    /// there get no answer meanwhile.
+    pub fn set_reachable(&mut self, node: NodeId, reachable: bool) {
+        self.note(format_args!("node {node} reachable by devices: {reachable}"));
+        if reachable {
+            let held = self.connections.unreachable.remove(&node);
+            held.into_iter().flatten().for_each(|step| step(self));
+        } else {
+            self.connections.unreachable.entry(node).or_default();
+        }
+    }
+
     /// Says that pushes may have been missed on each connection where the weather lost one, as a
     /// node does that loses one.
     pub fn admit_lost_pushes(&mut self) {
@@ -162,6 +177,9 @@ impl World {
 
     pub(super) fn dial(&mut self, who: Who, run: u64, link: LinkId, node: NodeId) {
         self.connections.dials += 1;
+        if self.connections.unreachable.contains_key(&node) {
+            return;
+        }
         let Some((conn, binding)) = self.open(Some((who, run, link)), node) else {
             let delay_ms = self.latency_ms(self.weather.late);
             return self
@@ -195,6 +213,13 @@ impl World {
         self.transmit(conn, UP, verdict, may_overtake, step);
     }
 
+    /// Holds up a connection for as long as a slow node's next frame takes.
+    pub(super) fn hold_down(&mut self, from: NodeId, conn: ConnId, bytes: usize) {
+        let at_ms = self.now_ms + self.drag_ms(from, bytes);
+        let last_ms = &mut self.connection(conn).last_ms[DOWN];
+        *last_ms = at_ms.max(*last_ms);
+    }
+
     pub(super) fn send_down(&mut self, conn: ConnId, bytes: &[u8]) {
         self.witness(bytes);
         let mut frame: FromNode = decode(bytes).expect("a node's frame parses");
@@ -212,6 +237,7 @@ impl World {
             None
         };
         self.tears.watch(&frame, request.as_ref());
+        self.currency.on_sent(self.now_ms, who, &frame, request.as_ref());
         let mut verdict = filter
             .as_mut()
             .map_or(Verdict::Pass, |filter| filter(who, Frame::Down(&mut frame, request.as_ref())));
@@ -282,6 +308,7 @@ impl World {
         let connection = Connection {
             device,
             node: Some((node, run)),
+            far_end: node,
             gate: Gate::new(binding),
             last_ms: [0; 2],
             dead: false,
@@ -331,8 +358,13 @@ impl World {
         let connection = self.connection(conn);
         if !connection.dead {
             connection.last_ms[way] = connection.last_ms[way].max(now_ms + latency_ms);
-            let delay_ms = connection.last_ms[way] - now_ms;
-            self.after(delay_ms, step);
+            let (delay_ms, far_end) = (connection.last_ms[way] - now_ms, connection.far_end);
+            self.after(delay_ms, move |world| {
+                match world.connections.unreachable.get_mut(&far_end) {
+                    Some(held) => held.push(Box::new(step)),
+                    None => step(world),
+                }
+            });
         }
     }
 
@@ -341,11 +373,28 @@ impl World {
         match self.process(id).map(|process| process.run) {
             None => {}
             Some(new) if new != run => self.close_from_node(conn),
-            Some(_) => match self.connection(conn).gate.check(bytes) {
-                Ok(Some(call)) => self.feed_node(id, run, move |node| node.call(conn, call)),
+            Some(_) => match self.connection(conn).gate.parse(bytes) {
+                Ok(Some(call)) => self.let_in(conn, (id, run), call),
                 Ok(None) => {}
                 Err(_) => self.reset(conn),
             },
+        }
+    }
+
+    /// Takes a call past the node's door and the rest of its gate.
+    fn let_in(&mut self, conn: ConnId, (id, run): (NodeId, u64), call: Parsed) {
+        let now_ms = self.now_ms;
+        let awake = self.slot(id).process.as_mut().filter(|process| process.frozen.is_none());
+        match awake.and_then(|it| it.door.visit(now_ms, 0, it.node.is_full()).refusal(&call)) {
+            Some(failure) => self.send_down(
+                conn,
+                &encode(&FromNode::Answer { id: call.id(), result: Err(failure) }),
+            ),
+            None => {
+                for call in Gate::verify_batch(vec![call]) {
+                    self.feed_node(id, run, move |node| node.call(conn, call));
+                }
+            }
         }
     }
 

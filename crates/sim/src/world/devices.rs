@@ -16,7 +16,7 @@ pub struct Who(pub usize);
 
 /// A command that was started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Ticket(u64);
+pub struct Ticket(pub(super) u64);
 
 #[derive(Default)]
 pub(super) struct Devices {
@@ -31,6 +31,7 @@ struct Slot {
     process: Option<Process>,
     events: Vec<Event>,
     clock_skew_ms: i64,
+    has_stopped: bool,
 }
 
 struct Process {
@@ -82,6 +83,21 @@ impl World {
         self.close_all_of(who);
     }
 
+    /// Ends a device's process in good order, if it is running.
+    pub fn stop(&mut self, who: Who) {
+        if self.with_device(who, Device::stop).is_some() {
+            self.note(format_args!("d{} stops", who.0));
+            self.poll_device(who);
+            self.crash(who);
+            self.devices.slots[who.0].has_stopped = true;
+        }
+    }
+
+    /// Whether a device is down since it was [stopped](Self::stop).
+    pub fn has_stopped(&self, who: Who) -> bool {
+        self.devices.slots[who.0].has_stopped
+    }
+
     /// Starts a device again on its storage, first killing it if it is running. With a full disk
     /// it may stay down.
     pub fn restart(&mut self, who: Who) {
@@ -91,6 +107,7 @@ impl World {
         let cluster = ClusterFile { version: CLUSTER_FILE_VERSION, ca: String::new(), nodes };
         let (seed, now_ms, run) = (self.rng.random(), self.device_ms(who), self.next_number());
         let slot = &mut self.devices.slots[who.0];
+        slot.has_stopped = false;
         let opened = Device::open(
             Box::new(slot.storage.clone()),
             slot.config.clone(),
@@ -106,6 +123,7 @@ impl World {
             Err(error) => return self.note(format_args!("d{} can't start: {error}", who.0)),
         }
         self.note(format_args!("d{} starts", who.0));
+        self.currency.on_start(who);
         self.wake_device(who, self.now_ms);
     }
 
@@ -147,6 +165,7 @@ impl World {
     /// Starts a command, and lets no time pass.
     pub fn start(&mut self, who: Who, command: Command) -> Ticket {
         let (ticket, timeout_ms) = (Ticket(self.next_number()), self.timeout_ms);
+        self.currency.on_command(self.now_ms, ticket, &command);
         match &mut self.devices.slots[who.0].process {
             Some(process) => process.open.push(ticket),
             None => _ = self.devices.replies.insert(ticket, Err(Error::Closed)),
@@ -187,6 +206,9 @@ impl World {
 
     pub(super) fn feed_device(&mut self, who: Who, run: u64, input: Input) {
         if self.device_run(who) == Some(run) {
+            if let Input::Frame(_, frame) = &input {
+                self.currency.on_handed(who, frame);
+            }
             self.with_device(who, |device, now_ms| device.handle(now_ms, input));
         }
     }
@@ -210,6 +232,7 @@ impl World {
             self.wake_device(who, now_ms + wake_ms.saturating_sub(unix_ms).clamp(1, 3_600_000));
         }
         for output in outputs {
+            self.check_output(who, &output);
             match output {
                 Output::Dial { link, node } => self.dial(who, run, link, node.id),
                 Output::Send { link, frame } => self.send_up(who, link, frame),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use lanternpost_node::{Host, Node, Output, Time};
-use lanternpost_replica::{Admin, Disk, MemoryDisk, NodeInfo};
+use lanternpost_replica::{Admin, Disk, Job, MemoryDisk, NodeInfo, Outside};
 use lanternpost_wire::NodeId;
 use rand::RngExt;
 
@@ -11,25 +11,34 @@ use super::World;
 
 type Input = Box<dyn FnOnce(&mut Node)>;
 
+/// Machine `TWIN + n` runs under the name of node `n`. No device knows its address.
+pub(super) const TWIN: NodeId = 100;
+
 /// A machine.
 #[derive(Default)]
 pub(super) struct Slot {
     disk: MemoryDisk,
+    outside: Outside,
+    /// The era that `outside` is from. A restored cluster has new nodes.
+    era: u64,
     pub process: Option<Process>,
     clock_skew_ms: i64,
+    pub dragging: super::drag::Dragging,
 }
 
 /// One run of a node.
 pub(super) struct Process {
     pub node: Node,
+    pub door: lanternpost_node::Door,
     pub run: u64,
-    /// The number of its link to each peer.
+    /// The number of its link to each other machine.
     pub links: BTreeMap<NodeId, u64>,
     /// While it is frozen: what has come meanwhile.
     pub frozen: Option<Vec<Input>>,
     wake_ms: u64,
 }
 
+/// A node with no zone.
 pub(super) fn info(id: NodeId) -> NodeInfo {
     NodeInfo {
         id,
@@ -39,10 +48,32 @@ pub(super) fn info(id: NodeId) -> NodeInfo {
     }
 }
 
+fn cluster_key() -> lanternpost_crypto::Secret {
+    lanternpost_crypto::Secret::from_bytes([7; 32])
+}
+
 impl World {
+    /// An invitation, for a cluster that asks for one.
+    pub fn invite(&mut self) -> String {
+        lanternpost_node::Invitation::mint(&cluster_key(), None, None, &mut self.rng)
+    }
+
     /// Every node's number, running or not.
     pub fn node_ids(&self) -> Vec<NodeId> {
-        self.nodes.keys().copied().collect()
+        self.nodes.range(..TWIN).map(|(id, _)| *id).collect()
+    }
+
+    /// A node's zone, numbered from 0, if the cluster has any.
+    pub fn zone_of(&self, id: NodeId) -> Option<u16> {
+        (id - 1).checked_rem(self.setup.zones)
+    }
+
+    /// The nodes that share a zone with `id`, and `id` itself.
+    pub fn zone_around(&self, id: NodeId) -> Vec<NodeId> {
+        let zone = self.zone_of(id);
+        let shares =
+            |other: &NodeId| *other == id || zone.is_some() && self.zone_of(*other) == zone;
+        self.node_ids().into_iter().filter(shares).collect()
     }
 
     /// The node, if it is running.
@@ -60,7 +91,7 @@ impl World {
 
     /// Starts a new machine, which joins the cluster by itself.
     pub fn add_node(&mut self) -> NodeId {
-        let id = self.nodes.len() as NodeId + 1;
+        let id = self.node_ids().len() as NodeId + 1;
         self.nodes.insert(id, Slot::default());
         self.start_node(id);
         id
@@ -73,19 +104,67 @@ impl World {
         }
         self.note(format_args!("node {id} starts"));
         let config = self.node_config(id);
+        let miss_rate = self.setup.miss_rate;
+        self.slot(id).disk.set_miss_rate(miss_rate, config.seed);
         let disk: Disk = self.slot(id).disk.disk();
-        let host = match Host::open(config, self.setup.store, disk, self.now_ms) {
+        let era = self.era;
+        if std::mem::replace(&mut self.slot(id).era, era) != era {
+            self.slot(id).outside = Outside::default();
+        }
+        let outside = self.slot(id).outside.clone();
+        let host = match Host::open_with(config, self.setup.store, disk, outside, self.now_ms) {
             Ok(host) => host,
             Err(error) => return self.note(format_args!("node {id} can't open its disk: {error}")),
         };
         let node = Node::new(
-            lanternpost_node::Config { me: id, invitation_key: None, limits: self.setup.limits },
+            lanternpost_node::Config {
+                me: id % TWIN,
+                invitation_key: self.setup.invitations.then(cluster_key),
+                receipt_key: cluster_key(),
+                limits: self.setup.limits,
+            },
             host,
         );
         let run = self.next_number();
-        self.slot(id).process =
-            Some(Process { node, run, links: BTreeMap::new(), frozen: None, wake_ms: u64::MAX });
+        self.slot(id).process = Some(Process {
+            node,
+            door: Default::default(),
+            run,
+            links: BTreeMap::new(),
+            frozen: None,
+            wake_ms: u64::MAX,
+        });
         self.wake_node(id, self.now_ms);
+    }
+
+    /// Starts a second process as node `id`, on another machine.
+    pub fn start_twin(&mut self, id: NodeId, disk: MemoryDisk) {
+        self.nodes.insert(TWIN + id, Slot { disk, ..Slot::default() });
+        self.start_node(TWIN + id);
+    }
+
+    /// Kills every twin.
+    pub fn end_twins(&mut self) {
+        let twins: Vec<_> = self.nodes.range(TWIN..).map(|(id, _)| *id).collect();
+        twins.into_iter().for_each(|twin| self.kill_node(twin));
+    }
+
+    /// Kills node `id`, and tries to start it once on a copy of node `other`'s disk.
+    pub fn start_on_disk_of(&mut self, id: NodeId, other: NodeId) {
+        self.kill_node(id);
+        let theirs = self.disk(other).copy();
+        let own = std::mem::replace(self.disk(id), theirs);
+        self.start_node(id);
+        assert!(self.node(id).is_none(), "node {id} runs on the data of node {other}");
+        *self.disk(id) = own;
+    }
+
+    /// Gives every node an operator's word that the disks will do.
+    pub fn trust_disks(&mut self) {
+        self.note(format_args!("an operator trusts the disks"));
+        for id in self.node_ids() {
+            self.operate(id, |node| node.host_mut().trust_disk(&[]));
+        }
     }
 
     /// Ends a node's process. Its connections are reset, and all that it wrote stays.
@@ -96,11 +175,18 @@ impl World {
         self.reset_connections_to(id);
     }
 
+    /// Kills a node, and loses its machine's count of its writes.
+    pub(super) fn reboot(&mut self, id: NodeId) {
+        self.kill_node(id);
+        self.slot(id).outside = self.slot(id).outside.rebooted();
+    }
+
     /// Cuts a node's power. It falls silent, and loses the writes that were not synced.
     pub fn cut_power(&mut self, id: NodeId) {
         self.note(format_args!("node {id} loses power"));
         self.slot(id).process = None;
         self.slot(id).disk.power_loss();
+        self.slot(id).outside = self.slot(id).outside.rebooted();
     }
 
     /// Freezes a running node, or wakes it.
@@ -140,8 +226,12 @@ impl World {
     }
 
     pub(super) fn node_config(&mut self, id: NodeId) -> lanternpost_replica::Config {
+        let info = |id| NodeInfo {
+            zone: self.zone_of(id).map(|zone| format!("zone{zone}")).unwrap_or_default(),
+            ..info(id)
+        };
         lanternpost_replica::Config {
-            me: info(id),
+            me: info(id % TWIN),
             founders: (1..=self.setup.nodes).map(info).collect(),
             shards: self.setup.shards,
             replicas: self.setup.replicas,
@@ -201,16 +291,33 @@ impl World {
         self.wake_node(id, wake_ms);
         for output in outputs {
             match output {
-                Output::ToDevice { conn, frame } => self.send_down(conn, &frame),
-                Output::Close(conn) => self.close_from_node(conn),
-                Output::ToPeer { to, channel, frame, .. } => {
-                    self.send_to_peer(id, to, channel, frame)
+                Output::ToDevice { conn, frame } => {
+                    self.hold_down(id, conn, frame.len());
+                    self.send_down(conn, &frame)
                 }
-                Output::Job(job) => self.work(id, run, || job.run(), Node::job_done),
+                Output::Close(conn) => self.close_from_node(conn),
+                Output::ToPeer { to, channel, frame, priority } => {
+                    self.send_to_peer((id, to), channel, frame, priority)
+                }
+                Output::Job(job) => match self.slot(id).dragging.drag.disk_ms {
+                    ms if ms > 0 && job.writes() => {
+                        self.after(ms, move |world| world.start_job(id, run, job))
+                    }
+                    _ => self.start_job(id, run, job),
+                },
                 Output::Read(read) => self.work(id, run, || read.run(), Node::read_done),
                 Output::Fatal(_) => return self.kill_node(id),
                 Output::MapChanged | Output::AdminDone { .. } => {}
             }
+        }
+    }
+
+    /// A write waits for as long as the disk is hung.
+    fn start_job(&mut self, id: NodeId, run: u64, job: Job) {
+        if job.writes() && self.slot(id).disk.is_hung() {
+            self.after(20, move |world| world.start_job(id, run, job));
+        } else {
+            self.work(id, run, || job.run(), Node::job_done);
         }
     }
 

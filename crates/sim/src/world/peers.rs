@@ -1,13 +1,15 @@
 //! The links between nodes. Like TCP, a link delivers in order or breaks, and a partition holds its
-//! frames back until it heals or the link times out.
+//! frames back until it heals or the link times out. Bulk frames have a connection of their own, on
+//! which they can be late but never early.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use lanternpost_node::Channel;
+use lanternpost_node::{Channel, Priority};
 use lanternpost_wire::NodeId;
 
 use super::World;
+use super::nodes::TWIN;
 
 const REDIAL_MS: u64 = 100;
 /// How long a link may stay silent before its ends give it up.
@@ -19,11 +21,24 @@ pub(super) struct Peers(BTreeMap<(NodeId, NodeId), Route>);
 
 #[derive(Default)]
 struct Route {
-    last_arrival_ms: u64,
+    /// The connection for frames that are not bulk, and the other.
+    pipes: [Pipe; 2],
     blocked: bool,
     silent_since_ms: Option<u64>,
     held: Vec<(u64, Channel, Bytes)>,
+    urgent_frames: u64,
 }
+
+#[derive(Default)]
+struct Pipe {
+    last_arrival_ms: u64,
+    /// The frames on their way, each with its link, and how many have come before them.
+    flying: VecDeque<(u64, Channel, Bytes)>,
+    landed: usize,
+}
+
+const LIVE: usize = 0;
+const BULK: usize = 1;
 
 impl World {
     /// Stops what `from` sends from reaching `to`, or lets it through again.
@@ -50,6 +65,11 @@ impl World {
         self.pairs().into_iter().for_each(|(a, b)| self.set_blocked(a, b, false));
     }
 
+    /// How many frames between nodes have been worth a packet of their own.
+    pub fn urgent_frames(&self) -> u64 {
+        self.peers.0.values().map(|route| route.urgent_frames).sum()
+    }
+
     /// Resets the link between two nodes. They soon dial again.
     pub fn reset_link(&mut self, a: NodeId, b: NodeId) {
         self.drop_link(a, b);
@@ -57,11 +77,11 @@ impl World {
     }
 
     pub(super) fn reset_links_of(&mut self, dead: NodeId) {
-        for peer in self.node_ids() {
+        for peer in self.nodes.keys().copied().collect::<Vec<_>>() {
             let (link, now_ms) = (self.link_at(peer, dead), self.now_ms);
             let route = self.route(dead, peer);
             if !route.blocked {
-                let delay_ms = route.last_arrival_ms.saturating_sub(now_ms) + 1;
+                let delay_ms = route.pipes[LIVE].last_arrival_ms.saturating_sub(now_ms) + 1;
                 self.after(delay_ms, move |world| {
                     if world.link_at(peer, dead) == link {
                         world.drop_link(peer, dead);
@@ -91,33 +111,86 @@ impl World {
             if !linked
                 && self
                     .node(a)
-                    .is_some_and(|node| node.host().peers().iter().any(|peer| peer.id == b))
+                    .is_some_and(|node| node.host().peers().iter().any(|peer| peer.id == b % TWIN))
+                && self.make_way(a, b)
+                && self.make_way(b, a)
             {
                 self.reset_link(a, b);
                 let link = self.next_number();
                 for (at, peer) in [(a, b), (b, a)] {
                     self.slot(at).process.as_mut().map(|process| process.links.insert(peer, link));
-                    self.operate(at, move |node| node.link_up(peer));
+                    self.operate(at, move |node| node.link_up(peer % TWIN));
                 }
             }
         }
         self.after(REDIAL_MS, Self::mend_links);
     }
 
+    /// The machine at the other end of a machine's link to the node named `peer`.
+    fn far_end(&self, machine: NodeId, peer: NodeId) -> Option<NodeId> {
+        [peer, TWIN + peer].into_iter().find(|end| self.link_at(machine, *end).is_some())
+    }
+
+    /// A node has one link to each name, which twins take from each other now and then.
+    fn make_way(&mut self, at: NodeId, newcomer: NodeId) -> bool {
+        let Some(other) = self.far_end(at, newcomer % TWIN).filter(|it| *it != newcomer) else {
+            return true;
+        };
+        let gives_way = self.process(other).is_none() || self.chance(0.2);
+        if gives_way {
+            self.reset_link(at, other);
+        }
+        gives_way
+    }
+
     pub(super) fn send_to_peer(
         &mut self,
-        from: NodeId,
-        to: NodeId,
+        (from, to): (NodeId, NodeId),
         channel: Channel,
         frame: Bytes,
+        priority: Priority,
     ) {
+        let to = self.far_end(from, to).unwrap_or(to);
         let Some(link) = self.link_at(from, to) else { return };
         self.witness(&frame);
         let (now_ms, latency_ms) = (self.now_ms, self.latency_ms(self.weather.late_inside));
-        let route = self.route(from, to);
-        route.last_arrival_ms = route.last_arrival_ms.max(now_ms + latency_ms);
-        let delay_ms = route.last_arrival_ms - now_ms;
-        self.after(delay_ms, move |world| world.arrive(from, to, link, channel, frame));
+        let (which, drag_ms) = match priority {
+            Priority::Bulk => (BULK, self.bulk_drag_ms(from, frame.len())),
+            _ => (LIVE, self.drag_ms(from, frame.len())),
+        };
+        let Route { pipes, urgent_frames, .. } = self.route(from, to);
+        *urgent_frames += u64::from(priority == Priority::Urgent);
+        let at_ms = pipes[LIVE].last_arrival_ms.max(now_ms + latency_ms + drag_ms);
+        let pipe = &mut pipes[which];
+        pipe.last_arrival_ms = pipe.last_arrival_ms.max(at_ms);
+        let delay_ms = pipe.last_arrival_ms - now_ms;
+        pipe.flying.push_back((link, channel, frame));
+        let sent = pipe.landed + pipe.flying.len();
+        self.after(delay_ms, move |world| world.land((from, to), which, sent));
+    }
+
+    /// A machine's link is quick again, so what had queued up behind it arrives now.
+    pub(super) fn drain_links_of(&mut self, from: NodeId) {
+        for to in self.nodes.keys().copied().collect::<Vec<_>>() {
+            for which in [LIVE, BULK] {
+                let now_ms = self.now_ms;
+                let pipe = &mut self.route(from, to).pipes[which];
+                pipe.last_arrival_ms = now_ms;
+                let sent = pipe.landed + pipe.flying.len();
+                self.land((from, to), which, sent);
+            }
+        }
+    }
+
+    /// Delivers the first `sent` frames of a connection, unless they have come already.
+    fn land(&mut self, (from, to): (NodeId, NodeId), which: usize, sent: usize) {
+        while let pipe = &mut self.route(from, to).pipes[which]
+            && pipe.landed < sent
+            && let Some((link, channel, frame)) = pipe.flying.pop_front()
+        {
+            pipe.landed += 1;
+            self.arrive(from, to, link, channel, frame);
+        }
     }
 
     fn arrive(&mut self, from: NodeId, to: NodeId, link: u64, channel: Channel, frame: Bytes) {
@@ -126,14 +199,14 @@ impl World {
         }
         match self.route(from, to) {
             route if route.blocked => route.held.push((link, channel, frame)),
-            _ => self.operate(to, move |node| node.peer_frame(from, channel, frame)),
+            _ => self.operate(to, move |node| node.peer_frame(from % TWIN, channel, frame)),
         }
     }
 
     fn drop_link(&mut self, at: NodeId, peer: NodeId) {
         if self.slot(at).process.as_mut().and_then(|process| process.links.remove(&peer)).is_some()
         {
-            self.operate(at, move |node| node.link_down(peer));
+            self.operate(at, move |node| node.link_down(peer % TWIN));
         }
     }
 
@@ -147,6 +220,9 @@ impl World {
 
     fn pairs(&self) -> Vec<(NodeId, NodeId)> {
         let ids = || self.nodes.keys().copied();
-        ids().flat_map(|a| ids().map(move |b| (a, b))).filter(|(a, b)| a != b).collect()
+        ids()
+            .flat_map(|a| ids().map(move |b| (a, b)))
+            .filter(|(a, b)| a % TWIN != b % TWIN)
+            .collect()
     }
 }

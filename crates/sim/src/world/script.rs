@@ -109,19 +109,16 @@ impl World {
     pub fn create_group(&mut self, who: Who, title: &str, names: &[&str]) -> ChatId {
         let people = names.iter().map(|name| Person::Name((*name).to_owned())).collect();
         let command = Command::Chat(ChatCommand::CreateGroup { title: title.to_owned(), people });
-        expect!(self.call(who, command), Reply::Chat(ChatReply::Chat(chat)) => chat)
+        let chat = expect!(self.call(who, command), Reply::Chat(ChatReply::Chat(chat)) => chat);
+        self.titles.entry(title.to_owned()).or_insert(chat);
+        chat
     }
 
-    /// Starts a send to `chat` (`@name`, a title or an id), and lets no time pass.
+    /// Starts a send to `chat` (`@name`, a title or an id), and lets no time pass. The title of
+    /// a group that the script made stands for its id, so that the sender need not accept it first.
     pub fn start_send(&mut self, who: Who, chat: &str, text: &str) -> Ticket {
-        self.start(
-            who,
-            Command::Chat(ChatCommand::Send {
-                chat: chat_ref(chat),
-                content: text.into(),
-                key: None,
-            }),
-        )
+        let chat = self.titles.get(chat).map_or_else(|| chat_ref(chat), |id| ChatRef::Id(*id));
+        self.start(who, Command::Chat(ChatCommand::Send { chat, content: text.into(), key: None }))
     }
 
     /// Runs until a send ends.
@@ -155,6 +152,12 @@ impl World {
     /// The texts of a conversation once the device has synced, with `?` for anything else.
     pub fn texts(&mut self, who: Who, chat: &str) -> Vec<String> {
         self.sync(who);
+        self.history(who, chat).iter().map(text_of).collect()
+    }
+
+    /// As [`texts`](Self::texts), for a device whose sync must end with something held back.
+    pub fn texts_while_holding(&mut self, who: Who, chat: &str) -> Vec<String> {
+        assert_eq!(self.call(who, Command::Sync).err(), Some(Error::Held));
         self.history(who, chat).iter().map(text_of).collect()
     }
 

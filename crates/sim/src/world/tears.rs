@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use lanternpost_wire::{Answer, Body, ChatId, FromNode, Origin, Request};
+use lanternpost_wire::{Answer, Body, ChatId, Checkpoint, FromNode, Origin, Request};
 use rand::RngExt;
 
 use super::World;
@@ -11,7 +11,7 @@ use super::World;
 /// The last place that each one-to-one conversation is known to have reached. A group's is not
 /// kept, since it is not for every reader to know.
 #[derive(Default)]
-pub(super) struct Tears(BTreeMap<ChatId, u64>);
+pub(super) struct Tears(BTreeMap<ChatId, Checkpoint>);
 
 impl Tears {
     /// Learns from a node's answer to `request`.
@@ -22,7 +22,8 @@ impl Tears {
             if matches!(&append.entry.body, Body::Key(record) if record.origin == Origin::Direct) {
                 self.0.entry(append.entry.chat).or_default();
             }
-            self.0.entry(append.entry.chat).and_modify(|head| *head = saved.seq.max(*head));
+            let end = Checkpoint { seq: saved.seq, hash: saved.hash };
+            self.0.entry(append.entry.chat).and_modify(|head| *head = end.max(*head));
         }
     }
 }
@@ -38,8 +39,8 @@ impl World {
     pub(super) fn tear(&mut self, frame: &mut FromNode) {
         let FromNode::Answer { result: Ok(Answer::Moved(moved)), .. } = frame else { return };
         for head in &mut moved.heads {
-            if let Some(&seq) = self.tears.0.get(&head.chat).filter(|_| self.rng.random()) {
-                head.seq = seq.max(head.seq);
+            if let Some(&end) = self.tears.0.get(&head.chat).filter(|_| self.rng.random()) {
+                Checkpoint { seq: head.seq, hash: head.hash } = end.max(head.end());
             }
         }
     }

@@ -97,9 +97,40 @@ fn a_device_can_remove_itself_and_the_others_settle() {
     world.sign_up("bob");
     world.say(b, "@bob", "goodbye");
     let remove = removal(&mut world, b);
-    assert_eq!(change_status(world.call(b, remove)), Ok(ChangeStatus::Removing));
+    assert_eq!(change_status(world.call(b, remove)), Ok(ChangeStatus::Done));
     assert_agree(&mut world, &[a]);
     assert_eq!(world.texts(a, "@bob"), ["goodbye"]);
+}
+
+#[test]
+fn a_removal_is_finished_after_a_restart_even_if_the_sign_in_is_answered_from_before_it() {
+    let (mut world, [a, b], _) = ada_with(5);
+    let (bob, _) = world.sign_up("bob");
+    world.say(b, "@bob", "goodbye");
+    world.filter(|_, frame| match frame {
+        Frame::Up(call) if matches!(call.request, Request::Removal) => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    let remove = removal(&mut world, b);
+    assert_eq!(change_status(world.call(b, remove)), Ok(ChangeStatus::Done));
+    world.run_for(2_000);
+    assert!(world.status(a).removing);
+    world.crash(a);
+    // With no majority, the answer comes from a replica that has only the first two facts.
+    world.filter(move |who, frame| {
+        if let Frame::Down(FromNode::Answer { result: Ok(Answer::Welcome(welcome)), .. }, _) = frame
+            && who == a
+        {
+            (welcome.current, welcome.facts, welcome.removing) = (false, 2, false);
+        }
+        Verdict::Pass
+    });
+    world.restart(a);
+    world.run_for(5_000);
+    world.rebuild(bob);
+    world.run_for(5_000);
+    assert_eq!(world.history(bob, "@ada").len(), 1, "the removed device's chain has no cut");
+    assert!(!world.status(a).removing);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! A device's account and connection, on real nodes in virtual time.
 
+mod bars;
 mod changes;
 mod joining;
 mod offers;
@@ -7,6 +8,7 @@ mod races;
 mod recovery;
 mod restores;
 mod session;
+mod thieves;
 
 use lanternpost_client::{ChangeStatus, Command, DeviceId, Error, Event, Reply, Status};
 use lanternpost_sim::{Frame, Verdict, Who, World};
@@ -56,7 +58,7 @@ fn assert_agree(world: &mut World, members: &[Who]) -> Status {
     let mut ids: Vec<_> = members.iter().map(|who| id(world, *who)).collect();
     ids.sort();
     let first = world.status(members[0]);
-    assert!(first.key_check.is_some() && first.current && !first.removing, "{first:?}");
+    assert!(first.key_check.is_some() && first.account_current && !first.removing, "{first:?}");
     for who in members {
         let status = world.status(*who);
         assert_eq!(

@@ -86,7 +86,7 @@ fn a_link_ends_with_one_grant_whichever_answer_is_lost() {
         // Her own catching up may be what lost its answer. She must get over that unasked, once
         // she has given up on the link. With the wait to agree, that is 30 s at most.
         let is_current = |world: &mut World| {
-            matches!(world.call(ada, Command::LocalStatus), Ok(Reply::Status(it)) if it.current)
+            matches!(world.call(ada, Command::LocalStatus), Ok(Reply::Status(it)) if it.account_current)
         };
         let mut waited_ms = 0;
         while !is_current(&mut world) {
@@ -94,6 +94,13 @@ fn a_link_ends_with_one_grant_whichever_answer_is_lost() {
             assert!(waited_ms <= 27_000, "answer {lost} was lost, and she is still behind");
             world.run_for(500);
         }
+        // The answer may also be one that she is current without, but then she lacks nothing.
+        let [hers, its] = [ada, phone].map(|who| match world.call(who, Command::LocalStatus) {
+            Ok(Reply::Status(it)) => (it.epoch, it.root, it.key_check, it.members),
+            other => panic!("no status: {other:?}"),
+        });
+        assert_eq!(hers, its, "answer {lost} was lost");
+        world.run_for(27_000 - waited_ms);
         assert_eq!(assert_agree(&mut world, &[ada, phone]).epoch, 1);
         !was_lost
     });

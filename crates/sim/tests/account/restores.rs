@@ -6,7 +6,7 @@ use std::rc::Rc;
 use lanternpost_client::{ChangeStatus, Command, Event, SendStatus, Warning};
 use lanternpost_identity::{Change, FullFact};
 use lanternpost_sim::{Backup, Frame, Verdict, Who, World};
-use lanternpost_wire::{Denial, FromNode, Request};
+use lanternpost_wire::{Answer, Denial, FromNode, Request};
 
 use crate::races::Loot;
 use crate::{ada_with, assert_agree, count_events, id};
@@ -62,6 +62,13 @@ fn restore(world: &mut World, backup: &Backup) {
     world.run_for(20_000);
 }
 
+/// Lets a removal that `who` has asked for alone become final.
+fn wait_out(world: &mut World, who: Who) {
+    world.skip(lanternpost_wire::limits::REMOVAL_WAIT_MS);
+    world.run_for(2_000);
+    world.sync(who);
+}
+
 /// Asserts that `stolen` is shut out, and that `bob` and `member` can write to each other.
 fn assert_removal_holds(world: &mut World, stolen: Who, member: Who, bob: Who) {
     world.restart(stolen);
@@ -95,6 +102,7 @@ fn a_lost_removal_whose_author_is_gone_comes_back_from_another_member() {
     assert_eq!((after.root, after.removing), (before.root, false));
     assert_removal_holds(&mut world, stolen, b, bob);
     world.change(&[b], Command::Remove(vec![gone]));
+    wait_out(&mut world, b);
     let new = world.link(&[b]);
     assert_eq!(world.texts(new, "@bob"), ["kept", "after", "reply"]);
 }
@@ -132,15 +140,66 @@ fn a_lost_removal_that_no_member_holds_is_made_again() {
     [sleeper, stolen].into_iter().for_each(|who| world.crash(who));
     world.change(&[a], Command::Remove(vec![stolen_id]));
     world.say(bob, "@ada", "lost by the store");
-    world.crash(a);
+    [a, bob].into_iter().for_each(|who| world.crash(who));
 
     restore(&mut world, &backup);
     world.restart(sleeper);
     world.change(&[sleeper], Command::Remove(vec![stolen_id]));
-    // The new removal does not descend from the one that bob holds.
-    assert_ne!(world.send(bob, "@ada", "held back").status, SendStatus::Saved);
-    world.rebuild(bob);
+    // The new removal does not descend from the one that bob holds, and need not.
+    wait_out(&mut world, sleeper);
+    world.restart(bob);
     assert_removal_holds(&mut world, stolen, sleeper, bob);
+}
+
+#[test]
+fn a_lost_removal_that_no_member_holds_comes_back_from_a_contact() {
+    let (mut world, [a, sleeper, stolen], _) = ada_with(10);
+    let (bob, _) = world.sign_up("bob");
+    world.say(stolen, "@bob", "kept");
+    let backup = world.back_up();
+    let stolen_id = id(&mut world, stolen);
+    [sleeper, stolen].into_iter().for_each(|who| world.crash(who));
+    world.change(&[a], Command::Remove(vec![stolen_id]));
+    world.say(bob, "@ada", "lost by the store");
+    world.crash(a);
+
+    restore(&mut world, &backup);
+    assert_ne!(world.send(bob, "@ada", "under the old key").status, SendStatus::Saved);
+    world.restart(stolen);
+    assert!(world.status(stolen).removed);
+    world.restart(sleeper);
+    world.run_for(3_000);
+    assert_eq!(
+        count_events(&world, sleeper, |it| matches!(
+            it,
+            Event::Warning(Warning::SpoiledEpoch { .. })
+        )),
+        0
+    );
+    assert_removal_holds(&mut world, stolen, sleeper, bob);
+}
+
+#[test]
+fn facts_that_a_contact_gave_back_get_their_secrets_from_a_member() {
+    let (mut world, [a, stolen], shares) = ada_with(16);
+    let (bob, _) = world.sign_up("bob");
+    world.say(a, "@bob", "kept");
+    let backup = world.back_up();
+    world.remove(&[a], stolen);
+    world.say(bob, "@ada", "lost by the store");
+    let (before, (account, keys)) = (world.status(a), world.keys(a));
+    [a, stolen].into_iter().for_each(|who| world.crash(who));
+
+    restore(&mut world, &backup);
+    assert_ne!(world.send(bob, "@ada", "no key is published").status, SendStatus::Saved);
+    let removal = world.ask(1, account, &keys, Request::Removal);
+    assert!(matches!(removal, Ok(Answer::Removal(it)) if it.facts == 3 && it.unsettled));
+    world.restart(a);
+    assert_eq!(assert_agree(&mut world, &[a]).root, before.root);
+    assert_removal_holds(&mut world, stolen, a, bob);
+    world.crash(bob);
+    let heir = world.recover(&shares);
+    assert_eq!(world.texts(heir, "@bob"), ["kept", "after", "reply"]);
 }
 
 #[test]
@@ -170,7 +229,7 @@ fn a_lost_recovery_stands_although_the_thief_writes_first_after_the_restore() {
     world.crash(stolen);
     let heir = world.recover(&shares);
     world.say(bob, "@ada", "lost by the store");
-    world.crash(heir);
+    [heir, bob].into_iter().for_each(|who| world.crash(who));
 
     restore(&mut world, &backup);
     world.restart(stolen);
@@ -180,6 +239,7 @@ fn a_lost_recovery_stands_although_the_thief_writes_first_after_the_restore() {
     world.run_for(10_000);
     assert_agree(&mut world, &[heir]);
     assert!(world.status(accomplice).removed);
+    world.restart(bob);
     assert_removal_holds(&mut world, stolen, heir, bob);
 }
 
@@ -242,5 +302,93 @@ fn a_process_that_lives_for_one_command_gives_the_lost_facts_back() {
         world.crash(ada);
         world.restart(stolen);
         assert!(world.status(stolen).removed);
+    }
+}
+
+#[test]
+fn a_removal_that_comes_back_after_its_cut_was_lost_is_finished_again() {
+    let (mut world, [ada, stolen], _) = ada_with(17);
+    let (bob, _) = world.sign_up("bob");
+    world.say(stolen, "@bob", "kept");
+    let backup = world.back_up();
+    world.remove(&[ada], stolen);
+    world.say(bob, "@ada", "lost by the store");
+    world.crash(stolen);
+    world.run_for(3_000);
+    // The removal comes back only once ada has settled on a node, so no sign-in tells her of it.
+    world.filter(|_, frame| match frame {
+        Frame::Up(call) if matches!(call.request, Request::GiveBack(_)) => Verdict::Hold,
+        _ => Verdict::Pass,
+    });
+    restore(&mut world, &backup);
+    world.release();
+    world.run_for(2_000);
+    let (account, keys) = world.keys(ada);
+    let removal = world.ask(1, account, &keys, Request::Removal);
+    assert!(matches!(removal, Ok(Answer::Removal(it)) if it.facts == 3 && it.is_confirmed()));
+    assert_removal_holds(&mut world, stolen, ada, bob);
+}
+
+#[test]
+fn a_device_that_holds_a_lost_fact_without_its_secrets_carries_on() {
+    let days = [0, 2 * lanternpost_wire::limits::REMOVAL_WAIT_MS];
+    for (away_ms, is_removal) in days.into_iter().flat_map(|ms| [(ms, false), (ms, true)]) {
+        for is_restore in [true, false] {
+            let (mut world, [a, b, stolen], _) = ada_with(18);
+            let (bob, _) = world.sign_up("bob");
+            world.say(b, "@bob", "kept");
+            let (backup, disks) = (world.back_up(), world.copy_disks());
+            world.filter(move |who, frame| match frame {
+                Frame::Down(_, Some(Request::Secrets(_))) if who == b => Verdict::Drop,
+                _ => Verdict::Pass,
+            });
+            let change =
+                if is_removal { crate::removal(&mut world, stolen) } else { Command::Rotate };
+            world.change(&[a], change);
+            world.run_for(200);
+            let [ours, its] = [a, b].map(|who| match world.call(who, Command::LocalStatus) {
+                Ok(lanternpost_client::Reply::Status(status)) => (status.root, status.key_check),
+                other => panic!("no status: {other:?}"),
+            });
+            assert!(ours.0 == its.0 && ours.1 != its.1, "it has the fact, and not the key");
+            [a, b, stolen, bob].into_iter().for_each(|who| world.crash(who));
+            world.release();
+
+            if is_restore {
+                restore(&mut world, &backup)
+            } else {
+                world.roll_back(disks)
+            }
+            world.skip(away_ms);
+            [b, bob].into_iter().for_each(|who| world.restart(who));
+            world.run_for(10_000);
+            let case = format!("away {away_ms}, removal {is_removal}, restore {is_restore}");
+            assert!(world.call(b, Command::Sync).is_ok(), "{case}");
+            assert_eq!(world.send(b, "@bob", "back").status, SendStatus::Saved, "{case}");
+        }
+    }
+}
+
+#[test]
+fn a_lost_removal_holds_whether_its_author_or_a_contact_gives_it_back() {
+    for is_contact_first in [false, true] {
+        let (mut world, [ada, stolen], _) = ada_with(17);
+        let (bob, _) = world.sign_up("bob");
+        world.say(stolen, "@bob", "kept");
+        let backup = world.back_up();
+        world.remove(&[ada], stolen);
+        world.say(bob, "@ada", "lost by the store");
+        world.crash(stolen);
+        // Ada signs in before the removal is back, and asks about removals only when she has cause.
+        world.filter(move |who, frame| match frame {
+            Frame::Up(call) if matches!(call.request, Request::GiveBack(_)) => {
+                if (who == ada) == is_contact_first { Verdict::Hold } else { Verdict::Pass }
+            }
+            _ => Verdict::Pass,
+        });
+        restore(&mut world, &backup);
+        world.release();
+        world.run_for(5_000);
+        assert_removal_holds(&mut world, stolen, ada, bob);
     }
 }

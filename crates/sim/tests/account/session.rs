@@ -3,11 +3,11 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use lanternpost_client::{Command, Reply, SendStatus};
+use lanternpost_client::{ChangeStatus, Command, Event, Reply, SendStatus};
 use lanternpost_sim::{Frame, Verdict, Who, World};
-use lanternpost_wire::{Failure, FromNode, NodeAddress, Outage, Request};
+use lanternpost_wire::{Answer, Failure, FromNode, NodeAddress, Notice, Outage, Request};
 
-use crate::ada_with;
+use crate::{ada_with, count_events};
 
 /// Counts the calls of one kind that devices make from now on.
 fn count_calls(world: &mut World, kind: fn(&Request) -> bool) -> Rc<RefCell<usize>> {
@@ -182,4 +182,81 @@ fn devices_that_know_dozens_of_retired_nodes_catch_up_within_10_s_of_an_outage()
         println!("{retired} retired addresses: {took_ms} ms");
         assert!(took_ms < 10_000);
     }
+}
+
+/// Has `by` propose a new device, which another must sign.
+fn propose(world: &mut World, by: Who) {
+    let (_, code) = world.offer("ada");
+    assert!(matches!(world.change(&[by], Command::Approve { code }), ChangeStatus::Pending(_)));
+}
+
+fn proposals_told(world: &World, who: Who) -> usize {
+    count_events(world, who, |event| matches!(event, Event::Proposal(_)))
+}
+
+#[test]
+fn a_proposal_is_announced_although_the_sign_in_is_answered_from_before_it() {
+    let (mut world, [a, b, _], _) = ada_with(20);
+    world.crash(b);
+    propose(&mut world, a);
+    world.filter(|_, frame| {
+        if let Frame::Down(FromNode::Answer { result: Ok(Answer::Welcome(welcome)), .. }, _) = frame
+        {
+            (welcome.current, welcome.proposals) = (false, 0);
+        }
+        Verdict::Pass
+    });
+    world.restart(b);
+    world.run_for(5_000);
+    assert_eq!(proposals_told(&world, b), 1);
+}
+
+#[test]
+fn proposals_are_announced_and_ended_although_their_notices_are_lost() {
+    let mut setup = lanternpost_sim::Setup { nodes: 7, ..Default::default() };
+    setup.limits.ring_bytes = 0;
+    let mut world = World::with(21, setup);
+    let (a, _) = world.sign_up("ada");
+    let b = world.link(&[a]);
+    world.link(&[a, b]);
+    world.run_for(10_000);
+    let gateway = world.nodes_of(b)[0];
+    // The device stays with its node throughout.
+    let pass_notices = |world: &mut World, of_account: Verdict| {
+        world.filter(move |who, frame| match frame {
+            Frame::Down(FromNode::Notice(notice), _) if who == b => match notice {
+                Notice::Account { .. } => of_account,
+                Notice::GoAway | Notice::Shun(_) => Verdict::Drop,
+                _ => Verdict::Pass,
+            },
+            _ => Verdict::Pass,
+        });
+    };
+    // That node misses a change which the others can no longer replay.
+    let lose_track = |world: &mut World, name| {
+        world.run_for(100);
+        pass_notices(world, Verdict::Pass);
+        world.partition(&[gateway]);
+        world.run_for(1_500);
+        let (writer, _) = world.sign_up(name);
+        for title in ["one", "two", "three", "four"] {
+            world.create_group(writer, title, &[]);
+        }
+        world.run_for(2_000);
+        world.heal();
+        world.run_for(5_000);
+    };
+    pass_notices(&mut world, Verdict::Drop);
+    propose(&mut world, a);
+    assert_eq!(proposals_told(&world, b), 0);
+    lose_track(&mut world, "bob");
+    assert_eq!(proposals_told(&world, b), 1);
+
+    pass_notices(&mut world, Verdict::Drop);
+    let Ok(Reply::Proposals(waiting)) = world.call(a, Command::Proposals) else {
+        panic!("no list")
+    };
+    world.call(a, Command::Decline(waiting[0].proposal)).expect("it is taken back");
+    lose_track(&mut world, "cyd");
+    assert_eq!(count_events(&world, b, |event| matches!(event, Event::ProposalEnded(_))), 1);
 }

@@ -122,6 +122,8 @@ fn a_cut_that_a_node_made_up_holds_back_no_proof_once_the_node_stops_lying() {
     world.chat(first, ChatCommand::LeaveGroup(ChatRef::Id(chat)));
     world.remove(&[second], first);
     let (liar, middle) = (world.keys(ada).1, world.keys(second).1.id());
+    world.skip(lanternpost_wire::limits::REMOVAL_WAIT_MS);
+    world.run_for(2_000);
     world.remove(&[third], second);
     let lies = Rc::new(Cell::new(0));
     let count = lies.clone();

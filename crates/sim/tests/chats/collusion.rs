@@ -24,6 +24,9 @@ fn lie_to(world: &mut World, victim: Who, lies: Vec<Stored>) {
                 page.entries.extend(lies.iter().filter(fits).cloned().collect::<Vec<_>>());
                 page.entries.sort_by_key(|stored| stored.seq);
             }
+            Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(moved)), .. }, _) => {
+                moved.backlog.clear()
+            }
             _ => {}
         }
         Verdict::Pass
@@ -135,7 +138,7 @@ fn vouch_from_another_account(seed: u64) {
     world.run_for(1_000);
     lie_to(&mut world, bob, vec![forged, voucher]);
     world.rebuild(bob);
-    let texts = world.texts(bob, "@ada");
+    let texts = world.texts_while_holding(bob, "@ada");
     assert!(texts.len() >= 2_100 && !texts.contains(&"forged".to_owned()));
 }
 
@@ -155,6 +158,10 @@ fn someone_removed_from_a_group_cannot_borrow_its_next_key_for_a_record_of_their
         }
         Frame::Down(FromNode::Answer { result: Ok(Answer::Page(page)), .. }, _) => {
             page.entries.retain(|stored| stored.seq <= known);
+            Verdict::Pass
+        }
+        Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(moved)), .. }, _) => {
+            moved.backlog.clear();
             Verdict::Pass
         }
         Frame::Up(call) => {
@@ -242,6 +249,7 @@ fn a_removed_admin_device_cannot_prove_its_own_change_of_members() {
                         page.entries.retain(|stored| stored.seq < change.seq);
                         page.entries.push(change.clone());
                     }
+                    Answer::Moved(moved) => moved.backlog.clear(),
                     Answer::Proof(proof) => {
                         seen.set((proofs + 1, appends));
                         proof.cut = proof.cut.take().filter(|_| !signs_cut).or(Some(cut.clone()));

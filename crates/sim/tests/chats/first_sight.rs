@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use lanternpost_client::{ChatReply, Command, Sent};
+use lanternpost_client::{ChatReply, Command, Error, Sent};
 use lanternpost_wire::{KeyRecord, Seat};
 
 use super::*;
@@ -59,7 +59,7 @@ fn a_cold_device_sends_at_once_however_often_its_account_has_gone_and_come_back(
 }
 
 #[test]
-fn goings_are_excused_in_however_many_pages_they_come() {
+fn departures_are_proved_in_however_many_pages_they_come() {
     let (mut world, [ada, mut bob], chat) = club(6);
     for _ in 0..20 {
         leave(&mut world, bob, chat);
@@ -268,6 +268,7 @@ impl Plot {
                         (Answer::Chat(state), _) => {
                             (state.key, state.head) = (None, state.head.max(end) + more);
                         }
+                        (Answer::Checked(checked), _) => checked.held.fill(true),
                         _ => {}
                     }
                 }
@@ -276,6 +277,19 @@ impl Plot {
             Verdict::Pass
         });
         sealed
+    }
+
+    /// Has `who` sign the joining instead, as the admin in this seat.
+    fn rejoin_by(&mut self, who: Who, seat: usize) {
+        let Body::Key(mut record) = self.lies[1].entry.body.clone() else { panic!("no record") };
+        let (account, keys) = self.world.keys(who);
+        let epoch = journal(&mut self.world, who).sending_epoch().expect("settled");
+        record.roster[seat] = Seat { account, epoch, admin: true };
+        record.roster.iter_mut().enumerate().for_each(|(at, it)| it.admin = at == seat);
+        let entry = std::sync::Arc::make_mut(&mut self.lies[1].entry);
+        (entry.account, entry.epoch, entry.device) = (account, epoch, keys.id());
+        entry.body = Body::Key(record);
+        entry.sign(keys.signing());
     }
 
     fn members(&mut self) -> usize {
@@ -305,13 +319,52 @@ impl Plot {
 }
 
 #[test]
-fn a_false_rejoining_misleads_only_a_first_sight_and_shows_no_forged_history() {
+fn a_false_roster_does_not_follow_true_history_even_at_first_sight() {
     let mut plot = Plot::new(false);
     plot.rebuild(plot.lies.clone(), 0);
-    assert_eq!(plot.is_fooled(), (true, true), "as a false first joining would");
+    assert_eq!(plot.is_fooled(), (false, false));
     // With the cut hidden, not even the removed device's true message is shown.
     let history = plot.world.history(plot.victim, "club");
     assert!(history.iter().all(|message| message.device != plot.thief.entry.device));
+}
+
+#[test]
+fn a_forged_leaving_does_not_make_the_next_member_the_admin_who_may_state_a_roster() {
+    let mut plot = Plot::new(false);
+    plot.rejoin_by(Who(2), 0);
+    plot.rebuild(plot.lies.clone(), 0);
+    assert_eq!(plot.is_fooled(), (false, false));
+    assert_eq!(plot.world.call(plot.victim, Command::Sync).err(), Some(Error::Held));
+}
+
+#[test]
+fn a_leaving_that_is_news_counts_only_on_its_chain_even_if_a_present_device_signed_it() {
+    let mut plot = Plot::new(false);
+    let keys = plot.world.keys(plot.victim).1;
+    let epoch = journal(&mut plot.world, plot.victim).sending_epoch().expect("settled");
+    let entry = std::sync::Arc::make_mut(&mut plot.lies[0].entry);
+    (entry.device, entry.epoch, entry.n) = (keys.id(), epoch, 99);
+    entry.sign(keys.signing());
+    plot.rejoin_by(Who(2), 0);
+    assert_eq!(plot.is_fooled(), (false, false));
+}
+
+#[test]
+fn after_a_true_leaving_only_the_admin_of_that_time_or_its_heirs_may_state_a_roster() {
+    for (is_by_heir, is_rebuilt) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut plot = Plot::new(false);
+        leave(&mut plot.world, plot.victim, plot.chat);
+        let left = log(&mut plot.world, plot.victim, plot.chat).pop().expect("the leaving");
+        plot.lies[1].seq = left.seq + 1;
+        plot.lies[0] = left;
+        if is_by_heir {
+            plot.rejoin_by(Who(2), 0);
+        }
+        if is_rebuilt {
+            plot.rebuild(plot.lies.clone(), 0);
+        }
+        assert_eq!(plot.is_fooled().0, is_by_heir);
+    }
 }
 
 #[test]
@@ -325,15 +378,15 @@ fn a_first_sight_ends_with_the_first_roster_whatever_head_the_store_claims() {
 }
 
 #[test]
-fn a_going_that_came_with_the_first_sight_is_not_excused_once_the_device_has_been_current() {
+fn a_forged_leaving_that_came_with_the_first_sight_is_of_no_use_later() {
     let mut plot = Plot::new(false);
     plot.rebuild(plot.lies[..1].to_vec(), 0);
-    plot.world.sync(plot.victim);
+    assert_eq!(plot.world.call(plot.victim, Command::Sync).err(), Some(Error::Held));
     assert_eq!(plot.is_fooled(), (false, false));
 }
 
 #[test]
-fn a_going_that_came_with_the_first_sight_is_not_excused_when_it_comes_again() {
+fn a_forged_leaving_that_came_with_the_first_sight_is_of_no_use_when_it_comes_again() {
     let mut plot = Plot::new(false);
     // At this place the first record overrides it.
     let decoy = Stored { seq: 1, ..plot.lies[0].clone() };
@@ -386,14 +439,7 @@ fn a_creator_is_not_put_out_by_its_removed_device_even_at_first_sight() {
 #[test]
 fn a_rejoining_at_first_sight_needs_the_line_of_admins() {
     let mut plot = Plot::new(false);
-    let Body::Key(mut record) = plot.lies[1].entry.body.clone() else { panic!("no record") };
-    record.roster.iter_mut().enumerate().for_each(|(at, seat)| seat.admin = at == 1);
-    let Seat { account, epoch, .. } = record.roster[1];
-    let keys = plot.world.keys(Who(3)).1;
-    let entry = std::sync::Arc::make_mut(&mut plot.lies[1].entry);
-    (entry.account, entry.epoch, entry.device) = (account, epoch, keys.id());
-    entry.body = Body::Key(record);
-    entry.sign(keys.signing());
+    plot.rejoin_by(Who(3), 1);
     plot.rebuild(plot.lies.clone(), 0);
     assert_eq!(plot.is_fooled(), (false, false));
 }

@@ -1,6 +1,6 @@
 //! Members come and go, and each reads exactly its own time in the group (S5).
 
-use lanternpost_client::{ChatReply, Command, Error};
+use lanternpost_client::{ChatReply, Command, Error, Reply, Sent};
 
 use super::*;
 
@@ -92,14 +92,75 @@ fn in_a_large_group_one_sender_writes_the_new_key_record() {
     assert_eq!(world.texts(ada, "crowd"), ["hi"; 39]);
 }
 
+fn send_by_title(world: &mut World, who: Who, title: &str) -> Result<Sent, Error> {
+    let (chat, content) = (ChatRef::Title(title.into()), "by title".into());
+    match world.call(who, Command::Chat(ChatCommand::Send { chat, content, key: None }))? {
+        Reply::Chat(ChatReply::Sent(sent)) => Ok(sent),
+        other => panic!("not the reply to a send: {other:?}"),
+    }
+}
+
+fn title_leads_to(world: &mut World, who: Who, title: &str) -> Result<ChatId, Error> {
+    send_by_title(world, who, title).map(|sent| sent.chat)
+}
+
 #[test]
 fn a_strangers_group_cannot_capture_a_title() {
-    let (mut world, [ada, _], _) = club(5);
+    let (mut world, [ada, _], chat) = club(5);
     let (cyd, _) = world.sign_up("cyd");
-    world.create_group(cyd, "Club", &["ada"]);
+    let twin = world.create_group(cyd, "Club", &["ada"]);
     world.sync(ada);
-    let ticket = world.start_send(ada, "Club", "for the club");
-    assert!(world.finish(ticket).is_err_and(|error| error.to_string().contains("several groups")));
+    assert_eq!(title_leads_to(&mut world, ada, "Club"), Ok(chat));
+
+    world.chat(ada, ChatCommand::LeaveGroup(ChatRef::Id(chat)));
+    world.sync(ada);
+    let sent = send_by_title(&mut world, ada, "Club").expect("it has the title still");
+    assert!(sent.chat == chat && !sent.is_worth_repeating() && sent.status != SendStatus::Saved);
+    assert!(world.texts(cyd, &twin.to_string()).is_empty());
+}
+
+#[test]
+fn a_title_writes_only_to_a_group_that_has_been_accepted() {
+    let (mut world, [ada, bob, cyd], chat) = club(7);
+    world.sign_up("dee");
+    // Bob is now the admin of a group that he never asked for.
+    world.chat(ada, ChatCommand::LeaveGroup(ChatRef::Id(chat)));
+    let (title, dee) = (ChatRef::Title("club".into()), vec![Person::Name("dee".into())]);
+    let add = ChatCommand::AddToGroup { chat: title.clone(), people: dee };
+    let is_unaccepted = |error: Error| error.to_string().contains(&format!("its id: {chat}"));
+    for who in [bob, cyd] {
+        assert!(world.texts(who, "club").is_empty());
+        assert!(send_by_title(&mut world, who, "club").is_err_and(is_unaccepted));
+    }
+    for command in [add, ChatCommand::Open(title)] {
+        assert!(world.call(bob, Command::Chat(command)).is_err_and(is_unaccepted));
+    }
+
+    world.call(bob, Command::Accept(chat)).expect("it is accepted");
+    world.rebuild(bob);
+    assert_eq!(title_leads_to(&mut world, bob, "club"), Ok(chat));
+    // A new device waits to learn that its account has written there.
+    let tablet = world.link(&[bob]);
+    world.filter(|_, frame| match frame {
+        Frame::Down(_, Some(Request::Read(Read { filter: Filter::All, .. }))) => Verdict::Hold,
+        frame @ Frame::Down(_, Some(Request::Moved { .. })) => {
+            fetched(frame).into_iter().for_each(Vec::clear);
+            Verdict::Pass
+        }
+        _ => Verdict::Pass,
+    });
+    world.rebuild(tablet);
+    world.chat(tablet, ChatCommand::Open(ChatRef::Id(chat)));
+    let send = world.start_send(tablet, "CLUB", "once it has read on");
+    world.run_for(200);
+    world.release();
+    assert_eq!(world.finish_send(send).chat, chat);
+
+    let twin = world.create_group(ada, "Club", &["bob", "cyd"]);
+    world.call(bob, Command::Accept(twin)).expect("it is accepted");
+    world.sync(bob);
+    let unclear = send_by_title(&mut world, bob, "club");
+    assert!(unclear.is_err_and(|error| error.to_string().contains("several groups")));
 }
 
 #[test]
@@ -120,12 +181,14 @@ fn a_store_that_claims_a_restore_cannot_put_a_stranger_in_a_group() {
     };
     entry.sign(keys.signing());
     let invitation = Stored { entry: entry.into(), ..real };
+    let mut fork = false_fork();
     world.filter(move |who, frame| {
         match frame {
             Frame::Up(call) => {
                 assert!(!matches!(call.request, Request::Append(_)), "bob sent something")
             }
             Frame::Down(FromNode::Answer { result: Ok(answer), .. }, _) if who == bob => {
+                fork(answer);
                 match answer {
                     Answer::Welcome(welcome) => welcome.era += 1,
                     Answer::Page(page) => page.entries = vec![invitation.clone()],

@@ -38,6 +38,7 @@ fn recovery_key(shares: &[String]) -> HolderKeys {
 #[test]
 fn a_member_cannot_stall_a_group_by_naming_an_epoch_that_no_one_can_fetch() {
     let (mut world, [ada, bob, cyd], chat) = club(1);
+    world.change(&[cyd], lanternpost_client::Command::SetPolicy { grant: Some(1), revoke: None });
     let spares = [world.link(&[cyd]), world.link(&[cyd])];
     world.say(cyd, "club", "hello");
     let (before, (account, keys)) = (log(&mut world, cyd, chat), world.keys(cyd));
@@ -53,7 +54,13 @@ fn a_member_cannot_stall_a_group_by_naming_an_epoch_that_no_one_can_fetch() {
         assert_eq!(world.ask(1, account, &keys, submission(removal)), Ok(Answer::Done));
     }
     leave.sign(keys.signing());
-    let append = Append { attempt: 0, entry: leave.into(), seals: Vec::new(), hints: Vec::new() };
+    let append = Append {
+        attempt: 0,
+        key_record: Default::default(),
+        entry: leave.into(),
+        seals: Vec::new(),
+        hints: Vec::new(),
+    };
     let answer = world.ask(1, account, &keys, Request::Append(append));
     world.run_for(200);
     world.say(ada, "club", "still here");

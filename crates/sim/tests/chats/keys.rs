@@ -162,3 +162,77 @@ fn a_device_that_rotates_replaces_its_conversations_keys_before_anyone_needs_the
         Body::Message { generation: 2, .. }
     ));
 }
+
+#[test]
+fn a_key_is_asked_for_again_soon_although_the_clock_has_leapt_ahead() {
+    let (mut world, [_, _, cyd], _) = spoiled_for_cyd(8);
+    let is_request = |append: &Append| matches!(append.entry.body, Body::KeyRequest { .. });
+    world.filter(move |_, frame| match frame {
+        Frame::Up(call) if matches!(&call.request, Request::Append(it) if is_request(it)) => {
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    world.set_online(cyd, true);
+    world.run_for(1_000);
+    world.skew_device_clock(cyd, 365 * 86_400_000);
+    world.run_for(12_000);
+    world.release();
+    world.run_for(40_000);
+    assert_eq!(world.texts(cyd, "club"), ["spoiler", "honest"]);
+}
+
+/// Cyd has made a key after ada's removal of her phone, and the store keeps that removal from bob.
+#[test]
+fn someone_who_has_not_heard_of_a_removal_hands_no_later_key_to_an_earlier_epoch() {
+    let (mut world, [ada, bob, cyd], chat) = club(9);
+    let phone = world.link(&[ada]);
+    world.say(phone, "club", "hello");
+    world.sync(bob);
+    let before = log(&mut world, ada, chat);
+    let Body::Key(first) = &before[0].entry.body else { panic!("no record") };
+    let old = first.roster[0];
+    let request =
+        forge(&mut world, phone, &before, |_| Body::KeyRequest { generation: 2, epoch: old.epoch });
+    let offered = std::rc::Rc::new(std::cell::RefCell::new(Vec::new()));
+    let seen = offered.clone();
+    world.filter(move |who, frame| {
+        match frame {
+            Frame::Up(call) => match &call.request {
+                Request::Facts { account, .. } if who == bob && *account == old.account => {
+                    return Verdict::Drop;
+                }
+                Request::Append(it) if who == ada && matches!(it.entry.body, Body::Key(_)) => {
+                    return Verdict::Drop;
+                }
+                Request::Append(it) if who == bob => seen.borrow_mut().push(it.entry.body.clone()),
+                _ => {}
+            },
+            Frame::Down(FromNode::Answer { result: Ok(Answer::Chat(state)), .. }, _)
+                if who == bob =>
+            {
+                state.reseat.iter_mut().for_each(|seats| seats[0] = old)
+            }
+            _ => {}
+        }
+        Verdict::Pass
+    });
+    world.remove(&[ada], phone);
+    world.crash(ada);
+    world.say(cyd, "club", "secret");
+    world.change(&[bob], Command::Rotate);
+    world.run_for(2_000);
+    push(&mut world, bob, &Stored { seq: 2, ..request });
+    world.run_for(25_000);
+    let mut records = 0;
+    for body in offered.take() {
+        match body {
+            Body::Key(record) if record.roster[0] == old => {
+                assert_eq!((record.generation, record.previous), (3, None));
+                records += 1;
+            }
+            body => assert!(!matches!(body, Body::KeyRepair { .. }), "he has answered the phone"),
+        }
+    }
+    assert!(records > 0, "the store has not misled him");
+}

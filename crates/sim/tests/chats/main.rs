@@ -1,10 +1,14 @@
 //! Conversations, on real nodes in virtual time.
 
+mod between_restores;
 mod catching_up;
 mod clocks;
 mod collusion;
 mod first_sight;
+mod forks;
 mod groups;
+mod held;
+mod homes;
 mod hostile;
 mod keys;
 mod order;
@@ -114,12 +118,34 @@ fn forge(world: &mut World, who: Who, log: &[Stored], body: impl FnOnce(&Entry) 
     let mut entry = Entry { n, prev, id, ..(*last.entry).clone() };
     entry.body = body(&entry);
     entry.sign(keys.signing());
-    Stored { seq, prev_seq: last.seq, at_ms: 0, entry: entry.into(), hints: Vec::new(), seal: None }
+    Stored {
+        seq,
+        prev_seq: last.seq,
+        at_ms: 0,
+        hash: Default::default(),
+        entry: entry.into(),
+        hints: Vec::new(),
+        seal: None,
+    }
 }
 
+/// It has no running hash, as a lying store may choose, so the device can't tell it by that.
 fn push(world: &mut World, who: Who, stored: &Stored) {
-    world.inject(who, &FromNode::Notice(Notice::Entry(stored.clone())));
+    let stored = Stored { hash: Default::default(), ..stored.clone() };
+    world.inject(who, &FromNode::Notice(Notice::Entry(stored)));
     world.run_for(200);
+}
+
+/// Edits answers so that a device reads its conversations again, once.
+fn false_fork() -> impl FnMut(&mut Answer) {
+    let mut has_lied = false;
+    move |answer| match answer {
+        Answer::Moved(moved) if !has_lied => {
+            moved.heads.iter_mut().for_each(|it| it.hash.0[0] ^= 1)
+        }
+        Answer::Checked(checked) if !std::mem::replace(&mut has_lied, true) => checked.held.clear(),
+        _ => {}
+    }
 }
 
 /// Keeps the entries that `hidden` picks from `victim`, in pushes and in pages.
@@ -130,14 +156,26 @@ fn withhold(world: &mut World, victim: Who, hidden: impl Fn(&Stored) -> bool + '
         {
             Verdict::Drop
         }
-        Frame::Down(FromNode::Answer { result: Ok(Answer::Page(page)), .. }, _)
-            if who == victim =>
-        {
-            page.entries.retain(|stored| !hidden(stored));
+        frame => {
+            if let Some(entries) = fetched(frame).filter(|_| who == victim) {
+                entries.retain(|stored| !hidden(stored));
+            }
             Verdict::Pass
         }
-        _ => Verdict::Pass,
     });
+}
+
+/// The entries of a page, or of a backlog.
+fn fetched(frame: Frame<'_>) -> Option<&mut Vec<Stored>> {
+    match frame {
+        Frame::Down(FromNode::Answer { result: Ok(Answer::Page(page)), .. }, _) => {
+            Some(&mut page.entries)
+        }
+        Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(moved)), .. }, _) => {
+            Some(&mut moved.backlog)
+        }
+        _ => None,
+    }
 }
 
 /// Does `verdict` to the appends of `sender` that `picked` accepts.

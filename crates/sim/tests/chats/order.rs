@@ -46,6 +46,8 @@ fn shown_with_late(world: &mut World, reader: Who, late: ChatId) -> Vec<String> 
 /// Returns the new device, which has been given nothing of `x`.
 fn begin_across_a_torn_answer(start: Start, round: u32) -> (World, [Who; 2]) {
     let (mut world, [ada, bob], [x, ..], shares) = three_groups(1);
+    // Each new group may owe bob a notice, and the question that it prompts must not be counted.
+    world.run_for(200);
     let (asker, reader, command) = match start {
         Start::Link => {
             let (new, code) = world.offer("bob");
@@ -84,7 +86,7 @@ fn begin_across_a_torn_answer(start: Start, round: u32) -> (World, [Who; 2]) {
     world.filter(move |who, frame| match frame {
         Frame::Down(
             FromNode::Answer { id, result: Ok(Answer::Moved(moved)) },
-            Some(Request::Moved { cursor }),
+            Some(Request::Moved { cursor, .. }),
         ) if who == asker && held_call.get() == Some(*id) => {
             moved.heads.iter_mut().filter(|it| it.chat == x).for_each(|it| it.seq = a_seq - 1);
             moved.cursor = cursor.clone();
@@ -130,7 +132,7 @@ fn a_rebuilt_device_reads_what_it_can_while_a_shard_is_out_of_reach_and_keeps_or
     world.filter(move |who, frame| match frame {
         Frame::Down(
             FromNode::Answer { result: Ok(Answer::Moved(moved)), .. },
-            Some(Request::Moved { cursor }),
+            Some(Request::Moved { cursor, .. }),
         ) if who == bob => {
             // The shard of `y` does not answer, and the others have nothing to add.
             moved.heads.retain(|head| head.chat != y && cursor.is_empty());
@@ -317,7 +319,7 @@ fn after_a_restore_a_sender_finds_its_messages_again_before_it_sends() {
 #[test]
 fn hints_past_their_limits_are_refused() {
     use lanternpost_wire::limits::{MAX_HINT_READERS, MAX_HINTS};
-    use lanternpost_wire::{Audience, Failure, Hint, Position};
+    use lanternpost_wire::{Audience, Failure, Hint, Target};
     let (mut world, [ada, _], [x, y, _], _) = three_groups(10);
     let (log, (account, keys)) = (log(&mut world, ada, x), world.keys(ada));
     let entry = forge(&mut world, ada, &log, |_| Body::Leave).entry;
@@ -326,8 +328,14 @@ fn hints_past_their_limits_are_refused() {
         [(MAX_HINTS + 1, 0, false), (MAX_HINTS, each + 1, false), (MAX_HINTS, each, true)]
     {
         let audience = Audience::Only(vec![[0; 8]; named]);
-        let hints = vec![Hint { target: Position { chat: y, seq: 1 }, audience }; count];
-        let append = Append { attempt: 0, entry: entry.clone(), seals: Vec::new(), hints };
+        let hints = vec![Hint { target: Target::new(y, 1, &Default::default()), audience }; count];
+        let append = Append {
+            attempt: 0,
+            key_record: Default::default(),
+            entry: entry.clone(),
+            seals: Vec::new(),
+            hints,
+        };
         match world.ask(1, account, &keys, Request::Append(append)) {
             Ok(Answer::Saved(_)) if fits => {}
             Err(Failure::Denied(why)) if !fits => {
@@ -399,13 +407,18 @@ fn a_rewound_sender_with_a_long_backlog_does_not_overtake_what_it_has_forgotten(
 #[test]
 fn a_first_send_waits_for_no_backlog_that_holds_nothing_forgotten_nor_for_a_silent_shard() {
     for (loses_cache, is_out_of_reach, limit_ms) in
-        [(false, false, 100), (true, false, 100), (false, true, 600)]
+        [(false, false, 100), (true, false, 100), (false, true, 100)]
     {
         let (mut world, [ada, bob], [x, _, z], _) = three_groups(12);
         world.say(ada, "x", "a");
         world.sign_up("cyd");
         world.chat(ada, add(x, "cyd"));
-        world.crash(ada);
+        // After a crash it can't know that a silent shard hides nothing.
+        if is_out_of_reach {
+            world.stop(ada)
+        } else {
+            world.crash(ada)
+        }
         say_all(&mut world, bob, "x", &numbered(2_400));
         stall(&mut world, ada, x, is_out_of_reach);
         if loses_cache {
@@ -418,4 +431,57 @@ fn a_first_send_waits_for_no_backlog_that_holds_nothing_forgotten_nor_for_a_sile
         let took_ms = world.now_ms() - start_ms;
         assert!(took_ms <= limit_ms, "{took_ms} ms, {loses_cache}, {is_out_of_reach}");
     }
+}
+
+#[test]
+fn order_holds_however_many_conversations_a_sender_has_written_in_since() {
+    use lanternpost_wire::limits::MAX_HINTS;
+    // With bob in them, and all at once, there are more messages to name than an entry has room for.
+    for is_with_bob in [false, true] {
+        let (mut world, [ada, bob], [x, ..], _) = three_groups(21);
+        let names: &[&str] = if is_with_bob { &["bob"] } else { &[] };
+        world.say(bob, "@ada", "hello");
+        world.say(ada, "@bob", "hello");
+        let create = |number| world.create_group(ada, &format!("g{number}"), names).to_string();
+        let groups: Vec<_> = (0..MAX_HINTS + 8).map(create).collect();
+        world.sync(bob);
+        world.crash(bob);
+        // Each is begun before any is known to be saved, so none stands for another.
+        world.filter(move |_, frame| match frame {
+            Frame::Down(_, Some(Request::Append(it))) if it.entry.chat != x => Verdict::Hold,
+            _ => Verdict::Pass,
+        });
+        let first = world.start_send(ada, "x", "first");
+        let (at_once, in_turn) = groups.split_at(if is_with_bob { groups.len() } else { 0 });
+        let sends: Vec<_> = at_once.iter().map(|it| world.start_send(ada, it, "many")).collect();
+        world.finish_send(first);
+        world.filter(|_, _| Verdict::Pass);
+        world.release();
+        for send in sends {
+            assert_eq!(world.finish_send(send).status, SendStatus::Saved);
+        }
+        in_turn.iter().for_each(|chat| _ = world.say(ada, chat, "many"));
+        world.say(ada, "y", "last");
+        let shown = shown_while_unread(&mut world, bob, x);
+        assert!(!shown.contains(&"last".to_owned()), "with bob: {is_with_bob}");
+        world.sync(bob);
+        assert_eq!(world.shown(bob).last().unwrap(), "last");
+    }
+}
+
+/// What `reader` shows in its first seconds, while it is given no entry of `late`.
+fn shown_while_unread(world: &mut World, reader: Who, late: ChatId) -> Vec<String> {
+    world.filter(move |_, frame| match frame {
+        Frame::Down(_, Some(Request::Read(read))) if read.chat == late => Verdict::Hold,
+        frame => {
+            fetched(frame).into_iter().for_each(|all| all.retain(|it| it.entry.chat != late));
+            Verdict::Pass
+        }
+    });
+    world.restart(reader);
+    world.run_for(1_500);
+    let shown = world.shown(reader);
+    world.filter(|_, _| Verdict::Pass);
+    world.release();
+    shown
 }

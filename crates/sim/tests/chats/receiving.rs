@@ -27,7 +27,13 @@ pub(super) fn seal(world: &mut World, who: Who, log: &[Stored], envelope: Option
 }
 
 pub(super) fn save(world: &mut World, who: Who, stored: Stored) {
-    let append = Append { attempt: 0, entry: stored.entry, seals: Vec::new(), hints: Vec::new() };
+    let append = Append {
+        attempt: 0,
+        key_record: Default::default(),
+        entry: stored.entry,
+        seals: Vec::new(),
+        hints: Vec::new(),
+    };
     assert!(matches!(ask_as(world, who, Request::Append(append)), Answer::Saved(_)));
 }
 
@@ -41,7 +47,7 @@ fn a_withheld_message_holds_back_only_its_sender_even_across_a_restart() {
     // Ada writes the new key record behind her gap, and Bob sends under it.
     world.say(ada, "club", "a2");
     world.say(bob, "club", "b1");
-    assert_eq!(world.texts(cyd, "club"), ["b1"]);
+    assert_eq!(world.texts_while_holding(cyd, "club"), ["b1"]);
     world.restart(cyd);
     world.run_for(1_000);
     world.release();
@@ -185,7 +191,7 @@ fn order_across_conversations_survives_a_save_that_was_learned_by_reading() {
     world.release();
     let chat = world.say(ada, "@bob", "second").chat;
     let hints = log(&mut world, bob, chat).pop().expect("it is there").hints;
-    assert_eq!(hints, [lanternpost_wire::Position { chat: club, seq: 2 }]);
+    assert_eq!(hints.iter().map(|it| (it.chat, it.seq)).collect::<Vec<_>>(), [(club, 2)]);
 }
 
 #[test]
@@ -242,7 +248,7 @@ fn order_across_conversations_survives_a_deleted_cache_and_a_rewound_folder() {
         world.restart(ada);
         let direct = world.say(ada, "@bob", "second").chat;
         let hints = log(&mut world, bob, direct).pop().expect("it is there").hints;
-        assert_eq!(hints, [lanternpost_wire::Position { chat, seq: 2 }]);
+        assert_eq!(hints.iter().map(|it| (it.chat, it.seq)).collect::<Vec<_>>(), [(chat, 2)]);
     }
 }
 

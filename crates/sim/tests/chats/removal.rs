@@ -20,10 +20,16 @@ fn mail_from_a_removed_device() -> [Vec<String>; 2] {
     let forged = seal(&mut world, phone, &before, Some(b"\x01\0forged"));
     world.remove(&[ada], phone);
     world.filter(move |_, frame| {
-        if let Frame::Down(FromNode::Answer { result: Ok(Answer::Page(page)), .. }, _) = frame
-            && let Some(at) = page.entries.iter().position(|stored| stored.seq == forged.seq)
-        {
-            page.entries.insert(at, forged.clone());
+        match frame {
+            // Out of a backlog, the forgery would be dropped before its author was judged.
+            Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(moved)), .. }, _) => {
+                moved.backlog.clear()
+            }
+            Frame::Down(FromNode::Answer { result: Ok(Answer::Page(page)), .. }, _) => {
+                let at = page.entries.iter().position(|stored| stored.seq == forged.seq);
+                at.into_iter().for_each(|at| page.entries.insert(at, forged.clone()));
+            }
+            _ => {}
         }
         Verdict::Pass
     });
@@ -188,6 +194,7 @@ fn no_one_seals_to_an_accomplice_that_a_removed_admin_added() {
                     (state.key, state.reseat) = (Some(forged.clone()), Some(seats.clone()))
                 }
                 Answer::Page(page) => page.entries.retain(|stored| stored.seq < forged.seq),
+                Answer::Moved(moved) => moved.backlog.clear(),
                 Answer::Stale(stale) => stale.reason = StaleReason::Roster(seats.clone()),
                 _ => {}
             },

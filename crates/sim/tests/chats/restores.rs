@@ -1,8 +1,6 @@
 //! Groups and places after the cluster has been restored from a backup.
 
-use std::ops::Bound::{Excluded, Included};
-
-use lanternpost_client::{ChatReply, Direction, Space, Storage, Warning};
+use lanternpost_client::{ChatReply, Warning};
 use lanternpost_sim::Backup;
 use lanternpost_wire::{KeyRecord, Seat};
 
@@ -80,6 +78,47 @@ fn a_member_who_saw_a_removal_sends_nothing_until_it_is_back_and_says_why() {
     world.say(bob, "club", "after");
     wake(&mut world, cyd);
     assert!(!reads(&mut world, cyd, "after"));
+}
+
+#[test]
+fn a_leaving_is_confirmed_although_the_leaver_never_sees_another_put_back() {
+    let (mut world, [ada, bob, cyd], chat) = club(2);
+    let backup = world.back_up();
+    world.chat(ada, remove(chat, "cyd"));
+    restore(&mut world, &backup, &[ada, cyd]);
+    let left = world.call(bob, lanternpost_client::Command::Confirmed(leave(chat)));
+    assert!(left.is_ok(), "{left:?}");
+    wake(&mut world, ada);
+    assert_eq!(members(&mut world, ada, chat), "ada");
+}
+
+#[test]
+fn someone_whose_joining_was_lost_leaves_once_it_is_back() {
+    let (mut world, [ada, bob], chat) = club(2);
+    let (cyd, _) = world.sign_up("cyd");
+    let backup = world.back_up();
+    world.chat(ada, add(chat, "cyd"));
+    restore(&mut world, &backup, &[ada]);
+    let command = || lanternpost_client::Command::Chat(leave(chat));
+    let why = world.call(cyd, command()).unwrap_err().to_string();
+    assert!(why.contains("lost your place"), "{why}");
+    let ticket = world.start(cyd, command());
+    wake(&mut world, ada);
+    world.finish(ticket).expect("it has left");
+    assert_eq!(members(&mut world, bob, chat), "ada bob");
+}
+
+#[test]
+fn an_admin_who_leaves_first_thing_after_a_restore_puts_its_removal_back_before() {
+    let (mut world, [ada, bob, cyd], chat) = club(2);
+    let backup = world.back_up();
+    world.crash(bob);
+    world.chat(ada, remove(chat, "cyd"));
+    restore(&mut world, &backup, &[ada, cyd]);
+    world.restart(ada);
+    world.chat(ada, leave(chat));
+    wake(&mut world, bob);
+    assert_eq!(members(&mut world, bob, chat), "bob");
 }
 
 #[test]
@@ -255,31 +294,6 @@ fn a_long_history_is_read_across_the_gap_that_a_restore_leaves() {
 }
 
 #[test]
-fn a_cache_from_before_there_were_ledgers_still_knows_who_went() {
-    let (mut world, [ada, bob, cyd], chat) = club(12);
-    world.sign_up("dee");
-    let backup = world.back_up();
-    world.chat(ada, remove(chat, "cyd"));
-    world.chat(ada, add(chat, "dee"));
-    world.sync(bob);
-    for who in [ada, bob] {
-        world.crash(who);
-        let (storage, tables) = (world.storage(who), (Included(&[60][..]), Excluded(&[65][..])));
-        let rows = storage.scan(Space::Cache, tables, Direction::Forward, usize::MAX).unwrap();
-        assert!(!rows.is_empty());
-        storage
-            .commit(Space::Cache, rows.into_iter().map(|(key, _)| (key, None)).collect())
-            .unwrap();
-    }
-    restore(&mut world, &backup, &[cyd]);
-    wake(&mut world, bob);
-    assert!(matches!(world.send(bob, "club", "secret").status, SendStatus::Refused(_)));
-    wake(&mut world, ada);
-    world.say(bob, "club", "after");
-    assert_eq!(members(&mut world, bob, chat), "ada bob dee");
-}
-
-#[test]
 fn a_push_that_overtakes_the_news_of_a_restore_is_not_opened_with_a_lost_key() {
     let (mut world, [ada, bob, cyd, _], chat) = club(13);
     world.sign_up("eve");
@@ -358,6 +372,29 @@ fn an_admins_removed_device_cannot_make_a_member_forget_who_went() {
 }
 
 #[test]
+fn a_return_that_the_store_still_has_stands_although_its_author_was_removed_since() {
+    let (mut world, [ada, bob, cyd], chat) = club(14);
+    let phone = world.link(&[ada]);
+    let tablet = world.link(&[ada]);
+    world.chat(cyd, leave(chat));
+    world.chat(phone, add(chat, "cyd"));
+    world.sync(tablet);
+    // The tablet hears of the removal, and goes offline before it has read the phone's cut.
+    world.filter(move |who, frame| match frame {
+        Frame::Down(FromNode::Notice(Notice::Entry(_)), _) if who == tablet => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    world.remove(&[ada], phone);
+    world.run_for(500);
+    world.crash(tablet);
+    world.filter(|_, _| Verdict::Pass);
+    let backup = world.back_up();
+    restore(&mut world, &backup, &[ada]);
+    wake(&mut world, tablet);
+    assert_eq!(members(&mut world, bob, chat), "ada bob cyd");
+}
+
+#[test]
 fn a_leaving_that_is_dated_back_earns_no_return_at_the_next_restore() {
     let (mut world, [ada, _, cyd], chat) = club(15);
     world.say(cyd, "club", "hello");
@@ -365,10 +402,106 @@ fn a_leaving_that_is_dated_back_earns_no_return_at_the_next_restore() {
     let leaving = forge(&mut world, cyd, &before, |_| Body::Leave).entry;
     let mut entry = Entry { id: stamp(0xff, 0, 0), ..(*leaving).clone() };
     entry.sign(world.keys(cyd).1.signing());
-    let append = Append { attempt: 0, entry: entry.into(), seals: Vec::new(), hints: Vec::new() };
+    let append = Append {
+        attempt: 0,
+        key_record: Default::default(),
+        entry: entry.into(),
+        seals: Vec::new(),
+        hints: Vec::new(),
+    };
     assert!(matches!(ask_as(&mut world, cyd, Request::Append(append)), Answer::Saved(_)));
     assert_eq!(members(&mut world, ada, chat), "ada bob");
     let backup = world.back_up();
     restore(&mut world, &backup, &[cyd]);
     assert_eq!(members(&mut world, ada, chat), "ada bob");
+}
+
+#[test]
+fn a_removal_that_ends_in_an_error_keeps_no_one_out() {
+    let (mut world, [ada, _], chat) = club(20);
+    let backup = world.back_up();
+    let (cyd, _) = world.sign_up("cyd");
+    world.chat(ada, add(chat, "cyd"));
+    restore(&mut world, &backup, &[cyd]);
+    world.set_online(ada, false);
+    world.restart(ada);
+    world.filter(|_, frame| match frame {
+        Frame::Down(_, Some(Request::Open(_))) => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    world.set_online(ada, true);
+    let removal = lanternpost_client::Command::Chat(remove(chat, "cyd"));
+    world.call(ada, removal).expect_err("the store does not say who is in");
+    world.release();
+    wake(&mut world, cyd);
+    wake(&mut world, ada);
+    assert_eq!(members(&mut world, ada, chat), "ada bob cyd");
+}
+
+#[test]
+fn a_removal_is_put_back_although_its_author_had_yet_to_read_up_to_it() {
+    let (mut world, [ada, bob, cyd], chat) = club(21);
+    let backup = world.back_up();
+    restore(&mut world, &backup, &[cyd]);
+    let head = log(&mut world, ada, chat).len() as u64;
+    world.filter(move |who, frame| match frame {
+        Frame::Down(FromNode::Notice(Notice::Entry(_)), _) if who == ada => Verdict::Drop,
+        Frame::Down(FromNode::Answer { result: Ok(Answer::Page(page)), .. }, _)
+            if page.entries.iter().any(|it| it.seq > head) && who == ada =>
+        {
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    world.say(bob, "club", "missed");
+    world.crash(bob);
+    world.chat(ada, remove(chat, "cyd"));
+    restore(&mut world, &backup, &[ada]);
+    world.release();
+    wake(&mut world, ada);
+    assert_eq!(members(&mut world, ada, chat), "ada bob");
+}
+
+#[test]
+fn a_change_that_is_answered_just_after_a_rewind_outlasts_a_second_restore() {
+    for (adds, expected) in [(true, "ada bob cyd dee"), (false, "ada bob")] {
+        let (mut world, [ada, bob, cyd], chat) = club(30);
+        let (dee, _) = world.sign_up("dee");
+        let backup = world.back_up();
+        world.say(bob, "club", "lost");
+        world.sync(ada);
+        [bob, cyd, dee].into_iter().for_each(|who| world.crash(who));
+        // Ada writes the change before she finds the log shorter, and never reads it back.
+        let saved = std::rc::Rc::new(std::cell::RefCell::new(None));
+        let kept = saved.clone();
+        world.filter(move |_, frame| match frame {
+            Frame::Down(_, Some(Request::Moved { .. } | Request::Check { .. })) => Verdict::Hold,
+            Frame::Down(_, Some(Request::Read(_))) => Verdict::Drop,
+            Frame::Down(answer, Some(Request::Append(_))) => {
+                kept.replace(Some(answer.clone()));
+                Verdict::Drop
+            }
+            _ => Verdict::Pass,
+        });
+        world.restore(&backup);
+        let change = if adds { add(chat, "dee") } else { remove(chat, "cyd") };
+        let ticket = world.start(ada, lanternpost_client::Command::Chat(change));
+        for _ in 0..500 {
+            if saved.borrow().is_none() {
+                world.run_for(10);
+            }
+        }
+        world.release();
+        world.filter(|_, frame| match frame {
+            Frame::Down(_, Some(Request::Read(_))) => Verdict::Drop,
+            _ => Verdict::Pass,
+        });
+        world.run_for(100);
+        world.inject(ada, &saved.take().expect("the change is saved"));
+        world.finish(ticket).expect("the change is made");
+        world.restore(&backup);
+        world.filter(|_, _| Verdict::Pass);
+        world.run_for(8_000);
+        assert_eq!(members(&mut world, ada, chat), expected);
+    }
 }

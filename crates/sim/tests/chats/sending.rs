@@ -347,3 +347,48 @@ fn a_send_that_is_repeated_under_a_new_owner_is_never_both_refused_and_saved() {
         assert_eq!(world.texts(bob, "@ada").len(), 1 + usize::from(is_saved));
     }
 }
+
+#[test]
+fn a_send_with_little_time_is_refused_when_most_nodes_are_known_to_be_dead() {
+    for survivor in 1..=3 {
+        for (after_ms, timeout_ms) in [(20, 200), (20, 500), (150, 200), (150, 500), (20, 1_000)] {
+            let (mut world, [ada, _]) = people(after_ms + timeout_ms);
+            world.say(ada, "@bob", "before");
+            (1..=3).filter(|node| *node != survivor).for_each(|node| world.kill_node(node));
+            world.run_for(after_ms);
+            world.timeout_ms = timeout_ms;
+            let ticket = world.start_send(ada, "@bob", "hi");
+            let status = world.finish_send(ticket).status;
+            assert!(matches!(status, SendStatus::Refused(_)), "{status:?} in {timeout_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn a_late_answer_that_it_was_saved_stands_while_the_fence_is_refused() {
+    use lanternpost_wire::{Failure, Outage};
+
+    let (mut world, [ada, bob]) = people(14);
+    let chat = ChatRef::Id(world.say(ada, "@bob", "before").chat);
+    world.admit_lost_pushes();
+    world.filter(move |who, frame| match frame {
+        _ if who != ada => Verdict::Pass,
+        Frame::Down(_, Some(Request::Append(_))) => Verdict::Hold,
+        Frame::Down(FromNode::Answer { result, .. }, Some(Request::Fence { .. })) => {
+            *result = Err(Failure::Unavailable { why: Outage::Overloaded, retry_ms: 250 });
+            Verdict::Pass
+        }
+        Frame::Down(FromNode::Notice(_), _) => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    world.timeout_ms = 500;
+    let id = MessageId([7; 16]);
+    let send = ChatCommand::SendWithId { chat, id, content: "late".into() };
+    let ticket = world.start(ada, Command::Chat(send));
+    assert_eq!(world.finish_send(ticket).status, SendStatus::Unconfirmed);
+    world.run_for(700);
+    world.release();
+    world.run_for(3_000);
+    assert_eq!(world.texts(bob, "@ada"), ["before", "late"]);
+    assert_eq!(settled(&world, ada), [(id, true)]);
+}

@@ -68,13 +68,17 @@ fn a_message_that_the_store_passed_off_as_history_is_no_news_after_a_false_resto
     assert_eq!(world.shown(laptop), ["second"]);
 
     world.crash(laptop);
-    let mut has_lied = false;
+    let (mut has_lied, mut fork) = (false, false_fork());
     world.filter(move |who, frame| {
-        if let Frame::Down(FromNode::Answer { result: Ok(Answer::Welcome(welcome)), .. }, _) = frame
+        if let Frame::Down(FromNode::Answer { result: Ok(answer), .. }, _) = frame
             && who == laptop
-            && !std::mem::replace(&mut has_lied, true)
         {
-            (welcome.current, welcome.facts) = (true, 0);
+            fork(answer);
+            if let Answer::Welcome(welcome) = answer
+                && !std::mem::replace(&mut has_lied, true)
+            {
+                (welcome.current, welcome.facts) = (true, 0);
+            }
         }
         Verdict::Pass
     });
@@ -109,7 +113,7 @@ fn after_a_relapse_new_messages_are_news_and_skipped_ones_are_not_whatever_their
         world.roll_back(disks);
         if is_awake {
             world.filter(move |who, frame| match frame {
-                Frame::Down(_, Some(Request::Open(_))) if who == laptop => Verdict::Hold,
+                Frame::Down(_, Some(Request::Check { .. })) if who == laptop => Verdict::Hold,
                 _ => Verdict::Pass,
             });
             world.restart(laptop);
@@ -185,4 +189,65 @@ fn a_device_that_keeps_few_bodies_shows_nothing_twice_after_a_restore_or_a_relap
         world.sync(bob);
         assert_eq!(world.shown(bob), texts, "relapse: {is_relapse}");
     }
+}
+
+#[test]
+fn a_sender_that_has_forgotten_what_a_rollback_lost_is_not_taken_for_history() {
+    // A home that went back with the store keeps its key. One that lost only its cache can tell,
+    // so there the nodes' clocks may go back too.
+    for is_whole_home in [false, true] {
+        let (mut world, [ada, bob], _) = club(7);
+        world.say(ada, "club", "skipped");
+        world.stop(ada);
+        let (disks, home) = (world.copy_disks(), world.storage(ada).snapshot());
+        world.restart(ada);
+        say_all(&mut world, ada, "club", &numbered(2_200));
+        let laptop = link_without_history(&mut world, bob, 2_150);
+        world.say(ada, "club", "news");
+        world.run_for(200);
+        [ada, bob, laptop].into_iter().for_each(|who| world.stop(who));
+        world.filter(|_, _| Verdict::Pass);
+        if is_whole_home {
+            *world.storage(ada) = home;
+        } else {
+            world.storage(ada).clear_cache();
+            world.node_ids().into_iter().for_each(|node| world.skew_clock(node, -3_600_000));
+        }
+        world.roll_back(disks);
+        world.restart(ada);
+        world.say(ada, "club", "after");
+        world.restart(laptop);
+        world.sync(laptop);
+        assert_eq!(world.shown(laptop), ["news", "after"], "whole home: {is_whole_home}");
+    }
+}
+
+/// The key records come before any message is read, and their page can't be used until the log is
+/// linked across the restore. So reading on would never link it.
+#[test]
+fn a_device_that_starts_over_as_a_restored_log_grows_reads_it() {
+    let (mut world, [ada, bob], chat) = club(40);
+    let backup = world.back_up();
+    world.restore(&backup);
+    [ada, bob].into_iter().for_each(|who| world.sync(who));
+    let mut answers = 0;
+    world.filter(move |who, frame| match frame {
+        _ if who != bob => Verdict::Pass,
+        Frame::Down(FromNode::Notice(Notice::Entry(_)), _) => Verdict::Drop,
+        Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(moved)), .. }, _) => {
+            moved.complete = false;
+            answers += 1;
+            Verdict::Pass
+        }
+        Frame::Up(call) if answers > 0 && matches!(call.request, Request::Moved { .. }) => {
+            Verdict::Hold
+        }
+        _ => Verdict::Pass,
+    });
+    world.rebuild(bob);
+    world.run_for(200);
+    world.chat(bob, ChatCommand::Open(ChatRef::Id(chat)));
+    say_all(&mut world, ada, "club", &numbered(3));
+    world.release();
+    assert_eq!(world.texts(bob, "club"), numbered(3));
 }

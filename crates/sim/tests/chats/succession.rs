@@ -135,3 +135,73 @@ fn a_joiner_follows_several_changes_of_admin_on_any_device() {
     assert_eq!(world.texts(laptop, "club"), ["after", "from the laptop"]);
     assert_eq!(world.texts(ada, "club"), ["before", "after", "from the laptop"]);
 }
+
+fn is_listed(world: &mut World, who: Who, chat: ChatId, name: &str) -> bool {
+    let ChatReply::Info(info) = world.chat(who, ChatCommand::Info(ChatRef::Id(chat))) else {
+        panic!("no info")
+    };
+    info.members.iter().any(|member| member.name == name)
+}
+
+#[test]
+fn an_old_leaving_does_not_put_out_someone_who_has_come_back() {
+    let (mut world, [ada, bob], chat) = club(4);
+    let (cyd, _) = world.sign_up("cyd");
+    leave(&mut world, bob, chat);
+    let leaving = log(&mut world, ada, chat).pop().expect("it is there");
+    ["bob", "cyd"].into_iter().for_each(|name| _ = world.chat(ada, add(chat, name)));
+    let seq = log(&mut world, ada, chat).len() as u64 + 1;
+    let again = Stored { seq, hash: Default::default(), ..leaving };
+    world.sync(cyd);
+    push(&mut world, cyd, &again);
+    assert!(is_listed(&mut world, cyd, chat, "bob"), "it came after the roster");
+
+    world.filter(move |_, frame| {
+        fetched(frame).into_iter().for_each(|entries| entries.push(again.clone()));
+        Verdict::Pass
+    });
+    world.rebuild(cyd);
+    world.run_for(1_000);
+    assert!(is_listed(&mut world, cyd, chat, "bob"), "it came with the roster");
+}
+
+#[test]
+fn an_old_leaving_does_not_hand_the_admins_post_on() {
+    let fools = |is_replayed: bool| {
+        let (mut world, [ada, bob], chat) = club(5);
+        let [cyd, dee] = ["cyd", "dee"].map(|name| world.sign_up(name).0);
+        leave(&mut world, ada, chat);
+        world.chat(bob, add(chat, "ada"));
+        leave(&mut world, bob, chat);
+        // Ada is the admin once more, and cyd is next.
+        ["cyd", "dee"].into_iter().for_each(|name| _ = world.chat(ada, add(chat, name)));
+        if is_replayed {
+            world.say(ada, "club", "still here");
+        } else {
+            leave(&mut world, ada, chat);
+        }
+        let mut line = log(&mut world, ada, chat);
+        let seq = line.len() as u64;
+        line.extend(is_replayed.then(|| line[1].clone()));
+        let lie = Stored { seq, ..usurping(&mut world, cyd, dee, &line[0]) };
+        is_fooled(&mut world, dee, lie, line)
+    };
+    assert_eq!([false, true].map(fools), [(true, true), (false, false)]);
+}
+
+#[test]
+fn someone_who_has_missed_a_key_record_can_still_leave() {
+    let (mut world, [ada, bob], chat) = club(6);
+    world.sign_up("cyd");
+    world.set_online(bob, false);
+    world.chat(ada, add(chat, "cyd"));
+    world.filter(|_, frame| match frame {
+        Frame::Down(_, Some(Request::Moved { .. })) => Verdict::Hold,
+        _ => Verdict::Pass,
+    });
+    world.set_online(bob, true);
+    leave(&mut world, bob, chat);
+    world.release();
+    world.sync(ada);
+    assert!(!is_listed(&mut world, ada, chat, "bob"));
+}

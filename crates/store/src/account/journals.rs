@@ -14,24 +14,41 @@ const MAX_OPEN_FACTS: usize = 200_000;
 
 /// The long journals that were used last, then the one in use. A journal saves its own changes.
 #[derive(Default)]
-pub(super) struct Journals(Vec<Journal>);
+pub(super) struct Journals {
+    open: Vec<Journal>,
+    /// The accounts whose journals have changes that may be undone.
+    pub edited: Vec<AccountId>,
+    /// Stands in for one that may have missed a read, which must not stay open.
+    doubtful: Option<Journal>,
+}
 
 impl Journals {
     /// Empty if there is no such account. So is one that can't be read, but then the host discards
     /// the replica and all that was computed from it.
     pub fn open(&mut self, account: &AccountId, kv: &Kv) -> &mut Journal {
-        let journal = match self.0.iter().rposition(|journal| journal.account() == *account) {
-            Some(at) => self.0.remove(at),
+        let journal = match self.open.iter().rposition(|journal| journal.account() == *account) {
+            Some(at) => self.open.remove(at),
             None => {
-                Journal::load(&Reading(kv), *account).unwrap_or_else(|_| Journal::new(*account))
+                let journal = Journal::load(&Reading(kv), *account);
+                let journal = journal.unwrap_or_else(|_| Journal::new(*account));
+                if kv.has_missed() {
+                    return self.doubtful.insert(journal);
+                }
+                journal
             }
         };
-        self.0.pop_if(|last| last.len() < LONG_FACTS);
-        let mut facts: usize = self.0.iter().map(Journal::len).sum();
-        while self.0.len() >= MAX_OPEN || (facts > MAX_OPEN_FACTS && self.0.len() > 1) {
-            facts -= self.0.remove(0).len();
+        self.open.pop_if(|last| last.len() < LONG_FACTS);
+        let mut facts: usize = self.open.iter().map(Journal::len).sum();
+        while self.open.len() >= MAX_OPEN || (facts > MAX_OPEN_FACTS && self.open.len() > 1) {
+            facts -= self.open.remove(0).len();
         }
-        self.0.push_mut(journal)
+        self.open.push_mut(journal)
+    }
+
+    /// Closes the journals that were edited, so that they are read from the store again.
+    pub fn undo(&mut self) {
+        self.open.retain(|journal| !self.edited.contains(&journal.account()));
+        self.edited.clear();
     }
 }
 

@@ -1,24 +1,35 @@
-//! A shard's accounts: their journals (S1, S2), and what they owe their conversations (S3).
+//! A shard's accounts: their journals (S1, S2, S7, S8), and what they owe their conversations (S3).
 
+mod dispute;
 mod journals;
+mod limits;
 mod outbox;
 mod proposals;
 mod query;
+mod ruling;
 
+use std::collections::BTreeSet;
+
+use dispute::Dispute;
 use journals::{Journals, Writing};
 use lanternpost_crypto::PublicKey;
 use lanternpost_identity::{
-    AccountId, Audience, DeviceId, Fact, FullFact, Invalid, Journal, Proposal, ProposalId, Refusal,
+    AccountId, Audience, DeviceId, Fact, FactSecrets, FullFact, Holders, Invalid, Journal,
+    Proposal, ProposalId, Refusal,
 };
 use lanternpost_replica::{Kv, ShardId};
 use lanternpost_wire::limits::{MAX_SUBMITTED_FACTS, MAX_SUBMITTED_SIGNATURES};
-use lanternpost_wire::{Answer, Denial};
+use lanternpost_wire::{Answer, Denial, Vote};
 use outbox::Outbox;
 use proposals::Proposals;
+use ruling::Ruling;
 use serde::{Deserialize, Serialize};
 
 use crate::keys::Space;
-use crate::{AccountChange, Change, Standing};
+use crate::{AccountChange, Bar, Caller, Change, Origin, Standing, Times};
+
+/// As [`AccountChange::bars`].
+type Bars = Vec<(DeviceId, Option<DeviceId>)>;
 
 pub(crate) struct Accounts {
     journals: Journals,
@@ -28,7 +39,7 @@ pub(crate) struct Accounts {
 /// What the shard keeps of an account besides its journal.
 #[derive(Default, Serialize, Deserialize)]
 struct Account {
-    /// The shard's index at the last fact.
+    /// The shard's index at the last fact or change of bars.
     index: u64,
     /// The index at which a holder last went out.
     removal_index: u64,
@@ -57,15 +68,25 @@ impl Account {
         Standing { index: self.index, epoch, devices: journal.members() }
     }
 
-    fn change(&self, journal: &Journal, out: Vec<PublicKey>) -> Change {
+    fn change(&self, journal: &Journal, out: Vec<PublicKey>, bars: Bars) -> Change {
         let (account, facts) = (journal.account(), journal.len() as u64);
-        Change::Account(AccountChange { account, index: self.index, facts, out })
+        Change::Account(AccountChange { account, index: self.index, facts, out, bars })
     }
 }
 
 impl Accounts {
     pub(crate) fn open(kv: &Kv) -> Self {
         Self { journals: Journals::default(), outbox: Outbox::open(kv) }
+    }
+
+    pub(crate) fn keep(&mut self) {
+        self.journals.edited.clear();
+        self.outbox.keep();
+    }
+
+    pub(crate) fn undo(&mut self) {
+        self.journals.undo();
+        self.outbox.undo();
     }
 
     pub(crate) fn create(
@@ -81,20 +102,31 @@ impl Accounts {
         if Space::Abandoned.of(id).get(kv) == Some(true) {
             return Err(Denial::NameTaken);
         }
-        self.admit(id, Account::load(id, kv).unwrap_or_default(), &[first], index, kv)
+        let account = Account::load(id, kv).unwrap_or_default();
+        let created = self.admit(id, account, &[first], None, index, kv)?;
+        // Only now, so that they aren't told the first standing: theirs is at least as new.
+        if let Some(shards) = Space::Awaiting.of(id).get::<BTreeSet<ShardId>>(kv) {
+            Space::Awaiting.of(id).delete(kv);
+            shards.into_iter().for_each(|at| self.reregister(id, at, kv));
+        }
+        Ok(created)
     }
 
+    /// `terms` is `None` for a command of version 0.2.0, to which S7 and S8 don't apply.
     pub(crate) fn submit(
         &mut self,
         id: &AccountId,
-        batch: &[FullFact],
+        facts: Vec<(Fact, FactSecrets)>,
+        terms: Option<(Times, Origin)>,
         index: u64,
         kv: &mut Kv,
     ) -> Result<(Answer, Option<Change>), Denial> {
+        let batch: Vec<_> =
+            facts.into_iter().map(|(fact, secrets)| FullFact { fact, secrets }).collect();
         Denial::check_limit("the number of facts submitted", batch.len(), MAX_SUBMITTED_FACTS)?;
         let signatures = batch.iter().map(|full| full.fact.signers().count()).sum();
         Denial::check_limit("the number of signatures", signatures, MAX_SUBMITTED_SIGNATURES)?;
-        self.admit(id, Account::load(id, kv)?, batch, index, kv)
+        self.admit(id, Account::load(id, kv)?, &batch, terms, index, kv)
     }
 
     fn admit(
@@ -102,12 +134,20 @@ impl Accounts {
         id: &AccountId,
         mut account: Account,
         batch: &[FullFact],
+        terms: Option<(Times, Origin)>,
         index: u64,
         kv: &mut Kv,
     ) -> Result<(Answer, Option<Change>), Denial> {
+        self.journals.edited.push(*id);
         let journal = self.journals.open(id, kv);
         let holders = journal.holders();
-        let admitted = match journal.admit(&mut Writing(kv), batch) {
+        let mut ruling = terms
+            .map(|(times, origin)| Ruling::new(Dispute::at(times, journal, kv), times, origin));
+        let admitted = match &mut ruling {
+            Some(ruling) => journal.admit_under(ruling, &mut Writing(kv), batch),
+            None => journal.admit(&mut Writing(kv), batch),
+        };
+        let admitted = match admitted {
             Ok(admitted) if admitted.added.is_empty() => return Ok((Answer::Done, None)),
             Ok(admitted) => admitted,
             Err(Refusal::Behind | Refusal::StaleSelfRemoval) => {
@@ -116,6 +156,14 @@ impl Accounts {
                 let missed = journal.facts_since(&have, Audience::Own).into_iter();
                 return Ok((Answer::Missed(query::page_of_facts(journal, missed, kv)), None));
             }
+            Err(Refusal::Pending) => {
+                let Ruling { times, deferred, .. } = ruling.expect("only a ruling defers a fact");
+                return self.edit_dispute(id, (times, index), kv, |dispute, holders| {
+                    dispute.sign(&deferred.devices, &deferred.signers, holders, times.now_ms);
+                    Ok(())
+                });
+            }
+            Err(Refusal::Barred) => return Err(Denial::Barred),
             Err(refusal) => return Err(Denial::Fact(refusal.to_string())),
         };
         let out = holders.iter().filter(|key| !journal.is_holder(**key));
@@ -124,8 +172,10 @@ impl Accounts {
         if !out.is_empty() {
             account.removal_index = index;
         }
-        if !out.is_empty() || admitted.published.is_some() {
-            self.outbox.publish(*id, account.standing(journal), &account.shards);
+        let bars = ruling.map(|ruling| ruling.dispute.save(id, kv)).unwrap_or_default();
+        if !out.is_empty() || !bars.is_empty() || admitted.published.is_some() {
+            self.outbox.publish(*id, account.standing(journal), &account.shards, kv);
+            note_if_told(&self.outbox, id, kv);
         }
         if account.proposals > 0 {
             let facts = batch.iter().map(|full| &full.fact);
@@ -134,7 +184,53 @@ impl Accounts {
             account.proposals = proposals.save(id, kv);
         }
         account.save(id, kv);
-        Ok((Answer::Done, Some(account.change(journal, out))))
+        Ok((Answer::Done, Some(account.change(journal, out, bars))))
+    }
+
+    /// Adds or takes back the signature of `by` on the removal of `devices` (S7).
+    pub(crate) fn vote(
+        &mut self,
+        who: &Caller,
+        (devices, vote): (&[DeviceId], Vote),
+        (times, index): (Times, u64),
+        kv: &mut Kv,
+    ) -> Result<(Answer, Option<Change>), Denial> {
+        self.edit_dispute(&who.account, (times, index), kv, |dispute, holders| {
+            match vote {
+                Vote::Withdraw => dispute.withdraw(devices, who.device, holders),
+                // A member signs with a fact, so that the policy is checked.
+                Vote::Sign
+                    if dispute.has_voter(who.device) && !holders.members.contains(&who.device) =>
+                {
+                    dispute.sign(devices, &[who.device], holders, times.now_ms);
+                }
+                Vote::Sign => return Err(Denial::Removed),
+            }
+            Ok(())
+        })
+    }
+
+    fn edit_dispute(
+        &mut self,
+        id: &AccountId,
+        (times, index): (Times, u64),
+        kv: &mut Kv,
+        edit: impl FnOnce(&mut Dispute, &Holders) -> Result<(), Denial>,
+    ) -> Result<(Answer, Option<Change>), Denial> {
+        let (mut account, journal) = (Account::load(id, kv)?, self.journals.open(id, kv));
+        let mut dispute = Dispute::at(times, journal, kv);
+        edit(&mut dispute, &journal.holders_today())?;
+        let is_news = dispute != Dispute::load(id, kv);
+        let bars = dispute.save(id, kv);
+        let change = is_news.then(|| account.change(journal, Vec::new(), bars.clone()));
+        if !bars.is_empty() {
+            account.index = index;
+            account.save(id, kv);
+            self.outbox.publish(*id, account.standing(journal), &account.shards, kv);
+            note_if_told(&self.outbox, id, kv);
+            dispute = Dispute::load(id, kv);
+        }
+        Ok((Answer::Pending(dispute.describe(times.now_ms)), change))
     }
 
     pub(crate) fn propose(
@@ -174,7 +270,7 @@ impl Accounts {
         edit(&mut proposals, journal)?;
         account.proposals = proposals.save(id, kv);
         account.save(id, kv);
-        Ok((proposals, account.change(journal, Vec::new())))
+        Ok((proposals, account.change(journal, Vec::new(), Vec::new())))
     }
 
     /// The registration and the standing are one step, so no later standing can miss shard `at`.
@@ -193,8 +289,38 @@ impl Accounts {
         Ok((account.standing(journal), change))
     }
 
+    /// Shard `at` has the account's standing of `index`.
+    pub(crate) fn told(&mut self, at: ShardId, id: &AccountId, index: u64, kv: &mut Kv) {
+        self.outbox.told(at, id, index);
+        note_if_told(&self.outbox, id, kv);
+    }
+
+    pub(crate) fn reregister(&mut self, id: &AccountId, at: ShardId, kv: &mut Kv) {
+        if self.register(id, at, kv).is_err() {
+            let mut shards: BTreeSet<ShardId> = Space::Awaiting.of(id).get(kv).unwrap_or_default();
+            shards.insert(at);
+            Space::Awaiting.of(id).put(kv, &shards);
+        }
+    }
+
     fn load(&mut self, id: &AccountId, kv: &Kv) -> Result<(Account, &Journal), Denial> {
         Ok((Account::load(id, kv)?, self.journals.open(id, kv)))
+    }
+}
+
+/// The bars that go with the account's latest standing. Any change to them makes a later one.
+pub(crate) fn bars(id: &AccountId, standing: &Standing, kv: &Kv) -> Vec<Bar> {
+    let (dispute, index) = (Dispute::load(id, kv), standing.index);
+    let bar = |&device| Some(Bar { account: *id, device, by: dispute.barred_by(device)?, index });
+    standing.devices.iter().filter_map(bar).collect()
+}
+
+/// Once no shard is owed a standing, every bar holds everywhere.
+fn note_if_told(outbox: &Outbox, id: &AccountId, kv: &mut Kv) {
+    if outbox.untold(id) == 0 {
+        let mut dispute = Dispute::load(id, kv);
+        dispute.note_told();
+        dispute.save(id, kv);
     }
 }
 
@@ -205,6 +331,10 @@ pub(crate) fn abandon(id: &AccountId, kv: &mut Kv) -> Result<(), Denial> {
     }
     Space::Abandoned.of(id).put(kv, &true);
     Ok(())
+}
+
+pub(crate) fn revive(id: &AccountId, kv: &mut Kv) {
+    Space::Abandoned.of(id).delete(kv);
 }
 
 pub(crate) fn confirm(id: &AccountId, index: u64, kv: &mut Kv) -> Result<(), Denial> {

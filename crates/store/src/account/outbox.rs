@@ -10,22 +10,29 @@ use lanternpost_replica::{Kv, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::Space;
-use crate::{Command, Standing, Telling};
+use crate::{Bar, Command, Standing, Telling};
 
 pub(crate) struct Outbox {
     owed: BTreeMap<AccountId, Owed>,
     dirty: bool,
+    /// What each change that may be undone has replaced, and whether it was dirty then.
+    earlier: Vec<(AccountId, Option<Owed>, bool)>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Owed {
     standing: Standing,
     to: BTreeSet<ShardId>,
+    /// They are stored with the account.
+    #[serde(skip)]
+    bars: Vec<Bar>,
 }
 
 impl Outbox {
     pub(super) fn open(kv: &Kv) -> Self {
-        Self { owed: Space::Outbox.key().get(kv).unwrap_or_default(), dirty: false }
+        let mut owed: BTreeMap<_, Owed> = Space::Outbox.key().get(kv).unwrap_or_default();
+        owed.iter_mut().for_each(|(id, owed)| owed.bars = super::bars(id, &owed.standing, kv));
+        Self { owed, dirty: false, earlier: Vec::new() }
     }
 
     pub(crate) fn flush(&mut self, kv: &mut Kv) {
@@ -34,17 +41,40 @@ impl Outbox {
         }
     }
 
+    pub(super) fn keep(&mut self) {
+        self.earlier.clear();
+    }
+
+    pub(super) fn undo(&mut self) {
+        while let Some((account, owed, dirty)) = self.earlier.pop() {
+            self.owed.remove(&account);
+            self.owed.extend(owed.map(|owed| (account, owed)));
+            self.dirty = dirty;
+        }
+    }
+
     /// Supersedes any earlier standing of the account.
-    pub(super) fn publish(&mut self, account: AccountId, standing: Standing, to: &[ShardId]) {
+    pub(super) fn publish(
+        &mut self,
+        account: AccountId,
+        standing: Standing,
+        to: &[ShardId],
+        kv: &Kv,
+    ) {
         if !to.is_empty() {
-            self.owed.insert(account, Owed { standing, to: to.iter().copied().collect() });
+            let bars = super::bars(&account, &standing, kv);
+            let earlier = self
+                .owed
+                .insert(account, Owed { standing, bars, to: to.iter().copied().collect() });
+            self.earlier.push((account, earlier, self.dirty));
             self.dirty = true;
         }
     }
 
     /// An acknowledgement of an earlier standing clears nothing.
-    pub(crate) fn told(&mut self, at: ShardId, account: &AccountId, index: u64) {
+    pub(super) fn told(&mut self, at: ShardId, account: &AccountId, index: u64) {
         if let Some(owed) = self.owed.get_mut(account).filter(|owed| owed.standing.index <= index) {
+            self.earlier.push((*account, Some(owed.clone()), self.dirty));
             self.dirty |= owed.to.remove(&at);
             if owed.to.is_empty() {
                 self.owed.remove(account);
@@ -70,7 +100,8 @@ impl Outbox {
         let telling = |(at, standings): (ShardId, Vec<(AccountId, Standing)>)| {
             let accounts = standings.iter().map(|(id, standing)| (*id, standing.index)).collect();
             let told = Command::Told { shard: from, at, accounts };
-            Telling { at, tell: Command::SetStandings { shard: at, standings }, told }
+            let bars = standings.iter().flat_map(|(id, _)| &self.owed[id].bars).copied().collect();
+            Telling { at, tell: Command::SetStandings { shard: at, standings, bars }, told }
         };
         batches.into_iter().map(telling).collect()
     }

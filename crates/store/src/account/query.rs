@@ -1,16 +1,17 @@
 //! Questions about accounts.
 
+use bytes::Bytes;
 use lanternpost_crypto::PublicKey;
 use lanternpost_identity::{AccountId, Audience, DeviceId, EpochId, Fact, FactId, Journal};
 use lanternpost_replica::{Kv, ShardId};
 use lanternpost_wire::limits::{MAX_FRAME_BYTES, MAX_SECRETS_ASKED, PAGE_BYTES};
-use lanternpost_wire::{Answer, Denial, Facts, Role};
+use lanternpost_wire::{Answer, Denial, EncodedFacts, Role};
 
 use super::journals::Reading;
 use super::proposals::Proposals;
-use super::{Account, Accounts, require_holder};
+use super::{Account, Accounts, Dispute, require_holder};
 use crate::keys::encode;
-use crate::{Progress, Session};
+use crate::{Caller, Progress, Quota, Session, Times, runs};
 
 impl Accounts {
     pub(crate) fn session(
@@ -20,17 +21,23 @@ impl Accounts {
         kv: &Kv,
     ) -> Result<Session, Denial> {
         let (account, journal) = self.load(id, kv)?;
+        let (dispute, device) = (Dispute::load(id, kv), DeviceId(key.0));
         let role = match require_holder(journal, key) {
-            Ok(()) if journal.is_member(DeviceId(key.0)) => Role::Member,
+            Ok(()) if journal.is_member(device) => {
+                dispute.barred_by(device).map_or(Role::Member, |by| Role::Barred { by })
+            }
             Ok(()) => Role::Recovery,
             Err(Denial::Removed) => Role::Out,
             Err(denial) => return Err(denial),
         };
         let (facts, removing) = (journal.len() as u64, account.is_removing());
         let Account { index, proposals, shards, .. } = account;
+        let proposals = proposals + dispute.removals().len() as u32;
         let epoch = journal.sending_epoch().filter(|_| role == Role::Member);
         let root = journal.root();
-        Ok(Session { role, index, facts, root, epoch, proposals, removing, shards })
+        let run = runs::latest(&Caller { account: *id, device: DeviceId(key.0) }, kv);
+        let quota = Quota::load(id, kv).into();
+        Ok(Session { quota, role, index, facts, root, epoch, proposals, removing, run, shards })
     }
 
     /// An epoch counts only once contacts can fetch it. They wait for the epoch of a key record or
@@ -58,15 +65,16 @@ impl Accounts {
         after: u64,
         own: bool,
         kv: &Kv,
-    ) -> Result<Answer, Denial> {
+    ) -> Result<EncodedFacts, Denial> {
         let (_, journal) = self.load(id, kv)?;
         let audience = if own { Audience::Own } else { Audience::Contact };
         let end = journal.ids_after(0, audience).len() as u64;
         let start = after.min(end);
         let ids = journal.ids_after(start, audience);
-        let facts = page_of_facts(journal, ids, kv);
+        let facts = ids.map_while(|id| Some((id, journal.encoded_fact(&Reading(kv), id)?.into())));
+        let facts = fill(facts, PAGE_BYTES, |(_, fact): &(_, Bytes)| fact.len());
         let next = start + facts.len() as u64;
-        Ok(Answer::Facts(Facts { facts, next, more: next < end, current: true }))
+        Ok(EncodedFacts { facts, next, more: next < end })
     }
 
     /// Leaves off those that would overfill a frame. The device asks again for what it still lacks.
@@ -89,13 +97,31 @@ impl Accounts {
     pub(crate) fn progress(&mut self, id: &AccountId, kv: &Kv) -> Result<Progress, Denial> {
         let untold = self.outbox.untold(id);
         let (account, journal) = self.load(id, kv)?;
-        let (facts, unsettled) = (journal.len() as u64, journal.sending_epoch().is_none());
+        // A lost removal that is back without its secrets has published no epoch yet.
+        let is_published = journal.published_epoch().is_some_and(|it| journal.is_safe_epoch(it));
+        let (facts, unsettled) =
+            (journal.len() as u64, journal.sending_epoch().is_none() || !is_published);
         let (index, removing) = (account.index, account.is_removing());
         Ok(Progress { index, facts, removing, unsettled, untold, shards: account.shards })
     }
 
     pub(crate) fn proposals(id: &AccountId, kv: &Kv) -> Answer {
         Answer::Proposals(Proposals::load(id, kv).into_list())
+    }
+
+    /// A device that is out is told only while it has a vote.
+    pub(crate) fn pending(
+        &mut self,
+        who: &Caller,
+        times: Times,
+        kv: &Kv,
+    ) -> Result<Answer, Denial> {
+        let (_, journal) = self.load(&who.account, kv)?;
+        let dispute = Dispute::at(times, journal, kv);
+        if !dispute.has_voter(who.device) {
+            require_holder(journal, &who.device.key())?;
+        }
+        Ok(Answer::Pending(dispute.describe(times.now_ms)))
     }
 
     pub(crate) fn shards(id: &AccountId, kv: &Kv) -> Result<Vec<ShardId>, Denial> {

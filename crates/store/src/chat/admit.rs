@@ -6,7 +6,7 @@ use lanternpost_crypto::Seal;
 use lanternpost_identity::AccountId;
 use lanternpost_identity::sabotage::{Rule, broken};
 use lanternpost_replica::Kv;
-use lanternpost_wire::{Append, Body, Denial, Entry, KeyRecord, Members, StaleReason};
+use lanternpost_wire::{Append, Body, Denial, Entry, KeyRecord, LogHash, Members, StaleReason};
 
 use super::standing::{held, seats};
 use super::state::{Access, Circle, KeyState, Log, Status, Writer};
@@ -55,6 +55,8 @@ impl Scene<'_> {
         require(self.may_write(entry), Denial::NotInChat)?;
         require(append.attempt >= writer.attempt, StaleReason::Attempt)?;
         require((entry.n, entry.prev) == (writer.tip.n + 1, writer.tip.hash), StaleReason::Chain)?;
+        let is_unnamed = [append.key_record, log.record].contains(&LogHash::default());
+        require(is_unnamed || append.key_record == log.record, StaleReason::Generation)?;
         if let Body::Key(record) = &entry.body {
             let members = self.after_key(entry, record)?;
             let others = record.roster.iter().map(|seat| seat.account);
@@ -69,7 +71,12 @@ impl Scene<'_> {
                 require(*generation == log.generation, StaleReason::Generation)?;
                 require(log.key == KeyState::Current || broken(Rule::S4), Objection::NeedsKey)?;
             }
-            Body::Leave => members = Some(circle.members.after_leave(&entry.account)?),
+            Body::LeaveAt { generation } if *generation != log.generation => {
+                return Err(StaleReason::Generation.into());
+            }
+            Body::Leave | Body::LeaveAt { .. } => {
+                members = Some(circle.members.after_leave(&entry.account)?)
+            }
             Body::Cut { tip, .. } => {
                 let due = self.target.is_some_and(|out| {
                     (out.account, out.status, out.tip) == (entry.account, Status::Barred, *tip)

@@ -6,18 +6,23 @@ use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_replica::{INDEX_ERA_SHIFT, Kv};
 use lanternpost_wire::{
-    Answer, Append, Body, ChatId, Denial, ERA_SHIFT, Entry, Members, Saved, Stale, StaleReason, Tip,
+    Answer, Append, Body, ChatId, Denial, ERA_SHIFT, Entry, LogHash, Members, Origin, Saved, Stale,
+    StaleReason, Tip,
 };
 
 use super::Chats;
 use super::admit::{Objection, Scene};
 use super::authors::Authors;
+use super::moved::Commit;
 use super::reader::Reader;
 use super::record::{self, Shelf};
+use super::requests::{Screen, keep_answer};
 use super::standing::{enrol, newcomer, seats, writer_key};
-use super::state::{Access, Circle, KeyState, Listing, Log, Status, Writer, fingerprint, sorted};
+use super::state::{
+    Access, Circle, KeyState, Listing, Log, Status, StoredCircle, Writer, fingerprint, sorted,
+};
 use crate::keys::Space;
-use crate::{Caller, Change, SavedEntry};
+use crate::{Asker, Caller, Change, SavedEntry};
 
 /// In a conversation with more members than this, only one sender at a time is asked for a key.
 const SMALL_GROUP: usize = 16;
@@ -36,6 +41,10 @@ pub(crate) struct Proposed {
     pub voucher: u64,
     pub at_ms: u64,
     pub index: u64,
+    /// The command's version.
+    pub version: u8,
+    /// Its size.
+    pub bytes: u64,
 }
 
 impl Chats {
@@ -58,7 +67,8 @@ impl Chats {
         let fresh =
             if known.is_none() { newcomer(&who, proposed.voucher, kv) } else { Writer::default() };
         let writer = known.as_ref().map_or(&fresh, |writer| writer);
-        if writer.account != who.account {
+        // After a miss these values don't fit together, and no one hears the answer.
+        if writer.account != who.account || kv.has_missed() {
             return Err(Denial::NotAMember);
         }
         // First, so that a saved entry is never refused, whatever has happened since.
@@ -66,6 +76,8 @@ impl Chats {
         if let Some(saved) = earlier_copy(&entry, print, writer, &before, &self.authors, kv)? {
             return Ok((Answer::Saved(saved), None));
         }
+        let asker = Asker { device: who.device, voucher: proposed.voucher };
+        self.bars.check(&who.account, asker, proposed.index)?;
 
         let scene = Scene { log: &before, circle, writer, target: target.as_ref(), kv };
         let reason = match scene.admit(&mut proposed.append) {
@@ -87,9 +99,21 @@ impl Chats {
             }
         };
 
-        let Proposed { append: Append { hints, seals, .. }, hash, voucher, at_ms, index } =
-            proposed;
-        let after = grown(before, &entry.body, index, at_ms);
+        if let Some(circle) = circle.filter(|_| proposed.version > 1) {
+            circle.check_unanswered(&entry, proposed.at_ms)?;
+        }
+        let mut is_screened = circle.is_some_and(Circle::is_screened);
+
+        let after = grown(before, &proposed);
+        let Proposed {
+            append: Append { hints, seals, .. },
+            hash,
+            voucher,
+            at_ms,
+            index,
+            version,
+            bytes,
+        } = proposed;
         match log {
             Some(log) => *log.edit() = after,
             None => drop(self.logs.insert(chat, after)),
@@ -99,19 +123,43 @@ impl Chats {
             None => enrol(&mut self.writers, (chat, who.device), fresh, voucher, kv).edit(),
         };
         let (seq, tip) = (after.seq, Tip { n: entry.n, hash });
-        let saved = SavedEntry { seq, prev_seq: writer.seq, at_ms, entry, hints, seals };
+        let (prev_seq, hash) = (writer.seq, after.hash);
+        let mut saved =
+            SavedEntry { seq, prev_seq, at_ms, hash, entry, hints, seals, bars: Vec::new() };
         record::write(kv, &self.authors, after.shelf, writer, &saved);
         writer.advance(print, tip, seq);
-        self.growth.push(index, chat);
+        self.growth.push(Commit { index, hash }, chat);
 
         let mut audience = circle.map_or_else(Arc::default, |circle| circle.sorted.clone());
         if let Some(members) = members {
-            audience = self.regroup(&chat, &after, audience, members, kv);
+            let by = (version > 1).then_some(who.account);
+            let screen = match circle {
+                Some(circle) => circle.screen.clone(),
+                None => by.map(Screen::founded_by).unwrap_or_default(),
+            };
+            audience = self.regroup(
+                &chat,
+                &after,
+                audience,
+                (StoredCircle { members, screen }.into(), by),
+                kv,
+            );
+            is_screened = true;
         }
+        if is_screened {
+            audience = self.screen((&saved.entry, bytes), (index, at_ms), audience, kv);
+        }
+        saved.bars = self.bars.among(&audience, index);
         if let Body::Cut { device, .. } = saved.entry.body {
             self.cut(&Caller { device, ..who }, &chat, seq, kv);
+            if version > 1 && target.is_some_and(|writer| writer.named.is_some()) {
+                keep_answer(&chat, &who.account, kv);
+            }
         }
-        Ok((Answer::Saved(Saved { seq, at_ms, tip }), Some(Change::Entry { saved, audience })))
+        Ok((
+            Answer::Saved(Saved { seq, at_ms, hash, tip }),
+            Some(Change::Entry { saved, audience }),
+        ))
     }
 
     /// Any device may fence anywhere, since its entry may be the one that founds the conversation.
@@ -141,10 +189,9 @@ impl Chats {
         chat: &ChatId,
         log: &Log,
         before: Arc<[AccountId]>,
-        members: Members,
+        (mut after, by): (Circle, Option<AccountId>),
         kv: &mut Kv,
     ) -> Arc<[AccountId]> {
-        let after = Circle::from(members);
         if after.sorted == before {
             return before;
         }
@@ -153,10 +200,14 @@ impl Chats {
             let (was, is) = (before.binary_search(account).is_ok(), after.holds(account));
             if was != is {
                 let key = Access::key(account, chat);
-                let mut access = key.get(kv).unwrap_or_else(|| {
+                let mut access = key.get::<Access>(kv).unwrap_or_default();
+                if access.is_new() {
                     Listing::add(account, *chat, kv);
-                    Access::default()
-                });
+                }
+                if let Some(by) = by.filter(|_| is && after.members.origin != Origin::Direct) {
+                    access.later.wishes.join_group(&by);
+                }
+                after.screen.heed(account, access.later.wishes);
                 if is {
                     access.join(log)
                 } else {
@@ -178,19 +229,29 @@ impl Chats {
 }
 
 /// `log` once an entry has been added to it.
-fn grown(log: Log, body: &Body, index: u64, at_ms: u64) -> Log {
+fn grown(log: Log, proposed: &Proposed) -> Log {
+    let &Proposed { index, at_ms, version, .. } = proposed;
+    let entry = &proposed.append.entry;
     let shelf = if log.seq == 0 { Shelf(index) } else { log.shelf };
     // Devices may hold entries that a restore lost, so their places are skipped.
     let seq = log.seq.max(index >> INDEX_ERA_SHIFT << ERA_SHIFT) + 1;
-    let log = Log { shelf, seq, at_ms, index, ..log };
-    match body {
+    let (hash, key_record) = match version {
+        1 => Default::default(),
+        _ => {
+            let step = LogHash::step(at_ms, &entry.signature);
+            (log.end().next(seq, step).hash, LogHash::of(&proposed.hash))
+        }
+    };
+    let log = Log { shelf, seq, at_ms, index, hash, ..log };
+    match &entry.body {
         Body::Key(record) => Log {
             generation: record.generation,
             generation_seq: log.seq,
             key: KeyState::Current,
+            record: key_record,
             ..log
         },
-        Body::Leave => Log { key: KeyState::Stale, ..log },
+        Body::Leave | Body::LeaveAt { .. } => Log { key: KeyState::Stale, ..log },
         _ => log,
     }
 }

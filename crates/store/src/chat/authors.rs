@@ -23,6 +23,10 @@ impl Authors {
         Self(Arc::new(Mutex::new(Cache::new(budget_bytes / ENTRY_BYTES))))
     }
 
+    pub fn resize(&self, budget_bytes: usize) {
+        self.named().set_capacity((budget_bytes / ENTRY_BYTES) as u64);
+    }
+
     pub fn get(&self, shelf: Shelf, seq: u64) -> Option<Author> {
         self.named().get(&(shelf.0, seq)).copied()
     }

@@ -6,28 +6,30 @@
 mod admit;
 mod append;
 mod authors;
+mod bars;
+mod moved;
 mod query;
 mod reader;
 mod record;
+mod requests;
 mod standing;
 mod state;
 mod succession;
 mod window;
 
-use std::collections::VecDeque;
-
 use lanternpost_replica::Kv;
-use lanternpost_wire::ChatId;
 
 pub(crate) use append::Proposed;
 use authors::Authors;
+use bars::Bars;
+pub use bars::{Asker, Bar};
+use moved::Growth;
+pub use moved::{Commit, ShardCursor};
+pub use requests::Consent;
 pub(crate) use standing::published;
 use state::{Circle, Log, Writer};
 
 use crate::cache::Cache;
-
-/// How many of the latest entries [`Growth`] remembers.
-const GROWTH_ENTRIES: usize = 2048;
 
 pub(crate) struct Chats {
     logs: Cache<Log>,
@@ -35,52 +37,50 @@ pub(crate) struct Chats {
     writers: Cache<Writer>,
     authors: Authors,
     growth: Growth,
-}
-
-/// Which conversations the latest commands added to. It is lost at a restart, and only saves work.
-struct Growth {
-    /// `entries` is complete above this index.
-    floor: u64,
-    entries: VecDeque<(u64, ChatId)>,
+    pub bars: Bars,
 }
 
 impl Chats {
-    pub(crate) fn new(cache_bytes: usize, applied: u64) -> Self {
-        Self {
-            logs: Cache::new(cache_bytes / 8),
-            circles: Cache::new(cache_bytes / 4),
-            writers: Cache::new(cache_bytes / 2),
+    pub(crate) fn new(cache_bytes: usize, kv: &Kv) -> Self {
+        let mut chats = Self {
+            logs: Cache::new(),
+            circles: Cache::new(),
+            writers: Cache::new(),
             authors: Authors::new(cache_bytes / 8),
-            growth: Growth { floor: applied, entries: VecDeque::new() },
-        }
+            growth: Growth::open(kv),
+            bars: Bars::open(kv),
+        };
+        chats.resize(cache_bytes);
+        chats
+    }
+
+    pub(crate) fn resize(&mut self, cache_bytes: usize) {
+        self.logs.budget_bytes = cache_bytes / 8;
+        self.circles.budget_bytes = cache_bytes / 4;
+        self.writers.budget_bytes = cache_bytes / 2;
+        self.authors.resize(cache_bytes / 8);
     }
 
     pub(crate) fn flush(&mut self, kv: &mut Kv) {
         self.logs.flush(kv);
         self.circles.flush(kv);
         self.writers.flush(kv);
+        self.growth.flush(kv);
     }
 
-    pub(crate) fn trim(&mut self, kv: &mut Kv) {
-        self.logs.trim(kv);
-        self.circles.trim(kv);
-        self.writers.trim(kv);
-    }
-}
-
-impl Growth {
-    fn push(&mut self, index: u64, chat: ChatId) {
-        if self.entries.len() == GROWTH_ENTRIES
-            && let Some((oldest, _)) = self.entries.pop_front()
-        {
-            self.floor = oldest;
-        }
-        self.entries.push_back((index, chat));
+    pub(crate) fn keep(&mut self, kv: &mut Kv) {
+        self.logs.keep(kv);
+        self.circles.keep(kv);
+        self.writers.keep(kv);
+        self.bars.keep();
     }
 
-    /// The conversations that grew after `since`, with repeats, if it remembers that far back.
-    fn since(&self, since: u64) -> Option<impl ExactSizeIterator<Item = ChatId>> {
-        let start = self.entries.partition_point(|(index, _)| *index <= since);
-        (since >= self.floor).then(|| self.entries.range(start..).map(|(_, chat)| *chat))
+    /// Takes back the commands after the one at `index`.
+    pub(crate) fn undo(&mut self, index: u64) {
+        self.logs.undo();
+        self.circles.undo();
+        self.writers.undo();
+        self.bars.undo();
+        self.growth.undo(index);
     }
 }

@@ -1,21 +1,20 @@
 //! Questions about conversations. Each checks access here, and leaves history to a job.
 
 use std::borrow::Cow;
-use std::collections::BTreeSet;
 
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_replica::Kv;
-use lanternpost_wire::{Answer, ChatId, ChatState, Denial, MissingCut, Proof, Read};
+use lanternpost_wire::{
+    Answer, ChatId, ChatState, Checked, Checkpoint, Denial, MissingCut, Proof, Read,
+};
 
 use super::Chats;
 use super::reader::Reader;
 use super::standing::seats;
-use super::state::{Access, KeyState, Listing, Log, Status, Writer};
+use super::state::{Access, KeyState, Log, Status, Writer};
 use crate::keys::Space;
 use crate::{Caller, Outcome, ReadJob};
 
-/// The most heads in one shard's answer.
-const MAX_HEADS: usize = 2048;
 /// The most missing cuts in one shard's answer.
 const MAX_CUTS: usize = 128;
 /// The most digests in a proof. They fit a frame, beside the cut.
@@ -26,7 +25,7 @@ impl Chats {
         let (log, access) = self.authorise(account, &read.chat, kv)?;
         let (ranges, (_, head)) = (access.ranges(&log), access.head(read.chat, &log));
         let mut reader = Reader::new(kv, &self.authors, read.chat, log.shelf, *account);
-        Ok(ReadJob::new(move || Ok(answer(Answer::Page(reader.page(&read, &ranges, head.seq)?)))))
+        Ok(ReadJob::new(move || Ok(answer(Answer::Page(reader.page(&read, &ranges, head)?)))))
     }
 
     pub(crate) fn open(&self, chat: &ChatId, who: &Caller, kv: &Kv) -> Result<ReadJob, Denial> {
@@ -44,14 +43,15 @@ impl Chats {
         let stale = access.is_member() && log.key != KeyState::Current;
         let circle = stale.then(|| self.circles.peek(chat, kv)).flatten();
         let reseat = circle.and_then(|circle| seats(&circle.members, kv).ok());
-        let (head, tip, attempt) = (access.head(*chat, &log).1.seq, writer.tip, writer.attempt);
+        let (head, tip, attempt) = (access.head(*chat, &log).1, writer.tip, writer.attempt);
         let places: Vec<_> = writer.recent().collect();
         let mut reader = Reader::new(kv, &self.authors, *chat, log.shelf, who.account);
         ReadJob::new(move || {
             let recent = places.iter().rev().map(|seq| reader.receipt(*seq));
             let recent = recent.collect::<Result<_, _>>()?;
             let key = access.is_member().then(|| reader.entry(log.generation_seq)).transpose()?;
-            let state = ChatState { head, tip, attempt, recent, key, reseat };
+            let (head, head_hash) = (head.seq, head.hash);
+            let state = ChatState { head, head_hash, tip, attempt, recent, key, reseat };
             Ok(answer(Answer::Chat(Box::new(state))))
         })
     }
@@ -107,24 +107,26 @@ impl Chats {
         cuts.collect()
     }
 
-    /// Looks at the account's conversations or at those that grew, whichever is the shorter list.
-    pub(crate) fn moved(&self, account: &AccountId, since: u64, applied: u64, kv: &Kv) -> Outcome {
-        let listing = Listing::load(account, kv);
-        let chats = match self.growth.since(since).filter(|grown| grown.len() < listing.count) {
-            Some(grown) => Vec::from_iter(BTreeSet::from_iter(grown)),
-            None => listing.into_chats(account, kv),
-        };
-        let head = |chat| {
-            let log = self.logs.peek(&chat, kv).filter(|log| log.index > since)?;
-            Some(Access::key(account, &chat).get::<Access>(kv)?.head(chat, &log))
-        };
-        let mut heads: Vec<_> = chats.into_iter().filter_map(head).collect();
-        heads.retain(|(index, _)| *index > since);
-        heads.sort_unstable_by_key(|(index, _)| *index);
-        let more = heads.len() > MAX_HEADS;
-        heads.truncate(MAX_HEADS);
-        let index = heads.last().filter(|_| more).map_or(applied, |(index, _)| *index);
-        Outcome::Moved { heads: heads.into_iter().map(|(_, head)| head).collect(), index, more }
+    /// Says which of `checkpoints` the log has. To a stranger it has none.
+    pub(crate) fn check(
+        &self,
+        account: &AccountId,
+        chat: &ChatId,
+        checkpoints: Vec<Checkpoint>,
+        kv: &Kv,
+    ) -> ReadJob {
+        let (log, access) = self.authorise(account, chat, kv).unwrap_or_default();
+        let (ranges, (_, head)) = (access.ranges(&log), access.head(*chat, &log));
+        let head = head.end();
+        let reader = Reader::new(kv, &self.authors, *chat, log.shelf, *account);
+        ReadJob::new(move || {
+            let holds = |it: Checkpoint| {
+                let is_readable = ranges.iter().any(|range| range.contains(&it.seq));
+                Ok(it == head || is_readable && reader.hash(it.seq)? == Some(it.hash))
+            };
+            let held = checkpoints.into_iter().map(holds).collect::<Result<_, _>>()?;
+            Ok(answer(Answer::Checked(Checked { head, held })))
+        })
     }
 
     fn authorise(

@@ -9,8 +9,8 @@ use lanternpost_identity::AccountId;
 use lanternpost_replica::{History, HistoryError, Kv};
 use lanternpost_wire::limits::{PAGE_BYTES, PAGE_ENTRIES};
 use lanternpost_wire::{
-    Body, ChatId, End, Entry, Filter, MessageId, Page, Read, Saved, Stored, Tip, hints_for,
-    to_bytes,
+    Body, ChatId, End, Entry, Filter, Head, LogHash, MessageId, Page, Read, Saved, Stored, Tip,
+    hints_for, to_bytes,
 };
 
 use super::authors::Authors;
@@ -50,8 +50,20 @@ impl Reader {
 
     /// The id of the entry at a place that exists, and what its author was told.
     pub fn receipt(&mut self, seq: u64) -> Result<(MessageId, Saved), HistoryError> {
-        let Stored { at_ms, entry, .. } = self.entry(seq)?;
-        Ok((entry.id, Saved { seq, at_ms, tip: Tip { n: entry.n, hash: entry.hash() } }))
+        let Stored { at_ms, hash, entry, .. } = self.entry(seq)?;
+        Ok((entry.id, Saved { seq, at_ms, hash, tip: Tip { n: entry.n, hash: entry.hash() } }))
+    }
+
+    /// The running hash at `seq`, if the log has that place.
+    pub fn hash(&self, seq: u64) -> Result<Option<LogHash>, HistoryError> {
+        Ok(match self.record(self.shelf.entries(), seq)?.map(|record| decode(&record)) {
+            None => None,
+            Some(Record::Message(message)) => Some(message.hash),
+            Some(Record::Control { .. }) => {
+                let control = self.record(self.shelf.controls(), seq)?.ok_or(HistoryError)?;
+                Some(decode::<Control>(&control).hash)
+            }
+        })
     }
 
     /// The first message at any of `places`, which exist.
@@ -65,15 +77,50 @@ impl Reader {
         Ok(None)
     }
 
+    /// The entries at the end of `places` that were taken after `after_ms`, if they fit in `room_bytes`.
+    /// Whatever is read is taken off that.
+    pub fn latest(
+        &mut self,
+        places: RangeInclusive<u64>,
+        after_ms: u64,
+        room_bytes: &mut usize,
+    ) -> Result<Vec<Stored>, HistoryError> {
+        let mut entries = Vec::new();
+        // Each look into history costs more than a record, so they take twice as many each time.
+        let (first, mut end, mut width) = (*places.start(), places.end().saturating_add(1), 2);
+        'older: while end > first {
+            let window = end.saturating_sub(width).max(first)..end;
+            let mut records =
+                self.history.records(self.shelf.entries(), window.clone(), PAGE_BYTES)?;
+            for seq in window.clone().rev() {
+                // A restore leaves a gap, and a full page leaves off the newest.
+                let Some((_, record)) = records.pop_if(|(at, _)| *at == seq) else { break 'older };
+                let stored = self.parse(seq, &record, Filter::All)?;
+                if stored.at_ms <= after_ms {
+                    break 'older;
+                }
+                *room_bytes = room_bytes.saturating_sub(std::mem::take(&mut self.read_bytes));
+                if *room_bytes == 0 {
+                    return Ok(Vec::new());
+                }
+                entries.push(stored);
+            }
+            (end, width) = (window.start, 2 * width);
+        }
+        entries.reverse();
+        Ok(entries)
+    }
+
     /// Answers `read` from the places in `ranges`, which rise and end at `head`.
     pub fn page(
         &mut self,
         read: &Read,
         ranges: &[RangeInclusive<u64>],
-        head: u64,
+        head: Head,
     ) -> Result<Page, HistoryError> {
+        let Head { seq: head, hash: head_hash, .. } = head;
         let until = read.until.min(head).max(read.after);
-        let mut page = Page { after: read.after, until, head, entries: Vec::new() };
+        let mut page = Page { after: read.after, until, head, head_hash, entries: Vec::new() };
         if read.filter == Filter::Succession {
             return self.succession(read, page);
         }
@@ -116,8 +163,16 @@ impl Reader {
             let (picked, mut width) = (line.entries.len(), span.1 - span.0);
             for (seq, record) in self.next_run(&read, &mut span, &mut width)? {
                 scanned_bytes += record.len();
-                let Control { prev_seq, at_ms, entry, .. } = decode(&record);
-                line.push(Stored { seq, prev_seq, at_ms, entry, hints: Vec::new(), seal: None });
+                let Control { prev_seq, at_ms, hash, entry, .. } = decode(&record);
+                line.push(Stored {
+                    seq,
+                    prev_seq,
+                    at_ms,
+                    hash,
+                    entry,
+                    hints: Vec::new(),
+                    seal: None,
+                });
             }
             picked_bytes += to_bytes(&line.entries[picked..]).len();
         }
@@ -173,7 +228,7 @@ impl Reader {
         }
         match decode(record) {
             Record::Message(message) => self.message(seq, message),
-            Record::Control => {
+            Record::Control { .. } => {
                 let control = self.record(self.shelf.controls(), seq)?.ok_or(HistoryError)?;
                 self.parse(seq, &control, Filter::Control)
             }
@@ -181,7 +236,8 @@ impl Reader {
     }
 
     fn message(&mut self, seq: u64, message: Message) -> Result<Stored, HistoryError> {
-        let Message { back, at_ms, n, prev, id, version, generation, signature, .. } = message;
+        let Message { back, at_ms, n, prev, id, version, generation, signature, hash, .. } =
+            message;
         let Author { account, device, epoch } = match message.author {
             Authorship::Named(author) => *self.authors.entry(seq).or_insert(author),
             Authorship::As(distance) => self.author(seq - distance)?,
@@ -191,7 +247,15 @@ impl Reader {
         let entry = Entry { version, chat, account, device, epoch, n, prev, id, body, signature };
         let hints = hints_for(&message.hints, &account, &self.account);
         self.read_bytes += ELIDED_BYTES;
-        Ok(Stored { seq, prev_seq: seq - back, at_ms, entry: Arc::new(entry), hints, seal: None })
+        Ok(Stored {
+            seq,
+            prev_seq: seq - back,
+            at_ms,
+            hash,
+            entry: Arc::new(entry),
+            hints,
+            seal: None,
+        })
     }
 
     fn author(&mut self, seq: u64) -> Result<Author, HistoryError> {
@@ -210,14 +274,22 @@ impl Reader {
     }
 
     fn control(&mut self, seq: u64, control: Control) -> Result<Stored, HistoryError> {
-        let Control { prev_seq, at_ms, entry, hints } = control;
+        let Control { prev_seq, at_ms, entry, hints, hash } = control;
         let seal = match seal_position(seq, &entry.body, &self.account) {
             Some(position) => self.record(self.shelf.seals(), position)?,
             None => None,
         };
         self.read_bytes += seal.as_ref().map_or(0, Bytes::len);
         let hints = hints_for(&hints, &entry.account, &self.account);
-        Ok(Stored { seq, prev_seq, at_ms, entry, hints, seal: seal.map(|seal| decode(&seal)) })
+        Ok(Stored {
+            seq,
+            prev_seq,
+            at_ms,
+            hash,
+            entry,
+            hints,
+            seal: seal.map(|seal| decode(&seal)),
+        })
     }
 
     fn record(&self, log: u64, position: u64) -> Result<Option<Bytes>, HistoryError> {

@@ -7,13 +7,13 @@ use lanternpost_crypto::{Hash, Signature};
 use lanternpost_identity::{AccountId, DeviceId, EpochId};
 use lanternpost_replica::Kv;
 use lanternpost_wire::limits::MAX_GROUP_ACCOUNTS;
-use lanternpost_wire::{Body, Entry, Hint, MessageId};
+use lanternpost_wire::{Body, Entry, Hint, LogHash, MessageId};
 use serde::{Deserialize, Serialize};
 
 use super::authors::Authors;
 use super::state::Writer;
 use crate::SavedEntry;
-use crate::keys::encode;
+use crate::keys::{encode, is_default, or_default};
 
 /// Room in the log of seals for each entry.
 const SEALS_PER_ENTRY: u64 = 1024;
@@ -59,7 +59,11 @@ pub(super) fn seal_position(seq: u64, body: &Body, account: &AccountId) -> Optio
 pub(super) enum Record {
     Message(Message),
     /// See [`Shelf::controls`].
-    Control,
+    Control {
+        /// It is here too because any record may be its log's last, as [`Kv::append`] explains.
+        #[serde(skip_serializing_if = "is_default", deserialize_with = "or_default")]
+        hash: LogHash,
+    },
 }
 
 /// A message, less what its place and its author's earlier records imply.
@@ -77,6 +81,8 @@ pub(super) struct Message {
     pub signature: Signature,
     pub hints: Vec<Hint>,
     pub ciphertext: Bytes,
+    #[serde(skip_serializing_if = "is_default", deserialize_with = "or_default")]
+    pub hash: LogHash,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -99,6 +105,8 @@ pub(super) struct Control {
     pub at_ms: u64,
     pub entry: Arc<Entry>,
     pub hints: Vec<Hint>,
+    #[serde(skip_serializing_if = "is_default", deserialize_with = "or_default")]
+    pub hash: LogHash,
 }
 
 /// Adds `saved` to the history. Its seals must be in the order of their seats.
@@ -109,7 +117,7 @@ pub(super) fn write(
     writer: &mut Writer,
     saved: &SavedEntry,
 ) {
-    let &SavedEntry { seq, prev_seq, at_ms, ref entry, .. } = saved;
+    let &SavedEntry { seq, prev_seq, at_ms, hash, ref entry, .. } = saved;
     let hints = saved.hints.clone();
     let record = if let Body::Message { generation, ciphertext } = &entry.body {
         let &Entry { version, account, device, epoch, n, prev, id, signature, .. } = &**entry;
@@ -137,6 +145,7 @@ pub(super) fn write(
             signature,
             hints,
             ciphertext,
+            hash,
         })
     } else {
         for (account, seal) in &saved.seals {
@@ -144,9 +153,9 @@ pub(super) fn write(
                 kv.append(shelf.seals(), position, encode(seal));
             }
         }
-        let control = Control { prev_seq, at_ms, entry: entry.clone(), hints };
+        let control = Control { prev_seq, at_ms, entry: entry.clone(), hints, hash };
         kv.append(shelf.controls(), seq, encode(&control));
-        Record::Control
+        Record::Control { hash }
     };
     kv.append(shelf.entries(), seq, encode(&record));
 }

@@ -8,9 +8,9 @@ use super::Chats;
 use super::state::{Access, KeyState, Listing, Status, Writer};
 use crate::cache::{Cache, Slot};
 use crate::keys::{Key, Space, decode};
-use crate::{Caller, Outcome, Standing};
+use crate::{Bar, Caller, Outcome, Standing};
 
-/// How many writers are looked at, and so held in memory, at once.
+/// How many writers are looked at at once.
 const BAR_BATCH: usize = 64;
 
 impl Chats {
@@ -19,6 +19,7 @@ impl Chats {
         &mut self,
         account: &AccountId,
         standing: &Standing,
+        bars: &[Bar],
         kv: &mut Kv,
     ) -> EpochId {
         let held = held(account, kv);
@@ -26,6 +27,7 @@ impl Chats {
             return held.epoch;
         }
         Space::Standing.of(account).put(kv, standing);
+        self.bars.set(account, bars, kv);
         if held.is_some_and(|held| held.epoch != standing.epoch) {
             self.outdate_keys(account, kv);
         }
@@ -41,7 +43,6 @@ impl Chats {
             {
                 log.edit().key = KeyState::Stale;
             }
-            self.logs.trim(kv);
         }
     }
 
@@ -60,7 +61,6 @@ impl Chats {
                     self.bar(&Caller { account: *account, device }, &chat, kv);
                 }
             }
-            self.writers.trim(kv);
             if last_page {
                 return;
             }

@@ -6,13 +6,14 @@ use std::sync::Arc;
 use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, DeviceId, EpochId};
 use lanternpost_replica::Kv;
-use lanternpost_wire::{ChatId, Head, Member, Members, MessageId, Tip};
+use lanternpost_wire::{ChatId, Checkpoint, Head, LogHash, Member, Members, MessageId, Tip};
 use serde::{Deserialize, Serialize};
 
 use super::record::Shelf;
+use super::requests::{Screen, Wishes};
 use super::window::Window;
 use crate::cache::Cached;
-use crate::keys::{Key, Space};
+use crate::keys::{Key, Space, is_default, or_default};
 
 /// The most conversations that a [`Listing`] names.
 const FEW_CHATS: usize = 32;
@@ -28,6 +29,18 @@ pub(super) struct Log {
     pub generation: u64,
     pub generation_seq: u64,
     pub key: KeyState,
+    /// The running hash.
+    #[serde(skip_serializing_if = "is_default", deserialize_with = "or_default")]
+    pub hash: LogHash,
+    /// The start of the current key record's entry hash. Zero if it is older than the running hash.
+    #[serde(skip_serializing_if = "is_default", deserialize_with = "or_default")]
+    pub record: LogHash,
+}
+
+impl Log {
+    pub fn end(&self) -> Checkpoint {
+        Checkpoint { seq: self.seq, hash: self.hash }
+    }
 }
 
 /// Whether the current key is sealed to the current members at their published epochs.
@@ -53,10 +66,18 @@ impl Cached for Log {
 
 /// A conversation's members, also in the order that look-ups and delivery want.
 #[derive(Clone, Serialize, Deserialize)]
-#[serde(from = "Members", into = "Members")]
+#[serde(from = "StoredCircle", into = "StoredCircle")]
 pub(super) struct Circle {
     pub members: Members,
     pub sorted: Arc<[AccountId]>,
+    pub screen: Screen,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct StoredCircle {
+    pub members: Members,
+    #[serde(skip_serializing_if = "is_default", deserialize_with = "or_default")]
+    pub screen: Screen,
 }
 
 impl Circle {
@@ -65,16 +86,16 @@ impl Circle {
     }
 }
 
-impl From<Members> for Circle {
-    fn from(members: Members) -> Self {
+impl From<StoredCircle> for Circle {
+    fn from(StoredCircle { members, screen }: StoredCircle) -> Self {
         let sorted = sorted(members.list.iter().map(|member| member.account));
-        Self { members, sorted }
+        Self { members, sorted, screen }
     }
 }
 
-impl From<Circle> for Members {
+impl From<Circle> for StoredCircle {
     fn from(circle: Circle) -> Self {
-        circle.members
+        Self { members: circle.members, screen: circle.screen }
     }
 }
 
@@ -167,6 +188,16 @@ pub(super) struct Access {
     past: Vec<Stay>,
     /// The place of the record by which it joined, while it is a member.
     joined: Option<u64>,
+    #[serde(skip_serializing_if = "is_default", deserialize_with = "or_default")]
+    pub later: LaterAccess,
+}
+
+/// The parts of an [`Access`] that version 0.2.0 did not store. They are left out together.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct LaterAccess {
+    /// The running hash at the end of the last stay.
+    left_hash: LogHash,
+    pub wishes: Wishes,
 }
 
 /// A membership that has ended.
@@ -187,6 +218,16 @@ impl Access {
         self.joined.is_some()
     }
 
+    /// Whether the account has never been a member. It may have had a wish all the same.
+    pub fn is_new(&self) -> bool {
+        self.joined.is_none() && self.past.is_empty()
+    }
+
+    /// Counts a membership that has ended as having moved at `index`.
+    pub fn touch(&mut self, index: u64) {
+        self.past.last_mut().into_iter().for_each(|stay| stay.left_index = index);
+    }
+
     /// Starts with the log's last entry.
     pub fn join(&mut self, log: &Log) {
         self.joined = Some(log.seq);
@@ -197,13 +238,17 @@ impl Access {
         let stay =
             |joined| Stay { joined, left: log.seq, left_index: log.index, left_at_ms: log.at_ms };
         self.past.extend(self.joined.take().map(stay));
+        self.later.left_hash = log.hash;
     }
 
     /// The last place that may be read, and the shard's index there.
     pub fn head(&self, chat: ChatId, log: &Log) -> (u64, Head) {
         match self.past.last().filter(|_| !self.is_member()) {
-            Some(stay) => (stay.left_index, Head { chat, seq: stay.left, at_ms: stay.left_at_ms }),
-            None => (log.index, Head { chat, seq: log.seq, at_ms: log.at_ms }),
+            Some(stay) => (
+                stay.left_index,
+                Head { chat, seq: stay.left, hash: self.later.left_hash, at_ms: stay.left_at_ms },
+            ),
+            None => (log.index, Head { chat, seq: log.seq, hash: log.hash, at_ms: log.at_ms }),
         }
     }
 
@@ -234,9 +279,14 @@ impl Listing {
         Space::Listing.of(account).put(kv, &listing);
     }
 
+    /// Whether its conversations take a scan to find.
+    pub fn is_long(&self) -> bool {
+        self.count > FEW_CHATS
+    }
+
     /// Every conversation that the account is in or has left.
     pub fn into_chats(self, account: &AccountId, kv: &Kv) -> Vec<ChatId> {
-        if self.count <= FEW_CHATS {
+        if !self.is_long() {
             return self.first;
         }
         Space::Access.of(account).all(kv).map(|(mut rest, _)| ChatId(rest.take())).collect()

@@ -26,7 +26,7 @@ impl Succession {
                 }
                 self.open = vec![stored];
             }
-            Body::Leave => self.open.push(stored),
+            Body::Leave | Body::LeaveAt { .. } => self.open.push(stored),
             _ => {}
         }
     }

@@ -1,16 +1,21 @@
 //! S1 and S2, sessions and proposals.
 
-use lanternpost_identity::{Change, HolderKeys, Policy, Proposal};
-use lanternpost_store::{self as store, Command, Query};
+use lanternpost_identity::{Change, Fact, HolderKeys, Policy, Proposal};
+use lanternpost_store::{self as store, Command, Outcome, Query};
 use lanternpost_wire::limits::MAX_PROPOSALS;
-use lanternpost_wire::{Answer, Denial, Facts, Role};
+use lanternpost_wire::{Answer, Denial, Facts, FromNode, Role, decode};
 
 use crate::people::Person;
 use crate::world::World;
 
 fn facts(world: &mut World, person: &Person, after: u64, own: bool) -> Facts {
-    let answer = world.ask(Query::Facts { account: person.id, after, own });
-    let Ok(Answer::Facts(facts)) = answer else { panic!("no facts: {answer:?}") };
+    let reply = world.query(Query::Facts { account: person.id, after, own });
+    let Ok(Outcome::Facts(page)) = reply else { panic!("no facts: {reply:?}") };
+    let frame = decode(&page.frame(7, Vec::new(), true));
+    let Ok(FromNode::Answer { id: 7, result: Ok(Answer::Facts(facts)) }) = frame else {
+        panic!("a bad frame: {frame:?}")
+    };
+    assert!(facts.facts.iter().map(Fact::id).eq(page.facts.iter().map(|(id, _)| *id)));
     facts
 }
 

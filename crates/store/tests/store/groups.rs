@@ -22,7 +22,7 @@ fn an_account_reads_from_its_joining_to_its_leaving() {
     assert_eq!(a.rekey(w, &[], &[bob.id]).seq, 5);
     let Some(store::Change::Entry { audience, saved: entry }) = w.change.clone() else { panic!() };
     assert!(audience.contains(&bob.id) && entry.for_reader(&bob.id).seal.is_none());
-    let (heads, cursor) = w.moved(chat.shard(SHARDS), bob.id, 0);
+    let (heads, cursor) = w.moved(chat.shard(SHARDS), bob.id, Default::default());
     assert_eq!(heads[0].seq, 5);
     saved(a.say(w));
     assert!(
@@ -90,6 +90,20 @@ fn a_leaving_account_is_told_that_its_entry_was_saved_even_when_it_asks_again() 
     let leave = a.draft(w, Body::Leave);
     assert_eq!(saved(a.post(w, &leave)), saved(a.post(w, &leave)));
     assert_eq!(a.say(w), Err(Denial::NotInChat));
+}
+
+#[test]
+fn a_leaving_must_name_the_current_generation() {
+    let w = &mut World::new(5);
+    let [ann, bob] = [(); 2].map(|()| Person::new(w, 1));
+    let [mut a, mut b] = group(w, [&ann, &bob]);
+    a.rekey(w, &[], &[]);
+    for generation in [1, 3] {
+        assert_eq!(stale(b.write(w, Body::LeaveAt { generation })), StaleReason::Generation);
+    }
+    saved(b.write(w, Body::LeaveAt { generation: 2 }));
+    assert_eq!(b.say(w), Err(Denial::NotInChat));
+    assert!(matches!(stale(a.say(w)), StaleReason::Roster(seats) if seats.len() == 1));
 }
 
 #[test]

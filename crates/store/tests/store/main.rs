@@ -3,7 +3,9 @@
 
 mod accounts;
 mod directory;
+mod forks;
 mod groups;
+mod limits;
 mod load;
 mod model;
 mod people;

@@ -125,7 +125,7 @@ impl Run {
         let (w, chat) = (&mut self.world, self.pens[0].1.chat);
         for (account, pushed) in &self.pushed {
             let head = pushed.last().unwrap().seq;
-            assert_eq!(w.moved(chat.shard(SHARDS), *account, 0).0[0].seq, head);
+            assert_eq!(w.moved(chat.shard(SHARDS), *account, Default::default()).0[0].seq, head);
             for _ in 0..30 {
                 let [after, until] = [(); 2].map(|()| w.rng.random_range(0..head + 3));
                 let from = *[End::Oldest, End::Newest].choose(&mut w.rng).unwrap();

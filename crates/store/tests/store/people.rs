@@ -157,7 +157,13 @@ impl Pen {
             body,
             signature: Signature(world.rng.random()),
         };
-        Append { attempt: self.attempt, entry: Arc::new(entry), seals, hints: Vec::new() }
+        Append {
+            attempt: self.attempt,
+            key_record: Default::default(),
+            entry: Arc::new(entry),
+            seals,
+            hints: Vec::new(),
+        }
     }
 
     /// Proposes `append`, and follows what the answer says of the tip and the generation.
@@ -190,7 +196,9 @@ impl Pen {
     }
 
     pub fn open(&self, world: &mut World) -> Result<ChatState, Denial> {
-        world.ask(Query::Open { chat: self.chat, caller: self.caller }).map(chat_state)
+        world
+            .ask(Query::Open { asker: Default::default(), chat: self.chat, caller: self.caller })
+            .map(chat_state)
     }
 
     pub fn fence(&mut self, world: &mut World) -> ChatState {

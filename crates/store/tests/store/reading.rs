@@ -2,7 +2,7 @@
 
 use lanternpost_store::{Outcome, Placed, Query};
 use lanternpost_wire::limits::{MAX_CIPHERTEXT_BYTES, MAX_FRAME_BYTES};
-use lanternpost_wire::{Audience, End, Filter, Hint, Position, Read, account_prefix, encode};
+use lanternpost_wire::{Audience, End, Filter, Hint, Read, Target, account_prefix, encode};
 
 use crate::people::{Person, group, saved};
 use crate::world::{SHARDS, World, everything};
@@ -33,7 +33,7 @@ fn a_reader_gets_only_its_own_hints() {
     let [mut a, ..] = group(w, [&ann, &bob, &cy]);
     let mut append = a.draft(w, a.message(1));
     let audience = Audience::Only(vec![account_prefix(&bob.id)]);
-    append.hints.push(Hint { target: Position { chat: a.chat, seq: 1 }, audience });
+    append.hints.push(Hint { target: Target::new(a.chat, 1, &append.entry.prev), audience });
     saved(a.post(w, &append));
     let hints = |account| w.read(account, everything(a.chat)).unwrap().entries[1].hints.len();
     assert_eq!([ann.id, bob.id, cy.id].map(hints), [1, 1, 0]);
@@ -45,9 +45,17 @@ fn an_account_with_very_many_conversations_learns_of_each_in_turn() {
     let ann = Person::new(w, 1);
     let mut pens: Vec<_> = (0..9000).flat_map(|_| group(w, [&ann])).collect();
     pens.retain(|pen| pen.chat.shard(SHARDS) == 0);
-    let first = w.query(Query::Moved { shard: 0, account: ann.id, since: 0 });
-    let Ok(Outcome::Moved { mut heads, index, more: true }) = first else { panic!("one page") };
-    let (rest, cursor) = w.moved(0, ann.id, index);
+    let first = w.query(Query::Moved {
+        asker: Default::default(),
+        shard: 0,
+        account: ann.id,
+        cursor: Default::default(),
+        backlog_after_ms: None,
+    });
+    let Ok(Outcome::Moved { mut heads, cursor, more: true, .. }) = first else {
+        panic!("one page")
+    };
+    let (rest, cursor) = w.moved(0, ann.id, cursor);
     heads.extend(rest);
     assert!(heads.iter().map(|head| head.chat).eq(pens.iter().map(|pen| pen.chat)));
 

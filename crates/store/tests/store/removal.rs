@@ -116,8 +116,13 @@ fn bars_and_cuts_reach_a_group_that_the_account_has_left() {
     w.tell();
     saved(b.say(w));
     assert_eq!(cut_all(w, &a), 1);
-    let proof =
-        w.ask(Query::Proof { account: ann.id, chat: a.chat, device: ann.device(1), after_n: 1 });
+    let proof = w.ask(Query::Proof {
+        asker: Default::default(),
+        account: ann.id,
+        chat: a.chat,
+        device: ann.device(1),
+        after_n: 1,
+    });
     assert!(matches!(proof, Ok(Answer::Proof(proof)) if proof.cut.is_some()));
 }
 
@@ -132,8 +137,9 @@ fn a_proof_leads_from_what_a_leaver_holds_to_the_cut() {
     stolen.rekey(w, &[], &[]);
     let last = saved(stolen.say(w)).tip;
     let (chat, device) = (a.chat, stolen.caller.device);
-    let prove =
-        |w: &mut World, account| w.ask(Query::Proof { account, chat, device, after_n: held.n });
+    let prove = |w: &mut World, account| {
+        w.ask(Query::Proof { asker: Default::default(), account, chat, device, after_n: held.n })
+    };
     let Ok(Answer::Proof(proof)) = prove(w, bob.id) else { panic!("no proof") };
     assert_eq!((proof.digests, proof.cut), (Vec::new(), None));
     let Ok(Answer::Proof(proof)) = prove(w, ann.id) else { panic!("no proof") };

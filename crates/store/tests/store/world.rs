@@ -4,8 +4,10 @@ use std::time::{Duration, Instant};
 
 use lanternpost_identity::AccountId;
 use lanternpost_replica::{Kv, Machine, ShardId};
-use lanternpost_store::{Change, Command, Config, Outcome, Placed, Query, Reply, Shard, Telling};
-use lanternpost_wire::{Answer, ChatId, Denial, End, Filter, Head, Page, Read};
+use lanternpost_store::{
+    Change, Command, Config, Outcome, Placed, Query, Reply, Shard, ShardCursor, Telling,
+};
+use lanternpost_wire::{Answer, ChatId, Denial, End, Filter, Head, Page, Read, to_bytes};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -16,13 +18,16 @@ pub struct World {
     shards: Vec<Pair>,
     pub rng: ChaCha8Rng,
     pub now_ms: u64,
+    /// Whether commands are written as version 0.2.0 wrote them.
+    pub is_before_upgrade: bool,
     /// What the last command gave for delivery.
     pub change: Option<Change>,
     /// How long the last command took the replica that never restarts.
     pub took: Duration,
 }
 
-/// `steady` never flushes. `forgetful` keeps evicting, and restarts every few commands.
+/// `steady` never flushes. `forgetful` keeps evicting, restarts every few commands, and makes a dry
+/// run of each.
 struct Pair {
     index: u64,
     steady: (Shard, Kv),
@@ -41,16 +46,38 @@ impl World {
             forgetful: replica(&TINY, id),
         };
         let (shards, rng) = ((0..SHARDS).map(pair).collect(), ChaCha8Rng::seed_from_u64(seed));
-        Self { shards, rng, now_ms: 1_800_000_000_000, change: None, took: Duration::ZERO }
+        Self {
+            shards,
+            rng,
+            now_ms: 1_800_000_000_000,
+            is_before_upgrade: false,
+            change: None,
+            took: Duration::ZERO,
+        }
     }
 
     pub fn apply(&mut self, command: Command) -> Reply {
         let id = command.shard(SHARDS);
         let Pair { index, steady, forgetful } = &mut self.shards[usize::from(id)];
         *index += 1;
+        let bytes = match (self.is_before_upgrade, &command) {
+            (false, _) => command.encode(),
+            (true, Command::Append { append: it, hash, voucher, at_ms }) => {
+                let append = (it.attempt, &it.entry, &it.seals, &it.hints);
+                to_bytes(&(1u8, 0u8, append, hash, voucher, at_ms)).into()
+            }
+            (true, Command::SetStandings { shard, standings, .. }) => {
+                to_bytes(&(1u8, 9u8, shard, standings)).into()
+            }
+            (true, command) => to_bytes(&(1u8, command)).into(),
+        };
+        forgetful.1.test_dry_run(|kv| drop(forgetful.0.apply(*index, &bytes, kv)));
+        forgetful.0.undo();
+        let memory = |shard: &Shard| (shard.log_hash(), shard.last_entry(), shard.pending(8));
+        assert_eq!(memory(&steady.0), memory(&forgetful.0), "a dry run has left a trace");
         let [second, first] = [&mut *forgetful, steady].map(|(shard, kv)| {
             let started = Instant::now();
-            let applied = shard.apply(*index, &command.encode(), kv);
+            let applied = shard.apply(*index, &bytes, kv);
             self.took = started.elapsed();
             (applied.work.finish().unwrap(), applied.change)
         });
@@ -62,6 +89,13 @@ impl World {
         }
         self.change = first.1;
         first.0
+    }
+
+    /// The last record of each of a shard's history logs.
+    pub fn last_records(&self, shard: ShardId) -> Vec<(u64, Vec<u8>)> {
+        let Pair { index, steady: (_, kv), .. } = &self.shards[usize::from(shard)];
+        let last = |log| Some((log, kv.records(log, 0..u64::MAX, usize::MAX).pop()?.1.into()));
+        (0..4 * (index + 1)).filter_map(last).collect()
     }
 
     pub fn query(&mut self, query: Query) -> Reply {
@@ -98,10 +132,11 @@ impl World {
 
     /// Registers at the account, and returns the second half of the registration.
     pub fn begin_registration(&mut self, account: AccountId, at: ShardId) -> Command {
-        let Ok(Outcome::Standing(standing)) = self.apply(Command::Register { account, at }) else {
+        let Ok(Outcome::Standing(standing, bars)) = self.apply(Command::Register { account, at })
+        else {
             panic!("the account exists");
         };
-        Command::SetStandings { shard: at, standings: vec![(account, standing)] }
+        Command::SetStandings { bars, shard: at, standings: vec![(account, standing)] }
     }
 
     pub fn register(&mut self, account: AccountId, chat: ChatId) {
@@ -110,10 +145,12 @@ impl World {
     }
 
     pub fn read(&mut self, account: AccountId, read: Read) -> Result<Page, Denial> {
-        self.ask(Query::Read { account, read }).map(|answer| match answer {
-            Answer::Page(page) => page,
-            other => panic!("not a page: {other:?}"),
-        })
+        self.ask(Query::Read { asker: Default::default(), account, read }).map(
+            |answer| match answer {
+                Answer::Page(page) => page,
+                other => panic!("not a page: {other:?}"),
+            },
+        )
     }
 
     /// The places that `account` can read.
@@ -123,9 +160,20 @@ impl World {
     }
 
     /// What has grown at one shard, and the next cursor.
-    pub fn moved(&mut self, shard: ShardId, account: AccountId, since: u64) -> (Vec<Head>, u64) {
-        match self.query(Query::Moved { shard, account, since }) {
-            Ok(Outcome::Moved { heads, index, .. }) => (heads, index),
+    pub fn moved(
+        &mut self,
+        shard: ShardId,
+        account: AccountId,
+        cursor: ShardCursor,
+    ) -> (Vec<Head>, ShardCursor) {
+        match self.query(Query::Moved {
+            asker: Default::default(),
+            shard,
+            account,
+            cursor,
+            backlog_after_ms: None,
+        }) {
+            Ok(Outcome::Moved { heads, cursor, .. }) => (heads, cursor),
             other => panic!("not what moved: {other:?}"),
         }
     }

@@ -1,0 +1,59 @@
+//! What the user has typed and not sent. It is in the vault, so it outlasts the page and the cache.
+
+use std::collections::BTreeMap;
+
+use lanternpost_client::Error;
+use serde::{Deserialize, Serialize};
+
+use crate::index::{Index, Row};
+use crate::{App, Line, Out, Outcome, Quote, Target};
+
+const ROW: &[u8] = b"vault/drafts1";
+
+/// One chat's draft.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Draft {
+    text: String,
+    reply_to: Option<Target>,
+    /// A message that is being edited, and its new text so far.
+    edit: Option<(Target, String)>,
+}
+
+type Drafts = BTreeMap<String, Draft>;
+
+impl App {
+    pub(crate) async fn keep_draft(&self, chat: &str, draft: Draft) -> Result<Outcome, Error> {
+        let keep = |drafts: &mut Drafts| {
+            drafts.insert(chat.to_owned(), draft.clone());
+            drafts.retain(|_, draft| *draft != Draft::default());
+            Ok(Outcome::Done)
+        };
+        Row::update(&self.device, ROW, keep).await
+    }
+
+    pub(crate) async fn list_drafts(&self, out: &Out) -> Result<Outcome, Error> {
+        let mut index = self.index().await?;
+        for (chat, Draft { text, reply_to, edit }) in
+            Row::read::<Drafts>(&self.device, ROW).await?.1
+        {
+            let reply_to = self.quote(&mut index, &chat, reply_to).await;
+            let edited = self.quote(&mut index, &chat, edit.as_ref().map(|(at, _)| *at)).await;
+            let edit = edited.zip(edit.map(|(_, text)| text));
+            out.emit(Line::Draft { chat, text, reply_to, edit }).await?;
+        }
+        Ok(Outcome::Done)
+    }
+
+    /// Only a message's place is kept, so its text leaves a draft too when it is deleted.
+    pub(crate) async fn quote(
+        &self,
+        index: &mut Index,
+        chat: &str,
+        at: Option<Target>,
+    ) -> Option<Quote> {
+        let at = at?;
+        let found = async { index.quote(self.chat_info(chat).await?.chat, at).await };
+        Some(found.await.unwrap_or(at.into()))
+    }
+}

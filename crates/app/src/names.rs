@@ -1,0 +1,163 @@
+//! Which conversation a typed name means. Anyone can give a group any name, so that depends on
+//! which ones the user has accepted.
+
+use std::collections::BTreeSet;
+
+use lanternpost_client::{ChatCommand, ChatInfo, ChatRef, Command as Ask, Error};
+use lanternpost_identity::AccountId;
+
+use crate::device::ask_chat;
+use crate::held::despite_held;
+use crate::index::Settings;
+use crate::unicode::fold;
+use crate::{App, Standing};
+
+/// How far the user has taken a conversation up, least first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Welcome {
+    /// It is run by blocked accounts.
+    Blocked,
+    /// It is run by strangers.
+    Request,
+    /// It is run by someone whom the user knows.
+    Known,
+    /// The user has made it, has accepted it, or has written in it.
+    Chosen,
+}
+
+/// What a conversation is named for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    Read,
+    Write,
+    Accept,
+}
+
+/// Whom the user knows.
+pub(crate) struct Circle<'a> {
+    me: AccountId,
+    settings: &'a Settings,
+    written_to: BTreeSet<AccountId>,
+}
+
+impl<'a> Circle<'a> {
+    pub(crate) fn new(me: AccountId, settings: &'a Settings, all: &[ChatInfo]) -> Self {
+        let answered = all.iter().filter(|info| info.answered && !info.group);
+        let written_to = answered.flat_map(|info| &info.members).map(|it| it.account).collect();
+        Self { me, settings, written_to }
+    }
+
+    pub(crate) fn welcome(&self, info: &ChatInfo) -> Welcome {
+        let hosts = info.members.iter();
+        let hosts = hosts.filter(|it| if info.group { it.admin } else { it.account != self.me });
+        // Anyone can hand the user the admin's post by leaving, so it stands for the group's maker.
+        let hosts = hosts.map(|it| match info.creator {
+            Some(creator) if it.account == self.me => creator,
+            _ => it.account,
+        });
+        let of_host = |account| match self.settings.standing(&account) {
+            _ if account == self.me => Welcome::Chosen,
+            Standing::Blocked => Welcome::Blocked,
+            Standing::Stranger if !self.written_to.contains(&account) => Welcome::Request,
+            _ => Welcome::Known,
+        };
+        match hosts.map(of_host).max().unwrap_or(Welcome::Known) {
+            Welcome::Blocked if !info.group => Welcome::Blocked,
+            _ if info.answered || self.settings.accepted.contains(&info.chat) => Welcome::Chosen,
+            welcome => welcome,
+        }
+    }
+}
+
+impl App {
+    /// The conversation that `typed` means, among those that the device holds.
+    pub(crate) async fn find_chat(&self, typed: &str, purpose: Purpose) -> Result<ChatInfo, Error> {
+        match typed.parse() {
+            Ok(ChatRef::Title(title)) => pick(self.groups().await?, &title, purpose),
+            Ok(chat) => ask_chat!(self.device, ChatCommand::Info(chat) => Info).await,
+        }
+    }
+
+    pub(crate) async fn chat_info(&self, typed: &str) -> Result<ChatInfo, Error> {
+        self.find_chat(typed, Purpose::Read).await
+    }
+
+    /// Where to send.
+    pub(crate) async fn destination(&self, typed: &str) -> Result<ChatRef, Error> {
+        self.reach(typed, Purpose::Write).await
+    }
+
+    /// As [`App::find_chat`], but a group that this device has not heard of is looked for first.
+    pub(crate) async fn reach(&self, typed: &str, purpose: Purpose) -> Result<ChatRef, Error> {
+        let Ok(chat) = typed.parse();
+        match &chat {
+            ChatRef::Name(_) | ChatRef::Account(_) => return Ok(chat),
+            ChatRef::Title(title) => {
+                let mut accepted = self.groups().await?;
+                accepted.retain(|(welcome, _)| *welcome >= Welcome::Known);
+                match pick(accepted, title, purpose) {
+                    Ok(info) if !info.left => return Ok(info.chat.into()),
+                    _ => despite_held(self.device.call(Ask::Sync).await)?,
+                }
+            }
+            ChatRef::Id(_) => {
+                if !matches!(self.chat_info(typed).await, Err(Error::NotFound(_))) {
+                    return Ok(chat);
+                }
+                tokio::select! {
+                    synced = self.device.call(Ask::Sync) => despite_held(synced)?,
+                    Ok(_) = self.device.call(Ask::Chat(ChatCommand::Open(chat.clone()))) => {}
+                }
+            }
+        }
+        Ok(self.find_chat(typed, purpose).await?.chat.into())
+    }
+
+    /// The groups that the user can see.
+    async fn groups(&self) -> Result<Vec<(Welcome, ChatInfo)>, Error> {
+        let (index, all) = (self.index().await?, self.chat_infos().await?);
+        let circle = Circle::new(self.me().await?.account, index.settings(), &all);
+        let groups = all.into_iter().filter(|info| info.group);
+        let groups = groups.map(|info| (circle.welcome(&info), info));
+        Ok(groups.filter(|(welcome, _)| *welcome > Welcome::Blocked).collect())
+    }
+}
+
+/// A group that the user has left keeps its name against any that is less welcome.
+fn pick(
+    mut groups: Vec<(Welcome, ChatInfo)>,
+    title: &str,
+    purpose: Purpose,
+) -> Result<ChatInfo, Error> {
+    // Text can't be meant for another group while there is no other.
+    let is_only_group = groups.len() == 1;
+    let folded = fold(title);
+    groups.retain(|(_, info)| fold(&info.title) == folded);
+    let rank = |(welcome, info): &(Welcome, ChatInfo)| match purpose {
+        Purpose::Accept => (!info.left && *welcome < Welcome::Chosen, *welcome, !info.left),
+        Purpose::Read | Purpose::Write => (false, *welcome, !info.left),
+    };
+    let best = groups.iter().map(rank).max();
+    let is_rival = |(welcome, info): &(Welcome, ChatInfo)| {
+        let best_is_open = best.is_some_and(|(.., open)| open);
+        purpose != Purpose::Accept && best_is_open && !info.left && *welcome >= Welcome::Known
+    };
+    groups.retain(|group| Some(rank(group)) == best || is_rival(group));
+    let ids = || groups.iter().map(|(_, it)| it.chat.to_string()).collect::<Vec<_>>().join(", ");
+    match &groups[..] {
+        [] => {
+            Err(Error::NotFound(format!("no group is named {title:?}; write @name for a person")))
+        }
+        [(Welcome::Request, info)] if purpose == Purpose::Write && !is_only_group && !info.left => {
+            Err(Error::NotFound(format!(
+                "the only group named {title:?} is a stranger's request; see who is in it with `requests`, then accept it or use its id: {}",
+                ids()
+            )))
+        }
+        [(_, info)] => Ok(info.clone()),
+        _ => Err(Error::Invalid(format!(
+            "several groups are named {title:?}; use one of their ids: {}",
+            ids()
+        ))),
+    }
+}

@@ -1,0 +1,90 @@
+//! What to tell the user of a change that has to wait.
+
+use lanternpost_client::{ChangeInfo, ProposalInfo};
+
+use crate::line::Waiting;
+
+const HOUR_MS: u64 = 3_600_000;
+
+impl From<&ProposalInfo> for Waiting {
+    fn from(info: &ProposalInfo) -> Self {
+        Self { barred: info.bars, wait_ms: info.wait_ms, advice: explain(info) + &exclude(info) }
+    }
+}
+
+/// Without this, someone who has signed on a second device could not tell why that changed nothing.
+fn exclude(info: &ProposalInfo) -> String {
+    let ids: Vec<_> = info.non_voters.iter().map(|device| format!("{device:.8}")).collect();
+    let them = match ids.len() {
+        0 => return String::new(),
+        1 => "it",
+        _ => "them",
+    };
+    format!(
+        " For now a signature by {} does not count, because one device alone linked {them} soon after a restore or a removal. Sign on your other devices.",
+        ids.join(" or ")
+    )
+}
+
+/// What holds meanwhile, and every way in which the change can still be made.
+fn explain(info: &ProposalInfo) -> String {
+    let shares = "use your recovery shares here (`lanternpost shares use`), which removes all your other devices";
+    let ChangeInfo::Remove(devices) = &info.change else {
+        return match info.change {
+            ChangeInfo::Add { .. } => format!(
+                "Another of your devices must sign this. If you have lost them all, either {shares}, or remove them and wait three days. The link then completes by itself."
+            ),
+            _ => "Another of your devices must sign this.".into(),
+        };
+    };
+    let them = if devices.len() == 1 { "That device is" } else { "Those devices are" };
+    let barred = format!("{them} barred from reading and sending, but no key has changed yet.");
+    match (info.bars, info.wait_ms) {
+        (false, _) => "No device is barred yet. More of your devices must sign this.".into(),
+        (true, Some(0)) => {
+            format!("{barred} The removal is final once a device that signed it syncs.")
+        }
+        (true, Some(wait_ms)) => format!(
+            "{barred} The removal is final once another of your devices signs it, or in {}. To finish it now, {shares}.",
+            in_hours(wait_ms)
+        ),
+        (true, None) => format!(
+            "{barred} Your devices disagree, so waiting will not settle it. Have most of them sign, or {shares}."
+        ),
+    }
+}
+
+fn in_hours(ms: u64) -> String {
+    match ms.div_ceil(HOUR_MS) {
+        1 => "an hour".into(),
+        hours => format!("{hours} hours"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternpost_client::DeviceId;
+    use lanternpost_identity::ProposalId;
+
+    use super::*;
+
+    #[test]
+    fn the_advice_names_the_devices_whose_signatures_do_not_count() {
+        let advice = |non_voters| {
+            let info = ProposalInfo {
+                proposal: ProposalId([0; 32]),
+                change: ChangeInfo::Add { device: DeviceId([1; 32]), label: "new".into() },
+                signed_by: Vec::new(),
+                needs: 1,
+                voids: Vec::new(),
+                bars: false,
+                wait_ms: None,
+                non_voters,
+            };
+            Waiting::from(&info).advice
+        };
+        assert!(!advice(Vec::new()).contains("does not count"));
+        let advice = advice(vec![DeviceId([0xab; 32]), DeviceId([0xcd; 32])]);
+        assert!(advice.contains("by abababab or cdcdcdcd does not count"), "{advice}");
+    }
+}

@@ -1,0 +1,72 @@
+//! Telling the cluster of blocks, contacts and accepted groups, so that it can keep floods away.
+//!
+//! The settings decide, and the cluster only follows them. Each device tells it of every setting
+//! that the device has not told it yet. That also covers a crash, two devices at odds, and a restore.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use lanternpost_client::{AccountId, ChatCommand, ChatId, Command, Error, Stance};
+use serde::{Deserialize, Serialize};
+
+use crate::device::ask_chat;
+use crate::index::{Row, Settings};
+use crate::{App, Standing};
+
+const AT_ONCE: usize = 32;
+
+/// What this device has told the cluster in one era.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct Told {
+    era: u64,
+    /// Each with the place of its setting: one that was changed and changed back must be told again.
+    stances: BTreeMap<AccountId, (Stance, u64)>,
+    accepted: BTreeSet<ChatId>,
+}
+
+impl Told {
+    fn all(era: u64, me: AccountId, settings: &Settings) -> Self {
+        let others = settings.people.iter().filter(|(account, _)| **account != me);
+        let stances = others.map(|(account, it)| (*account, (stance(it.standing), it.seq)));
+        Self { era, stances: stances.collect(), accepted: settings.accepted.clone() }
+    }
+
+    fn news_since(&self, told: &Self) -> Vec<Command> {
+        let none = Self::default();
+        let told = if told.era == self.era { told } else { &none };
+        let changed = self.stances.iter().filter(|(id, it)| told.stances.get(id) != Some(it));
+        let stances =
+            changed.map(|(&account, &(stance, _))| Command::SetStance { account, stance });
+        let accepted = self.accepted.difference(&told.accepted).copied().map(Command::Accept);
+        stances.chain(accepted).collect()
+    }
+}
+
+fn stance(standing: Standing) -> Stance {
+    match standing {
+        Standing::Stranger => Stance::Stranger,
+        Standing::Contact | Standing::Verified => Stance::Known,
+        Standing::Blocked => Stance::Blocked,
+    }
+}
+
+impl App {
+    /// If there was anything to tell, it also syncs, which fetches what is muted no longer.
+    pub(crate) async fn tell_stances(&self) -> Result<(), Error> {
+        let me = self.me().await?.account;
+        loop {
+            let era = ask_chat!(self.device, ChatCommand::Era => Era).await?;
+            let all = Told::all(era, me, self.index().await?.settings());
+            let (mut row, told) = Row::read::<Told>(&self.device, b"told1").await?;
+            let news = all.news_since(&told);
+            if news.is_empty() {
+                return Ok(());
+            }
+            let calls = stream::iter(news).map(|command| self.device.call(command));
+            calls.buffer_unordered(AT_ONCE).try_collect::<Vec<_>>().await?;
+            row.replace(&self.device, &all, Vec::new()).await?;
+            // Another device may have changed a setting meanwhile, and been overtaken by this one.
+            self.device.call(Command::Sync).await?;
+        }
+    }
+}

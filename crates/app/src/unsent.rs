@@ -1,0 +1,217 @@
+//! Messages that the page has taken from the user, and the cluster has not yet saved.
+//!
+//! Each is in the vault before its first try, and leaves when it is saved or discarded. Its id never
+//! changes, so however often it is tried, at most one copy is saved.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use lanternpost_client::{ChatRef, Content, Error, MessageId};
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use crate::index::Row;
+use crate::note::Note;
+use crate::sending::RETRY_PAUSE;
+use crate::{
+    App, Draft, Event, Line, Out, Outcome, SendStatus, Sent, Target, Unsent, UnsentStatus, invalid,
+    try_lock,
+};
+
+const ROW: &[u8] = b"vault/unsent1";
+const LOCK_FILE: &str = "unsent.lock";
+const MAX_UNSENT: usize = 1000;
+/// A device that is not current may still be able to send, so it tries this often.
+const OFFLINE_RETRY: Duration = Duration::from_secs(10);
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Item {
+    id: MessageId,
+    chat: String,
+    text: String,
+    reply_to: Option<Target>,
+    /// Why the last try failed.
+    reason: Option<String>,
+    /// A try is under way, or was when its process died.
+    flying: bool,
+    /// Some try may have saved it.
+    in_doubt: bool,
+    /// Waiting will not help.
+    stopped: bool,
+}
+
+impl App {
+    /// Takes a message in place of its chat's draft.
+    pub(crate) async fn queue(
+        &self,
+        id: MessageId,
+        chat: String,
+        text: String,
+        reply_to: Option<Target>,
+    ) -> Result<Outcome, Error> {
+        let (reason, flying, in_doubt, stopped) = Default::default();
+        let item = Item { id, chat, text, reply_to, reason, flying, in_doubt, stopped };
+        self.change_unsent(|all| match all.len() {
+            _ if all.iter().any(|kept| kept.id == id) => Ok(()),
+            MAX_UNSENT.. => {
+                Err(invalid(format!("{MAX_UNSENT} messages already wait; discard some")))
+            }
+            _ => {
+                all.push(item.clone());
+                Ok(())
+            }
+        })
+        .await?;
+        self.keep_draft(&item.chat, Draft::default()).await
+    }
+
+    pub(crate) async fn list_unsent(&self, out: &Out) -> Result<Outcome, Error> {
+        let (mut index, mut stalled) = (self.index().await?, BTreeSet::new());
+        for item in self.unsent().await? {
+            if !item.stopped && (item.in_doubt || item.reason.is_some()) {
+                stalled.insert(item.chat.clone());
+            }
+            let status = match item {
+                Item { in_doubt: true, .. } => UnsentStatus::Unconfirmed,
+                Item { stopped: true, .. } => UnsentStatus::Refused,
+                _ if stalled.contains(&item.chat) => UnsentStatus::Waiting,
+                _ => UnsentStatus::Sending,
+            };
+            let reply_to = self.quote(&mut index, &item.chat, item.reply_to).await;
+            let Item { id, chat, text, reason, .. } = item;
+            out.emit(Line::Unsent(Unsent { id, chat, text, reply_to, status, reason })).await?;
+        }
+        Ok(Outcome::Done)
+    }
+
+    /// Waits for a try that is under way, since the user must hear if that one saves it.
+    pub(crate) async fn discard(&self, id: MessageId, out: &Out) -> Result<Outcome, Error> {
+        let mut pulse = self.device.pulse();
+        loop {
+            let take = |all: &mut Vec<Item>| match all.iter().position(|item| item.id == id) {
+                Some(at) => Ok((!all[at].flying).then(|| all.remove(at))),
+                None => Err(Error::NotFound("it has been saved or discarded meanwhile".into())),
+            };
+            if let Some(item) = self.change_unsent(take).await? {
+                let message = "it will not be sent again, but may already have been saved".into();
+                return out.finish(item.in_doubt.then(|| Event::Warning { message }.into())).await;
+            }
+            pulse.changed().await.map_err(|_| Error::Closed)?;
+        }
+    }
+
+    /// Sends the page's messages, each chat's in order, until it is dropped.
+    pub async fn send_unsent(&self) -> Infallible {
+        loop {
+            // One process does this for all. After a failure of the disk or the owner it starts over.
+            if let Ok(Some(_turn)) = try_lock(&self.home.join(LOCK_FILE)) {
+                self.send_unsent_alone().await.ok();
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    async fn send_unsent_alone(&self) -> Result<(), Error> {
+        let mut pulse = self.device.pulse();
+        self.change_unsent(|all| {
+            all.iter_mut().for_each(|item| item.in_doubt |= std::mem::take(&mut item.flying));
+            Ok(())
+        })
+        .await?;
+        let (mut busy, mut tries) = (BTreeSet::new(), FuturesUnordered::new());
+        loop {
+            let seen = pulse.borrow_and_update().vault;
+            for Item { id, chat, stopped, .. } in self.unsent().await? {
+                if !stopped && busy.insert(chat.clone()) {
+                    tries.push(async move { self.try_unsent(id).await.map(|()| chat) });
+                }
+            }
+            tokio::select! {
+                Some(chat) = tries.next() => drop(busy.remove(&chat?)),
+                is_open = async { pulse.wait_for(|now| now.vault != seen).await.is_ok() } => {
+                    if !is_open {
+                        return Err(Error::Closed);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Ends when the chat is ready for another try.
+    async fn try_unsent(&self, id: MessageId) -> Result<(), Error> {
+        let Some(item) = self.change_item(id, |item| item.flying = true).await? else {
+            return Ok(());
+        };
+        let is_new = !item.in_doubt && item.reason.is_none();
+        let sending = async {
+            let (chat, content) = self.compose(&item).await?;
+            self.submit_with_id(chat, id, content, is_new).await
+        };
+        let sent = sending.await.unwrap_or_else(|error| Sent::refused(id, &error));
+        if sent.status == SendStatus::Saved {
+            return self
+                .change_unsent(|all| {
+                    all.retain(|item| item.id != id);
+                    Ok(())
+                })
+                .await;
+        }
+        self.change_item(id, |item| {
+            (item.flying, item.stopped) = (false, !sent.is_worth_repeating());
+            item.in_doubt |= sent.status == SendStatus::Unconfirmed;
+            item.reason.clone_from(&sent.reason);
+        })
+        .await?;
+        if sent.is_worth_repeating() {
+            sleep(RETRY_PAUSE).await;
+            let mut pulse = self.device.pulse();
+            timeout(OFFLINE_RETRY, pulse.wait_for(|now| now.has_synced)).await.ok();
+        }
+        Ok(())
+    }
+
+    async fn compose(&self, item: &Item) -> Result<(ChatRef, Content), Error> {
+        let (chat, text) = (self.destination(&item.chat).await?, item.text.clone());
+        let mut index = self.index().await?;
+        if let ChatRef::Name(name) = &chat
+            && index.settings().blocks_name(name)
+        {
+            return Err(Error::Refused(format!("you have blocked @{name}; unblock them first")));
+        }
+        let Some(to) = item.reply_to else { return Ok((chat, text.into())) };
+        let page = index.page(self.chat_info(&item.chat).await?.chat, to.seq).await?;
+        if !item.in_doubt && page.post(to).is_some_and(|post| post.text().is_err()) {
+            return Err(invalid("the message that it replies to has been deleted"));
+        }
+        Ok((chat, Note::Reply { to, text }.into()))
+    }
+
+    async fn unsent(&self) -> Result<Vec<Item>, Error> {
+        Ok(Row::read(&self.device, ROW).await?.1)
+    }
+
+    async fn change_unsent<T>(
+        &self,
+        change: impl Fn(&mut Vec<Item>) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        Row::update(&self.device, ROW, change).await
+    }
+
+    /// `None` if it has been discarded.
+    async fn change_item(
+        &self,
+        id: MessageId,
+        change: impl Fn(&mut Item),
+    ) -> Result<Option<Item>, Error> {
+        self.change_unsent(|all| {
+            Ok(all.iter_mut().find(|item| item.id == id).map(|item| {
+                change(item);
+                item.clone()
+            }))
+        })
+        .await
+    }
+}

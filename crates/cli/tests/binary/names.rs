@@ -1,0 +1,67 @@
+//! Which group a name means.
+
+use anyhow::Result;
+use lanternpost::stage::Home;
+
+use crate::{World, world};
+
+fn create(home: &Home, title: &str) -> Result<String> {
+    Ok(home.run(&["group", "create", title, "@alice"])?.done()?.field("chat")?.to_owned())
+}
+
+#[test]
+fn a_name_never_sends_text_to_a_stranger_or_a_blocked_account_in_place_of_a_group() -> Result<()> {
+    let World { stage, alice, bob, .. } = world()?;
+    let (carol, pest) = (stage.sign_up("carol", "carol")?.0, stage.sign_up("pest", "pest")?.0);
+    alice.run(&["block", "pest"])?.done()?;
+    create(&pest, "work")?;
+    assert!(alice.run(&["send", "work", "secret"])?.stderr.contains("no group is named"));
+    let work = create(&bob, "work")?;
+    alice.send("work", "to my only group")?;
+
+    let (twin, _) = (create(&carol, "Work")?, create(&carol, "wrok")?);
+    alice.run(&["sync"])?.done()?;
+    alice.send("work", "past a twin")?;
+    let mistyped = alice.run(&["send", "wrok", "secret"])?;
+    assert!(mistyped.code == 1 && mistyped.stderr.contains("request"), "{mistyped:?}");
+    bob.run(&["group", "remove", &work, "@alice"])?.done()?;
+    alice.run(&["sync"])?.done()?;
+    assert_eq!(alice.run(&["send", "work", "secret"])?.code, 3);
+    assert_eq!(bob.texts(&["sync"])?, ["to my only group", "past a twin"]);
+    assert!(carol.texts(&["sync"])?.is_empty() && pest.texts(&["sync"])?.is_empty());
+
+    alice.run(&["group", "leave", "wrok"])?.done()?;
+    alice.run(&["accept", "work"])?.done()?;
+    alice.send("work", "accepted")?;
+    assert_eq!(carol.texts(&["history", &twin])?, ["accepted"]);
+    Ok(())
+}
+
+#[test]
+fn a_group_is_not_accepted_because_its_maker_has_left_it_to_the_user() -> Result<()> {
+    let World { stage, alice, bob, .. } = world()?;
+    let carol = stage.sign_up("carol", "carol")?.0;
+    create(&alice, "home")?;
+    bob.run(&["group", "create", "work", "@alice", "@carol"])?.done()?;
+    bob.run(&["group", "leave", "work"])?.done()?;
+    alice.run(&["sync"])?.done()?;
+    let refused = alice.run(&["send", "work", "secret"])?;
+    assert!(refused.code == 1 && refused.stderr.contains("request"), "{refused:?}");
+    alice.run(&["accept", "work"])?.done()?;
+    alice.send("work", "accepted")?;
+    assert_eq!(carol.texts(&["sync"])?, ["accepted"]);
+    Ok(())
+}
+
+#[test]
+fn two_welcome_groups_of_one_name_are_told_apart_by_id_only() -> Result<()> {
+    let World { stage: _stage, alice, bob, .. } = world()?;
+    let own = create(&alice, "E\u{301}quipe")?;
+    alice.send("\u{e9}quipe", "in either form")?;
+    alice.run(&["contact", "add", "bob"])?.done()?;
+    create(&bob, "\u{c9}QUIPE")?;
+    alice.run(&["sync"])?.done()?;
+    let unclear = alice.run(&["send", "\u{e9}quipe", "which?"])?;
+    assert!(unclear.code == 1 && unclear.stderr.contains(&own), "{unclear:?}");
+    Ok(())
+}

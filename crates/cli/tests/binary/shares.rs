@@ -1,0 +1,56 @@
+//! Replacing shares, and who keeps which.
+
+use anyhow::Result;
+use lanternpost::stage::{Home, Ran};
+
+use crate::{World, world};
+
+fn shares_of(ran: Ran) -> Result<Vec<String>> {
+    Ok(serde_json::from_value(ran.done()?.last()?["shares"].clone())?)
+}
+
+#[test]
+fn a_replacement_keeps_the_quorum_unless_another_is_asked_for() -> Result<()> {
+    let World { stage, .. } = world()?;
+    let (carol, ran) = stage.join("carol", &["signup", "carol", "--recovery", "3/7"], "")?;
+    let (tablet, mut shares) = (stage.link("carol", "tablet", &[&carol])?, shares_of(ran)?);
+    for (asked, need, of) in [(&[][..], 3, 7), (&["--recovery", "2/4"], 2, 4), (&[], 2, 4)] {
+        let replace = [&["shares", "replace"], asked].concat();
+        let ran = tablet.run_with(&replace, &shares[..3].join("\n"))?;
+        assert_eq!(ran.last()?["need"], need);
+        shares = shares_of(ran)?;
+        assert_eq!(shares.len(), of);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_friend_gets_one_share_of_a_set_and_both_hear_when_it_is_replaced() -> Result<()> {
+    let World { stage, alice, bob, shares } = world()?;
+    let tablet = stage.link("alice", "tablet", &[&alice])?;
+    let entrust = |home: &Home, share: &str| home.run_with(&["shares", "entrust", "@bob"], share);
+    let states = || -> Result<_> {
+        let held = bob.run(&["shares", "held"])?.done()?;
+        let given = tablet.run(&["shares", "entrusted"])?.done()?;
+        assert_eq!(given.column("to"), ["bob"]);
+        Ok(format!(
+            "{} {} {}",
+            given.last()?["number"],
+            given.field("state")?,
+            held.field("state")?
+        ))
+    };
+    entrust(&alice, &shares[1])?.done()?;
+    let second = entrust(&tablet, &shares[2])?;
+    assert!(second.code == 3 && second.stderr.contains("already keeps"), "{second:?}");
+    entrust(&tablet, &shares[1])?.done()?;
+    assert_eq!(states()?, "2 in_force in_force");
+
+    let replaced = alice.run_with(&["shares", "replace"], &shares.join("\n"))?;
+    assert!(replaced.stderr.contains("@bob no longer works"), "{replaced:?}");
+    assert_eq!(states()?, "2 replaced replaced");
+    assert_eq!(bob.run(&["shares", "reveal", "@alice"])?.done()?.field("state")?, "replaced");
+    entrust(&alice, &shares_of(replaced)?[2])?.done()?;
+    assert_eq!(states()?, "3 in_force in_force");
+    Ok(())
+}

@@ -1,0 +1,92 @@
+//! Sends that wait for the cluster.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use lanternpost_app::{App, Credentials, Out};
+use serde_json::{Value, json};
+
+use crate::{World, numbered, world};
+
+const READY: Duration = Duration::from_secs(30);
+
+#[test]
+fn an_outage_has_its_own_code_and_keep_trying_outlasts_it_in_order() -> Result<()> {
+    let World { mut stage, alice, bob, .. } = world()?;
+    alice.run(&["group", "create", "club", "@bob"])?.done()?;
+    bob.run(&["group", "leave", "club"])?.done()?;
+    assert_eq!(bob.run(&["send", "club", "out", "--keep-trying"])?.field("code")?, "denied");
+    alice.send("@bob", "before")?;
+    let texts = numbered("patient", 3);
+    let patient = ["send", "@bob", "--lines", "--keep-trying", "--timeout", "0.3"];
+
+    stage.cluster.kill_together(&[0, 1])?;
+    let no_majority = bob.run(&["send", "@alice", "never", "--timeout", "2"])?;
+    assert_eq!((no_majority.code, no_majority.field("code")?), (3, "unavailable"));
+    stage.cluster.kill(2)?;
+    let mut waiting = alice.spawn(&patient)?;
+    waiting.write(&(texts.join("\n") + "\n"))?;
+    let no_network = alice.run(&["send", "@bob", "never", "--timeout", "2"])?;
+    assert_eq!((no_network.code, no_network.field("code")?), (3, "unavailable"));
+    stage.cluster.restart_all()?;
+    stage.cluster.wait_ready(READY)?;
+    assert_eq!(waiting.finish()?.done()?.column("status"), ["saved"; 3]);
+    assert_eq!(bob.texts(&["history", "@alice", "--last", "4"])?[1..], texts);
+    assert_eq!(bob.texts(&["history", "@alice"])?.len(), 4);
+    Ok(())
+}
+
+/// Runs a command as the page does.
+async fn run(app: &App, command: Value) -> Result<Vec<Value>> {
+    let (out, mut lines) = Out::channel();
+    app.run(serde_json::from_value(command)?, out).await?;
+    let mut all = Vec::new();
+    while let Some(line) = lines.recv().await {
+        all.push(serde_json::to_value(line)?);
+    }
+    Ok(all)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_the_page_has_queued_outlasts_the_cache_and_is_saved_once() -> Result<()> {
+    let World { stage, alice, bob, .. } = world()?;
+    stage.sign_up("pest", "pest")?;
+    alice.run(&["block", "pest"])?.done()?;
+    let command = alice.command();
+    let key = command.get_envs().find_map(|(name, key)| key.filter(|_| name == "LANTERNPOST_KEY"));
+    let key = key.map(|key| key.to_string_lossy().into_owned().into());
+    let keys = Credentials { key, ..Credentials::default() };
+    let open = || App::open(&alice.dir, keys.clone(), App::TIMEOUT);
+    let queue =
+        |id: &str, chat, text| json!({"queue": {"id": id.repeat(32), "chat": chat, "text": text}});
+
+    let app = open().await?;
+    for command in [queue("1", "@pest", "no"), queue("2", "@bob", "hi"), queue("2", "@bob", "hi")] {
+        run(&app, command).await?;
+    }
+    run(&app, json!({"keep_draft": {"chat": "@bob", "draft": {"text": "so far"}}})).await?;
+    app.close().await;
+    std::fs::remove_dir_all(alice.dir.join("cache"))?;
+    alice.run(&["sync"])?.done()?;
+    assert_eq!(alice.texts(&["unsent"])?, ["no", "hi"]);
+
+    let app = open().await?;
+    assert_eq!(run(&app, json!("drafts")).await?[0]["text"], "so far");
+    let emptied = async {
+        // The second time, the page has missed the answer to its first.
+        for _ in 0..2 {
+            run(&app, queue("2", "@bob", "hi")).await?;
+            while !matches!(&run(&app, json!("unsent")).await?[..], [it] if it["status"] == "refused")
+            {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        }
+        anyhow::Ok(())
+    };
+    tokio::select! {
+        emptied = tokio::time::timeout(READY, emptied) => emptied??,
+        never = app.send_unsent() => match never {},
+    }
+    assert_eq!(bob.texts(&["sync"])?, ["hi"]);
+    Ok(())
+}

@@ -1,0 +1,167 @@
+//! Giving a restored cluster the facts that it has lost (S8).
+
+use lanternpost_identity::{FactId, FactSecrets, FullFact};
+use lanternpost_wire::limits::MAX_SUBMITTED_FACTS;
+use lanternpost_wire::{Answer, Denial, Facts, LostFact, Request, SignUp};
+
+use super::acting::View;
+use super::flow::{Env, Flow, call, done, sleep, synced, try_call, unexpected};
+use super::submit::whole_key;
+use super::upkeep::RESUBMIT_PAUSE_MS;
+use crate::storage::Table;
+use crate::{Ctx, Error, Event, Reply, Warning};
+
+/// How many facts may have come after the ones that a restored cluster lost, and hide them.
+const NEWER_FACTS: usize = 64;
+/// How many facts a device offers when it does not know how many were lost.
+const REJOIN_FACTS: usize = 256;
+
+/// Gives a cluster that was restored from a backup the facts that it lost, whoever wrote them. It
+/// tries again until the facts before them are back too.
+pub(super) fn restore(env: &mut Env<'_>) -> Flow {
+    resubmit(env, |_| sleep(RESUBMIT_PAUSE_MS, |_| synced(|_| done(Reply::Done))))
+}
+
+/// As [`restore`], for a device that can't sign in because its own joining was lost. It can't ask
+/// what else was, so it offers all the latest facts.
+pub(super) fn rejoin(env: &mut Env<'_>) -> Flow {
+    resubmit_latest(env, |env| {
+        env.own.hurry();
+        sleep(RESUBMIT_PAUSE_MS, |_| done(Reply::Done))
+    })
+}
+
+pub(super) fn resubmit_latest(
+    env: &Env<'_>,
+    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
+) -> Flow {
+    let journal = env.journal()?;
+    let latest = journal.ids().skip(1).rev().take(REJOIN_FACTS).filter_map(|id| held(env, id));
+    let first = journal.ids().next().and_then(|id| env.cx.db.get(&whole_key(id)));
+    resubmit_each(env, latest.chain(first).collect(), then)
+}
+
+/// A fact with as much as this device has of its secrets.
+fn held(env: &Env<'_>, id: FactId) -> Option<FullFact> {
+    env.cx.db.get(&whole_key(id)).or_else(|| env.cx.bare_fact(env.own.profile.account()?, id))
+}
+
+pub(super) fn must_refill(cx: &Ctx) -> bool {
+    cx.db.get(&Table::Refill.key()) == Some(true)
+}
+
+/// Supplies the secrets of facts that others gave back without them. One look after each loss is
+/// enough, since a fact that is not back by then goes back whole from here.
+fn refill(env: &mut Env<'_>, then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static) -> Flow {
+    if !must_refill(env.cx) {
+        return then(env);
+    }
+    let latest = env.journal()?.ids().rev().take(NEWER_FACTS).collect();
+    call(Request::Secrets(latest), |env, answer| {
+        let Answer::Secrets(mut stored) = answer else { return Err(unexpected()) };
+        stored.retain(|(_, own)| own.seals_hash == FactSecrets::default().seals_hash());
+        let due = stored.iter().filter_map(|(id, _)| env.cx.db.get(&whole_key(*id))).collect();
+        resubmit_each(env, due, |env| {
+            env.cx.db.delete(Table::Refill.key());
+            then(env)
+        })
+    })
+}
+
+/// Gives back any lost facts before `then`. A process that ends with its command would otherwise
+/// never get through them in the background.
+pub(super) fn after_resubmitting(
+    env: &mut Env<'_>,
+    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
+) -> Flow {
+    let journal = env.journal()?;
+    let is_whole = journal.len() as u64 <= env.cx.fact_cursor(journal.account());
+    if (is_whole && !must_refill(env.cx)) || env.cx.standing.out {
+        return then(env);
+    }
+    resubmit(env, |_| synced(then))
+}
+
+/// Submits again what this device holds of the facts that the cluster may lack.
+pub(super) fn resubmit(
+    env: &Env<'_>,
+    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
+) -> Flow {
+    let journal = env.journal()?;
+    let lost = journal.len().saturating_sub(env.cx.fact_cursor(journal.account()) as usize);
+    let recent = journal.ids().rev().take(if lost == 0 { 0 } else { lost + NEWER_FACTS });
+    let due = recent.filter(|id| !env.own.returned.contains(id) && id.0 != journal.account().0);
+    resubmit_each(env, due.filter_map(|id| held(env, id)).collect(), |env| refill(env, then))
+}
+
+/// `due` is newest first.
+fn resubmit_each(
+    env: &Env<'_>,
+    mut due: Vec<FullFact>,
+    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
+) -> Flow {
+    let Some(full) = due.pop() else { return sleep(0, then) };
+    let FullFact { fact, secrets } = full.clone();
+    let is_first = fact.parents().is_empty();
+    // Facts that were fetched from version 0.2.0 have no receipt, and are judged as new ones.
+    let request = match env.cx.receipt(fact.id()) {
+        Some(receipt) => Request::GiveBack(Box::new(LostFact { fact, secrets, receipt })),
+        None if is_first => Request::SignUp(Box::new(SignUp { fact, secrets, invitation: None })),
+        None => Request::Submit(vec![(fact, secrets)]),
+    };
+    try_call(request, move |env, answer| match answer {
+        Ok(Answer::Missed(facts)) => {
+            // A device that can't sign in has no other way to learn of them.
+            let missed = Facts { facts, ..Facts::default() };
+            env.cx.take_facts(full.fact.account(), missed, None);
+            resubmit_merged(env, full, due, then)
+        }
+        Err(denial) if is_first => {
+            report_loss(env, denial);
+            sleep(0, then)
+        }
+        _ => {
+            let is_back = matches!(answer, Ok(Answer::Done | Answer::Receipt(_)));
+            env.own.returned.extend(is_back.then_some(full.fact.id()));
+            resubmit_each(env, due, then)
+        }
+    })
+}
+
+/// The account's first fact was refused, so nothing else can come back. The device keeps trying.
+fn report_loss(env: &mut Env<'_>, denial: Denial) {
+    let lost = Error::AccountLost(match denial {
+        Denial::NameTaken => "another account has taken its name since; this device keeps its messages, so sign up under another name in a new home, and tell your contacts".into(),
+        Denial::Invitation => "it was made before version 0.3, and has no receipt in place of an invitation; ask the operator to open sign-up until this device has synced".into(),
+        denial => denial.to_string(),
+    });
+    if env.cx.standing.lost.replace(lost.clone()).is_none() {
+        env.cx.emit(Event::Warning(Warning::Failed(lost)));
+    }
+}
+
+/// S2: a grant must leave one head. So `grant` goes back with the facts after it, which merged it
+/// before, and with a new rotation if the cluster has gained other heads since.
+fn resubmit_merged(
+    env: &mut Env<'_>,
+    grant: FullFact,
+    mut due: Vec<FullFact>,
+    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
+) -> Flow {
+    let journal = env.cx.contacts.journal(&grant.fact.account()).ok_or(Error::NotCurrent)?;
+    let mut batch = vec![grant];
+    batch.extend(due.iter().rev().take(MAX_SUBMITTED_FACTS - 2).cloned());
+    if batch.len() > due.len() && journal.heads().len() > 1 {
+        let merger = env.own.keyring(journal.account());
+        let view = View::new(&mut env.cx.db, &mut env.own.recovery);
+        batch.push(merger.rotate(&view, journal, &mut env.cx.rng)?);
+    }
+    let taken = batch.len() - 1;
+    let batch = batch.into_iter().map(|full| (full.fact, full.secrets)).collect();
+    try_call(Request::Submit(batch), move |env, answer| {
+        if answer == Ok(Answer::Done) {
+            due.truncate(due.len().saturating_sub(taken));
+        }
+        resubmit_each(env, due, then)
+    })
+}

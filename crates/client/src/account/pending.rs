@@ -1,0 +1,258 @@
+//! Removals that wait because one device has asked for them alone (S7): showing them, answering
+//! them, and finishing them and the links that they held up.
+//!
+//! The user sees those that were asked for together as one proposal.
+
+use std::collections::BTreeSet;
+
+use lanternpost_crypto::Hash;
+use lanternpost_identity::{
+    AccountId, Change, DeviceId, Invalid, MAX_MEMBERS, Proposal, ProposalId,
+};
+use lanternpost_wire::{Answer, Pending, PendingRemoval, Request, Vote};
+
+use super::change::{all_waiting, changed, conclude, make};
+use super::code::Note;
+use super::flow::{Env, Flow, after, call, sleep, synced, try_call, unexpected};
+use super::give_back::resubmit_latest;
+use super::submit::{FIRST_POLL_MS, LAST_POLL_MS};
+use crate::storage::Table;
+use crate::{ChangeInfo, ChangeStatus, Ctx, Error, Event, ProposalInfo, Warning};
+
+/// A device that waits asks again this often, since its own clock may stop or jump.
+const RECHECK_MS: u64 = 3_600_000;
+
+pub(super) fn fetch(then: impl FnOnce(&mut Env<'_>, Pending) -> Flow + Send + 'static) -> Flow {
+    call(Request::Pending, |env, answer| then(env, take(answer)?))
+}
+
+fn take(answer: Answer) -> Result<Pending, Error> {
+    let Answer::Pending(pending) = answer else { return Err(unexpected()) };
+    Ok(pending)
+}
+
+/// The id of the proposal to remove just `devices`, which are ascending.
+pub(super) fn id_of(account: AccountId, devices: &[DeviceId]) -> ProposalId {
+    let devices: Vec<u8> = devices.iter().flat_map(|device| device.0).collect();
+    ProposalId(Hash::of("lanternpost 1 pending removal", &[&account.0, &devices]).0)
+}
+
+pub(super) fn describe(account: AccountId, pending: &Pending) -> Vec<ProposalInfo> {
+    let state = |it: &PendingRemoval| (it.signed_by.clone(), it.is_barred, it.wait_ms);
+    let mut removals = pending.removals.clone();
+    removals.sort_by_key(state);
+    let describe = |alike: &[PendingRemoval]| {
+        let devices: Vec<_> = alike.iter().map(|removal| removal.device).collect();
+        let (signed_by, bars, wait_ms) = state(&alike[0]);
+        ProposalInfo {
+            proposal: id_of(account, &devices),
+            change: ChangeInfo::Remove(devices),
+            signed_by,
+            needs: u8::from(wait_ms != Some(0)),
+            voids: Vec::new(),
+            bars,
+            wait_ms,
+            non_voters: Vec::new(),
+        }
+    };
+    removals.chunk_by(|a, b| state(a) == state(b)).map(describe).collect()
+}
+
+/// Names the `members` whose signatures the cluster would not count for `info`.
+pub(super) fn note_non_voters(info: &mut ProposalInfo, pending: &Pending, members: &[DeviceId]) {
+    let takes_voters = match info.change {
+        ChangeInfo::Remove(_) => !pending.voters.is_empty(),
+        _ => pending.grants_wait_ms.is_some(),
+    };
+    if takes_voters {
+        info.non_voters.extend(members.iter().filter(|it| !pending.voters.contains(it)));
+    }
+}
+
+/// The devices that the proposal `id` would remove, if it is one of these.
+pub(super) fn targets(env: &Env<'_>, pending: &Pending, id: ProposalId) -> Option<Vec<DeviceId>> {
+    describe(env.cx.me().account, pending).into_iter().find_map(|info| match info.change {
+        ChangeInfo::Remove(devices) if info.proposal == id => Some(devices),
+        _ => None,
+    })
+}
+
+/// The devices that `id` stands for if it is not listed, because votes have grouped them otherwise.
+/// Each of them is pending, or has lately been removed.
+pub(super) fn regrouped(env: &Env<'_>, pending: &Pending, id: ProposalId) -> Option<Vec<DeviceId>> {
+    let journal = env.journal().ok()?;
+    let latest = journal.ids().rev().take(256).filter_map(|fact| journal.fact(&env.cx.db, fact));
+    let removed =
+        latest.flat_map(|fact| fact.change().map(Change::removed).unwrap_or_default().to_vec());
+    let waiting = pending.removals.iter().map(|removal| removal.device);
+    let all = waiting.chain(removed.filter(|device| journal.is_out(*device)));
+    let all: BTreeSet<_> = all.take(MAX_MEMBERS).collect();
+    let subset = |bits: u32| {
+        let chosen = all.iter().enumerate().filter(|(at, _)| bits >> at & 1 == 1);
+        chosen.map(|(_, device)| *device).collect::<Vec<_>>()
+    };
+    (1..1 << all.len()).map(subset).find(|devices| id_of(journal.account(), devices) == id)
+}
+
+/// Answers for a removal of `devices` that the cluster has recorded as pending. The id covers all of
+/// them that wait, since whoever signs it takes "confirmed" to mean them all.
+pub(super) fn report(env: &mut Env<'_>, pending: &Pending, devices: &[DeviceId]) -> Flow {
+    report_once_barred(env, pending, devices.to_vec(), FIRST_POLL_MS)
+}
+
+/// "Pending" says that the targets are shut out, so it waits until every shard has their bars.
+fn report_once_barred(
+    env: &mut Env<'_>,
+    pending: &Pending,
+    devices: Vec<DeviceId>,
+    pause_ms: u64,
+) -> Flow {
+    if pending.removals.iter().any(|it| it.is_being_barred && devices.contains(&it.device)) {
+        *env.at_deadline = Err(Error::Unconfirmed);
+        let next_ms = (pause_ms * 3 / 2).min(LAST_POLL_MS);
+        return sleep(pause_ms, move |_| {
+            fetch(move |env, pending| report_once_barred(env, &pending, devices, next_ms))
+        });
+    }
+    let journal = env.journal()?;
+    if !env.cx.standing.out && devices.iter().all(|device| journal.is_out(*device)) {
+        return conclude(env, true);
+    }
+    let is_asked = |info: &ProposalInfo| matches!(&info.change, ChangeInfo::Remove(its) if its.iter().any(|it| devices.contains(it)));
+    let account = env.cx.me().account;
+    let waiting: Vec<_> = describe(account, pending).into_iter().filter(is_asked).collect();
+    match waiting.iter().max_by_key(|info| info.needs) {
+        Some(info) if info.needs == 0 => changed(ChangeStatus::Removing),
+        Some(_) if waiting.len() > 1 => {
+            let all = pending.removals.iter().map(|removal| removal.device);
+            let asked = Change::remove(all.filter(|device| devices.contains(device)));
+            changed(ChangeStatus::Pending(id_of(account, asked.removed())))
+        }
+        Some(info) => changed(ChangeStatus::Pending(info.proposal)),
+        None if env.cx.standing.out => Err(env.denied(lanternpost_wire::Denial::Removed)),
+        None => {
+            Err(Error::refused("the account changed meanwhile; list its devices, and try again"))
+        }
+    }
+}
+
+/// A device that one other has just removed can write no fact, but it still has a vote.
+pub(super) fn answer(devices: Vec<DeviceId>) -> Flow {
+    let vote = Request::Vote { devices: devices.clone(), vote: Vote::Sign };
+    let finish = move |env: &mut Env<'_>, answer| report(env, &take(answer)?, &devices);
+    try_call(vote.clone(), |env, answer| match answer {
+        Ok(answer) => finish(env, answer),
+        // A restore has lost this device's own removal, so the cluster expects a fact of it.
+        Err(_) if env.own.is_out_only_here(env.cx) => resubmit_latest(env, |_| call(vote, finish)),
+        Err(denial) => Err(env.denied(denial)),
+    })
+}
+
+pub(super) fn approvals(cx: &Ctx) -> BTreeSet<DeviceId> {
+    cx.db.get(&Table::Approvals.key()).unwrap_or_default()
+}
+
+/// Notes that this device's approval of `device` has been left as a proposal.
+pub(super) fn note_approval(cx: &mut Ctx, device: DeviceId) {
+    let mut all = approvals(cx);
+    all.insert(device);
+    cx.db.put(Table::Approvals.key(), &all);
+}
+
+/// Forgets the approvals that no longer wait, and warns of those that lost the last free place.
+fn review_approvals(env: &mut Env<'_>, links: &[Proposal]) -> Result<(), Error> {
+    let waits = |device: &DeviceId| {
+        links.iter().any(|it| it.change.device().is_some_and(|new| new.id == *device))
+    };
+    let (waiting, ended): (BTreeSet<_>, BTreeSet<_>) =
+        approvals(env.cx).into_iter().partition(waits);
+    if !ended.is_empty() {
+        env.cx.db.put(Table::Approvals.key(), &waiting);
+    }
+    for device in ended {
+        let journal = env.journal()?;
+        if journal.members().len() >= MAX_MEMBERS && journal.device(device).is_none() {
+            let why =
+                Error::refused(format!("device {device:.8} was not added: {}", Invalid::Full));
+            env.cx.emit(Event::Warning(Warning::Failed(why)));
+        }
+    }
+    Ok(())
+}
+
+pub(super) fn withdraw(env: &Env<'_>, pending: &Pending, devices: Vec<DeviceId>) -> Flow {
+    let (me, first) = (env.cx.me().device, devices.first().copied());
+    let is_signed = move |pending: &Pending| {
+        pending.removals.iter().any(|it| Some(it.device) == first && it.signed_by.contains(&me))
+    };
+    if !is_signed(pending) {
+        return Err(Error::refused(
+            "only a device that asked for this removal can take it back; if you did not ask for it, remove that device",
+        ));
+    }
+    call(Request::Vote { devices, vote: Vote::Withdraw }, move |_, answer| {
+        match is_signed(&take(answer)?) {
+            true => Err(Error::refused("enough devices have signed this removal, so it is final")),
+            false => changed(ChangeStatus::Done),
+        }
+    })
+}
+
+/// Makes the changes that this device has signed and that need wait no longer, and notes when to
+/// look again.
+pub(super) fn finish_all(
+    env: &mut Env<'_>,
+    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
+) -> Flow {
+    finish_untried(env, Vec::new(), Box::new(then))
+}
+
+type Then = Box<dyn FnOnce(&mut Env<'_>) -> Flow + Send>;
+
+fn finish_untried(env: &mut Env<'_>, mut tried: Vec<Change>, then: Then) -> Flow {
+    if !env.own.waiting || env.cx.standing.out {
+        return then(env);
+    }
+    all_waiting(|_, mut links, pending| {
+        synced(move |env| {
+            let me = env.cx.me().device;
+            links.retain(|it| {
+                it.change.device().is_some() && it.signers().any(|signer| signer == me)
+            });
+            review_approvals(env, &links)?;
+            let mut signed = pending.removals;
+            signed.retain(|removal| removal.signed_by.contains(&me) && removal.device != me);
+
+            let due = signed.iter().filter(|removal| removal.wait_ms == Some(0));
+            let removal = Change::remove(due.map(|removal| removal.device));
+            let removal = (!removal.removed().is_empty()).then_some((removal, String::new()));
+            let may_link = pending.grants_wait_ms.is_none();
+            let alone = links.iter().filter(|link| may_link && can_sign_alone(env, link));
+            let label = |link| Note::decode(env.cx.keyring().proposal_note(&env.cx.db, link)).label;
+            let mut changes =
+                removal.into_iter().chain(alone.map(|link| (link.change.clone(), label(link))));
+            if let Some((change, label)) = changes.find(|(change, _)| !tried.contains(change)) {
+                tried.push(change.clone());
+                let first = move |env: &mut Env<'_>| make(env, change, label, 0);
+                return after(first, |env| finish_untried(env, tried, then));
+            }
+            let waits = signed.iter().filter_map(|removal| removal.wait_ms);
+            let waits = waits.chain(pending.grants_wait_ms.filter(|_| !links.is_empty()));
+            let wait_ms = waits.filter(|wait_ms| *wait_ms > 0).fold(RECHECK_MS, u64::min);
+            env.own.waiting = !signed.is_empty() || !links.is_empty();
+            // News of another vote may have come since the cluster answered, and asked for a look now.
+            let next_ms = env.own.waiting.then_some(env.cx.now_ms + wait_ms);
+            env.own.due.waiting_ms = env.own.due.waiting_ms.into_iter().chain(next_ms).min();
+            then(env)
+        })
+    })
+}
+
+/// A proposal stays on the heads that it was made on, where more devices may have had to sign.
+fn can_sign_alone(env: &Env<'_>, link: &Proposal) -> bool {
+    env.journal().is_ok_and(|journal| {
+        let afresh =
+            Proposal { parents: journal.heads(), attestations: Vec::new(), ..link.clone() };
+        journal.signatures_missing(&afresh, Some(env.cx.me().device)) == Ok(0)
+    })
+}

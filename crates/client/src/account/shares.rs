@@ -1,0 +1,133 @@
+//! Handing the account over to a new recovery key (K6), and shares that are still to be shown.
+
+use lanternpost_crypto::RecoverySecret;
+use lanternpost_identity::{Change, HolderKeys, Keyring};
+
+use super::code::{Details, Note};
+use super::flow::{Env, Flow, done, synced, when};
+use super::recover::{author, check_holder, recovery_keys};
+use super::submit::{Verdict, confirm_removals, submit};
+use crate::storage::Table;
+use crate::{Error, Quorum, Reply, SharesInfo};
+
+/// The new shares stay in the vault from before they can be in force until they have been handed
+/// out. Otherwise a lost answer could leave the account with shares that no one has seen.
+pub(super) fn replace(shares: &[String], quorum: Quorum) -> Flow {
+    let old = recovery_keys(shares)?;
+    synced(move |env| {
+        let secret = match unshown(env) {
+            Some(shares) => secret_of(&shares)?,
+            None => RecoverySecret::generate(&mut env.cx.rng),
+        };
+        let (journal, reused) = (env.journal()?, HolderKeys::recovery(&secret).id());
+        let in_force = journal.recovery_key() == Some(reused) && journal.is_out(old.id());
+        let spent = !in_force && (journal.is_holder(reused) || journal.is_out(reused));
+        let secret = if spent { RecoverySecret::generate(&mut env.cx.rng) } else { secret };
+        let shares =
+            secret.split(quorum.need, quorum.of, &mut env.cx.rng).map_err(Error::invalid)?;
+        if in_force {
+            return confirm(env, Reply::Shares(shares));
+        }
+        let old = Keyring::new(env.cx.me().account, old);
+        check_holder(env, &old)?;
+        env.cx.db.put(Table::Unshown.key(), &shares);
+        hand_over(env, &old, &secret, quorum, Reply::Shares(shares))
+    })
+}
+
+/// Puts in force a whole set of shares that the user already has.
+pub(super) fn install(old: &[String], new: &[String]) -> Flow {
+    let (old, secret, quorum) = (recovery_keys(old)?, secret_of(new)?, quorum_of(new)?);
+    synced(move |env| {
+        if env.journal()?.recovery_key() == Some(HolderKeys::recovery(&secret).id()) {
+            return confirm(env, Reply::Done);
+        }
+        let old = Keyring::new(env.cx.me().account, old);
+        check_holder(env, &old)?;
+        hand_over(env, &old, &secret, quorum, Reply::Done)
+    })
+}
+
+fn hand_over(
+    env: &mut Env<'_>,
+    old: &Keyring,
+    secret: &RecoverySecret,
+    quorum: Quorum,
+    reply: Reply,
+) -> Flow {
+    let new = HolderKeys::recovery(secret);
+    let (policy, recovery) = (env.journal()?.policy(), Some(new.enrol(old.account())));
+    let note = Note::default().encode_with_shares(env.cx.now_ms, secret, quorum);
+    let full = author(env, old, Change::PolicyChanged { policy, recovery }, &note)?;
+    submit(env, full, Ok(reply.clone()), move |env, verdict| match verdict {
+        // The fact of an earlier attempt may have arrived first, with the same new key.
+        Verdict::Denied(denial) if env.journal()?.recovery_key() != Some(new.id()) => {
+            Err(env.denied(denial))
+        }
+        // Contacts hear of the new key only with the rotation that follows, which a process that
+        // ends with this command would never get to.
+        _ => {
+            *env.at_deadline = Ok(reply.clone());
+            let is_settled = |env: &Env<'_>| {
+                env.cx.standing.out || env.journal().is_ok_and(|it| it.sending_epoch().is_some())
+            };
+            when(is_settled, |env| confirm(env, reply))
+        }
+    })
+}
+
+/// Waits until no restore can bring the old shares back. The new ones are in force in any case.
+fn confirm(env: &mut Env<'_>, reply: Reply) -> Flow {
+    *env.at_deadline = Ok(reply.clone());
+    confirm_removals(|_, _| done(reply))
+}
+
+pub(super) fn describe(env: &Env<'_>) -> Flow {
+    let in_force = env.journal()?.recovery_key();
+    let is_in_force =
+        |shares: &Vec<_>| recovery_keys(shares).is_ok_and(|it| Some(it.id()) == in_force);
+    let unshown = unshown(env).filter(is_in_force).unwrap_or_default();
+    done(Reply::SharesInfo(SharesInfo { quorum: noted(env)?.quorum, unshown }))
+}
+
+/// Erases the vault's shares if they are these, and not those of a replacement begun since.
+pub(super) fn forget(env: &mut Env<'_>, shown: &[String]) -> Flow {
+    if let Some(held) = unshown(env)
+        && recovery_keys(&held)?.id() == recovery_keys(shown)?.id()
+    {
+        env.cx.db.erase(Table::Unshown.key());
+    }
+    done(Reply::Done)
+}
+
+/// One share can't give the recovery key, so it is compared with the digest noted beside that key.
+pub(super) fn check(share: &str) -> Flow {
+    let set = RecoverySecret::header_of(share).map_err(Error::invalid)?.set;
+    synced(move |env| match noted(env)?.set {
+        Some(in_force) if in_force != set => Err(Error::refused(
+            "that share is another account's, or has been replaced; use one of this account's newest shares",
+        )),
+        noted => done(Reply::ShareChecked(noted.is_some())),
+    })
+}
+
+/// That of a whole set.
+pub(super) fn quorum_of(shares: &[String]) -> Result<Quorum, Error> {
+    let need = RecoverySecret::header_of(&shares.join("\n")).map_err(Error::invalid)?.need;
+    Ok(Quorum { need, of: shares.len().try_into().map_err(Error::invalid)? })
+}
+
+fn secret_of(shares: &[String]) -> Result<RecoverySecret, Error> {
+    RecoverySecret::from_shares(&shares.join("\n")).map_err(Error::invalid)
+}
+
+fn unshown(env: &Env<'_>) -> Option<Vec<String>> {
+    env.cx.db.get(&Table::Unshown.key())
+}
+
+/// What was noted beside the recovery key in force.
+fn noted(env: &Env<'_>) -> Result<Details, Error> {
+    let grant = env.journal()?.recovery_grant();
+    let note = grant.and_then(|grant| env.cx.keyring().note(&env.cx.db, grant));
+    Ok(Note::decode_with_details(note).1)
+}

@@ -1,0 +1,74 @@
+//! The two commands that ask whether the device is current.
+
+use lanternpost_wire::{Denial, Limit};
+
+use super::flow::{Env, Flow, done, synced, synced_if_possible, when, when_if_soon};
+use super::{describe, give_back, pending, submit};
+use crate::ctx::Signal;
+use crate::{Error, Reply};
+
+pub(super) fn sync(env: &mut Env<'_>) -> Flow {
+    *env.at_deadline = Err(Error::NotCurrent);
+    refresh_chats(env);
+    env.cx.session.is_suspended = false;
+    synced(|env| give_back::after_resubmitting(env, |_| when(has_caught_up, finish_changes)))
+}
+
+/// It does not wait for a long backlog, and then says that the device is not current.
+pub(super) fn status(env: &mut Env<'_>) -> Flow {
+    refresh_chats(env);
+    synced_if_possible(|_| {
+        when_if_soon(
+            |env| !env.own.is_current(env.cx) || has_caught_up(env),
+            |env| done(Reply::Status(describe::status(env)?)),
+        )
+    })
+}
+
+fn refresh_chats(env: &mut Env<'_>) {
+    env.cx.signals.extend(env.cx.online().then_some(Signal::Refresh));
+}
+
+fn has_caught_up(env: &Env<'_>) -> bool {
+    env.cx.standing.out
+        || env.cx.shut_out().is_some()
+        || env.cx.session.is_suspended
+        || env.cx.online() && env.chats.caught_up
+}
+
+fn check_admitted(env: &Env<'_>) -> Result<(), Error> {
+    match env.cx.standing.out {
+        true => return Err(env.denied(Denial::Removed)),
+        false => env.cx.shut_out().map_or(Ok(()), Err)?,
+    }
+    match env.cx.session.is_suspended && !env.chats.caught_up {
+        true => Err(Error::refused(Limit::Suspended)),
+        false => Ok(()),
+    }
+}
+
+/// A process may end with its sync, so it first finishes any removal that was left half done,
+/// and any change that has waited long enough.
+fn finish_changes(env: &mut Env<'_>) -> Flow {
+    check_admitted(env)?;
+    let was_current = env.cx.chats_are_current;
+    *env.at_deadline = verdict(was_current);
+    pending::finish_all(env, move |env| match env.own.removing {
+        true => submit::confirm_removals(move |env, _| {
+            if was_current {
+                return done(Reply::Done);
+            }
+            // What is held may have waited for just that removal.
+            refresh_chats(env);
+            when(has_caught_up, |env| {
+                check_admitted(env)?;
+                done(verdict(env.cx.chats_are_current)?)
+            })
+        }),
+        false => done(verdict(was_current)?),
+    })
+}
+
+fn verdict(is_current: bool) -> Result<Reply, Error> {
+    if is_current { Ok(Reply::Done) } else { Err(Error::Held) }
+}

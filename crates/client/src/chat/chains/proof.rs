@@ -1,0 +1,213 @@
+//! Showing that an out device's entry leads to its cut, without reading the entries between (D2).
+//!
+//! The store gives the digests of those entries, and the cut. If the cut's author is itself out,
+//! the same is then asked of that entry, until a present device is reached.
+//!
+//! Once an account has left, its devices write only cuts there, so most such steps need no digests.
+//! The cuts of all its out devices are therefore fetched side by side, and the way is found among them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lanternpost_crypto::Hash;
+use lanternpost_identity::{AccountId, DeviceId};
+use lanternpost_wire::{Body, ChatId, Proof, Request, Tip, chain_hash};
+
+use super::signed::vouched;
+use crate::Ctx;
+use crate::chat::chains::Waiter;
+use crate::chat::common::facts::{self, Author, AuthorStatus};
+use crate::chat::common::tables::Table;
+use crate::storage::{Db, Key};
+
+/// How many cuts, each by a device that is itself out, are followed for one proof.
+const MAX_PROOF_DEPTH: u32 = 4096;
+const MAX_CACHED_STEPS: usize = 16_384;
+/// How many cuts are fetched ahead at once.
+const MAX_AHEAD: usize = 128;
+/// The start of a step that asks for a cut alone.
+const PAST_THE_END: u64 = u64::MAX;
+
+/// One question of a proof.
+#[derive(Clone, Copy, Debug)]
+pub struct ProofStep {
+    chat: ChatId,
+    /// The entry to be proved: the last that is held of a chain, or a change of members.
+    pub held: Tip,
+    account: AccountId,
+    /// The entry to be shown to lead to its device's cut: `held`, or a cut by an out device.
+    device: DeviceId,
+    from: Tip,
+    depth: u32,
+}
+
+/// Where an answer leaves a proof.
+pub enum ProofOutcome {
+    Proved,
+    /// This is to be asked next.
+    Next(ProofStep),
+    /// The cut names an epoch of this account whose fact has not come.
+    NeedsFacts(AccountId),
+    /// The store showed no way to a cut.
+    DeadEnd,
+}
+
+/// The cut that an entry has been shown to lead to: who wrote it, and where in that device's chain.
+#[derive(Clone, Copy)]
+struct CutEntry {
+    by: Author,
+    at: Tip,
+}
+
+/// The steps that have been checked in one conversation. The proofs of an account's past devices
+/// all run through the same later cuts, and would otherwise each fetch them again.
+#[derive(Default)]
+pub struct ProofCache {
+    steps: BTreeMap<(AccountId, DeviceId, Hash), CutEntry>,
+    /// The devices whose cuts have been asked for ahead, and those of them that are unanswered.
+    asked: BTreeSet<DeviceId>,
+    awaited: BTreeSet<DeviceId>,
+    /// Proofs that go on once those have been answered.
+    paused: Vec<(Waiter, ProofStep)>,
+}
+
+impl ProofStep {
+    /// The first step from the entry `held` of an out device.
+    pub fn first(chat: ChatId, account: AccountId, device: DeviceId, held: Tip) -> Self {
+        Self { chat, held, account, device, from: held, depth: 0 }
+    }
+
+    pub fn request(&self) -> Request {
+        Request::Proof { chat: self.chat, device: self.device, after_n: self.from.n }
+    }
+
+    /// Whether it only fetches a cut ahead of need.
+    pub fn is_ahead(&self) -> bool {
+        self.depth > 0 && self.held.n == 0
+    }
+
+    /// The cut in `proof`, if it is signed and the digests lead to it.
+    fn check(&self, cx: &mut Ctx, proof: Proof) -> Option<CutEntry> {
+        let hash =
+            proof.digests.iter().fold(self.from.hash, |hash, digest| chain_hash(&hash, digest));
+        let tip = Tip { n: self.from.n.checked_add(proof.digests.len() as u64)?, hash };
+        let cut = vouched(cx, self.chat, vec![proof.cut?]).pop()?;
+        let entry = &cut.stored.entry;
+        let fits = entry.account == self.account
+            && entry.device != self.device
+            && entry.body == Body::Cut { device: self.device, tip };
+        fits.then(|| CutEntry { by: Author::of(entry), at: cut.tip() })
+    }
+
+    fn cache_key(&self) -> (AccountId, DeviceId, Hash) {
+        (self.account, self.device, self.from.hash)
+    }
+}
+
+impl ProofCache {
+    /// The steps that fetch the cuts which may lie beyond `step`: those of the out devices that joined
+    /// after its own.
+    pub fn look_ahead(&mut self, cx: &mut Ctx, step: &ProofStep) -> Vec<ProofStep> {
+        let Some(journal) = facts::journal(cx, step.account) else { return Vec::new() };
+        let later = journal
+            .devices()
+            .into_iter()
+            .map(|it| it.id)
+            .skip_while(|it| *it != step.device)
+            .skip(1);
+        let wanted = later.filter(|it| journal.is_out(*it) && self.asked.insert(*it));
+        let devices: Vec<_> = wanted.take(MAX_AHEAD).collect();
+        self.awaited.extend(&devices);
+        let (held, from) = (Tip::default(), Tip { n: PAST_THE_END, ..Tip::default() });
+        devices.into_iter().map(|device| ProofStep { held, device, from, ..*step }).collect()
+    }
+
+    /// Says whether `step` is kept until the cuts that are on their way have come.
+    pub fn pause(&mut self, waiter: Waiter, step: ProofStep) -> bool {
+        let must_wait = !self.awaited.is_empty();
+        self.paused.extend(must_wait.then_some((waiter, step)));
+        must_wait
+    }
+
+    /// Takes a cut that was fetched ahead, and returns the proofs that may now go on. It is checked as
+    /// the step from the very tip that it names.
+    pub fn take_ahead(
+        &mut self,
+        cx: &mut Ctx,
+        step: ProofStep,
+        proof: Option<Proof>,
+    ) -> Vec<(Waiter, ProofStep)> {
+        if let Some(proof) = proof
+            && let Some(&Body::Cut { tip, .. }) = proof.cut.as_ref().map(|cut| &cut.entry.body)
+            && let step = (ProofStep { from: tip, ..step })
+            && let Some(cut) = step.check(cx, proof)
+        {
+            self.remember(&step, cut);
+        }
+        self.awaited.remove(&step.device);
+        if self.awaited.is_empty() { std::mem::take(&mut self.paused) } else { Vec::new() }
+    }
+
+    /// Takes the store's answer to `step`, and goes on through the steps that are known.
+    pub fn follow(&mut self, cx: &mut Ctx, step: ProofStep, proof: Proof) -> ProofOutcome {
+        let Some(cut) = step.check(cx, proof) else { return self.dead_end(&step) };
+        // A first step starts from a waiting entry, which no other proof passes through.
+        if step.depth > 0 {
+            self.remember(&step, cut);
+        }
+        self.go_on(cx, step, cut)
+    }
+
+    /// Goes on from a step that was paused.
+    pub fn resume(&mut self, cx: &mut Ctx, step: ProofStep) -> ProofOutcome {
+        let known = self.steps.get(&step.cache_key()).copied();
+        known.map_or(ProofOutcome::Next(step), |cut| self.go_on(cx, step, cut))
+    }
+
+    fn remember(&mut self, step: &ProofStep, cut: CutEntry) {
+        if self.steps.len() == MAX_CACHED_STEPS {
+            self.steps.clear();
+        }
+        self.steps.insert(step.cache_key(), cut);
+    }
+
+    fn go_on(&mut self, cx: &mut Ctx, mut step: ProofStep, mut cut: CutEntry) -> ProofOutcome {
+        loop {
+            match cut.by.status(cx) {
+                AuthorStatus::Member => return ProofOutcome::Proved,
+                AuthorStatus::Out if step.depth < MAX_PROOF_DEPTH => {
+                    let (device, depth) = (cut.by.device, step.depth + 1);
+                    step = ProofStep { device, from: cut.at, depth, ..step };
+                    match self.steps.get(&step.cache_key()) {
+                        Some(known) => cut = *known,
+                        None => return ProofOutcome::Next(step),
+                    }
+                }
+                AuthorStatus::Unknown => {
+                    // The epoch may be one that a node made up.
+                    self.dead_end(&step);
+                    return ProofOutcome::NeedsFacts(step.account);
+                }
+                AuthorStatus::Out | AuthorStatus::Stranger => return self.dead_end(&step),
+            }
+        }
+    }
+
+    /// A node may have led the way here, where another would not, so the way is forgotten.
+    fn dead_end(&mut self, step: &ProofStep) -> ProofOutcome {
+        self.steps.retain(|(account, ..), _| *account != step.account);
+        ProofOutcome::DeadEnd
+    }
+}
+
+/// Notes that the change of members with this hash leads to a cut.
+pub fn note_proved(db: &mut Db, chat: ChatId, change: &Hash) {
+    db.put(proved_key(chat, change), &());
+}
+
+pub fn is_proved(db: &Db, chat: ChatId, change: &Hash) -> bool {
+    db.get::<()>(&proved_key(chat, change)).is_some()
+}
+
+fn proved_key(chat: ChatId, change: &Hash) -> Key {
+    Table::Proved.of(chat).bytes(&change.0)
+}

@@ -1,0 +1,93 @@
+//! Commands: those that wait for a name keep their order here, and the rest are `run` at once.
+
+mod describe;
+mod handle;
+mod names;
+mod run;
+
+pub use self::names::NameState;
+use self::names::{Halt, Names};
+pub use self::run::OpenCommand;
+use self::run::Runner;
+use crate::chat::api::{ChatCommand, ChatRef};
+use crate::chat::schedule::Scheduler;
+use crate::chat::sending::settle::ToldRefused;
+use crate::{Ctx, Reply};
+
+#[derive(Default)]
+pub struct Commands {
+    /// Those that wait for a name to be looked up, or for a group to be found.
+    waiting: Vec<OpenCommand>,
+    told_refused: ToldRefused,
+}
+
+impl Commands {
+    /// Answers a command, queues it in its conversation, or keeps it until its name is known.
+    pub fn attempt(
+        &mut self,
+        cx: &mut Ctx,
+        scheduler: &mut Scheduler,
+        state: NameState<'_>,
+        open: OpenCommand,
+    ) {
+        let chat = chat_of(&open.command);
+        let is_behind = chat.is_some()
+            && self.waiting.iter().rev().any(|earlier| chat_of(&earlier.command) == chat);
+        let mut runner =
+            Runner { names: Names { scheduler, state }, told_refused: &mut self.told_refused };
+        let reply = match if is_behind { Err(Halt::Lookup) } else { runner.run(cx, &open) } {
+            Ok(reply) => Ok(reply),
+            Err(Halt::Queued) => return,
+            Err(Halt::Lookup)
+                if open.deadline_ms > cx.now_ms && !cx.removed() && cx.shut_out().is_none() =>
+            {
+                return self.waiting.push(open);
+            }
+            Err(Halt::Lookup) => runner.refuse(cx, &open.command),
+            Err(Halt::Failed(error)) => Err(error),
+        };
+        cx.reply(open.id, reply.map(Reply::Chat));
+    }
+
+    /// Tries the waiting commands again, in their order.
+    pub fn retry(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler, state: NameState<'_>) {
+        for open in std::mem::take(&mut self.waiting) {
+            self.attempt(cx, scheduler, state, open);
+        }
+    }
+
+    /// Whether a command waits for something other than a name's lookup, whose end is announced.
+    pub fn are_due(&self, now_ms: u64) -> bool {
+        self.waiting.iter().any(|open| {
+            open.deadline_ms <= now_ms
+                || title_of(&open.command).is_some()
+                || matches!(open.command, ChatCommand::HoldSends)
+        })
+    }
+
+    pub fn next_deadline_ms(&self) -> Option<u64> {
+        self.waiting.iter().map(|open| open.deadline_ms).min()
+    }
+}
+
+/// The title by which a command names the group that it writes in.
+pub fn title_of(command: &ChatCommand) -> Option<&str> {
+    match chat_of(command)? {
+        ChatRef::Title(title) => Some(title),
+        _ => None,
+    }
+}
+
+fn chat_of(command: &ChatCommand) -> Option<&ChatRef> {
+    match command {
+        ChatCommand::Send { chat, .. }
+        | ChatCommand::SendWithId { chat, .. }
+        | ChatCommand::SendNew { chat, .. }
+        | ChatCommand::SendAgain { chat, .. }
+        | ChatCommand::AddToGroup { chat, .. }
+        | ChatCommand::RemoveFromGroup { chat, .. }
+        | ChatCommand::LeaveGroup(chat)
+        | ChatCommand::Open(chat) => Some(chat),
+        _ => None,
+    }
+}

@@ -1,0 +1,169 @@
+//! Finding the accounts and conversations that a command names.
+
+use std::collections::BTreeSet;
+
+use lanternpost_identity::AccountId;
+use lanternpost_wire::limits::MAX_GROUP_ACCOUNTS;
+use lanternpost_wire::{ChatId, Denial, Origin};
+
+use super::describe::creator;
+use crate::chat::api::{ChatRef, Person};
+use crate::chat::conversation::Conversation;
+use crate::chat::schedule::Scheduler;
+use crate::storage::Table;
+use crate::{Ctx, Error};
+
+/// Why a command has no answer yet.
+pub enum Halt {
+    /// It is to be tried again once more is known.
+    Lookup,
+    /// A job will answer it.
+    Queued,
+    Failed(Error),
+}
+
+impl From<Error> for Halt {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
+/// A conversation, and the other account if it was named by one.
+pub struct Target {
+    pub chat: ChatId,
+    pub peer: Option<AccountId>,
+}
+
+/// What a conversation is named for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Intent {
+    /// This is answered at once, from what the device holds.
+    Read,
+    Leave,
+    /// Anything else, since it gives something to the members.
+    Write,
+}
+
+/// What is known of names when commands are tried.
+#[derive(Clone, Copy)]
+pub struct NameState<'a> {
+    /// A name whose lookup has just failed, and why.
+    pub failed: Option<(&'a str, &'a Error)>,
+    /// Whether the device has read all that it can, so that a title that it lacks does not exist.
+    pub is_complete: bool,
+}
+
+pub struct Names<'a> {
+    pub scheduler: &'a mut Scheduler,
+    pub state: NameState<'a>,
+}
+
+impl Names<'_> {
+    fn account(&self, cx: &mut Ctx, name: &str) -> Result<AccountId, Halt> {
+        match self.state.failed {
+            Some((failed, error)) if failed == name => Err(error.clone().into()),
+            _ => cx.resolve(name).ok_or(Halt::Lookup),
+        }
+    }
+
+    /// The accounts of `people`, in order and without repeats. All names are looked up at once.
+    pub fn accounts(&self, cx: &mut Ctx, people: &[Person]) -> Result<Vec<AccountId>, Halt> {
+        if people.len() > MAX_GROUP_ACCOUNTS {
+            return Err(Error::refused(Denial::GroupFull).into());
+        }
+        let (mut accounts, mut seen, mut is_waiting) = (Vec::new(), BTreeSet::new(), false);
+        for person in people {
+            let found = match person {
+                Person::Account(account) => Ok(*account),
+                Person::Name(name) => self.account(cx, name),
+            };
+            match found {
+                Ok(account) => accounts.extend(seen.insert(account).then_some(account)),
+                Err(Halt::Lookup) => is_waiting = true,
+                Err(failed) => return Err(failed),
+            }
+        }
+        if is_waiting { Err(Halt::Lookup) } else { Ok(accounts) }
+    }
+
+    pub fn target(&mut self, cx: &mut Ctx, chat: &ChatRef, intent: Intent) -> Result<Target, Halt> {
+        let peer = match chat {
+            ChatRef::Id(chat) => return Ok(Target { chat: *chat, peer: None }),
+            ChatRef::Title(title) => {
+                return Ok(Target { chat: self.titled(cx, title, intent)?, peer: None });
+            }
+            ChatRef::Account(account) => *account,
+            ChatRef::Name(name) => self.account(cx, name)?,
+        };
+        Ok(Target { chat: ChatId::direct(&cx.me().account, &peer), peer: Some(peer) })
+    }
+
+    pub fn known(&mut self, cx: &mut Ctx, chat: &ChatRef) -> Result<ChatId, Halt> {
+        let Target { chat, peer } = self.target(cx, chat, Intent::Read)?;
+        if peer.is_some() || self.scheduler.get(&cx.db, chat).log.exists() {
+            Ok(chat)
+        } else {
+            Err(unknown(chat).into())
+        }
+    }
+
+    pub fn group(&mut self, cx: &mut Ctx, chat: &ChatRef, intent: Intent) -> Result<Target, Halt> {
+        let target = self.target(cx, chat, intent)?;
+        if target.peer.is_some()
+            || self.scheduler.get(&cx.db, target.chat).members.roster.origin == Some(Origin::Direct)
+        {
+            return Err(Error::invalid("that conversation is not a group").into());
+        }
+        Ok(target)
+    }
+
+    fn titled(&mut self, cx: &mut Ctx, title: &str, intent: Intent) -> Result<ChatId, Halt> {
+        let me = cx.me().account;
+        let mut found = Vec::new();
+        for chat in self.scheduler.titled(cx, title) {
+            let conversation = self.scheduler.get(&cx.db, chat);
+            let is_member = conversation.members.roster.is_member(&me);
+            found.push(((is_accepted(cx, conversation), is_member), chat));
+        }
+        let best = found.iter().map(|(fit, _)| *fit).max();
+        found.retain(|(fit, _)| Some(*fit) == best);
+        let ids = || found.iter().map(|(_, chat)| chat.to_string()).collect::<Vec<_>>().join(", ");
+        let is_accepted = best.is_some_and(|(is_accepted, _)| is_accepted);
+        match found[..] {
+            // The one that is meant, or the message that shows it to be, may have yet to be read.
+            _ if !is_accepted && intent != Intent::Read && !self.state.is_complete => {
+                Err(Halt::Lookup)
+            }
+            [_, ..] if !is_accepted && intent == Intent::Write => Err(Error::NotFound(format!(
+                "no group named {title:?} has been accepted; check who is in it, then accept it or use its id: {}",
+                ids()
+            ))
+            .into()),
+            [(_, chat)] => Ok(chat),
+            [] => {
+                let mut why = format!("no group is named {title:?}; write @name for a person");
+                if self.scheduler.load().holding > 0 {
+                    why += ", or run sync to see whether the group is held back";
+                }
+                Err(Error::NotFound(why).into())
+            }
+            _ => Err(Error::invalid(format!(
+                "several groups are named {title:?}; use one of their ids: {}",
+                ids()
+            ))
+            .into()),
+        }
+    }
+}
+
+/// Being a group's admin is no sign of it: whoever adds this account can hand it the post by leaving.
+fn is_accepted(cx: &Ctx, Conversation { chat, log, members, .. }: &Conversation) -> bool {
+    let origin = members.roster.origin.or_else(|| Some(members.last_members(&cx.db)?.origin));
+    log.answered
+        || origin.and_then(creator) == Some(cx.me().account)
+        || cx.db.get::<()>(&Table::Accepted.key().bytes(&chat.0)).is_some()
+}
+
+pub fn unknown(chat: ChatId) -> Error {
+    Error::NotFound(format!("this device knows no conversation {chat}; sync, or check the id"))
+}

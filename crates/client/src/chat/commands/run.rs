@@ -1,0 +1,313 @@
+//! What each command does: it queues a job, or is answered from what the device holds.
+
+use std::cmp::Reverse;
+
+use lanternpost_crypto::Hash;
+use lanternpost_wire::limits::{MAX_CIPHERTEXT_BYTES, MAX_GROUP_ACCOUNTS, MAX_TEXT_BYTES};
+use lanternpost_wire::{ChatId, Denial, Members, MessageId, Origin};
+use rand::RngExt;
+
+use super::describe::info;
+use super::names::{Halt, Intent, Names, Target, unknown};
+use crate::chat::api::{ChatCommand, ChatRef, ChatReply, Content, Person, SendStatus, Sent};
+use crate::chat::common::tables::Table;
+use crate::chat::history;
+use crate::chat::sending::job::Task;
+use crate::chat::sending::outbox::Founding;
+use crate::chat::sending::settle::{self, ToldRefused};
+use crate::{CommandId, Ctx, Error};
+
+const MAX_TITLE_BYTES: usize = 256;
+
+/// A command that has no answer yet.
+pub struct OpenCommand {
+    pub id: CommandId,
+    pub deadline_ms: u64,
+    pub command: ChatCommand,
+}
+
+/// What a command works on.
+pub struct Runner<'a> {
+    pub names: Names<'a>,
+    pub told_refused: &'a mut ToldRefused,
+}
+
+impl Runner<'_> {
+    /// The answer to a command whose conversation could not be found in time.
+    pub fn refuse(&mut self, cx: &mut Ctx, command: &ChatCommand) -> Result<ChatReply, Error> {
+        let why = if cx.removed() {
+            Error::Removed { by: Vec::new() }
+        } else {
+            cx.shut_out().unwrap_or(Error::Unreachable)
+        };
+        let id = match command {
+            ChatCommand::SendWithId { id, .. }
+            | ChatCommand::SendNew { id, .. }
+            | ChatCommand::SendAgain { id, .. } => *id,
+            ChatCommand::Send { key: Some(key), .. } => keyed_id(cx, key),
+            ChatCommand::Send { .. } => self.names.scheduler.shared.next_id(cx),
+            _ => return Err(why),
+        };
+        Ok(ChatReply::Sent(Sent::refused(id, ChatId::default(), why)))
+    }
+
+    pub fn run(&mut self, cx: &mut Ctx, open: &OpenCommand) -> Result<ChatReply, Halt> {
+        let messages = |list: Vec<_>| {
+            ChatReply::Messages(list.into_iter().map(|(_, message)| message).collect())
+        };
+        Ok(match &open.command {
+            ChatCommand::Send { chat, content, key } => {
+                let id = key.as_ref().map(|key| keyed_id(cx, key));
+                return self.send(cx, open, chat, id, content);
+            }
+            ChatCommand::SendWithId { chat, id, content }
+            | ChatCommand::SendNew { chat, id, content } => {
+                return self.send(cx, open, chat, Some(*id), content);
+            }
+            ChatCommand::SendAgain { was_killed, chat, id, content } => {
+                if let Some(sent) = self.told_refused.get(*id) {
+                    return Ok(ChatReply::Sent(sent.clone()));
+                }
+                let sent = self.send(cx, open, chat, Some(*id), content);
+                if *was_killed && matches!(sent, Err(Halt::Queued)) {
+                    let chat = self.names.target(cx, chat, Intent::Write)?.chat;
+                    self.names.scheduler.update(cx, chat, |cx, it, around| {
+                        it.sender(around).doubt_if_forgotten(cx, *id)
+                    });
+                }
+                return sent;
+            }
+            ChatCommand::Open(chat) => {
+                let target = self.names.target(cx, chat, Intent::Write)?;
+                if self.names.scheduler.get(&cx.db, target.chat).members.roster.generation == 0 {
+                    return self.queue(cx, open, &target, None, Task::Rekey { over: 0 });
+                }
+                ChatReply::Chat(target.chat)
+            }
+            ChatCommand::CreateGroup { title, people } => {
+                return self.create_group(cx, open, title, people);
+            }
+            ChatCommand::AddToGroup { chat, people } => {
+                let (target, added) =
+                    (self.names.group(cx, chat, Intent::Write)?, self.names.accounts(cx, people)?);
+                return self.queue(
+                    cx,
+                    open,
+                    &target,
+                    None,
+                    Task::Change { added, removed: Vec::new() },
+                );
+            }
+            ChatCommand::RemoveFromGroup { chat, people } => {
+                let (target, removed) =
+                    (self.names.group(cx, chat, Intent::Write)?, self.names.accounts(cx, people)?);
+                if removed.contains(&cx.me().account) {
+                    return Err(Error::invalid(
+                        "you can't remove yourself from a group; leave it instead",
+                    )
+                    .into());
+                }
+                return self.queue(
+                    cx,
+                    open,
+                    &target,
+                    None,
+                    Task::Change { added: Vec::new(), removed },
+                );
+            }
+            ChatCommand::LeaveGroup(chat) => {
+                let target = self.names.group(cx, chat, Intent::Leave)?;
+                return self.queue(cx, open, &target, None, Task::Leave);
+            }
+            ChatCommand::List => {
+                let chats = self.names.scheduler.all(&cx.db).into_iter();
+                let mut all: Vec<_> =
+                    chats.filter_map(|chat| info(cx, self.names.scheduler, chat, None)).collect();
+                all.sort_by_key(|info| Reverse(info.last_at_ms));
+                ChatReply::Chats(all)
+            }
+            ChatCommand::Info(chat) => {
+                let Target { chat, peer } = self.names.target(cx, chat, Intent::Read)?;
+                ChatReply::Info(
+                    info(cx, self.names.scheduler, chat, peer).ok_or_else(|| unknown(chat))?,
+                )
+            }
+            ChatCommand::History { chat, after, limit } => {
+                let chat = self.names.known(cx, chat)?;
+                ChatReply::Messages(history::after(cx, chat, *after, *limit))
+            }
+            ChatCommand::HistoryBefore { chat, before, limit } => {
+                let chat = self.names.known(cx, chat)?;
+                ChatReply::Messages(history::before(cx, chat, *before, *limit))
+            }
+            ChatCommand::Inbox { after, limit } => {
+                messages(self.names.scheduler.shared.history.inbox.read(cx, *after, *limit))
+            }
+            ChatCommand::Unread { reader, limit, take } => {
+                let unread = self.names.scheduler.shared.history.inbox.read(
+                    cx,
+                    history::reader_position(&cx.db, reader),
+                    *limit,
+                );
+                if let Some((last, _)) = unread.last().filter(|_| *take) {
+                    history::mark_read(&mut cx.db, reader, *last);
+                }
+                messages(unread)
+            }
+            ChatCommand::MarkRead { reader, position } => {
+                history::mark_read(&mut cx.db, reader, *position);
+                ChatReply::Done
+            }
+            ChatCommand::Recorded { after, limit } => ChatReply::Recorded(
+                self.names.scheduler.shared.history.recorded.read(cx, *after, *limit),
+            ),
+            ChatCommand::MemberChanges(chat) => {
+                let chat = self.names.known(cx, chat)?;
+                ChatReply::MemberChanges(super::describe::member_changes(
+                    cx,
+                    self.names.scheduler,
+                    chat,
+                ))
+            }
+            ChatCommand::Held => {
+                let active = self.names.scheduler.active();
+                ChatReply::Held(active.flat_map(|(it, _)| it.reported.iter().cloned()).collect())
+            }
+            ChatCommand::Era => {
+                let (me, scheduler) = (cx.me().account, &mut *self.names.scheduler);
+                ChatReply::Era(
+                    cx.era() + scheduler.get(&cx.db, ChatId::direct(&me, &me)).log.rewinds,
+                )
+            }
+            ChatCommand::Unsettled => ChatReply::Unsettled(self.unsettled()),
+            ChatCommand::TakeSettled => {
+                let settled = self.told_refused.tell_settled(&cx.db);
+                Table::Settled.clear(&mut cx.db);
+                ChatReply::Unsettled(settled)
+            }
+            ChatCommand::Settled => ChatReply::Unsettled(self.told_refused.tell_settled(&cx.db)),
+            ChatCommand::ForgetSettled(told) => {
+                settle::forget(&mut cx.db, told);
+                ChatReply::Done
+            }
+            ChatCommand::HoldSends => return self.hand_over(cx),
+        })
+    }
+
+    fn unsettled(&self) -> Vec<Sent> {
+        let of_chat = self.names.scheduler.active().flat_map(|(conversation, _)| {
+            let sent = |id| Sent::new(id, conversation.chat, SendStatus::Unconfirmed);
+            conversation.unsettled.ids().map(sent)
+        });
+        of_chat.collect()
+    }
+
+    /// Lets no message leave any more, and answers once none is on its way.
+    fn hand_over(&mut self, cx: &mut Ctx) -> Result<ChatReply, Halt> {
+        let scheduler = &mut *self.names.scheduler;
+        scheduler.shared.is_handing_over = true;
+        let outboxes =
+            scheduler.active().filter_map(|(conversation, _)| conversation.outbox.as_ref());
+        if outboxes.flat_map(|outbox| &outbox.jobs).any(|job| job.is_message() && job.flying > 0) {
+            return Err(Halt::Lookup);
+        }
+        scheduler.update_active(cx, |cx, it, around| it.sender(around).drop_needless_notes(cx));
+        Ok(ChatReply::Done)
+    }
+
+    fn send(
+        &mut self,
+        cx: &mut Ctx,
+        open: &OpenCommand,
+        chat: &ChatRef,
+        id: Option<MessageId>,
+        content: &Content,
+    ) -> Result<ChatReply, Halt> {
+        let envelope =
+            content.encode().ok_or_else(|| Error::invalid("that kind of content can't be sent"))?;
+        // An app's own framing gets the slack that the store leaves.
+        let limit = match content {
+            Content::App { .. } => {
+                MAX_CIPHERTEXT_BYTES
+                    - lanternpost_crypto::Secret::OVERHEAD_BYTES
+                    - Content::OVERHEAD_BYTES
+            }
+            _ => MAX_TEXT_BYTES,
+        };
+        let size = envelope.len() - Content::OVERHEAD_BYTES;
+        if size > limit {
+            let cause = format!(
+                "a message holds at most {MAX_TEXT_BYTES} bytes, and this one has {size}; split it"
+            );
+            return Err(Error::invalid(cause).into());
+        }
+        let target = self.names.target(cx, chat, Intent::Write)?;
+        let keyed = id.is_some() && !matches!(open.command, ChatCommand::SendNew { .. });
+        self.queue(cx, open, &target, id, Task::Message { envelope: envelope.into(), keyed })
+    }
+
+    fn queue(
+        &mut self,
+        cx: &mut Ctx,
+        open: &OpenCommand,
+        target: &Target,
+        id: Option<MessageId>,
+        task: Task,
+    ) -> Result<ChatReply, Halt> {
+        self.names.scheduler.update(cx, target.chat, |cx, conversation, around| {
+            let mut sender = conversation.sender(around);
+            if let Some(peer) = target.peer {
+                sender.outbox.founding = Some(Founding::direct([cx.me().account, peer]));
+            } else if sender.members.roster.generation == 0
+                // A restore may have lost the whole conversation.
+                && let Some(Members { origin: Origin::Direct, list }) = sender.members.last_members(&cx.db)
+                && let Some((first, last)) = list.first().zip(list.last())
+            {
+                sender.outbox.founding = Some(Founding::direct([first.account, last.account]));
+            }
+            let id = id.unwrap_or_else(|| sender.shared.next_id(cx));
+            sender.enqueue(cx, id, task, Some(open.id), open.deadline_ms);
+        });
+        Err(Halt::Queued)
+    }
+
+    fn create_group(
+        &mut self,
+        cx: &mut Ctx,
+        open: &OpenCommand,
+        title: &str,
+        people: &[Person],
+    ) -> Result<ChatReply, Halt> {
+        let title = title.trim().to_owned();
+        if title.len() > MAX_TITLE_BYTES
+            || title.is_empty()
+            || title.parse() != Ok(ChatRef::Title(title.clone()))
+        {
+            let rule = format!(
+                "a group's name has 1 to {MAX_TITLE_BYTES} bytes, does not start with @, and is not an id"
+            );
+            return Err(Error::invalid(rule).into());
+        }
+        let creator = cx.me().account;
+        let mut accounts = self.names.accounts(cx, people)?;
+        accounts.retain(|&account| account != creator);
+        accounts.insert(0, creator);
+        if accounts.len() > MAX_GROUP_ACCOUNTS {
+            return Err(Error::refused(Denial::GroupFull).into());
+        }
+        let nonce = cx.rng.random();
+        let chat = ChatId::group(&creator, &nonce);
+        let founding = Founding { origin: Origin::Group { creator, nonce }, accounts, title };
+        self.names
+            .scheduler
+            .update(cx, chat, |_, it, around| it.sender(around).outbox.founding = Some(founding));
+        self.queue(cx, open, &Target { chat, peer: None }, None, Task::Rekey { over: 0 })
+    }
+}
+
+/// Only this device can compute it, so the store can't test guesses at a caller's key.
+fn keyed_id(cx: &Ctx, key: &str) -> MessageId {
+    let signature = cx.me().signing.sign("lanternpost 1 send key", key.as_bytes());
+    let hash = Hash::of("lanternpost 1 keyed message id", &[&signature.0]);
+    MessageId(std::array::from_fn(|at| hash.0[at]))
+}

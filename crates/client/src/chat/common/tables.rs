@@ -1,0 +1,128 @@
+//! Where conversations keep their rows.
+
+use std::collections::BTreeSet;
+
+use lanternpost_wire::ChatId;
+use serde::de::DeserializeOwned;
+
+use crate::storage::{Db, Key, Space};
+
+/// A table. The numbers are part of the stored format. A home may have rows under 65, which
+/// nothing reads.
+#[derive(Clone, Copy)]
+pub enum Table {
+    /// One row: the catch-up cursor and the store's era.
+    Sync = 32,
+    /// By chat: how far its log has been read.
+    Logs = 33,
+    /// By chat: its verified members.
+    Rosters = 34,
+    /// By chat and generation.
+    Generations = 35,
+    /// By chat, device and lane: the last entry accepted.
+    Chains = 36,
+    /// By chat, device, lane and `n`: entries that wait.
+    Parked = 37,
+    /// By chat, device and lane: what has something waiting.
+    Held = 38,
+    /// By chat, account and device.
+    Cuts = 39,
+    /// By chat, generation and `seq`: seals that answer this account's key requests.
+    Repairs = 40,
+    /// By chat, generation and account: key requests that no one has answered.
+    Requests = 41,
+    /// In the vault, by chat and cohort: this device's latest saved messages. A row here and the
+    /// end of its send's note are one write.
+    LastSent = 42,
+    /// By chat and `seq`.
+    Messages = 43,
+    /// By chat, device and highest id: blocks of the ids that have been shown.
+    Ids = 44,
+    /// By last position: blocks of new messages.
+    Inbox = 45,
+    /// By last position: blocks of all messages.
+    Recorded = 46,
+    /// By the hash of a reader's name: its position in the inbox.
+    Readers = 47,
+    /// In the vault, by chat and id: sends that may have reached the store.
+    Unsettled = 48,
+    /// In the vault, by chat and id: how unconfirmed sends ended.
+    Settled = 49,
+    /// By chat and generation: keys that do not open.
+    MissingKeys = 50,
+    /// By chat, generation and `seq`: placeholders that wait for such a key.
+    Locked = 51,
+    /// By chat and generation: whole key records that wait to be verified.
+    Unverified = 52,
+    /// In the vault, by chat and cohort: who can read a message of `LastSent`.
+    LastSentReaders = 53,
+    /// By chat: who may let this account in again once the store has been restored.
+    KnownAdmins = 54,
+    /// By chat: how many of the last entries of its history may follow news elsewhere.
+    Overlaps = 55,
+    // 56 and 57 have been used.
+    /// By chat and count: its keys and skipped messages, each time that it was rewound.
+    Overtaken = 58,
+    /// By chat and device: the generation in which its live chain began, if that was in the middle.
+    Beginnings = 59,
+    /// By chat and account: its latest joining or departure.
+    Ledger = 60,
+    /// By chat and entry hash: changes that the ledger has counted, and the dates of repeats.
+    Dates = 61,
+    /// By chat: its members before a restore.
+    LastMembers = 62,
+    /// By chat: groups that may differ from their ledgers.
+    Replays = 63,
+    /// One row or none: the cluster's count of restores, as version 0.2.0 last saw it.
+    Restores = 64,
+    /// By chat and entry hash: out devices' changes of members that a proof has led to a cut.
+    Proved = 66,
+    /// By chat and id: what this device's own messages said.
+    OwnTexts = 70,
+}
+
+impl Table {
+    pub fn key(self) -> Key {
+        use Table::*;
+        let in_vault = matches!(self, Unsettled | Settled | LastSent | LastSentReaders);
+        Key::new(if in_vault { Space::Vault } else { Space::Cache }, self as u8)
+    }
+
+    pub fn of(self, chat: ChatId) -> Key {
+        self.key().bytes(&chat.0)
+    }
+
+    /// The value of every row. For small tables.
+    pub fn all<T: DeserializeOwned>(self, db: &Db) -> Vec<T> {
+        values(db, &self.key())
+    }
+
+    /// The values of one conversation's rows.
+    pub fn all_of<T: DeserializeOwned>(self, db: &Db, chat: ChatId) -> Vec<T> {
+        values(db, &self.of(chat))
+    }
+
+    /// The conversations that have rows, in a table whose keys begin with a chat.
+    pub fn chats(self, db: &Db) -> BTreeSet<ChatId> {
+        let rows = db.scan::<()>(&self.key(), &[], usize::MAX);
+        rows.iter().filter_map(|(suffix, ())| suffix.first_chunk().copied().map(ChatId)).collect()
+    }
+
+    pub fn clear(self, db: &mut Db) {
+        delete_all(db, &self.key());
+    }
+
+    pub fn clear_of(self, db: &mut Db, chat: ChatId) {
+        delete_all(db, &self.of(chat));
+    }
+}
+
+fn values<T: DeserializeOwned>(db: &Db, prefix: &Key) -> Vec<T> {
+    db.scan(prefix, &[], usize::MAX).into_iter().map(|(_, value)| value).collect()
+}
+
+fn delete_all(db: &mut Db, prefix: &Key) {
+    for (suffix, ()) in db.scan(prefix, &[], usize::MAX) {
+        db.delete(prefix.clone().bytes(&suffix));
+    }
+}

@@ -1,0 +1,518 @@
+//! One conversation: all that the device knows of it, and all that it has to do there.
+
+use lanternpost_wire::{Answer, ChatId, Checkpoint, ERA_SHIFT, Entry, Head};
+
+use crate::chat::api::{ChatEvent, Held};
+use crate::chat::calls::{self, Purpose};
+use crate::chat::chains::Chains;
+use crate::chat::checkpoints::Verdict;
+use crate::chat::common::facts;
+use crate::chat::common::tables::Table;
+use crate::chat::common::timing::Alarm;
+use crate::chat::common::tracked::Tracked;
+use crate::chat::common::watchers::Topic;
+use crate::chat::keys::Keys;
+use crate::chat::log::{Lane, Log};
+use crate::chat::membership::MemberState;
+use crate::chat::membership::ledger::Losses;
+use crate::chat::receiving::check::Check;
+use crate::chat::receiving::fetch::Fetch;
+use crate::chat::receiving::holds::Holds;
+use crate::chat::receiving::{Others, Receiver};
+use crate::chat::repair::Repair;
+use crate::chat::repair::keys::{KeyChore, Route};
+use crate::chat::sending::job::{Outcome, Task};
+use crate::chat::sending::outbox::Outbox;
+use crate::chat::sending::own_ids::IdSearch;
+use crate::chat::sending::settle::Unsettled;
+use crate::chat::sending::{SavedJob, Sender};
+use crate::chat::shared::{Mail, Shared};
+use crate::chat::wait::Waiter;
+use crate::storage::Db;
+use crate::{Ctx, Event, Lost};
+
+/// The tables in which a conversation leaves unfinished work for the next run.
+pub const UNFINISHED_WORK: [Table; 5] =
+    [Table::Held, Table::Unsettled, Table::Requests, Table::MissingKeys, Table::Replays];
+
+pub struct Conversation {
+    pub chat: ChatId,
+    pub log: Tracked<Log>,
+    pub members: MemberState,
+    pub keys: Keys,
+    pub chains: Chains,
+
+    pub fetch: Fetch,
+    pub holds: Holds,
+    /// What the user was last told is held back.
+    pub reported: Vec<Held>,
+    check: Check,
+
+    /// Present only while there is something to send.
+    pub outbox: Option<Box<Outbox>>,
+    pub unsettled: Unsettled,
+    id_search: Option<Box<IdSearch>>,
+
+    pub repair: Repair,
+    /// When it next has to take a [`step`](Self::step), if nothing else happens.
+    pub alarm: Alarm,
+}
+
+/// What a conversation may use of the rest of the device during its turn.
+pub struct Surroundings<'a> {
+    pub shared: &'a mut Shared,
+    pub others: &'a mut dyn Others,
+}
+
+/// What the device's knowledge of the store as a whole means for each conversation.
+#[derive(Clone, Copy)]
+pub struct Baseline {
+    /// Where history ends in a conversation that is new to this device, once that is known.
+    pub boundary: Option<u64>,
+    /// Those that version 0.2.0 counted, for all conversations at once.
+    pub losses: Losses,
+}
+
+impl Conversation {
+    pub fn load(db: &Db, chat: ChatId, baseline: Baseline) -> Self {
+        let log = Log::load(db, chat, baseline.boundary);
+        let Losses { rewinds, rollbacks } = baseline.losses;
+        let losses =
+            Losses { rewinds: rewinds + log.rewinds, rollbacks: rollbacks + log.rollbacks };
+        Self {
+            chat,
+            log,
+            members: MemberState::load(db, chat, losses),
+            keys: Keys::new(chat),
+            chains: Chains::new(chat),
+            fetch: Fetch::default(),
+            holds: Holds::default(),
+            reported: Vec::new(),
+            check: Check::default(),
+            outbox: None,
+            unsettled: Unsettled::default(),
+            id_search: None,
+            repair: Repair::load(db, chat),
+            alarm: Alarm::default(),
+        }
+    }
+
+    /// Takes up the [`UNFINISHED_WORK`] of an earlier run.
+    pub fn resume(&mut self, cx: &Ctx) {
+        self.holds.resume(&cx.db, self.chat);
+        self.unsettled.resume(&cx.db, self.chat);
+        self.repair.keys.resume(cx);
+        self.repair.members.resume(&cx.db);
+    }
+
+    /// Writes what this batch has changed.
+    pub fn save(&mut self, db: &mut Db) {
+        self.log.save(db, || Table::Logs.of(self.chat));
+        self.members.save(db);
+        self.keys.save(db);
+        self.chains.save(db);
+    }
+
+    pub fn receiver<'a>(&'a mut self, around: &'a mut Surroundings<'_>) -> Receiver<'a> {
+        Receiver {
+            chat: self.chat,
+            log: &mut self.log,
+            members: &mut self.members,
+            keys: &mut self.keys,
+            chains: &mut self.chains,
+            fetch: &mut self.fetch,
+            holds: &mut self.holds,
+            repair: &mut self.repair,
+            shared: around.shared,
+            others: around.others,
+            alarm: &mut self.alarm,
+        }
+    }
+
+    pub fn sender<'a>(&'a mut self, around: &'a mut Surroundings<'_>) -> Sender<'a> {
+        Sender {
+            chat: self.chat,
+            outbox: self.outbox.get_or_insert_default(),
+            unsettled: &mut self.unsettled,
+            id_search: &mut self.id_search,
+            log: &mut self.log,
+            members: &mut self.members,
+            keys: &mut self.keys,
+            chains: &mut self.chains,
+            fetch: &mut self.fetch,
+            holds: &self.holds,
+            checked: self.check.passed,
+            repair: &self.repair,
+            shared: around.shared,
+            alarm: &mut self.alarm,
+        }
+    }
+
+    /// Does all that is due, but for taking in entries and starting reads, which the device shares
+    /// out. `probe_room` is how many calls it may make for what it holds back.
+    pub fn step(&mut self, cx: &mut Ctx, around: &mut Surroundings<'_>, probe_room: usize) {
+        self.alarm = Alarm::default();
+        if cx.online() {
+            self.repair_keys(cx, around);
+        }
+        self.send(cx, around);
+        if self.log.wants_rewind {
+            self.rewind(cx, around.shared, u64::MAX, None);
+        }
+        if cx.online() {
+            while self.replay_members(cx, around) {
+                self.send(cx, around);
+            }
+            self.receiver(around).probe(cx, probe_room);
+            self.fetch.step(cx, &self.log, &mut self.alarm);
+            let is_stuck = self.log.is_read(Lane::Live) || self.fetch.has_loose_page();
+            self.check.step(
+                cx,
+                &mut self.log,
+                is_stuck,
+                around.shared.next_serial(),
+                &mut self.alarm,
+            );
+        }
+        let held = self.holds.report(cx, self.chat, &mut self.alarm);
+        if held != self.reported {
+            self.reported.clone_from(&held);
+            cx.emit(Event::Chat(ChatEvent::Held { chat: self.chat, held }));
+        }
+    }
+
+    pub fn on_answer(
+        &mut self,
+        cx: &mut Ctx,
+        around: &mut Surroundings<'_>,
+        (purpose, rewinds): (Purpose, u64),
+        mut answer: Result<Answer, Lost>,
+    ) {
+        if rewinds != self.log.rewinds {
+            match purpose {
+                // These were asked by a part that has been rewound.
+                Purpose::Page { .. }
+                | Purpose::Control { .. }
+                | Purpose::Probe(..)
+                | Purpose::OwnIds { .. } => {
+                    return;
+                }
+                Purpose::Check { .. }
+                | Purpose::OwnText
+                | Purpose::Proof(..)
+                | Purpose::HintedHead { .. }
+                | Purpose::HintedEntry { .. } => {
+                    answer = Err(Lost::NotSent);
+                }
+                Purpose::Open { .. } | Purpose::Register | Purpose::Append(_) | Purpose::Fence => {}
+            }
+        } else if let Purpose::Open { head, tip_n, .. } = purpose {
+            self.compare(&answer, head, tip_n);
+        }
+        if !self.see(&purpose, &answer) {
+            self.check.is_awaited = true;
+            answer = Err(Lost::NotSent);
+        }
+        match purpose {
+            Purpose::Page { lane, after } => {
+                self.fetch.on_page(cx, &self.log, (lane, after), answer)
+            }
+            Purpose::Control { after } => self.receiver(around).on_control(cx, after, answer),
+            Purpose::Probe(waiter, read) => {
+                self.receiver(around).on_probe(cx, waiter, *read, answer)
+            }
+            Purpose::Proof(waiter, step) => {
+                if self.receiver(around).on_proof(cx, waiter, *step, answer) && waiter.is_none() {
+                    self.outbox.iter_mut().for_each(|outbox| outbox.asking = false);
+                }
+            }
+            Purpose::HintedHead { waiter, target, reach } => {
+                let answered = self.receiver(around).on_hinted_head(waiter, target, reach, answer);
+                around.shared.mail.push_back(Mail::HintProbed { waiter, answered });
+            }
+            Purpose::HintedEntry { waiter, target } => {
+                let answered =
+                    self.receiver(around).on_hinted_entry(cx, waiter.device, target, answer);
+                around.shared.mail.push_back(Mail::HintProbed { waiter, answered });
+            }
+            Purpose::Open { for_outbox, .. } => self.sender(around).on_open(for_outbox, answer),
+            Purpose::Check { question, serial } => {
+                if let Some((verdict, head)) =
+                    self.check.on_answer(cx, &mut self.log, (&question, serial), answer)
+                {
+                    self.on_verdict(cx, around, verdict, head);
+                }
+            }
+            Purpose::Register => self.sender(around).on_register(answer),
+            Purpose::Append(copy) => {
+                if let Some(SavedJob { job, entry }) =
+                    self.sender(around).on_append(cx, copy, answer)
+                {
+                    entry.into_iter().for_each(|entry| self.receiver(around).on_own(cx, entry));
+                    self.sender(around).finish(cx, job, Outcome::Done);
+                }
+            }
+            Purpose::OwnText => self.sender(around).on_own_text(cx, answer),
+            Purpose::Fence => self.sender(around).on_fence(cx, answer),
+            Purpose::OwnIds { until } => self.sender(around).on_own_ids(cx, until, answer),
+        }
+    }
+
+    /// Something that it was watching has happened. It takes a step afterwards in any case.
+    pub fn on_topic(&mut self, cx: &mut Ctx, around: &mut Surroundings<'_>, topic: Topic) {
+        match topic {
+            Topic::Facts(account) => {
+                let is_own = account == cx.me().account;
+                self.members.safe_with_own_facts = None;
+                self.holds.on_facts(account, is_own);
+                self.outbox.iter_mut().for_each(|outbox| _ = outbox.awaited.remove(&account));
+                if is_own {
+                    self.repair.keys.may_open = true;
+                    self.receiver(around).read_title(cx);
+                }
+            }
+            Topic::Advanced(other) => self.receiver(around).wake_met_hints(cx, other),
+            Topic::AllRead | Topic::MaySend => {}
+        }
+    }
+
+    /// The device has connected, so a waiting send is tried at once.
+    pub fn on_online(&mut self, cx: &mut Ctx) {
+        let Some(outbox) = &mut self.outbox else { return };
+        outbox.retry.due_ms = 0;
+        // If the account has a new epoch, the send will probably need new key records too.
+        let (me, epoch, roster) = (cx.me().account, facts::own_epoch(cx), &self.members.roster);
+        if roster.seats.iter().any(|seat| seat.account == me && Some(seat.epoch) != epoch) {
+            self.fetch.want_control(roster.seq);
+        }
+    }
+
+    /// Pushes may have been missed. All that is missing or has failed is worth another try now, and
+    /// the store may have lost what is held, which must not then be shown after later messages.
+    pub fn on_interruption(&mut self, cx: &Ctx) {
+        if self.holds.hide_something() {
+            self.log.checkpoints.doubt();
+        }
+        self.holds.renew(cx.now_ms);
+        self.repair.members.hurry();
+    }
+
+    /// Takes the head that `Moved` has listed. The log was known to reach `seen` when that was asked.
+    pub fn on_listed(&mut self, cx: &mut Ctx, shared: &mut Shared, head: &Head, seen: u64) {
+        // The device that linked this one said where history ends, and the store has lost that.
+        let is_first = self.log.checkpoints.reach() == 0 && self.log.rewinds == 0;
+        if is_first && self.log.boundary > Some(head.seq) {
+            self.rewind(cx, shared, 0, self.log.boundary);
+        }
+        if self.log.boundary.is_some() && self.log.boundary_ms == 0 {
+            self.log.boundary_ms = head.at_ms;
+        }
+        if head.seq < seen.max(self.log.listed) {
+            self.log.checkpoints.doubt();
+        }
+        self.log.listed = head.seq;
+        if self.see_head(head.end()) && head.seq > self.log.head {
+            self.log.reach(head.seq, head.at_ms);
+        }
+    }
+
+    /// Whether the log may have forked, and the store may yet say.
+    pub fn awaits_check(&self) -> bool {
+        !self.log.checkpoints.are_sure() && !self.check.has_failed
+    }
+
+    /// Whether this process may have sent an entry of its device's.
+    pub fn has_sent(&self, entry: &Entry) -> bool {
+        let mut jobs = self.outbox.iter().flat_map(|outbox| &outbox.jobs);
+        entry.n <= self.log.tip.n
+            || self.unsettled.contains(entry.id)
+            || jobs.any(|job| job.id == entry.id)
+    }
+
+    /// The store may have lost changes of members, whether or not this log shows it.
+    pub fn remember_members(&mut self, cx: &mut Ctx) {
+        self.members.remember(cx);
+        self.repair.members.reconsider(&mut cx.db, &self.members);
+    }
+
+    /// Notes what an answer shows of the log, and says whether it may be used (D10).
+    fn see(&mut self, purpose: &Purpose, answer: &Result<Answer, Lost>) -> bool {
+        let is_read = matches!(purpose, Purpose::Page { .. } | Purpose::Control { .. });
+        let reach = self.log.checkpoints.reach();
+        match answer {
+            Ok(Answer::Chat(state)) => self.see_head(state.end()),
+            Ok(Answer::Page(page)) => {
+                let seen = &mut self.log.checkpoints;
+                // It may only be from a replica that is behind.
+                if is_read && page.head < reach && page.entries.is_empty() {
+                    seen.doubt();
+                }
+                let can_wait = matches!(purpose, Purpose::Page { .. });
+                let is_taken_in =
+                    matches!(purpose, Purpose::Probe(..) | Purpose::HintedEntry { .. });
+                seen.see_page(page)
+                    || seen.is_loose(page.end())
+                        && (can_wait
+                            || seen.allow(page.head) && !(is_taken_in && seen.overlap(page)))
+            }
+            _ if is_read && calls::is_absent(answer) && reach > 0 => {
+                self.log.checkpoints.doubt();
+                true
+            }
+            _ => true,
+        }
+    }
+
+    /// Says whether there was room to note it.
+    fn see_head(&mut self, head: Checkpoint) -> bool {
+        self.log.checkpoints.see_head(head) || self.log.checkpoints.is_loose(head)
+    }
+
+    /// Takes the answer to an `Open` that was asked when the log and this device's chain were known
+    /// to reach `head` and `tip_n`.
+    fn compare(&mut self, answer: &Result<Answer, Lost>, head: u64, tip_n: u64) {
+        let (its_head, its_tip) = match answer {
+            Ok(Answer::Chat(state)) => (state.head, state.tip),
+            _ if calls::is_absent(answer) => Default::default(),
+            _ => return,
+        };
+        if its_head < head || its_tip.n < tip_n {
+            self.log.checkpoints.doubt();
+            // No checkpoint covers a cut that this device wrote after its account had left.
+            self.log.tip = its_tip;
+        }
+    }
+
+    fn on_verdict(
+        &mut self,
+        cx: &mut Ctx,
+        around: &mut Surroundings<'_>,
+        verdict: Verdict,
+        head: Checkpoint,
+    ) {
+        if let Verdict::Forked { common, lost } = verdict {
+            self.rewind(cx, around.shared, common, Some(lost));
+            self.log.checkpoints.see_head(head);
+            // The rewind has dropped any push that came after that head was read.
+            self.log.checkpoints.doubt();
+            around.shared.has_forked = true;
+        }
+        self.log.reach(head.seq, 0);
+        self.holds.wake_chains();
+        self.receiver(around).announce_advance();
+    }
+
+    /// Reads the log again from its start. It is the same up to `common`, and the store has lost it
+    /// up to `lost`. Messages that are held stay, and their ids keep them from showing twice.
+    fn rewind(&mut self, cx: &mut Ctx, shared: &mut Shared, common: u64, lost: Option<u64>) {
+        // Only after a restore is no `seq` used again.
+        let restores = lost.unwrap_or(self.log.head) >> ERA_SHIFT;
+        let is_rollback = lost.is_some() && restores >= cx.restores();
+        self.save(&mut cx.db);
+        self.repair.overtaken.keep(&mut cx.db, self.chat, restores, is_rollback);
+        self.members.read_title(cx, &mut self.keys);
+        self.remember_members(cx);
+        self.members.disown_unvouched(cx, &mut self.chains);
+        self.members.rewind(is_rollback);
+        self.repair.keys.rewind(&mut cx.db);
+        self.keys.rewind(&mut cx.db);
+        self.chains.rewind(&mut cx.db);
+        self.holds.rewind(&mut cx.db, self.chat);
+        self.log.rewind(is_rollback);
+        if lost.is_none() {
+            self.log.checkpoints.doubt();
+        } else if is_rollback && self.log.boundary > Some(common) {
+            self.log.reset_boundary(&mut cx.db, Some(common));
+        } else {
+            self.log.doubt_history(&mut cx.db, common);
+        }
+        (self.fetch, self.id_search) = (Fetch::default(), None);
+        self.outbox.iter_mut().for_each(|outbox| outbox.rewind());
+        self.unsettled.rewind();
+        shared.rewind(cx, self.chat);
+    }
+
+    fn send(&mut self, cx: &mut Ctx, around: &mut Surroundings<'_>) {
+        if self.outbox.is_some() || !self.unsettled.is_empty() {
+            self.sender(around).step(cx);
+            self.outbox.take_if(|outbox| outbox.jobs.is_empty());
+        } else if self.log.is_caught_up() && self.holds.is_empty() {
+            self.id_search = None;
+        }
+    }
+
+    /// Examines a group that may differ from its ledger, once every change that the store has is
+    /// verified. Says whether it has, since that may queue a step or let messages go.
+    fn replay_members(&mut self, cx: &mut Ctx, around: &mut Surroundings<'_>) -> bool {
+        let (replay, alarm) = (&mut self.repair.members, &mut self.alarm);
+        let is_replaying = self.outbox.as_ref().is_some_and(|outbox| outbox.is_replaying());
+        if !replay.is_due(cx, alarm)
+            || !around.shared.knows_heads
+            || is_replaying
+            || self.log.checkpoints.are_doubted()
+        {
+            return false;
+        }
+        if !self.log.has_control(self.log.head) || self.holds.contains(Waiter::Roster(self.chat)) {
+            if !self.fetch.is_reading_control() && replay.may_read(cx, alarm) {
+                self.fetch.want_control(self.members.roster.seq);
+            }
+            return false;
+        }
+        if let Some(step) = replay.examine(cx, &self.members, &self.log) {
+            self.sender(around).add_replay_step(cx, step);
+        }
+        true
+    }
+
+    /// Uses the keys that have been repaired, asks for those still missing, and answers others.
+    fn repair_keys(&mut self, cx: &mut Ctx, around: &mut Surroundings<'_>) {
+        for (channel, key) in self.repair.keys.take_repaired(cx, &mut self.keys) {
+            around.shared.history.unlock(cx, channel, &key);
+        }
+        if self.log.is_read(Lane::Live) {
+            for (route, channel) in self.repair.keys.ask(cx, &self.members.roster, &mut self.alarm)
+            {
+                self.add_key_chore(cx, around, route, KeyChore::Ask(channel));
+                // No one can be sent to under a key that this device lacks.
+                let over = self.members.roster.generation;
+                if matches!(route, Route::Here) && channel.generation == over {
+                    self.sender(around).add_chore(cx, Task::Rekey { over });
+                }
+            }
+        }
+        // Another's answer may be further on, in this log or in the one-to-one conversation.
+        let is_verified = !self.holds.contains(Waiter::Roster(self.chat));
+        if !(around.shared.knows_heads && self.log.is_caught_up() && is_verified) {
+            return;
+        }
+        for request in self.repair.keys.due_requests(cx, &mut self.alarm) {
+            let direct = ChatId::direct(&cx.me().account, &request.account);
+            let log =
+                if direct == self.chat { &self.log } else { around.others.look_at(cx, direct).log };
+            if !log.is_caught_up() {
+                around.shared.watchers.watch(self.chat, Topic::Advanced(direct));
+                continue;
+            }
+            let (has_direct, holder) = (log.head > 0, (&*self.members.roster, &mut self.keys));
+            if let Some((route, chore)) =
+                self.repair.keys.answer(cx, holder, request, has_direct, &mut self.alarm)
+            {
+                self.add_key_chore(cx, around, route, chore);
+            }
+        }
+    }
+
+    fn add_key_chore(
+        &mut self,
+        cx: &mut Ctx,
+        around: &mut Surroundings<'_>,
+        route: Route,
+        chore: KeyChore,
+    ) {
+        match route {
+            Route::Here => self.sender(around).add_chore(cx, Task::KeyRepair(chore)),
+            Route::Direct(account) => around.shared.mail.push_back(Mail::KeyChore(account, chore)),
+        }
+    }
+}

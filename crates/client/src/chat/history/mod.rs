@@ -1,0 +1,264 @@
+//! The messages that a device holds, in all its conversations, and the order in which they came.
+
+mod ids;
+pub mod last_sent;
+pub mod own_texts;
+
+use bytes::Bytes;
+use lanternpost_crypto::{Hash, Secret};
+use lanternpost_identity::{AccountId, DeviceId};
+use lanternpost_wire::{ChatId, MessageId, Position, Stored};
+use serde::{Deserialize, Serialize};
+
+use self::ids::Ids;
+use self::own_texts::{OwnText, TextDigest};
+use crate::chat::api::{ChatEvent, Content, Message};
+use crate::chat::common::facts;
+use crate::chat::common::tables::Table;
+use crate::chat::keys::cipher::{Channel, Ratchet};
+use crate::chat::log::Log;
+use crate::storage::{Db, Key};
+use crate::{Ctx, Event};
+
+const FEED_BLOCK: usize = 512;
+
+/// What a message said.
+#[derive(Serialize, Deserialize)]
+pub enum Text {
+    Envelope(Bytes),
+    /// A ciphertext that its key does not open.
+    Garbled(Bytes),
+    /// A ciphertext whose key no one has repaired yet, and the root that its ratchet key needs.
+    Locked {
+        generation: u64,
+        root: Hash,
+        ciphertext: Bytes,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+struct Row {
+    id: MessageId,
+    account: AccountId,
+    device: DeviceId,
+    n: u64,
+    at_ms: u64,
+    position: u64,
+    text: Text,
+}
+
+impl Row {
+    fn key(at: Position) -> Key {
+        Table::Messages.of(at.chat).u64(at.seq)
+    }
+
+    fn message(&self, cx: &mut Ctx, Position { chat, seq }: Position) -> Message {
+        let Self { id, account, device, n, at_ms, position, .. } = *self;
+        let content = match &self.text {
+            Text::Envelope(envelope) => Content::decode(envelope),
+            Text::Garbled(_) | Text::Locked { .. } => Content::Unreadable,
+        };
+        let from = facts::name(cx, account);
+        Message { id, chat, seq, account, from, device, n, at_ms, content, position }
+    }
+}
+
+/// A growing list of messages. Each block is filed under its last position.
+pub struct Feed {
+    table: Table,
+    last: u64,
+    fresh: Vec<Position>,
+}
+
+impl Feed {
+    /// An empty feed starts above `floor`.
+    fn load(db: &Db, table: Table, floor: u64) -> Self {
+        let last = db.scan_back::<(u64, Vec<Position>)>(&table.key(), None, 1).pop();
+        Self { table, last: last.map_or(floor, |(_, (last, _))| last), fresh: Vec::new() }
+    }
+
+    fn push(&mut self, db: &mut Db, at: Position) -> u64 {
+        if self.fresh.len() == FEED_BLOCK {
+            self.save(db);
+        }
+        self.fresh.push(at);
+        self.last += 1;
+        self.last
+    }
+
+    fn save(&mut self, db: &mut Db) {
+        if !self.fresh.is_empty() {
+            db.put(self.table.key().u64(self.last), &(self.last, std::mem::take(&mut self.fresh)));
+        }
+    }
+
+    /// The first `limit` messages above the position `after`, each with its position.
+    pub fn read(&mut self, cx: &mut Ctx, mut after: u64, limit: usize) -> Vec<(u64, Message)> {
+        self.save(&mut cx.db);
+        let mut found = Vec::new();
+        while found.len() < limit && after < self.last {
+            let from = (after + 1).to_be_bytes();
+            let block = cx.db.scan::<(u64, Vec<Position>)>(&self.table.key(), &from, 1).pop();
+            let Some((_, (last, block))) = block else { break };
+            let numbered = (last + 1 - block.len() as u64..).zip(block);
+            let kept =
+                numbered.filter(|&(position, _)| position > after).filter_map(|(position, at)| {
+                    Some((position, cx.db.get::<Row>(&Row::key(at))?.message(cx, at)))
+                });
+            let room = limit - found.len();
+            found.extend(kept.take(room));
+            after = last;
+        }
+        found
+    }
+}
+
+pub struct History {
+    pub ids: Ids,
+    /// New messages from other devices.
+    pub inbox: Feed,
+    /// All messages.
+    pub recorded: Feed,
+    /// The rollbacks that version 0.2.0 counted, for all conversations at once.
+    rollbacks: u64,
+}
+
+impl History {
+    pub fn load(cx: &Ctx, rollbacks: u64) -> Self {
+        // The inbox of a rebuilt cache starts above the old one, whose positions readers may hold.
+        let inbox = Feed::load(&cx.db, Table::Inbox, cx.now_ms.saturating_mul(1000));
+        Self {
+            ids: Ids::default(),
+            inbox,
+            recorded: Feed::load(&cx.db, Table::Recorded, 0),
+            rollbacks,
+        }
+    }
+
+    /// Stores and reports a message, unless its id has been shown before. One that later
+    /// messages of its sender have overtaken is history, wherever it lies.
+    pub fn record(
+        &mut self,
+        cx: &mut Ctx,
+        log: &mut Log,
+        stored: &Stored,
+        text: Text,
+        is_overtaken: bool,
+    ) {
+        let entry = &stored.entry;
+        let (is_own, keep) = (entry.device == cx.me().device, cx.config.keep_messages);
+        if is_own {
+            let digest =
+                if let Text::Envelope(it) = &text { Some(TextDigest::of(it)) } else { None };
+            OwnText::save(&mut cx.db, log, entry.id, digest);
+        }
+        if !self.ids.insert(&mut cx.db, entry.chat, entry.device, entry.id) {
+            return;
+        }
+        let seq = (self.rollbacks + log.rollbacks) << Message::RELAPSE_SHIFT | stored.seq;
+        let mut at = Position { chat: entry.chat, seq };
+        // A store that uses a `seq` again must not displace what is held, even before that is noticed.
+        while (cx.era() > 0 || log.rewinds > 0 || !log.checkpoints.are_sure())
+            && at.seq <= log.last_message
+            && cx.db.get::<Row>(&Row::key(at)).is_some_and(|row| row.id != entry.id)
+        {
+            at.seq = at.seq.wrapping_add(1 << Message::RELAPSE_SHIFT);
+        }
+        let is_history = log.is_history(stored) || is_overtaken;
+        if at.seq > log.last_message {
+            log.last_message = at.seq;
+            let is_head = stored.seq >= log.head;
+            log.at_ms = if is_head { stored.at_ms } else { log.at_ms.max(stored.at_ms) };
+        }
+        log.answered |= entry.account == cx.me().account;
+        let (id, account, device, n) = (entry.id, entry.account, entry.device, entry.n);
+        let mut row = Row { id, account, device, n, at_ms: stored.at_ms, position: 0, text };
+        if keep != Some(0) {
+            if !is_own && !is_history {
+                row.position = self.inbox.push(&mut cx.db, at);
+            }
+            self.recorded.push(&mut cx.db, at);
+            cx.db.put(Row::key(at), &row);
+            if let Text::Locked { generation, .. } = row.text {
+                cx.db.put(Table::Locked.of(at.chat).u64(generation).u64(at.seq), &at.seq);
+            }
+            if let Some(oldest) = keep.and_then(|keep| log.last_message.checked_sub(keep as u64)) {
+                forget_up_to(&mut cx.db, at.chat, oldest);
+            }
+        }
+        let event = match (is_history, is_own) {
+            (true, _) if !cx.config.report_history => return,
+            (true, _) => ChatEvent::History,
+            (false, true) => ChatEvent::Own,
+            (false, false) => ChatEvent::Message,
+        };
+        let message = row.message(cx, at);
+        cx.emit(Event::Chat(event(message)));
+    }
+
+    /// Opens the placeholders that waited for `key`.
+    pub fn unlock(&mut self, cx: &mut Ctx, channel: Channel, key: &Secret) {
+        let prefix = Table::Locked.of(channel.chat).u64(channel.generation);
+        for (_, seq) in cx.db.scan::<u64>(&prefix, &[], usize::MAX) {
+            cx.db.delete(prefix.clone().u64(seq));
+            let at = Position { chat: channel.chat, seq };
+            if let Some(mut row) = cx.db.get::<Row>(&Row::key(at))
+                && let Text::Locked { root, ciphertext, .. } = &row.text
+                && let ratchet = (Ratchet { root: *root, device: row.device, n: row.n, id: row.id })
+                && let Some(envelope) = channel.decrypt(key, &ratchet, ciphertext)
+            {
+                row.text = Text::Envelope(envelope.into());
+                cx.db.put(Row::key(at), &row);
+                self.recorded.push(&mut cx.db, at);
+                let message = row.message(cx, at);
+                cx.emit(Event::Chat(ChatEvent::Repaired(message)));
+            }
+        }
+    }
+
+    pub fn save(&mut self, db: &mut Db) {
+        self.ids.save(db);
+        self.inbox.save(db);
+        self.recorded.save(db);
+    }
+}
+
+/// Deletes the latest two messages up to `seq`, which keeps pace with those that are added.
+fn forget_up_to(db: &mut Db, chat: ChatId, seq: u64) {
+    let prefix = Table::Messages.of(chat);
+    for (suffix, ()) in db.scan_back(&prefix, Some(&seq.saturating_add(1).to_be_bytes()), 2) {
+        db.delete(prefix.clone().bytes(&suffix));
+    }
+}
+
+pub fn after(cx: &mut Ctx, chat: ChatId, after: u64, limit: usize) -> Vec<Message> {
+    let rows = cx.db.scan(&Table::Messages.of(chat), &after.saturating_add(1).to_be_bytes(), limit);
+    messages(cx, chat, rows)
+}
+
+pub fn before(cx: &mut Ctx, chat: ChatId, before: u64, limit: usize) -> Vec<Message> {
+    let mut rows = cx.db.scan_back(&Table::Messages.of(chat), Some(&before.to_be_bytes()), limit);
+    rows.reverse();
+    messages(cx, chat, rows)
+}
+
+fn messages(cx: &mut Ctx, chat: ChatId, rows: Vec<(Vec<u8>, Row)>) -> Vec<Message> {
+    let message = |(suffix, row): (Vec<u8>, Row)| {
+        Some(row.message(cx, Position { chat, seq: u64::from_be_bytes(suffix.try_into().ok()?) }))
+    };
+    rows.into_iter().filter_map(message).collect()
+}
+
+pub fn reader_position(db: &Db, reader: &str) -> u64 {
+    db.get(&reader_key(reader)).unwrap_or(0)
+}
+
+pub fn mark_read(db: &mut Db, reader: &str, position: u64) {
+    if position > reader_position(db, reader) {
+        db.put(reader_key(reader), &position);
+    }
+}
+
+fn reader_key(reader: &str) -> Key {
+    Table::Readers.key().bytes(&Hash::of("lanternpost 1 reader", &[reader.as_bytes()]).0)
+}

@@ -1,0 +1,291 @@
+//! The latest change that this device has seen to each account's membership of a group. Unlike a
+//! roster it outlasts a restore, so the two then differ by exactly what was lost.
+//!
+//! A change is dated by its `seq`, and no `seq` is used twice. An entry that repeats a lost
+//! change carries the original's date in its id. So the latest change wins on every device, in
+//! whatever order they are repeated. A device that saw someone go, and finds them seated, may have
+//! missed their return. It asks, and the admin answers if it knows of a later joining.
+
+use std::collections::BTreeSet;
+
+use lanternpost_crypto::Hash;
+use lanternpost_identity::AccountId;
+use lanternpost_wire::{ChatId, ERA_SHIFT, KeyRecord, MessageId};
+use serde::{Deserialize, Serialize};
+
+use crate::Ctx;
+use crate::chat::common::facts::AuthorStatus;
+use crate::chat::common::tables::Table;
+use crate::chat::keys::generation::Generation;
+use crate::storage::{Db, Key};
+
+/// Begins an id that is a [`Stamp`].
+const STAMPED: [u8; 3] = [0xff; 3];
+/// The date of a joining that came before this account's own.
+const LONG_AGO: u64 = 1;
+
+/// An account's latest joining or departure. Of two with one date, a departure is the later.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Change {
+    pub date: u64,
+    pub is_out: bool,
+    /// Its order among those of the same date.
+    rank: usize,
+    pub account: AccountId,
+    /// The reading of the store's log that last showed it, and the `seq`.
+    logged: (u64, u64),
+    /// The reading in which there is an open question that bears on it.
+    asked_in: Option<u64>,
+    /// The date of the departure before it, if it is a return.
+    departed: Option<u64>,
+}
+
+/// What an entry's id says of a change of members.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Stamp {
+    pub kind: StampKind,
+    /// The seat in the entry's roster that a question or an answer is about.
+    pub seat: u16,
+    pub date: u64,
+}
+
+/// The numbers are part of the protocol.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum StampKind {
+    /// The entry's own change was first made at that date.
+    Repeat = 0xff,
+    /// The author saw that seat's account go at that date.
+    Question = 0xfe,
+    /// That seat's account last joined at that date.
+    Answer = 0xfd,
+}
+
+/// What is known of an entry that changes members.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Dated {
+    date: u64,
+    is_counted: bool,
+}
+
+/// How often a log has been rewound, and how many of those times were rollbacks.
+#[derive(Clone, Copy, Default)]
+pub struct Losses {
+    pub rewinds: u64,
+    pub rollbacks: u64,
+}
+
+/// One group's latest change for each account.
+#[derive(Clone, Copy)]
+pub struct Ledger {
+    chat: ChatId,
+    /// Changes each time the store loses data.
+    reading: u64,
+    /// Whether it has done so with no new era, so that a `seq` may have been used twice.
+    has_rolled_back: bool,
+}
+
+impl Stamp {
+    pub fn id(self, random: [u8; 2]) -> MessageId {
+        let (kind, seat, date) =
+            ([self.kind as u8], self.seat.to_be_bytes(), self.date.to_be_bytes());
+        let bytes = [&STAMPED[..], &kind, &seat, &random, &date].concat();
+        MessageId(std::array::from_fn(|at| bytes[at]))
+    }
+
+    /// That of the entry at `seq`, which can't speak of anything later.
+    pub fn of(id: MessageId, seq: u64) -> Option<Self> {
+        let &[kind, high, low, ..] = id.0.strip_prefix(&STAMPED)? else { return None };
+        let kinds = [StampKind::Repeat, StampKind::Question, StampKind::Answer];
+        let kind = kinds.into_iter().find(|known| *known as u8 == kind)?;
+        let date = seq.min(u128::from_be_bytes(id.0) as u64);
+        Some(Self { kind, seat: u16::from_be_bytes([high, low]), date })
+    }
+}
+
+/// Whether this device has verified the change with this hash before.
+pub fn has_counted(db: &Db, chat: ChatId, hash: &Hash) -> bool {
+    db.get::<Dated>(&date_key(chat, hash)).is_some_and(|dated| dated.is_counted)
+}
+
+fn date_key(chat: ChatId, hash: &Hash) -> Key {
+    Table::Dates.of(chat).bytes(&hash.0)
+}
+
+impl Ledger {
+    pub fn new(chat: ChatId, losses: Losses) -> Self {
+        Self { chat, reading: losses.rewinds, has_rolled_back: losses.rollbacks > 0 }
+    }
+
+    /// Notes the date of a key record or leaving, if its id says that it is a repeat.
+    pub fn note_repeat(self, db: &mut Db, id: MessageId, hash: &Hash, seq: u64) {
+        if let Some(Stamp { kind: StampKind::Repeat, date, .. }) = Stamp::of(id, seq)
+            && db.get::<Dated>(&date_key(self.chat, hash)).is_none()
+        {
+            db.put(date_key(self.chat, hash), &Dated { date, is_counted: false });
+        }
+    }
+
+    /// Oldest first.
+    pub fn changes(self, db: &Db) -> Vec<Change> {
+        let rows = db.scan(&Table::Ledger.of(self.chat), &[], usize::MAX);
+        let mut changes: Vec<Change> = rows.into_iter().map(|(_, change)| change).collect();
+        changes.sort_unstable();
+        changes
+    }
+
+    /// Counts a verified change of members, which `joins` if it lets this account in.
+    pub fn count_record(self, db: &mut Db, row: &Generation, record: &KeyRecord, joins: bool) {
+        let known = self.count(db, &row.hash, row.seq);
+        let date = known.map_or(row.seq, |known| known.date);
+        if joins && record.generation > 1 {
+            self.join(db, record, row.seq, known.is_none_or(|known| !known.is_counted));
+        }
+        for (accounts, is_out) in [(&record.added, false), (&record.removed, true)] {
+            for (rank, &account) in accounts.iter().enumerate() {
+                let is_outdone =
+                    |change| self.may_be_reused(&change, date) && change.logged.0 != self.reading;
+                if known.is_none() && self.latest(db, &account).is_some_and(is_outdone) {
+                    self.forget(db, &account);
+                }
+                self.offer(db, self.new_change((date, row.seq), is_out, rank, account));
+            }
+        }
+    }
+
+    /// Counts a change that this device made at `seq`, ahead of its record.
+    pub fn count_saved(self, db: &mut Db, seq: u64, added: &[AccountId], removed: &[AccountId]) {
+        for (accounts, is_out) in [(added, false), (removed, true)] {
+            for (rank, &account) in accounts.iter().enumerate() {
+                self.offer(db, self.new_change((seq, seq), is_out, rank, account));
+            }
+        }
+    }
+
+    /// Whether a change at `seq` may be later than `change`, whatever their numbers.
+    pub fn may_be_reused(self, change: &Change, seq: u64) -> bool {
+        self.has_rolled_back && change.date >> ERA_SHIFT == seq >> ERA_SHIFT
+    }
+
+    pub fn is_asked(self, change: &Change) -> bool {
+        change.asked_in == Some(self.reading)
+    }
+
+    /// Takes a question or an answer from the id of a verified record.
+    pub fn hear(self, cx: &mut Ctx, stamp: Stamp, row: &Generation, record: &KeyRecord) {
+        let (is_sound, db) = (row.author.status(cx) == AuthorStatus::Member, &mut cx.db);
+        let seat = record.roster.get(usize::from(stamp.seat));
+        let Some(change) = seat.and_then(|seat| self.latest(db, &seat.account)) else { return };
+        let is_admin =
+            record.roster.iter().any(|seat| seat.admin && seat.account == row.author.account);
+        match stamp.kind {
+            // It asks what this device would, or what this device can answer.
+            StampKind::Question if change.is_out == (stamp.date >= change.date) => {
+                self.put(db, Change { asked_in: Some(self.reading), ..change });
+            }
+            // A thief may have written it, so the question is put again.
+            StampKind::Answer if is_admin && !is_sound && change.is_out => {
+                self.put(db, Change { asked_in: None, ..change });
+            }
+            StampKind::Answer if is_admin && is_sound => {
+                self.offer(
+                    db,
+                    self.new_change((stamp.date, row.seq), false, change.rank, change.account),
+                );
+            }
+            _ => {}
+        }
+    }
+
+    /// Notes that `account` went at `date`, unless it is known to have joined since.
+    pub fn count_departure(self, db: &mut Db, account: AccountId, date: u64) {
+        self.offer(db, self.new_change((date, u64::MAX), true, 0, account));
+    }
+
+    pub fn count_leaving(self, db: &mut Db, account: AccountId, hash: &Hash, seq: u64) {
+        let date = self.count(db, hash, seq).map_or(seq, |known| known.date);
+        self.offer(db, self.new_change((date, seq), true, 0, account));
+    }
+
+    /// Takes back the joining of `account`, which leaves the departure before it, if any.
+    pub fn disown(self, db: &mut Db, account: AccountId) {
+        if let Some(change) = self.latest(db, &account).filter(|change| !change.is_out) {
+            self.forget(db, &account);
+            change.departed.into_iter().for_each(|date| self.count_departure(db, account, date));
+        }
+    }
+
+    fn forget(self, db: &mut Db, account: &AccountId) {
+        db.delete(self.key(account));
+    }
+
+    /// Fixes an entry's date, so that the store can't offer it again as news. Returns what was
+    /// known of it.
+    fn count(self, db: &mut Db, hash: &Hash, seq: u64) -> Option<Dated> {
+        let known = db.get::<Dated>(&date_key(self.chat, hash));
+        let date = known.map_or(seq, |known| known.date);
+        db.put(date_key(self.chat, hash), &Dated { date, is_counted: true });
+        known
+    }
+
+    /// A joiner has missed changes, so the record at `seq` overrides what came before it in the log.
+    /// Of the changes that the log lacks, the departures still hold.
+    fn join(self, db: &mut Db, record: &KeyRecord, seq: u64, is_news: bool) {
+        let seated: BTreeSet<_> = record.roster.iter().map(|seat| seat.account).collect();
+        for change in self.changes(db) {
+            if change.is_out != seated.contains(&change.account) {
+                continue;
+            }
+            let is_overridden = match change.logged {
+                (reading, place) if reading == self.reading => place < seq,
+                _ => is_news && !change.is_out,
+            };
+            if is_overridden {
+                self.forget(db, &change.account);
+            } else {
+                self.put(db, Change { asked_in: None, ..change });
+            }
+        }
+        for (rank, seat) in record.roster.iter().enumerate() {
+            self.offer(db, self.new_change((LONG_AGO, seq), false, rank, seat.account));
+        }
+    }
+
+    fn new_change(
+        self,
+        (date, seq): (u64, u64),
+        is_out: bool,
+        rank: usize,
+        account: AccountId,
+    ) -> Change {
+        Change {
+            date,
+            is_out,
+            rank,
+            account,
+            logged: (self.reading, seq),
+            asked_in: None,
+            departed: None,
+        }
+    }
+
+    fn offer(self, db: &mut Db, change: Change) {
+        let order = |change: Change| (change.date, change.is_out);
+        let known = self.latest(db, &change.account);
+        if known.is_none_or(|known| order(known) <= order(change)) {
+            let departed = known.and_then(|it| if it.is_out { Some(it.date) } else { it.departed });
+            self.put(db, Change { departed, ..change });
+        }
+    }
+
+    fn put(self, db: &mut Db, change: Change) {
+        db.put(self.key(&change.account), &change);
+    }
+
+    fn latest(self, db: &Db, account: &AccountId) -> Option<Change> {
+        db.get(&self.key(account))
+    }
+
+    fn key(self, account: &AccountId) -> Key {
+        Table::Ledger.of(self.chat).bytes(&account.0)
+    }
+}

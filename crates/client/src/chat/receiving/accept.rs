@@ -1,0 +1,219 @@
+//! Whether an entry is the next that counts from its device (D1, D2, D4, D5), and what follows.
+
+use lanternpost_wire::{Body, ChatId, ENTRY_VERSION, Target, Tip};
+
+use super::Receiver;
+use crate::Ctx;
+use crate::chat::chains::signed::Signed;
+use crate::chat::chains::{Chain, ChainId};
+use crate::chat::common::facts::{self, Author, AuthorStatus};
+use crate::chat::history::Text;
+use crate::chat::keys::cipher::Ratchet;
+use crate::chat::keys::generation::NoKey;
+use crate::chat::log::Lane;
+use crate::chat::repair::overtaken::Overtaken;
+use crate::chat::wait::{Wait, Waiter};
+
+/// What becomes of an entry that need not wait.
+enum Fate {
+    /// It is a repeat or does not count. The chain stays where it is.
+    Drop,
+    /// It uses up its `n`, and shows nothing.
+    Pass,
+    Show(Text),
+}
+
+impl Receiver<'_> {
+    /// Accepts or drops `signed`, unless it must wait.
+    pub(super) fn accept(
+        &mut self,
+        cx: &mut Ctx,
+        id: ChainId,
+        signed: &Signed,
+    ) -> Result<(), Wait> {
+        let chain = self.chains.get(&cx.db, id.device, id.lane);
+        let text = match self.judge(cx, id, &chain, signed)? {
+            Fate::Drop => return Ok(()),
+            Fate::Pass => None,
+            Fate::Show(text) => Some(text),
+        };
+        let (stored, entry) = (&signed.stored, &signed.stored.entry);
+        let mut anchor = chain.anchor;
+        if chain.seq == 0 && entry.n > 1 {
+            anchor = Some(Tip { n: entry.n - 1, hash: entry.prev });
+            self.holds.wake(Waiter::Chain(id.in_lane(Lane::Backfill)));
+            if id.lane == Lane::Live {
+                Overtaken::begin(&mut cx.db, stored);
+            }
+        }
+        let chain = Chain { account: entry.account, tip: signed.tip(), seq: stored.seq, anchor };
+        self.chains.set(id.device, id.lane, chain);
+        self.announce_advance();
+        self.note_chained(cx, signed);
+        if id.device == cx.me().device {
+            self.log.learn_tip(signed.tip());
+            if let (Some(_), Body::Message { generation, .. }) = (&text, &entry.body) {
+                // The device may learn only in this way that its message was saved.
+                let at = Target::new(self.chat, stored.seq, &signed.hash);
+                self.shared.last_sent.pass(&stored.hints);
+                self.shared.last_sent.seen(cx, &self.members.roster, at, *generation);
+            }
+        }
+        if let Some(text) = text {
+            let is_overtaken = self.repair.overtaken.contains(&cx.db, stored);
+            self.shared.history.record(cx, self.log, stored, text, is_overtaken);
+        }
+        Ok(())
+    }
+
+    /// A key record, leaving or cut took effect when it came. Its author's chain now vouches for it
+    /// too, which is what D2 asks of it if the author is ever out.
+    fn note_chained(&mut self, cx: &mut Ctx, signed: &Signed) {
+        match &signed.stored.entry.body {
+            Body::Key(record) => {
+                let row = self.members.record(&cx.db, record.generation);
+                if let Some(row) = row.filter(|row| row.hash == signed.hash) {
+                    row.chained().save(&mut cx.db, self.keys.channel(record.generation));
+                }
+                self.holds.wake(Waiter::Roster(self.chat));
+            }
+            Body::Leave | Body::LeaveAt { .. } => {
+                let leaving = self.members.roster.leavings.get_mut(&signed.stored.seq);
+                leaving.into_iter().for_each(|it| it.chained |= it.hash == signed.hash);
+                self.holds.wake(Waiter::Roster(self.chat));
+            }
+            Body::Cut { .. } => self.note_cut(cx, signed, true),
+            _ => {}
+        }
+    }
+
+    fn judge(
+        &mut self,
+        cx: &mut Ctx,
+        id: ChainId,
+        chain: &Chain,
+        signed: &Signed,
+    ) -> Result<Fate, Wait> {
+        let (stored, entry) = (&signed.stored, &signed.stored.entry);
+        if entry.n <= chain.tip.n || self.is_in_other_lane(cx, id, chain, entry.n) {
+            return Ok(Fate::Drop);
+        }
+        if chain.seq > 0 && chain.account != entry.account {
+            return Ok(Fate::Drop);
+        }
+        let author = Author::of(entry);
+        let status = match author.status(cx) {
+            AuthorStatus::Unknown => return Err(Wait::Facts(entry.account)),
+            AuthorStatus::Stranger => return Ok(Fate::Drop),
+            status => status,
+        };
+        let is_next = entry.n - 1 == chain.tip.n;
+        if is_next && !signed.follows(&chain.tip) || stored.seq <= chain.seq {
+            return Ok(Fate::Drop);
+        }
+        if status == AuthorStatus::Out && self.chains.is_past_cut(cx, &author, entry.n) {
+            return Ok(Fate::Drop);
+        }
+        if !is_next && !self.starts_chain(cx, id, chain, signed) {
+            return Err(Wait::Gap { until: stored.prev_seq });
+        }
+        self.check_cut(cx, id, signed, status)?;
+        match &entry.body {
+            // It may be a message, and a link in a chain of hints.
+            _ if entry.version != ENTRY_VERSION => {
+                self.await_hints(cx, stored).map(|()| Fate::Pass)
+            }
+            // An empty message is a bid to write the next key record.
+            Body::Message { generation, ciphertext } if !ciphertext.is_empty() => {
+                self.read(cx, *generation, signed, ciphertext)
+            }
+            // A cut is taken only for a device that is out, or a thief could cut itself ahead.
+            Body::Cut { device, .. }
+                if !facts::journal(cx, entry.account).is_some_and(|it| it.is_out(*device)) =>
+            {
+                Err(Wait::Facts(entry.account))
+            }
+            _ => Ok(Fate::Pass),
+        }
+    }
+
+    /// Whether the store offers one entry on both sides of the split.
+    fn is_in_other_lane(&mut self, cx: &Ctx, id: ChainId, chain: &Chain, n: u64) -> bool {
+        match id.lane {
+            Lane::Live => {
+                chain.seq == 0 && n <= self.chains.get(&cx.db, id.device, Lane::Backfill).tip.n
+            }
+            Lane::Backfill => {
+                let live = self.chains.get(&cx.db, id.device, Lane::Live);
+                live.seq > 0 && n > live.anchor.map_or(0, |anchor| anchor.n)
+            }
+        }
+    }
+
+    /// Whether the entry before this one is out of sight: in the other lane, or from a time when
+    /// this account was no member.
+    fn starts_chain(&self, cx: &Ctx, id: ChainId, chain: &Chain, signed: &Signed) -> bool {
+        let (stored, log) = (&signed.stored, &self.log);
+        if id.lane == Lane::Live && chain.seq == 0 && (1..=log.split).contains(&stored.prev_seq) {
+            return true;
+        }
+        let roster = &self.members.roster;
+        roster.joined_by(stored.seq).is_some_and(|joined| {
+            (1..joined).contains(&stored.prev_seq)
+                && chain.seq < joined
+                && !roster.could_read(&cx.me().account, stored.prev_seq)
+                && log.has_read(joined - 1)
+        })
+    }
+
+    fn read(
+        &mut self,
+        cx: &mut Ctx,
+        generation: u64,
+        signed: &Signed,
+        ciphertext: &bytes::Bytes,
+    ) -> Result<Fate, Wait> {
+        let (stored, entry) = (&signed.stored, &signed.stored.entry);
+        let (me, roster) = (cx.me().account, &self.members.roster);
+        let verified = generation <= roster.generation;
+        if verified {
+            if [entry.account, me].iter().any(|account| !roster.had_seat(account, generation)) {
+                return Ok(Fate::Pass);
+            }
+        } else if entry.device == cx.me().device {
+            // Later messages must hint at it, for readers whom only the verified roster names.
+            return Err(Wait::Record);
+        } else if !roster.is_member(&entry.account)
+            && entry.account != me
+            && self.chat != ChatId::direct(&me, &entry.account)
+        {
+            // A record that waits for a fact still serves to read those who were members already.
+            return Err(Wait::Record);
+        }
+        // In a log that has forked, another key may have this generation.
+        let is_final = verified && self.log.checkpoints.are_sure();
+        let key = match self.keys.get(cx, generation) {
+            Ok(key) => Some(key),
+            Err(NoKey::Fact) => return Err(Wait::Facts(me)),
+            Err(NoKey::Junk) if is_final => {
+                // A later record's link may still open it, and a member is soon answered.
+                let has_hope = !self.log.is_read(Lane::Live) || roster.is_member(&me);
+                self.repair.keys.await_key(cx, generation, has_hope).map(|()| None)?
+            }
+            Err(_) => return Err(Wait::Record),
+        };
+        self.await_hints(cx, stored)?;
+        let root =
+            facts::root_at(cx, entry.account, entry.epoch).ok_or(Wait::Facts(entry.account))?;
+        let at = Ratchet { root, device: entry.device, n: entry.n, id: entry.id };
+        let Some(key) = key else {
+            let ciphertext = ciphertext.clone();
+            return Ok(Fate::Show(Text::Locked { generation, root, ciphertext }));
+        };
+        match self.keys.channel(generation).decrypt(&key, &at, ciphertext) {
+            Some(envelope) => Ok(Fate::Show(Text::Envelope(envelope.into()))),
+            None if is_final => Ok(Fate::Show(Text::Garbled(ciphertext.clone()))),
+            None => Err(Wait::Record),
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! Asking the store whether a log is still the one that this device has read (D10).
+
+use lanternpost_wire::{Answer, Checkpoint, Request};
+
+use crate::chat::calls::{self, Purpose};
+use crate::chat::checkpoints::Verdict;
+use crate::chat::common::timing::{Alarm, Retry};
+use crate::chat::common::tracked::Tracked;
+use crate::chat::log::Log;
+use crate::{Ctx, Lost};
+
+/// How long a push or a page that is on its way has to link what is loose, which saves the call.
+const PATIENCE_MS: u64 = 50;
+/// It bounds the rate of rewinds too, which a lying store can cause at will.
+const MAX_RETRY_MS: u64 = 2_000;
+
+#[derive(Default)]
+pub struct Check {
+    is_asking: bool,
+    /// Since when reading on could not make the checkpoints sure.
+    stuck_ms: Option<u64>,
+    retry: Retry,
+    /// Whether an answer had to be dropped for want of a link. Reading on may need that very answer.
+    pub is_awaited: bool,
+    /// Whether the last call got no answer.
+    pub has_failed: bool,
+    /// All that was seen before this [serial](crate::chat::shared::Shared::next_serial) was drawn
+    /// has been found to stand since.
+    pub passed: u64,
+}
+
+impl Check {
+    /// Asks if that is due. `is_stuck` if reading on will link nothing more.
+    pub fn step(
+        &mut self,
+        cx: &mut Ctx,
+        log: &mut Tracked<Log>,
+        is_stuck: bool,
+        serial: u64,
+        alarm: &mut Alarm,
+    ) {
+        let seen = &log.checkpoints;
+        self.stuck_ms = (is_stuck && !seen.are_sure()).then(|| self.stuck_ms.unwrap_or(cx.now_ms));
+        self.is_awaited &= !seen.are_sure();
+        let is_urgent = seen.are_doubted() || self.is_awaited;
+        let due_ms = if is_urgent { Some(0) } else { self.stuck_ms.map(|it| it + PATIENCE_MS) };
+        if !self.is_asking && due_ms.is_some_and(|it| alarm.is_due(cx, it.max(self.retry.due_ms))) {
+            (self.is_asking, self.is_awaited) = (true, false);
+            let question = log.checkpoints.question();
+            let request = Request::Check { chat: log.chat, checkpoints: question.clone() };
+            calls::call(cx, log, Purpose::Check { question, serial }, request);
+        }
+    }
+
+    pub fn on_answer(
+        &mut self,
+        cx: &mut Ctx,
+        log: &mut Log,
+        (question, serial): (&[Checkpoint], u64),
+        answer: Result<Answer, Lost>,
+    ) -> Option<(Verdict, Checkpoint)> {
+        (self.is_asking, self.stuck_ms) = (false, None);
+        self.retry.back_off(cx, 2, MAX_RETRY_MS);
+        self.has_failed = answer.is_err();
+        let Ok(Answer::Checked(checked)) = answer else { return None };
+        let verdict = log.checkpoints.answer(question, &checked);
+        if verdict == Verdict::Stands {
+            (self.passed, self.retry) = (serial, Retry::default());
+        }
+        Some((verdict, checked.head))
+    }
+}

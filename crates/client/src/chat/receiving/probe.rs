@@ -1,0 +1,135 @@
+//! Fetches what a held sender lacks, once ordinary reading has passed it by.
+
+use lanternpost_wire::{Answer, Filter, Read, Request};
+
+use super::Receiver;
+use super::fetch::newest;
+use super::holds::{Attempt, Hold};
+use crate::chat::calls::{self, Purpose};
+use crate::chat::chains::ChainId;
+use crate::chat::chains::proof::ProofStep;
+use crate::chat::common::facts::Author;
+use crate::chat::log::Lane;
+use crate::chat::wait::{Wait, Waiter};
+use crate::{Ctx, Lost};
+
+impl Receiver<'_> {
+    /// Asks for what is due, in at most `room` calls.
+    pub fn probe(&mut self, cx: &mut Ctx, mut room: usize) {
+        self.holds.wants_probe = false;
+        for waiter in self.holds.due_probes(cx, self.alarm) {
+            if room == 0 {
+                self.holds.wants_probe = true;
+                return;
+            }
+            match self.attempt(cx, waiter) {
+                Attempt::Asked => {
+                    self.holds.begin_probe(waiter);
+                    room -= 1;
+                }
+                Attempt::Done => self.holds.end_probe(cx, waiter, true),
+                Attempt::NotYet => {}
+            }
+        }
+    }
+
+    fn attempt(&mut self, cx: &mut Ctx, waiter: Waiter) -> Attempt {
+        let Some(&Hold { wait, n, seq, .. }) = self.holds.get(waiter) else {
+            return Attempt::NotYet;
+        };
+        match (wait, waiter) {
+            (Wait::Gap { until }, Waiter::Chain(id)) if self.log.has_read(until.min(seq)) => {
+                self.probe_chain(cx, id, until.min(seq));
+            }
+            (Wait::Cut { of, by_proof }, Waiter::Chain(id))
+                if self.log.is_read(id.lane) && self.log.is_read(Lane::Live) =>
+            {
+                match by_proof {
+                    true if self.follows_from_later_proof(cx, &of) => return Attempt::NotYet,
+                    true => self.ask_proof(cx, id, &of, n),
+                    false => self.probe_cut(cx, id, &of, seq),
+                }
+            }
+            (Wait::Record, _) => return self.probe_records(),
+            (Wait::Succession, _) => {
+                let first = self.members.begin_succession(cx);
+                self.ask(cx, waiter, first);
+            }
+            (Wait::Key { .. }, _) => return Attempt::Done,
+            (Wait::Departure { account, device, at }, _) => {
+                calls::prove(
+                    cx,
+                    self.log,
+                    Some(waiter),
+                    ProofStep::first(self.chat, account, device, at),
+                );
+            }
+            (Wait::Hint { target, .. }, Waiter::Chain(id)) => {
+                return self.probe_hint(cx, id, target, seq);
+            }
+            _ => return Attempt::NotYet,
+        }
+        Attempt::Asked
+    }
+
+    fn probe_records(&mut self) -> Attempt {
+        if !self.log.is_read(Lane::Live) || self.fetch.is_reading_control() {
+            return Attempt::NotYet;
+        }
+        let roster = Waiter::Roster(self.chat);
+        // If the records wait for a fact, more of them would not help.
+        if !self.holds.get(roster).is_some_and(|hold| matches!(hold.wait, Wait::Facts(_))) {
+            self.fetch.want_control(self.members.roster.seq);
+        }
+        Attempt::Done
+    }
+
+    fn probe_chain(&mut self, cx: &mut Ctx, id: ChainId, until: u64) {
+        let after = self.chains.get(&cx.db, id.device, id.lane).seq;
+        self.ask(cx, Waiter::Chain(id), Read { after, ..newest(self.chat, until.max(after)) });
+    }
+
+    fn probe_cut(&mut self, cx: &mut Ctx, id: ChainId, author: &Author, after: u64) {
+        if let Some(cut) = self.chains.counting_cut(cx, author) {
+            self.probe_chain(cx, id, cut.seq);
+        } else {
+            let control = Read { after, filter: Filter::Control, ..newest(self.chat, u64::MAX) };
+            self.ask(cx, Waiter::Chain(id), control);
+        }
+    }
+
+    fn ask(&self, cx: &mut Ctx, waiter: Waiter, read: Read) {
+        calls::call(cx, self.log, Purpose::Probe(waiter, Box::new(read)), Request::Read(read));
+    }
+
+    pub fn on_probe(
+        &mut self,
+        cx: &mut Ctx,
+        waiter: Waiter,
+        asked: Read,
+        answer: Result<Answer, Lost>,
+    ) {
+        let Ok(Answer::Page(page)) = answer else {
+            return self.holds.end_probe(cx, waiter, calls::denial(&answer).is_some());
+        };
+        let next = if asked.filter == Filter::Succession {
+            self.members.take_succession(cx, asked, page)
+        } else {
+            // A hole on the way to a cut may be anywhere in the range.
+            let goes_on =
+                self.holds.get(waiter).is_some_and(|it| matches!(it.wait, Wait::Cut { .. }))
+                    && asked.after < page.after
+                    && page.after < asked.until;
+            match asked.filter {
+                Filter::Control => self.take_control(cx, page.entries),
+                _ => self.take_in(cx, page.entries),
+            }
+            self.raise_head(page.head);
+            goes_on.then_some(Read { until: page.after, ..asked })
+        };
+        match next {
+            Some(next) => self.ask(cx, waiter, next),
+            None => self.holds.end_probe(cx, waiter, true),
+        }
+    }
+}

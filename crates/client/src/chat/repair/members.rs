@@ -1,0 +1,286 @@
+//! After a restore, replays the changes of members that the store lost, as far as this account has
+//! the right to (D7). Until whoever it saw depart is out again, the device sends nothing there.
+
+use std::collections::BTreeSet;
+
+use lanternpost_identity::AccountId;
+use lanternpost_wire::{ChatId, ERA_SHIFT, Origin};
+use serde::{Deserialize, Serialize};
+
+use crate::chat::common::facts;
+use crate::chat::common::tables::Table;
+use crate::chat::common::timing::{Alarm, Retry};
+use crate::chat::log::Log;
+use crate::chat::membership::MemberState;
+use crate::chat::membership::ledger::{Change, Stamp, StampKind};
+use crate::storage::Db;
+use crate::{Ctx, Event, Warning};
+
+const MAX_READ_RETRY_MS: u64 = 1_000;
+/// The pause after steps have failed, as for an account that the restore lost. It doubles.
+const FIRST_REST_MS: u64 = 1_000;
+const MAX_REST_MS: u64 = 10 * 60 * 1000;
+/// The most accounts that a refusal names.
+const MAX_NAMES: usize = 5;
+
+/// One entry, which repeats changes of one date, or asks or answers about one.
+#[derive(Clone, PartialEq, Eq)]
+pub struct ReplayStep {
+    date: u64,
+    pub act: Act,
+    pub accounts: Vec<AccountId>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Act {
+    Found(Origin),
+    Remove,
+    Add,
+    Leave,
+    Ask { seat: u16 },
+    Answer { seat: u16 },
+}
+
+/// Brings a group into line with its ledger.
+pub struct Replay {
+    chat: ChatId,
+    /// Present while the two may differ.
+    progress: Option<Box<Progress>>,
+}
+
+/// What is stored of a replay.
+#[derive(Serialize, Deserialize)]
+struct Row {
+    chat: ChatId,
+    obstacle: Option<String>,
+}
+
+#[derive(Default)]
+struct Progress {
+    /// Why nothing may be sent, as the user was last told.
+    obstacle: Option<String>,
+    /// Whether the obstacle is that of the present members, and no step is under way.
+    is_examined: bool,
+    /// Whether this account's own joining is among the lost changes.
+    is_place_lost: bool,
+    reading: Retry,
+    tried: Option<ReplayStep>,
+    /// The store does not say which newcomer it objects to, so a failed step is halved.
+    most_accounts: Option<usize>,
+    failed: BTreeSet<AccountId>,
+    rests: u32,
+    again_ms: Option<u64>,
+}
+
+impl ReplayStep {
+    pub fn stamp(&self) -> Stamp {
+        let (kind, seat) = match self.act {
+            Act::Ask { seat } => (StampKind::Question, seat),
+            Act::Answer { seat } => (StampKind::Answer, seat),
+            _ => (StampKind::Repeat, 0),
+        };
+        Stamp { kind, seat, date: self.date }
+    }
+}
+
+impl Replay {
+    pub fn new(chat: ChatId) -> Self {
+        Self { chat, progress: None }
+    }
+
+    pub fn resume(&mut self, db: &Db) {
+        let resumed =
+            |row: Row| Box::new(Progress { obstacle: row.obstacle, ..Progress::default() });
+        self.progress = db.get(&Table::Replays.of(self.chat)).map(resumed);
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.progress.is_none()
+    }
+
+    /// The members or the ledger have changed. That matters only in a group that has been rewound.
+    pub fn reconsider(&mut self, db: &mut Db, members: &MemberState) {
+        if let Some(progress) = &mut self.progress {
+            progress.is_examined = false;
+        } else if members.last_members(db).is_some_and(|it| it.origin != Origin::Direct) {
+            db.put(Table::Replays.of(self.chat), &Row { chat: self.chat, obstacle: None });
+            self.progress = Some(Box::default());
+        }
+    }
+
+    /// Has every step that failed tried again at once.
+    pub fn hurry(&mut self) {
+        self.progress.iter_mut().flat_map(|it| &mut it.again_ms).for_each(|at_ms| *at_ms = 0);
+    }
+
+    pub fn allows_sending(&self) -> bool {
+        self.progress.as_ref().is_none_or(|it| it.is_examined && it.obstacle.is_none())
+    }
+
+    /// A leaving waits for the lost changes that only this account could put back, and for its own
+    /// lost joining, which would undo it.
+    pub fn allows_leaving(&self) -> bool {
+        self.progress.as_ref().is_none_or(|it| it.is_examined && !it.is_place_lost)
+    }
+
+    /// Why no message may be sent, once that is known.
+    pub fn obstacle(&self) -> Option<&str> {
+        self.progress.as_ref()?.obstacle.as_deref()
+    }
+
+    /// Whether the group is to be examined as soon as all the store's changes are verified.
+    pub fn is_due(&mut self, cx: &Ctx, alarm: &mut Alarm) -> bool {
+        let Some(progress) = &mut self.progress else { return false };
+        if progress.again_ms.take_if(|at_ms| alarm.is_due(cx, *at_ms)).is_some() {
+            progress.is_examined = false;
+            progress.failed.clear();
+        }
+        !progress.is_examined
+    }
+
+    /// Whether it is time to ask the store for those changes again.
+    pub fn may_read(&mut self, cx: &mut Ctx, alarm: &mut Alarm) -> bool {
+        let due = self.progress.as_mut().filter(|it| alarm.is_due(cx, it.reading.due_ms));
+        due.map(|progress| progress.reading.back_off(cx, 2, MAX_READ_RETRY_MS)).is_some()
+    }
+
+    /// Compares the group with its ledger, and returns the next entry to write. If there is none,
+    /// decides whether messages may be sent.
+    pub fn examine(
+        &mut self,
+        cx: &mut Ctx,
+        members: &MemberState,
+        log: &Log,
+    ) -> Option<ReplayStep> {
+        let (chat, progress) = (self.chat, self.progress.as_mut()?);
+        let mut lost = members.lost_changes(cx);
+        let me = cx.me().account;
+        progress.is_place_lost = lost.iter().any(|it| it.account == me && !it.is_out);
+        if !progress.is_place_lost && !members.roster.is_member(&me) && log.head > 0 {
+            // An account that has gone is shown no later change, so it would wait for ever.
+            lost.clear();
+        }
+        let mut step = progress.next_step(cx, members, log, &lost);
+        let mut is_stuck = false;
+        if let Some(failed) = progress.tried.take().filter(|tried| step.as_ref() == Some(tried)) {
+            is_stuck = !progress.fail(&failed);
+            step = progress.next_step(cx, members, log, &lost).filter(|_| !is_stuck);
+        }
+        if step.is_some() {
+            progress.tried.clone_from(&step);
+            return step;
+        }
+        progress.is_examined = true;
+        progress.reading = Retry::default();
+        // The user is to be told by name who is back.
+        for Change { account, .. } in lost.iter().filter(|change| change.is_out).take(MAX_NAMES) {
+            if facts::name(cx, *account).is_empty() {
+                cx.want_facts(*account);
+                is_stuck = true;
+            }
+        }
+        if is_stuck || lost.iter().any(|change| progress.failed.contains(&change.account)) {
+            let rest_ms = (FIRST_REST_MS << progress.rests.min(20)).min(MAX_REST_MS);
+            (progress.rests, progress.again_ms) = (progress.rests + 1, Some(cx.now_ms + rest_ms));
+        }
+        let obstacle = obstacle(cx, &lost, progress.is_place_lost);
+        if obstacle != progress.obstacle {
+            if let Some(why) = obstacle.clone() {
+                let title = members.roster.title.clone().unwrap_or_default();
+                cx.emit(Event::Warning(Warning::GroupUndone { chat, title, why }));
+            }
+            progress.obstacle.clone_from(&obstacle);
+            cx.db.put(Table::Replays.of(chat), &Row { chat, obstacle });
+        }
+        if progress.again_ms.is_none() && progress.obstacle.is_none() {
+            cx.db.delete(Table::Replays.of(chat));
+            self.progress = None;
+        }
+        None
+    }
+
+    /// Whether `step` is still what the group needs next.
+    pub fn is_next(&self, cx: &Ctx, members: &MemberState, log: &Log, step: &ReplayStep) -> bool {
+        self.progress.as_ref().is_some_and(|progress| {
+            progress.next_step(cx, members, log, &members.lost_changes(cx)).as_ref() == Some(step)
+        })
+    }
+}
+
+impl Progress {
+    /// Says whether there may be something else to try.
+    fn fail(&mut self, step: &ReplayStep) -> bool {
+        self.most_accounts = Some(step.accounts.len() / 2).filter(|half| *half > 0);
+        if self.most_accounts.is_none() {
+            self.failed.extend(&step.accounts);
+        }
+        matches!(step.act, Act::Add | Act::Found(_)) && !step.accounts.is_empty()
+    }
+
+    /// Removals come first, so that a newcomer's key is safe, and this account's own departure last.
+    fn next_step(
+        &self,
+        cx: &Ctx,
+        members: &MemberState,
+        log: &Log,
+        lost: &[Change],
+    ) -> Option<ReplayStep> {
+        let me = cx.me().account;
+        let (ledger, now) = (members.ledger(), cx.restores() << ERA_SHIFT);
+        let is_due = |change: &&Change| change.is_out || !ledger.may_be_reused(change, now);
+        let own = lost.iter().filter(is_due).find(|change| change.account == me);
+        let alone = |act| own.map(|own| ReplayStep { date: own.date, act, accounts: Vec::new() });
+        let of_others = |act| {
+            let changes = lost.iter().filter(is_due).filter(|change| {
+                change.account != me
+                    && change.is_out == (act == Act::Remove)
+                    && (change.is_out || !self.failed.contains(&change.account))
+            });
+            let date = changes.clone().next()?.date;
+            let accounts = changes.take_while(|it| it.date == date).map(|it| it.account);
+            let most = self.most_accounts.unwrap_or(usize::MAX);
+            Some(ReplayStep { date, act, accounts: accounts.take(most).collect() })
+        };
+        let Some(present) = members.roster.members(u64::MAX) else {
+            let origin = members.last_members(&cx.db)?.origin;
+            let is_creator = matches!(origin, Origin::Group { creator, .. } if creator == me);
+            let found = of_others(Act::Found(origin)).or_else(|| alone(Act::Found(origin)));
+            return found.filter(|_| is_creator && log.head == 0);
+        };
+        let is_admin = present.get(&me)?.admin;
+        let change = of_others(Act::Remove).or(of_others(Act::Add)).filter(|_| is_admin);
+        change.or_else(|| alone(Act::Leave)).or_else(|| {
+            let changes = ledger.changes(&cx.db);
+            let mut due = changes.iter().filter(|change| match is_admin {
+                true => !change.is_out && ledger.is_asked(change),
+                false => change.is_out && !ledger.is_asked(change) && lost.contains(change),
+            });
+            due.find_map(|change| {
+                let seat = present.list.iter().position(|it| it.account == change.account)? as u16;
+                let act = if is_admin { Act::Answer { seat } } else { Act::Ask { seat } };
+                Some(ReplayStep { date: change.date, act, accounts: Vec::new() })
+            })
+        })
+    }
+}
+
+/// Why this device may not send while these changes are lost.
+fn obstacle(cx: &mut Ctx, lost: &[Change], is_place_lost: bool) -> Option<String> {
+    const REMEDY: &str = "that ends once a device of the group's admin connects";
+    if is_place_lost {
+        return Some(format!(
+            "a restore of the cluster lost your place in this group; {REMEDY}, or adds you again"
+        ));
+    }
+    let back = lost.iter().filter(|change| change.is_out).take(MAX_NAMES);
+    let name = |change: &Change| match facts::name(cx, change.account) {
+        name if name.is_empty() => change.account.to_string(),
+        name => format!("@{name}"),
+    };
+    let names = back.map(name).collect::<Vec<_>>().join(", ");
+    (!names.is_empty()).then(|| {
+        format!(
+            "a restore of the cluster let {names} back into this group; {REMEDY}, or removes them again"
+        )
+    })
+}

@@ -1,0 +1,354 @@
+//! Turns a job into a signed entry, or says what stands in the way (K4, D3).
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lanternpost_crypto::{Seal, Secret, Signature};
+use lanternpost_identity::AccountId;
+use lanternpost_wire::{Append, Body, Denial, ENTRY_VERSION, Entry, LogHash, Read, Request, Tip};
+
+use super::Sender;
+use super::job::{Draft, Task};
+use super::key_record::is_unknown;
+use super::outbox::RekeyTurn;
+use crate::chat::calls::{self, Purpose};
+use crate::chat::chains::proof::ProofStep;
+use crate::chat::common::facts::{self, Author, AuthorStatus, Safety};
+use crate::chat::common::watchers::Topic;
+use crate::chat::keys::cipher::{Channel, Ratchet};
+use crate::chat::keys::generation::NoKey;
+use crate::chat::receiving::fetch::newest;
+use crate::chat::repair::keys::{KeyChore, KeyNews, KeyRequest};
+use crate::chat::shared::Mail;
+use crate::chat::wait::{Wait, Waiter};
+use crate::{Ctx, Error};
+
+const MAX_ASK_RETRY_MS: u64 = 400;
+
+/// Why a job is not sent now.
+pub enum Stop {
+    /// Something has been asked for, or will arrive.
+    Wait,
+    /// A new generation must come first.
+    Rekey,
+    /// What it was to bring about is so already.
+    Needless,
+    Denied(Error),
+}
+
+impl From<Denial> for Stop {
+    fn from(denial: Denial) -> Self {
+        Self::Denied(refusal(&denial))
+    }
+}
+
+/// An entry's body, and the seals that travel beside it.
+pub type Parts = (Body, Vec<(AccountId, Seal)>);
+
+/// Something that only the store can say.
+pub enum Question {
+    State,
+    Records,
+    /// What this device's message at this `seq` says.
+    OwnText(u64),
+    Register(Vec<AccountId>),
+    /// Whether this out device's change of members leads to its cut.
+    Proof(Author, Tip),
+}
+
+impl Sender<'_> {
+    /// The draft of the job at `index` that follows `after`.
+    pub(super) fn compose(
+        &mut self,
+        cx: &mut Ctx,
+        index: usize,
+        after: Tip,
+    ) -> Result<Draft, Stop> {
+        let (chat, job) = (self.chat, &self.outbox.jobs[index]);
+        let (account, device, id) = (cx.me().account, cx.me().device, job.id);
+        let n = after.n.saturating_add(1);
+        let epoch = facts::own_epoch(cx).ok_or(Stop::Wait)?;
+        let (mut generation, mut hints) = (self.members.roster.generation, Vec::new());
+        let (body, seals) = match job.task.clone() {
+            Task::Message { envelope, keyed } => {
+                let key;
+                (generation, key) = self.message_key(cx, index, keyed)?;
+                let fits = |draft: &&Draft| {
+                    draft.generation == generation && draft.append.entry.prev == after.hash
+                };
+                if let Some(draft) = self.outbox.jobs[index].drafts.iter().find(fits) {
+                    // The store may have lost the messages that its hints named. They aren't signed.
+                    let mut draft = draft.clone();
+                    draft.append.hints =
+                        self.shared.last_sent.hints(cx, &self.members.roster, chat);
+                    return Ok(draft);
+                }
+                let root = facts::root_at(cx, account, epoch).ok_or(Stop::Wait)?;
+                let (channel, at) = (Channel { chat, generation }, Ratchet { root, device, n, id });
+                let ciphertext = channel.encrypt(&key, &at, &envelope, &mut cx.rng);
+                hints = self.shared.last_sent.hints(cx, &self.members.roster, chat);
+                (Body::Message { generation, ciphertext }, Vec::new())
+            }
+            Task::Cut { device, tip } => (Body::Cut { device, tip }, Vec::new()),
+            Task::Rekey { over } | Task::Renew { over } if generation > over => {
+                return Err(Stop::Needless);
+            }
+            Task::Renew { .. } => self.renew(cx)?,
+            Task::Rekey { .. } => self.rekey(cx)?,
+            Task::Change { added, removed } => self.change(cx, added, removed)?,
+            Task::Replay(step) => self.replay(cx, step)?,
+            Task::Leave if !job.drafts.is_empty() && !self.members.roster.is_member(&account) => {
+                return Err(Stop::Needless);
+            }
+            Task::Leave if !self.repair.members.allows_leaving() => return Err(self.await_replay()),
+            Task::Leave => self.leave(cx)?,
+            Task::KeyRepair(KeyChore::Ask(channel)) => self.key_request(cx, channel)?,
+            Task::KeyRepair(KeyChore::Answer(request, key)) => {
+                self.key_answer(cx, request, &key)?
+            }
+        };
+        let (version, prev, signature) = (ENTRY_VERSION, after.hash, Signature::default());
+        let mut entry =
+            Entry { version, chat, account, device, epoch, n, prev, id, body, signature };
+        let tip = entry.sign(&cx.me().signing);
+        // A record that has just been sent is not known yet, but the chain ties its messages to it.
+        let is_keyed = matches!(entry.body, Body::Message { .. } | Body::Key(_));
+        let record = is_keyed.then(|| self.members.record(&cx.db, generation)).flatten();
+        let is_verified = generation <= self.members.roster.generation;
+        let key_record = record
+            .filter(|_| is_verified)
+            .map_or_else(LogHash::default, |it| LogHash::of(&it.hash));
+        let append = Append { attempt: 0, entry: Arc::new(entry), seals, hints, key_record };
+        let coverage = self.shared.last_sent.coverage(&cx.db, &self.members.roster);
+        Ok(Draft { append, tip, generation, coverage })
+    }
+
+    /// The generation and key under which the message at `index` may be sealed now.
+    fn message_key(
+        &mut self,
+        cx: &mut Ctx,
+        index: usize,
+        keyed: bool,
+    ) -> Result<(u64, Secret), Stop> {
+        if !self.shared.may_send {
+            self.shared.watchers.watch(self.chat, Topic::MaySend);
+            return Err(Stop::Wait);
+        }
+        let job = &self.outbox.jobs[index];
+        if keyed || job.maybe {
+            self.check_unsaved(cx, index)?;
+        }
+        if !self.repair.members.allows_sending() {
+            return Err(self.await_replay());
+        }
+        match self.outbox.ahead.clone() {
+            Some(ahead) => Ok(ahead),
+            None => Ok((self.members.roster.generation, self.sending_key(cx)?)),
+        }
+    }
+
+    /// Waits for what a restore has lost of the members to be put back (D7).
+    fn await_replay(&mut self) -> Stop {
+        if let Some(why) = self.repair.members.obstacle() {
+            self.outbox.obstacle = Error::refused(why);
+        }
+        Stop::Wait
+    }
+
+    /// Stops unless the members are known, verified, and include this account.
+    pub(super) fn check_members(&mut self, cx: &mut Ctx) -> Result<(), Stop> {
+        let generation = self.members.roster.generation;
+        if let Some(hold) = self.holds.get(Waiter::Roster(self.chat)) {
+            if hold.wait != Wait::Record {
+                return Err(Stop::Wait);
+            }
+            return Err(self.ask(cx, Question::Records));
+        }
+        if generation < self.outbox.store_generation || generation == 0 && self.log.head > 0 {
+            return Err(self.ask(cx, Question::Records));
+        }
+        if generation == 0 && self.outbox.founding.is_some() {
+            return Err(Stop::Rekey);
+        }
+        if !self.members.roster.is_member(&cx.me().account) {
+            // The account may have been added since.
+            return Err(self.ask(cx, Question::State));
+        }
+        Ok(())
+    }
+
+    /// The current generation's key, if this device may send under it.
+    fn sending_key(&mut self, cx: &mut Ctx) -> Result<Secret, Stop> {
+        self.check_members(cx)?;
+        if self.outbox.store.turn != RekeyTurn::Unknown || !self.members.roster.leavings.is_empty()
+        {
+            return Err(Stop::Rekey);
+        }
+        let own_facts = cx.journal(&cx.me().account).map_or(0, |journal| journal.len());
+        if self.members.safe_with_own_facts != Some(own_facts) && !facts::plays_thief(cx) {
+            self.check_key_is_safe(cx)?;
+            self.members.safe_with_own_facts = Some(own_facts);
+            for seat in &self.members.roster.seats {
+                self.shared.watchers.watch(self.chat, Topic::Facts(seat.account));
+            }
+        }
+        self.keys.get(cx, self.members.roster.generation).map_err(|why| match why {
+            NoKey::Fact => self.await_facts(cx, cx.me().account),
+            NoKey::Record | NoKey::Junk => Stop::Rekey,
+        })
+    }
+
+    /// Stops if a device that is out may know the current generation's key (D3).
+    fn check_key_is_safe(&mut self, cx: &mut Ctx) -> Result<(), Stop> {
+        if !self.outbox.awaited.is_empty() {
+            return Err(Stop::Wait);
+        }
+        for seat in self.members.roster.seats.clone() {
+            match facts::safety(cx, seat.account, seat.epoch) {
+                Safety::Safe | Safety::NoFacts => {}
+                Safety::Unknown => _ = self.await_facts(cx, seat.account),
+                Safety::Unsafe => return Err(Stop::Rekey),
+                Safety::Upgrade => return Err(Stop::Denied(Error::Upgrade)),
+            }
+        }
+        if !self.outbox.awaited.is_empty() {
+            return Err(Stop::Wait);
+        }
+        // An out device may have chosen the key, whatever epochs it seated.
+        let generation = self.members.roster.generation;
+        let author = self.members.record(&cx.db, generation).map(|row| row.author.status(cx));
+        if author != Some(AuthorStatus::Member)
+            || self.members.unvouched_change(cx, self.chains).is_some()
+            || self.repair.overtaken.is_spent(&cx.db, generation)
+            || self.may_reuse_numbers(cx)?
+        {
+            return Err(Stop::Rekey);
+        }
+        Ok(())
+    }
+
+    /// Whether the store may have lost messages of this device's that its cache knows nothing of.
+    /// Readers would take new ones under the same key and numbers for those.
+    fn may_reuse_numbers(&mut self, cx: &mut Ctx) -> Result<bool, Stop> {
+        let read = self.chains.end_of(&cx.db, cx.me().device);
+        match self.shared.last_sent.latest(&cx.db, self.chat).filter(|sent| *sent > read) {
+            _ if self.log.has_rekeyed => Ok(false),
+            _ if cx.runs.has_found_a_copy() || self.log.has_lost_own => Ok(true),
+            Some(sent) if self.outbox.store.opened => Ok(sent > self.outbox.store.own_seq),
+            Some(_) => Err(self.ask(cx, Question::State)),
+            None => Ok(false),
+        }
+    }
+
+    pub(super) fn leave(&mut self, cx: &mut Ctx) -> Result<Parts, Stop> {
+        self.check_members(cx)?;
+        Ok((Body::LeaveAt { generation: self.members.roster.generation }, Vec::new()))
+    }
+
+    fn key_request(&mut self, cx: &mut Ctx, channel: Channel) -> Result<Parts, Stop> {
+        let Channel { chat: group, generation } = channel;
+        if group != self.chat {
+            self.check_members(cx)?;
+        }
+        let Some(&epoch) = self.outbox.store.epochs.get(&cx.me().account) else {
+            return Err(self.ask(cx, Question::State));
+        };
+        let body = match group == self.chat {
+            true => Body::KeyRequest { generation, epoch },
+            false => Body::GroupKeyRequest { group, generation, epoch },
+        };
+        Ok((body, Vec::new()))
+    }
+
+    /// Seals `key` to the asker's epoch, if that is safe and no one else has answered (K7).
+    fn key_answer(
+        &mut self,
+        cx: &mut Ctx,
+        request: KeyRequest,
+        key: &Secret,
+    ) -> Result<Parts, Stop> {
+        let KeyRequest { channel: channel @ Channel { chat: group, generation }, account, epoch } =
+            request;
+        let is_due = group != self.chat
+            || self.repair.keys.is_unanswered(&request)
+                && self.members.roster.are_members([account, cx.me().account])
+                && self.members.unvouched_change(cx, self.chains).is_none();
+        let seat = self.members.roster.seats.iter().find(|seat| seat.account == account);
+        if is_due && seat.is_some_and(|seat| is_unknown(cx, seat)) {
+            return Err(self.await_facts(cx, account));
+        }
+        let to = match facts::safety(cx, account, epoch) {
+            Safety::NoFacts | Safety::Unknown if is_due => {
+                return Err(self.await_facts(cx, account));
+            }
+            Safety::Safe if is_due => facts::epoch_key(cx, account, epoch),
+            _ => None,
+        };
+        let Some(to) = to else {
+            self.shared.mail.push_back(Mail::KeyNews(KeyNews::Declined(request)));
+            return Err(Stop::Needless);
+        };
+        let body = match group == self.chat {
+            true => Body::KeyRepair { generation, account, epoch },
+            false => Body::GroupKeyRepair { group, generation, account, epoch },
+        };
+        Ok((body, vec![(account, channel.seal(key, &to, &mut cx.rng))]))
+    }
+
+    /// Puts a question to the store, unless one is open or was asked a moment ago.
+    pub(super) fn ask(&mut self, cx: &mut Ctx, question: Question) -> Stop {
+        if self.outbox.asking
+            || self.fetch.is_reading_control()
+            || !self.alarm.is_due(cx, self.outbox.ask_retry.due_ms)
+        {
+            return Stop::Wait;
+        }
+        self.outbox.ask_retry.back_off(cx, 3, MAX_ASK_RETRY_MS);
+        self.outbox.asking = !matches!(question, Question::Records);
+        let chat = self.chat;
+        match question {
+            Question::Records => self.want_records(),
+            Question::State => calls::open(cx, self.log, true),
+            Question::Proof(of, change) => calls::prove(
+                cx,
+                self.log,
+                None,
+                ProofStep::first(chat, of.account, of.device, change),
+            ),
+            Question::OwnText(seq) => {
+                let read = Read { after: seq.saturating_sub(1), ..newest(chat, seq) };
+                calls::call(cx, self.log, Purpose::OwnText, Request::Read(read))
+            }
+            Question::Register(accounts) => {
+                calls::call(cx, self.log, Purpose::Register, Request::Register { chat, accounts })
+            }
+        }
+        Stop::Wait
+    }
+
+    /// Fetches `account`'s facts, unless that is under way.
+    pub(super) fn await_facts(&mut self, cx: &mut Ctx, account: AccountId) -> Stop {
+        if self.outbox.awaited.insert(account) {
+            cx.want_facts(account);
+            self.shared.watchers.watch(self.chat, Topic::Facts(account));
+        }
+        Stop::Wait
+    }
+}
+
+/// An empty message, which asks the store whether this device is to write the next key record. It
+/// is sent only when the store is certain to refuse it.
+pub fn bid(generation: u64) -> Parts {
+    (Body::Message { generation, ciphertext: Bytes::new() }, Vec::new())
+}
+
+pub fn refusal(denial: &Denial) -> Error {
+    match denial {
+        Denial::Removed => Error::Removed { by: Vec::new() },
+        Denial::NoSuchChat | Denial::NoSuchAccount => Error::NotFound(denial.to_string()),
+        Denial::Limit(limit) | Denial::Unwelcome { limit, .. } if limit.retry_ms().is_some() => {
+            Error::Unavailable(denial.to_string())
+        }
+        _ => Error::refused(denial),
+    }
+}

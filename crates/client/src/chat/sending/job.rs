@@ -1,0 +1,143 @@
+//! One entry that a device wants saved, and every copy of it that it has signed.
+
+use bytes::Bytes;
+use lanternpost_identity::{AccountId, DeviceId};
+use lanternpost_wire::{Append, MessageId, Tip};
+
+use crate::chat::history::last_sent::Coverage;
+use crate::chat::history::own_texts::TextDigest;
+use crate::chat::repair::keys::KeyChore;
+use crate::chat::repair::members::ReplayStep;
+use crate::{CommandId, Error};
+
+/// A node holds a call for most of a second before it says that there is no majority.
+const ANSWER_MS: u64 = 1_000;
+/// An overloaded store may take this long over a call that it has let in.
+const CROWDED_ANSWER_MS: u64 = 2_000;
+
+#[derive(Clone, PartialEq, Eq)]
+pub enum Task {
+    /// `keyed` if the caller may have used the id before, so that it was saved long ago.
+    Message {
+        envelope: Bytes,
+        keyed: bool,
+    },
+    /// Starts the generation after `over`, unless someone else has. After 0, founds the conversation.
+    Rekey {
+        over: u64,
+    },
+    Change {
+        added: Vec<AccountId>,
+        removed: Vec<AccountId>,
+    },
+    /// As `Rekey`, but only if the store says that the generation is stale.
+    Renew {
+        over: u64,
+    },
+    Leave,
+    /// Repeats a change of members that a restore lost.
+    Replay(ReplayStep),
+    Cut {
+        device: DeviceId,
+        tip: Tip,
+    },
+    /// The key is of this conversation, or of a group that one of its two accounts has left.
+    KeyRepair(KeyChore),
+}
+
+/// A signed copy. Resealing makes another, under the same id.
+#[derive(Clone)]
+pub struct Draft {
+    pub append: Append,
+    pub tip: Tip,
+    /// The generation that was current when it was made.
+    pub generation: u64,
+    pub coverage: Coverage,
+}
+
+pub struct Job {
+    /// Unlike the id, never used again.
+    pub serial: u64,
+    pub id: MessageId,
+    pub task: Task,
+    pub commands: Vec<CommandId>,
+    pub deadline_ms: u64,
+    /// After this, no copy leaves while the store seems to be down.
+    pub last_call_ms: u64,
+    /// After this, none leaves while it is overloaded.
+    pub last_crowded_call_ms: u64,
+    pub drafts: Vec<Draft>,
+    /// The draft that the store's chain is known to hold, though no answer has said where.
+    pub landed: Option<usize>,
+    /// The round in which it was last sent.
+    pub round: u64,
+    /// How many copies await an answer.
+    pub flying: u32,
+    /// Whether a copy was lost track of, and so may be saved at any time.
+    pub maybe: bool,
+    /// Where the store holds a message under its id that this process has not signed.
+    pub id_taken_at: Option<u64>,
+    /// Why it will not be sent again.
+    pub denied: Option<Error>,
+    /// The attempt number that the vault holds for it.
+    pub noted: Option<u32>,
+}
+
+/// How a job ends.
+pub enum Outcome {
+    Done,
+    /// No copy can be admitted any more.
+    Refused(Error),
+    Unconfirmed,
+}
+
+impl Job {
+    pub fn new(
+        serial: u64,
+        id: MessageId,
+        task: Task,
+        command: Option<CommandId>,
+        (now_ms, deadline_ms): (u64, u64),
+    ) -> Self {
+        let half_ms = deadline_ms.saturating_sub(now_ms) / 2;
+        Self {
+            serial,
+            id,
+            task,
+            commands: command.into_iter().collect(),
+            deadline_ms,
+            last_call_ms: deadline_ms - half_ms.min(ANSWER_MS),
+            last_crowded_call_ms: deadline_ms - half_ms.min(CROWDED_ANSWER_MS),
+            drafts: Vec::new(),
+            landed: None,
+            round: 0,
+            flying: 0,
+            maybe: false,
+            id_taken_at: None,
+            denied: None,
+            noted: None,
+        }
+    }
+
+    pub fn is_message(&self) -> bool {
+        matches!(self.task, Task::Message { .. })
+    }
+
+    /// What it says, if another text may have been sent under its id.
+    pub fn keyed_text(&self) -> Option<TextDigest> {
+        match &self.task {
+            Task::Message { envelope, keyed: true } => Some(TextDigest::of(envelope)),
+            _ => None,
+        }
+    }
+
+    /// Whether some copy has been saved, or yet may be.
+    pub fn is_in_doubt(&self) -> bool {
+        self.maybe || self.flying > 0
+    }
+
+    /// How it ends if it is given up now (D6).
+    pub fn given_up(&self, why: impl FnOnce() -> Error) -> Outcome {
+        if self.is_in_doubt() { Outcome::Unconfirmed } else { Outcome::Refused(why()) }
+    }
+}

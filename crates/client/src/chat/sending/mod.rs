@@ -1,0 +1,85 @@
+//! From a command to an entry that the store has saved.
+//!
+//! A `job` waits in the `outbox`, and `pump` sends what it can. `compose` signs a job, with
+//! `key_record` for those that change the key or the members. A job ends in `answer`, or in
+//! `settle` if no answer came. `own_ids` keeps a repeated send from being saved twice.
+
+mod answer;
+mod compose;
+pub mod job;
+mod key_record;
+pub mod outbox;
+pub mod own_ids;
+mod pump;
+pub mod settle;
+
+use lanternpost_wire::{ChatId, Limit};
+
+pub use self::answer::SavedJob;
+use self::outbox::Outbox;
+use self::own_ids::IdSearch;
+use self::settle::Unsettled;
+use crate::chat::chains::Chains;
+use crate::chat::common::timing::Alarm;
+use crate::chat::common::tracked::Tracked;
+use crate::chat::keys::Keys;
+use crate::chat::log::Log;
+use crate::chat::membership::MemberState;
+use crate::chat::receiving::fetch::Fetch;
+use crate::chat::receiving::holds::Holds;
+use crate::chat::repair::Repair;
+use crate::chat::shared::Shared;
+use crate::{Ctx, Error};
+
+/// The parts of a conversation that sending works on.
+pub struct Sender<'a> {
+    pub chat: ChatId,
+    pub outbox: &'a mut Outbox,
+    pub unsettled: &'a mut Unsettled,
+    pub id_search: &'a mut Option<Box<IdSearch>>,
+    pub log: &'a mut Tracked<Log>,
+    pub members: &'a mut MemberState,
+    pub keys: &'a mut Keys,
+    pub chains: &'a mut Chains,
+    pub fetch: &'a mut Fetch,
+    pub holds: &'a Holds,
+    /// The store has said that the log stands since any job with a lower serial was queued.
+    pub checked: u64,
+    pub repair: &'a Repair,
+    pub shared: &'a mut Shared,
+    pub alarm: &'a mut Alarm,
+}
+
+impl Sender<'_> {
+    /// Ends the jobs whose time is up, and sends what can be sent.
+    pub fn step(&mut self, cx: &mut Ctx) {
+        if cx.online() && self.outbox.has_messages() && !self.shared.may_send {
+            self.outbox.obstacle = match cx.session.is_suspended {
+                true => Error::refused(Limit::Suspended),
+                false => cx.runs.obstacle(),
+            };
+        }
+        self.expire(cx);
+        if cx.online() {
+            self.settle_from_chain(cx);
+            if !self.unsettled.is_fencing() && !self.log.checkpoints.are_doubted() {
+                self.pump(cx);
+                self.outbox.ahead = None;
+            }
+            self.fence(cx);
+        }
+        self.outbox.next_deadline_ms().into_iter().for_each(|at_ms| self.alarm.set(at_ms));
+    }
+
+    /// Whether every entry that this device has had saved here has been read back.
+    fn has_read_own_chain(&self, cx: &Ctx) -> bool {
+        self.shared.knows_heads
+            && self.log.is_caught_up()
+            && !self.holds.contains_device(self.chat, cx.me().device)
+    }
+
+    /// Reads the key records after the verified one.
+    fn want_records(&mut self) {
+        self.fetch.want_control(self.members.roster.seq);
+    }
+}

@@ -1,0 +1,195 @@
+//! Whether this device has used a message id before, and for which text.
+//!
+//! A repeat is called saved only if the text is the same, and the store has said since it was
+//! queued that it still holds the log with that message in it.
+//!
+//! The store recognises only a device's latest ids. After a rebuild the earlier ones are found by
+//! following the chain backwards, which passes over all that came before the device's first entry.
+
+use std::collections::BTreeMap;
+
+use lanternpost_wire::limits::PAGE_ENTRIES;
+use lanternpost_wire::{Answer, Body, End, Entry, Filter, MessageId, Read, Request};
+
+use super::Sender;
+use super::compose::{Question, Stop};
+use super::job::{Job, Task};
+use super::outbox::MAX_WINDOW;
+use super::settle;
+use crate::chat::calls::{self, Purpose};
+use crate::chat::chains::signed::{Signed, vouched};
+use crate::chat::common::facts;
+use crate::chat::common::timing::Retry;
+use crate::chat::history::own_texts::{OwnText, TextDigest};
+use crate::chat::keys::cipher::Ratchet;
+use crate::chat::log::Lane;
+use crate::{Ctx, Error, Lost};
+
+const MAX_RETRY_MS: u64 = 1_000;
+/// So many of the device's latest entries are left for the store to recognise.
+const RECOGNISED: u64 = MAX_WINDOW as u64 / 2;
+
+/// A reading of this device's chain in one conversation, from its end.
+pub struct IdSearch {
+    /// Each with its `seq`.
+    ids: BTreeMap<MessageId, u64>,
+    /// The highest `n` found.
+    last_n: u64,
+    /// The same when this pass began. Earlier passes have found all up to it.
+    known_n: u64,
+    /// The `seq` up to which the log is still to be read, or 0.
+    until: u64,
+    asking: bool,
+    retry: Retry,
+}
+
+impl IdSearch {
+    fn new() -> Self {
+        let (ids, retry) = Default::default();
+        Self { ids, last_n: 0, known_n: 0, until: u64::MAX, asking: false, retry }
+    }
+}
+
+impl Sender<'_> {
+    /// Refuses a message whose id is known to have another text. One that is known to have been
+    /// saved is in doubt until the store has answered, and is never refused.
+    pub(super) fn admit_repeat(&mut self, cx: &mut Ctx, job: &mut Job) -> Result<(), Error> {
+        let Some(text) = job.keyed_text() else { return Ok(()) };
+        if let Some(queued) = self.outbox.message(job.id) {
+            let is_same = matches!((&queued.task, &job.task), (Task::Message { envelope: a, .. }, Task::Message { envelope: b, .. }) if a == b);
+            return if is_same { Ok(()) } else { Err(other_text()) };
+        }
+        match OwnText::load(&cx.db, self.log, job.id) {
+            Some(known) if known.digest != Some(text) => return Err(other_text()),
+            Some(known) if known.is_in(self.log) && !self.unsettled.contains(job.id) => {
+                (job.maybe, job.noted) = (true, Some(self.log.attempt));
+                settle::note_from(&mut cx.db, self.log, job, 0);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Stops unless the message at `index` is either unsaved, or recent enough for the store to
+    /// recognise.
+    pub(super) fn check_unsaved(&mut self, cx: &mut Ctx, index: usize) -> Result<(), Stop> {
+        let (device, job) = (cx.me().device, &mut self.outbox.jobs[index]);
+        let (id, text) = (job.id, job.keyed_text());
+        match OwnText::load(&cx.db, self.log, id) {
+            Some(known) if text.is_some() && known.digest != text => {
+                // No copy of this text can be saved, so none is in doubt.
+                job.maybe = false;
+                return Err(Stop::Denied(other_text()));
+            }
+            Some(known) if known.is_in(self.log) => {
+                if text.is_none() || job.serial < self.checked {
+                    return Err(Stop::Needless);
+                }
+                self.log.checkpoints.doubt();
+                return Err(Stop::Wait);
+            }
+            // Version 0.2.0 kept only the id.
+            None if self.log.rewinds == 0
+                && self.shared.history.ids.contains(&cx.db, self.chat, device, id) =>
+            {
+                self.log.wants_rewind = true;
+                return Err(Stop::Wait);
+            }
+            _ => {}
+        }
+        if let Some(seq) = job.id_taken_at {
+            return Err(self.ask(cx, Question::OwnText(seq)));
+        }
+        let (own, log) = (self.chains.get(&cx.db, device, Lane::Live), &self.log);
+        let unread = match own.anchor {
+            Some(_) if !log.is_read(Lane::Backfill) => log.tip.n,
+            _ => log.tip.n.saturating_sub(own.tip.n),
+        };
+        if unread < RECOGNISED || self.has_read_own_chain(cx) {
+            *self.id_search = None;
+        } else {
+            self.search(cx, id)?;
+        }
+        if self.unsettled.contains(id) { Err(Stop::Wait) } else { Ok(()) }
+    }
+
+    /// Takes a message of this device's that was read ahead of the log, to see what it says.
+    pub fn on_own_text(&mut self, cx: &mut Ctx, answer: Result<Answer, Lost>) {
+        let Ok(Answer::Page(mut page)) = answer else {
+            return self.outbox.on_failed_question(answer);
+        };
+        self.outbox.asking = false;
+        page.entries.retain(|stored| stored.entry.device == cx.me().device);
+        for Signed { stored, .. } in vouched(cx, self.chat, page.entries) {
+            let Entry { account, device, epoch, n, id, ref body, .. } = *stored.entry;
+            let Body::Message { generation, ciphertext } = body else { continue };
+            let Some((key, root)) =
+                self.keys.get(cx, *generation).ok().zip(facts::root_at(cx, account, epoch))
+            else {
+                return self.want_records();
+            };
+            let at = Ratchet { root, device, n, id };
+            if let Some(envelope) = self.keys.channel(*generation).decrypt(&key, &at, ciphertext) {
+                OwnText::save(&mut cx.db, self.log, id, Some(TextDigest::of(&envelope)));
+            }
+        }
+    }
+
+    /// Stops unless the search has ended without finding `id`.
+    fn search(&mut self, cx: &mut Ctx, id: MessageId) -> Result<(), Stop> {
+        let tip_n = self.log.tip.n;
+        let search = self.id_search.get_or_insert_with(|| Box::new(IdSearch::new()));
+        if let Some(&seq) = search.ids.get(&id) {
+            return Err(self.ask(cx, Question::OwnText(seq)));
+        }
+        if search.until == 0 {
+            if tip_n.saturating_sub(search.last_n) < RECOGNISED {
+                return Ok(());
+            }
+            if search.last_n > search.known_n {
+                search.retry = Retry::default();
+            }
+            (search.until, search.known_n) = (u64::MAX, search.last_n);
+            search.retry.back_off(cx, 1, MAX_RETRY_MS);
+        }
+        if !search.asking && self.alarm.is_due(cx, search.retry.due_ms) {
+            search.asking = true;
+            let (until, from, filter) = (search.until, End::Newest, Filter::All);
+            let read = Read { chat: self.chat, after: 0, until, from, filter, limit: PAGE_ENTRIES };
+            calls::call(cx, self.log, Purpose::OwnIds { until }, Request::Read(read));
+        }
+        Err(Stop::Wait)
+    }
+
+    /// Takes the answer to a read of the entries up to `until`.
+    pub fn on_own_ids(&mut self, cx: &mut Ctx, until: u64, answer: Result<Answer, Lost>) {
+        let search = self.id_search.as_mut();
+        let Some(search) = search.filter(|it| it.until == until) else {
+            return;
+        };
+        search.asking = false;
+        let mut page = match answer {
+            // A replica that is behind may lack the end of the range.
+            Ok(Answer::Page(page))
+                if page.after < until && (until == u64::MAX || until <= page.head) =>
+            {
+                page
+            }
+            _ => return search.retry.back_off(cx, 0, MAX_RETRY_MS),
+        };
+        page.entries.retain(|stored| stored.entry.device == cx.me().device);
+        search.until = page.after;
+        for Signed { stored, .. } in vouched(cx, self.chat, page.entries) {
+            search.ids.insert(stored.entry.id, stored.seq);
+            search.last_n = search.last_n.max(stored.entry.n);
+            let is_last = stored.entry.n - 1 <= search.known_n;
+            search.until = if is_last { 0 } else { search.until.min(stored.prev_seq) };
+        }
+    }
+}
+
+fn other_text() -> Error {
+    Error::refused(
+        "this key has been used for another text in this conversation; give each text its own key",
+    )
+}

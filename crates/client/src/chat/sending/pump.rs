@@ -1,0 +1,257 @@
+//! Queueing jobs, sending them in rounds, and ending them.
+
+use lanternpost_wire::{MessageId, MissingCut, Outage, Request};
+use rand::RngExt;
+
+use super::Sender;
+use super::compose::Stop;
+use super::job::{Draft, Job, Outcome, Task};
+use super::outbox::{MAX_WINDOW, StoreView};
+use super::settle;
+use crate::chat::api::{ChatReply, SendStatus, Sent};
+use crate::chat::calls::{self, Purpose, SentCopy};
+use crate::chat::common::timing::Retry;
+use crate::chat::repair::members::ReplayStep;
+use crate::{CommandId, Ctx, Error, Reply};
+
+/// The most sends that wait in one conversation.
+const MAX_JOBS: usize = 100_000;
+/// How long a device persists with an entry that no one is waiting for.
+const CHORE_MS: u64 = 10_000;
+/// How long one step of a replay may hold up the messages behind it, and a sync.
+const REPLAY_STEP_MS: u64 = 3_000;
+
+impl Sender<'_> {
+    pub fn enqueue(
+        &mut self,
+        cx: &mut Ctx,
+        id: MessageId,
+        task: Task,
+        command: Option<CommandId>,
+        deadline_ms: u64,
+    ) {
+        if let Task::Message { keyed: true, .. } = task {
+            settle::reopen(&mut cx.db, self.chat, id);
+        }
+        let mut job =
+            Job::new(self.shared.next_serial(), id, task, command, (cx.now_ms, deadline_ms));
+        if let Err(why) = self.admit_repeat(cx, &mut job) {
+            let sent = Sent::refused(id, self.chat, why);
+            return job
+                .commands
+                .iter()
+                .for_each(|it| cx.reply(*it, Ok(Reply::Chat(ChatReply::Sent(sent.clone())))));
+        }
+        if self.outbox.jobs.len() < MAX_JOBS {
+            return self.outbox.push_back(job);
+        }
+        let full = format!("{MAX_JOBS} sends already wait in this conversation; slow down");
+        self.finish(cx, job, Outcome::Refused(Error::Unavailable(full)));
+    }
+
+    /// Queues an entry that no caller waits for, unless it is queued already.
+    pub fn add_chore(&mut self, cx: &mut Ctx, task: Task) {
+        if !self.is_queued(&task) {
+            let id = self.shared.next_id(cx);
+            self.enqueue(cx, id, task, None, cx.now_ms + CHORE_MS);
+        }
+    }
+
+    /// Ends the chain of one of this account's barred devices (S6). A removal must not wait behind
+    /// messages, which may themselves wait for it.
+    pub fn add_cut(&mut self, cx: &mut Ctx, cut: MissingCut) {
+        self.log.learn_tip(cut.own_tip);
+        self.log.attempt = self.log.attempt.max(cut.attempt);
+        let task = Task::Cut { device: cut.device, tip: cut.tip };
+        if !self.is_queued(&task) {
+            (self.outbox.retry, self.outbox.store.wait_until_ms) = (Retry::default(), 0);
+            self.outbox.crowded = false;
+            let id = self.shared.next_id(cx);
+            self.push_front(cx, id, task, cx.now_ms + CHORE_MS);
+        }
+    }
+
+    pub fn add_replay_step(&mut self, cx: &mut Ctx, step: ReplayStep) {
+        let id = step.stamp().id(cx.rng.random());
+        self.push_front(cx, id, Task::Replay(step), cx.now_ms + REPLAY_STEP_MS);
+    }
+
+    fn is_queued(&self, task: &Task) -> bool {
+        self.outbox.jobs.iter().any(|job| job.task == *task)
+    }
+
+    fn push_front(&mut self, cx: &Ctx, id: MessageId, task: Task, deadline_ms: u64) {
+        let job = Job::new(self.shared.next_serial(), id, task, None, (cx.now_ms, deadline_ms));
+        self.outbox.push_front(job);
+    }
+
+    /// Ends the jobs that are past their deadline or can't succeed.
+    pub(super) fn expire(&mut self, cx: &mut Ctx) {
+        if cx.removed() {
+            let removed = Error::Removed { by: Vec::new() };
+            self.outbox.jobs.iter_mut().for_each(|job| job.denied = Some(removed.clone()));
+        } else if let Some(why) = cx.shut_out() {
+            // That may end, so only what a user waits for is given up.
+            let messages = self.outbox.jobs.iter_mut().filter(|job| job.is_message());
+            messages.for_each(|job| job.denied = Some(why.clone()));
+        }
+        for job in self.outbox.take_expired(cx.now_ms) {
+            let why = || job.denied.clone().unwrap_or_else(|| passing(&self.outbox.obstacle));
+            let outcome = job.given_up(why);
+            self.end(cx, job, outcome);
+        }
+        self.end_denied(cx);
+    }
+
+    /// Ends the first jobs, while they have been denied and no copy of them awaits an answer.
+    fn end_denied(&mut self, cx: &mut Ctx) {
+        while let Some(why) = self
+            .outbox
+            .jobs
+            .front()
+            .filter(|job| job.flying == 0)
+            .and_then(|job| job.denied.clone())
+            && let Some(job) = self.outbox.remove(0)
+        {
+            if matches!(job.task, Task::Rekey { .. }) && job.commands.is_empty() {
+                // The job that needed the key would only ask for it again.
+                let next = self.outbox.jobs.front_mut();
+                next.into_iter().for_each(|next| next.denied = Some(why.clone()));
+            }
+            let outcome = job.given_up(|| why);
+            self.end(cx, job, outcome);
+        }
+    }
+
+    /// Finishes a job that has left the outbox with no answer that it was saved.
+    fn end(&mut self, cx: &mut Ctx, job: Job, outcome: Outcome) {
+        if job.round == self.outbox.round {
+            self.outbox.new_round();
+        }
+        self.finish(cx, job, outcome);
+    }
+
+    /// Tells the callers of a job that has left the outbox.
+    pub fn finish(&mut self, cx: &mut Ctx, job: Job, mut outcome: Outcome) {
+        let chat = self.chat;
+        if job.noted.is_some() {
+            self.close_note(cx, job.id, matches!(outcome, Outcome::Unconfirmed));
+        } else if self.unsettled.contains(job.id) && !matches!(outcome, Outcome::Done) {
+            // An earlier send under this id may still turn out to be saved.
+            outcome = Outcome::Unconfirmed;
+        }
+        if matches!(job.task, Task::Message { keyed: true, .. }) {
+            settle::supersede(&mut cx.db, chat, job.id);
+        }
+        let sent = |status| Ok(ChatReply::Sent(Sent::new(job.id, chat, status)));
+        let reply = match (outcome, job.is_message()) {
+            (Outcome::Done, true) => sent(SendStatus::Saved),
+            (Outcome::Refused(why), true) => Ok(ChatReply::Sent(Sent::refused(job.id, chat, why))),
+            (Outcome::Unconfirmed, true) => sent(SendStatus::Unconfirmed),
+            (Outcome::Done, false) => Ok(ChatReply::Chat(chat)),
+            (Outcome::Refused(why), false) => Err(why),
+            (Outcome::Unconfirmed, false) => Err(Error::Unconfirmed),
+        };
+        for command in job.commands {
+            cx.reply(command, reply.clone().map(Reply::Chat));
+        }
+    }
+
+    /// Sends what the window allows of the jobs that this round has not sent.
+    pub(super) fn pump(&mut self, cx: &mut Ctx) {
+        let (generation, outbox) = (self.members.roster.generation, &mut *self.outbox);
+        if generation != outbox.store.generation {
+            outbox.store = StoreView { generation, ..StoreView::default() };
+            outbox.awaited.clear();
+            (outbox.retry.due_ms, outbox.ask_retry) = (0, Retry::default());
+        }
+        outbox.crowded &= outbox.jobs.iter().take(MAX_WINDOW).any(|job| job.flying > 0);
+        if outbox.jobs.is_empty()
+            || outbox.crowded
+            || !self.alarm.is_due(cx, outbox.retry.due_ms.max(outbox.store.wait_until_ms))
+        {
+            return;
+        }
+        let mut index = 0;
+        while let Some(job) = self.outbox.jobs.get(index).filter(|_| index < self.outbox.window) {
+            let goes_alone = !job.is_message();
+            if job.round != self.outbox.round {
+                let must_wait = if goes_alone { index > 0 } else { self.shared.is_handing_over };
+                if job.denied.is_some() || must_wait {
+                    return;
+                }
+                match self.next_draft(cx, index) {
+                    Ok(draft) => self.transmit(cx, index, &draft),
+                    Err(Stop::Needless) => {
+                        let Some(job) = self.outbox.remove(index) else { return };
+                        self.end(cx, job, Outcome::Done);
+                        continue;
+                    }
+                    // The entries before it are answered first, and may change the matter.
+                    Err(_) if index > 0 => return,
+                    Err(Stop::Wait) => return,
+                    Err(Stop::Denied(why)) => {
+                        self.outbox.jobs[0].denied = Some(why);
+                        self.end_denied(cx);
+                        continue;
+                    }
+                    Err(Stop::Rekey) => {
+                        let (id, task) =
+                            (self.shared.next_id(cx), Task::Rekey { over: generation });
+                        self.push_front(cx, id, task, self.outbox.jobs[0].deadline_ms);
+                        continue;
+                    }
+                }
+            }
+            if goes_alone && self.outbox.ahead.is_none() {
+                return;
+            }
+            index += 1;
+        }
+    }
+
+    fn next_draft(&mut self, cx: &mut Ctx, index: usize) -> Result<Draft, Stop> {
+        let job = &self.outbox.jobs[index];
+        if let Some(landed) = job.landed {
+            return Ok(job.drafts[landed].clone());
+        }
+        // A copy that is still on its way at the deadline would turn a refusal into a doubt.
+        let seems_down = self.outbox.outage.unwrap_or(cx.standing.unvouched);
+        if seems_down && !job.maybe && cx.now_ms > job.last_call_ms {
+            return Err(Stop::Denied(passing(&self.outbox.obstacle)));
+        }
+        // In a backlog the oldest job is always near its deadline, and each doubt costs the store a fence.
+        let is_late = job.is_message() && cx.now_ms > job.last_crowded_call_ms;
+        if is_late && !job.is_in_doubt() && cx.session.is_crowded(cx.now_ms) {
+            return Err(Stop::Denied(Error::Unavailable(Outage::Overloaded.to_string())));
+        }
+        let draft = self.compose(cx, index, self.outbox.next.unwrap_or(self.log.tip))?;
+        let drafts = &mut self.outbox.jobs[index].drafts;
+        if drafts.iter().all(|old| old.tip != draft.tip) {
+            drafts.push(draft.clone());
+        }
+        self.outbox.next = Some(draft.tip);
+        Ok(draft)
+    }
+
+    fn transmit(&mut self, cx: &mut Ctx, index: usize, draft: &Draft) {
+        let (round, job) = (self.outbox.round, &mut self.outbox.jobs[index]);
+        let mut append = draft.append.clone();
+        append.attempt = self.log.attempt;
+        if job.is_message() && job.noted != Some(append.attempt) {
+            settle::note(&mut cx.db, self.log, job);
+            job.noted = Some(append.attempt);
+        }
+        (job.round, job.flying) = (round, job.flying + 1);
+        let copy = SentCopy { serial: job.serial, id: job.id, round, hash: draft.tip.hash };
+        calls::call(cx, self.log, Purpose::Append(copy), Request::Append(append));
+    }
+}
+
+/// What only stood in the way until a deadline may be gone at the next try.
+fn passing(obstacle: &Error) -> Error {
+    match obstacle {
+        Error::Refused(why) => Error::Unavailable(why.clone()),
+        other => other.clone(),
+    }
+}

@@ -1,0 +1,281 @@
+//! Finding out how an unconfirmed send ended, even after a crash (D6).
+//!
+//! Before a message first leaves, the vault notes its id. The note goes once the outcome of
+//! every copy is certain. To settle, the device fences, after which no copy can be admitted, and
+//! then looks for the id in its own chain.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use lanternpost_wire::limits::PIPELINE_WINDOW;
+use lanternpost_wire::{Answer, ChatId, ChatState, MessageId, Request, Saved, or_default};
+use serde::{Deserialize, Serialize};
+
+use super::Sender;
+use super::job::Job;
+use crate::chat::api::{ChatEvent, SendStatus, Sent};
+use crate::chat::calls::{self, Purpose};
+use crate::chat::common::tables::Table;
+use crate::chat::common::timing::Retry;
+use crate::chat::history;
+use crate::chat::history::own_texts::{OwnText, TextDigest};
+use crate::chat::log::Log;
+use crate::storage::{Db, Key};
+use crate::{Ctx, Event, Lost};
+
+const MAX_RETRY_MS: u64 = 2_000;
+/// Several conversations' worth of full pipelines.
+const MAX_TOLD_REFUSED: usize = 4 * PIPELINE_WINDOW;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Note {
+    chat: ChatId,
+    id: MessageId,
+    /// No copy has a higher attempt number.
+    attempt: u32,
+    /// Every copy has a higher `n`.
+    after_n: u64,
+    /// What it says, if another text may have been sent under its id.
+    #[serde(deserialize_with = "or_default")]
+    text: Option<TextDigest>,
+}
+
+/// One conversation's unconfirmed sends.
+#[derive(Default)]
+pub struct Unsettled {
+    unfenced: BTreeMap<MessageId, Note>,
+    /// Fenced, but the store's latest ids do not say how it ended: the chain itself will tell.
+    fenced: Vec<MessageId>,
+    asking: bool,
+    retry: Retry,
+}
+
+impl Unsettled {
+    /// Loads the sends that an earlier run left open.
+    pub fn resume(&mut self, db: &Db, chat: ChatId) {
+        let notes = Table::Unsettled.all_of::<Note>(db, chat);
+        self.unfenced = notes.into_iter().map(|note| (note.id, note)).collect();
+    }
+
+    pub fn rewind(&mut self) {
+        self.unfenced.values_mut().for_each(|note| note.after_n = 0);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        !self.is_fencing() && self.fenced.is_empty()
+    }
+
+    pub fn contains(&self, id: MessageId) -> bool {
+        self.unfenced.contains_key(&id) || self.fenced.contains(&id)
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = MessageId> {
+        self.unfenced.keys().chain(&self.fenced).copied()
+    }
+
+    /// Nothing more is sent in a conversation until its fence is in place, so that an unconfirmed
+    /// message can only come before later ones.
+    pub fn is_fencing(&self) -> bool {
+        self.asking || !self.unfenced.is_empty()
+    }
+}
+
+/// The latest sends that have been reported as settled and refused.
+#[derive(Default)]
+pub struct ToldRefused(VecDeque<Sent>);
+
+impl ToldRefused {
+    /// How unconfirmed sends have ended, as far as that has not been forgotten.
+    pub fn tell_settled(&mut self, db: &Db) -> Vec<Sent> {
+        let settled: Vec<_> = Table::Settled.all(db).into_iter().map(as_sent).collect();
+        let refused = settled.iter().filter(|sent| sent.status != SendStatus::Saved);
+        let ids: BTreeSet<_> = refused.clone().map(|sent| sent.id).collect();
+        self.0.retain(|sent| !ids.contains(&sent.id));
+        self.0.extend(refused.cloned());
+        self.0.drain(..self.0.len().saturating_sub(MAX_TOLD_REFUSED));
+        settled
+    }
+
+    pub fn get(&self, id: MessageId) -> Option<&Sent> {
+        self.0.iter().find(|sent| sent.id == id)
+    }
+}
+
+fn key(chat: ChatId, id: MessageId) -> Key {
+    Table::Unsettled.of(chat).bytes(&id.0)
+}
+
+/// Notes that a copy of `job` is about to leave.
+pub fn note(db: &mut Db, log: &Log, job: &Job) {
+    let earlier = job.noted.and_then(|_| db.get::<Note>(&key(log.chat, job.id)));
+    note_from(db, log, job, earlier.map_or(log.tip.n, |note| note.after_n.min(log.tip.n)));
+}
+
+/// Notes that `job` may be saved anywhere in this device's chain after `after_n`.
+pub fn note_from(db: &mut Db, log: &Log, job: &Job, after_n: u64) {
+    let (chat, id, text) = (log.chat, job.id, job.keyed_text());
+    db.put(key(chat, id), &Note { chat, id, attempt: log.attempt, after_n, text });
+}
+
+/// Reads a row of [`Table::Settled`].
+fn as_sent((id, chat, status): (MessageId, ChatId, SendStatus)) -> Sent {
+    Sent::new(id, chat, status)
+}
+
+/// Forgets how an earlier send under `id` ended, since a later one has its own answer.
+pub fn supersede(db: &mut Db, chat: ChatId, id: MessageId) {
+    let key = Table::Settled.of(chat).bytes(&id.0);
+    if db.get::<()>(&key).is_some() {
+        db.delete(key);
+    }
+}
+
+/// Takes back the refusal of an earlier send under `id`, which no one has read yet.
+pub fn reopen(db: &mut Db, chat: ChatId, id: MessageId) {
+    let key = Table::Settled.of(chat).bytes(&id.0);
+    if db.get(&key).map(as_sent).is_some_and(|sent| sent.status != SendStatus::Saved) {
+        db.delete(key);
+    }
+}
+
+/// Drops the ends that have been told, but not a later one under the same id.
+pub fn forget(db: &mut Db, told: &[Sent]) {
+    for sent in told {
+        let key = Table::Settled.of(sent.chat).bytes(&sent.id.0);
+        if db.get(&key).map(as_sent).as_ref() == Some(sent) {
+            db.delete(key);
+        }
+    }
+}
+
+impl Sender<'_> {
+    /// A noted message has left the outbox.
+    pub(super) fn close_note(&mut self, cx: &mut Ctx, id: MessageId, is_unconfirmed: bool) {
+        if !is_unconfirmed {
+            cx.db.delete(key(self.chat, id));
+        } else if let Some(note) = cx.db.get(&key(self.chat, id)) {
+            self.unsettled.unfenced.insert(id, note);
+        }
+    }
+
+    /// Drops the note on a message all of whose copies were turned down, though it may be sent
+    /// again. Whoever opens the device next would otherwise need a majority to refuse it.
+    pub(super) fn drop_needless_note(&mut self, cx: &mut Ctx, index: usize) {
+        let job = &mut self.outbox.jobs[index];
+        if !job.is_in_doubt() && !self.unsettled.contains(job.id) && job.noted.take().is_some() {
+            cx.db.delete(key(self.chat, job.id));
+        }
+    }
+
+    /// As [`drop_needless_note`](Self::drop_needless_note), for every queued message.
+    pub fn drop_needless_notes(&mut self, cx: &mut Ctx) {
+        (0..self.outbox.jobs.len()).for_each(|index| self.drop_needless_note(cx, index));
+    }
+
+    /// Puts a queued message in doubt if the vault knows of a save that history lacks. That save
+    /// ended a note, and may have been this message's.
+    pub fn doubt_if_forgotten(&mut self, cx: &mut Ctx, id: MessageId) {
+        let (chat, attempt) = (self.chat, self.log.attempt);
+        let Some(seq) = self.shared.last_sent.latest(&cx.db, chat) else { return };
+        let found = history::after(cx, chat, seq.saturating_sub(1), 1);
+        if found.first().is_some_and(|message| message.seq == seq) || self.unsettled.contains(id) {
+            return;
+        }
+        if let Some(job) = self.outbox.jobs.iter_mut().rfind(|job| job.id == id) {
+            (job.maybe, job.noted) = (true, Some(attempt));
+            note_from(&mut cx.db, self.log, job, 0);
+        }
+    }
+
+    /// Settles the fenced sends, once this device's chain has been read back.
+    pub(super) fn settle_from_chain(&mut self, cx: &mut Ctx) {
+        if !self.unsettled.asking && self.has_read_own_chain(cx) {
+            for id in std::mem::take(&mut self.unsettled.fenced) {
+                let saved = self.has_text(cx, id).unwrap_or_else(|| {
+                    self.log.rewinds == 0
+                        && self.shared.history.ids.contains(&cx.db, self.chat, cx.me().device, id)
+                });
+                self.settled(cx, id, saved);
+            }
+        }
+    }
+
+    /// Asks the store to admit no copy of the unconfirmed sends any more.
+    pub(super) fn fence(&mut self, cx: &mut Ctx) {
+        if self.unsettled.is_empty() {
+            *self.unsettled = Unsettled::default();
+        } else if let Some(noted) = self.unsettled.unfenced.values().map(|note| note.attempt).max()
+            && !self.unsettled.asking
+            && self.alarm.is_due(cx, self.unsettled.retry.due_ms)
+        {
+            self.unsettled.asking = true;
+            let attempt = noted.max(self.log.attempt).saturating_add(1);
+            calls::call(cx, self.log, Purpose::Fence, Request::Fence { chat: self.chat, attempt });
+        }
+    }
+
+    pub fn on_fence(&mut self, cx: &mut Ctx, answer: Result<Answer, Lost>) {
+        self.unsettled.asking = false;
+        self.unsettled.retry.back_off(cx, 1, MAX_RETRY_MS);
+        let Ok(Answer::Chat(state)) = answer else { return };
+        let ChatState { tip, attempt, recent, .. } = &*state;
+        let ended = self.unsettled.unfenced.extract_if(.., |_, note| note.attempt < *attempt);
+        let forgotten_n = tip.n.saturating_sub(recent.len() as u64);
+        for (id, note) in ended.collect::<Vec<_>>() {
+            match recent.iter().find(|(other, _)| *other == id) {
+                Some((_, saved)) => self.settle_saved(cx, id, saved),
+                None if forgotten_n <= note.after_n => self.settled(cx, id, false),
+                None => self.unsettled.fenced.push(id),
+            }
+        }
+        self.take_state(&state);
+        self.outbox.new_round();
+    }
+
+    /// The store saved an entry whose job has ended.
+    pub(super) fn on_late_save(&mut self, cx: &mut Ctx, id: MessageId, saved: Saved) {
+        self.log.learn_tip(saved.tip);
+        if self.unsettled.unfenced.remove(&id).is_some() {
+            self.settle_saved(cx, id, &saved);
+        }
+        let is_read = self.log.has_read(saved.seq) && self.log.head >= saved.seq;
+        if !is_read && cx.online() {
+            calls::open(cx, self.log, false);
+        }
+    }
+
+    fn settle_saved(&mut self, cx: &mut Ctx, id: MessageId, saved: &Saved) {
+        self.remember_saved(cx, saved, None);
+        // Its absence from the chain says nothing until the log has been read this far.
+        self.log.reach(saved.seq, 0);
+        match self.has_text(cx, id) {
+            None if self.noted_text(cx, id).is_some() => self.unsettled.fenced.push(id),
+            is_same => self.settled(cx, id, is_same.unwrap_or(true)),
+        }
+    }
+
+    /// Whether the message under `id` is the one that was noted, once it has been read back.
+    fn has_text(&self, cx: &Ctx, id: MessageId) -> Option<bool> {
+        let known = OwnText::load(&cx.db, self.log, id).filter(|known| known.is_in(self.log))?;
+        Some(self.noted_text(cx, id).is_none_or(|text| known.digest == Some(text)))
+    }
+
+    fn noted_text(&self, cx: &Ctx, id: MessageId) -> Option<TextDigest> {
+        cx.db.get::<Note>(&key(self.chat, id))?.text
+    }
+
+    fn settled(&self, cx: &mut Ctx, id: MessageId, saved: bool) {
+        let status = match saved {
+            true => SendStatus::Saved,
+            false => SendStatus::Refused("it was not saved before its deadline".to_owned()),
+        };
+        let (chat, repeat) = (self.chat, self.outbox.jobs.iter().find(|job| job.id == id));
+        if repeat.is_none_or(|job| job.noted.is_none()) {
+            cx.db.delete(key(chat, id));
+        }
+        // A repeat under the same id may yet be saved, and has the last word.
+        if saved || repeat.is_none() {
+            cx.db.put(Table::Settled.of(chat).bytes(&id.0), &(id, chat, &status));
+        }
+        cx.emit(Event::Chat(ChatEvent::Settled { id, chat, status }));
+    }
+}

@@ -1,0 +1,79 @@
+//! Where history ends and news begins, for a device that starts with no cache.
+//!
+//! Shards give their heads at different moments, so a message below one head may follow news above
+//! another. The heads are therefore taken twice. The second heads are the boundary. Whatever lies
+//! below the first was saved before any of the second was read, so only history can precede it. What
+//! lies between the two is the *overlap*: history that keeps its turn in its sender's order (D5).
+
+use std::collections::BTreeMap;
+
+use lanternpost_wire::{ChatId, Head};
+
+use crate::Ctx;
+use crate::chat::common::watchers::Topic;
+use crate::chat::schedule::Scheduler;
+
+/// How long the first heads wait for a shard that is out of reach. After that, the others go ahead,
+/// and all the history on that shard is overlap.
+const PATIENCE_MS: u64 = 1_000;
+
+/// They are kept only until the boundary is known.
+#[derive(Default)]
+pub struct FirstHeads {
+    heads: BTreeMap<ChatId, u64>,
+    /// Whether they are still being taken, which must end before any boundary is asked for.
+    pub is_taking: bool,
+    /// When the latest conversation was found.
+    found_ms: u64,
+}
+
+impl FirstHeads {
+    pub fn new(is_taking: bool) -> Self {
+        Self { is_taking, ..Self::default() }
+    }
+
+    /// Adds one answer's heads, and stops taking them if no more are to be expected.
+    pub fn take(&mut self, now_ms: u64, heads: &[Head], complete: bool) {
+        for head in heads {
+            if self.heads.insert(head.chat, head.seq).is_none() {
+                self.found_ms = now_ms;
+            }
+        }
+        let has_waited = !self.heads.is_empty() && now_ms >= self.found_ms + PATIENCE_MS;
+        self.is_taking = !complete && !has_waited;
+    }
+
+    /// Takes both heads from the device that linked this one. A conversation that moved between
+    /// the first and the second is listed with both.
+    pub fn take_both(
+        &mut self,
+        cx: &mut Ctx,
+        scheduler: &mut Scheduler,
+        mut heads: Vec<(ChatId, u64)>,
+    ) {
+        heads.sort_unstable();
+        for listed in heads.chunk_by(|a, b| a.0 == b.0) {
+            let ((chat, first), (_, second)) = (listed[0], listed[listed.len() - 1]);
+            self.heads.insert(chat, first);
+            self.bound(cx, scheduler, chat, second);
+        }
+    }
+
+    /// Ends the history of `chat` at `seq`, unless it has an end already.
+    pub fn bound(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler, chat: ChatId, seq: u64) {
+        if scheduler.get(&cx.db, chat).log.boundary.is_none() {
+            let first = self.heads.remove(&chat).unwrap_or(0);
+            scheduler.update(cx, chat, |cx, it, _| it.log.set_boundary(&mut cx.db, first, seq));
+            scheduler.shared.watchers.notify(Topic::Advanced(chat));
+        }
+    }
+
+    /// From here on, whatever else is found is new.
+    pub fn close_history(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler) {
+        for chat in scheduler.all(&cx.db) {
+            self.bound(cx, scheduler, chat, 0);
+        }
+        *self = Self::default();
+        scheduler.baseline().boundary = Some(0);
+    }
+}

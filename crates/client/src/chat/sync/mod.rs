@@ -1,0 +1,6 @@
+//! The work that concerns all of a device's conversations at once.
+
+pub mod boundary;
+pub mod moved;
+pub mod own_sends;
+pub mod renewal;

@@ -1,0 +1,245 @@
+//! Finding out which conversations have grown, and which may have lost entries (D10).
+//!
+//! The store refuses a cursor whose entries it has lost. A conversation of which the device has seen
+//! more than the cursor covers must be listed by the next round, or else it is in doubt.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use lanternpost_wire::{Answer, ChatId, Moved, Request, or_default};
+use serde::{Deserialize, Serialize};
+
+use super::boundary::FirstHeads;
+use crate::chat::calls::Tag;
+use crate::chat::common::tables::Table;
+use crate::chat::common::timing::{Alarm, Retry};
+use crate::chat::conversation::Baseline;
+use crate::chat::log::Log;
+use crate::chat::membership::ledger::Losses;
+use crate::chat::schedule::Scheduler;
+use crate::storage::Db;
+use crate::{Ctx, Event, Lost, Warning};
+
+const MAX_RETRY_MS: u64 = 2_000;
+
+/// A device's position in the store as a whole.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Heads {
+    cursor: Bytes,
+    era: Option<u64>,
+    /// Those that version 0.2.0 counted, for all conversations at once.
+    rollbacks: u64,
+    /// False in a new or rebuilt cache, until it has been found where history ends.
+    pub knows_boundary: bool,
+    /// When the store took the latest entry that was heard of. It only guesses where a backlog begins.
+    #[serde(deserialize_with = "or_default")]
+    pub latest_ms: u64,
+    /// How often the cursor has been dropped since the device was opened.
+    #[serde(skip)]
+    resets: u64,
+    /// Whether it has been since pushes were last interrupted, so that it covers no lost entry.
+    #[serde(skip)]
+    is_reset: bool,
+    /// Whether the user has been told of a loss since then.
+    #[serde(skip)]
+    has_warned: bool,
+    #[serde(skip)]
+    first_heads: FirstHeads,
+    #[serde(skip)]
+    round: Round,
+    #[serde(skip)]
+    retry: Retry,
+    /// How far each unlisted conversation had been seen when the open question was asked.
+    #[serde(skip)]
+    expected: BTreeMap<ChatId, u64>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Round {
+    #[default]
+    Due,
+    Asked,
+    /// Asked, but too early for someone who has since wanted a fresh answer.
+    Outdated,
+    Done,
+}
+
+impl Heads {
+    pub fn load(db: &Db) -> Self {
+        let mut heads: Self = db.get(&Table::Sync.key()).unwrap_or_default();
+        let is_bounded = |log: &Log| log.boundary.is_some();
+        // Once some history has an end, it is too late for the first heads.
+        if !heads.knows_boundary && !Table::Logs.all::<Log>(db).iter().any(is_bounded) {
+            (heads.first_heads, heads.cursor) = (FirstHeads::new(true), Bytes::new());
+        }
+        heads
+    }
+
+    pub fn baseline(&self, db: &Db) -> Baseline {
+        let (restores, rollbacks) =
+            (db.get(&Table::Restores.key()).unwrap_or(0u64), self.rollbacks);
+        let losses = Losses { rewinds: restores + rollbacks, rollbacks };
+        Baseline { boundary: self.knows_boundary.then_some(0), losses }
+    }
+
+    /// Whether the head of every conversation is known, and kept up by pushes.
+    pub fn are_known(&self) -> bool {
+        self.round == Round::Done
+    }
+
+    pub fn begin_round(&mut self) {
+        self.retry = Retry::default();
+        self.round = match self.round {
+            Round::Asked | Round::Outdated => Round::Outdated,
+            Round::Due | Round::Done => Round::Due,
+        };
+    }
+
+    /// The store may lose data unseen from now on.
+    pub fn on_interruption(&mut self) {
+        (self.is_reset, self.has_warned) = (false, false);
+        self.begin_round();
+    }
+
+    /// Entries up to `heads` are history. With `None`, the device takes the heads itself.
+    pub fn set_boundary(
+        &mut self,
+        cx: &mut Ctx,
+        scheduler: &mut Scheduler,
+        heads: Option<Vec<(ChatId, u64)>>,
+    ) {
+        if let Some(heads) = heads.filter(|_| !self.knows_boundary) {
+            self.first_heads.take_both(cx, scheduler, heads);
+            self.close_history(cx, scheduler);
+        }
+    }
+
+    /// After a restore, or a loss of the account's facts, any conversation may have lost entries.
+    pub fn note_era(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler) {
+        match self.era.replace(cx.era()) {
+            Some(era) if era == cx.era() => {}
+            Some(_) => {
+                for chat in scheduler.all(&cx.db) {
+                    scheduler
+                        .update(cx, chat, |cx, conversation, _| conversation.remember_members(cx));
+                }
+                cx.runs.forget(&mut cx.db);
+                self.reset(cx, scheduler);
+                self.has_warned = true;
+            }
+            None => self.save(&mut cx.db),
+        }
+    }
+
+    /// A conversation has forked. Others may be gone, if the store did not check the cursor.
+    pub fn on_fork(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler) {
+        if !self.is_reset {
+            self.reset(cx, scheduler);
+        }
+        if !std::mem::replace(&mut self.has_warned, true) {
+            cx.emit(Event::Warning(Warning::StoreRestored));
+        }
+    }
+
+    /// Drops the cursor, so that every conversation has to be listed again.
+    fn reset(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler) {
+        for chat in scheduler.all(&cx.db) {
+            if scheduler.get(&cx.db, chat).log.exists() {
+                scheduler.update(cx, chat, |_, conversation, _| conversation.log.listed = 0);
+            }
+        }
+        scheduler.shared.has_heard_heads = false;
+        (self.cursor, self.resets, self.is_reset) = (Bytes::new(), self.resets + 1, true);
+        self.begin_round();
+        self.save(&mut cx.db);
+    }
+
+    pub fn ask(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler, alarm: &mut Alarm) {
+        if self.round == Round::Due && alarm.is_due(cx, self.retry.due_ms) {
+            self.round = Round::Asked;
+            let unlisted = std::mem::take(&mut scheduler.unlisted);
+            let seen = |chat| {
+                let log = &scheduler.get(&cx.db, chat).log;
+                log.is_unlisted().then(|| (chat, log.checkpoints.reach()))
+            };
+            self.expected = unlisted.into_iter().filter_map(seen).collect();
+            scheduler.unlisted = self.expected.keys().copied().collect();
+            let backlog_after_ms = (!self.cursor.is_empty()).then_some(self.latest_ms);
+            let request = Request::Moved { cursor: self.cursor.clone(), backlog_after_ms };
+            cx.request(Tag::Moved { resets: self.resets }, request);
+        }
+    }
+
+    pub fn on_moved(
+        &mut self,
+        cx: &mut Ctx,
+        scheduler: &mut Scheduler,
+        resets: u64,
+        answer: Result<Answer, Lost>,
+    ) {
+        let is_fresh = std::mem::take(&mut self.round) == Round::Asked;
+        let mut expected = std::mem::take(&mut self.expected);
+        let Moved { heads, cursor, complete, backlog } = match answer {
+            Ok(Answer::Moved(moved)) if resets == self.resets => moved,
+            _ => return self.retry.back_off(cx, 1, MAX_RETRY_MS),
+        };
+        if cursor.is_empty() && !self.cursor.is_empty() {
+            return self.reset(cx, scheduler);
+        }
+        scheduler.shared.has_heard_heads = true;
+        if heads.is_empty() && !complete {
+            self.retry.back_off(cx, 1, MAX_RETRY_MS);
+        }
+        for head in &heads {
+            if !self.first_heads.is_taking {
+                self.first_heads.bound(cx, scheduler, head.chat, head.seq);
+            }
+            let seen = expected.remove(&head.chat).unwrap_or(0);
+            scheduler.update(cx, head.chat, |cx, it, around| {
+                it.on_listed(cx, around.shared, head, seen)
+            });
+        }
+        for (chat, seen) in expected.into_iter().filter(|_| complete) {
+            scheduler.update(cx, chat, |_, conversation, _| {
+                conversation.log.checkpoints.doubt();
+                conversation.log.listed = seen.min(conversation.log.checkpoints.reach());
+            });
+        }
+        self.latest_ms = heads.first().map_or(self.latest_ms, |head| head.at_ms);
+        for entries in backlog.chunk_by(|a, b| a.entry.chat == b.entry.chat) {
+            scheduler.update(cx, entries[0].entry.chat, |cx, conversation, around| {
+                conversation.receiver(around).on_backlog(cx, entries.to_vec());
+            });
+        }
+        if self.first_heads.is_taking {
+            self.first_heads.take(cx.now_ms, &heads, complete);
+            self.cursor = cursor;
+            if !self.first_heads.is_taking {
+                // The next answer lists every conversation again.
+                self.cursor = Bytes::new();
+                self.begin_round();
+            }
+            return;
+        }
+        if complete && !self.knows_boundary {
+            self.close_history(cx, scheduler);
+        }
+        if complete && is_fresh {
+            self.round = Round::Done;
+        }
+        if cursor != self.cursor {
+            self.cursor = cursor;
+            self.save(&mut cx.db);
+        }
+    }
+
+    fn close_history(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler) {
+        self.first_heads.close_history(cx, scheduler);
+        self.knows_boundary = true;
+        self.save(&mut cx.db);
+    }
+
+    fn save(&self, db: &mut Db) {
+        db.put(Table::Sync.key(), self);
+    }
+}

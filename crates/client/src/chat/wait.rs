@@ -1,0 +1,29 @@
+//! Why an entry can't be accepted yet.
+
+use lanternpost_identity::{AccountId, DeviceId};
+use lanternpost_wire::{Target, Tip};
+
+pub use crate::chat::chains::Waiter;
+use crate::chat::common::facts::Author;
+
+/// What is missing. It decides what the store is asked, and the tries start afresh when it changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wait {
+    /// An earlier entry of the same device, at or before this `seq`.
+    Gap { until: u64 },
+    /// A fact of this account.
+    Facts(AccountId),
+    /// A key record or a leaving.
+    Record,
+    /// The line of admins before a joiner's record.
+    Succession,
+    /// A proof that the entry that put this account out leads to its author's cut.
+    Departure { account: AccountId, device: DeviceId, at: Tip },
+    /// A repair of its key, until this time.
+    Key { until_ms: u64 },
+    /// This out device's cut, or an entry on the way to it. Those may lie where this account
+    /// can't read, if it has ever left, and the store is then asked for a proof instead.
+    Cut { of: Author, by_proof: bool },
+    /// A message of this device in another conversation.
+    Hint { device: DeviceId, target: Target },
+}

@@ -1,0 +1,46 @@
+//! The cluster's receipts for facts, and giving back a contact's facts that it has lost (S8).
+//!
+//! A device that holds a lost removal sends nothing to that account, so it must not depend on the
+//! account's own devices to bring the removal back. A thief would never do so.
+
+use lanternpost_identity::{AccountId, FactId, FactSecrets, FullFact};
+use lanternpost_wire::{LostFact, Receipt};
+
+use crate::Ctx;
+use crate::storage::{Key, Table};
+
+fn key(fact: FactId) -> Key {
+    Table::Receipts.key().bytes(&fact.0)
+}
+
+impl Ctx {
+    /// Notes that the cluster, in this era, has held the fact or been offered it.
+    pub(crate) fn keep_receipt(&mut self, fact: FactId, receipt: Receipt) {
+        self.db.put(key(fact), &(receipt, self.era()));
+    }
+
+    pub(crate) fn receipt(&self, fact: FactId) -> Option<Receipt> {
+        self.db.get::<(Receipt, u64)>(&key(fact)).map(|(receipt, _)| receipt)
+    }
+
+    /// A fact without its secrets, if there is a receipt to give it back with.
+    pub(crate) fn bare_fact(&self, account: AccountId, fact: FactId) -> Option<FullFact> {
+        let fact = self.receipt(fact).and_then(|_| self.journal(&account)?.fact(&self.db, fact))?;
+        Some(FullFact { fact, secrets: FactSecrets::default() })
+    }
+
+    /// The oldest fact of a contact that the cluster has lost, and has yet to be offered.
+    pub(crate) fn next_lost_fact(&self, account: AccountId) -> Option<FactId> {
+        let journal = self.journal(&account).filter(|_| self.era() > 0)?;
+        let lost = journal.len().saturating_sub(self.fact_cursor(account) as usize);
+        let is_unseen = |fact: &FactId| {
+            self.db.get::<(Receipt, u64)>(&key(*fact)).is_some_and(|(_, era)| era != self.era())
+        };
+        journal.ids().rev().filter(is_unseen).take(lost).last()
+    }
+
+    pub(crate) fn lost_fact(&self, account: AccountId, id: FactId) -> Option<LostFact> {
+        let FullFact { fact, secrets } = self.bare_fact(account, id)?;
+        Some(LostFact { fact, secrets, receipt: self.receipt(id)? })
+    }
+}

@@ -1,0 +1,155 @@
+//! The standby: an idle connection to a node in another zone, which says when to leave the active one.
+
+use lanternpost_wire::{NodeId, Notice, Request};
+
+use super::{Happening, Link, Session};
+use crate::{Failover, Output};
+
+/// The standby is dialled within this long of a sign-in, so that devices don't all dial at once.
+pub(super) const STANDBY_AFTER_MS: u64 = 1_000;
+/// A slow sign-in suggests a crowd, whose first connections matter more. So the standby waits this
+/// many times as long as the sign-in took, up to a limit.
+const SIGN_INS_TO_WAIT: u64 = 8;
+const LONGEST_SIGN_IN_MS: u64 = 2_000;
+/// A standby is replaced for its zone no more often than this, since the others may be out of reach.
+const REPLACE_STANDBY_MS: u64 = 60_000;
+
+/// What is kept while the device is signed in as a member, or waits to become one.
+#[derive(Clone, Copy)]
+pub(super) struct Member {
+    /// When to dial a standby.
+    pub(super) standby_ms: u64,
+    /// How long it took to get from needing this link to the answer to its sign-in.
+    pub(super) sign_in_ms: u64,
+}
+
+/// How far a spare has come in standing by.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Watch {
+    Unasked,
+    /// By the call with this id.
+    Asked(u64),
+    /// Its node has answered, and so has said whom to shun.
+    Watching,
+}
+
+impl Link {
+    /// Whether this link's node said last that `node` should be shunned.
+    fn shuns(&self, node: NodeId) -> bool {
+        self.shunned.contains(&node)
+    }
+
+    /// Whether its node says that it is itself of no use.
+    pub(super) fn is_unfit(&self) -> bool {
+        self.shuns(self.node.id)
+    }
+
+    /// Whether it is a standby whose node has nothing against itself.
+    pub(super) fn is_sound_standby(&self) -> bool {
+        self.watch == Watch::Watching && !self.is_unfit()
+    }
+}
+
+impl<T> Session<T> {
+    /// The active link is signed in as a member, whose account `home` leads.
+    pub(crate) fn signed_in(&mut self, now_ms: u64, home: Option<NodeId>) {
+        self.nodes.relent();
+        self.homing |= self.nodes.home.is_none();
+        self.nodes.home = home.or(self.nodes.home);
+        let took_ms = (now_ms - self.needed_ms).min(LONGEST_SIGN_IN_MS);
+        let sign_in_ms = self.member.map_or(took_ms, |member| member.sign_in_ms);
+        let wait_ms = self.nodes.jitter(STANDBY_AFTER_MS + SIGN_INS_TO_WAIT * sign_in_ms);
+        self.member = Some(Member { standby_ms: now_ms + wait_ms, sign_in_ms });
+    }
+
+    /// The device has yet to become a member. Someone waits for that, so it needs a standby too.
+    pub(crate) fn awaits_approval(&mut self, now_ms: u64) {
+        if self.member.is_none() {
+            self.signed_in(now_ms, None);
+        }
+    }
+
+    /// Whether the active link's node has asked devices to leave, or the standby's says to.
+    pub(super) fn is_leaving(&self) -> bool {
+        self.active.as_ref().is_some_and(|active| {
+            let accuses = |spare: &Link| spare.shuns(active.node.id) && !spare.is_unfit();
+            self.sent_away || active.is_unfit() || self.spares.iter().any(accuses)
+        })
+    }
+
+    /// Takes the active link's list of nodes to shun.
+    pub(super) fn shun_as_told(&mut self, now_ms: u64, nodes: Vec<NodeId>) {
+        let Some(link) = &mut self.active else { return };
+        self.nodes.hear(now_ms, link.node.id, &nodes);
+        let was_unfit = link.is_unfit();
+        link.shunned = nodes;
+        if link.is_unfit() && !was_unfit {
+            self.happenings.push_back(Happening::Notice(Notice::GoAway));
+        }
+        let lost = |spare: &Link| link.shuns(spare.node.id);
+        if let Some(at) = self.spares.iter().position(lost) {
+            self.fail_spare(now_ms, at);
+        }
+    }
+
+    /// Asks open spares to stand by, and closes those that have no purpose left.
+    pub(super) fn stand_by(&mut self, now_ms: u64) {
+        let Some(watched) = self.active.as_ref().map(|link| link.node.id) else { return };
+        if !self.is_leaving() {
+            if self.unanswered(now_ms) || self.refusals.suggest_moving(now_ms) {
+                return;
+            }
+            if !self.wants_spare() {
+                return self.close_spares();
+            }
+            if self.has_misplaced_standby() && self.due(now_ms, self.keep_standby_until_ms) {
+                self.keep_standby_until_ms = now_ms + REPLACE_STANDBY_MS;
+                return self.fail_spare(now_ms, 0);
+            }
+            // What is left of a sweep may include dials that nothing will answer.
+            self.spares.sort_by_key(|spare| !spare.is_reached());
+            for spare in self.spares.drain(self.spares.len().min(1)..) {
+                self.outputs.push_back(Output::Close(spare.id));
+            }
+        }
+        for spare in &mut self.spares {
+            if spare.binding.is_some() && spare.watch == Watch::Unasked {
+                self.homing &= Some(spare.node.id) == self.nodes.home;
+                let frame = self.calls.untracked(Request::Standby(watched));
+                (spare.watch, spare.pinged_ms) = (Watch::Asked(frame.id), Some(now_ms));
+                self.outputs.push_back(Output::Send { link: spare.id, frame });
+            }
+        }
+    }
+
+    /// Whether the standby shares the active link's zone, although another zone has a sound node.
+    fn has_misplaced_standby(&self) -> bool {
+        let (Some(active), [spare]) = (&self.active, &self.spares[..]) else { return false };
+        let is_shared =
+            |zone: &&Vec<NodeId>| [active, spare].iter().all(|it| zone.contains(&it.node.id));
+        let is_sound = |node: &NodeId| !active.shuns(*node) && !spare.shuns(*node);
+        let mut others = self.nodes.zones.iter().filter(|zone| !is_shared(zone)).flatten();
+        spare.watch == Watch::Watching
+            && !self.is_homeward()
+            && self.nodes.zones.iter().any(|zone| is_shared(&zone))
+            && others.any(is_sound)
+    }
+
+    /// Whether a healthy active link should have a spare beside it.
+    pub(super) fn wants_spare(&self) -> bool {
+        self.member.is_some()
+            && self.nodes.list.len() > 1
+            && (self.failover == Failover::Standby || self.is_homeward())
+    }
+
+    /// Whether the next spare is for moving to the home node.
+    pub(super) fn is_homeward(&self) -> bool {
+        let away = |link: &Link| self.nodes.home.is_some_and(|home| home != link.node.id);
+        self.homing && self.active.as_ref().is_some_and(away)
+    }
+
+    pub(super) fn is_unguarded(&self) -> bool {
+        let standing_by = self.spares.iter().any(|spare| spare.watch != Watch::Unasked);
+        self.failover == Failover::Standby && self.wants_spare() && !standing_by
+    }
+}

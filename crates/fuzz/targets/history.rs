@@ -1,0 +1,6 @@
+//! Runs [`lanternpost_replica::fuzzing::check_history`] under libFuzzer.
+#![no_main]
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    lanternpost_replica::fuzzing::check_history(input);
+});

@@ -1,0 +1,73 @@
+//! One connection that is used for account after account, and that repeats each call until it is answered.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use lanternpost_client::Probe;
+use lanternpost_crypto::SigningKey;
+use lanternpost_identity::AccountId;
+use lanternpost_wire::{Answer, ClusterFile, Failure, Request};
+use rand::seq::IndexedRandom;
+use tokio::time::{sleep, timeout};
+
+/// How long one node may take over a call before another is asked.
+const TRY_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long all tries of a call may take.
+const CALL_TIMEOUT: Duration = Duration::from_secs(300);
+const REDIAL_PAUSE: Duration = Duration::from_millis(200);
+
+pub(super) struct Line {
+    cluster: Arc<ClusterFile>,
+    /// The connection, and the account that it is signed in to.
+    open: Option<(Probe, Option<AccountId>)>,
+}
+
+/// An account, and the key of one of its devices.
+pub(super) type Caller<'a> = Option<(AccountId, &'a SigningKey)>;
+
+impl Line {
+    pub fn new(cluster: Arc<ClusterFile>) -> Self {
+        Self { cluster, open: None }
+    }
+
+    /// Makes a call that is safe to repeat: as `caller`, or with `None` as anyone. A denial is an error.
+    pub async fn call(&mut self, caller: Caller<'_>, request: Request) -> Result<Answer> {
+        let tries = async {
+            loop {
+                let tried = timeout(TRY_TIMEOUT, self.try_call(caller, request.clone())).await;
+                match tried.unwrap_or(Err(Failure::Unknown)) {
+                    Ok(answer) => return Ok(answer),
+                    Err(Failure::Denied(denial)) => bail!(denial),
+                    Err(Failure::Unavailable { why, retry_ms }) => {
+                        tracing::debug!(%why, retry_ms, "a call is retried");
+                        sleep(Duration::from_millis(retry_ms.into())).await;
+                    }
+                    Err(Failure::Unknown) => {
+                        self.open = None;
+                        sleep(REDIAL_PAUSE).await;
+                    }
+                }
+            }
+        };
+        let silent = || format!("the cluster did not take a call in {CALL_TIMEOUT:?}");
+        timeout(CALL_TIMEOUT, tries).await.with_context(silent)?
+    }
+
+    async fn try_call(&mut self, caller: Caller<'_>, request: Request) -> Result<Answer, Failure> {
+        let (probe, signed_in) = match &mut self.open {
+            Some(open) => open,
+            closed => {
+                let node = self.cluster.nodes.choose(&mut rand::rng()).ok_or(Failure::Unknown)?;
+                let probe = Probe::connect(&self.cluster, &node.addr).await;
+                closed.insert((probe.map_err(|_| Failure::Unknown)?, None))
+            }
+        };
+        if let Some((account, key)) = caller.filter(|(account, _)| *signed_in != Some(*account)) {
+            *signed_in = None;
+            probe.sign_in(account, key).await?;
+            *signed_in = Some(account);
+        }
+        probe.call(request).await
+    }
+}

@@ -1,0 +1,282 @@
+//! A gateway's one answer to overload: what starts now, what waits, and what is refused.
+//!
+//! 1. The *window* is as much work as has lately ended in [`PERIOD_MS`]. By Little's law, that is
+//!    about how long work then waits.
+//! 2. Live work never queues. Once the window is full, the [`Door`] refuses messages unchecked.
+//! 3. Other work queues by [`Class`]. It starts in that order while the window is under half full,
+//!    and past that each class keeps a small share. A queue that has stood too long takes no more.
+//! 4. History also has a budget of bytes, which shrinks while messages are slow to be saved.
+
+mod door;
+mod readers;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+
+pub use door::{Door, Visit};
+pub(crate) use readers::Reader;
+use readers::Readers;
+
+use crate::ConnId;
+
+/// How often the window and the budget are set. Devices start to doubt a node after four of these.
+const PERIOD_MS: u64 = 250;
+/// The least window: at first enough for a burst or a failover, and less while a queue stands.
+const FIRST_FLOOR: usize = 2_048;
+const LAST_FLOOR: usize = 256;
+/// Each class may always have the window, divided by this, open.
+const SHARES: usize = 32;
+/// Work that has queued for this long is refused. A device drops its link after 30 s.
+const OVERDUE_MS: u64 = 10_000;
+/// The budget is enough to keep one device reading at full speed, and never so little as to stop it.
+const MOST_BYTES: usize = 4 << 20;
+const LEAST_BYTES: usize = 256 << 10;
+/// History may double the time that a message takes to be saved, and add this.
+const SLACK_MS: u64 = 20;
+/// With fewer messages in a period, there is no one to yield to.
+const FEW_MESSAGES: u64 = 2;
+/// The best time creeps up by this each period, since the network may have changed.
+const CREEP_US: u64 = 125;
+
+/// Kinds of work, most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Class {
+    Live,
+    /// A send may be waiting for it.
+    SignIn,
+    /// The second step of "what moved", so that work once begun is finished, and then its first.
+    Heads,
+    Shards,
+    /// A page for a reader that has had little, and for any other.
+    Read,
+    Bulk,
+}
+
+const CLASSES: [Class; 6] =
+    [Class::Live, Class::SignIn, Class::Heads, Class::Shards, Class::Read, Class::Bulk];
+
+/// Open work, to be given back to [`Scheduler::ended`].
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Permit {
+    class: Class,
+    reader: Option<Reader>,
+    pub began_ms: u64,
+}
+
+/// What open work came to.
+pub(crate) enum Yield {
+    Saved,
+    Page(usize),
+    Other,
+}
+
+#[derive(Debug)]
+struct Queue<T> {
+    /// Each with when it came.
+    waiting: VecDeque<(u64, Option<Reader>, T)>,
+    open: usize,
+    /// The mean of about the last 16 pages.
+    usual_bytes: usize,
+}
+
+/// What has happened since the window was last set.
+#[derive(Debug, Default)]
+struct Period {
+    began_ms: u64,
+    ended: usize,
+    least_open: usize,
+    saved: u64,
+    saving_ms: u64,
+}
+
+/// `T` is a piece of work.
+#[derive(Debug)]
+pub(crate) struct Scheduler<T> {
+    queues: [Queue<T>; CLASSES.len()],
+    readers: Readers<T>,
+    most_open: usize,
+    period: Period,
+    window: usize,
+    floor: usize,
+    budget_bytes: usize,
+    /// The least that saving a message has taken, as the mean of a period.
+    best_us: u64,
+    /// With a budget of less than a page, bulk work rests between pages.
+    rest_until_ms: u64,
+}
+
+impl<T> Scheduler<T> {
+    pub fn new(most_open: usize) -> Self {
+        Self {
+            queues: CLASSES.map(|_| Queue { waiting: VecDeque::new(), open: 0, usual_bytes: 0 }),
+            readers: Readers::new(),
+            most_open,
+            period: Period::default(),
+            window: FIRST_FLOOR.min(most_open),
+            floor: FIRST_FLOOR,
+            budget_bytes: MOST_BYTES,
+            best_us: u64::MAX,
+            rest_until_ms: 0,
+        }
+    }
+
+    pub fn open(&self) -> usize {
+        self.queues.iter().map(|queue| queue.open).sum()
+    }
+
+    pub fn waiting(&self) -> usize {
+        self.queues.iter().map(|queue| queue.waiting.len()).sum::<usize>() + self.readers.held()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.open() >= self.window
+    }
+
+    /// Whether to take a new call that begins with work of this class.
+    pub fn admits(&self, class: Class, now_ms: u64) -> bool {
+        let patience_ms = match class {
+            // Messages that got past the door have been paid for, and refusing one would void the
+            // rest of its chain.
+            Class::Live => return self.open() < self.most_open.min(2 * self.window),
+            Class::Heads | Class::Shards => 500,
+            Class::SignIn | Class::Read | Class::Bulk => 2_000,
+        };
+        // A call that is admitted as `Shards` goes on as `Heads`.
+        let next = if class == Class::Shards { Class::Heads } else { class };
+        // Reads are counted apart, so that a flood of them keeps no one from signing in.
+        let [_, sign_ins, heads, shards, ..] = self.queues.each_ref().map(|it| it.waiting.len());
+        let waiting = match class {
+            Class::Read | Class::Bulk => self.waiting(),
+            _ => sign_ins + heads + shards,
+        };
+        self.stood_ms(class, now_ms).max(self.stood_ms(next, now_ms)) < patience_ms
+            && waiting < 4 * self.most_open
+    }
+
+    fn stood_ms(&self, class: Class, now_ms: u64) -> u64 {
+        self.queues[class as usize].waiting.front().map_or(0, |(came_ms, ..)| now_ms - came_ms)
+    }
+
+    /// Queues work, which [`Scheduler::next`] gives back when it may start.
+    pub fn join(&mut self, class: Class, now_ms: u64, work: T) {
+        self.queues[class as usize].waiting.push_back((now_ms, None, work));
+    }
+
+    /// The same for a page, whose class depends on its reader. False if it is refused.
+    pub fn join_read(&mut self, reader: Reader, now_ms: u64, work: T) -> bool {
+        let is_admitted = self.admits(self.readers.class(reader), now_ms);
+        if is_admitted {
+            self.readers.hold(reader, now_ms, work);
+            self.release(reader, now_ms);
+        }
+        is_admitted
+    }
+
+    fn release(&mut self, reader: Reader, now_ms: u64) {
+        let is_bulk_moving = self.stood_ms(Class::Bulk, now_ms) < SLACK_MS;
+        while let Some((class, work)) = self.readers.release(reader, is_bulk_moving) {
+            self.queues[class as usize].waiting.push_back((now_ms, Some(reader), work));
+        }
+    }
+
+    /// Nobody is left to answer on this connection, so its reads need not start.
+    pub fn forget(&mut self, conn: ConnId) {
+        self.readers.forget(conn);
+    }
+
+    /// The next work that may start.
+    pub fn next(&mut self, now_ms: u64) -> Option<(Permit, T)> {
+        loop {
+            let class = CLASSES.into_iter().find(|class| self.may_start(*class, now_ms))?;
+            let queue = &mut self.queues[class as usize];
+            let (_, reader, work) = queue.waiting.pop_front()?;
+            if reader.is_none_or(|reader| self.readers.knows(reader)) {
+                queue.open += 1;
+                return Some((Permit { class, reader, began_ms: now_ms }, work));
+            }
+        }
+    }
+
+    fn may_start(&self, class: Class, now_ms: u64) -> bool {
+        let Queue { waiting, open, usual_bytes } = &self.queues[class as usize];
+        let budget_bytes = match class {
+            Class::Live => return !waiting.is_empty(),
+            Class::Bulk if now_ms < self.rest_until_ms => 0,
+            Class::Bulk => self.budget_bytes,
+            _ => MOST_BYTES,
+        };
+        !waiting.is_empty()
+            && open * usual_bytes < budget_bytes
+            && (self.open() < self.window / 2 || *open < self.window.div_ceil(SHARES))
+    }
+
+    /// Takes out work that has queued for too long, if there is any.
+    pub fn next_overdue(&mut self, now_ms: u64) -> Option<T> {
+        let class =
+            CLASSES.into_iter().find(|class| self.stood_ms(*class, now_ms) >= OVERDUE_MS)?;
+        let (_, reader, work) = self.queues[class as usize].waiting.pop_front()?;
+        reader.into_iter().for_each(|reader| self.note_read(reader, now_ms, 0));
+        Some(work)
+    }
+
+    pub fn ended(&mut self, permit: Permit, now_ms: u64, yielded: Yield) {
+        let (queue, took_ms) = (&mut self.queues[permit.class as usize], now_ms - permit.began_ms);
+        queue.open -= 1;
+        self.period.ended += 1;
+        let mut bytes = 0;
+        match yielded {
+            Yield::Saved => {
+                self.period.saved += 1;
+                self.period.saving_ms += took_ms;
+            }
+            Yield::Page(page_bytes) => {
+                bytes = page_bytes;
+                queue.usual_bytes = (queue.usual_bytes * 15 + bytes) / 16;
+                let excess = bytes.saturating_sub(self.budget_bytes);
+                let rest_ms = took_ms * excess as u64 / self.budget_bytes as u64;
+                self.rest_until_ms =
+                    (self.rest_until_ms.max(now_ms) + rest_ms).min(now_ms + PERIOD_MS);
+            }
+            Yield::Other => {}
+        }
+        permit.reader.into_iter().for_each(|reader| self.note_read(reader, now_ms, bytes));
+    }
+
+    fn note_read(&mut self, reader: Reader, now_ms: u64, bytes: usize) {
+        self.readers.note_ended(reader, now_ms, bytes);
+        self.release(reader, now_ms);
+    }
+
+    /// Sets the window and the budget, once a period has passed.
+    pub fn advance(&mut self, now_ms: u64) {
+        let open = self.open();
+        self.period.least_open = self.period.least_open.min(open);
+        let passed_ms = now_ms.saturating_sub(self.period.began_ms);
+        if passed_ms < PERIOD_MS {
+            return;
+        }
+        let next = Period { began_ms: now_ms, least_open: open, ..Period::default() };
+        let Period { ended, least_open, saved, saving_ms, .. } =
+            std::mem::replace(&mut self.period, next);
+
+        let ended = (ended as u64 * PERIOD_MS / passed_ms) as usize;
+        let floor = if least_open > ended { self.floor * 3 / 4 } else { self.floor * 9 / 8 };
+        self.floor = floor.clamp(LAST_FLOOR, FIRST_FLOOR);
+        self.window = ended.max(self.floor).min(self.most_open);
+
+        // No node knows whether a link, a disk or a CPU runs out first, so it watches the result,
+        // as LEDBAT does.
+        let mut bytes = self.budget_bytes / 8 * 9;
+        if saved >= FEW_MESSAGES {
+            let mean_us = saving_ms * 1_000 / saved;
+            self.best_us = self.best_us.saturating_add(CREEP_US).min(mean_us);
+            let target_us = 2 * self.best_us + SLACK_MS * 1_000;
+            if mean_us > target_us {
+                bytes = (self.budget_bytes as u64 * target_us / (2 * mean_us)) as usize;
+            }
+        }
+        self.budget_bytes = bytes.clamp(LEAST_BYTES, MOST_BYTES);
+        self.readers.sweep(now_ms);
+    }
+}

@@ -1,0 +1,191 @@
+use super::*;
+
+const SLEEPER: Reader = Reader { conn: 1, is_short: false };
+const OTHER: Reader = Reader { conn: 2, is_short: false };
+const LARGE: usize = 600_000;
+
+type Tested = Scheduler<()>;
+
+fn start_all(it: &mut Tested, now_ms: u64) -> Vec<Permit> {
+    std::iter::from_fn(|| it.next(now_ms)).map(|(permit, ())| permit).collect()
+}
+
+fn start(it: &mut Tested, class: Class, count: usize, now_ms: u64) -> Vec<Permit> {
+    (0..count).for_each(|_| it.join(class, now_ms, ()));
+    start_all(it, now_ms)
+}
+
+fn read(it: &mut Tested, reader: Reader, count: usize, now_ms: u64) -> usize {
+    (0..count).filter(|_| it.join_read(reader, now_ms, ())).count()
+}
+
+/// Lets periods pass. In each, this many messages are saved, and take this long.
+fn save(it: &mut Tested, periods: u64, messages: usize, took_ms: u64) {
+    for _ in 0..periods {
+        let now_ms = it.period.began_ms;
+        for permit in start(it, Class::Live, messages, now_ms) {
+            it.ended(permit, now_ms + took_ms, Yield::Saved);
+        }
+        it.advance(now_ms + PERIOD_MS);
+    }
+}
+
+/// The sleeper has had 200 pages of this size, and has asked for 800 more.
+fn busy(bytes: usize) -> (Tested, Vec<Permit>) {
+    let mut it = Tested::new(20_000);
+    assert_eq!(read(&mut it, SLEEPER, 1_000, 0), 1_000);
+    for _ in 0..200 {
+        let (permit, ()) = it.next(0).unwrap();
+        it.ended(permit, 0, Yield::Page(bytes));
+    }
+    let open = start_all(&mut it, 0);
+    (it, open)
+}
+
+#[test]
+fn the_window_follows_the_rate_between_a_floor_and_the_limit() {
+    let mut it = Tested::new(20_000);
+    let windows = [10_000, 30_000, 10].map(|messages| {
+        save(&mut it, 1, messages, 5);
+        it.window
+    });
+    assert_eq!(windows, [10_000, 20_000, FIRST_FLOOR]);
+}
+
+#[test]
+fn the_floor_outlasts_a_failover_but_not_a_standing_queue() {
+    let mut it = Tested::new(20_000);
+    let stuck = start(&mut it, Class::Live, 900, 0);
+    save(&mut it, 3, 300, 5);
+    assert!(!it.is_full());
+    save(&mut it, 9, 300, 5);
+    assert!(it.window == 300 && it.is_full() && !it.admits(Class::Live, 3_000));
+    stuck.into_iter().for_each(|permit| it.ended(permit, 3_000, Yield::Other));
+    save(&mut it, 28, 300, 5);
+    assert_eq!(it.window, FIRST_FLOOR);
+}
+
+#[test]
+fn a_crowd_leaves_half_the_window_to_messages_and_a_flood_starves_no_class() {
+    let mut it = Tested::new(64);
+    (0..100).for_each(|_| it.join(Class::Shards, 0, ()));
+    let started = start(&mut it, Class::SignIn, 100, 0);
+    let count = |class| started.iter().filter(|permit| permit.class == class).count();
+    assert_eq!([Class::SignIn, Class::Shards].map(count), [32, 2]);
+    assert_eq!(start(&mut it, Class::Live, 500, 0).len(), 500);
+    assert_eq!(start(&mut it, Class::Heads, 100, 0).len(), 2);
+}
+
+#[test]
+fn a_queue_that_stands_takes_no_more_and_is_emptied_in_the_end() {
+    let mut it = Tested::new(64);
+    it.join(Class::Heads, 100, ());
+    assert_eq!([599, 600].map(|now_ms| it.admits(Class::Shards, now_ms)), [true, false]);
+    assert!(it.admits(Class::SignIn, 9_000));
+    assert_eq!([10_099, 10_100].map(|now_ms| it.next_overdue(now_ms)), [None, Some(())]);
+    assert!(it.admits(Class::Shards, 10_100));
+    assert_eq!(read(&mut it, OTHER, 1_000, 10_100), 4 * 64);
+}
+
+#[test]
+fn few_large_pages_are_open_at_once_and_many_small_ones() {
+    let open_after = |bytes| {
+        let (mut it, open) = busy(bytes);
+        (open.len(), [1_999, 2_000].map(|now_ms| read(&mut it, SLEEPER, 1, now_ms)))
+    };
+    assert_eq!(open_after(LARGE), (7, [1, 0]));
+    assert_eq!(open_after(2_000), (800, [1, 1]));
+}
+
+#[test]
+fn a_reader_passes_a_standing_queue_for_as_long_as_its_pages_are_small() {
+    let (mut it, _) = busy(LARGE);
+    assert_eq!(read(&mut it, OTHER, 20, 3_000), 20);
+    let mut let_through = |bytes| {
+        let open = start_all(&mut it, 3_000);
+        assert!(open.iter().all(|permit| permit.reader == Some(OTHER)));
+        open.iter().for_each(|permit| it.ended(*permit, 3_000, Yield::Page(bytes)));
+        open.len()
+    };
+    assert_eq!([900, 900, LARGE, 900].map(&mut let_through), [1, 2, 4, 0]);
+}
+
+#[test]
+fn a_device_that_is_catching_up_gets_its_key_records_at_once() {
+    let (mut it, _) = busy(LARGE);
+    assert_eq!(read(&mut it, Reader { is_short: true, ..SLEEPER }, 1, 3_000), 1);
+    assert_eq!(start_all(&mut it, 3_000).len(), 1);
+}
+
+#[test]
+fn history_yields_only_while_messages_are_slower_than_they_can_be() {
+    let mut it = Tested::new(20_000);
+    let mut budget_after = |secs: u64, messages, took_ms| {
+        save(&mut it, secs * 4, messages, took_ms);
+        it.budget_bytes
+    };
+    assert_eq!(budget_after(5, 50, 80), MOST_BYTES, "distance is no delay");
+    assert_eq!(budget_after(1, 50, 240), LEAST_BYTES);
+    assert_eq!(budget_after(7, 50, 90), MOST_BYTES);
+    assert_eq!(budget_after(2, 50, 240), LEAST_BYTES);
+    assert_eq!(budget_after(7, 0, 0), MOST_BYTES, "no one is held up");
+    assert_eq!(budget_after(120, 50, 240), MOST_BYTES, "this is the new normal");
+}
+
+#[test]
+fn the_least_budget_spaces_pages_out_but_never_stops_them() {
+    let (mut it, open) = busy(LARGE);
+    it.budget_bytes = LEAST_BYTES;
+    open.into_iter().for_each(|permit| it.ended(permit, 2_000, Yield::Page(LARGE)));
+    assert_eq!([2_249, 2_250].map(|now_ms| start_all(&mut it, now_ms).len()), [0, 1]);
+}
+
+#[test]
+fn reads_leave_nothing_behind_whether_they_end_expire_or_lose_their_device() {
+    let (mut it, open) = busy(LARGE);
+    assert_eq!(read(&mut it, OTHER, 3, 100), 3);
+    it.forget(SLEEPER.conn);
+    open.into_iter().for_each(|permit| it.ended(permit, 100, Yield::Other));
+    let first = start_all(&mut it, 100);
+    it.advance(9_000);
+    assert_eq!((first.len(), it.waiting(), it.readers.knows(OTHER)), (1, 2, true));
+    it.ended(first[0], 9_000, Yield::Page(10));
+    assert_eq!(std::iter::from_fn(|| it.next_overdue(19_000)).count(), 2);
+    it.advance(24_000);
+    assert_eq!((it.open(), it.waiting(), it.readers.knows(OTHER)), (0, 0, false));
+}
+
+#[test]
+fn the_door_serves_a_burst_and_refuses_a_standing_queue() {
+    let mut door = Door::default();
+    let mut refuses =
+        |now_ms, waited_ms| door.visit(now_ms, waited_ms, false).put_off_message().is_some();
+    assert!(!refuses(1_000, 900) && !refuses(1_200, 150) && !refuses(1_210, 50));
+    assert!(!refuses(2_000, 150) && refuses(2_250, 150));
+    assert!(!refuses(2_260, 90) && refuses(2_270, 110));
+    assert!(!refuses(3_000, 1) && !refuses(4_000, 150));
+}
+
+#[test]
+fn a_refused_device_waits_for_those_that_were_refused_before_it() {
+    let mut door = Door::default();
+    let last_wait_ms = |(now_ms, devices)| {
+        (0..devices).fold(None, |_, _| door.visit(now_ms, 0, true).put_off_message())
+    };
+    let waits = [(0, 1), (0, 500), (0, 9_000), (3_000, 1), (9_000, 1)].map(last_wait_ms);
+    assert_eq!(waits, [250, 1_250, 4_000, 1_002, 250].map(Some));
+}
+
+#[test]
+fn catching_up_slows_to_a_trickle_only_while_an_overload_lasts() {
+    let mut door = Door::default();
+    let admitted_in_second = |(second, is_full): (u64, bool)| {
+        let admits = |step: &u64| {
+            let mut visit = door.visit(second * 1_000 + step * 10, 0, is_full);
+            visit.put_off_message();
+            visit.put_off_catch_up().is_none()
+        };
+        (0..100).filter(admits).count()
+    };
+    assert_eq!([(0, true), (1, true), (3, false)].map(admitted_in_second), [100, 5, 100]);
+}

@@ -1,0 +1,121 @@
+//! What a backup's folder holds: copies of the shards, how far their logs go, and a cut.
+
+use std::collections::BTreeSet;
+
+use lanternpost_replica::{Entries, Position, ShardId};
+use lanternpost_wire::LogHash;
+use serde::{Deserialize, Serialize};
+
+use super::{Cut, Pin, hash_commands};
+
+/// What a backup's folder holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Catalog {
+    /// Drawn when the folder was made.
+    pub folder: u64,
+    /// The era of the cluster.
+    pub era: u64,
+    /// How many copies have been begun.
+    pub copies: u64,
+    /// For each shard, the copies whose logs are being fetched, oldest first. It has two while a
+    /// fresh copy is on its way into a cut.
+    pub heads: Vec<Vec<Head>>,
+    /// The size of all commands ever added to the log.
+    log_bytes: u64,
+    /// What a restore would give.
+    pub cut: Option<Cut>,
+}
+
+/// A copy of one shard, and its log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    /// The copy's number.
+    pub copy: u64,
+    /// Its size, once it is whole.
+    pub(super) bytes: Option<u64>,
+    /// [`Catalog::log_bytes`] when it began.
+    began_at_bytes: u64,
+    pub(super) from: Position,
+    pub(super) last: Position,
+    /// The running hash of the commands up to `last`.
+    pub(super) hash: LogHash,
+    /// The last entry at which a replica had the same hash. What follows may be of another log.
+    pub(super) checked: u64,
+}
+
+/// How much is logged after a copy before a fresh one is due. A fresh copy adds only what is new, and
+/// frees the log, which every node of a restore must read whole.
+#[derive(Clone, Copy, Debug)]
+pub struct LogLimit {
+    /// The log may grow to this size, however small the copies are.
+    pub least_bytes: u64,
+    /// It may grow to the size of all copies, divided by this.
+    pub part_of_copies: u64,
+}
+
+impl Default for LogLimit {
+    fn default() -> Self {
+        Self { least_bytes: 256 << 20, part_of_copies: 64 }
+    }
+}
+
+impl Catalog {
+    /// An empty folder's.
+    pub fn new(folder: u64, era: u64, shards: u16) -> Self {
+        let heads = vec![Vec::new(); shards.into()];
+        Self { folder, era, copies: 0, heads, log_bytes: 0, cut: None }
+    }
+
+    /// How many shards have a whole copy.
+    pub fn copied(&self) -> usize {
+        self.heads.iter().filter(|heads| heads.iter().any(|head| head.bytes.is_some())).count()
+    }
+
+    /// The numbers of the copies that are still needed.
+    pub fn needed(&self) -> BTreeSet<u64> {
+        let points = self.cut.iter().flat_map(|cut| &cut.points).map(|point| point.copy);
+        self.heads.iter().flatten().map(|head| head.copy).chain(points).collect()
+    }
+
+    pub(super) fn head(&mut self, shard: ShardId, copy: u64) -> Option<&mut Head> {
+        self.heads.get_mut(usize::from(shard))?.iter_mut().find(|head| head.copy == copy)
+    }
+
+    pub(super) fn begin(&mut self, shard: ShardId, copy: u64, Pin { at, hash }: Pin) {
+        let (bytes, began_at_bytes, checked) = (None, self.log_bytes, at.index);
+        let head = Head { copy, bytes, began_at_bytes, from: at, last: at, hash, checked };
+        self.heads[usize::from(shard)].push(head);
+    }
+
+    /// Adds `entries` to a copy's log, if they are its next, and says so.
+    pub(super) fn extend(&mut self, shard: ShardId, copy: u64, entries: &Entries) -> bool {
+        let Some(head) = self.head(shard, copy).filter(|head| head.last == entries.after) else {
+            return false;
+        };
+        (head.last, head.hash) = (entries.last, hash_commands(head.hash, &entries.commands));
+        self.log_bytes += entries.commands.iter().map(|it| it.len() as u64).sum::<u64>();
+        true
+    }
+
+    /// Keeps `cut`, and gives up the copies that are older than its own.
+    pub(super) fn set_cut(&mut self, cut: Cut) {
+        for (heads, point) in self.heads.iter_mut().zip(&cut.points) {
+            heads.retain(|head| head.copy >= point.copy);
+        }
+        self.cut = Some(cut);
+    }
+
+    /// The shards that are due a fresh copy, oldest first.
+    pub(super) fn outgrown(&self, limit: LogLimit) -> Vec<ShardId> {
+        let copied: Option<u64> = self.heads.iter().map(|heads| heads.first()?.bytes).sum();
+        let Some(most_bytes) = copied.map(|it| limit.least_bytes.max(it / limit.part_of_copies))
+        else {
+            return Vec::new();
+        };
+        let due = (0..).zip(&self.heads).filter_map(|(shard, heads)| match heads[..] {
+            [head] if self.log_bytes - head.began_at_bytes > most_bytes => Some((head.copy, shard)),
+            _ => None,
+        });
+        due.collect::<BTreeSet<_>>().into_iter().map(|(_, shard)| shard).collect()
+    }
+}

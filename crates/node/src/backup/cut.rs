@@ -1,0 +1,94 @@
+//! A cut through a backup's logs, and the replay of those logs up to it.
+
+use bytes::Bytes;
+use lanternpost_replica::{DiskError, Entries, Position, Restore, ShardId};
+use lanternpost_store::{Mend, Placed, Shard};
+use serde::{Deserialize, Serialize};
+
+/// Part of one shard's log, as a backup keeps it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stretch {
+    /// The shard.
+    pub shard: ShardId,
+    /// The number of the copy whose log it continues.
+    pub copy: u64,
+    /// The entries.
+    pub entries: Entries,
+}
+
+/// A state of the whole cluster that can be restored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    /// One for each shard.
+    pub points: Vec<Point>,
+    /// The shards that had no leader, so that their last entries may be missing.
+    pub behind: Vec<ShardId>,
+}
+
+/// Where a cut passes through one shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Point {
+    /// The number of the copy to start from.
+    pub copy: u64,
+    /// The last entry that the copy reflects.
+    pub from: Position,
+    /// The last entry to apply.
+    pub until: u64,
+    /// The same in the latest cut in which no shard was behind.
+    pub whole_until: u64,
+}
+
+impl Cut {
+    /// Applies `log` up to this cut, on top of the copies that `restore` has loaded, and finishes.
+    pub fn replay(
+        &self,
+        log: impl Iterator<Item = Result<Stretch, DiskError>>,
+        mut restore: Restore<Shard>,
+    ) -> Result<(), DiskError> {
+        let shards = self.points.len() as u16;
+        let mut causes: Vec<(ShardId, Bytes)> = Vec::new();
+        self.walk(log, |Stretch { shard, entries, .. }, point| {
+            for command in entries.commands {
+                if entries.last.index > point.whole_until {
+                    let mend = Mend::of(&command, &self.behind);
+                    let lost =
+                        mend.causes.iter().filter(|it| self.behind.contains(&it.shard(shards)));
+                    causes.extend(lost.map(|cause| (cause.shard(shards), cause.encode())));
+                    if mend.is_dropped {
+                        // An empty command is denied, and takes up the index.
+                        restore.apply(shard, &Bytes::new())?;
+                        continue;
+                    }
+                }
+                restore.apply(shard, &command)?;
+            }
+            Ok(())
+        })?;
+        causes.iter().try_for_each(|(shard, cause)| restore.apply(*shard, cause))?;
+        restore.finish()
+    }
+
+    /// Visits the stretches that belong to this cut, and fails unless they reach it with no gap.
+    pub fn walk(
+        &self,
+        log: impl Iterator<Item = Result<Stretch, DiskError>>,
+        mut visit: impl FnMut(Stretch, &Point) -> Result<(), DiskError>,
+    ) -> Result<(), DiskError> {
+        let gap = |shard| DiskError::Damaged(format!("part of shard {shard}'s log is missing"));
+        let mut reached: Vec<_> = self.points.iter().map(|point| point.from).collect();
+        for stretch in log {
+            let stretch = stretch?;
+            let shard = usize::from(stretch.shard);
+            let Some(point) = self.points.get(shard) else { return Err(gap(shard)) };
+            if stretch.copy == point.copy && stretch.entries.last.index <= point.until {
+                if stretch.entries.after != reached[shard] {
+                    return Err(gap(shard));
+                }
+                reached[shard] = stretch.entries.last;
+                visit(stretch, point)?;
+            }
+        }
+        let short = self.points.iter().zip(reached).position(|(point, at)| at.index != point.until);
+        short.map_or(Ok(()), |shard| Err(gap(shard)))
+    }
+}

@@ -1,0 +1,493 @@
+//! The program that takes a backup, without its sockets, files or clock.
+//!
+//! A shard is copied from any replica, at any moment. Its log is fetched from the copy's last
+//! entry on, even while the copy streams. A shard is copied again if no replica has that log, if
+//! its leader has another log, or if the log has outgrown its limit.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use lanternpost_replica::{NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Answer, Ask, Catalog, Commit, Cut, Fetch, Fetched, Head, LogLimit, Marker, Note, Pin, Point,
+    Reader, Stretch, Want,
+};
+
+/// The gap between the starts of two rounds.
+const ROUND_MS: u64 = 200;
+/// A round waits for a node three times as long as half the nodes took, within these bounds.
+const LEAST_PATIENCE_MS: u64 = 300;
+const MOST_PATIENCE_MS: u64 = 2_000;
+/// How long a shard's log must be out of reach before the shard is copied again.
+const STRANDED_MS: u64 = 1_000;
+/// How long cuts wait for a shard to find a leader, before they go on without it.
+const FAILOVER_MS: u64 = 700;
+
+/// How long a backup goes on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Goal {
+    /// Until it has one cut in which no shard is behind.
+    Once,
+    /// For good.
+    Follow,
+}
+
+/// Something for a follower's driver to do, in order.
+#[derive(Debug)]
+pub enum Action {
+    /// Ask a node, and call [`Follower::answered`] or [`Follower::unanswered`].
+    Ask(NodeId, Ask),
+    /// Have a node export a shard, and store that as the numbered copy. Call [`Follower::pinned`] once
+    /// it has begun, and [`Follower::copy_ended`] once it is on disk or has failed.
+    Copy {
+        /// The node.
+        node: NodeId,
+        /// The shard.
+        shard: ShardId,
+        /// The copy's number.
+        copy: u64,
+    },
+    /// Add this to the log.
+    Append(Stretch),
+    /// Make the log durable, and then the catalog, before asking for the next action.
+    Save {
+        /// What the folder then holds.
+        catalog: Catalog,
+        /// Whether its cut is of this round.
+        is_current: bool,
+    },
+    /// The shard has lost entries that the folder has, and will be copied again. Keep the cut that
+    /// was last saved apart from those to come, since nothing else may have them.
+    Forked(ShardId),
+    /// The goal is reached. With [`Goal::Follow`], removals wait for the backup from now on.
+    Ready,
+    /// The cluster has been restored since the folder was begun, so the folder can't be extended.
+    Outdated,
+}
+
+/// Takes a backup. Call [`Follower::next_action`] until it has none, after every other call.
+pub struct Follower {
+    run: u64,
+    goal: Goal,
+    log_limit: LogLimit,
+    catalog: Catalog,
+    /// What was last saved.
+    on_disk: Catalog,
+    nodes: BTreeMap<NodeId, String>,
+    nodes_version: u64,
+    /// Nodes that owe an answer, perhaps to an earlier round.
+    busy: BTreeSet<NodeId>,
+    /// The shard and the number of the copy that each node is sending.
+    copying: BTreeMap<NodeId, (ShardId, u64)>,
+    /// Copies, each with a replica whose log doesn't go on from its head.
+    lacking: BTreeSet<(u64, NodeId)>,
+    /// Copies whose shards have a leader but no other replica to ask, and since when.
+    stranded: BTreeMap<u64, u64>,
+    round: Round,
+    saved: Option<(u64, Vec<ShardId>)>,
+    /// When the last round began that found a leader for every shard.
+    whole_ms: Option<u64>,
+    leaderless: Vec<ShardId>,
+    is_ready: bool,
+    actions: VecDeque<Action>,
+}
+
+#[derive(Default)]
+struct Round {
+    number: u64,
+    began_ms: u64,
+    follows: bool,
+    phase: Phase,
+    /// When the phase began, and when it ends at the latest.
+    phase_ms: u64,
+    deadline_ms: u64,
+    /// How many nodes were asked in this phase, and which have yet to answer.
+    asked: usize,
+    awaited: BTreeSet<NodeId>,
+    notes: BTreeMap<NodeId, Vec<Commit>>,
+    /// The nodes that still had their notes once all notes were in.
+    steady: BTreeSet<NodeId>,
+    /// Copies pinned since it began, which may be past its cut.
+    pinned: BTreeSet<u64>,
+    has_grown: bool,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Phase {
+    #[default]
+    Resting,
+    Marking,
+    Fetching,
+}
+
+type Replicas<'a> = Vec<(NodeId, &'a Commit)>;
+
+impl Follower {
+    /// Goes on from what a folder holds. `run` must be new. The nodes name any others.
+    pub fn new(
+        run: u64,
+        goal: Goal,
+        mut catalog: Catalog,
+        nodes: BTreeMap<NodeId, String>,
+    ) -> Self {
+        let on_disk = catalog.clone();
+        catalog.heads.iter_mut().for_each(|heads| heads.retain(|head| head.bytes.is_some()));
+        Self {
+            run,
+            goal,
+            log_limit: LogLimit::default(),
+            catalog,
+            on_disk,
+            nodes,
+            nodes_version: 0,
+            busy: BTreeSet::new(),
+            copying: BTreeMap::new(),
+            lacking: BTreeSet::new(),
+            stranded: BTreeMap::new(),
+            round: Round::default(),
+            saved: None,
+            whole_ms: None,
+            leaderless: Vec::new(),
+            is_ready: false,
+            actions: VecDeque::new(),
+        }
+    }
+
+    /// Changes the size to which the log may grow.
+    pub fn limit_log(&mut self, limit: LogLimit) {
+        self.log_limit = limit;
+    }
+
+    /// What to pass to [`Node::export`](crate::Node::export).
+    pub fn reader(&self) -> Reader {
+        Reader { folder: self.catalog.folder, goal: self.goal }
+    }
+
+    /// A node's address.
+    pub fn address(&self, node: NodeId) -> Option<&str> {
+        self.nodes.get(&node).map(String::as_str)
+    }
+
+    /// The shards for which the last round found no leader with a majority in reach.
+    pub fn leaderless(&self) -> &[ShardId] {
+        &self.leaderless
+    }
+
+    /// When [`Follower::next_action`] is due if nothing else happens.
+    pub fn wake_at_ms(&self) -> u64 {
+        self.round.deadline_ms
+    }
+
+    /// The next thing to do. `now_ms` is on any clock that never goes back.
+    pub fn next_action(&mut self, now_ms: u64) -> Option<Action> {
+        let round = &mut self.round;
+        if round.phase != Phase::Resting && round.awaited.len() * 2 <= round.asked {
+            let patience_ms = LEAST_PATIENCE_MS.max(3 * (now_ms - round.phase_ms));
+            let end_ms =
+                if round.awaited.is_empty() { now_ms } else { round.phase_ms + patience_ms };
+            round.deadline_ms = round.deadline_ms.min(end_ms);
+        }
+        if self.actions.is_empty() && round.deadline_ms <= now_ms {
+            match round.phase {
+                Phase::Resting => self.mark(now_ms),
+                Phase::Marking => self.fetch(now_ms),
+                Phase::Fetching => self.end_round(now_ms),
+            }
+            return self.next_action(now_ms);
+        }
+        self.actions.pop_front()
+    }
+
+    /// Takes a node's answer.
+    pub fn answered(&mut self, node: NodeId, answer: Answer) {
+        let is_awaited = self.round.awaited.contains(&node);
+        self.unanswered(node);
+        match answer {
+            Answer::Marked(note) if is_awaited => self.take_note(node, note),
+            Answer::Marked(_) => {}
+            Answer::Fetched(fetched) => {
+                if is_awaited && fetched.kept_note && fetched.round == self.round.number {
+                    self.round.steady.insert(node);
+                }
+                self.take_entries(node, fetched);
+            }
+        }
+    }
+
+    /// No answer will come from the node.
+    pub fn unanswered(&mut self, node: NodeId) {
+        self.busy.remove(&node);
+        self.round.awaited.remove(&node);
+    }
+
+    /// The node's copy has begun.
+    pub fn pinned(&mut self, node: NodeId, pin: Pin) {
+        let Some(&(shard, copy)) = self.copying.get(&node) else { return };
+        self.catalog.begin(shard, copy, pin);
+        self.round.pinned.insert(copy);
+    }
+
+    /// The node's copy is on disk, with this size, or has failed.
+    pub fn copy_ended(&mut self, node: NodeId, bytes: Option<u64>) {
+        let Some((shard, copy)) = self.copying.remove(&node) else { return };
+        match self.catalog.head(shard, copy) {
+            Some(head) if bytes.is_some() => head.bytes = bytes,
+            _ => self.give_up(shard, copy),
+        }
+        if bytes.is_some() && self.round.phase == Phase::Resting {
+            self.round.deadline_ms = 0;
+        }
+    }
+
+    fn mark(&mut self, now_ms: u64) {
+        let has_all = self.catalog.copied() == self.catalog.heads.len();
+        let follows = self.goal == Goal::Follow && (has_all || self.catalog.cut.is_some());
+        let number = self.round.number + 1;
+        self.round = Round { number, began_ms: now_ms, follows, ..Round::default() };
+        let marker = Marker { run: self.run, round: number, follows, saved: self.saved.clone() };
+        let idle = self.nodes.keys().filter(|node| !self.busy.contains(node));
+        let asks = idle.map(|node| (*node, Ask::Mark(marker.clone()))).collect();
+        self.begin_phase(Phase::Marking, asks, now_ms);
+    }
+
+    fn begin_phase(&mut self, phase: Phase, asks: Vec<(NodeId, Ask)>, now_ms: u64) {
+        let round = &mut self.round;
+        (round.phase, round.phase_ms, round.deadline_ms) =
+            (phase, now_ms, now_ms + MOST_PATIENCE_MS);
+        round.awaited = asks.iter().map(|(node, _)| *node).collect();
+        round.asked = asks.len();
+        self.busy.extend(&round.awaited);
+        self.actions.extend(asks.into_iter().map(|(node, ask)| Action::Ask(node, ask)));
+    }
+
+    fn take_note(&mut self, node: NodeId, note: Note) {
+        let Some(cluster) = note.cluster else { return };
+        if cluster.era > self.catalog.era {
+            self.actions.push_back(Action::Outdated);
+        } else if (note.node, note.round, cluster.era)
+            == (node, self.round.number, self.catalog.era)
+        {
+            if cluster.version > self.nodes_version {
+                (self.nodes, self.nodes_version) =
+                    (cluster.nodes.into_iter().collect(), cluster.version);
+            }
+            self.round.notes.insert(node, note.commits);
+        }
+    }
+
+    fn fetch(&mut self, now_ms: u64) {
+        let notes = std::mem::take(&mut self.round.notes);
+        let mut wants: BTreeMap<_, _> = notes.keys().map(|node| (*node, Vec::new())).collect();
+        let shards = self.by_shard(&notes, |_| true);
+        for (shard, replicas) in (0..).zip(&shards) {
+            let heads = self.catalog.heads[usize::from(shard)].clone();
+            if heads.is_empty() {
+                self.begin_copy(shard, replicas);
+            }
+            for (node, want) in heads.iter().filter_map(|head| self.plan(shard, head, replicas)) {
+                wants.entry(node).or_default().push(want);
+            }
+        }
+        if self.goal == Goal::Follow {
+            for shard in self.catalog.outgrown(self.log_limit) {
+                self.begin_copy(shard, &shards[usize::from(shard)]);
+            }
+        }
+        self.round.notes = notes;
+        let (run, round, reader) = (self.run, self.round.number, self.reader());
+        // After a restart the log goes on from what was saved, so that is what the nodes must keep.
+        let has = self.catalog.heads.iter().zip(&self.on_disk.heads).map(|(heads, saved)| {
+            let saved =
+                |head: &Head| saved.iter().find(|it| it.copy == head.copy).map(|it| it.last);
+            heads.iter().map(|head| saved(head).unwrap_or(head.from).index).min()
+        });
+        let has: Vec<_> = has.collect();
+        let ask = |wants| Ask::Fetch(Fetch { run, round, reader, has: has.clone(), wants });
+        let asks = wants.into_iter().map(|(node, wants)| (node, ask(wants))).collect();
+        self.begin_phase(Phase::Fetching, asks, now_ms);
+    }
+
+    /// Whom to ask for a copy's log. It gives the copy up if none has that.
+    fn plan(&mut self, shard: ShardId, head: &Head, replicas: &Replicas) -> Option<(NodeId, Want)> {
+        let leader = leader(replicas).map(|commit| commit.index);
+        let until = leader.or(replicas.iter().map(|(_, commit)| commit.index).max())?;
+        if self.round.pinned.contains(&head.copy) || until <= head.last.index {
+            return None;
+        }
+        let sources = replicas.iter().filter(|(node, commit)| {
+            commit.index > head.last.index && !self.lacking.contains(&(head.copy, *node))
+        });
+        let Some((node, commit)) = sources.max_by_key(|(_, it)| (it.leads.is_some(), it.index))
+        else {
+            // The log has been trimmed.
+            let now_ms = self.round.began_ms;
+            if leader.is_some()
+                && now_ms >= *self.stranded.entry(head.copy).or_insert(now_ms) + STRANDED_MS
+            {
+                self.give_up(shard, head.copy);
+            }
+            return None;
+        };
+        let until = until.min(commit.index);
+        Some((*node, Want { shard, copy: head.copy, after: head.last, until }))
+    }
+
+    fn begin_copy(&mut self, shard: ShardId, replicas: &Replicas) {
+        let term = replicas.iter().map(|(_, commit)| commit.term).max();
+        let mut free = replicas.iter().filter(|(node, commit)| {
+            Some(commit.term) == term && commit.votes && !self.copying.contains_key(node)
+        });
+        // Taking turns gets past a replica whose copies always fail.
+        let turn = self.catalog.copies as usize % free.clone().count().max(1);
+        if let Some(&(node, _)) = free.nth(turn)
+            && self.copying.values().all(|(other, _)| *other != shard)
+        {
+            self.catalog.copies += 1;
+            self.copying.insert(node, (shard, self.catalog.copies));
+            self.actions.push_back(Action::Copy { node, shard, copy: self.catalog.copies });
+        }
+    }
+
+    fn take_entries(&mut self, node: NodeId, Fetched { stretches, lacks, kept_note, .. }: Fetched) {
+        for Want { shard, copy, after, .. } in lacks {
+            if kept_note && self.catalog.head(shard, copy).is_some_and(|head| head.last == after) {
+                self.lacking.insert((copy, node));
+            }
+        }
+        for stretch in stretches {
+            if self.catalog.extend(stretch.shard, stretch.copy, &stretch.entries) {
+                self.forget_search(stretch.copy);
+                self.actions.push_back(Action::Append(stretch));
+                self.round.has_grown = true;
+            }
+        }
+    }
+
+    /// Stops fetching a copy's log. The copy stays in the folder for as long as the cut needs it.
+    fn give_up(&mut self, shard: ShardId, copy: u64) {
+        self.catalog.heads[usize::from(shard)].retain(|head| head.copy != copy);
+        self.forget_search(copy);
+    }
+
+    fn forget_search(&mut self, copy: u64) {
+        self.lacking.retain(|(other, _)| *other != copy);
+        self.stranded.remove(&copy);
+    }
+
+    /// Compares a shard's log with the replicas', and gives up a copy whose log isn't the leader's.
+    fn check(&mut self, shard: ShardId, replicas: &Replicas) {
+        let mut forked = Vec::new();
+        for head in &mut self.catalog.heads[usize::from(shard)] {
+            let last = head.last.index;
+            let agrees = |commit: &Commit| (commit.index, commit.hash) == (last, Some(head.hash));
+            // All that was fetched or copied before this round was committed before the leader's note.
+            if leader(replicas).is_some_and(|leader| leader.index <= last && !agrees(leader))
+                && !self.round.pinned.contains(&head.copy)
+            {
+                forked.push(head.copy);
+            } else if replicas.iter().any(|(_, commit)| agrees(commit)) {
+                head.checked = last;
+            }
+        }
+        for copy in forked {
+            self.give_up(shard, copy);
+            self.actions.push_back(Action::Forked(shard));
+        }
+    }
+
+    fn end_round(&mut self, now_ms: u64) {
+        let notes = std::mem::take(&mut self.round.notes);
+        let shards = self.by_shard(&notes, |node| self.round.steady.contains(node));
+        (0..).zip(&shards).for_each(|(shard, replicas)| self.check(shard, replicas));
+        let ends: Vec<_> = shards.iter().map(|it| Some(leader(it)?.index)).collect();
+        self.leaderless = (0..).zip(&ends).filter(|it| it.1.is_none()).map(|it| it.0).collect();
+        if self.leaderless.is_empty() || self.whole_ms.is_none() {
+            self.whole_ms = Some(self.round.began_ms);
+        }
+        let cut = self.cut(&shards, &ends, now_ms);
+        let is_cut = cut.is_some();
+        if let Some(cut) = cut {
+            self.saved = Some((self.round.number, cut.behind.clone()));
+            self.catalog.set_cut(cut);
+        }
+        if is_cut || self.catalog != self.on_disk {
+            self.on_disk = self.catalog.clone();
+            self.actions
+                .push_back(Action::Save { catalog: self.catalog.clone(), is_current: is_cut });
+        }
+        let is_ready = is_cut && (self.goal == Goal::Once || self.round.follows);
+        if is_ready && !std::mem::replace(&mut self.is_ready, true) {
+            self.actions.push_back(Action::Ready);
+        }
+        let mut heads = self.catalog.heads.iter().zip(ends);
+        let is_short =
+            heads.any(|(heads, end)| heads.iter().any(|head| Some(head.last.index) < end));
+        let round = &mut self.round;
+        let gap_ms = if is_short && round.has_grown { 0 } else { ROUND_MS };
+        (round.phase, round.deadline_ms) = (Phase::Resting, round.began_ms + gap_ms);
+        round.awaited.clear();
+    }
+
+    /// The cut of this round, if the backup holds it. `ends` are the leaders' notes.
+    fn cut(&self, shards: &[Replicas], ends: &[Option<u64>], now_ms: u64) -> Option<Cut> {
+        let behind = self.leaderless.clone();
+        let may_go_on = self.goal == Goal::Follow
+            && behind.len() < ends.len()
+            && self.whole_ms.is_some_and(|whole_ms| now_ms >= whole_ms + FAILOVER_MS);
+        if !(behind.is_empty() || may_go_on) {
+            return None;
+        }
+        let point =
+            |shard: usize, &Head { copy, bytes, from, last, checked, .. }: &Head| {
+                let is_reached = match ends[shard] {
+                    Some(end) => checked == end,
+                    None => shards[shard].iter().all(|(_, commit)| commit.index <= last.index),
+                };
+                // What rests on a shard that is behind can be mended in a log, but not inside a copy.
+                let before = self.catalog.cut.as_ref().map(|cut| cut.points[shard]);
+                let whole_until = match behind.is_empty() {
+                    true => checked,
+                    false => before.filter(|before| before.copy == copy)?.whole_until,
+                };
+                (bytes.is_some() && is_reached && !self.round.pinned.contains(&copy))
+                    .then_some(Point { copy, from, until: checked, whole_until })
+            };
+        let heads = self.catalog.heads.iter().enumerate();
+        let newest = heads.map(|(shard, heads)| heads.iter().rev().find_map(|it| point(shard, it)));
+        let points = newest.collect::<Option<_>>()?;
+        Some(Cut { points, behind })
+    }
+
+    fn by_shard<'a>(
+        &self,
+        notes: &'a BTreeMap<NodeId, Vec<Commit>>,
+        counts: impl Fn(&NodeId) -> bool,
+    ) -> Vec<Replicas<'a>> {
+        let mut shards = vec![Vec::new(); self.catalog.heads.len()];
+        for (node, commits) in notes.iter().filter(|(node, _)| counts(node)) {
+            for commit in commits {
+                if let Some(replicas) = shards.get_mut(usize::from(commit.shard)) {
+                    replicas.push((*node, commit));
+                }
+            }
+        }
+        shards
+    }
+}
+
+/// The note of the shard's leader. It counts only if a majority of the voters were in its term,
+/// since then no later leader can have come before the marker.
+fn leader<'a>(replicas: &Replicas<'a>) -> Option<&'a Commit> {
+    let is_backed = |leader: &Commit| {
+        let Some(voters) = &leader.leads else { return false };
+        let backers = replicas.iter().filter(|(node, commit)| {
+            voters.contains(node) && commit.votes && commit.term == leader.term
+        });
+        backers.count() * 2 > voters.len()
+    };
+    replicas.iter().find(|(_, commit)| is_backed(commit)).map(|(_, commit)| *commit)
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,105 @@
+use lanternpost_replica::{Entries, Position};
+use lanternpost_wire::LogHash;
+
+use super::super::Cluster;
+use super::*;
+
+fn commit(term: u64, leads: bool) -> Commit {
+    let (leads, hash) = (leads.then(|| vec![1, 2, 3]), Some(LogHash::default()));
+    Commit { shard: 0, term, index: 9, votes: true, leads, hash }
+}
+
+const AT: Position = Position { term: 5, index: 9 };
+
+/// A folder with one whole copy of each shard, as of `AT`.
+fn catalog(copies: &[u64]) -> Catalog {
+    let mut catalog = Catalog::new(1, 7, copies.len() as u16);
+    for (shard, &copy) in (0..).zip(copies) {
+        catalog.begin(shard, copy, Pin { at: AT, hash: LogHash::default() });
+        catalog.head(shard, copy).unwrap().bytes = Some(1);
+    }
+    catalog
+}
+
+/// A follower whose shard 0 has lost its leader since a cut of the copies 1 and 2.
+fn leaving_one_behind(mut catalog: Catalog) -> Follower {
+    let points = [1, 2].map(|copy| Point { copy, from: AT, until: 9, whole_until: 9 }).into();
+    catalog.cut = Some(Cut { points, behind: Vec::new() });
+    let mut follower = Follower::new(1, Goal::Follow, catalog, BTreeMap::new());
+    (follower.leaderless, follower.whole_ms) = (vec![0], Some(0));
+    follower
+}
+
+#[test]
+fn a_leader_that_may_have_been_replaced_gives_no_cut() {
+    let (leads, waits) = (commit(5, true), Commit { votes: false, ..commit(5, false) });
+    assert_eq!(leader(&vec![(1, &leads), (2, &commit(5, false))]), Some(&leads));
+    assert_eq!(leader(&vec![(1, &leads)]), None);
+    assert_eq!(leader(&vec![(1, &leads), (2, &commit(6, false))]), None);
+    assert_eq!(leader(&vec![(1, &leads), (2, &waits)]), None);
+    assert_eq!(leader(&vec![(1, &leads), (4, &commit(5, false))]), None);
+}
+
+/// One round of a backup that has all of its one shard. Returns what it does besides asking.
+fn round(era: u64, kept_note: bool) -> Vec<Action> {
+    let nodes = BTreeMap::from([1, 2].map(|node| (node, String::new())));
+    let mut follower = Follower::new(1, Goal::Once, catalog(&[1]), nodes);
+    let mut rest = Vec::new();
+    while let Some(action) = follower.next_action(0) {
+        match action {
+            Action::Ask(node, Ask::Mark(Marker { round, .. })) => {
+                let cluster = Some(Cluster { era, version: 0, nodes: Vec::new() });
+                let note = Note { node, round, commits: vec![commit(5, node == 1)], cluster };
+                follower.answered(node, Answer::Marked(note));
+            }
+            Action::Ask(node, Ask::Fetch(Fetch { round, .. })) => {
+                let (stretches, lacks, kept_note) =
+                    (Vec::new(), Vec::new(), kept_note || node == 1);
+                follower.answered(
+                    node,
+                    Answer::Fetched(Fetched { round, kept_note, stretches, lacks }),
+                );
+            }
+            action => rest.push(action),
+        }
+    }
+    rest
+}
+
+#[test]
+fn the_note_of_a_node_that_restarted_in_the_round_does_not_count() {
+    assert!(matches!(round(7, true)[..], [Action::Save { is_current: true, .. }, Action::Ready]));
+    assert!(round(7, false).is_empty());
+}
+
+#[test]
+fn a_cluster_of_another_era_is_not_followed() {
+    assert!(matches!(round(8, true)[..], [Action::Outdated, ..]));
+    assert!(round(6, true).is_empty());
+}
+
+#[test]
+fn a_shard_is_not_left_behind_once_another_has_been_copied_again() {
+    let cut_with = |copy: u64| {
+        let follower = leaving_one_behind(catalog(&[1, copy]));
+        follower.cut(&[Vec::new(), Vec::new()], &[None, Some(9)], FAILOVER_MS)
+    };
+    assert_eq!(cut_with(2).unwrap().behind, [0]);
+    assert_eq!(cut_with(3), None);
+}
+
+#[test]
+fn a_shard_is_left_behind_at_the_last_entry_whose_hash_a_replica_had() {
+    let (last, commands) = (Position { index: 10, ..AT }, vec![vec![2, 0].into()]);
+    let ours = super::super::hash_commands(LogHash::default(), &commands);
+    let mut catalog = catalog(&[1, 2]);
+    assert!(catalog.extend(0, 1, &Entries { after: AT, last, commands }));
+    for (hash, until) in [(ours, 10), (LogHash::default(), 9)] {
+        let mut follower = leaving_one_behind(catalog.clone());
+        let replica = Commit { index: 10, hash: Some(hash), ..commit(5, false) };
+        let shards = [vec![(1, &replica)], Vec::new()];
+        follower.check(0, &shards[0]);
+        let cut = follower.cut(&shards, &[None, Some(9)], FAILOVER_MS).unwrap();
+        assert_eq!(cut.points[0].until, until);
+    }
+}

@@ -1,0 +1,123 @@
+//! Backups: a copy of each shard, the shards' logs from there on, and a *cut* through those logs
+//! that holds no effect without its cause.
+//!
+//! Cuts are found with markers, as in Chandy and Lamport's snapshots, so no node stands still. In
+//! each round the [`Follower`] sends every node a [`Marker`]. A node that first sees it, from the
+//! follower or from a peer, notes how far its replicas have committed, and passes it to all peers
+//! ahead of anything else. So nothing that a node did after its note can be a cause of something
+//! that another node noted. The follower then fetches each log up to its leader's note.
+
+mod catalog;
+mod cut;
+mod follower;
+mod source;
+mod waiting;
+
+use bytes::Bytes;
+pub use catalog::{Catalog, Head, LogLimit};
+pub use cut::{Cut, Point, Stretch};
+pub use follower::{Action, Follower, Goal};
+use lanternpost_replica::{NodeId, Position, ShardId};
+use lanternpost_wire::LogHash;
+use serde::{Deserialize, Serialize};
+pub use source::Answering;
+pub(crate) use source::{Source, Word};
+pub(crate) use waiting::Waiting;
+pub use waiting::{Lag, STOPPED_MS};
+
+type Commit = lanternpost_replica::Commit<LogHash>;
+
+/// The last entry that a copy of a shard reflects.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Pin {
+    at: Position,
+    hash: LogHash,
+}
+
+fn hash_commands(before: LogHash, commands: &[Bytes]) -> LogHash {
+    commands.iter().fold(before, |hash, command| lanternpost_store::hash_command(hash, command))
+}
+
+/// What a follower asks of a node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Ask {
+    /// Answered [`Answer::Marked`].
+    Mark(Marker),
+    /// Answered [`Answer::Fetched`].
+    Fetch(Fetch),
+}
+
+/// Begins one round of one follower.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Marker {
+    /// Drawn when the follower started.
+    run: u64,
+    round: u64,
+    /// Whether removals are to wait for this follower.
+    follows: bool,
+    /// The latest round whose cut is on the follower's disk, and the shards that were behind in it.
+    saved: Option<(u64, Vec<ShardId>)>,
+}
+
+/// Names a backup's folder to the nodes, which keep their logs for it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Reader {
+    folder: u64,
+    goal: Goal,
+}
+
+/// Ends one round.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fetch {
+    run: u64,
+    round: u64,
+    reader: Reader,
+    /// For each shard, the last entry that the folder has on disk.
+    has: Vec<Option<u64>>,
+    wants: Vec<Want>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Want {
+    shard: ShardId,
+    copy: u64,
+    after: Position,
+    until: u64,
+}
+
+/// What a node answers a follower.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Answer {
+    /// What it noted.
+    Marked(Note),
+    /// Its logs.
+    Fetched(Fetched),
+}
+
+/// Where a node stood when it first saw a marker.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Note {
+    node: NodeId,
+    round: u64,
+    commits: Vec<Commit>,
+    /// `None` until the node has joined.
+    cluster: Option<Cluster>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Cluster {
+    era: u64,
+    version: u64,
+    nodes: Vec<(NodeId, String)>,
+}
+
+/// Entries, as many of those that were wanted as fit in an answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fetched {
+    round: u64,
+    /// Whether the node has kept its note all this while. One that restarted has not.
+    kept_note: bool,
+    stretches: Vec<Stretch>,
+    /// What its logs don't have.
+    lacks: Vec<Want>,
+}

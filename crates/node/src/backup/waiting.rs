@@ -1,0 +1,114 @@
+//! Removals that wait for a following backup to hold them.
+//!
+//! A cut holds all that a node had heard of before that round's marker reached it. So a gateway that
+//! has seen a removal finished need only wait for a saved cut whose marker it saw later.
+
+use std::collections::BTreeMap;
+
+use lanternpost_replica::ShardId;
+use lanternpost_wire::BackedUp;
+use serde::{Deserialize, Serialize};
+
+/// A backup whose last cut is this old has stopped. It is within a command's default time limit.
+pub const STOPPED_MS: u64 = 8_000;
+
+/// How far a following backup is behind, as far as one node has heard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lag {
+    /// The age of the last cut of the shard that is furthest behind. `None` if some shard has had
+    /// none since the node started.
+    pub age_ms: Option<u64>,
+    /// For how many shards the backup has stopped.
+    pub stopped_shards: usize,
+}
+
+/// `W` says who waits.
+pub(crate) struct Waiting<W> {
+    /// For each shard: the count of markers, and the time, at which its last saved cut began here.
+    saved: BTreeMap<ShardId, (u64, u64)>,
+    /// When the backup has stopped for the shards that have had no cut.
+    expected_ms: u64,
+    waiters: Vec<Waiter<W>>,
+    is_due: bool,
+}
+
+struct Waiter<W> {
+    who: W,
+    shards: Vec<ShardId>,
+    markers: u64,
+    since_ms: u64,
+}
+
+impl<W> Waiting<W> {
+    pub fn new() -> Self {
+        Self { saved: BTreeMap::new(), expected_ms: 0, waiters: Vec::new(), is_due: false }
+    }
+
+    pub fn expect_from(&mut self, now_ms: u64) {
+        self.expected_ms = now_ms + STOPPED_MS;
+    }
+
+    /// A peer has waited for longer, so a restart here doesn't make the backup seem alive.
+    pub fn expect_by(&mut self, at_ms: u64) {
+        self.expected_ms = self.expected_ms.min(at_ms);
+    }
+
+    /// When the backup has stopped for all shards, unless a cut comes.
+    pub fn stops_at_ms(&self) -> u64 {
+        self.saved.values().map(|saved| saved.1 + STOPPED_MS).fold(self.expected_ms, u64::max)
+    }
+
+    pub fn saved(&mut self, shards: impl Iterator<Item = ShardId>, markers: u64, began_ms: u64) {
+        for shard in shards {
+            let saved = self.saved.entry(shard).or_default();
+            *saved = (markers, began_ms).max(*saved);
+        }
+        self.is_due = true;
+    }
+
+    /// Waits for a cut of `shards` that begins after the node's first `markers`.
+    pub fn wait(&mut self, who: W, shards: Vec<ShardId>, markers: u64, now_ms: u64) {
+        self.waiters.push(Waiter { who, shards, markers, since_ms: now_ms });
+        self.is_due = true;
+    }
+
+    pub fn sweep(&mut self) {
+        self.is_due = true;
+    }
+
+    /// Those whose wait has ended.
+    pub fn take_ended(&mut self, now_ms: u64) -> Vec<(W, BackedUp)> {
+        let mut ended = Vec::new();
+        if std::mem::take(&mut self.is_due) {
+            for waiter in std::mem::take(&mut self.waiters) {
+                match self.verdict(&waiter, now_ms) {
+                    Some(verdict) => ended.push((waiter.who, verdict)),
+                    None => self.waiters.push(waiter),
+                }
+            }
+        }
+        ended
+    }
+
+    pub fn lag(&self, shards: ShardId, now_ms: u64) -> Lag {
+        let began_ms = (0..shards).map(|shard| self.saved.get(&shard).map(|saved| saved.1)).min();
+        Lag {
+            age_ms: began_ms.flatten().map(|began_ms| now_ms - began_ms),
+            stopped_shards: (0..shards).filter(|shard| self.has_stopped(shard, now_ms)).count(),
+        }
+    }
+
+    fn verdict(&self, waiter: &Waiter<W>, now_ms: u64) -> Option<BackedUp> {
+        let is_held = |shard| self.saved.get(shard).is_some_and(|saved| saved.0 > waiter.markers);
+        if waiter.shards.iter().all(is_held) {
+            return Some(BackedUp::Yes);
+        }
+        let is_over = now_ms >= waiter.since_ms + STOPPED_MS
+            || waiter.shards.iter().any(|shard| self.has_stopped(shard, now_ms));
+        is_over.then_some(BackedUp::No)
+    }
+
+    fn has_stopped(&self, shard: &ShardId, now_ms: u64) -> bool {
+        now_ms >= self.saved.get(shard).map_or(self.expected_ms, |saved| saved.1 + STOPPED_MS)
+    }
+}

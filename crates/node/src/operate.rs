@@ -1,0 +1,67 @@
+//! What an operator asks of the shards about accounts and invitations.
+
+use lanternpost_crypto::Hash;
+use lanternpost_identity::AccountId;
+use lanternpost_replica::ShardId;
+use lanternpost_store::{Claim, Command, Outcome, Query, Restriction};
+use lanternpost_wire::{Answer, Failure};
+use serde::{Deserialize, Serialize};
+
+use crate::Node;
+use crate::plan::{self, Plan, Planned, Step};
+
+/// An operator's question about accounts, or change to one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Inquiry {
+    /// Answered `Account`.
+    Find(Claim),
+    /// A shard's next few accounts after the one given. Answered `Quotas`.
+    List(ShardId, Option<AccountId>),
+    /// Answered `Profile`.
+    Profile(AccountId),
+    /// Answered `Done`.
+    Restrict(AccountId, Restriction),
+    /// Makes the invitation with this id useless. Denied if an account was made with it.
+    Revoke(Hash),
+}
+
+impl Node {
+    /// Starts on an operator's inquiry. `reply` is dropped uncalled if the node knows no cluster.
+    pub fn inquire(
+        &mut self,
+        inquiry: Inquiry,
+        reply: impl FnOnce(Result<Outcome, Failure>) + Send + 'static,
+    ) {
+        let step = match inquiry {
+            Inquiry::Find(claim) => Step::current(Query::Find(claim)),
+            Inquiry::List(shard, after) => Step::current(Query::Quotas { shard, after }),
+            Inquiry::Profile(account) => Step::current(Query::Profile { account }),
+            Inquiry::Restrict(account, restriction) => {
+                Step::Do(Command::Restrict { account, restriction })
+            }
+            Inquiry::Revoke(id) => {
+                let reply = |result: Result<Answer, Failure>| reply(result.map(Outcome::Answer));
+                return self.run_unowned(finally(plan::revoke(id), Box::new(reply)));
+            }
+        };
+        self.run_unowned(step.with_result(|result| {
+            reply(result);
+            Ok(Plan::Answer(Answer::Done))
+        }));
+    }
+}
+
+/// Passes the end of `planned` to `reply`.
+fn finally(planned: Planned, reply: Box<dyn FnOnce(Result<Answer, Failure>) + Send>) -> Planned {
+    match planned {
+        Ok(Plan::Steps(steps, then)) => {
+            return Ok(Plan::Steps(steps, Box::new(|results| finally(then(results), reply))));
+        }
+        Ok(Plan::AwaitBackup(..) | Plan::AwaitRound(_) | Plan::Consult(_)) => {
+            unreachable!("only devices' calls need these")
+        }
+        Ok(Plan::Answer(answer)) => reply(Ok(answer)),
+        Err(failure) => reply(Err(failure)),
+    }
+    Ok(Plan::Answer(Answer::Done))
+}

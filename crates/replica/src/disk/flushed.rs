@@ -1,0 +1,146 @@
+//! Reading one slot on a real disk, as it was at one moment.
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+
+use super::index::{Index, KEY, LAYOUT, PREFIX_BYTES, key};
+use super::layout::{Generation, Layout};
+use super::recent::RecentRuns;
+use super::segments::{self, Run, Segments};
+use super::tree::Version;
+use super::{DiskError, Pairs, Slot, Snapshot};
+use crate::stored;
+
+pub(super) const END: (u64, u64) = (u64::MAX, u64::MAX);
+
+pub(super) struct Flushed {
+    pub slot: Slot,
+    /// The slot's segments.
+    pub dir: PathBuf,
+    pub version: Arc<Version>,
+    /// It is read when first needed, so that taking a snapshot reads no disk.
+    pub layout: OnceLock<Layout>,
+    /// Copies and the scrub go without, and so see what the disk really holds.
+    pub recent: Option<Arc<RecentRuns>>,
+    /// The files that the version names are not deleted while this lasts.
+    pub _pin: Arc<()>,
+}
+
+impl Flushed {
+    pub(super) fn layout(&self) -> Result<&Layout, DiskError> {
+        if let Some(layout) = self.layout.get() {
+            return Ok(layout);
+        }
+        let first_runs = || self.version.range(Index::of(self.slot, 0).between((0, 0), END));
+        let layout = match self.version.get(&key(self.slot, LAYOUT, &[]))? {
+            Some(bytes) => stored::decode(&bytes)?,
+            None if first_runs().next().transpose()?.is_none() => Layout::empty(),
+            None => {
+                let files = segments::list(&self.dir)?.into_iter();
+                let sizes = files.map(|(_, _, path)| path.metadata().map_or(0, |it| it.len()));
+                Layout::unsorted(sizes.sum())
+            }
+        };
+        Ok(self.layout.get_or_init(|| layout))
+    }
+
+    /// A generation's runs that end within these bounds, each a log and a position.
+    pub(super) fn runs(
+        &self,
+        generation: &Generation,
+        from: (u64, u64),
+        until: (u64, u64),
+    ) -> impl DoubleEndedIterator<Item = Result<Run, DiskError>> + use<> {
+        let from = from.max(generation.moved.unwrap_or_default());
+        let index = Index::of(self.slot, generation.number);
+        let pairs = (from <= until).then(|| self.version.range(index.between(from, until)));
+        pairs.into_iter().flatten().map(move |pair| {
+            let (key, value) = pair?;
+            index.parse(&key, &value)
+        })
+    }
+
+    /// A run's records. If it is damaged, the error says which records another replica must supply.
+    pub(super) fn read(
+        &self,
+        segments: &mut Segments,
+        run: &Run,
+    ) -> Result<Vec<(u64, Bytes)>, DiskError> {
+        match segments.read(run) {
+            Err(DiskError::Damaged(cause)) => {
+                let before = run.last.checked_sub(1).map(|until| self.last_until(run.log, until));
+                let first = before.transpose()?.flatten().map_or(0, |before| before + 1);
+                let positions = first..run.last.saturating_add(1);
+                Err(DiskError::DamagedRecords { log: run.log, positions, cause })
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Where the last run of `log` ends that ends by `until`.
+    fn last_until(&self, log: u64, until: u64) -> Result<Option<u64>, DiskError> {
+        let newest_first = self.layout()?.generations.iter().rev();
+        let mut lasts =
+            newest_first.filter_map(|it| self.runs(it, (log, 0), (log, until)).next_back());
+        Ok(lasts.next().transpose()?.map(|run| run.last))
+    }
+}
+
+impl Snapshot for Flushed {
+    fn keys(&self, from: &[u8]) -> Pairs {
+        let pairs = self.version.sweep(&key(self.slot, KEY, from), &key(self.slot, KEY + 1, &[]));
+        Box::new(pairs.map(|pair| pair.map(|(key, value)| (key.slice(PREFIX_BYTES..), value))))
+    }
+
+    fn next_log(&self, from: u64) -> Result<Option<u64>, DiskError> {
+        let generations = self.layout()?.generations.iter();
+        let firsts = generations.filter_map(|it| self.runs(it, (from, 0), END).next());
+        Ok(firsts.collect::<Result<Vec<_>, _>>()?.iter().map(|run| run.log).min())
+    }
+
+    fn last(&self, log: u64) -> Result<Option<u64>, DiskError> {
+        self.last_until(log, u64::MAX)
+    }
+
+    fn records(
+        &self,
+        log: u64,
+        positions: Range<u64>,
+        visit: &mut dyn FnMut(u64, Bytes) -> bool,
+    ) -> Result<(), DiskError> {
+        // Most reads are of recent records, so older generations are looked into only if needed.
+        let mut holders = Vec::new();
+        for generation in self.layout()?.generations.iter().rev() {
+            let mut runs = self.runs(generation, (log, positions.start), (log, u64::MAX));
+            let Some(run) = runs.next().transpose()? else { continue };
+            holders.push((generation.number, run, runs));
+            if run.first.is_some_and(|first| first <= positions.start) {
+                break;
+            }
+        }
+        for (generation, run, later) in holders.into_iter().rev() {
+            let mut segments = Segments::new(&self.dir, generation);
+            for run in std::iter::once(Ok(run)).chain(later) {
+                let run = run?;
+                if run.first.is_some_and(|first| first >= positions.end) {
+                    return Ok(());
+                }
+                let mut read = || self.read(&mut segments, &run);
+                let records = match &self.recent {
+                    Some(recent) => recent.get_or_read(self.slot, &run, read)?,
+                    None => read()?.into(),
+                };
+                let skipped = records.partition_point(|(pos, _)| *pos < positions.start);
+                if !records[skipped..].iter().all(|&(pos, ref record)| {
+                    pos < positions.end && visit(pos, record.clone()) && pos + 1 < positions.end
+                }) {
+                    return Ok(());
+                }
+            }
+        }
+        Ok(())
+    }
+}

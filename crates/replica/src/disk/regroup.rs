@@ -1,0 +1,186 @@
+//! Moving full generations of history up a tier, in steps.
+//!
+//! A step appends and syncs the new runs, and then changes the index and the layout in one write to
+//! the tree. A crash at any moment thus leaves every record named once, in a file that has it. Files
+//! are deleted later, once no snapshot can name them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fs;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use super::flushed::{END, Flushed};
+use super::index::Index;
+use super::layout::Layout;
+use super::segments::{self, Batch, Segments};
+use super::state::{State, put_layout};
+use super::tree::Changes;
+use super::{DiskError, Regrouped, Slot, Tiers};
+
+/// A step holds up flushes, so it ends at the first of these bounds.
+const STEP_RUNS: usize = 50_000;
+const STEP_TIME: Duration = Duration::from_secs(1);
+/// And at this many times the size of the lowest tier.
+const STEP_GENERATIONS: u64 = 16;
+
+/// Keeps files for the snapshots that name them.
+#[derive(Default)]
+pub(super) struct Pins(Mutex<BTreeMap<Slot, SlotPins>>);
+
+#[derive(Default)]
+struct SlotPins {
+    current: Arc<()>,
+    /// Generations that have gone, in order, each with the pin of the last snapshots to name it.
+    gone: VecDeque<(u64, Arc<()>)>,
+    /// Whether what a crash may have left has been looked for.
+    is_swept: bool,
+}
+
+struct Budget {
+    bytes: u64,
+    runs: usize,
+    until: Instant,
+}
+
+impl Pins {
+    /// It must be taken before the version of the tree that it is for.
+    pub(super) fn pin(&self, slot: Slot) -> Arc<()> {
+        self.lock().entry(slot).or_default().current.clone()
+    }
+
+    pub(super) fn forget(&self, slot: Slot) {
+        self.lock().remove(&slot);
+    }
+
+    /// The tree's published version no longer names `generation`.
+    fn retire(&self, slot: Slot, generation: u64) {
+        let mut slots = self.lock();
+        let pins = slots.entry(slot).or_default();
+        pins.gone.push_back((generation, std::mem::take(&mut pins.current)));
+    }
+
+    /// If there may be files to delete: the generations that must stay all the same.
+    fn release(&self, slot: Slot) -> Option<Vec<u64>> {
+        let mut slots = self.lock();
+        let pins = slots.entry(slot).or_default();
+        let mut has_news = !std::mem::replace(&mut pins.is_swept, true);
+        while pins.gone.pop_front_if(|(_, pin)| Arc::strong_count(pin) == 1).is_some() {
+            has_news = true;
+        }
+        has_news.then(|| pins.gone.iter().map(|(generation, _)| *generation).collect())
+    }
+
+    fn lock(&self) -> MutexGuard<'_, BTreeMap<Slot, SlotPins>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Budget {
+    fn is_spent(&self) -> bool {
+        self.bytes == 0 || self.runs == 0 || Instant::now() >= self.until
+    }
+}
+
+impl State {
+    pub(super) fn regroup_step(
+        &self,
+        slots: &[Slot],
+        tiers: Tiers,
+        mut room_bytes: u64,
+    ) -> Result<Regrouped, DiskError> {
+        let (mut done, mut due) = (Regrouped::default(), Vec::new());
+        for &slot in slots {
+            let flushed = self.flushed(slot);
+            match flushed.layout().cloned() {
+                Ok(layout) => {
+                    self.delete_gone(&flushed, &layout);
+                    due.extend(layout.due(tiers).map(|at| (flushed, layout, at)));
+                }
+                Err(error) => done.failures.push((slot, error)),
+            }
+        }
+        // A move takes twice its size until it ends, so one is finished before the next is begun.
+        due.sort_by_key(|(_, layout, at)| {
+            (layout.generations[*at].tier, layout.generations[*at].moved.is_none())
+        });
+        let bytes = tiers.first_bytes.saturating_mul(STEP_GENERATIONS).max(1);
+        let mut budget = Budget { bytes, runs: STEP_RUNS, until: Instant::now() + STEP_TIME };
+        let (mut changes, mut gone) = (Changes::new(), Vec::new());
+        for (flushed, mut layout, at) in due {
+            let source = layout.generations[at].clone();
+            let needed_bytes = if source.moved.is_some() { bytes } else { u64::MAX };
+            let Some(left_bytes) = room_bytes.checked_sub(source.bytes.min(needed_bytes)) else {
+                continue;
+            };
+            if done.has_more && budget.is_spent() {
+                break;
+            }
+            room_bytes = left_bytes;
+            let (mut batch, before) = (Batch::default(), changes.len());
+            let stop = take_runs(&flushed, &mut layout, at, &mut budget, &mut batch, &mut changes);
+            let is_over = stop.unwrap_or_else(|error| {
+                done.failures.push((flushed.slot, error));
+                false
+            });
+            if !is_over && changes.len() == before {
+                continue;
+            }
+            let to = layout.open_before(at, source.tier + 1);
+            self.append(&flushed, &mut layout.generations[to], batch, &mut changes)?;
+            if is_over {
+                layout.generations.remove(to + 1);
+                gone.push((flushed.slot, source.number));
+            }
+            changes.push(put_layout(flushed.slot, &layout));
+            done.has_more = true;
+        }
+        self.commit(changes)?;
+        gone.into_iter().for_each(|(slot, generation)| self.pins.retire(slot, generation));
+        Ok(done)
+    }
+
+    /// Failing to delete loses only space, and is tried again after the next move or start.
+    fn delete_gone(&self, flushed: &Flushed, layout: &Layout) {
+        let Some(pinned) = self.pins.release(flushed.slot) else { return };
+        for (generation, _, path) in segments::list(&flushed.dir).unwrap_or_default() {
+            if layout.is_gone(generation)
+                && !pinned.contains(&generation)
+                && let Err(error) = fs::remove_file(&path)
+            {
+                tracing::warn!(?path, %error, "a segment that is no longer used can't be deleted");
+            }
+        }
+    }
+}
+
+/// Moves the next runs of a generation into `batch`, and says whether those were its last. What it
+/// has taken before an error stands.
+fn take_runs(
+    flushed: &Flushed,
+    layout: &mut Layout,
+    at: usize,
+    budget: &mut Budget,
+    batch: &mut Batch,
+    changes: &mut Changes,
+) -> Result<bool, DiskError> {
+    let source = &mut layout.generations[at];
+    let index = Index::of(flushed.slot, source.number);
+    let mut segments = Segments::new(&flushed.dir, source.number);
+    for (nth, run) in flushed.runs(source, (0, 0), END).enumerate() {
+        let run = run?;
+        if nth > 0 && budget.is_spent() {
+            return Ok(false);
+        }
+        for (pos, record) in flushed.read(&mut segments, &run)? {
+            batch.push(run.log, pos, &record);
+        }
+        changes.push(index.delete(&run));
+        source.moved = Some((run.log, run.last.saturating_add(1)));
+        budget.bytes = budget.bytes.saturating_sub(run.length as u64);
+        budget.runs = budget.runs.saturating_sub(1);
+    }
+    Ok(true)
+}
+
+#[cfg(test)]
+mod tests;

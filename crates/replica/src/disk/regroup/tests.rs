@@ -1,0 +1,259 @@
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use tempfile::TempDir;
+
+use super::*;
+use crate::disk::layout::TOP_TIER;
+use crate::disk::segments::Run;
+use crate::disk::tree::Change;
+use crate::disk::{Records, Snapshot, StateStore, StateWrite};
+
+const SLOT: Slot = 1;
+const LOGS: u64 = 12;
+const TINY: Tiers = Tiers { first_bytes: 300, growth: 5 };
+
+/// A store, and the records that it should have.
+struct Rig {
+    dir: TempDir,
+    state: State,
+    model: Records,
+    rng: StdRng,
+}
+
+fn open(dir: &Path) -> State {
+    State::open(dir, 1 << 20).unwrap()
+}
+
+fn copy_folder(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        let (from, to) = (entry.path(), to.join(entry.file_name()));
+        if from.is_dir() { copy_folder(&from, &to) } else { _ = fs::copy(from, to).unwrap() }
+    }
+}
+
+fn read_all(snapshot: &dyn Snapshot) -> Result<Records, DiskError> {
+    let (mut records, mut from) = (Records::new(), 0);
+    while let Some(log) = snapshot.next_log(from)? {
+        let mut before = None;
+        snapshot.records(log, 0..u64::MAX, &mut |pos, record| {
+            assert!(before.replace(pos) < Some(pos), "a record is repeated or out of order");
+            records.insert((log, pos), record).is_none()
+        })?;
+        assert_eq!(snapshot.last(log)?, before);
+        from = log + 1;
+    }
+    Ok(records)
+}
+
+impl Rig {
+    fn new(seed: u64) -> Self {
+        let dir = TempDir::new().unwrap();
+        let state = open(dir.path());
+        Self { dir, state, model: Records::new(), rng: StdRng::seed_from_u64(seed) }
+    }
+
+    /// New records for a few logs, with gaps between their positions.
+    fn draw(&mut self, count: usize) -> Records {
+        let mut records = Records::new();
+        for _ in 0..count {
+            let log = self.rng.random_range(0..LOGS);
+            let last = self.model.range((log, 0)..(log + 1, 0)).next_back().map(|(at, _)| at.1);
+            let at = (log, last.map_or(0, |last| last + 1) + self.rng.random_range(0..2));
+            let record = Bytes::from(vec![self.rng.random(); self.rng.random_range(0..200)]);
+            self.model.insert(at, record.clone());
+            records.insert(at, record);
+        }
+        records
+    }
+
+    fn flush(&mut self) {
+        let records = Arc::new(self.draw(8));
+        let write = StateWrite { slot: SLOT, checkpoint: None, keys: Arc::default(), records };
+        self.state.write(&[write]).unwrap();
+    }
+
+    /// As version 0.2.0 would have: plain segment numbers, no first positions, and no layout.
+    fn flush_as_before(&mut self) {
+        let mut batch = Batch::default();
+        self.draw(8).iter().for_each(|(&(log, pos), record)| batch.push(log, pos, record));
+        let runs = Segments::new(&self.state.flushed(SLOT).dir, 0).append(batch).unwrap();
+        let entry = |run: Run| {
+            let place = postcard::to_stdvec(&(run.segment, run.offset, run.length)).unwrap();
+            (Index::of(SLOT, 0).put(&run).0, Change::Put(place.into()))
+        };
+        self.state.commit(runs.into_iter().map(entry).collect()).unwrap();
+    }
+
+    fn step(&self) -> Regrouped {
+        while self.state.compact().unwrap() {}
+        self.state.regroup(&[SLOT], TINY, u64::MAX).unwrap()
+    }
+
+    fn rest(&self) {
+        while self.step().has_more {}
+    }
+
+    /// Takes a step, and starts again from what a crash before or after its commit would leave.
+    fn crash_in_step(&mut self) {
+        let (next, from) = (TempDir::new().unwrap(), self.dir.path());
+        let is_committed: bool = self.rng.random();
+        copy_folder(&from.join("history"), &next.path().join("history"));
+        if !is_committed {
+            copy_folder(&from.join("tree"), &next.path().join("tree"));
+        }
+        self.step();
+        copy_folder(&from.join("history"), &next.path().join("history"));
+        if is_committed {
+            copy_folder(&from.join("tree"), &next.path().join("tree"));
+        }
+        self.state = open(next.path());
+        self.dir = next;
+    }
+
+    fn check(&mut self) {
+        assert_eq!(read_all(&self.state.flushed(SLOT)).unwrap(), self.model);
+        let (log, start) = (self.rng.random_range(0..LOGS), self.rng.random_range(0..100));
+        let (end, mut found) = (start + self.rng.random_range(1..30), Vec::new());
+        let visit = &mut |pos, _| (found.push(pos), true).1;
+        self.state.records(SLOT, log, start..end, visit).unwrap();
+        assert!(self.model.range((log, start)..(log, end)).map(|(at, _)| at.1).eq(found));
+    }
+
+    fn layout(&self) -> Layout {
+        self.state.flushed(SLOT).layout().unwrap().clone()
+    }
+
+    fn files(&self) -> Vec<(u64, u32, PathBuf)> {
+        let mut files = segments::list(&self.state.flushed(SLOT).dir).unwrap();
+        files.sort();
+        files
+    }
+
+    #[track_caller]
+    fn assert_no_leftovers(&self) {
+        let named = BTreeSet::from_iter(self.layout().generations.iter().map(|it| it.number));
+        assert_eq!(BTreeSet::from_iter(self.files().iter().map(|file| file.0)), named);
+    }
+}
+
+#[test]
+fn crashes_between_and_within_steps_lose_nothing() {
+    for seed in 0..4 {
+        let mut rig = Rig::new(seed);
+        (0..seed % 2 * 30).for_each(|_| rig.flush_as_before());
+        let mut half_moved = BTreeSet::new();
+        for _ in 0..150 {
+            match rig.rng.random_range(0..10) {
+                0..3 => rig.flush(),
+                3..5 => rig.crash_in_step(),
+                _ => _ = rig.step(),
+            }
+            rig.check();
+            let moving = rig.layout().generations.into_iter().filter(|it| it.moved.is_some());
+            half_moved.extend(moving.map(|it| it.number));
+        }
+        rig.rest();
+        rig.check();
+        rig.assert_no_leftovers();
+        assert_eq!(rig.layout().generations[0].tier, TOP_TIER);
+        assert!(!half_moved.is_empty() && half_moved.contains(&0) == (seed % 2 == 1));
+    }
+}
+
+#[test]
+fn old_history_ends_up_side_by_side() {
+    let mut rig = Rig::new(1);
+    (0..60).for_each(|_| rig.flush_as_before());
+    let runs = |rig: &Rig| rig.state.flushed(SLOT).runs(&rig.layout().generations[0], (0, 0), END);
+    assert!(runs(&rig).count() > 300);
+    rig.rest();
+    assert!(runs(&rig).count() < 30);
+    rig.check();
+    rig.assert_no_leftovers();
+}
+
+#[test]
+fn a_snapshot_keeps_its_files_until_it_is_dropped() {
+    let mut rig = Rig::new(2);
+    let mut snapshots = Vec::new();
+    for _ in 0..20 {
+        rig.flush();
+        snapshots.push((rig.state.snapshot(SLOT), rig.model.clone()));
+        rig.rest();
+    }
+    // From both ends in turn: the going of one must free nothing that another names.
+    while let Some((snapshot, model)) = snapshots.pop() {
+        snapshots.reverse();
+        assert_eq!(read_all(&*snapshot).unwrap(), model);
+        drop(snapshot);
+        rig.rest();
+    }
+    rig.assert_no_leftovers();
+}
+
+#[test]
+fn a_move_that_would_not_fit_is_not_begun() {
+    let mut rig = Rig::new(3);
+    (0..30).for_each(|_| rig.flush_as_before());
+    let bytes = rig.layout().generations[0].bytes;
+    assert!(!rig.state.regroup(&[SLOT], TINY, bytes - 1).unwrap().has_more);
+    assert!(rig.state.regroup(&[SLOT], TINY, bytes).unwrap().has_more);
+}
+
+#[test]
+fn damage_is_named_and_repaired_in_any_generation() {
+    let mut rig = Rig::new(4);
+    (0..40).for_each(|_| rig.flush_as_before());
+    let mut repairs = 0;
+    for _ in 0..40 {
+        rig.flush();
+        let files = rig.files();
+        let path = &files[rig.rng.random_range(0..files.len())].2;
+        let mut bytes = fs::read(path).unwrap();
+        let at = rig.rng.random_range(0..bytes.len());
+        match rig.rng.random_range(0..4) {
+            0 => bytes.truncate(at.max(bytes.len().saturating_sub(500)).max(1)),
+            _ => bytes[at] ^= 1 << rig.rng.random_range(0..8),
+        }
+        fs::write(path, bytes).unwrap();
+        rig.step();
+        rig.step();
+        while let Err(error) = read_all(&rig.state.flushed(SLOT)) {
+            let DiskError::DamagedRecords { log, positions, .. } = error else { panic!("{error}") };
+            let named = rig.model.range((log, positions.start)..(log, positions.end));
+            let records: Vec<_> = named.map(|(at, record)| (at.1, record.clone())).collect();
+            assert!(!rig.state.repair(SLOT, log, &records[1..]).unwrap(), "one is missing");
+            assert!(rig.state.repair(SLOT, log, &records).unwrap());
+            repairs += 1;
+        }
+        rig.check();
+    }
+    rig.rest();
+    rig.check();
+    assert!(repairs > 15, "only {repairs} flips hit a run");
+}
+
+#[test]
+fn a_duplicate_and_its_original_go_their_own_ways() {
+    let mut rig = Rig::new(5);
+    (0..30).for_each(|_| rig.flush_as_before());
+    rig.flush();
+    (0..3).for_each(|_| _ = rig.step());
+    rig.flush();
+    let (state, mut model) = (Arc::new(rig.state), rig.model.clone());
+    let mut steps = state.clone().duplicate(SLOT, 2);
+    while steps().unwrap() {}
+    for (slot, record) in [(SLOT, "old"), (2, "new")] {
+        let records = Arc::new(Records::from([((0, 1_000), Bytes::from(record))]));
+        let write = StateWrite { slot, checkpoint: None, keys: Arc::default(), records };
+        model.extend(Records::clone(&write.records));
+        state.load(&[write]).unwrap();
+        while state.regroup(&[slot], TINY, u64::MAX).unwrap().has_more {}
+        assert_eq!(read_all(&state.flushed(slot)).unwrap(), model);
+        assert_eq!(state.erase(slot, Bytes::new()), Ok(None));
+    }
+}

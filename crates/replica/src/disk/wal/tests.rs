@@ -1,0 +1,192 @@
+//! The log on a real folder, and what can befall its files.
+
+use super::*;
+
+fn put(wal: &Wal, value: Vec<u8>) {
+    wal.write(&[LogOp::Put(1, 0, value)]).unwrap();
+}
+
+#[test]
+fn a_file_that_could_not_be_started_does_not_spoil_the_log() {
+    let (live, crashed) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let wal = Wal::open(live.path()).unwrap();
+    let out_of_space = || -> raft_engine::Result<()> {
+        fs::write(live.path().join("0000000000000002.raftlog"), [])?;
+        Err(std::io::Error::from(std::io::ErrorKind::StorageFull).into())
+    };
+    assert_eq!(wal.writing(LogQueue::Append, out_of_space), Err(DiskError::Full));
+    put(&wal, vec![7]);
+    for file in fs::read_dir(live.path()).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), crashed.path().join(file.file_name())).unwrap();
+    }
+    assert_eq!(Wal::open(crashed.path()).unwrap().get(1, 0), Some(vec![7]));
+}
+
+#[test]
+fn no_spare_can_bring_old_writes_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let file = |seq| dir.path().join(FileId { queue: LogQueue::Append, seq }.build_file_name());
+    drop(Wal::open(dir.path()).unwrap());
+    // Twice, a crash comes between a spare's renaming and the writing of its header.
+    fs::write(file(2), [0; 4_096]).unwrap();
+    let wal = Wal::open(dir.path()).unwrap();
+    (1..=20).for_each(|number| put(&wal, vec![number; 1 << 20]));
+    wal.purge().unwrap();
+    let next = wal.engine.file_span(LogQueue::Append).1 + 1;
+    drop(wal);
+    fs::rename(dir.path().join("spare-1"), file(next)).unwrap();
+    assert_eq!(Wal::open(dir.path()).unwrap().get(1, 0).unwrap()[0], 20);
+}
+
+fn entry(index: u64, bytes: usize) -> Entry {
+    Entry { index, data: vec![7; bytes].into(), ..Entry::default() }
+}
+
+/// Writes enough to another slot to start this many files, and trims it.
+fn fill(wal: &Wal, files: u64) {
+    let next = wal.span(9).map_or(1, |span| span.end);
+    let last = next + files;
+    for index in next..=last {
+        let bytes = if index < last { FILE_BYTES as usize } else { 1 };
+        wal.write(&[LogOp::Append(9, vec![entry(index, bytes)])]).unwrap();
+    }
+    wal.write(&[LogOp::Trim(9, last - 1)]).unwrap();
+}
+
+/// A log whose only copy of a vote is in the rewrite queue, after an earlier vote.
+fn rewritten_votes() -> tempfile::TempDir {
+    let dir = tempfile::tempdir().unwrap();
+    let wal = Wal::open(dir.path()).unwrap();
+    for vote in [b"vote for A", b"vote for B"] {
+        put(&wal, vote.to_vec());
+        fill(&wal, 2);
+        wal.purge().unwrap();
+    }
+    dir
+}
+
+fn file(dir: &Path, queue: LogQueue, seq: u64) -> PathBuf {
+    FileId { queue, seq }.build_file_path(dir)
+}
+
+fn is_damaged(dir: &Path) -> bool {
+    matches!(Wal::open(dir), Err(DiskError::Damaged(_)))
+}
+
+#[test]
+fn no_flipped_bit_in_the_rewrite_queue_takes_a_vote_back() {
+    let dir = rewritten_votes();
+    let path = file(dir.path(), LogQueue::Rewrite, 1);
+    let manifest = dir.path().join(crate::disk::manifest::FILE);
+    let (whole, listed) = (fs::read(&path).unwrap(), fs::read(&manifest).unwrap());
+    assert!(whole.windows(10).any(|bytes| bytes == b"vote for B"));
+    let mut refused = 0;
+    for at in (0..whole.len()).step_by(5) {
+        let mut bytes = whole.clone();
+        bytes[at] ^= 1 << (at % 8);
+        fs::write(&path, bytes).unwrap();
+        fs::write(&manifest, &listed).unwrap();
+        match Wal::open(dir.path()) {
+            Ok(wal) => assert_eq!(wal.get(1, 0).unwrap(), b"vote for B", "a flip at {at}"),
+            Err(_) => {
+                assert!(is_damaged(dir.path()), "a second start forgot the flip at {at}");
+                refused += 1;
+            }
+        }
+    }
+    assert!(refused > 0);
+}
+
+#[test]
+fn a_missing_file_is_damage() {
+    let lose = |pick: fn(&Wal) -> (LogQueue, u64)| {
+        let dir = rewritten_votes();
+        let wal = Wal::open(dir.path()).unwrap();
+        fill(&wal, 2);
+        let (queue, seq) = pick(&wal);
+        drop(wal);
+        fs::remove_file(file(dir.path(), queue, seq)).unwrap();
+        assert!(is_damaged(dir.path()), "{queue:?} {seq}");
+    };
+    lose(|_| (LogQueue::Rewrite, 1));
+    lose(|wal| (LogQueue::Append, wal.first_files()[0]));
+    lose(|wal| (LogQueue::Append, wal.first_files()[0] + 1));
+}
+
+#[test]
+fn a_flipped_bit_at_the_end_of_a_finished_file_is_damage() {
+    let dir = tempfile::tempdir().unwrap();
+    fill(&Wal::open(dir.path()).unwrap(), 1);
+    let path = file(dir.path(), LogQueue::Append, 1);
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[1 << 20] ^= 1;
+    fs::write(path, bytes).unwrap();
+    assert!(is_damaged(dir.path()));
+}
+
+#[test]
+fn a_rewrite_that_a_crash_cut_short_or_a_lost_manifest_is_no_damage() {
+    let dir = rewritten_votes();
+    let path = file(dir.path(), LogQueue::Rewrite, 1);
+    fs::write(&path, [fs::read(&path).unwrap(), vec![9; 100]].concat()).unwrap();
+    assert_eq!(Wal::open(dir.path()).unwrap().get(1, 0).unwrap(), b"vote for B");
+    fs::write(dir.path().join(crate::disk::manifest::FILE), [1; 132]).unwrap();
+    assert_eq!(Wal::open(dir.path()).unwrap().get(1, 0).unwrap(), b"vote for B");
+}
+
+#[test]
+fn a_start_reads_the_end_of_the_log_from_the_disk_and_not_from_the_cache() {
+    // The temporary folder may be in memory, where the cache is the only copy.
+    let beside_the_tests = std::env::current_exe().unwrap().with_file_name("");
+    let dir = tempfile::tempdir_in(beside_the_tests).unwrap();
+    put(&Wal::open(dir.path()).unwrap(), vec![7; 4 << 20]);
+    let read_bytes = || -> u64 {
+        let io = fs::read_to_string("/proc/self/io").unwrap();
+        io.lines().find_map(|line| line.strip_prefix("read_bytes: ")).unwrap().parse().unwrap()
+    };
+    let before = read_bytes();
+    Wal::open(dir.path()).unwrap();
+    assert!(read_bytes() - before >= 4 << 20);
+}
+
+#[test]
+fn a_long_log_holds_few_descriptors() {
+    let dir = tempfile::tempdir().unwrap();
+    let open_files = || {
+        let links = fs::read_dir("/proc/self/fd").unwrap().flatten();
+        let files = links.filter_map(|link| fs::read_link(link.path()).ok());
+        files.filter(|file| file.starts_with(dir.path())).count()
+    };
+    let wal = Wal::open(dir.path()).unwrap();
+    let when_new = open_files();
+    wal.write(&[LogOp::Append(1, vec![entry(1, 10)])]).unwrap();
+    fill(&wal, 3);
+    assert_eq!(open_files(), when_new);
+    drop(wal);
+    let wal = Wal::open(dir.path()).unwrap();
+    assert_eq!(wal.entries(1, 1..2, 0).unwrap(), [entry(1, 10)]);
+    assert_eq!(open_files(), when_new);
+}
+
+#[test]
+fn a_read_that_races_a_purge_gets_its_entries() {
+    let dir = tempfile::tempdir().unwrap();
+    let wal = Wal::open(dir.path()).unwrap();
+    for slot in 10..16 {
+        (1..=30).for_each(|at| wal.write(&[LogOp::Append(slot, vec![entry(at, 500)])]).unwrap());
+        fill(&wal, 2);
+        std::thread::scope(|scope| {
+            let purge = scope.spawn(|| wal.purge().unwrap());
+            let purge = Arc::new(purge);
+            // More readers than CPUs, so that some are held up in the middle of a read.
+            for _ in 0..2 * std::thread::available_parallelism().unwrap().get() {
+                let (wal, purge) = (&wal, purge.clone());
+                scope.spawn(move || {
+                    while !purge.is_finished() {
+                        assert_eq!(wal.entries(slot, 1..31, usize::MAX).unwrap().len(), 30);
+                    }
+                });
+            }
+        });
+    }
+}

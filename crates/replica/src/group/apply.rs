@@ -1,0 +1,199 @@
+//! Applying committed entries, without waiting for the disk.
+//!
+//! An entry is applied whole or not at all. If one of its commands misses a read, all of them are
+//! undone, and the replica applies nothing until that read has been loaded. Entries still go in
+//! order, and each sees what it would have seen had it waited, so a miss changes no result.
+//!
+//! A replica that has missed lately also makes a dry run of each new entry. What that misses is
+//! loaded while the entry is on its way to a majority's disks.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use raft::eraftpb::{Entry, EntryType};
+
+use super::{Group, MAP_KEY};
+use crate::backup::commands;
+use crate::context::Context;
+use crate::job::Work;
+use crate::kv::{Loaded, Read};
+use crate::stored::{self, Position};
+use crate::{Event, Fate, Job, Machine};
+
+/// About the most that is applied in one round, so that no round is long.
+const ROUND_BYTES: usize = 32 << 10;
+/// With this much committed and not yet applied, a replica takes no more.
+const BACKLOG_BYTES: usize = 4 << 20;
+/// Dry runs end once this many commands in a row have missed no key.
+const COLD_COMMANDS: u64 = 64;
+/// They go this many entries past the last that was applied, and pause while this many reads are out,
+/// or this much is kept for entries that are yet to be applied.
+const AHEAD_ENTRIES: u64 = 64;
+const AHEAD_READS: usize = 256;
+const AHEAD_BYTES: usize = 128 << 10;
+/// A job's reads follow each other, so more are spread over several.
+const JOB_READS: usize = 3;
+
+/// Committed entries that are yet to be applied, and the reads that they wait for.
+#[derive(Default)]
+pub(super) struct Backlog {
+    entries: VecDeque<Entry>,
+    bytes: usize,
+    loaded: Loaded,
+    /// The reads that are out, and those of them that the first entry has missed.
+    loading: BTreeSet<Read>,
+    awaited: BTreeSet<Read>,
+    /// The last entry that has had a dry run.
+    dry_run_index: u64,
+    /// The count of commands up to which entries get one.
+    cold_until: u64,
+}
+
+impl Backlog {
+    pub(super) fn extend(&mut self, committed: Vec<Entry>) {
+        self.bytes += committed.iter().map(|entry| entry.data.len()).sum::<usize>();
+        self.entries.extend(committed);
+    }
+
+    pub(super) fn is_ready(&self) -> bool {
+        !self.entries.is_empty() && self.awaited.is_empty()
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.bytes > BACKLOG_BYTES
+    }
+}
+
+impl<M: Machine> Group<M> {
+    pub(super) fn apply_backlog(&mut self, cx: &mut Context<M>) {
+        let mut bytes = 0;
+        while bytes < ROUND_BYTES
+            && self.backlog.is_ready()
+            && !self.kv.is_lost()
+            && let Some(entry) = self.backlog.entries.pop_front()
+        {
+            if !self.apply(cx, &entry) {
+                self.backlog.entries.push_front(entry);
+                break;
+            }
+            bytes += entry.data.len();
+            let is_used = entry.index >= self.backlog.dry_run_index;
+            if is_used || entry.index == self.last().index {
+                self.backlog.loaded.clear();
+            }
+        }
+        self.backlog.bytes -= bytes;
+        // Dry runs spend the core's time to save waiting, so a saturated node makes none.
+        let is_cold = self.applied.commands < self.backlog.cold_until;
+        if is_cold && !cx.speeds.is_busy() && !self.kv.is_lost() {
+            self.look_ahead(cx);
+        }
+    }
+
+    /// Takes the result of a [`Work::Load`].
+    pub(crate) fn take_loaded(&mut self, loaded: Loaded) {
+        for read in loaded.reads() {
+            self.backlog.loading.remove(read);
+            self.backlog.awaited.remove(read);
+        }
+        self.backlog.loaded.extend(loaded);
+    }
+
+    /// False if the entry has to wait.
+    fn apply(&mut self, cx: &mut Context<M>, entry: &Entry) -> bool {
+        let is_normal = entry.entry_type == EntryType::EntryNormal;
+        let outputs = if is_normal { self.execute(cx, &entry.data) } else { Some(Vec::new()) };
+        let Some(outputs) = outputs else { return false };
+        let at = Position { term: entry.term, index: entry.index };
+        let mut tokens = self.take_proposers(cx, at).into_iter();
+        cx.unflushed_bytes += entry.data.len() as u64;
+        if self.kv.is_lost() {
+            self.fail(cx, tokens, Fate::Unknown);
+            return true;
+        }
+        if !is_normal {
+            self.change_members(entry);
+            self.record.commit = self.record.commit.max(entry.index);
+            self.save_without_promises(cx);
+        }
+        for output in outputs {
+            self.applied.commands += 1;
+            let (shard, index) = (self.shard(), self.applied.commands);
+            cx.events.push_back(Event::Applied { shard, index, output, token: tokens.next() });
+        }
+        self.applied.at = at;
+        true
+    }
+
+    /// The outputs of an entry's commands, unless one has missed a read.
+    fn execute(&mut self, cx: &mut Context<M>, batch: &Bytes) -> Option<Vec<M::Output>> {
+        let Some(machine) = &mut self.machine else {
+            for command in commands(batch) {
+                self.applied.commands += 1;
+                cx.applied_map = stored::decode(&command).ok();
+                self.kv.put(MAP_KEY, command);
+            }
+            return Some(Vec::new());
+        };
+        let (mut rest, mut outputs) = (commands(batch), Vec::new());
+        let mut missed = self.kv.try_change(&mut self.backlog.loaded, |kv| {
+            while !kv.has_missed()
+                && !kv.is_lost()
+                && let Some(command) = rest.next()
+            {
+                let index = self.applied.commands + outputs.len() as u64 + 1;
+                outputs.push(kv.change(|kv| machine.apply(index, &command, kv)));
+            }
+        });
+        if missed.is_empty() {
+            machine.keep(&mut self.kv);
+            return Some(outputs);
+        }
+        machine.undo();
+        missed.append(&mut self.dry_run(rest));
+        self.backlog.awaited.extend(missed.iter().cloned());
+        self.load(cx, missed);
+        cx.reads.waits += 1;
+        None
+    }
+
+    fn look_ahead(&mut self, cx: &mut Context<M>) {
+        let applied = self.applied.at.index;
+        let done = self.backlog.dry_run_index.max(applied);
+        for index in done + 1..=applied + AHEAD_ENTRIES {
+            let entry = self.raft.store().cached(index);
+            let Backlog { loading, loaded, .. } = &self.backlog;
+            let has_room = loading.len() < AHEAD_READS && loaded.bytes() < AHEAD_BYTES;
+            let Some(entry) = entry.filter(|_| has_room) else { break };
+            self.backlog.dry_run_index = index;
+            if entry.entry_type == EntryType::EntryNormal {
+                let missed = self.dry_run(commands(&entry.data.clone()));
+                self.load(cx, missed);
+            }
+        }
+    }
+
+    /// The reads that each of `commands` would miss if it came next.
+    fn dry_run(&mut self, commands: impl Iterator<Item = Bytes>) -> Vec<Read> {
+        let Some(machine) = &mut self.machine else { return Vec::new() };
+        let (index, loaded) = (self.applied.commands + 1, &mut self.backlog.loaded);
+        let run = |command| {
+            let missed = self.kv.dry_run(loaded, |kv| drop(machine.apply(index, &command, kv)));
+            machine.undo();
+            missed
+        };
+        commands.flat_map(run).collect()
+    }
+
+    fn load(&mut self, cx: &mut Context<M>, mut reads: Vec<Read>) {
+        if reads.iter().any(Read::is_of_keys) {
+            self.backlog.cold_until = self.applied.commands + COLD_COMMANDS;
+        }
+        reads.retain(|read| self.backlog.loading.insert(read.clone()));
+        cx.reads.misses += reads.len() as u64;
+        for reads in reads.chunks(JOB_READS) {
+            let work = Work::Load(self.shard(), self.kv.load(reads.into(), Loaded::default()));
+            cx.events.push_back(Event::Job(Job { disk: cx.disk.clone(), work }));
+        }
+    }
+}

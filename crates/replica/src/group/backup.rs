@@ -1,0 +1,48 @@
+//! One replica's log, as a backup reads it.
+
+use bytes::Bytes;
+use raft::GetEntriesContext;
+
+use super::Group;
+use crate::backup::commands_of;
+use crate::stored::node_of;
+use crate::{Commit, LogRead, Machine, Position};
+
+impl<M: Machine> Group<M> {
+    pub(crate) fn commit<H>(&self, hash: impl Fn(&M, &[Bytes]) -> H) -> Commit<H> {
+        let voters = &self.applied.members.voters;
+        let leads = self.is_leader() && self.applied.at.term == self.term();
+        let machine = self.machine.as_ref().filter(|_| leads || !self.is_behind());
+        Commit {
+            shard: self.shard(),
+            term: self.term(),
+            index: self.raft.raft.raft_log.committed,
+            votes: self.doubt.is_cleared() && voters.contains(&self.record.id),
+            leads: leads.then(|| voters.iter().map(|id| node_of(*id)).collect()),
+            hash: machine.and_then(|machine| Some(hash(machine, &self.unapplied()?))),
+        }
+    }
+
+    /// The commands that are committed and yet to be applied. All of them are in memory.
+    fn unapplied(&self) -> Option<Vec<Bytes>> {
+        let (log, context) = (&self.raft.raft.raft_log, GetEntriesContext::empty(false));
+        let entries = log.slice(self.applied.at.index + 1, log.committed + 1, None, context);
+        Some(commands_of(&entries.ok()?))
+    }
+
+    /// It reads no disk itself.
+    pub(crate) fn read_log(&self, after: Position, until: u64) -> Option<LogRead> {
+        let (raft_log, log) = (&self.raft.raft.raft_log, self.raft.store());
+        if after.index < log.trimmed.index || until <= after.index || until > raft_log.committed {
+            return None;
+        }
+        let first_recent = log.before.index.clamp(after.index, until) + 1;
+        let mut recent = Vec::new();
+        if first_recent <= until {
+            let context = GetEntriesContext::empty(false);
+            recent = raft_log.slice(first_recent, until + 1, None, context).ok()?;
+        }
+        let stored = after.index + 1..first_recent;
+        Some(LogRead { after, store: log.store.clone(), slot: log.slot, stored, recent })
+    }
+}

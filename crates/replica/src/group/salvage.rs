@@ -1,0 +1,94 @@
+//! Going on when so many voters are lost that no majority can ever form.
+
+use std::collections::BTreeSet;
+
+use raft::eraftpb::{ConfChange, ConfChangeType};
+
+use super::Group;
+use crate::context::Context;
+use crate::frame::{Answer, Item};
+use crate::stored::{ReplicaId, node_of};
+use crate::{Machine, NodeId};
+
+impl<M: Machine> Group<M> {
+    /// Whether so many voters have lost their replicas that no majority can ever form.
+    pub(crate) fn has_lost_majority(&self) -> bool {
+        !self.lost_if(|_| false).is_empty()
+    }
+
+    /// The nodes that it would strike out, were these `gone`.
+    pub(crate) fn lost_with(&self, gone: &BTreeSet<NodeId>) -> Vec<NodeId> {
+        self.lost_if(|node| gone.contains(&node)).into_iter().map(node_of).collect()
+    }
+
+    /// The voters on nodes that are `gone`, if the replica is in doubt. Going on without their answers
+    /// may lose entries that they have applied, and Raft has no way to take those back.
+    pub(crate) fn overruled_with(&self, gone: &BTreeSet<NodeId>) -> BTreeSet<ReplicaId> {
+        let lists = self.answers().map(|answer| &answer.members).chain([&self.applied.members]);
+        let voters = lists.flat_map(|members| members.voters.iter().copied());
+        voters.filter(|id| !self.doubt.is_cleared() && gone.contains(&node_of(*id))).collect()
+    }
+
+    /// Has whichever replica comes to lead remove a voter, as if its disk were empty.
+    pub(crate) fn give_up(&mut self, cx: &mut Context<M>, id: ReplicaId) {
+        self.note_missing(id);
+        for node in self.everyone(cx).into_iter().filter(|node| *node != node_of(id)) {
+            cx.links.send(node, &Item::Missing(self.shard(), id));
+        }
+    }
+
+    pub(super) fn lost_voters(&self, cx: &Context<M>) -> Vec<ReplicaId> {
+        self.lost_if(|node| cx.is_given_up(node))
+    }
+
+    /// The voters that are missing or gone, if the others are no majority.
+    fn lost_if(&self, is_gone: impl Fn(NodeId) -> bool) -> Vec<ReplicaId> {
+        let members = &self.applied.members;
+        let is_lost = |id: &ReplicaId| self.missing.contains(id) || is_gone(node_of(*id));
+        let lost: Vec<_> = members.voters.iter().copied().filter(is_lost).collect();
+        if members.voters.len() - lost.len() < members.majority() { lost } else { Vec::new() }
+    }
+
+    /// Strikes out the lost voters without a majority's consent, if nothing can be lost by that or
+    /// an operator takes the risk.
+    pub(super) fn salvage(&mut self, cx: &mut Context<M>) {
+        let (lost, members) = (self.lost_voters(cx), &self.applied.members);
+        if lost.is_empty()
+            || !members.voters.contains(&self.record.id)
+            || !self.has_heard_everyone(cx)
+            // A voter with a newer list is the one to go on.
+            || self.answers().any(|it| {
+                it.members.index > members.index && it.members.voters.contains(&it.id)
+            })
+            || cx.trust.is_none() && !self.was_in_every_majority(cx, &lost)
+        {
+            return;
+        }
+        tracing::warn!(shard = self.shard(), node = cx.me(), "going on without a lost majority");
+        for node_id in lost {
+            let change_type = ConfChangeType::RemoveNode;
+            let change = ConfChange { change_type, node_id, ..ConfChange::default() };
+            self.apply_change(&change, self.applied.members.index);
+            self.struck_out.push(node_id);
+        }
+    }
+
+    /// Of two voters, each has all that was committed. Its fellow's data must be gone for good, and
+    /// a third node must have answered, which can't answer for a twin of each.
+    fn was_in_every_majority(&self, cx: &Context<M>, lost: &[ReplicaId]) -> bool {
+        let (voters, answers) = (&self.applied.members.voters, &self.doubt.answers);
+        let is_absent = |id| matches!(answers.get(&node_of(id)), Some(Answer::Absent));
+        // A third voter may have been added, and have made majorities with the lost one.
+        let has_no_more =
+            |id| self.answer_of(id).is_some_and(|it| it.trusted && it.last <= self.last());
+        let may_have_missed = self.proposed_members().iter().any(|list| {
+            !list.voters.contains(&self.record.id)
+                || list.voters.iter().any(|id| !voters.contains(id) && !has_no_more(*id))
+        });
+        voters.len() == 2
+            && lost.iter().all(|id| is_absent(*id))
+            && self.everyone(cx).len() > 1
+            && !may_have_missed
+            && !self.limping
+    }
+}

@@ -1,0 +1,226 @@
+//! Whose data the disk holds, whether it is current, and which process speaks for each node.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::RngExt;
+
+use super::Host;
+use crate::context::Trust;
+use crate::disk::LogOp;
+use crate::frame::{Answer, Item};
+use crate::incarnation::{Fences, Incarnation};
+use crate::outside::Count;
+use crate::stored::{
+    self, INCARNATIONS_KEY, Mark, NODE_SLOT, OWNER_KEY, Owner, Position, REPLICA_KEY,
+    ReplicaRecord, node_of,
+};
+use crate::{Machine, NodeId, OpenError, Outside, ShardId};
+
+/// How long an operator's word waits for the answers of the nodes that are there.
+const TRUST_MS: u64 = 5_000;
+
+pub(super) struct Identity {
+    pub outside: Outside,
+    /// The counter shows that this node has been in a cluster since the machine booted.
+    pub was_counted: bool,
+    /// The owner that a disk of version 0.2.0 gets, once a peer has shown it to be of this cluster.
+    owner: Option<Owner>,
+    /// The write that holds the latest incarnations. No question is answered before it.
+    fences_write: u64,
+    questions: BTreeMap<(NodeId, ShardId), (u32, Position)>,
+    /// How far the disk had come at the start, until it is known to have been an old one.
+    found: Option<(Incarnation, u64)>,
+}
+
+impl Identity {
+    pub(super) fn new(outside: Outside) -> Self {
+        Self {
+            outside,
+            was_counted: false,
+            owner: None,
+            fences_write: 0,
+            questions: BTreeMap::new(),
+            found: None,
+        }
+    }
+}
+
+impl<M: Machine> Host<M> {
+    /// An operator's word that the disks within reach have all that matters, and that the nodes
+    /// `gone` won't be back with theirs. If that is wrong, saved commands are lost.
+    ///
+    /// Replicas that wait go on from the best log among those that are left, and shards that have
+    /// lost their majority go on without it. Both kinds drop their voters on the nodes that are gone.
+    /// Give every node the same word.
+    pub fn trust_disk(&mut self, gone: &[NodeId]) {
+        let gone: BTreeSet<_> = gone.iter().copied().filter(|node| !self.cx.is_up(*node)).collect();
+        let overruled: Vec<_> = (self.groups.iter())
+            .flat_map(|(shard, group)| {
+                group.overruled_with(&gone).into_iter().map(|id| (*shard, id))
+            })
+            .collect();
+        // Should they come back after all, they must neither serve nor be a majority of their own.
+        let lost = self.groups.values().flat_map(|group| group.lost_with(&gone));
+        let struck: BTreeSet<_> = lost.chain(overruled.iter().map(|it| node_of(it.1))).collect();
+        for node in struck.intersection(&gone) {
+            let known = self.cx.incarnations.others.get(node).copied().unwrap_or_default();
+            self.learn(*node, known.ended());
+        }
+        for (shard, id) in overruled {
+            self.with_group(shard, |group, cx| group.give_up(cx, id));
+        }
+        self.cx.trust = Some(Trust { gone, until_ms: self.cx.now_ms + TRUST_MS });
+        self.ask_anew();
+    }
+
+    /// Refuses another node's disk, and otherwise marks it as this one's.
+    pub(super) fn claim_disk(&mut self) -> Result<(), OpenError> {
+        let (log, outside) = (&self.cx.disk.log, &self.identity.outside);
+        let me = Owner { authority: outside.authority, node: self.cx.me() };
+        let owner: Owner = match log.get(NODE_SLOT, OWNER_KEY) {
+            Some(bytes) => stored::decode(&bytes)?,
+            // Version 0.2.0 stored no owner, but each replica's id names its node.
+            None => match log.slots().into_iter().find_map(|slot| log.get(slot, REPLICA_KEY)) {
+                Some(bytes) => {
+                    Owner { node: node_of(stored::decode::<ReplicaRecord>(&bytes)?.id), ..me }
+                }
+                None => me,
+            },
+        };
+        if owner.authority != me.authority {
+            return Err(OpenError::OtherCluster);
+        }
+        if owner.node != me.node {
+            let member = self.cx.map().and_then(|map| map.nodes.get(&owner.node));
+            let name = member.map_or(owner.node.to_string(), |member| member.info.name.clone());
+            return Err(OpenError::OtherNode(name));
+        }
+        self.identity.owner = log.get(NODE_SLOT, OWNER_KEY).is_none().then_some(me);
+        if self.cx.map().is_none_or(|map| map.nodes.len() == 1) {
+            self.save_owner();
+        }
+        Ok(())
+    }
+
+    fn save_owner(&mut self) {
+        let put = |owner| LogOp::Put(NODE_SLOT, OWNER_KEY, stored::encode(&owner));
+        self.cx.ops.extend(self.identity.owner.take().map(put));
+    }
+
+    /// Goes on with the disk's incarnation if the counter vouches for the disk, or else begins one.
+    pub(super) fn resume(&mut self) -> Result<(), OpenError> {
+        let (own, counter) = (self.cx.incarnations.own, &*self.identity.outside.counter);
+        let count = Count::read(counter);
+        self.identity.was_counted = count.is_some();
+        self.identity.found = Some((own, self.found.writes));
+        match count {
+            Some(count) if count.is_met_by(own, self.found) => {
+                Count { mark: self.found, run: self.mark.run, ..count }.write(counter)?;
+            }
+            // A disk that is ahead of the counter has been used on another machine.
+            Some(count) if count.incarnation.number >= own.number => {
+                self.supersede(count.incarnation);
+            }
+            _ => self.begin_incarnation(own),
+        }
+        Ok(())
+    }
+
+    /// What the counter is raised to after a write. Outside a cluster there is nothing to forget.
+    pub(super) fn count(&self, mark: Mark) -> Option<Count> {
+        let count = Count { incarnation: self.cx.incarnations.own, mark, run: mark.run };
+        self.cx.cluster.is_some().then_some(count)
+    }
+
+    fn begin_incarnation(&mut self, after: Incarnation) {
+        self.cx.incarnations.own = after.next(self.mark.disk, self.cx.rng.random());
+        self.storage.speak_after_write = self.cx.next_write;
+        self.save_incarnations();
+    }
+
+    /// Starts over, since `other` has done things under this node's name that the disk doesn't show.
+    fn supersede(&mut self, other: Incarnation) {
+        // An incarnation on another disk began with nothing, and so had other replicas.
+        if other.disk == self.mark.disk {
+            tracing::warn!("this disk is an old one, so its replicas catch up before they vote");
+            self.cx.incarnations.old_before = other.number + 1;
+        }
+        self.begin_incarnation(other);
+        (self.mark.run, self.identity.found, self.cx.trust) = (self.cx.rng.random(), None, None);
+        self.cx.links.peers.values_mut().for_each(|peer| peer.forget_unsent());
+        self.groups.values_mut().for_each(|group| group.distrust(&mut self.cx));
+        self.judge_peers();
+    }
+
+    /// Compares what a peer saw of an earlier run with what the disk held at the start.
+    pub(super) fn weigh_sighting(&mut self, incarnation: Incarnation, writes: u64) {
+        if self.identity.found.is_some_and(|found| found.0 == incarnation && found.1 < writes) {
+            self.supersede(self.cx.incarnations.own);
+        }
+    }
+
+    pub(super) fn take_fences(&mut self, fences: Fences) {
+        for (node, heard) in fences {
+            let own = self.cx.incarnations.own;
+            if node != self.cx.me() {
+                self.learn(node, heard);
+            } else if own.latest(heard) != own {
+                self.supersede(heard);
+            }
+        }
+    }
+
+    /// Takes in an incarnation of another node. Nothing that earlier ones said counts any more.
+    pub(super) fn learn(&mut self, node: NodeId, heard: Incarnation) {
+        if !self.cx.incarnations.learn(node, heard) {
+            return;
+        }
+        self.groups.values_mut().for_each(|group| group.fence(&mut self.cx, node));
+        self.cx.links.peers.get_mut(&node).into_iter().for_each(|peer| peer.dismiss());
+        self.save_owner();
+        self.save_incarnations();
+        self.judge_peers();
+    }
+
+    fn save_incarnations(&mut self) {
+        let value = stored::encode(&self.cx.incarnations);
+        self.cx.ops.push(LogOp::Put(NODE_SLOT, INCARNATIONS_KEY, value));
+        self.identity.fences_write = self.cx.next_write;
+        self.cx.links.peers.values_mut().for_each(|peer| peer.has_fences = false);
+        self.cx.news = true;
+        self.ask_anew();
+    }
+
+    /// Drops all answers. A set of them counts only if no node changed incarnation in between.
+    fn ask_anew(&mut self) {
+        self.cx.round = self.cx.rng.random();
+        self.groups.values_mut().for_each(|group| group.doubt.forget_answers());
+        (self.must_ask, self.must_review) = (true, true);
+    }
+
+    pub(super) fn take_question(&mut self, from: NodeId, shard: ShardId, round: u32, at: Position) {
+        self.identity.questions.insert((from, shard), (round, at));
+        self.answer_questions();
+    }
+
+    /// An answer is a promise to ignore the asker's earlier incarnations, so it waits for the disk.
+    pub(super) fn answer_questions(&mut self) {
+        if self.mark.writes < self.identity.fences_write {
+            return;
+        }
+        for ((from, shard), (round, applied)) in std::mem::take(&mut self.identity.questions) {
+            let answer = match self.groups.get_mut(&shard) {
+                Some(group) => group.standing(&self.cx, from, applied).map(Answer::Stands),
+                None if self.retired.contains_key(&shard) => Some(Answer::Damaged),
+                None => Some(Answer::Absent),
+            };
+            if let Some(answer) = answer {
+                self.cx.links.send(from, &Item::Answer(shard, round, answer));
+            }
+            self.enqueue(shard);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,165 @@
+use bytes::Bytes;
+
+use super::*;
+use crate::frame::{Header, VERSION};
+use crate::stored::{CLUSTER_KEY, MARK_KEY};
+use crate::{Config, Disk, Event, Kv, MemoryDisk, NodeInfo};
+
+struct Blank;
+
+impl Machine for Blank {
+    type Config = ();
+    type Output = ();
+
+    fn open((): &(), _: ShardId, _: u64, _: &Kv) -> Self {
+        Self
+    }
+
+    fn apply(&mut self, _: u64, _: &Bytes, _: &mut Kv) {}
+
+    fn flush(&mut self, _: &mut Kv) {}
+}
+
+/// Starts the only node of a cluster, and lets a second pass.
+fn run(id: NodeId, disk: Disk) -> Result<Host<Blank>, OpenError> {
+    let me = NodeInfo { id, name: format!("n{id}"), addr: String::new(), zone: String::new() };
+    let (founders, tuning) = (vec![me.clone()], Default::default());
+    let config = Config { me, founders, shards: 1, replicas: 1, seed: 1, tuning };
+    let mut host = Host::open(config, (), disk, 0)?;
+    work(&mut host);
+    Ok(host)
+}
+
+fn work(host: &mut Host<Blank>) {
+    for _ in 0..1_000 {
+        host.advance(host.clock_ms + 1);
+        while let Some(event) = host.next_event() {
+            if let Event::Job(job) = event {
+                host.job_done(job.run());
+            }
+        }
+    }
+}
+
+/// A disk with one command, and only the records that version 0.2.0 wrote.
+fn earlier_disk() -> Disk {
+    let (new, old) = (MemoryDisk::new().disk(), MemoryDisk::new().disk());
+    let mut host = run(1, new.clone()).unwrap();
+    host.propose(0, Bytes::new()).unwrap();
+    work(&mut host);
+    let Mark { disk, run, writes } = host.mark;
+    let uptime_ms = 2_000_u64;
+    let mut ops = vec![
+        LogOp::Put(NODE_SLOT, MARK_KEY, stored::encode(&(disk, run, writes, uptime_ms))),
+        LogOp::Put(NODE_SLOT, CLUSTER_KEY, new.log.get(NODE_SLOT, CLUSTER_KEY).unwrap()),
+    ];
+    for slot in new.log.slots().into_iter().filter(|slot| *slot != NODE_SLOT) {
+        let entries = new.log.entries(slot, new.log.span(slot).unwrap(), usize::MAX).unwrap();
+        ops.push(LogOp::Append(slot, entries));
+        ops.push(LogOp::Put(slot, REPLICA_KEY, new.log.get(slot, REPLICA_KEY).unwrap()));
+    }
+    for op in &mut ops {
+        if let LogOp::Put(_, _, record) = op {
+            record[0] = 1;
+        }
+    }
+    old.log.write(&ops).unwrap();
+    old
+}
+
+#[test]
+fn a_start_gives_the_disk_a_mark_that_the_earlier_version_refuses() {
+    let disk = earlier_disk();
+    let format = || disk.log.get(NODE_SLOT, MARK_KEY).unwrap()[0];
+    assert!(run(2, disk.clone()).is_err());
+    assert_eq!(format(), 1, "a refused start changes nothing");
+    run(1, disk.clone()).unwrap();
+    assert_eq!(format(), 2);
+
+    disk.log.write(&[LogOp::Put(NODE_SLOT, MARK_KEY, vec![3, 0, 0, 0])]).unwrap();
+    assert!(run(1, disk).err().unwrap().to_string().contains("upgrade this node"));
+}
+
+#[test]
+fn a_disk_of_the_earlier_format_opens_whole_but_only_for_its_own_node() {
+    let disk = earlier_disk();
+    assert_eq!(run(2, disk.clone()).err(), Some(OpenError::OtherNode("n1".into())));
+    assert_eq!(run(1, disk).unwrap().applied(0), Some(1));
+}
+
+#[test]
+fn a_new_incarnation_gives_no_vote_again_and_sends_nothing_that_the_last_one_owed() {
+    let mut host = run(1, MemoryDisk::new().disk()).unwrap();
+    host.link_up(2);
+    host.cx.links.entry(2, 0).outbox.push(vec![0]);
+    let group = host.groups.get_mut(&0).unwrap();
+    group.owe_vote(stored::replica_id(2, 1));
+    host.take_fences([(1, Incarnation::default().next(0, 0).next(0, 0))].into());
+    assert!(host.cx.links.peers[&2].outbox.is_empty());
+    let group = host.groups.get_mut(&0).unwrap();
+    assert!(!group.owes_messages());
+    group.weigh_doubt(&mut host.cx);
+    assert_eq!(group.promises().1, group.record.id);
+}
+
+#[test]
+fn a_process_whose_count_of_writes_goes_back_is_fenced_off() {
+    let mut host = run(1, MemoryDisk::new().disk()).unwrap();
+    let incarnation = Incarnation::default().next(5, 6);
+    host.link_up(2);
+    for (writes, latest) in [(10, incarnation), (10, incarnation), (9, incarnation.ended())] {
+        let mark = Mark { disk: 5, run: 7, writes };
+        let header = Header {
+            is_bulk: false,
+            version: VERSION,
+            cluster: None,
+            mark,
+            incarnation,
+            fences: None,
+            stamp: None,
+        };
+        host.receive(2, postcard::to_extend(&header, Vec::new()).unwrap().into());
+        assert_eq!(host.cx.incarnations.others[&2], latest);
+    }
+}
+
+#[test]
+fn a_peer_of_the_earlier_version_is_named_with_a_request_to_upgrade() {
+    let mut host = run(1, MemoryDisk::new().disk()).unwrap();
+    host.link_up(2);
+    let is_named = |host: &Host<Blank>| {
+        host.status().waiting.iter().any(|it| it.contains("node 2") && it.contains("upgrade"))
+    };
+    assert!(!is_named(&host));
+    // Version 0.2.0's header: no cluster, and a mark. It does not parse as today's.
+    host.receive(2, Bytes::from_static(&[1, 0, 5, 7, 1, 0]));
+    assert!(is_named(&host));
+}
+
+#[test]
+fn two_incarnations_from_copies_of_one_disk_end_each_other() {
+    let [a, b] = [1, 2].map(|tag| Incarnation::default().next(5, tag));
+    assert_eq!([a.latest(b), b.latest(a)], [a.ended(); 2]);
+    assert_eq!(a.ended().latest(b.next(5, 3)), b.next(5, 3));
+}
+
+#[test]
+fn answers_from_before_a_change_of_incarnations_are_dropped() {
+    let mut host = run(1, MemoryDisk::new().disk()).unwrap();
+    let round = host.cx.round;
+    host.groups.get_mut(&0).unwrap().take_answer(3, Answer::Absent);
+    host.learn(2, Incarnation::default().next(5, 6));
+    assert!(host.cx.round != round && !host.groups[&0].doubt.has_answers());
+}
+
+#[test]
+fn a_duplicate_ends_the_node_if_its_write_fails_but_not_if_the_original_is_damaged() {
+    use crate::job::{Done, Outcome};
+    let ends = |error| {
+        let mut host = run(1, MemoryDisk::new().disk()).unwrap();
+        host.job_done(Done(Outcome::Duplicate(0, Err(error))));
+        std::iter::from_fn(|| host.next_event()).any(|event| matches!(event, Event::Fatal(_)))
+    };
+    assert!(ends(crate::DiskError::Failed("fsync".into())));
+    assert!(!ends(crate::DiskError::Damaged("a bit".into())) && !ends(crate::DiskError::Full));
+}

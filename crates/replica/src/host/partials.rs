@@ -1,0 +1,298 @@
+//! Receiving a copy of a shard.
+//!
+//! It goes into a *partial* slot, which no replica uses. That slot starts as whatever the node has of
+//! the shard, and it outlasts senders and restarts until the copy is whole.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Host;
+use crate::disk::{LogOp, Slot, StateWrite, Steps};
+use crate::frame::{Chunk, ChunkAnswer, ChunkBody, Item};
+use crate::job::{Received, Work};
+use crate::stored::{self, Checkpoint, PARTIAL_KEY, ReplicaId, ReplicaRecord, added_at};
+use crate::transfer::Part;
+use crate::{DiskError, Machine, NodeId, NodeState, ShardId};
+
+const MAX_RECEIVING: usize = 8;
+
+#[derive(Default)]
+pub(super) struct Partials {
+    held: BTreeMap<ShardId, Partial>,
+    /// Shards whose replicas here have turned out to be nothing to build on.
+    unusable: BTreeSet<ShardId>,
+    /// Until then, slots are kept even of shards that the map gives to others.
+    keep_until_ms: u64,
+    /// The slots that parts are being stored in, each with whether the last part is among them.
+    storing: BTreeMap<Slot, bool>,
+}
+
+struct Partial {
+    slot: Slot,
+    /// It may be changed once this write to the log is durable. `None` while it is being duplicated.
+    ready_after: Option<u64>,
+    copy: Option<Receiving>,
+    /// Parts that have been answered, with their sizes.
+    unstored: Vec<(StateWrite, u64)>,
+    active_ms: u64,
+}
+
+struct Receiving {
+    from: NodeId,
+    id: ReplicaId,
+    copy: u64,
+    /// The state that the parts so far are of.
+    checkpoint: Option<Checkpoint>,
+    /// One that has yet to be looked at.
+    part: Option<Box<(Part, Checkpoint)>>,
+}
+
+impl<M: Machine> Host<M> {
+    /// Takes up a partial slot that the log names.
+    pub(super) fn load_partial(&mut self, shard: ShardId, slot: Slot) {
+        let partial = Partial::new(slot, Some(0), 0);
+        if let Some(older) = self.partials.held.insert(shard, partial) {
+            self.discard(older.slot);
+        }
+    }
+
+    /// Keeps the data of a replica that has been removed, in case the shard comes back.
+    pub(super) fn keep_as_partial(&mut self, shard: ShardId, slot: Slot) {
+        if self.partials.held.contains_key(&shard) {
+            return self.discard(slot);
+        }
+        self.cx.ops.push(LogOp::Remove(slot));
+        self.name_partial(shard, slot, self.cx.next_write);
+    }
+
+    fn name_partial(&mut self, shard: ShardId, slot: Slot, ready_after: u64) {
+        self.cx.ops.push(LogOp::Put(slot, PARTIAL_KEY, stored::encode(&shard)));
+        self.partials.held.insert(shard, Partial::new(slot, Some(ready_after), self.cx.now_ms));
+    }
+
+    fn drop_partial(&mut self, shard: ShardId) {
+        self.partials.held.remove(&shard).into_iter().for_each(|it| self.discard(it.slot));
+    }
+
+    pub(super) fn tick_partials(&mut self) {
+        let (now_ms, patience_ms) = (self.cx.now_ms, self.cx.config.tuning.replace_after_ms);
+        let me = self.cx.map().and_then(|map| map.nodes.get(&self.cx.me()));
+        if me.is_some_and(|me| me.state == NodeState::Dead) {
+            // Its shards may come back only once other nodes have returned too.
+            self.partials.keep_until_ms = now_ms + patience_ms;
+        }
+        for (shard, mut partial) in std::mem::take(&mut self.partials.held) {
+            partial.copy.take_if(|copy| !self.is_copy_alive(copy.from, partial.active_ms));
+            let is_wanted = match self.groups.contains_key(&shard) {
+                // The replica may have caught up from another leader's log.
+                true => now_ms < partial.active_ms + patience_ms,
+                false => {
+                    now_ms < self.partials.keep_until_ms
+                        || self.cx.homes(shard).contains(&self.cx.me())
+                }
+            };
+            if is_wanted || partial.copy.is_some() || partial.ready_after.is_none() {
+                self.partials.held.insert(shard, partial);
+            } else {
+                self.discard(partial.slot);
+            }
+        }
+    }
+
+    pub(super) fn take_chunk(&mut self, from: NodeId, Chunk { shard, to, copy, body }: Chunk) {
+        if matches!(body, ChunkBody::Offer) {
+            self.take_offer(shard, Receiving { from, id: to, copy, checkpoint: None, part: None });
+        }
+        let refuse = Item::ChunkAnswer(copy, Box::new(ChunkAnswer::Refused));
+        let Some(Partial { slot, copy: Some(current), active_ms, .. }) =
+            self.partials.held.get_mut(&shard).filter(|it| it.is_receiving(copy))
+        else {
+            return self.cx.links.send(from, &refuse);
+        };
+        *active_ms = self.cx.now_ms;
+        match body {
+            ChunkBody::Offer => self.storage.chores.push_back(Work::Begin { copy, slot: *slot }),
+            ChunkBody::Part(_, checkpoint) if !checkpoint.is_sound() => {
+                self.cx.links.send(from, &refuse)
+            }
+            ChunkBody::Part(part, checkpoint) => {
+                current.checkpoint = Some(checkpoint.clone());
+                current.part = Some(Box::new((part, checkpoint)));
+            }
+            ChunkBody::Diverged => {
+                tracing::warn!(
+                    shard,
+                    "the leader lacks history that is here; copying all of its own"
+                );
+                self.start_afresh(shard);
+                self.cx.links.send(from, &refuse);
+            }
+        }
+    }
+
+    /// Begins to receive, or else prepares to. The sender repeats an offer that was refused.
+    fn take_offer(&mut self, shard: ShardId, copy: Receiving) {
+        let others = self.partials.held.iter().filter(|(other, _)| **other != shard);
+        let busy = others.filter(|(_, it)| it.copy.is_some() || it.ready_after.is_none());
+        if self.cx.disk_full || busy.count() >= MAX_RECEIVING {
+            return;
+        }
+        if !self.partials.held.contains_key(&shard) {
+            let slot = self.storage.new_slot();
+            let old = self.groups.get(&shard).filter(|it| !it.limping).map(|it| it.kv.slot());
+            let old = old.or_else(|| self.retired.get(&shard)?.salvaged_slot());
+            if let Some(old) = old.filter(|_| !self.partials.unusable.contains(&shard)) {
+                let steps = self.cx.disk.state.clone().duplicate(old, slot);
+                self.storage.chores.push_back(Work::Duplicate(shard, steps));
+                self.partials.held.insert(shard, Partial::new(slot, None, 0));
+            } else {
+                self.name_partial(shard, slot, 0);
+            }
+        }
+        let is_ready = |it: &&mut Partial| it.ready_after.is_some_and(|at| at <= self.mark.writes);
+        if let Some(partial) = self.partials.held.get_mut(&shard).filter(is_ready) {
+            // A new copy builds on what the disk has, so all of an earlier one must be there.
+            let is_stored =
+                partial.unstored.is_empty() && !self.partials.storing.contains_key(&partial.slot);
+            partial.copy = is_stored.then_some(copy);
+        }
+    }
+
+    /// The log names a duplicate only once it is complete, since half of one has gaps in its logs.
+    pub(super) fn duplicated(&mut self, shard: ShardId, result: Result<Option<Steps>, DiskError>) {
+        let Some(slot) = self.partials.held.get(&shard).map(|partial| partial.slot) else { return };
+        match result {
+            Ok(Some(steps)) => self.storage.chores.push_back(Work::Duplicate(shard, steps)),
+            Ok(None) => self.name_partial(shard, slot, 0),
+            Err(error) => {
+                tracing::warn!(shard, %error, "a copy can't build on the replica that is here");
+                self.start_afresh(shard);
+            }
+        }
+    }
+
+    fn start_afresh(&mut self, shard: ShardId) {
+        self.partials.unusable.insert(shard);
+        self.drop_partial(shard);
+    }
+
+    /// The next part to look at, while there is room for its write.
+    pub(super) fn next_received(&mut self) -> Option<Work> {
+        let has_room = self.partials.unstored_bytes() < self.cx.config.tuning.flush_after_bytes;
+        let waiting = self.partials.held.values_mut().filter(|_| has_room);
+        let oldest = waiting
+            .filter_map(|it| Some((it.slot, it.active_ms, it.copy.as_mut()?)))
+            .filter(|(_, _, current)| current.part.is_some())
+            .min_by_key(|(_, active_ms, _)| *active_ms);
+        let (slot, _, current) = oldest?;
+        Some(Work::Receive { copy: current.copy, slot, part: current.part.take()? })
+    }
+
+    /// Asks for the next part without waiting for this one to be stored.
+    pub(super) fn received(&mut self, copy: u64, received: Option<Received>) {
+        let mut partials = self.partials.held.iter_mut();
+        let Some((&shard, partial)) = partials.find(|(_, it)| it.is_receiving(copy)) else {
+            return;
+        };
+        let Some(Receiving { from, .. }) = partial.copy else { return };
+        let answer = match received {
+            Some(Received::Sound { write, wants }) => {
+                partial.unstored.extend(write);
+                partial.active_ms = self.cx.now_ms;
+                wants.map(ChunkAnswer::Wants)
+            }
+            Some(Received::Damaged) => {
+                self.start_afresh(shard);
+                Some(ChunkAnswer::Refused)
+            }
+            None => {
+                partial.copy = None;
+                Some(ChunkAnswer::Refused)
+            }
+        };
+        if let Some(answer) = answer {
+            self.cx.links.send(from, &Item::ChunkAnswer(copy, Box::new(answer)));
+        }
+        self.start_storing();
+    }
+
+    /// One write takes all the parts that have gathered behind the last, since it costs several syncs
+    /// whatever its size.
+    fn start_storing(&mut self) {
+        let mut waiting: Vec<_> =
+            self.partials.held.values_mut().filter(|it| !it.unstored.is_empty()).collect();
+        if !waiting.is_empty() && self.partials.storing.is_empty() {
+            waiting.sort_by_key(|partial| partial.slot);
+            let writes = waiting.into_iter().flat_map(|it| std::mem::take(&mut it.unstored));
+            let writes: Vec<_> = writes.map(|(write, _)| write).collect();
+            self.partials.storing =
+                writes.iter().map(|write| (write.slot, write.checkpoint.is_some())).collect();
+            self.storage.chores.push_back(Work::Store(writes));
+        }
+    }
+
+    pub(super) fn parts_stored(&mut self, is_stored: bool) {
+        for (slot, is_whole) in std::mem::take(&mut self.partials.storing) {
+            let partial = self.partials.held.iter_mut().find(|(_, it)| it.slot == slot);
+            let Some((&shard, partial)) = partial.filter(|_| is_whole || !is_stored) else {
+                continue;
+            };
+            // Later parts would leave a gap behind those that were not stored.
+            partial.unstored.clear();
+            let Some(Receiving { from, id, copy, checkpoint, .. }) = partial.copy.take() else {
+                continue;
+            };
+            let mut answer = ChunkAnswer::Refused;
+            if let Some(checkpoint) = checkpoint.filter(|_| is_stored) {
+                self.partials.held.remove(&shard);
+                self.partials.unusable.remove(&shard);
+                self.install(shard, id, slot, checkpoint);
+                answer = ChunkAnswer::Whole;
+            }
+            self.cx.links.send(from, &Item::ChunkAnswer(copy, Box::new(answer)));
+        }
+        self.start_storing();
+    }
+
+    /// Switches to a whole copy, unless the node has something newer.
+    fn install(&mut self, shard: ShardId, id: ReplicaId, slot: Slot, base: Checkpoint) {
+        let mut record = ReplicaRecord::new(shard, id, base);
+        let mut doubt = None;
+        if let Some(old) = self.groups.get(&shard) {
+            if added_at(old.record.id) > added_at(id)
+                || old.record.id == id && old.holds(record.trimmed)
+            {
+                return self.discard(slot);
+            }
+            if old.record.id == id {
+                // The same replica goes on, with the promises that it has made.
+                (record.term, record.vote) = old.promises();
+                doubt = Some(old.doubt.clone());
+            }
+        }
+        self.open_group(slot, record);
+        if let Some(doubt) = doubt {
+            self.with_group(shard, |group, cx| group.inherit(cx, doubt));
+        }
+        self.must_review = true;
+    }
+}
+
+impl Partials {
+    fn unstored_bytes(&self) -> u64 {
+        self.held.values().flat_map(|it| &it.unstored).map(|(_, bytes)| bytes).sum()
+    }
+
+    pub(super) fn is_active(&self) -> bool {
+        self.held.values().any(|partial| partial.copy.is_some())
+    }
+}
+
+impl Partial {
+    fn new(slot: Slot, ready_after: Option<u64>, active_ms: u64) -> Self {
+        Self { slot, ready_after, copy: None, unstored: Vec::new(), active_ms }
+    }
+
+    fn is_receiving(&self, copy: u64) -> bool {
+        self.copy.as_ref().is_some_and(|current| current.copy == copy)
+    }
+}

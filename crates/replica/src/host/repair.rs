@@ -1,0 +1,102 @@
+//! Replacing a damaged run of history with the same records from another replica.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+
+use super::Host;
+use crate::frame::Item;
+use crate::job::Work;
+use crate::kv::Damage;
+use crate::stored::node_of;
+use crate::{Machine, NodeId, ShardId};
+
+/// How long a fellow has before the next is asked.
+const ASK_EVERY_MS: u64 = 250;
+/// After this many questions, with every fellow in reach, the whole replica is rebuilt instead.
+const MOST_QUESTIONS: usize = 40;
+/// The most questions from others that wait for the disk. They are asked again.
+const MOST_WAITING: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Repairs {
+    own: BTreeMap<ShardId, Repair>,
+    /// Reads for other nodes.
+    pub reads: VecDeque<Work>,
+    pub count: u64,
+}
+
+struct Repair {
+    damage: Damage,
+    ask_at_ms: u64,
+    questions: usize,
+    unanswered: usize,
+}
+
+impl<M: Machine> Host<M> {
+    pub(super) fn tick_repairs(&mut self) {
+        let (cx, mut before) = (&mut self.cx, std::mem::take(&mut self.repairs.own));
+        for (&shard, group) in &self.groups {
+            let Some(damage) = group.kv.damage() else { continue };
+            let known = before.remove(&shard).filter(|repair| repair.damage == damage);
+            let mut repair =
+                known.unwrap_or(Repair { damage, ask_at_ms: 0, questions: 0, unanswered: 0 });
+            if cx.now_ms >= repair.ask_at_ms {
+                let nodes = group.applied.members.all().map(node_of);
+                let (up, down): (Vec<_>, Vec<_>) =
+                    nodes.filter(|node| *node != cx.me()).partition(|node| cx.is_up(*node));
+                if let Some(nth) = repair.questions.checked_rem(up.len()) {
+                    cx.links.send(up[nth], &Item::AskRecords(shard, repair.damage.clone()));
+                }
+                repair.ask_at_ms = cx.now_ms + ASK_EVERY_MS;
+                repair.questions += 1;
+                repair.unanswered += usize::from(down.is_empty());
+                if repair.unanswered > MOST_QUESTIONS {
+                    tracing::error!(shard, "no other replica has supplied the damaged records");
+                    group.kv.mark_lost();
+                }
+            }
+            self.repairs.own.insert(shard, repair);
+        }
+    }
+
+    pub(super) fn take_records_question(&mut self, from: NodeId, shard: ShardId, asked: Damage) {
+        if let Some(group) = self.groups.get(&shard).filter(|group| group.may_answer())
+            && self.repairs.reads.len() < MOST_WAITING
+        {
+            let history = group.kv.history();
+            self.repairs.reads.push_back(Work::Supply { to: from, shard, asked, history });
+        }
+    }
+
+    pub(super) fn take_records(
+        &mut self,
+        shard: ShardId,
+        asked: Damage,
+        records: Vec<(u64, Bytes)>,
+    ) {
+        let is_whole = records.iter().all(|(pos, _)| asked.positions.contains(pos))
+            && records.last().is_some_and(|(pos, _)| pos + 1 == asked.positions.end);
+        if let Some(group) = self.groups.get(&shard)
+            && is_whole
+            && group.kv.damage().as_ref() == Some(&asked)
+        {
+            let slot = group.kv.slot();
+            self.storage.chores.push_back(Work::Repair { shard, slot, damage: asked, records });
+        }
+    }
+
+    pub(super) fn repaired(&mut self, shard: ShardId, damage: &Damage) {
+        if self.groups.get(&shard).is_some_and(|group| group.kv.forget_damage(damage)) {
+            let Damage { log, positions } = damage;
+            tracing::warn!(
+                shard,
+                log,
+                ?positions,
+                "damaged history was repaired from another replica"
+            );
+            self.repairs.own.remove(&shard);
+            self.repairs.count += 1;
+        }
+    }
+}

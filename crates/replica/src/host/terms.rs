@@ -1,0 +1,144 @@
+//! Confirms every shard's leader at once, for a node that has asked all others for their terms.
+//!
+//! This is a read barrier whose majority is counted by the reader. If most of a leader's voters say,
+//! after the question, that they know no later term, then no later leader had saved anything by then.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::Host;
+use crate::incarnation::Incarnation;
+use crate::stored::{MAP_GROUP, ReplicaId, node_of};
+use crate::{Machine, NodeId, ShardId};
+
+/// Where one node's replicas stand.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    incarnation: Incarnation,
+    /// The latest that it knows of each other node, in order.
+    fences: Vec<(NodeId, Incarnation)>,
+    /// Each replica that has forgotten no vote, with its term, in order.
+    replicas: Vec<(ShardId, ReplicaId, u64)>,
+    leads: Vec<Lead>,
+}
+
+/// A leader that has applied all that it knows to be saved.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Lead {
+    shard: ShardId,
+    term: u64,
+    voters: Vec<ReplicaId>,
+    applied: u64,
+}
+
+/// A shard's leader, and an index that covers all that was saved before the question.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Confirmed {
+    /// The leader.
+    pub leader: NodeId,
+    /// As [`Host::applied`].
+    pub index: u64,
+}
+
+impl<M: Machine> Host<M> {
+    /// What this node answers when it is asked for its terms.
+    pub fn terms(&self) -> Terms {
+        let groups = self.groups.range(..MAP_GROUP).filter(|_| !self.storage.has_failed());
+        let sound = groups.filter(|(_, group)| group.may_answer());
+        let leads =
+            sound.clone().filter(|(_, group)| group.is_serving() && group.has_applied_all());
+        let known = &self.cx.incarnations;
+        Terms {
+            incarnation: known.own,
+            fences: known.others.iter().map(|(node, it)| (*node, *it)).collect(),
+            replicas: sound.map(|(shard, group)| (*shard, group.record.id, group.term())).collect(),
+            leads: leads
+                .map(|(shard, group)| Lead {
+                    shard: *shard,
+                    term: group.term(),
+                    voters: group.applied.members.voters.clone(),
+                    applied: group.applied.commands,
+                })
+                .collect(),
+        }
+    }
+}
+
+impl Terms {
+    /// The shards whose leaders `answers` confirm. Each must have been given after the question.
+    pub fn confirm(answers: &BTreeMap<NodeId, &Self>) -> BTreeMap<ShardId, Confirmed> {
+        let mut confirmed = BTreeMap::new();
+        for (&leader, own) in answers {
+            for lead in &own.leads {
+                let agrees = |&&id: &&ReplicaId| {
+                    let node = node_of(id);
+                    answers.get(&node).is_some_and(|voter| {
+                        let hear_each_other =
+                            node == leader || own.hears(node, voter) && voter.hears(leader, own);
+                        hear_each_other && voter.term(lead.shard, id) == Some(lead.term)
+                    })
+                };
+                if lead.voters.iter().filter(agrees).count() > lead.voters.len() / 2 {
+                    confirmed.insert(lead.shard, Confirmed { leader, index: lead.applied });
+                }
+            }
+        }
+        confirmed
+    }
+
+    /// Whether `other` is the process that this node takes for `node`, and no twin that is fenced off.
+    fn hears(&self, node: NodeId, other: &Self) -> bool {
+        let at = self.fences.binary_search_by_key(&node, |(node, _)| *node);
+        at.is_ok_and(|at| self.fences[at].1 == other.incarnation)
+    }
+
+    fn term(&self, shard: ShardId, id: ReplicaId) -> Option<u64> {
+        let at = self.replicas.binary_search_by_key(&(shard, id), |(shard, id, _)| (*shard, *id));
+        at.ok().map(|at| self.replicas[at].2)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::stored::replica_id;
+
+    const SHARD: ShardId = 7;
+
+    /// Three nodes, of which the first leads in term 5.
+    fn agreed() -> [Terms; 3] {
+        let voters: Vec<_> = (1..=3).map(|node| replica_id(node, 0)).collect();
+        let lead = Lead { shard: SHARD, term: 5, voters, applied: 40 };
+        [1, 2, 3].map(|node| Terms {
+            incarnation: Incarnation::default(),
+            fences: (1..=3).map(|node| (node, Incarnation::default())).collect(),
+            replicas: vec![(SHARD, replica_id(node, 0), 5)],
+            leads: Vec::from_iter((node == 1).then(|| lead.clone())),
+        })
+    }
+
+    /// What the first two confirm, after a change to the second.
+    fn with_second(change: impl FnOnce(&mut Terms)) -> Option<Confirmed> {
+        let [first, mut second, _] = agreed();
+        change(&mut second);
+        Terms::confirm(&[(1, &first), (2, &second)].into()).remove(&SHARD)
+    }
+
+    #[test]
+    fn only_a_majority_of_the_leaders_own_voters_in_its_term_confirms_it() {
+        assert_eq!(with_second(|_| ()), Some(Confirmed { leader: 1, index: 40 }));
+        assert_eq!(with_second(|it| it.replicas.clear()), None);
+        assert_eq!(with_second(|it| it.replicas[0].2 = 6), None);
+        assert_eq!(with_second(|it| it.replicas[0].1 = replica_id(2, 9)), None);
+        let [_, second, third] = agreed();
+        assert!(Terms::confirm(&[(2, &second), (3, &third)].into()).is_empty());
+    }
+
+    #[test]
+    fn a_process_that_is_fenced_off_counts_for_nothing() {
+        let later = Incarnation::default().next(1, 1);
+        assert_eq!(with_second(|it| it.incarnation = later), None);
+        assert_eq!(with_second(|it| it.fences[0].1 = later), None);
+    }
+}

@@ -1,0 +1,60 @@
+//! Incarnations: the stretches of a node's life in which it provably forgot nothing.
+//!
+//! A process that finds all of the last one's writes on its disk goes on with the same incarnation, as
+//! if that one had only paused. Any other begins a new one. Every node stores the latest incarnation
+//! of every other, passes that on ahead of all else it says, and ignores earlier ones. So of two
+//! processes with one name, the earlier is fenced off by the time the later may vote.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::NodeId;
+
+/// The tag of no process. It stands for "every incarnation of this number is over".
+const ENDED: u32 = u32::MAX;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Incarnation {
+    pub number: u64,
+    /// The disk that it began on, as in [`Mark`](crate::stored::Mark).
+    pub disk: u32,
+    /// Tells apart two that began from copies of one disk.
+    tag: u32,
+}
+
+impl Incarnation {
+    pub(crate) fn next(self, disk: u32, random: u32) -> Self {
+        Self { number: self.number + 1, disk, tag: random % ENDED }
+    }
+
+    pub(crate) fn ended(self) -> Self {
+        Self { tag: ENDED, ..self }
+    }
+
+    /// The later of two. Two that share a number end each other.
+    pub(crate) fn latest(self, other: Self) -> Self {
+        let later = std::cmp::max_by_key(self, other, |it| (it.number, it.disk));
+        if self.number == other.number && self != other { later.ended() } else { later }
+    }
+}
+
+/// The latest incarnation of each node.
+pub(crate) type Fences = BTreeMap<NodeId, Incarnation>;
+
+/// What a node stores of incarnations.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Incarnations {
+    pub own: Incarnation,
+    /// The disk is known to lack writes that were made before the incarnation of this number.
+    pub old_before: u64,
+    pub others: Fences,
+}
+
+impl Incarnations {
+    /// Takes in news of another node, and says whether it was news.
+    pub(crate) fn learn(&mut self, node: NodeId, heard: Incarnation) -> bool {
+        let latest = self.others.get(&node).map_or(heard, |known| known.latest(heard));
+        self.others.insert(node, latest) != Some(latest)
+    }
+}

@@ -1,0 +1,116 @@
+//! What a node keeps outside its data folder, to tell whether that folder is its own and current.
+
+use std::io;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use serde::{Deserialize, Serialize};
+
+use crate::DiskError;
+use crate::incarnation::Incarnation;
+use crate::stored::{self, Mark};
+
+/// What a node knows before it looks at its disk. The default is a new node on a new machine.
+#[derive(Clone)]
+pub struct Outside {
+    /// Where the machine counts this node's writes.
+    pub counter: Arc<dyn Counter>,
+    /// Tells this cluster's authority from any other.
+    pub authority: u64,
+    /// The node has been in a cluster, as it has once its counter has been written on any machine.
+    pub has_joined: bool,
+}
+
+impl Outside {
+    /// The same node after a reboot, or on another machine, with its counter in memory.
+    pub fn rebooted(&self) -> Self {
+        let has_joined = self.has_joined || !self.counter.read().is_empty();
+        Self { has_joined, authority: self.authority, ..Self::default() }
+    }
+}
+
+impl Default for Outside {
+    fn default() -> Self {
+        Self { counter: Arc::new(Mutex::new(Vec::new())), authority: 0, has_joined: false }
+    }
+}
+
+/// A few bytes that outlive a process, and that only one process uses at a time.
+///
+/// They may be lost at any start, but must never be copied or put back to an earlier value. So they
+/// belong in a machine's memory, and on no disk.
+pub trait Counter: Send + Sync {
+    /// The last bytes written, or none. Others may follow them.
+    fn read(&self) -> Vec<u8>;
+    /// Replaces the bytes, all at once.
+    fn write(&self, bytes: &[u8]) -> io::Result<()>;
+}
+
+impl Counter for Mutex<Vec<u8>> {
+    fn read(&self) -> Vec<u8> {
+        self.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    fn write(&self, bytes: &[u8]) -> io::Result<()> {
+        *self.lock().unwrap_or_else(PoisonError::into_inner) = bytes.into();
+        Ok(())
+    }
+}
+
+/// A counter's value. It is raised after each write to the log, before anyone hears of that write.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Count {
+    pub incarnation: Incarnation,
+    pub mark: Mark,
+    /// The last run to start. It may have made one write more than was counted.
+    pub run: u32,
+}
+
+impl Count {
+    pub(crate) fn read(counter: &dyn Counter) -> Option<Self> {
+        stored::decode(&counter.read()).ok()
+    }
+
+    pub(crate) fn write(&self, counter: &dyn Counter) -> Result<(), DiskError> {
+        counter
+            .write(&stored::encode(self))
+            .map_err(|error| DiskError::Failed(format!("its writes can't be counted: {error}")))
+    }
+
+    /// Whether a disk that holds these has every write that was counted.
+    pub(crate) fn is_met_by(&self, incarnation: Incarnation, mark: Mark) -> bool {
+        incarnation == self.incarnation
+            && (mark == self.mark || mark.run == self.run && mark.writes > self.mark.writes)
+    }
+}
+
+/// Why a host can't start on a disk.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OpenError {
+    /// The disk can't be read.
+    #[error(transparent)]
+    Disk(#[from] DiskError),
+    /// It holds the data of the named node.
+    #[error("it belongs to node {0}; give this node its own data folder, or an empty one")]
+    OtherNode(String),
+    /// It holds another cluster's data.
+    #[error("it belongs to another cluster; give this node its own data folder, or an empty one")]
+    OtherCluster,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_counted_disk_or_its_next_write_meets_a_count() {
+        let incarnation = Incarnation::default().next(1, 7);
+        let mark = |run, writes| Mark { disk: 1, run, writes };
+        // Run 8 has started from what run 7 left, and has yet to count a write.
+        let count = Count { incarnation, mark: mark(7, 100), run: 8 };
+        assert!(count.is_met_by(incarnation, mark(7, 100)));
+        assert!(count.is_met_by(incarnation, mark(8, 101)));
+        assert!(!count.is_met_by(incarnation, mark(7, 99)));
+        assert!(!count.is_met_by(incarnation, mark(7, 101)), "run 8 did not start from this");
+        assert!(!count.is_met_by(incarnation.next(1, 8), mark(8, 101)));
+    }
+}

@@ -1,0 +1,288 @@
+//! Finds the nodes that are slow without having failed.
+//!
+//! Each node times its peers, compares each with its fellows, and names its suspects in its
+//! heartbeats. Every node then counts the same votes. A verdict decides only who should lead and
+//! where devices should connect. A slow node stores, acknowledges and votes like any other.
+
+mod suspicion;
+#[cfg(test)]
+mod tests;
+mod timing;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use self::suspicion::{Suspicion, is_late_write, late_trip_ms};
+pub(crate) use self::timing::Stamp;
+use self::timing::{LinkTiming, OwnTiming, Trips, Vitals};
+use crate::{NodeId, ShardId};
+
+/// Measurements are compared over windows of this length.
+const WINDOW_MS: u64 = 250;
+/// A link in use is timed this often.
+const STAMP_MS: u64 = 10;
+/// If the usual link stalls for this long, the cluster or the observer is overloaded.
+const OVERLOAD_MS: u64 = 50;
+/// A node that is well again gets its shards back over this long.
+const RETURN_MS: u64 = 10_000;
+
+/// A node that is found slow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slow {
+    /// The node.
+    pub node: NodeId,
+    /// What is slow about it.
+    pub cause: Cause,
+    /// How long a write or a round trip took when that was found.
+    pub took_ms: u64,
+    /// It looks well again, and has to stay so for a while.
+    pub is_recovering: bool,
+}
+
+/// What is slow about a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    /// Writes to its log.
+    Disk,
+    /// Its network, which delays or loses packets, or is too narrow.
+    Link,
+    /// Its process, which keeps being stopped or starved.
+    Pauses,
+}
+
+impl fmt::Display for Slow {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let what = match self.cause {
+            Cause::Disk => "its disk is slow: a write",
+            Cause::Link => "its network is slow or loses packets: a round trip",
+            Cause::Pauses => "its process keeps pausing: a round trip",
+        };
+        write!(f, "{what} took {} ms", self.took_ms)?;
+        if self.is_recovering { f.write_str("; it looks well again") } else { Ok(()) }
+    }
+}
+
+#[derive(Default)]
+struct Watched {
+    timing: LinkTiming,
+    suspicion: Suspicion,
+    /// The shortest round trip ever.
+    best_ms: Option<u64>,
+    /// What others are compared with: its longest round trip and its slowest writes of late.
+    most_ms: Option<u64>,
+    write_ms: Option<u64>,
+}
+
+/// One node's measurements, its votes, and the verdicts.
+#[derive(Default)]
+pub(crate) struct Speeds {
+    peers: BTreeMap<NodeId, Watched>,
+    /// Stamps wait here for the time that the next round brings.
+    arrived: Vec<(NodeId, Stamp)>,
+    own: OwnTiming,
+    vitals: Vitals,
+    write_ms: Option<u64>,
+    window_ends_ms: u64,
+    /// The nodes that most suspect, which may be more than can be demoted.
+    suspects: BTreeSet<NodeId>,
+    /// Each verdict in force, and since when.
+    verdicts: BTreeMap<NodeId, (Slow, u64)>,
+    /// When each node's last verdict ended.
+    cleared_ms: BTreeMap<NodeId, u64>,
+    /// The driver's time, which unlike the host's goes on during a stall.
+    now_ms: u64,
+}
+
+/// One peer's window.
+struct Heard<'a> {
+    node: NodeId,
+    zone: &'a str,
+    trips: Trips,
+    of_late: Trips,
+    best_ms: u64,
+    write_ms: Option<u64>,
+}
+
+/// A peak that falls by a quarter with each new figure, so that a lucky window sets no standard.
+fn fade(peak_ms: Option<u64>, new_ms: Option<u64>) -> Option<u64> {
+    new_ms.map(|ms| ms.max(peak_ms.unwrap_or(0) / 4 * 3)).or(peak_ms)
+}
+
+/// The middle value, or the lower of the middle two.
+fn median<T: Ord>(values: impl Iterator<Item = T>) -> Option<T> {
+    let mut values: Vec<_> = values.collect();
+    values.sort_unstable();
+    let middle = values.len().checked_sub(1)? / 2;
+    values.into_iter().nth(middle)
+}
+
+fn usual(trips: impl Iterator<Item = Trips> + Clone) -> Option<Trips> {
+    let least_ms = median(trips.clone().map(|trips| trips.least_ms))?;
+    Some(Trips { least_ms, most_ms: median(trips.map(|trips| trips.most_ms))? })
+}
+
+impl Speeds {
+    pub(crate) fn hear(&mut self, from: NodeId, stamp: Stamp) {
+        self.arrived.push((from, stamp));
+    }
+
+    /// A link has opened or closed, so no stamp from before may be echoed.
+    pub(crate) fn forget_link(&mut self, peer: NodeId) {
+        self.arrived.retain(|(from, _)| *from != peer);
+        self.peers.entry(peer).or_default().timing = LinkTiming::default();
+    }
+
+    pub(crate) fn stamp(&mut self, to: NodeId) -> Stamp {
+        self.peers.entry(to).or_default().timing.stamp(self.now_ms, self.vitals)
+    }
+
+    pub(crate) fn is_stamp_due(&self, to: NodeId) -> bool {
+        self.peers.get(&to).is_some_and(|peer| self.now_ms >= peer.timing.stamped_ms + STAMP_MS)
+    }
+
+    pub(crate) fn set_busy(&mut self, is_busy: bool) {
+        self.own.is_busy = is_busy;
+    }
+
+    pub(crate) fn is_busy(&self) -> bool {
+        self.own.is_busy
+    }
+
+    /// Takes the number of the write to the log that is out now, if one is.
+    pub(crate) fn note_write(&mut self, write: Option<u64>) {
+        self.own.note_write(write, self.now_ms);
+    }
+
+    /// Begins a round that is `late_ms` late, and says whether a window is over.
+    pub(crate) fn advance(&mut self, now_ms: u64, late_ms: u64) -> bool {
+        self.now_ms = now_ms;
+        self.own.paused_ms = self.own.paused_ms.max(late_ms);
+        for (from, stamp) in self.arrived.drain(..) {
+            self.peers.entry(from).or_default().timing.hear(stamp, now_ms);
+        }
+        now_ms >= self.window_ends_ms
+    }
+
+    /// Compares each peer's window with the others'. `zone` gives a node's zone.
+    pub(crate) fn close_window<'a>(&mut self, zone: impl Fn(NodeId) -> &'a str) {
+        self.window_ends_ms = self.now_ms + WINDOW_MS;
+        let trips = self.peers.values().filter_map(|peer| peer.timing.trips);
+        let trip_ms = usual(trips).map_or(u64::MAX, |usual| usual.most_ms);
+        self.vitals = self.own.close_window(self.now_ms, trip_ms);
+        self.write_ms = fade(self.write_ms, self.vitals.write_ms);
+        let mut heard = Vec::new();
+        for (&node, peer) in &mut self.peers {
+            let Some(trips) = peer.timing.trips.take() else { continue };
+            peer.write_ms = fade(peer.write_ms, peer.timing.vitals.write_ms);
+            peer.most_ms = fade(peer.most_ms, Some(trips.most_ms));
+            let of_late = Trips { most_ms: peer.most_ms.unwrap_or(0), ..trips };
+            let best_ms = peer.best_ms.map_or(trips.least_ms, |ms| ms.min(trips.least_ms));
+            peer.best_ms = Some(best_ms);
+            let write_ms = peer.write_ms;
+            heard.push(Heard { node, zone: zone(node), trips, of_late, best_ms, write_ms });
+        }
+        // If most links lose packets, the fault is this node's, or everyone's.
+        let lossy = self.peers.values().filter(|peer| peer.suspicion.has_lost_packets()).count();
+        let is_loss_rare = lossy <= (self.peers.len() / 4).max(1);
+        for (&node, peer) in &mut self.peers {
+            let own = heard.iter().find(|it| it.node == node);
+            let others = heard.iter().filter(|it| it.node != node);
+            let vitals = peer.timing.vitals;
+            let stall_ms = median(others.clone().map(|it| it.of_late.most_ms - it.best_ms));
+            let is_calm = stall_ms.is_some_and(|ms| ms < OVERLOAD_MS);
+            // A peer that said nothing is silent, which is for failover to deal with.
+            let own = own.filter(|_| is_calm && !vitals.is_busy);
+            let trip_ms = own.and_then(|own| {
+                let beside = others.clone().filter(|it| it.zone.eq_ignore_ascii_case(own.zone));
+                // One that is alone in its zone may simply be further away than the rest.
+                let as_far = |other: &Heard| {
+                    let moved = |ms: u64| ms - other.best_ms + own.best_ms;
+                    let Trips { least_ms, most_ms } = other.of_late;
+                    Trips { least_ms: moved(least_ms), most_ms: moved(most_ms) }
+                };
+                let usual = usual(beside.map(|other| other.of_late))
+                    .or_else(|| usual(others.clone().map(as_far)));
+                late_trip_ms(own.trips, usual?)
+            });
+            let usual_write_ms =
+                median(others.filter_map(|other| other.write_ms).chain(self.write_ms));
+            let is_late = |ms: &u64| usual_write_ms.is_some_and(|usual| is_late_write(*ms, usual));
+            let suspicion = &mut peer.suspicion;
+            suspicion.link.push(trip_ms);
+            let theirs_ms = std::mem::take(&mut peer.timing.usual_trip_ms);
+            suspicion.note_usual_trip(theirs_ms.max(self.vitals.trip_ms));
+            suspicion.pauses.push(trip_ms.filter(|ms| vitals.paused_ms >= (ms / 4).max(10)));
+            suspicion.disk.push(own.and(vitals.write_ms).filter(is_late));
+            suspicion.review(node, self.now_ms, is_loss_rare);
+        }
+    }
+
+    /// The peers that this node finds slow.
+    pub(crate) fn votes(&self) -> Vec<Slow> {
+        self.peers.values().filter_map(|peer| peer.suspicion.vote).collect()
+    }
+
+    /// Counts the `ballots` of the members that are up, of `members` in all. Returns the nodes
+    /// whose verdicts began, ended or changed their cause.
+    pub(crate) fn count(&mut self, ballots: &[(NodeId, &[Slow])], members: usize) -> Vec<NodeId> {
+        let votes_on = |node: NodeId| {
+            let others = ballots.iter().filter(move |(voter, _)| *voter != node);
+            others.filter_map(move |(_, votes)| votes.iter().find(|vote| vote.node == node))
+        };
+        let verdict = |&(node, _): &(NodeId, _)| {
+            let is_most = 2 * votes_on(node).count() >= members;
+            let cause = median(votes_on(node).map(|vote| vote.cause)).filter(|_| is_most)?;
+            let agreed = votes_on(node).filter(|vote| vote.cause == cause);
+            Some(Slow {
+                node,
+                cause,
+                took_ms: median(agreed.map(|vote| vote.took_ms))?,
+                is_recovering: median(votes_on(node).map(|vote| vote.is_recovering))?,
+            })
+        };
+        let mut found: Vec<_> = ballots.iter().filter_map(verdict).collect();
+        // Those who are left out below are held too, or they would keep coming and going.
+        let earlier =
+            std::mem::replace(&mut self.suspects, found.iter().map(|it| it.node).collect());
+        for slow in found.iter().filter(|slow| !earlier.contains(&slow.node)) {
+            self.peers.entry(slow.node).and_modify(|it| it.suspicion.hold(*slow, self.now_ms));
+        }
+        // The rest must be most of those that are up, and able to carry the load.
+        found.sort_by_key(|slow| (slow.is_recovering, slow.node));
+        found.truncate((ballots.len().saturating_sub(1) / 2).min((ballots.len() / 6).max(2)));
+
+        let mut before = std::mem::take(&mut self.verdicts);
+        let mut changed = Vec::new();
+        for slow in found {
+            let old = before.remove(&slow.node);
+            changed.extend(old.is_none_or(|old| old.0.cause != slow.cause).then_some(slow.node));
+            self.verdicts.insert(slow.node, (slow, old.map_or(self.now_ms, |old| old.1)));
+        }
+        self.cleared_ms.extend(before.keys().map(|node| (*node, self.now_ms)));
+        changed.extend(before.keys());
+        changed
+    }
+
+    pub(crate) fn verdicts(&self) -> impl Iterator<Item = Slow> {
+        self.verdicts.values().map(|(slow, _)| *slow)
+    }
+
+    pub(crate) fn is_slow(&self, node: NodeId) -> bool {
+        self.verdicts.contains_key(&node)
+    }
+
+    /// For how long a node has been found slow.
+    pub(crate) fn slow_for_ms(&self, node: NodeId) -> Option<u64> {
+        self.verdicts.get(&node).map(|(_, since_ms)| self.now_ms - since_ms)
+    }
+
+    /// Whether it is too soon after a node's verdict for this shard to go back to it.
+    pub(crate) fn is_too_soon(&self, node: NodeId, shard: ShardId) -> bool {
+        // Multiples of the golden ratio spread any set of shards evenly.
+        let turn_ms = u64::from(shard) * 6_181 % RETURN_MS;
+        self.cleared_ms.get(&node).is_some_and(|ms| self.now_ms < ms + turn_ms)
+    }
+}

@@ -1,0 +1,130 @@
+//! One node's opinion of one peer, from how that peer's windows compare with its fellows'.
+
+use super::timing::Trips;
+use super::{Cause, Slow};
+use crate::NodeId;
+
+/// How many late windows, of how many of the latest, make a suspect: a steady fault, or a
+/// recurring one. A single pause is neither.
+const RULES: [(u32, u32); 2] = [(4, 6), (8, 40)];
+/// The same for stalls of at least this long, which do harm even if they are seconds apart.
+const LONG_STALL_MS: u64 = 80;
+const LONG_STALLS: (u32, u32) = (3, 20);
+/// Fewer will do if each has a good window before it, since one stall can reach into two windows.
+const SEPARATE_STALLS: (u32, u32) = (2, 12);
+/// For how many windows a stall of one link alone, as from a lost packet, makes a suspect. Each
+/// link of a lossy node stalls too seldom for the other rules, but soon most have stalled once.
+const LOSS_WINDOWS: u32 = 24;
+/// What is let pass above the usual figure, once that is multiplied.
+const DELAY_MS: u64 = 3;
+const STALL_MS: u64 = 8;
+const WRITE_MS: u64 = 10;
+/// How long a demoted node must be well before it returns. It doubles at each relapse.
+const FIRST_HOLD_MS: u64 = 30_000;
+const MOST_DOUBLINGS: u32 = 5;
+/// A node that has been back for this long starts afresh.
+const FORGIVE_MS: u64 = 30 * 60_000;
+
+/// Which of the latest windows were late, and the figure of the last one that was.
+#[derive(Default)]
+pub(super) struct History {
+    windows: u64,
+    long_stalls: u64,
+    late_ms: u64,
+}
+
+impl History {
+    pub(super) fn push(&mut self, late_ms: Option<u64>) {
+        self.windows = self.windows << 1 | u64::from(late_ms.is_some());
+        self.long_stalls = self.long_stalls << 1 | u64::from(late_ms >= Some(LONG_STALL_MS));
+        self.late_ms = late_ms.unwrap_or(self.late_ms);
+    }
+
+    fn is_suspect(&self) -> bool {
+        let meets =
+            |windows: u64, (late, of): (u32, u32)| (windows & ((1 << of) - 1)).count_ones() >= late;
+        RULES.iter().any(|rule| meets(self.windows, *rule))
+            || meets(self.long_stalls, LONG_STALLS)
+            || meets(self.long_stalls & !(self.long_stalls >> 1), SEPARATE_STALLS)
+    }
+}
+
+/// The longest round trip, if these are late beside the `usual` ones. Twice the usual trip is
+/// let pass, and a little more.
+pub(super) fn late_trip_ms(trips: Trips, usual: Trips) -> Option<u64> {
+    let is_late = trips.least_ms > usual.least_ms + usual.most_ms + DELAY_MS
+        || trips.most_ms > 2 * usual.most_ms + STALL_MS;
+    is_late.then_some(trips.most_ms)
+}
+
+pub(super) fn is_late_write(write_ms: u64, usual_ms: u64) -> bool {
+    write_ms > usual_ms.saturating_mul(4).saturating_add(WRITE_MS)
+}
+
+#[derive(Default)]
+pub(super) struct Suspicion {
+    pub link: History,
+    pub disk: History,
+    /// The windows in which the peer says that it was paused.
+    pub pauses: History,
+    /// The windows in which most of its links stalled, or most of this node's.
+    pub wide_stalls: u64,
+    /// What this node tells the others.
+    pub vote: Option<Slow>,
+    /// Until when the vote stands, once most nodes have shared it.
+    held_until_ms: Option<u64>,
+    demotions: u32,
+}
+
+impl Suspicion {
+    /// Most nodes have come to find the peer slow. This one joins them, so that the verdict does
+    /// not hang on a single vote.
+    pub(super) fn hold(&mut self, verdict: Slow, now_ms: u64) {
+        let is_relapse = self.held_until_ms.is_some_and(|until_ms| now_ms < until_ms + FORGIVE_MS);
+        self.demotions = if is_relapse { self.demotions + 1 } else { 0 };
+        self.vote.get_or_insert(verdict);
+        self.held_until_ms = Some(now_ms + self.hold_ms());
+    }
+
+    /// Takes the longest round trip of this window on the usual link of either node.
+    pub(super) fn note_usual_trip(&mut self, trip_ms: u64) {
+        self.wide_stalls = self.wide_stalls << 1 | u64::from(trip_ms >= LONG_STALL_MS / 2);
+    }
+
+    /// Whether this link has lately stalled while the peer's others did not. Its word on those
+    /// may come two windows earlier or later.
+    pub(super) fn has_lost_packets(&self) -> bool {
+        let explained = (0..=4).fold(0, |all, shift| all | self.wide_stalls >> shift);
+        self.link.long_stalls >> 2 & !explained & ((1 << LOSS_WINDOWS) - 1) != 0
+    }
+
+    fn hold_ms(&self) -> u64 {
+        FIRST_HOLD_MS << self.demotions.min(MOST_DOUBLINGS)
+    }
+
+    /// Brings the vote up to date at the end of a window.
+    pub(super) fn review(&mut self, node: NodeId, now_ms: u64, is_loss_rare: bool) {
+        let is_held = self.held_until_ms.is_some_and(|until_ms| now_ms < until_ms);
+        let is_late_link = self.link.is_suspect() || is_loss_rare && self.has_lost_packets();
+        let found = match (is_late_link, self.disk.is_suspect()) {
+            (true, _) if self.pauses.windows & 0xff != 0 => Some((Cause::Pauses, &self.link)),
+            (true, _) => Some((Cause::Link, &self.link)),
+            (false, true) => Some((Cause::Disk, &self.disk)),
+            (false, false) => None,
+        };
+        let Some((cause, history)) = found else {
+            let held = self.vote.filter(|_| is_held);
+            // One that recovers gives way to any other suspect, so a short lull must not count.
+            let is_recovering = self.held_until_ms <= Some(now_ms + self.hold_ms() / 2);
+            return self.vote = held.map(|vote| Slow { is_recovering, ..vote });
+        };
+        // Each change of a vote costs a heartbeat to every node, so its figure stays as first found.
+        let is_late = history.windows & 1 == 1;
+        let kept = self.vote.filter(|vote| vote.cause == cause || !is_late);
+        let fresh = Slow { node, cause, took_ms: history.late_ms, is_recovering: false };
+        self.vote = Some(Slow { is_recovering: false, ..kept.unwrap_or(fresh) });
+        if is_held && is_late {
+            self.held_until_ms = Some(now_ms + self.hold_ms());
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! Copies, repairs and scrubs that do no more than they must.
+
+use std::fs;
+
+use lanternpost_replica::{NodeId, Role, ShardId};
+use rand::RngExt;
+use tempfile::TempDir;
+
+use crate::real_disk::{self, files, folder};
+use crate::world::World;
+
+const COMMAND_BYTES: u64 = 50_000;
+
+/// Writes about `bytes`, and says how much it was.
+fn write(world: &mut World, bytes: u64) -> u64 {
+    let stored = |world: &World| world.checker.length(0) * COMMAND_BYTES;
+    let before = stored(world);
+    (world.command_bytes, world.load) = (COMMAND_BYTES as usize, 0.1);
+    world.run_until(60_000, |world| stored(world) >= before + bytes);
+    world.load = 0.0;
+    world.run(1_500);
+    stored(world) - before
+}
+
+/// One shard on real disks, with `bytes` of history.
+fn filled(root: &TempDir, bytes: u64) -> (World, u64) {
+    let mut world = World::new(1, 3, 1, 3);
+    (world.load, world.config.tuning.copy_bytes_per_s) = (0.0, 10 << 20);
+    (world.config.tuning.regroup_after_bytes, world.config.tuning.regroup_growth) = (500_000, 3);
+    (1..=3).for_each(|id| real_disk::start(&mut world, root, id));
+    world.settle();
+    let stored = write(&mut world, bytes);
+    (world, stored)
+}
+
+fn copied(world: &mut World) -> u64 {
+    world.running().into_iter().map(|id| world.host(id).status().copied_bytes).sum()
+}
+
+fn shards(world: &mut World, id: NodeId) -> Vec<ShardId> {
+    world.host(id).status().shards.iter().map(|it| it.shard).collect()
+}
+
+fn a_follower(world: &mut World) -> NodeId {
+    let follows = |id: &NodeId| world.host(*id).status().shards[0].role != Role::Leader;
+    (1..=3).rev().find(follows).expect("a follower")
+}
+
+#[test]
+fn a_replica_that_is_behind_the_log_gets_only_what_it_missed() {
+    let root = TempDir::new().unwrap();
+    let (mut world, _) = filled(&root, 20_000_000);
+    let away = a_follower(&mut world);
+    world.kill(away);
+    let missed = write(&mut world, 3_000_000);
+    real_disk::start(&mut world, &root, away);
+    world.settle();
+    let copied = copied(&mut world);
+    assert!((missed / 2..missed * 12 / 10).contains(&copied), "{copied} for {missed}");
+}
+
+#[test]
+fn a_node_that_was_replaced_gets_its_shards_back_and_only_what_it_missed() {
+    let mut world = World::serving(1, 6, 12, 3);
+    (world.command_bytes, world.load) = (2_000, 0.5);
+    world.run(10_000);
+    world.load = 0.0;
+    world.settle();
+    let (before, held) = (world.host(1).map().unwrap().placement.clone(), shards(&mut world, 6));
+    let stored =
+        |world: &World| held.iter().map(|it| world.checker.length(*it) * 2_000).sum::<u64>();
+    // What it had not flushed would be sent again too.
+    world.run(1_500);
+    world.kill(6);
+    let had = stored(&world);
+    world.load = 0.5;
+    world.run(2_000);
+    world.load = 0.0;
+    world.run_until(30_000, |world| world.host(1).map().unwrap().placement != before);
+    world.settle();
+
+    let (missed, replacing) = (stored(&world) - had, copied(&mut world));
+    assert!(replacing > had);
+    world.start(6);
+    world.run(7_000);
+    world.settle();
+    assert_eq!(shards(&mut world, 6), held);
+    let copied = copied(&mut world) - replacing;
+    assert!((missed..missed * 12 / 10).contains(&copied), "{copied} for {missed}");
+}
+
+#[test]
+fn a_copy_resumes_after_a_pause_a_restart_and_a_new_leader() {
+    let root = TempDir::new().unwrap();
+    let (mut world, stored) = filled(&root, 30_000_000);
+    let wiped = a_follower(&mut world);
+    world.kill(wiped);
+    fs::remove_dir_all(folder(&root, wiped)).unwrap();
+    real_disk::start(&mut world, &root, wiped);
+
+    world.run_until(20_000, |world| copied(world) > stored / 4);
+    world.node(wiped).paused = true;
+    world.run(1_000);
+    world.node(wiped).paused = false;
+    world.run_until(20_000, |world| copied(world) > stored / 2);
+    world.reboot(wiped);
+    real_disk::start(&mut world, &root, wiped);
+    world.run_until(20_000, |world| copied(world) > stored * 3 / 4);
+    let leader = world.host(wiped).leader(0).expect("a leader");
+    let by_first_leader = world.host(leader).status().copied_bytes;
+    world.kill(leader);
+    real_disk::start(&mut world, &root, leader);
+    world.settle();
+
+    let copied = by_first_leader + copied(&mut world);
+    assert!((stored..stored * 12 / 10).contains(&copied), "{copied} for {stored}");
+}
+
+#[test]
+fn flipped_bits_in_history_are_repaired_without_a_copy() {
+    let root = TempDir::new().unwrap();
+    let (mut world, _) = filled(&root, 6_000_000);
+    (1..=3).for_each(|id| world.kill(id));
+    // Every replica is damaged, each in other places.
+    let mut flips = 0;
+    for path in (1..=3).flat_map(|id| files(&folder(&root, id).join("state/history"))) {
+        let mut bytes = fs::read(&path).unwrap();
+        let at = world.rng.random_range(0..bytes.len());
+        bytes[at] ^= 1;
+        fs::write(path, bytes).unwrap();
+        flips += 1;
+    }
+    (1..=3).for_each(|id| real_disk::start(&mut world, &root, id));
+    let repairs =
+        |world: &mut World| (1..=3).map(|id| world.host(id).status().repairs).sum::<u64>();
+    world.run_until(10_000, |world| flips == repairs(world));
+    world.settle();
+    assert_eq!((flips >= 3, copied(&mut world)), (true, 0));
+}
+
+#[test]
+fn a_scrub_that_restarts_often_still_reaches_the_end() {
+    let root = TempDir::new().unwrap();
+    let mut world = World::new(1, 1, 1, 1);
+    world.load = 0.0;
+    real_disk::start(&mut world, &root, 1);
+    world.settle();
+    write(&mut world, 110_000_000);
+    world.kill(1);
+    // The last bytes of the largest file are of the last log, which is read last.
+    let history = files(&folder(&root, 1).join("state/history"));
+    let path = history.iter().max_by_key(|path| path.metadata().unwrap().len()).unwrap();
+    let mut bytes = fs::read(path).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(path, bytes).unwrap();
+
+    // A pass takes 11 s, and no run lasts that long.
+    let mut notices = |_: &u8| {
+        real_disk::start(&mut world, &root, 1);
+        world.run(9_000);
+        let is_waiting = world.host(1).status().awaits_repair == 1;
+        world.kill(1);
+        is_waiting
+    };
+    assert_eq!([0, 1].iter().map(&mut notices).collect::<Vec<_>>(), [false, true]);
+}

@@ -1,0 +1,172 @@
+//! Kills, reboots, and disks that are old, empty or another's.
+
+use super::*;
+
+#[test]
+fn after_all_are_killed_a_majority_serves() {
+    for (nodes, replicas, away) in [(3, 3, 1), (5, 3, 1), (5, 5, 2)] {
+        let mut world = World::serving(1, nodes, 8, replicas);
+        (1..=nodes).for_each(|id| world.kill(id));
+        (1..=nodes - away).for_each(|id| world.start(id));
+        world.run_until(1_000, |world| world.host(1).status().leaderless == 0);
+    }
+}
+
+#[test]
+fn after_all_reboot_it_takes_all_or_an_operator() {
+    let mut world = World::serving(1, 3, 4, 3);
+    (1..=3).for_each(|id| world.reboot(id));
+    (1..=3).for_each(|id| world.start(id));
+    world.settle();
+    (1..=3).for_each(|id| world.reboot(id));
+    (1..=2).for_each(|id| world.start(id));
+    assert!(!saves(&mut world));
+    // A restart that the counter vouches for must not end a doubt from before it.
+    (1..=2).for_each(|id| world.kill(id));
+    (1..=2).for_each(|id| world.start(id));
+    assert!(!saves(&mut world));
+    world.trust_disks(&[3]);
+    assert!(saves(&mut world));
+}
+
+#[test]
+fn a_run_behind_a_partition_is_not_forgotten() {
+    for reboots in [false, true] {
+        let mut world = World::serving(1, 3, 4, 3);
+        world.kill(1);
+        let old = world.node(1).disk.copy();
+        world.run(500);
+        partition(&mut world, &[1, 2]);
+        world.start(1);
+        assert!(saves(&mut world));
+        partition(&mut world, &[1, 3]);
+        if reboots {
+            reboot_on(&mut world, 1, old)
+        } else {
+            restart_on(&mut world, 1, old)
+        }
+        assert!(!saves(&mut world));
+        world.cuts.clear();
+        world.settle();
+    }
+}
+
+#[test]
+fn a_machine_that_is_put_back_with_its_memory_is_caught_by_a_peer_that_remembers() {
+    let mut world = World::serving(1, 3, 4, 3);
+    let (old, count) = (world.node(1).disk.copy(), world.node(1).outside.counter.read());
+    partition(&mut world, &[3]);
+    assert!(saves(&mut world));
+    world.kill(1);
+    world.node(1).outside.counter.write(&count).unwrap();
+    restart_on(&mut world, 1, old);
+    // Node 2 must tell at once, and pass that on, though node 1 never hears from it.
+    world.run_until(500, |world| world.host(1).liveness(2) != Liveness::Down);
+    world.cuts.insert((2, 1));
+    world.run(50);
+    partition(&mut world, &[1]);
+    world.run(50);
+    partition(&mut world, &[2]);
+    assert!(!saves(&mut world));
+    world.cuts.clear();
+    world.settle();
+}
+
+#[test]
+fn an_old_disk_is_known_after_a_reboot_too_if_a_peer_saw_more() {
+    let mut world = World::serving(1, 3, 4, 3);
+    let old = world.node(1).disk.copy();
+    world.run(500);
+    world.kill(3);
+    reboot_on(&mut world, 1, old);
+    world.run(500);
+    assert!(world.host(1).status().waiting[0].contains("its disk is an old one"));
+}
+
+#[test]
+fn when_every_disk_goes_back_the_nodes_say_so_and_wait() {
+    for nodes in [1, 3] {
+        let mut world = World::serving(1, nodes, 4, 3);
+        let old: Vec<_> = (1..=nodes).map(|id| world.node(id).disk.copy()).collect();
+        world.run(500);
+        (1..=nodes).for_each(|id| world.kill(id));
+        (1..).zip(old).for_each(|(id, disk)| restart_on(&mut world, id, disk));
+        world.run(100);
+        (1..=nodes).for_each(|id| world.kill(id));
+        (1..=nodes).for_each(|id| world.start(id));
+        assert!(!saves(&mut world));
+        assert!(world.host(1).status().waiting[0].contains("its disk is an old one"));
+    }
+}
+
+#[test]
+fn a_rebooted_disk_beside_an_empty_or_old_one_waits() {
+    for is_empty in [false, true] {
+        let mut world = World::serving(1, 3, 4, 3);
+        let old = [1, 2].map(|id| world.node(id).disk.copy());
+        partition(&mut world, &[3]);
+        assert!(saves(&mut world));
+        [1, 2, 3].into_iter().for_each(|id| world.kill(id));
+        world.cuts.clear();
+        let [first, second] = old;
+        reboot_on(&mut world, 1, first);
+        restart_on(&mut world, 2, if is_empty { MemoryDisk::new() } else { second });
+        world.start(3);
+        assert!(!saves(&mut world));
+    }
+}
+
+#[test]
+fn a_sole_voter_that_has_had_fellows_since_does_not_go_on_alone() {
+    let mut world = World::serving(1, 1, 4, 3);
+    (2..=3).for_each(|id| world.start(id));
+    world.run_until(2_000, |world| world.host(1).map().is_some_and(|map| map.nodes.len() == 3));
+    world.run(10);
+    let old = world.node(1).disk.copy();
+    world.run(2_000);
+    partition(&mut world, &[1]);
+    reboot_on(&mut world, 1, old);
+    world.run(2_000);
+    assert!(is_waiting(&mut world, 1));
+    world.cuts.clear();
+    world.settle();
+}
+
+#[test]
+fn empty_disks_found_no_second_cluster() {
+    // Either the counter or the node's own record is enough.
+    for outside in [Outside::clone as fn(&Outside) -> Outside, Outside::rebooted] {
+        let mut world = World::serving(1, 3, 4, 3);
+        (1..=3).for_each(|id| world.kill(id));
+        let disks: Vec<_> = (1..=3).map(|id| std::mem::take(&mut world.node(id).disk)).collect();
+        for id in 1..=3 {
+            world.node(id).outside = outside(&world.node(id).outside);
+            world.start(id);
+        }
+        world.run(2_000);
+        assert!(world.host(1).map().is_none());
+        (1..=3).for_each(|id| world.kill(id));
+        (1..).zip(disks).for_each(|(id, disk)| restart_on(&mut world, id, disk));
+        world.settle();
+    }
+}
+
+#[test]
+fn disks_that_are_mounted_late_need_no_operator() {
+    let mut world = World::serving(1, 3, 4, 3);
+    (1..=2).for_each(|id| world.kill(id));
+    let disks = [1, 2].map(|id| std::mem::take(&mut world.node(id).disk));
+    (1..=2).for_each(|id| world.start(id));
+    assert!(!saves(&mut world));
+    (1..).zip(disks).for_each(|(id, disk)| restart_on(&mut world, id, disk));
+    world.settle();
+}
+
+#[test]
+fn another_clusters_disk_is_refused() {
+    let mut world = World::serving(1, 1, 1, 1);
+    world.kill(1);
+    world.node(1).outside = Outside { authority: 7, ..Outside::default() };
+    let disk = world.node(1).disk.disk();
+    assert_eq!(world.try_start_on(1, disk), Err(OpenError::OtherCluster));
+}

@@ -1,0 +1,155 @@
+//! Going on without lost voters, on an operator's word.
+
+use super::*;
+
+#[test]
+fn nodes_that_were_given_up_and_come_back_do_not_go_on_by_themselves() {
+    let mut world = World::serving(1, 5, 10, 3);
+    world.load = 0.0;
+    world.settle();
+    [4, 5].into_iter().for_each(|id| world.kill(id));
+    world.run(500);
+    assert!(world.host(1).status().leaderless > 0);
+    world.trust_disks(&[4, 5]);
+    world.load = 0.2;
+    world.run_until(2_000, |world| world.host(1).status().leaderless == 0);
+    world.run(500);
+    [4, 5].into_iter().for_each(|id| world.start(id));
+    world.cuts.extend([(4, 5), (5, 4)]);
+    world.run(40);
+    partition(&mut world, &[4, 5]);
+    world.run(2_000);
+    assert!(world.host(4).status().shards.iter().all(|shard| shard.role != Role::Leader));
+    world.cuts.clear();
+    world.run(6_000);
+    world.host(1).admin(Admin::Resume(4));
+    world.settle();
+}
+
+#[test]
+fn a_node_that_was_given_up_does_not_bring_lost_entries_back() {
+    for (seed, old_disks) in (0..6).zip([&[1, 2][..], &[1]].into_iter().cycle()) {
+        let mut world = World::serving(seed, 3, 1, 3);
+        world.config.tuning.replace_after_ms = 600_000;
+        world.config.tuning.retain_log_bytes = 1 << 30;
+        world.load = 0.0;
+        world.run(1_500);
+        let kept = world.checker.length(0) as usize;
+        (1..=3).for_each(|id| world.kill(id));
+        let old = [1, 2].map(|id| world.node(id).disk.copy());
+        // What is saved now will be on node 3 alone. Node 2 is put back too, or else is away.
+        old_disks.iter().chain(&[3]).for_each(|id| world.start(*id));
+        world.load = 0.2;
+        assert!(saves(&mut world));
+        world.load = 0.0;
+        world.run(1_500);
+        world.kill(3);
+        (1..).zip(old).for_each(|(id, disk)| restart_on(&mut world, id, disk));
+        world.checker.outputs.get_mut(&0).unwrap().truncate(kept);
+        world.run(500);
+        world.trust_disks(&[3]);
+        world.load = 0.2;
+        assert!(saves(&mut world));
+
+        world.start(3);
+        world.run_until(1_000, |world| world.host(3).liveness(1) == Liveness::Up);
+        assert_eq!(world.host(3).applied(0), None, "it serves what the others have lost");
+        world.settle();
+    }
+}
+
+#[test]
+fn an_operators_word_picks_the_best_disk_that_is_left() {
+    let mut world = World::serving(1, 3, 4, 3);
+    let old = world.node(1).disk.copy();
+    partition(&mut world, &[3]);
+    assert!(saves(&mut world));
+    world.kill(3);
+    world.reboot(2);
+    world.start(2);
+    restart_on(&mut world, 1, old);
+    assert!(!saves(&mut world));
+    world.host(1).trust_disk(&[3]);
+    world.run(500);
+    assert!(is_waiting(&mut world, 1), "it must first catch up from node 2");
+    world.trust_disks(&[3]);
+    assert!(saves(&mut world));
+}
+
+#[test]
+fn an_operators_word_revives_every_shard_that_has_a_voter_left() {
+    for seed in 0..40 {
+        let (nodes, replicas, dead) =
+            [(5, 3, 2), (3, 3, 2), (6, 5, 3), (4, 3, 2)][seed as usize % 4];
+        let mut world = World::serving(seed, nodes, 6, replicas);
+        world.load = 0.0;
+        world.settle();
+        // Replicas are on the move, so the survivors may disagree about the members.
+        world.host(1).admin(Admin::Drain(nodes - seed as NodeId % 3));
+        world.run(seed * 13 % 400);
+        let gone: Vec<_> = (nodes - dead + 1..=nodes).collect();
+        gone.iter().for_each(|id| world.reboot(*id));
+        if seed % 3 == 0 {
+            world.reboot(1);
+            world.start(1);
+        }
+        world.run(500);
+        // A crash just after the word must leave no two replicas with different members.
+        world.config.tuning.flush_every_ms = 1;
+        for ms in [seed * 7 % 150, 2_000] {
+            world.kill(1);
+            world.start(1);
+            world.run(100);
+            world.trust_disks(&gone);
+            world.run(ms);
+        }
+        assert_eq!(world.host(1).status().leaderless, 0, "seed {seed}");
+        world.load = 0.2;
+        gone.iter().for_each(|id| restart_on(&mut world, *id, MemoryDisk::new()));
+        world.run(6_000);
+        world.settle();
+    }
+}
+
+#[test]
+fn a_survivor_that_missed_a_change_of_members_does_not_go_on_alone() {
+    let mut world = World::serving(1, 3, 1, 3);
+    world.start(4);
+    world.run(1_000);
+    partition(&mut world, &[1]);
+    world.host(3).admin(Admin::Drain(2));
+    world.run_until(3_000, |world| voters(world, 4).len() == 4);
+    assert!(saves(&mut world));
+    world.load = 0.0;
+    world.run(200);
+    [2, 3].into_iter().for_each(|id| world.kill(id));
+    world.cuts.clear();
+    world.run(500);
+    world.trust_disks(&[2, 3]);
+    world.load = 0.2;
+    assert!(saves(&mut world));
+    assert_eq!(voters(&mut world, 1), [1, 4]);
+}
+
+#[test]
+fn survivors_agree_on_the_members_after_a_crash_just_after_an_operators_word() {
+    for ms in (0..120).step_by(3) {
+        let mut world = World::new(ms, 5, 1, 5);
+        (world.config.tuning.flush_every_ms, world.disk_ms) = (1, 0);
+        (1..=5).for_each(|id| world.start(id));
+        world.settle();
+        world.load = 0.0;
+        world.run(200);
+        (3..=5).for_each(|id| world.kill(id));
+        world.run(100);
+        world.trust_disks(&[3, 4, 5]);
+        world.run(ms);
+        (1..=2).for_each(|id| world.kill(id));
+        (1..=2).for_each(|id| world.start(id));
+        world.run(1_000);
+        // With no leader the word has to be given again, and one of them may be behind till then.
+        if world.host(1).leader(0).is_some() {
+            assert_eq!(voters(&mut world, 1), voters(&mut world, 2), "after {ms} ms");
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! A backup's folder.
+//!
+//! | File | Holds |
+//! |---|---|
+//! | `backup.json` | The manifest, which names all else. Replacing it is the one step that commits. |
+//! | `shard-S-N` | Copy number N, of shard S: in full, or what it adds to an earlier one. It never changes. |
+//! | `shard-S-N.inventory` | What that copy holds, so that the next need only add to it. |
+//! | `log-N` | All shards' entries since their copies. Only the last of these files grows. |
+//! | `before-fork-T/` | A backup of its own: this one at time T, after which a shard lost entries. |
+//!
+//! Whatever the manifest does not name is unfinished, and is ignored. So a folder can be read while
+//! it is written, and a crash at any step leaves the last cut whole.
+
+mod chunks;
+mod copy;
+mod log;
+mod writer;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use lanternpost_node::backup::{Catalog, Cut, Point, Stretch};
+use lanternpost_replica::{Chunks, DiskError, ShardId};
+use serde::{Deserialize, Serialize};
+
+use self::chunks::{ChunkFile, Sum, unreadable};
+pub(crate) use self::chunks::{read_chunk, write_chunk};
+use self::copy::Layer;
+pub(crate) use self::copy::{CopyError, CopyFiles, NewCopy};
+pub(crate) use self::writer::Writer;
+use crate::files;
+
+const VERSION: u32 = 2;
+const MANIFEST: &str = "backup.json";
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Manifest {
+    version: u32,
+    /// The certificate of the cluster's authority.
+    authority: String,
+    /// When the cut was last known to be the cluster's present state.
+    taken_at_s: u64,
+    catalog: Catalog,
+    /// By number.
+    copies: BTreeMap<u64, Copy>,
+    log: log::End,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Copy {
+    shard: ShardId,
+    /// `None` until it is whole.
+    files: Option<CopyFiles>,
+    /// The first file of the log that may go on from it.
+    first_log: u64,
+}
+
+/// The manifest with its checksum, since it holds numbers that nothing else vouches for.
+#[derive(Serialize, Deserialize)]
+struct Checked {
+    #[serde(flatten)]
+    version: Version,
+    blake3: String,
+    manifest: Manifest,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Version {
+    version: u32,
+}
+
+/// Version 1 has one file for each shard, all of one instant, and no log.
+#[derive(Serialize, Deserialize)]
+struct FirstManifest {
+    version: u32,
+    authority: String,
+    era: u64,
+    taken_at_s: u64,
+    shards: Vec<Sum>,
+}
+
+fn digest(value: &impl Serialize) -> String {
+    blake3::hash(&lanternpost_wire::to_bytes(value)).to_string()
+}
+
+impl Manifest {
+    /// The manifest, and a name for its cut that no other has.
+    fn load(dir: &Path) -> Result<(Self, String)> {
+        let path = dir.join(MANIFEST);
+        ensure!(path.exists(), "{} holds no finished backup: it has no {MANIFEST}", dir.display());
+        let (text, damaged) =
+            (files::read_text(&path)?, || format!("{} is damaged", path.display()));
+        match serde_json::from_str::<Version>(&text).with_context(damaged)?.version {
+            1 => {
+                let first: FirstManifest = serde_json::from_str(&text).with_context(damaged)?;
+                let id = digest(&first);
+                Ok((first.into(), id))
+            }
+            VERSION => {
+                let Checked { blake3, manifest, .. } =
+                    serde_json::from_str(&text).with_context(damaged)?;
+                ensure!(blake3 == digest(&manifest), damaged());
+                let id = digest(&(manifest.catalog.folder, &manifest.catalog.cut));
+                Ok((manifest, id))
+            }
+            version => bail!("the backup is of version {version}; upgrade Lanternpost"),
+        }
+    }
+
+    /// The files that are needed for the log, and for the copies of the shards that `shards` accepts.
+    fn names(&self, dir: &Path, shards: impl Fn(ShardId) -> bool) -> Result<BTreeSet<String>> {
+        let (copies, last) = (self.copies.values(), self.log.file);
+        let first = copies.clone().map(|copy| copy.first_log).min().unwrap_or(last);
+        let mut names = BTreeSet::from_iter((first..=last).map(log::name));
+        for copy in copies.filter(|copy| shards(copy.shard)).flat_map(|copy| &copy.files) {
+            names.extend(copy.files(dir)?.into_iter().map(|file| file.name));
+        }
+        Ok(names)
+    }
+
+    fn save(&self, dir: &Path) -> Result<()> {
+        let (version, blake3) = (Version { version: VERSION }, digest(self));
+        let checked = Checked { version, blake3, manifest: self.clone() };
+        files::write(&dir.join(MANIFEST), &(serde_json::to_string(&checked)? + "\n"))
+    }
+}
+
+impl From<FirstManifest> for Manifest {
+    fn from(FirstManifest { version, authority, era, taken_at_s, shards }: FirstManifest) -> Self {
+        let mut catalog = Catalog::new(0, era, shards.len() as u16);
+        let point = |copy| Point { copy, from: Default::default(), until: 0, whole_until: 0 };
+        let points = (0..shards.len() as u64).map(point).collect();
+        catalog.cut = Some(Cut { points, behind: Vec::new() });
+        let copies = (0..).zip(shards).map(|(shard, sum)| {
+            let file = ChunkFile { name: format!("shard-{shard}"), sum };
+            let files = CopyFiles { last: Layer { file, earlier_bytes: 0 }, inventory: None };
+            (u64::from(shard), Copy { shard, files: Some(files), first_log: 0 })
+        });
+        let (copies, log) = (copies.collect(), log::End::default());
+        Self { version, authority, taken_at_s, catalog, copies, log }
+    }
+}
+
+/// The latest cut in a backup's folder.
+pub(crate) struct Backup {
+    dir: PathBuf,
+    manifest: Manifest,
+    pub cut: Cut,
+    /// Names this cut and no other.
+    pub id: String,
+}
+
+/// What a backup holds.
+#[derive(Clone, Debug, Serialize)]
+pub struct BackupSummary {
+    /// The size of the files that a restore would read.
+    pub bytes: u64,
+    /// When it last held all that the cluster had saved, in Unix time.
+    pub taken_at_s: u64,
+    /// Shards that had no leader then, so that their last entries may be missing.
+    pub shards_behind: Vec<ShardId>,
+}
+
+/// Checks all that a restore from `dir` would read. The backup may be growing meanwhile.
+pub fn verify_backup(dir: &Path) -> Result<BackupSummary> {
+    loop {
+        let backup = Backup::open(dir)?;
+        match backup.verify() {
+            // The files of a shard that has been copied again are deleted.
+            Err(_) if Backup::open(dir)?.copies().ne(backup.copies()) => {}
+            verdict => return verdict.map(|()| backup.summary()),
+        }
+    }
+}
+
+impl Backup {
+    pub fn open(dir: &Path) -> Result<Self> {
+        let (manifest, id) = Manifest::load(dir)?;
+        let Catalog { cut, heads, .. } = &manifest.catalog;
+        let cut = cut.clone().with_context(|| {
+            let (dir, copied, all) = (dir.display(), manifest.catalog.copied(), heads.len());
+            format!("{dir} holds no finished backup: {copied} of {all} shards are copied so far")
+        })?;
+        let is_listed = |point: &Point| manifest.copies.contains_key(&point.copy);
+        ensure!(cut.points.iter().all(is_listed), "{} is damaged", dir.join(MANIFEST).display());
+        Ok(Self { dir: dir.into(), manifest, cut, id })
+    }
+
+    pub fn authority(&self) -> &str {
+        &self.manifest.authority
+    }
+
+    pub fn era(&self) -> u64 {
+        self.manifest.catalog.era
+    }
+
+    pub fn summary(&self) -> BackupSummary {
+        let copied: u64 = self.copies().flat_map(|copy| &copy.files).map(CopyFiles::bytes).sum();
+        BackupSummary {
+            bytes: copied + self.manifest.log.bytes_from(&self.dir, self.first_log()),
+            taken_at_s: self.manifest.taken_at_s,
+            shards_behind: self.cut.behind.clone(),
+        }
+    }
+
+    pub fn verify(&self) -> Result<()> {
+        for copy in self.copies().flat_map(|copy| &copy.files) {
+            copy.files(&self.dir)?.iter().try_for_each(|file| file.verify(&self.dir))?;
+        }
+        Ok(self.cut.walk(self.log(), |_, _| Ok(()))?)
+    }
+
+    /// A shard's copy. Each file is verified before any of it is given out.
+    pub fn chunks(&self, shard: ShardId) -> Chunks {
+        let files = self.copies().nth(shard.into()).and_then(|copy| copy.files.as_ref());
+        files.map_or(Box::new(std::iter::empty()), |files| files.chunks(&self.dir))
+    }
+
+    pub fn log(&self) -> impl Iterator<Item = Result<Stretch, DiskError>> {
+        self.manifest.log.read_from(&self.dir, self.first_log()).map(|it| it.map_err(unreadable))
+    }
+
+    fn copies(&self) -> impl Iterator<Item = &Copy> {
+        self.cut.points.iter().map(|point| &self.manifest.copies[&point.copy])
+    }
+
+    fn first_log(&self) -> u64 {
+        self.copies().map(|copy| copy.first_log).min().unwrap_or(0)
+    }
+}
+
+#[cfg(test)]
+mod tests;

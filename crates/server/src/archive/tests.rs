@@ -1,0 +1,162 @@
+use std::fs;
+
+use lanternpost_replica::{Entries, Position};
+
+use super::*;
+
+fn at(index: u64) -> Position {
+    Position { term: 1, index }
+}
+
+fn stretch(index: u64) -> Stretch {
+    let commands = vec![vec![7; 100].into()];
+    Stretch {
+        shard: 0,
+        copy: 1,
+        entries: Entries { after: at(index - 1), last: at(index), commands },
+    }
+}
+
+fn open(dir: &Path) -> Result<Writer> {
+    Writer::open(dir, "authority", Catalog::new(1, 0, 1))
+}
+
+fn cut_at(until: u64) -> Catalog {
+    let points = vec![Point { copy: 1, from: at(1), until, whole_until: until }];
+    let mut catalog = Catalog::new(1, 0, 1);
+    catalog.cut = Some(Cut { points, behind: Vec::new() });
+    catalog
+}
+
+/// Takes a copy with its number as its header. The node answers each question with one key, or with
+/// none to say that it lacks what the last copy has.
+fn copy(writer: &mut Writer, number: u8, keys: &[&[u8]]) {
+    // A version, and then a part from the start to the end that keeps nothing.
+    let part = [1, 1, 0, 0, 0, 0];
+    let mut answers = keys.iter().map(|key| match key {
+        [key] => [part, [5, 0, 1, *key, 1, number]].concat().into(),
+        _ => vec![1, 0].into(),
+    });
+    let new = writer.begin_copy(0, number.into());
+    let files = new.take(&[number], &mut |_| Ok(answers.next().unwrap())).unwrap();
+    writer.end_copy(number.into(), Some(files));
+}
+
+/// Saves a cut through that copy, with a log from entry 2 to entry 5.
+fn cut_through(writer: &mut Writer, copy: u64) {
+    (2..=5).for_each(|index| writer.append(&Stretch { copy, ..stretch(index) }).unwrap());
+    let mut catalog = cut_at(5);
+    catalog.cut.as_mut().unwrap().points[0].copy = copy;
+    writer.save(catalog, true).unwrap();
+}
+
+fn restored(dir: &Path) -> Vec<u8> {
+    Backup::open(dir).unwrap().chunks(0).flat_map(Result::unwrap).collect()
+}
+
+/// One shard's copy, and its log from entry 2 to entry 8, in four files.
+fn written(dir: &Path) -> Writer {
+    let mut writer = open(dir).unwrap();
+    copy(&mut writer, 1, &[b"a"]);
+    (2..=8).for_each(|index| writer.append(&stretch(index)).unwrap());
+    writer.save(cut_at(8), true).unwrap();
+    writer
+}
+
+#[test]
+fn any_changed_or_missing_byte_of_any_file_is_found() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut writer = written(dir.path());
+    copy(&mut writer, 2, &[b"b"]);
+    cut_through(&mut writer, 2);
+    let paths: Vec<_> = dir.path().read_dir().unwrap().map(|file| file.unwrap().path()).collect();
+    assert_eq!(paths.len(), 7);
+    for path in paths {
+        let whole = fs::read(&path).unwrap();
+        // The manifest's last byte is a line's end.
+        for place in 0..whole.len() - usize::from(path.ends_with(MANIFEST)) {
+            let mut flipped = whole.clone();
+            flipped[place] ^= 1;
+            for bytes in [&flipped, &whole[..place]] {
+                fs::write(&path, bytes).unwrap();
+                assert!(verify_backup(dir.path()).is_err(), "{path:?} at {place}");
+            }
+        }
+        fs::remove_file(&path).unwrap();
+        assert!(verify_backup(dir.path()).is_err(), "{path:?}");
+        fs::write(&path, whole).unwrap();
+        verify_backup(dir.path()).unwrap();
+    }
+}
+
+#[test]
+fn what_a_killed_writer_had_not_saved_is_ignored_and_then_dropped() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut writer = written(dir.path());
+    (9..=15).for_each(|index| writer.append(&stretch(index)).unwrap());
+    fs::write(dir.path().join(writer.begin_copy(0, 2).name), "half").unwrap();
+    drop(writer);
+    verify_backup(dir.path()).unwrap();
+
+    let mut writer = open(dir.path()).unwrap();
+    assert!(!dir.path().join("shard-0-2").exists());
+    (9..=12).for_each(|index| writer.append(&stretch(index)).unwrap());
+    writer.save(cut_at(12), true).unwrap();
+    verify_backup(dir.path()).unwrap();
+    assert_eq!(Backup::open(dir.path()).unwrap().log().count(), 11);
+}
+
+#[test]
+fn a_fresh_copy_frees_the_old_files_except_in_a_cut_that_was_set_aside() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut writer = written(dir.path());
+    let kept = writer.set_aside().unwrap().unwrap();
+    assert_eq!(writer.set_aside().unwrap().unwrap(), kept);
+
+    copy(&mut writer, 2, &[b"", b"b"]);
+    cut_through(&mut writer, 2);
+    assert_eq!(restored(dir.path()), b"\x02\0\x01b\x01\x02");
+    assert!(["shard-0-1", "log-0", "log-2"].iter().all(|name| !dir.path().join(name).exists()));
+
+    verify_backup(&kept).unwrap();
+    assert_eq!(open(&kept).unwrap().catalog(), &cut_at(8));
+    verify_backup(dir.path()).unwrap();
+}
+
+#[test]
+fn increments_are_restored_in_order_and_outlast_the_copies_that_they_build_on() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut writer = written(dir.path());
+    for number in [2, 3] {
+        copy(&mut writer, number, &[b"b"]);
+        cut_through(&mut writer, number.into());
+        drop(writer);
+        writer = open(dir.path()).unwrap();
+    }
+    assert_eq!(restored(dir.path()), b"\x03\0\x01a\x01\x01\0\x01b\x01\x02\0\x01b\x01\x03");
+    assert!(["shard-0-2.inventory", "log-0"].iter().all(|name| !dir.path().join(name).exists()));
+
+    fs::write(dir.path().join("shard-0-3.inventory"), "damaged").unwrap();
+    copy(&mut writer, 4, &[b"c"]);
+    cut_through(&mut writer, 4);
+    assert_eq!(restored(dir.path()), b"\x04\0\x01c\x01\x04");
+    assert!(!dir.path().join("shard-0-1").exists());
+}
+
+#[test]
+fn a_folder_that_is_not_this_writers_alone_and_whole_is_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    let refusal = |opened: Result<Writer>| format!("{:#}", opened.err().unwrap());
+    let mut writer = written(dir.path());
+    assert!(refusal(open(dir.path())).contains("another backup is being written"));
+    fs::rename(dir.path().join("log-3"), dir.path().join("aside")).unwrap();
+    assert!(writer.save(cut_at(8), true).is_err());
+    drop(writer);
+    assert!(refusal(open(dir.path())).contains("log-3 is cut short"));
+    fs::rename(dir.path().join("aside"), dir.path().join("log-3")).unwrap();
+    assert!(refusal(Writer::open(dir.path(), "other", cut_at(1))).contains("another cluster"));
+    fs::remove_file(dir.path().join("shard-0-1")).unwrap();
+    assert!(refusal(open(dir.path())).contains("has lost shard-0-1"));
+    fs::remove_file(dir.path().join(MANIFEST)).unwrap();
+    assert!(refusal(open(dir.path())).contains("not empty"));
+}

@@ -1,0 +1,204 @@
+//! The operator's commands about people: `cluster invite`, `invitation` and `account`.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use clap::{Args, Subcommand, value_parser};
+use lanternpost_store::{OwnLimits, Restriction};
+use serde::Serialize;
+use serde_json::{json, to_value};
+
+use super::say;
+use crate::{AccountInfo, InvitationStatus, Issued, Operator};
+
+#[derive(Subcommand, Debug)]
+pub(super) enum Command {
+    /// Print invitations, each good for one account
+    Invite {
+        /// How many
+        #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(..=1_000_000))]
+        count: u32,
+        /// The only name that the account may take
+        #[arg(long, conflicts_with = "count")]
+        name: Option<String>,
+        /// How long they are good for, such as 12h or 7d [default: for ever]
+        #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+        expires: Option<Duration>,
+    },
+    /// List and revoke invitations
+    #[command(subcommand)]
+    Invitation(InvitationCommand),
+    /// List accounts, change their limits, and suspend them
+    #[command(subcommand)]
+    Account(AccountCommand),
+}
+
+#[derive(Subcommand, Debug)]
+pub(super) enum InvitationCommand {
+    /// Show every invitation that was made with this folder, and what has become of it
+    List,
+    /// Make unused invitations useless
+    Revoke {
+        /// The invitations
+        #[arg(required = true, value_name = "CODE")]
+        codes: Vec<String>,
+    },
+}
+
+#[derive(Subcommand, Debug)]
+pub(super) enum AccountCommand {
+    /// Show the accounts that store the most
+    List {
+        /// How many
+        #[arg(long, default_value_t = 50, value_name = "N")]
+        top: usize,
+        /// Show every account
+        #[arg(long, conflicts_with = "top")]
+        all: bool,
+    },
+    /// Show one account and its limits
+    Show(Named),
+    /// Change one account's limits. Those that are not given stay as they are
+    Limit {
+        #[command(flatten)]
+        who: Named,
+        #[command(flatten)]
+        limits: NewLimits,
+    },
+    /// Stop an account from reading and writing. It can still remove devices and recover
+    Suspend(Named),
+    /// End a suspension
+    Resume(Named),
+}
+
+#[derive(Args, Debug)]
+pub(super) struct Named {
+    /// The account's name
+    name: String,
+}
+
+#[derive(Args, Debug)]
+#[group(required = true)]
+pub(super) struct NewLimits {
+    /// All that it may store, such as 50GiB
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    total: Option<u64>,
+    /// What it may store in a second, once its burst is used
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    rate: Option<u64>,
+    /// What it may store at once
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    burst: Option<u64>,
+    /// How many conversations it may start in an hour, once its burst is used
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..))]
+    chats_per_hour: Option<u64>,
+    /// How many conversations it may start at once
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..))]
+    burst_chats: Option<u64>,
+    /// Make every limit follow the cluster's default again
+    #[arg(long, conflicts_with_all = ["total", "rate", "burst", "chats_per_hour", "burst_chats"])]
+    default: bool,
+}
+
+fn size(text: &str) -> Result<u64, &'static str> {
+    let bytes = text.trim().parse().ok().map(|ByteSize(bytes)| bytes);
+    bytes.filter(|bytes| *bytes > 0).ok_or("give a size above zero, such as 500MB or 2GiB")
+}
+
+impl NewLimits {
+    fn restriction(&self) -> Restriction {
+        if self.default {
+            return Restriction::DefaultLimits;
+        }
+        Restriction::Limits(OwnLimits {
+            total_bytes: self.total,
+            bytes_per_s: self.rate,
+            burst_bytes: self.burst,
+            chats_per_hour: self.chats_per_hour,
+            burst_chats: self.burst_chats,
+        })
+    }
+}
+
+impl Command {
+    pub(super) fn run(&self, operator: &Operator, json: bool) -> Result<()> {
+        match self {
+            Self::Invite { count, name, expires } => {
+                let issued = operator.invite(*count, name.as_deref(), *expires)?;
+                issued.iter().try_for_each(|it| say(json, to_value(it)?, &it.invitation))
+            }
+            Self::Invitation(InvitationCommand::List) => {
+                let all = operator.invitations()?;
+                all.iter().try_for_each(|(issued, status)| show_invitation(issued, status, json))
+            }
+            Self::Invitation(InvitationCommand::Revoke { codes }) => {
+                codes.iter().try_for_each(|code| {
+                    operator.revoke_invitation(code)?;
+                    let row = json!({"invitation": code, "status": "revoked"});
+                    say(json, row, format_args!("Revoked {code}."))
+                })
+            }
+            Self::Account(command) => command.run(operator, json),
+        }
+    }
+}
+
+impl AccountCommand {
+    fn run(&self, operator: &Operator, json: bool) -> Result<()> {
+        let info = match self {
+            Self::List { top, all } => {
+                let (accounts, count) = operator.accounts(if *all { usize::MAX } else { *top })?;
+                for info in &accounts {
+                    say(json, to_value(info)?, usage(info))?;
+                }
+                if accounts.len() < count {
+                    eprintln!("These are {} of {count} accounts. --all shows all.", accounts.len());
+                }
+                return Ok(());
+            }
+            Self::Show(who) => operator.account(&who.name),
+            Self::Limit { who, limits } => operator.restrict(&who.name, limits.restriction()),
+            Self::Suspend(who) => operator.restrict(&who.name, Restriction::Suspend),
+            Self::Resume(who) => operator.restrict(&who.name, Restriction::Resume),
+        }?;
+        let limits = info.limits;
+        let text = format!(
+            "{}\nIt may store {} at once, and then {} a second.\nIt may start {} conversations at once, and then {} an hour.",
+            usage(&info).trim_start(),
+            ByteSize(limits.burst_bytes),
+            ByteSize(limits.bytes_per_s),
+            limits.burst_chats,
+            limits.chats_per_hour,
+        );
+        say(json, to_value(&info)?, text)
+    }
+}
+
+fn usage(info: &AccountInfo) -> String {
+    let [stored, total] =
+        [info.stored_bytes, info.limits.total_bytes].map(|bytes| ByteSize(bytes).to_string());
+    let plural = if info.devices == 1 { "" } else { "s" };
+    let suspended = if info.suspended { ", suspended" } else { "" };
+    format!("{stored:>10} of {total}  @{}, {} device{plural}{suspended}", info.name, info.devices)
+}
+
+fn show_invitation(issued: &Issued, status: &InvitationStatus, json: bool) -> Result<()> {
+    #[derive(Serialize)]
+    struct Row<'a> {
+        #[serde(flatten)]
+        issued: &'a Issued,
+        #[serde(flatten)]
+        status: &'a InvitationStatus,
+    }
+    let expiry = issued.expires_at_s.map(|at_s| UNIX_EPOCH + Duration::from_secs(at_s.into()));
+    let state = match (status, expiry.map(humantime::format_rfc3339_seconds)) {
+        (InvitationStatus::Open, None) => "open".into(),
+        (InvitationStatus::Open, Some(at)) => format!("open until {at}"),
+        (InvitationStatus::Used { used_by }, _) => format!("used by @{used_by}"),
+        (InvitationStatus::Expired, _) => "expired".into(),
+        (InvitationStatus::Revoked, _) => "revoked".into(),
+    };
+    let name = issued.name.as_ref().map(|name| format!(", for @{name}")).unwrap_or_default();
+    say(json, to_value(Row { issued, status })?, format!("{}  {state}{name}", issued.invitation))
+}

@@ -1,0 +1,129 @@
+//! What a node keeps outside its data folder: the count of its writes, in the machine's shared
+//! memory, and beside its settings a note that it has been in a cluster.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Once};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use lanternpost_crypto::Hash;
+use lanternpost_replica::{Counter, Outside};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+
+use crate::faults::Faults;
+use crate::files;
+use crate::pki::Credentials;
+use crate::settings::Settings;
+
+const MEMORY: &str = "/dev/shm";
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+const JOINED: &str = "joined";
+const JOINED_TEXT: &str =
+    "This node has been in a cluster, so it founds no other, even with an empty data folder.\n";
+/// More than any count takes.
+const COUNT_BYTES: usize = 128;
+
+struct SharedMemory {
+    /// Locked. Without it, every start is like the first after a reboot.
+    file: Option<File>,
+    joined: PathBuf,
+    note_joining: Once,
+}
+
+impl Counter for SharedMemory {
+    fn read(&self) -> Vec<u8> {
+        let mut bytes = vec![0; COUNT_BYTES];
+        let read = self.file.as_ref().and_then(|file| file.read_at(&mut bytes, 0).ok());
+        bytes.truncate(read.unwrap_or(0));
+        bytes
+    }
+
+    fn write(&self, bytes: &[u8]) -> io::Result<()> {
+        // The first count comes once the disk holds the cluster, and before any peer hears of that.
+        self.note_joining.call_once(|| {
+            if !self.joined.exists()
+                && let Err(error) = files::write(&self.joined, JOINED_TEXT)
+            {
+                tracing::warn!("{error:#}; renew the service with `lanternpost node unit`");
+            }
+        });
+        self.file.as_ref().map_or(Ok(()), |file| file.write_all_at(bytes, 0))
+    }
+}
+
+/// Takes the counter of the node in `dir`. A process that was just killed has `patience` to let go.
+pub(crate) fn open(dir: &Path, settings: &Settings, patience: Duration) -> Result<Outside> {
+    let path = path(dir, settings)?;
+    let file = open_own(&path).inspect_err(|error| {
+        let path = path.display();
+        tracing::warn!(
+            "can't use {path}: {error}; after each start, shards need all their replicas"
+        );
+    });
+    if let Ok(file) = &file {
+        let started = Instant::now();
+        while file.try_lock().is_err() {
+            ensure!(started.elapsed() < patience, twin(&settings.node.name));
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    }
+    let joined = dir.join(JOINED);
+    Ok(Outside {
+        authority: authority(dir)?,
+        has_joined: joined.exists(),
+        counter: Arc::new(SharedMemory { file: file.ok(), joined, note_joining: Once::new() }),
+    })
+}
+
+/// Why a second process under a node's name stops.
+pub(crate) fn twin(name: &str) -> String {
+    format!(
+        "another process is running as node {name}. A node's folder and token are for one machine \
+         at a time: stop the other, or add a node with `lanternpost cluster token`"
+    )
+}
+
+/// Does to the counter of a node that is not running what a reboot would.
+pub(crate) fn forget(dir: &Path) -> Result<()> {
+    match fs::remove_file(path(dir, &Settings::load(dir)?)?) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        removed => Ok(removed?),
+    }
+}
+
+/// The boot is part of the name, in case something keeps that folder across reboots.
+fn path(dir: &Path, settings: &Settings) -> Result<PathBuf> {
+    let machine = settings.faults.as_deref().map(Faults::load).transpose()?.map(|it| it.machine);
+    let boot = fs::read(BOOT_ID).unwrap_or_default();
+    let parts: [&[u8]; 3] =
+        [&authority(dir)?.to_be_bytes(), &boot, &machine.unwrap_or(0).to_be_bytes()];
+    let name = hex::encode(&Hash::of("lanternpost 1 counter", &parts).0[..8]);
+    Ok(Path::new(MEMORY).join(format!("lanternpost-{name}-{}", settings.node.id)))
+}
+
+/// Anyone can make files in that folder, so only one of this user's own will do.
+fn open_own(path: &Path) -> io::Result<File> {
+    let file = (File::options().read(true).write(true).create(true).truncate(false).mode(0o600))
+        .custom_flags(rustix::fs::OFlags::NOFOLLOW.bits().cast_signed())
+        .open(path)?;
+    let found = file.metadata()?;
+    if found.uid() != rustix::process::geteuid().as_raw() || found.nlink() != 1 {
+        return Err(io::Error::other("another user made it"));
+    }
+    // No later write can then fail for want of room.
+    rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::KEEP_SIZE, 0, COUNT_BYTES as u64)?;
+    Ok(file)
+}
+
+/// A hash of the authority's public key, which a renewed certificate keeps.
+fn authority(dir: &Path) -> Result<u64> {
+    let mut store = rustls::RootCertStore::empty();
+    store.add(CertificateDer::from_pem_slice(Credentials::load(dir)?.authority.as_bytes())?)?;
+    let key = &store.roots.first().context("the authority has no key")?.subject_public_key_info;
+    let hash = Hash::of("lanternpost 1 authority", &[key]);
+    Ok(u64::from_be_bytes(std::array::from_fn(|i| hash.0[i])))
+}

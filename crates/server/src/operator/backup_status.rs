@@ -1,0 +1,63 @@
+//! What `cluster status` says of the backup that follows.
+
+use std::fmt;
+
+use lanternpost_node::backup::Lag;
+use serde::Serialize;
+
+/// A backup keeps up while a restore would lose no more than this.
+pub(super) const KEEPS_UP_MS: u64 = 2_000;
+
+/// The backup that follows a cluster.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct BackupStatus {
+    /// How it is doing.
+    pub state: BackupState,
+    /// The most that a restore would lose, if a running node has heard of a cut.
+    pub age_ms: Option<u64>,
+    /// For how many shards it has stopped.
+    pub stopped_shards: usize,
+}
+
+/// How a following backup is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BackupState {
+    /// A restore would lose 2 s at most.
+    Following,
+    /// It would lose more. Removals still wait for the backup.
+    Behind,
+    /// Removals no longer wait for it, in some shards or in all.
+    Stopped,
+}
+
+impl BackupStatus {
+    /// Any node's news of a cut is true. One that has just started has none, and can't gainsay it.
+    pub(super) fn of(lags: impl Iterator<Item = Lag>) -> Option<Self> {
+        let best =
+            |lag: &Lag| (lag.age_ms.unwrap_or(u64::MAX), std::cmp::Reverse(lag.stopped_shards));
+        let Lag { age_ms, stopped_shards } = lags.min_by_key(best)?;
+        let state = match age_ms {
+            _ if stopped_shards > 0 => BackupState::Stopped,
+            Some(..=KEEPS_UP_MS) => BackupState::Following,
+            _ => BackupState::Behind,
+        };
+        Some(Self { state, age_ms, stopped_shards })
+    }
+}
+
+impl fmt::Display for BackupStatus {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let loss = self.age_ms.map_or("all since the nodes started".into(), |age_ms| {
+            format!("the last {:.1} s", age_ms as f64 / 1e3)
+        });
+        match self.state {
+            BackupState::Following => write!(f, "the backup keeps up"),
+            BackupState::Behind => write!(f, "the backup is behind"),
+            BackupState::Stopped => {
+                write!(f, "the backup has stopped for {} shards", self.stopped_shards)
+            }
+        }?;
+        write!(f, ": a restore would lose {loss}")
+    }
+}

@@ -1,0 +1,140 @@
+//! Making, listing and revoking invitations.
+//!
+//! An invitation carries its own terms, so making one needs no running cluster. The operator's
+//! folder lists those that were made there, and the cluster knows which are used or revoked.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result, bail, ensure};
+use lanternpost_crypto::Secret;
+use lanternpost_identity::is_valid_name;
+use lanternpost_node::{Inquiry, Invitation};
+use lanternpost_store::Claim;
+use serde::{Deserialize, Serialize};
+
+use super::Operator;
+use super::accounts::bare;
+use crate::files;
+use crate::token::InvitationKey;
+
+const FILE: &str = "invitations.json";
+const VERSION: u32 = 1;
+
+/// An invitation that was made with an operator's folder.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Issued {
+    /// The code.
+    pub invitation: String,
+    /// The only name that it can take.
+    pub name: Option<String>,
+    /// When it expires, in Unix seconds.
+    pub expires_at_s: Option<u32>,
+}
+
+/// What has become of an invitation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(tag = "status", rename_all = "snake_case")]
+pub enum InvitationStatus {
+    /// It can be used.
+    Open,
+    /// An account was made with it.
+    Used {
+        /// That account's name.
+        used_by: String,
+    },
+    /// Its time has passed.
+    Expired,
+    /// An operator has revoked it.
+    Revoked,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Register {
+    version: u32,
+    invitations: Vec<Issued>,
+}
+
+impl Operator {
+    /// Makes invitations, each good for one account: of this `name`, and `within` this time.
+    pub fn invite(
+        &self,
+        count: u32,
+        name: Option<&str>,
+        within: Option<Duration>,
+    ) -> Result<Vec<Issued>> {
+        let name = name.map(bare);
+        if let Some(name) = &name {
+            ensure!(
+                is_valid_name(name),
+                "a name has up to 64 letters, digits, `.`, `_` and `-`, and starts with a letter or a digit"
+            );
+        }
+        let now = UNIX_EPOCH.elapsed()?;
+        // Rounded down, so that none lasts longer than was asked.
+        let expiry = |within| u32::try_from(now.saturating_add(within).as_secs());
+        let expires_at_s =
+            within.map(expiry).transpose().context("an invitation expires by 2106, or never")?;
+        let key = self.invitation_key()?;
+        let issue = |_| Issued {
+            invitation: Invitation::mint(&key, name.as_deref(), expires_at_s, &mut rand::rng()),
+            name: name.clone(),
+            expires_at_s,
+        };
+        let new: Vec<_> = (0..count).map(issue).collect();
+        // Two commands at once would each write a list without the other's.
+        let folder = std::fs::File::open(&self.dir)?;
+        folder.lock()?;
+        let invitations = [self.issued()?, new.clone()].concat();
+        files::write_json(&self.dir.join(FILE), &Register { version: VERSION, invitations })?;
+        Ok(new)
+    }
+
+    /// Every invitation that was made with this folder, oldest first.
+    pub fn invitations(&self) -> Result<Vec<(Issued, InvitationStatus)>> {
+        let (issued, mut desk) = (self.issued()?, self.desk()?);
+        let parsed: Vec<_> =
+            issued.iter().map(|it| self.parse(&it.invitation)).collect::<Result<_>>()?;
+        let owners = desk.owners(parsed.iter().map(|it| Claim::Invitation(it.id)))?;
+        let users = desk.describe(owners.iter().flatten().copied().collect())?;
+        let names: BTreeMap<_, _> = users.into_iter().map(|it| (it.account, it.name)).collect();
+        let now_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
+        let status = |(invitation, owner): (Invitation, Option<_>)| match owner
+            .and_then(|owner| names.get(&owner))
+        {
+            Some(name) => InvitationStatus::Used { used_by: name.clone() },
+            None if owner == Some(Invitation::REVOKED) => InvitationStatus::Revoked,
+            None if invitation.has_expired(now_ms) => InvitationStatus::Expired,
+            None => InvitationStatus::Open,
+        };
+        Ok(issued.into_iter().zip(parsed.into_iter().zip(owners).map(status)).collect())
+    }
+
+    /// Makes an unused invitation useless, wherever it was made. Safe to repeat.
+    pub fn revoke_invitation(&self, code: &str) -> Result<()> {
+        let id = self.parse(code)?.id;
+        if self.desk()?.ask(Inquiry::Revoke(id))?.is_err() {
+            bail!("an account was already made with that invitation; suspend the account instead");
+        }
+        Ok(())
+    }
+
+    fn parse(&self, code: &str) -> Result<Invitation> {
+        Invitation::parse(&self.invitation_key()?, code)
+            .context("that is not an invitation to this cluster; copy it again")
+    }
+
+    fn invitation_key(&self) -> Result<Secret> {
+        Ok(Secret::from_bytes(InvitationKey::load(&self.dir)?.0))
+    }
+
+    fn issued(&self) -> Result<Vec<Issued>> {
+        let path = self.dir.join(FILE);
+        if !path.exists() {
+            return Ok(Vec::new());
+        }
+        let Register { version, invitations } = files::read_json(&path)?;
+        ensure!(version == VERSION, "{FILE} is of version {version}; upgrade Lanternpost");
+        Ok(invitations)
+    }
+}

@@ -1,0 +1,54 @@
+//! An operator's word that the disks which are left will do.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use lanternpost_replica::Liveness;
+
+use super::{ClusterStatus, NodeStatus, ORDER_TIMEOUT, Operator};
+use crate::control::Order;
+
+/// How long the shards then have to elect their leaders.
+const ELECTIONS: Duration = Duration::from_secs(30);
+
+impl ClusterStatus {
+    /// The nodes that neither the operator nor any node that answers can reach.
+    fn gone(&self) -> impl Iterator<Item = &NodeStatus> {
+        let is_heard = |id| {
+            let mut reports = self.nodes.iter().flat_map(|node| &node.report);
+            reports.any(|report| report.status.peers.contains(&(id, Liveness::Up)))
+        };
+        self.nodes.iter().filter(move |node| node.report.is_none() && !is_heard(node.info.id))
+    }
+
+    /// What an operator should know before trusting the disks, a line at a time.
+    pub fn evidence(&self) -> Vec<String> {
+        let waits = self.nodes.iter().flat_map(|node| {
+            let waiting = node.report.iter().flat_map(|report| &report.status.waiting);
+            waiting.map(|why| format!("{}: {why}", node.info.name))
+        });
+        let gone = self.gone().filter(|node| node.is_in_cluster()).map(|node| {
+            format!("{}: out of reach; what it alone has saved will be lost", node.info.name)
+        });
+        [self.summary()].into_iter().chain(waits).chain(gone).collect()
+    }
+}
+
+impl Operator {
+    /// Has every shard that waits go on from the best replica that answered in `status`, and waits
+    /// until all serve. Whatever only other disks had is lost.
+    pub fn trust_disks(&self, status: &ClusterStatus) -> Result<()> {
+        let mut answering = status.nodes.iter().filter(|node| node.report.is_some());
+        answering.try_for_each(|node| self.trust_disk(status, &node.info.name))?;
+        self.wait(ELECTIONS, |status| {
+            let hint = "Shards with no replica left need a restore";
+            (status.unavailable > 0).then(|| format!("{}. {hint}", status.summary()))
+        })
+    }
+
+    /// The same for one node's replicas alone, without the wait.
+    pub fn trust_disk(&self, status: &ClusterStatus, name: &str) -> Result<()> {
+        let order = Order::TrustDisk(status.gone().map(|node| node.info.id).collect());
+        self.call(&status.node(name)?.info.addr, ORDER_TIMEOUT)?.ask(&order).map(drop)
+    }
+}

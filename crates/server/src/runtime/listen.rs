@@ -1,0 +1,81 @@
+//! The sockets that a node listens on.
+
+use std::net::{Ipv6Addr, SocketAddr};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rustix::net::sockopt;
+use tokio::net::{TcpListener, TcpSocket, lookup_host};
+
+use crate::settings::Settings;
+
+const BACKLOG: u32 = 16_384;
+/// How often a node that listens on IPv4 alone looks whether its name has gained an IPv6 address.
+const LOOK_UP_EVERY: Duration = Duration::from_secs(30);
+
+/// Opens the node's port, and gives each of its listeners to `serve`. Needs a runtime.
+pub(super) fn start(
+    settings: &Settings,
+    serve: impl Fn(TcpListener) + Send + 'static,
+) -> Result<()> {
+    // A node that has moved keeps its old port if it can, for those who have yet to hear.
+    let (moved, own) = (settings.moved_to().map(bind), bind(settings.listen));
+    let listeners = match (moved, own) {
+        (None, own) => vec![own?],
+        (Some(Ok(moved)), own) => [moved].into_iter().chain(own).collect(),
+        (Some(Err(error)), own) => {
+            tracing::warn!("{error:#}");
+            vec![own?]
+        }
+    };
+    let addrs = listeners.iter().map(TcpListener::local_addr).collect::<Result<Vec<_>, _>>()?;
+    addrs.iter().for_each(|addr| tracing::info!("listening on {addr}"));
+    listeners.into_iter().for_each(&serve);
+    let name = settings.node.addr.clone();
+    if addrs[0].is_ipv4() && addrs[0].ip().is_unspecified() && name.parse::<SocketAddr>().is_err() {
+        tokio::spawn(async move {
+            let listener = ipv6_too(&name, addrs[0].port()).await;
+            serve(listener);
+        });
+    }
+    Ok(())
+}
+
+/// Listens on IPv6 once `name` has such an address. Until then the operator may not expect it to be open.
+async fn ipv6_too(name: &str, port: u16) -> TcpListener {
+    let addr = (Ipv6Addr::UNSPECIFIED, port).into();
+    loop {
+        if lookup_host(name).await.is_ok_and(|mut found| found.any(|addr| addr.is_ipv6())) {
+            match open(addr, Families::Own) {
+                Ok(listener) => {
+                    tracing::info!("listening on {addr}");
+                    return listener;
+                }
+                Err(error) => tracing::debug!("can't listen on {addr}: {error}"),
+            }
+        }
+        tokio::time::sleep(LOOK_UP_EVERY).await;
+    }
+}
+
+/// Listens on an address from the settings. `[::]` takes both families, whatever the system's default.
+pub(super) fn bind(addr: SocketAddr) -> Result<TcpListener> {
+    open(addr, Families::Both)
+        .with_context(|| format!("can't listen on {addr}, which node.toml names"))
+}
+
+#[derive(PartialEq)]
+enum Families {
+    Own,
+    Both,
+}
+
+fn open(addr: SocketAddr, families: Families) -> std::io::Result<TcpListener> {
+    let socket = if addr.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    if addr.is_ipv6() {
+        sockopt::set_ipv6_v6only(&socket, families == Families::Own)?;
+    }
+    socket.set_reuseaddr(true)?;
+    socket.bind(addr)?;
+    socket.listen(BACKLOG)
+}

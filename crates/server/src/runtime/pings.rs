@@ -1,0 +1,34 @@
+//! Which pings a socket thread answers by itself. Idle devices send most of a node's calls.
+
+/// A core that has not run for this long may be stuck, which a pong must not hide.
+const CORE_QUIET_MS: u64 = 200;
+/// Pings that come faster go to the core, which limits a connection's rate.
+const LEAST_GAP_MS: u64 = 500;
+
+/// One connection's pings.
+#[derive(Default)]
+pub(super) struct Pings {
+    next_ms: u64,
+}
+
+impl Pings {
+    /// Whether the ping that comes at `now_ms` is answered on the spot.
+    pub fn skips_core(&mut self, now_ms: u64, core_seen_ms: u64) -> bool {
+        let is_idle = now_ms >= std::mem::replace(&mut self.next_ms, now_ms + LEAST_GAP_MS);
+        is_idle && now_ms < core_seen_ms + CORE_QUIET_MS
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_of_pings_and_any_ping_to_a_stuck_core_go_to_the_core() {
+        let mut pings = Pings::default();
+        assert!(pings.skips_core(1_000, 990));
+        assert!(!pings.skips_core(1_010, 990));
+        assert!(pings.skips_core(15_000, 14_950));
+        assert!(!pings.skips_core(30_000, 29_000));
+    }
+}

@@ -1,0 +1,101 @@
+//! Shares the handshakes among the addresses that connect.
+//!
+//! No rate tells a flood from a crowd behind one address, so none is set. An address only can't take
+//! every place: past its share its connections wait in a line of their own, and others pass them.
+
+use std::collections::HashMap;
+use std::net::{IpAddr, Ipv6Addr};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use tokio::sync::Semaphore;
+
+pub(super) struct Sources {
+    places_each: usize,
+    turns_each: usize,
+    by_address: Mutex<HashMap<IpAddr, (usize, Arc<Share>)>>,
+}
+
+/// What one address may hold at once.
+pub(super) struct Share {
+    /// Places for handshakes.
+    pub places: Semaphore,
+    /// Places in the line for the costly step of a handshake.
+    pub turns: Semaphore,
+}
+
+/// One connection's claim on its address's [`Share`], which is forgotten with the last of them.
+pub(super) struct Source {
+    pub share: Arc<Share>,
+    /// How many connections from the address had not yet finished their handshakes when it came.
+    pub ahead: usize,
+    address: IpAddr,
+    sources: Arc<Sources>,
+}
+
+impl Sources {
+    pub fn new(places_each: usize, turns_each: usize) -> Arc<Self> {
+        Arc::new(Self { places_each: places_each.max(1), turns_each, by_address: Mutex::default() })
+    }
+
+    pub fn enter(self: &Arc<Self>, address: IpAddr) -> Source {
+        let address = network(address);
+        let mut all = self.all();
+        let (count, share) = all.entry(address).or_insert_with(|| {
+            let [places, turns] = [self.places_each, self.turns_each].map(Semaphore::new);
+            (0, Arc::new(Share { places, turns }))
+        });
+        *count += 1;
+        Source { share: share.clone(), ahead: *count - 1, address, sources: self.clone() }
+    }
+
+    /// Whether the address had its whole share when `source` came.
+    pub fn is_surplus(&self, source: &Source) -> bool {
+        source.ahead >= self.places_each
+    }
+
+    fn all(&self) -> MutexGuard<'_, HashMap<IpAddr, (usize, Arc<Share>)>> {
+        self.by_address.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Drop for Source {
+    fn drop(&mut self) {
+        let mut all = self.sources.all();
+        if let Some((count, _)) = all.get_mut(&self.address) {
+            *count -= 1;
+            if *count == 0 {
+                all.remove(&self.address);
+            }
+        }
+    }
+}
+
+/// One IPv6 host has a whole /64 to choose from.
+fn network(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_host_is_one_source_until_its_last_connection_goes() {
+        let sources = Sources::new(1, 1);
+        let addresses = [
+            "fd00::1",
+            "fd00::2:1",
+            "fd00:0:0:1::1",
+            "10.0.0.1",
+            "::ffff:10.0.0.1",
+            "::ffff:10.0.0.2",
+        ];
+        let entered = addresses.map(|address| sources.enter(address.parse().unwrap()));
+        assert_eq!(entered.each_ref().map(|source| source.ahead), [0, 1, 0, 0, 1, 0]);
+        drop(entered);
+        assert!(sources.all().is_empty());
+    }
+}

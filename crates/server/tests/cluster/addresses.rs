@@ -1,0 +1,65 @@
+//! Where nodes listen, and what becomes of one that has moved or been removed.
+
+use std::net::TcpStream;
+
+use lanternpost_server::Settings;
+
+use crate::commands::free_addr;
+use crate::world::{Cluster, PATIENCE, People, wait_until};
+
+#[test]
+fn a_node_that_was_removed_while_dead_says_so_and_stops() {
+    // The node with the higher number dials first, so both orders count.
+    let mut cluster = Cluster::new(5);
+    cluster.kill(0).unwrap();
+    cluster.drain(&[0], PATIENCE).unwrap();
+    cluster.kill(4).unwrap();
+    cluster.drain(&[4], PATIENCE).unwrap();
+    for node in [0, 4] {
+        cluster.restart(node).unwrap();
+        wait_until("it has stopped", || !cluster.is_running(node));
+        assert!(cluster.log_tail(node).contains("has been removed from the cluster"));
+    }
+    assert!(cluster.status().unwrap().is_healthy());
+}
+
+#[test]
+fn a_node_listens_at_its_new_address() {
+    let mut cluster = Cluster::new(3);
+    let people = People::sign_up(&cluster.cluster_file(), 3);
+    // The second has settings as 0.2.0 wrote them.
+    for (node, says_where_it_joined) in [(0, true), (1, false)] {
+        let addr = free_addr();
+        cluster.stop(node).unwrap();
+        let move_it = |settings: &mut Settings| {
+            settings.node.addr.clone_from(&addr);
+            settings.joined_at.take_if(|_| !says_where_it_joined);
+        };
+        cluster.configure(node, move_it).unwrap();
+        cluster.restart(node).unwrap();
+        wait_until("it answers there", || {
+            let status = cluster.status().unwrap();
+            let moved = &status.nodes[node];
+            moved.info.addr == addr && moved.report.is_some() && status.is_healthy()
+        });
+    }
+    people.all_send();
+}
+
+#[test]
+fn a_node_whose_name_has_an_ipv6_address_listens_on_both_families() {
+    let mut cluster = Cluster::new(1);
+    let port = free_addr().parse::<std::net::SocketAddr>().unwrap().port();
+    cluster.stop(0).unwrap();
+    let name_it = |settings: &mut Settings| {
+        // Without brackets it is no address, so it goes to the resolver as a name does.
+        settings.node.addr = format!("::1:{port}");
+        settings.listen = ([0, 0, 0, 0], port).into();
+        settings.faults = None;
+    };
+    cluster.configure(0, name_it).unwrap();
+    cluster.restart(0).unwrap();
+    wait_until("it answers on both", || {
+        ["127.0.0.1", "::1"].iter().all(|ip| TcpStream::connect((*ip, port)).is_ok())
+    });
+}

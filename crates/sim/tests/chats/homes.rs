@@ -1,0 +1,234 @@
+//! A home that is an old copy or one of two (D9), and what `saved` says of a repeated key.
+
+use lanternpost_client::{Command, Error, Reply, Sent, Warning};
+
+use super::*;
+
+fn copies_reported(world: &World, who: Who) -> usize {
+    let is_copy = |event: &&Event| matches!(event, Event::Warning(Warning::HomeCopied));
+    world.events(who).iter().filter(is_copy).count()
+}
+
+/// Plays a shard that is out of reach for `cut_off`, and holds `chat`.
+fn lose_shard(world: &mut World, cut_off: Vec<Who>, chat: ChatId) {
+    world.filter(move |who, frame| match frame {
+        _ if !cut_off.contains(&who) => Verdict::Pass,
+        Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(moved)), .. }, Some(request)) => {
+            let Request::Moved { cursor, .. } = request else { return Verdict::Pass };
+            moved.heads.retain(|head| head.chat != chat);
+            (moved.cursor, moved.complete) = (cursor.clone(), false);
+            Verdict::Pass
+        }
+        Frame::Down(_, Some(Request::Read(Read { chat: of, .. }) | Request::Open(of)))
+            if *of == chat =>
+        {
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+}
+
+fn send_keyed(world: &mut World, who: Who, text: &str) -> Result<Sent, Error> {
+    let (chat, key) = (ChatRef::Title("club".into()), Some("key".into()));
+    match world.call(who, Command::Chat(ChatCommand::Send { chat, content: text.into(), key }))? {
+        Reply::Chat(lanternpost_client::ChatReply::Sent(sent)) => Ok(sent),
+        other => panic!("not a send's answer: {other:?}"),
+    }
+}
+
+fn is_saved(outcome: &Result<Sent, Error>) -> bool {
+    outcome.as_ref().is_ok_and(|sent| sent.status == SendStatus::Saved)
+}
+
+#[test]
+fn a_rewound_home_sends_nothing_for_as_long_as_a_shard_hides_what_it_has_forgotten() {
+    for was_running in [false, true] {
+        let (mut world, [ada, bob], club) = club(1);
+        world.say(ada, "@bob", "before");
+        if !was_running {
+            world.stop(ada);
+        }
+        let copy = world.storage(ada).snapshot();
+        if !was_running {
+            world.restart(ada);
+        }
+        world.stop(bob);
+        world.say(ada, "club", "first");
+        world.stop(ada);
+        *world.storage(ada) = copy;
+        lose_shard(&mut world, vec![ada], club);
+        world.restart(ada);
+        world.timeout_ms = 60_000;
+        let SendStatus::Refused(why) = world.send(ada, "@bob", "refused").status else {
+            panic!("it did not wait");
+        };
+        assert!(why.contains("earlier messages"), "{why}");
+        assert_eq!(copies_reported(&world, ada), usize::from(!was_running));
+
+        world.release();
+        world.say(ada, "@bob", "second");
+        lose_shard(&mut world, vec![bob], club);
+        world.restart(bob);
+        world.run_for(3_000);
+        world.release();
+        world.sync(bob);
+        assert_eq!(world.shown(bob), ["before", "first", "second"]);
+    }
+}
+
+#[test]
+fn a_home_that_stopped_in_good_order_sends_while_another_shard_is_out_of_reach() {
+    let (mut world, [ada, _], club) = club(2);
+    world.say(ada, "club", "first");
+    lose_shard(&mut world, vec![ada], club);
+    for text in ["second", "third"] {
+        world.stop(ada);
+        // A process that sends nothing may end in any way.
+        world.restart(ada);
+        world.run_for(100);
+        world.restart(ada);
+        let start_ms = world.now_ms();
+        world.say(ada, "@bob", text);
+        assert!(world.now_ms() - start_ms < 100);
+    }
+    assert_eq!(copies_reported(&world, ada), 0);
+}
+
+#[test]
+fn two_copies_of_a_home_that_run_at_once_are_both_told_and_keep_one_order() {
+    let (mut world, [ada, bob], club) = club(3);
+    world.stop(ada);
+    world.stop(bob);
+    let copy = world.storage(ada).snapshot();
+    world.restart(ada);
+    let twin = world.add_device_on(copy, Default::default());
+    let texts = numbered(6);
+    for (text, (who, chat)) in texts.iter().zip([(ada, "club"), (twin, "@bob")].repeat(3)) {
+        world.say(who, chat, text);
+        world.run_for(50);
+    }
+    assert!(copies_reported(&world, ada) > 0 && copies_reported(&world, twin) > 0);
+    lose_shard(&mut world, vec![bob], club);
+    world.restart(bob);
+    world.run_for(1_000);
+    world.release();
+    world.sync(bob);
+    assert_eq!(world.shown(bob), texts);
+}
+
+#[test]
+fn a_run_whose_answer_a_crash_lost_is_not_taken_for_another_copys() {
+    let (mut world, [ada, _], _) = club(4);
+    world.filter(|_, frame| match frame {
+        Frame::Down(_, Some(Request::BeginRun { .. })) => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    for _ in 0..3 {
+        world.start_send(ada, "club", "never");
+        world.run_for(100);
+        world.restart(ada);
+    }
+    world.release();
+    world.say(ada, "club", "saved");
+    assert_eq!(copies_reported(&world, ada), 0);
+}
+
+#[test]
+fn another_text_under_a_used_key_is_never_called_saved() {
+    type Forget = fn(&mut World, Who, lanternpost_client::MemoryStorage);
+    let ways: [Forget; 3] = [
+        |_, _, _| {},
+        |world, ada, _| world.rebuild(ada),
+        |world, ada, copy| {
+            world.crash(ada);
+            *world.storage(ada) = copy;
+            world.restart(ada);
+        },
+    ];
+    for (forget, since) in ways.into_iter().flat_map(|way| [(way, 0), (way, 300)]) {
+        let (mut world, [ada, bob], _) = club(5);
+        world.config(ada).keep_messages = Some(1);
+        let copy = world.storage(ada).snapshot();
+        assert!(is_saved(&send_keyed(&mut world, ada, "91% full")));
+        say_all(&mut world, ada, "club", &numbered(since));
+        forget(&mut world, ada, copy);
+        let status = send_keyed(&mut world, ada, "99% full").expect("it is answered").status;
+        assert!(matches!(&status, SendStatus::Refused(why) if why.contains("key")), "{status:?}");
+        assert!(is_saved(&send_keyed(&mut world, ada, "91% full")));
+        assert_eq!(world.texts(bob, "club").len(), 1 + since);
+    }
+}
+
+#[test]
+fn of_two_texts_that_are_sent_at_once_under_one_key_only_the_first_is_saved() {
+    let (mut world, [ada, _], chat) = club(6);
+    let tickets = ["one", "other", "one"].map(|text| {
+        let send =
+            ChatCommand::Send { chat: chat.into(), content: text.into(), key: Some("key".into()) };
+        world.start(ada, Command::Chat(send))
+    });
+    let saved = tickets.map(|ticket| world.finish_send(ticket).status == SendStatus::Saved);
+    assert_eq!(saved, [true, false, true]);
+}
+
+#[test]
+fn a_key_that_is_repeated_after_a_loss_saves_its_text_again() {
+    for is_restore in [false, true] {
+        let (mut world, [ada, bob], _) = club(7);
+        let (backup, disks) = (world.back_up(), world.copy_disks());
+        world.stop(bob);
+        assert!(is_saved(&send_keyed(&mut world, ada, "text")));
+        world.stop(ada);
+        if is_restore {
+            world.restore(&backup);
+            world.run_for(8_000);
+        } else {
+            world.roll_back(disks);
+        }
+        world.restart(ada);
+        assert!(is_saved(&send_keyed(&mut world, ada, "text")));
+        // A reader of the lost text would drop another under its id.
+        assert!(!is_saved(&send_keyed(&mut world, ada, "other")));
+        world.restart(bob);
+        assert_eq!(world.texts(bob, "club"), ["text"]);
+    }
+}
+
+#[test]
+fn a_repeated_key_is_not_called_saved_on_the_homes_word_alone() {
+    let (mut world, [ada, _], _) = club(8);
+    assert!(is_saved(&send_keyed(&mut world, ada, "text")));
+    world.filter(|_, frame| match frame {
+        Frame::Down(_, Some(Request::Check { .. })) => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    world.timeout_ms = 1_000;
+    assert!(!is_saved(&send_keyed(&mut world, ada, "text")));
+    world.set_online(ada, false);
+    assert_eq!(
+        send_keyed(&mut world, ada, "text").map(|it| it.status),
+        Ok(SendStatus::Unconfirmed)
+    );
+}
+
+#[test]
+fn a_key_is_compared_in_a_cache_that_holds_only_its_id() {
+    use lanternpost_client::{Direction, Space, Storage};
+    use std::ops::Bound::{Excluded, Included};
+
+    let (mut world, [ada, bob], _) = club(9);
+    assert!(is_saved(&send_keyed(&mut world, ada, "text")));
+    // The store recognises only the latest ids.
+    say_all(&mut world, ada, "club", &numbered(300));
+    world.stop(ada);
+    // Version 0.2.0 had no table 70.
+    let (storage, table) = (world.storage(ada), (Included(&[70][..]), Excluded(&[71][..])));
+    let rows = storage.scan(Space::Cache, table, Direction::Forward, 999).expect("it is memory");
+    assert_eq!(rows.len(), 301);
+    let deletions = rows.into_iter().map(|(key, _)| (key, None)).collect();
+    storage.commit(Space::Cache, deletions).expect("it is memory");
+    world.restart(ada);
+    assert!(!is_saved(&send_keyed(&mut world, ada, "other")));
+    assert!(is_saved(&send_keyed(&mut world, ada, "text")));
+    assert_eq!(world.texts(bob, "club").len(), 301);
+}

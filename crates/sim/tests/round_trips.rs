@@ -1,0 +1,156 @@
+//! How many times a returning device waits for its node. On a phone each wait can be 100 ms.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use lanternpost_client::{ChatCommand, ChatRef};
+use lanternpost_sim::{Frame, Setup, Verdict, World};
+use lanternpost_wire::Request;
+
+/// TCP and TLS, which the simulator leaves out. The server's tests count those on real sockets.
+const TO_OPEN: usize = 2;
+
+#[test]
+fn a_short_backlog_is_shown_within_four_round_trips_of_dialling() {
+    let mut world = World::new(1, 3);
+    let [ada, bob, cy] = ["ada", "bob", "cy"].map(|name| world.sign_up(name).0);
+    let say = |world: &mut World, text| [bob, cy].map(|who| world.say(who, "@ada", text));
+    say(&mut world, "hello");
+    world.run_for(5_000);
+    world.set_online(ada, false);
+    say(&mut world, "while away");
+    world.run_for(5_000);
+
+    world.set_online(ada, true);
+    let mut round_trips = TO_OPEN;
+    while world.shown(ada).len() < 4 && round_trips < 20 {
+        world.filter(move |who, frame| match frame {
+            Frame::Up(_) if who == ada => Verdict::Hold,
+            _ => Verdict::Pass,
+        });
+        world.run_for(40);
+        if world.shown(ada).len() < 4 {
+            world.release();
+            round_trips += 1;
+        }
+    }
+    println!("{round_trips} round trips");
+    assert!(round_trips <= 4, "{round_trips}");
+}
+
+#[test]
+fn a_return_asks_only_the_shards_that_have_news() {
+    let mut world = World::with(1, Setup { nodes: 6, shards: 32, ..Setup::default() });
+    let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+    for n in 0..100 {
+        world.create_group(ada, &format!("club {n}"), &[]);
+    }
+    world.say(bob, "@ada", "hello");
+    let mut questions_after = |texts: &[&str]| {
+        let asked = |world: &World| -> u64 {
+            let nodes = world.node_ids().into_iter().filter_map(|id| world.node(id));
+            nodes.map(|node| node.stats().shards_asked).sum()
+        };
+        world.set_online(ada, false);
+        texts.iter().for_each(|text| _ = world.say(bob, "@ada", text));
+        world.run_for(5_000);
+        let before = asked(&world);
+        world.set_online(ada, true);
+        world.run_for(500);
+        asked(&world) - before
+    };
+    let asked = [&[][..], &[], &["one", "two"], &[]].map(&mut questions_after);
+    assert!(asked[0] > 10 && asked[1..] == [0, 1, 0], "{asked:?}");
+    assert_eq!(world.shown(ada), ["hello", "one", "two"]);
+}
+
+#[test]
+fn a_group_that_was_left_many_devices_ago_is_proved_in_two_round_trips() {
+    const DEVICES: usize = 12;
+    let mut world = World::new(1, 3);
+    let [ada, mut bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+    let chat = world.create_group(ada, "club", &["bob"]);
+    world.sync(bob);
+    for number in 0..2 * DEVICES {
+        if number < DEVICES {
+            world.say(bob, "club", "hello");
+        } else if number == DEVICES {
+            world.chat(bob, ChatCommand::LeaveGroup(ChatRef::Id(chat)));
+        }
+        let successor = world.link(&[bob]);
+        world.remove(&[successor], bob);
+        world.crash(std::mem::replace(&mut bob, successor));
+    }
+    world.crash(ada);
+    world.rebuild(bob);
+
+    let (calls, mut round_trips) = (Rc::new(Cell::new(0)), 0);
+    while round_trips < 30 {
+        let counted = calls.clone();
+        world.filter(move |_, frame| match frame {
+            Frame::Down(_, Some(Request::Proof { .. })) => {
+                counted.set(counted.get() + 1);
+                Verdict::Hold
+            }
+            _ => Verdict::Pass,
+        });
+        world.run_for(if round_trips == 0 { 1_500 } else { 100 });
+        if world.history(bob, &chat.to_string()).len() == DEVICES {
+            break;
+        }
+        world.release();
+        round_trips += 1;
+    }
+    assert!(round_trips == 2 && calls.get() <= DEVICES + 2, "{round_trips}, {calls:?}");
+}
+
+/// The packets between nodes for each of ten returns to news, beyond the idle cluster's own.
+fn packets_for_a_return(round_questions_per_s: u32) -> u64 {
+    let mut setup = Setup { nodes: 6, shards: 32, ..Setup::default() };
+    setup.limits.round_questions_per_s = round_questions_per_s;
+    let mut world = World::with(1, setup);
+    let [ada, bob, cy, dee] = ["ada", "bob", "cy", "dee"].map(|name| world.sign_up(name).0);
+    let packets_while = |world: &mut World, is_online| {
+        let before = world.urgent_frames();
+        world.set_online(ada, is_online);
+        world.run_for(400);
+        world.urgent_frames() - before
+    };
+    let (mut idle, mut returning) = (0, 0);
+    for visit in 0..=10 {
+        world.set_online(ada, false);
+        let _ = [bob, cy, dee].map(|who| world.say(who, "@ada", "news"));
+        world.run_for(1_000);
+        let [shared, used] = [false, true].map(|is_online| packets_while(&mut world, is_online));
+        if visit > 0 {
+            (idle, returning) = (idle + shared, returning + used);
+        }
+    }
+    assert_eq!(world.shown(ada).len(), 11 * 3);
+    returning.saturating_sub(idle) / 10
+}
+
+#[test]
+fn a_return_to_a_busy_gateway_costs_no_packets_between_nodes() {
+    let [quiet, busy] = [500, 0].map(packets_for_a_return);
+    assert!(quiet >= 14 && busy == 0, "{quiet}, {busy}");
+}
+
+/// A barrier's frames take the place of heartbeats, so only frequent sign-ins show them.
+#[test]
+fn sign_ins_at_a_busy_gateway_run_no_barriers() {
+    let mut setup = Setup { nodes: 3, ..Setup::default() };
+    setup.limits.round_questions_per_s = 0;
+    let mut world = World::with(1, setup);
+    let people: Vec<_> = (0..20).map(|n| world.sign_up(&format!("p{n}")).0).collect();
+    let [_, idle, returning] = [false, false, true].map(|is_online| {
+        let before = world.urgent_frames();
+        for &who in &people {
+            world.set_online(who, is_online);
+            world.run_for(10);
+        }
+        world.run_for(300);
+        world.urgent_frames() - before
+    });
+    assert!(returning <= idle + 6, "{returning}, {idle}");
+}

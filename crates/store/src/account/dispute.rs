@@ -1,0 +1,281 @@
+//! Who has a vote on an account's removals, and which removals wait for more (S7).
+//!
+//! A thief with one device and an owner with one device left look alike, except that the thief's
+//! victims can answer. So after one device has acted alone, the account keeps its voters for a
+//! while, and whatever else that device would do alone has to wait.
+
+use lanternpost_identity::{AccountId, DeviceId, Holders, Journal};
+use lanternpost_replica::Kv;
+use lanternpost_wire::limits::REMOVAL_WAIT_MS;
+use lanternpost_wire::{Pending, PendingRemoval};
+use serde::{Deserialize, Serialize};
+
+use super::Bars;
+use crate::Times;
+use crate::keys::Space;
+
+/// Open until `until_ms`, and for as long after as any device is barred.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Dispute {
+    /// Empty unless it is open. One that a single device has put out keeps its vote.
+    voters: Vec<DeviceId>,
+    until_ms: u64,
+    /// The policy's `grant` when it opened, or when the voters last agreed on anything.
+    grant: u8,
+    /// At most one for each member.
+    removals: Vec<Removal>,
+    /// The last restore that has been taken into account.
+    restored_ms: u64,
+    /// Whether facts that this restore lost may yet come back (S8).
+    awaits_lost_facts: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Removal {
+    device: DeviceId,
+    signers: Vec<DeviceId>,
+    bar: Option<Bar>,
+    /// Enough have signed. It remains for a member to write the fact.
+    is_carried: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Bar {
+    by: DeviceId,
+    since_ms: u64,
+    /// Whether every shard with a conversation of the account has it.
+    is_told: bool,
+}
+
+/// Whether one device alone is unable to add another. If it can, it can sign twice too.
+pub(super) fn takes_two(grant: u8, devices: usize) -> bool {
+    grant >= 2 && devices >= 3
+}
+
+impl Dispute {
+    /// As stored. Who is barred does not depend on the time.
+    pub fn load(account: &AccountId, kv: &Kv) -> Self {
+        Space::Dispute.of(account).get(kv).unwrap_or_default()
+    }
+
+    /// As it stands at `times`.
+    pub fn at(times: Times, journal: &Journal, kv: &Kv) -> Self {
+        let mut dispute = Self::load(&journal.account(), kv);
+        dispute.close_if_over(times.now_ms);
+        if times.restored_ms != 0 && times.restored_ms != dispute.restored_ms {
+            dispute.restored_ms = times.restored_ms;
+            // An answer may be among what was lost, so every wait starts again.
+            dispute.bars().for_each(|bar| bar.since_ms = bar.since_ms.max(times.restored_ms));
+            dispute.open(&journal.holders_today(), times.restored_ms + REMOVAL_WAIT_MS);
+            dispute.awaits_lost_facts = true;
+            dispute.close_if_over(times.now_ms);
+        }
+        // A clock that was once far ahead must not make anyone wait for years.
+        dispute.until_ms = dispute.until_ms.min(times.now_ms + REMOVAL_WAIT_MS);
+        dispute.bars().for_each(|bar| bar.since_ms = bar.since_ms.min(times.now_ms));
+        dispute
+    }
+
+    /// Returns how the bars differ from those that were stored.
+    pub fn save(&self, account: &AccountId, kv: &mut Kv) -> Bars {
+        let old = Self::load(account, kv);
+        if *self != old {
+            Space::Dispute.of(account).put(kv, self);
+        }
+        let devices = old.removals.iter().chain(&self.removals).map(|removal| removal.device);
+        let changed = devices.filter(|device| old.barred_by(*device) != self.barred_by(*device));
+        let mut bars: Bars = changed.map(|device| (device, self.barred_by(device))).collect();
+        bars.sort();
+        bars.dedup();
+        bars
+    }
+
+    pub fn is_open(&self) -> bool {
+        !self.voters.is_empty()
+    }
+
+    pub fn awaits_lost_facts(&self) -> bool {
+        self.awaits_lost_facts
+    }
+
+    pub fn removals(&self) -> &[Removal] {
+        &self.removals
+    }
+
+    pub fn has_voter(&self, device: DeviceId) -> bool {
+        self.voters.contains(&device)
+    }
+
+    pub fn barred_by(&self, device: DeviceId) -> Option<DeviceId> {
+        Some(self.removal(device)?.bar?.by)
+    }
+
+    /// Whether a grant takes two voters, however few members are left.
+    pub fn guards_grants(&self) -> bool {
+        takes_two(self.grant, self.voters.len())
+    }
+
+    /// Whether `signers` speak for the account: two voters that are neither out nor barred, or most
+    /// of the voters.
+    pub fn is_agreed(&self, signers: &[DeviceId], holders: &Holders) -> bool {
+        let voters = || signers.iter().filter(|signer| self.has_voter(**signer));
+        voters().filter(|voter| self.is_free(**voter, holders)).count() >= 2
+            || voters().count() * 2 > self.voters.len()
+    }
+
+    /// Whether the fact that removes `device` may be written now.
+    pub fn is_due(&self, device: DeviceId, now_ms: u64) -> bool {
+        self.removal(device).is_some_and(|removal| self.wait_ms(removal, now_ms) == Some(0))
+    }
+
+    pub fn is_carried(&self, device: DeviceId) -> bool {
+        self.removal(device).is_some_and(|removal| removal.is_carried)
+    }
+
+    /// Keeps today's members as the voters until `until_ms`, unless there are voters already.
+    pub fn open(&mut self, holders: &Holders, until_ms: u64) {
+        if !self.is_open() {
+            (self.voters, self.grant) = (holders.members.clone(), holders.policy.grant);
+        }
+        self.until_ms = self.until_ms.max(until_ms);
+    }
+
+    /// Signs the removal of `devices`. A signer that is neither out nor barred bars them.
+    pub fn sign(
+        &mut self,
+        devices: &[DeviceId],
+        signers: &[DeviceId],
+        holders: &Holders,
+        now_ms: u64,
+    ) {
+        let free = signers.iter().copied().find(|signer| self.is_free(*signer, holders));
+        // An answer must outlast the bar that it answers, or lifting that bar would erase it.
+        let is_answer = free.is_none() && signers.iter().any(|it| holders.members.contains(it));
+        for device in holders.members.iter().copied().filter(|member| devices.contains(member)) {
+            self.open(holders, if is_answer { now_ms + REMOVAL_WAIT_MS } else { 0 });
+            let at = self.removals.iter().position(|removal| removal.device == device);
+            let new = || Removal { device, signers: Vec::new(), bar: None, is_carried: false };
+            let mut removal = at.map_or_else(new, |at| self.removals.remove(at));
+            removal.signers.extend(signers);
+            removal.signers.sort();
+            removal.signers.dedup();
+            removal.is_carried |= self.is_agreed(&removal.signers, holders);
+            let carrier = signers.first().copied().filter(|_| removal.is_carried);
+            removal.bar = removal.bar.or(free.or(carrier).map(|by| Bar {
+                by,
+                since_ms: now_ms,
+                is_told: false,
+            }));
+            self.removals.push(removal);
+        }
+        self.removals.sort_by_key(|removal| removal.device);
+        self.prune(holders);
+    }
+
+    /// Takes back the signature of `signer`, and its bar, from removals that are not yet carried.
+    pub fn withdraw(&mut self, devices: &[DeviceId], signer: DeviceId, holders: &Holders) {
+        for removal in self.removals.iter_mut().filter(|removal| !removal.is_carried) {
+            removal.signers.retain(|other| *other != signer || !devices.contains(&removal.device));
+        }
+        self.prune(holders);
+    }
+
+    /// The voters have agreed on a change, which left these `holders`. That ends the wait, unless
+    /// a lost fact may be on its way.
+    pub fn settle(&mut self, holders: &Holders) {
+        self.grant = holders.policy.grant;
+        self.voters.retain(|voter| holders.members.contains(voter));
+        if !self.awaits_lost_facts {
+            self.until_ms = 0;
+        }
+    }
+
+    /// The recovery key has chosen the members, so no lost fact can matter more.
+    pub fn overrule(&mut self) {
+        *self = Self { restored_ms: self.restored_ms, ..Self::default() };
+    }
+
+    pub fn add_voters(&mut self, devices: impl Iterator<Item = DeviceId>) {
+        if self.is_open() {
+            self.voters.extend(devices);
+        }
+    }
+
+    pub fn drop_voters(&mut self, devices: &[DeviceId]) {
+        self.voters.retain(|voter| !devices.contains(voter));
+    }
+
+    /// How many voters are not among `holders`.
+    pub fn voters_out(&self, holders: &Holders) -> usize {
+        self.voters.iter().filter(|voter| !holders.members.contains(voter)).count()
+    }
+
+    /// Drops what no longer counts among `holders`. A device whose own removal is carried has lost
+    /// the dispute, so its signatures go, and with them its bars.
+    pub fn prune(&mut self, holders: &Holders) {
+        let is_member = |device: &DeviceId| holders.members.contains(device);
+        if self.is_open() && !self.voters.iter().any(is_member) {
+            self.voters.clone_from(&holders.members);
+        }
+        self.removals.retain(|removal| is_member(&removal.device));
+        let carried = self.removals.iter().filter(|removal| removal.is_carried);
+        let losers: Vec<_> = carried.map(|removal| removal.device).collect();
+        for removal in self.removals.iter_mut().filter(|removal| !removal.is_carried) {
+            removal
+                .signers
+                .retain(|it| (is_member(it) || self.voters.contains(it)) && !losers.contains(it));
+            removal.bar.take_if(|bar| !is_member(&bar.by) || !removal.signers.contains(&bar.by));
+        }
+        self.removals.retain(|removal| !removal.signers.is_empty());
+    }
+
+    pub fn note_told(&mut self) {
+        self.bars().for_each(|bar| bar.is_told = true);
+    }
+
+    pub fn close_if_over(&mut self, now_ms: u64) {
+        if !self.is_open() || (now_ms >= self.until_ms && self.bars().next().is_none()) {
+            self.overrule();
+        }
+    }
+
+    pub fn describe(&self, now_ms: u64) -> Pending {
+        let removals = self.removals.iter().map(|removal| PendingRemoval {
+            device: removal.device,
+            signed_by: removal.signers.clone(),
+            is_barred: removal.bar.is_some_and(|bar| bar.is_told),
+            is_being_barred: removal.bar.is_some_and(|bar| !bar.is_told),
+            wait_ms: self.wait_ms(removal, now_ms),
+        });
+        Pending {
+            removals: removals.collect(),
+            grants_wait_ms: self.guards_grants().then(|| self.until_ms.saturating_sub(now_ms)),
+            voters: self.voters.clone(),
+        }
+    }
+
+    /// `None` if no wait would do: it bars no one, its target has answered by asking for the
+    /// remover's removal, or another device has barred the remover.
+    fn wait_ms(&self, removal: &Removal, now_ms: u64) -> Option<u64> {
+        if removal.is_carried {
+            return Some(0);
+        }
+        let bar = removal.bar?;
+        let answer = self.removal(bar.by);
+        let is_contested =
+            answer.is_some_and(|it| it.bar.is_some() || it.signers.contains(&removal.device));
+        (!is_contested).then(|| (bar.since_ms + REMOVAL_WAIT_MS).saturating_sub(now_ms))
+    }
+
+    fn is_free(&self, device: DeviceId, holders: &Holders) -> bool {
+        holders.members.contains(&device) && self.barred_by(device).is_none()
+    }
+
+    fn removal(&self, device: DeviceId) -> Option<&Removal> {
+        self.removals.iter().find(|removal| removal.device == device)
+    }
+
+    fn bars(&mut self) -> impl Iterator<Item = &mut Bar> {
+        self.removals.iter_mut().filter_map(|removal| removal.bar.as_mut())
+    }
+}

@@ -1,0 +1,200 @@
+//! Which facts one device may write alone (S7), and which come back after a restore (S8).
+//!
+//! A fact is judged by what it does, not by what it says: a removal that is dated back also puts
+//! out the devices that its target approved since (J4).
+
+use lanternpost_identity::sabotage::{Rule, broken};
+use lanternpost_identity::{Candidate, Change, DeviceId, Fact, Holders, Referee, Refusal};
+use lanternpost_wire::limits::REMOVAL_WAIT_MS;
+
+use super::dispute::{Dispute, takes_two};
+use crate::{Origin, Times};
+
+/// Judges one batch of facts.
+pub(super) struct Ruling {
+    /// As it will be if the batch is admitted.
+    pub dispute: Dispute,
+    pub times: Times,
+    origin: Origin,
+    /// What to record in place of a batch that is refused as pending.
+    pub deferred: Deferred,
+}
+
+#[derive(Default)]
+pub(super) struct Deferred {
+    pub devices: Vec<DeviceId>,
+    pub signers: Vec<DeviceId>,
+}
+
+/// What a fact does to the members.
+struct Effect<'a> {
+    fact: &'a Fact,
+    before: Holders,
+    after: Holders,
+    /// Those of its signers that are members.
+    signers: Vec<DeviceId>,
+    /// The members that it puts out at their own wish.
+    leavers: Vec<DeviceId>,
+    /// The other members that it puts out.
+    targets: Vec<DeviceId>,
+}
+
+impl<'a> Effect<'a> {
+    fn new(fact: &'a Fact, before: Holders, after: Holders) -> Self {
+        let signers: Vec<_> = fact.signers().filter(|it| before.members.contains(it)).collect();
+        let out = before.members.iter().filter(|member| !after.members.contains(member));
+        let (leavers, targets) =
+            out.partition(|it| signers.contains(it) && named(fact).contains(it));
+        Self { fact, before, after, signers, leavers, targets }
+    }
+
+    fn joined(&self) -> impl Iterator<Item = DeviceId> {
+        self.after.members.iter().copied().filter(|member| !self.before.members.contains(member))
+    }
+
+    fn is_by_recovery_key(&self) -> bool {
+        self.before.recovery == Some(self.fact.author())
+    }
+
+    /// Whether this removal undoes a grant too: of another device, or of a stricter policy.
+    fn voids(&self) -> bool {
+        self.before.policy != self.after.policy
+            || self.targets.iter().any(|target| !named(self.fact).contains(target))
+    }
+}
+
+fn named(fact: &Fact) -> &[DeviceId] {
+    fact.change().map(Change::removed).unwrap_or_default()
+}
+
+impl Referee for Ruling {
+    fn rule(
+        &mut self,
+        Candidate { fact, before, after, today }: Candidate<'_>,
+    ) -> Result<(), Refusal> {
+        let effect = Effect::new(fact, before, after);
+        if effect.is_by_recovery_key() && today.is_ok() {
+            self.obey(&effect);
+        } else if self.takes_back(&effect) {
+            self.take_back(&effect);
+        } else {
+            today?;
+            self.judge(&effect)?;
+        }
+        self.dispute.prune(&effect.after);
+        self.dispute.close_if_over(self.times.now_ms);
+        Ok(())
+    }
+
+    fn is_restoring(&self) -> bool {
+        self.origin == Origin::Lost
+    }
+}
+
+impl Ruling {
+    pub fn new(dispute: Dispute, times: Times, origin: Origin) -> Self {
+        Self { dispute, times, origin, deferred: Deferred::default() }
+    }
+
+    /// The shares always win.
+    fn obey(&mut self, effect: &Effect<'_>) {
+        self.dispute.add_voters(effect.joined());
+        if !named(effect.fact).is_empty() {
+            self.dispute.overrule();
+        }
+    }
+
+    /// S8. A receipt that could be kept for years would be a weapon, so later than three days
+    /// after the restore it is good only for a fact that changes no one. It never costs the account
+    /// its recovery key.
+    fn takes_back(&self, effect: &Effect<'_>) -> bool {
+        let is_soon = self.dispute.awaits_lost_facts() || self.times.is_soon_after_restore();
+        self.origin == Origin::Lost
+            && !broken(Rule::S8)
+            && (effect.before == effect.after
+                || (is_soon && effect.before.recovery == effect.after.recovery))
+    }
+
+    /// As on the first occasion, one device that was removed by a single other keeps its vote.
+    fn take_back(&mut self, effect: &Effect<'_>) {
+        self.dispute.add_voters(effect.joined());
+        self.dispute.drop_voters(&effect.leavers);
+        if effect.fact.signers().count() > 1 || self.dispute.voters_out(&effect.after) > 1 {
+            self.dispute.drop_voters(&effect.targets);
+        }
+    }
+
+    fn judge(&mut self, effect: &Effect<'_>) -> Result<(), Refusal> {
+        let is_removal = !named(effect.fact).is_empty();
+        if effect.after.members.is_empty() {
+            return Err(Refusal::LastDevice);
+        }
+        if !is_removal && self.dispute.barred_by(effect.fact.author()).is_some() {
+            return Err(Refusal::Barred);
+        }
+        match effect.fact.change() {
+            Some(Change::EpochRotated) => Ok(()),
+            _ if broken(Rule::S7) => Ok(()),
+            _ if !is_removal => self.judge_grant(effect),
+            _ if self.dispute.is_open() => self.judge_further_removal(effect),
+            _ => self.judge_first_removal(effect),
+        }
+    }
+
+    /// A device that one voter adds alone gets no vote.
+    fn judge_grant(&mut self, effect: &Effect<'_>) -> Result<(), Refusal> {
+        let mut signers = effect.signers.clone();
+        signers.retain(|signer| self.dispute.barred_by(*signer).is_none());
+        if self.dispute.is_agreed(&signers, &effect.before) {
+            self.dispute.add_voters(effect.joined());
+            self.dispute.settle(&effect.after);
+        } else if self.dispute.guards_grants() {
+            return Err(Refusal::Pending);
+        }
+        Ok(())
+    }
+
+    fn judge_first_removal(&mut self, effect: &Effect<'_>) -> Result<(), Refusal> {
+        let Effect { before, signers, targets, .. } = effect;
+        if signers.len() > 1 || !takes_two(before.policy.grant, before.members.len()) {
+            return Ok(());
+        }
+        if targets.len() > 1 || effect.voids() {
+            return Err(self.defer(effect));
+        }
+        if !targets.is_empty() {
+            self.dispute.open(before, self.times.now_ms + REMOVAL_WAIT_MS);
+            self.dispute.drop_voters(&effect.leavers);
+        }
+        Ok(())
+    }
+
+    fn judge_further_removal(&mut self, effect: &Effect<'_>) -> Result<(), Refusal> {
+        let Effect { before, signers, targets, .. } = effect;
+        let now_ms = self.times.now_ms;
+        let is_agreed = self.dispute.is_agreed(signers, before);
+        if !is_agreed && effect.voids() && self.origin == Origin::New {
+            return Err(Refusal::Voids);
+        }
+        self.dispute.sign(targets, signers, before, now_ms);
+        if !targets.iter().all(|target| self.dispute.is_due(*target, now_ms)) {
+            return Err(self.defer(effect));
+        }
+        if is_agreed || targets.iter().any(|target| self.dispute.is_carried(*target)) {
+            self.dispute.settle(&effect.after);
+        }
+        self.dispute.drop_voters(&effect.leavers);
+        Ok(())
+    }
+
+    /// The author of a new removal that voids a device can make it again on today's heads. A lost
+    /// one can't be made again, so it counts as a vote.
+    fn defer(&mut self, effect: &Effect<'_>) -> Refusal {
+        if effect.voids() && self.origin == Origin::New {
+            return Refusal::Voids;
+        }
+        self.deferred =
+            Deferred { devices: effect.targets.clone(), signers: effect.signers.clone() };
+        Refusal::Pending
+    }
+}

@@ -1,0 +1,192 @@
+//! Which of an account's conversations have grown since a cursor, if the cursor still means anything.
+//!
+//! A cursor names the account's latest entry at the shard. A shard's log is one sequence, so while
+//! that entry stands, so do all the account's earlier ones. Checking it seldom costs a read.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use lanternpost_identity::AccountId;
+use lanternpost_replica::Kv;
+use lanternpost_wire::{ChatId, Head, LogHash};
+use serde::{Deserialize, Serialize};
+
+use super::Chats;
+use super::reader::Reader;
+use super::state::{Access, Listing};
+use crate::keys::Space;
+use crate::{Outcome, ReadJob, Work};
+
+/// The most heads in one shard's answer.
+const MAX_HEADS: usize = 2048;
+/// About the most backlog in one shard's answer. More is left to reads, which are paced.
+const BACKLOG_BYTES: usize = 16 << 10;
+/// The most conversations that it is taken from.
+const BACKLOG_CHATS: usize = 8;
+/// How many of the latest entries [`Growth`] remembers.
+const GROWTH_ENTRIES: usize = 2048;
+
+/// How far one account's conversations at one shard have been listed. The default is not at all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardCursor {
+    listed: Option<Listed>,
+    /// The shard's last entry at the time, for an account with too many conversations to look at each.
+    scanned: Option<Commit>,
+}
+
+/// The last head that was listed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Listed {
+    chat: ChatId,
+    seq: u64,
+    commit: Commit,
+}
+
+/// An entry, as no other history of the shard has it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Commit {
+    /// The shard's index.
+    pub index: u64,
+    /// Its conversation's running hash.
+    pub hash: LogHash,
+}
+
+/// The shard's latest entries. They only save work, and all but the last are lost at a restart.
+pub(super) struct Growth(VecDeque<(Commit, ChatId)>);
+
+impl Growth {
+    pub fn open(kv: &Kv) -> Self {
+        Self(Space::LastEntry.key().get(kv).into_iter().collect())
+    }
+
+    pub fn flush(&self, kv: &mut Kv) {
+        self.0.back().into_iter().for_each(|last| Space::LastEntry.key().put(kv, last));
+    }
+
+    pub fn push(&mut self, commit: Commit, chat: ChatId) {
+        // Without a hash, nothing tells it from another history's entry.
+        if commit.hash == LogHash::default() {
+            return;
+        }
+        if self.0.len() == GROWTH_ENTRIES {
+            self.0.pop_front();
+        }
+        self.0.push_back((commit, chat));
+    }
+
+    /// Forgets the entries after `index`.
+    pub fn undo(&mut self, index: u64) {
+        while self.0.pop_back_if(|(commit, _)| commit.index > index).is_some() {}
+    }
+
+    /// The conversations that grew after `commit`, with repeats, if that is among the latest.
+    fn since(&self, commit: Commit) -> Option<impl ExactSizeIterator<Item = ChatId>> {
+        let at = self.0.binary_search_by_key(&commit, |(commit, _)| *commit).ok()?;
+        Some(self.0.range(at + 1..).map(|(_, chat)| *chat))
+    }
+}
+
+impl Chats {
+    pub(crate) fn last_entry(&self) -> Commit {
+        self.growth.0.back().map(|(commit, _)| *commit).unwrap_or_default()
+    }
+
+    pub(crate) fn has_entry(&self, commit: Commit) -> bool {
+        commit == Commit::default() || self.growth.since(commit).is_some()
+    }
+
+    /// Looks at the account's conversations or at those that grew, whichever is the shorter list.
+    pub(crate) fn moved(
+        &self,
+        account: &AccountId,
+        cursor: ShardCursor,
+        backlog_after_ms: Option<u64>,
+        kv: &Kv,
+    ) -> Work {
+        let listing = Listing::load(account, kv);
+        let (is_long, count) = (listing.is_long(), listing.count);
+        let grown = cursor.scanned.and_then(|commit| self.growth.since(commit));
+        let mut unproved = cursor.listed.filter(|_| grown.is_none());
+        let (mut history, mut unread) = (None, Vec::new());
+        let chats = match grown.filter(|grown| grown.len() < listing.count) {
+            Some(grown) => Vec::from_iter(BTreeSet::from_iter(grown)),
+            None => listing.into_chats(account, kv),
+        };
+        let since = cursor.listed.map_or(0, |listed| listed.commit.index);
+        let mut heads: Vec<(Commit, Head)> = Vec::new();
+        for chat in chats {
+            let Some(log) = self.logs.peek(&chat, kv) else { continue };
+            if log.index <= since {
+                let commit = Commit { index: log.index, hash: log.hash };
+                unproved.take_if(|it| (it.chat, it.commit) == (chat, commit));
+            } else if let Some(access) = Access::key(account, &chat).get::<Access>(kv) {
+                let (index, head) = access.head(chat, &log);
+                let commit = Commit { index, hash: head.hash };
+                unproved.take_if(|it| (it.chat, it.commit) == (chat, commit));
+                if let Some(listed) = unproved.take_if(|it| it.chat == chat && index > since) {
+                    history = Some((listed, log.shelf));
+                }
+                let news_index = access.later.wishes.muted_at.map_or(index, |at| at.min(index));
+                heads.extend((news_index > since).then_some((commit, head)));
+                let is_unread = |after_ms: &u64| news_index > since && head.at_ms > *after_ms;
+                if let Some(after_ms) = backlog_after_ms.filter(is_unread)
+                    && let Some((first, last)) = access.ranges(&log).pop().map(|it| it.into_inner())
+                    && unread.len() < BACKLOG_CHATS
+                {
+                    let listed = cursor.listed.filter(|it| it.chat == chat);
+                    let places =
+                        listed.map_or(first, |it| first.max(it.seq.saturating_add(1)))..=last;
+                    let reader = Reader::new(kv, &self.authors, chat, log.shelf, *account);
+                    unread.push((reader, places, after_ms));
+                }
+            }
+        }
+        if unproved.is_some() {
+            return Work::Ready(Ok(Outcome::Forked));
+        }
+        heads.sort_unstable_by_key(|(commit, _)| *commit);
+        let are_all_listed = heads.len() == count;
+        let more = heads.len() > MAX_HEADS;
+        heads.truncate(MAX_HEADS);
+        let cursor = ShardCursor {
+            listed: heads
+                .last()
+                .map(|&(commit, Head { chat, seq, .. })| Listed { chat, seq, commit })
+                .or(cursor.listed),
+            scanned: self.growth.0.back().map(|(commit, _)| *commit).filter(|_| is_long && !more),
+        };
+        let heads = heads.into_iter().map(|(_, head)| head).collect();
+        let moved = move |backlog| Ok(Outcome::Moved { heads, cursor, more, backlog });
+        // The cursor's conversation has grown, so only its history says whether the entry stands.
+        // The device checks whatever is listed, so that matters only if something is not.
+        let unproved = history.filter(|_| !are_all_listed).map(|(listed, shelf)| {
+            (listed, Reader::new(kv, &self.authors, listed.chat, shelf, *account))
+        });
+        if unproved.is_none() && unread.is_empty() {
+            return Work::Ready(moved(Vec::new()));
+        }
+        Work::Job(ReadJob::new(move || {
+            if let Some((listed, reader)) = unproved
+                && reader.hash(listed.seq)? != Some(listed.commit.hash)
+            {
+                return Ok(Ok(Outcome::Forked));
+            }
+            let (mut backlog, mut room_bytes) = (Vec::new(), BACKLOG_BYTES);
+            for (mut reader, places, after_ms) in unread {
+                backlog.extend(reader.latest(places, after_ms, &mut room_bytes)?);
+            }
+            Ok(moved(backlog))
+        }))
+    }
+}
+
+impl ShardCursor {
+    /// Whether any conversation has been listed.
+    pub fn has_listed(&self) -> bool {
+        self.listed.is_some()
+    }
+
+    /// Whether it rests on nothing later than `commit`, so that it stands if that does.
+    pub fn is_within(&self, commit: Commit) -> bool {
+        self.listed.is_none_or(|listed| listed.commit.index <= commit.index)
+    }
+}

@@ -1,0 +1,190 @@
+//! Conversations that an account has not asked for: how much they may hold, and muting them.
+//!
+//! A muted conversation is still saved and can still be read. It is only left out of pushes and of
+//! what has moved, so ending a block shows all of it.
+
+use std::sync::Arc;
+
+use lanternpost_identity::AccountId;
+use lanternpost_replica::Kv;
+use lanternpost_wire::limits::UNANSWERED_BYTES_PER_DAY;
+use lanternpost_wire::{Body, ChatId, Denial, Entry, Limit, Origin, account_prefix};
+use serde::{Deserialize, Serialize};
+
+use super::Chats;
+use super::moved::Commit;
+use super::standing::held;
+use super::state::{Access, Circle};
+use crate::Change;
+use crate::debt::{Debt, Rate};
+
+const UNANSWERED: Rate = Rate::per_day(UNANSWERED_BYTES_PER_DAY);
+
+/// What an account says of one conversation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Consent {
+    /// It wants the conversation.
+    Accept,
+    /// It has blocked this account. A group is muted only if that added it, and it has not answered.
+    Mute(AccountId),
+    /// It has ended that block.
+    Unmute,
+}
+
+/// The part of an [`Access`] that its account decides.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Wishes {
+    is_accepted: bool,
+    /// Who last added it. Anyone can ask its leave to do so, but only the conversation knows who did.
+    added_by: Option<[u8; 8]>,
+    /// While it is muted, the shard's index up to which the account's devices still hear of it.
+    /// That keeps the account's own messages on all of them.
+    pub muted_at: Option<u64>,
+}
+
+impl Wishes {
+    /// A group starts unmuted each time, since whoever adds the account now may be welcome.
+    pub fn join_group(&mut self, by: &AccountId) {
+        (self.added_by, self.muted_at) = (Some(account_prefix(by)), None);
+    }
+}
+
+/// What the members' wishes mean for each new entry.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Screen {
+    muted: Vec<AccountId>,
+    /// The founder and what it has written, until another member accepts or writes a message.
+    unanswered: Option<(AccountId, Debt)>,
+}
+
+impl Screen {
+    pub fn founded_by(founder: AccountId) -> Self {
+        Self { muted: Vec::new(), unanswered: Some((founder, Debt::default())) }
+    }
+
+    /// Takes the wishes of an account that joins, or that has changed them.
+    pub fn heed(&mut self, account: &AccountId, wishes: Wishes) {
+        self.muted.retain(|other| other != account);
+        self.muted.extend(wishes.muted_at.map(|_| *account));
+        self.unanswered.take_if(|(founder, _)| wishes.is_accepted && founder != account);
+    }
+}
+
+impl Circle {
+    /// The founder's debt, if `entry` adds to it. Removing someone is never refused.
+    fn debt_for(&self, entry: &Entry) -> Option<Debt> {
+        let (founder, debt) = self.screen.unanswered?;
+        let counts = match &entry.body {
+            Body::Key(record) => record.removed.is_empty(),
+            Body::Leave | Body::LeaveAt { .. } | Body::Cut { .. } => false,
+            _ => true,
+        };
+        (counts && founder == entry.account && self.sorted.len() > 1).then_some(debt)
+    }
+
+    pub fn check_unanswered(&self, entry: &Entry, now_ms: u64) -> Result<(), Denial> {
+        let wait_ms = self.debt_for(entry).and_then(|debt| debt.wait_ms(0, UNANSWERED, now_ms));
+        wait_ms.map_or(Ok(()), |retry_ms| Err(Denial::Limit(Limit::Unanswered { retry_ms })))
+    }
+
+    /// Whether a saved entry can change the screen, or be kept from a member by it.
+    pub fn is_screened(&self) -> bool {
+        self.screen.unanswered.is_some() && self.sorted.len() > 1 || !self.screen.muted.is_empty()
+    }
+}
+
+/// Only present devices are asked whether they have written, so a removed one leaves its answer here.
+pub(super) fn keep_answer(chat: &ChatId, account: &AccountId, kv: &mut Kv) {
+    let key = Access::key(account, chat);
+    let mut access: Access = key.get(kv).unwrap_or_default();
+    access.later.wishes.is_accepted = true;
+    key.put(kv, &access);
+}
+
+impl Chats {
+    /// Counts a saved entry of `bytes`, and returns those of `audience` who are to be told of it.
+    pub(super) fn screen(
+        &mut self,
+        (entry, bytes): (&Entry, u64),
+        (index, at_ms): (u64, u64),
+        audience: Arc<[AccountId]>,
+        kv: &mut Kv,
+    ) -> Arc<[AccountId]> {
+        let Some(circle) = self.circles.load(&entry.chat, kv) else { return audience };
+        let (author, is_message) = (entry.account, matches!(entry.body, Body::Message { .. }));
+        if let Some(mut debt) = circle.debt_for(entry) {
+            debt.add(bytes, UNANSWERED, at_ms);
+            circle.edit().screen.unanswered = Some((author, debt));
+        } else if is_message
+            && circle.screen.unanswered.is_some_and(|(founder, _)| founder != author)
+        {
+            circle.edit().screen.unanswered = None;
+        }
+        if circle.screen.muted.contains(&author) {
+            let key = Access::key(&author, &entry.chat);
+            let mut access: Access = key.get(kv).unwrap_or_default();
+            // Writing in a group answers it. Writing to a blocked account does not end the block.
+            let answers = is_message && circle.members.origin != Origin::Direct;
+            access.later.wishes.muted_at = (!answers).then_some(index);
+            circle.edit().screen.heed(&author, access.later.wishes);
+            key.put(kv, &access);
+        }
+        let muted = &circle.screen.muted;
+        if muted.is_empty() {
+            return audience;
+        }
+        let hears = |account: &&AccountId| **account == author || !muted.contains(account);
+        audience.iter().filter(hears).copied().collect()
+    }
+
+    /// Whether `account` has accepted the conversation, or one of its devices has a message there.
+    pub(crate) fn is_answered(&self, chat: &ChatId, account: &AccountId, kv: &Kv) -> bool {
+        let has_written =
+            |device| self.writers.peek(&(*chat, device), kv).is_some_and(|it| it.named.is_some());
+        Access::key(account, chat).get::<Access>(kv).is_some_and(|it| it.later.wishes.is_accepted)
+            || held(account, kv).is_some_and(|held| held.devices.into_iter().any(has_written))
+    }
+
+    /// A wish about a one-to-one conversation is kept even if that has yet to begin.
+    pub(crate) fn consent(
+        &mut self,
+        (chat, is_direct): (&ChatId, bool),
+        account: &AccountId,
+        consent: Consent,
+        index: u64,
+        kv: &mut Kv,
+    ) -> Option<Change> {
+        let key = Access::key(account, chat);
+        let mut access = key.get::<Access>(kv).or(is_direct.then(Access::default))?;
+        let (before, is_answered) = (access.later.wishes, self.is_answered(chat, account, kv));
+        let log_index = self.logs.peek(chat, kv).map_or(0, |log| log.index);
+        access.later.wishes = match consent {
+            Consent::Accept => Wishes { is_accepted: true, muted_at: None, ..before },
+            Consent::Unmute => Wishes { muted_at: None, ..before },
+            Consent::Mute(by) => {
+                let applies =
+                    is_direct || !is_answered && before.added_by == Some(account_prefix(&by));
+                if !applies || before.muted_at.is_some() {
+                    return None;
+                }
+                let muted_at = Some(if is_answered { log_index } else { 0 });
+                Wishes { is_accepted: false, muted_at, ..before }
+            }
+        };
+        if access.later.wishes == before {
+            return None;
+        }
+        if let Some(circle) = self.circles.load(chat, kv) {
+            circle.edit().screen.heed(account, access.later.wishes);
+        }
+        let is_unmuted = before.muted_at.is_some() && access.later.wishes.muted_at.is_none();
+        // Devices' cursors have passed the conversation, so it must move again.
+        if is_unmuted && let Some(log) = self.logs.load(chat, kv) {
+            log.edit().index = index;
+            access.touch(index);
+            self.growth.push(Commit { index, hash: log.hash }, *chat);
+        }
+        key.put(kv, &access);
+        is_unmuted.then_some(Change::Registered(*account))
+    }
+}

@@ -1,0 +1,128 @@
+//! Who may add an account to groups. A gateway asks here before it lets anyone do so.
+//!
+//! A one-to-one conversation needs no leave, since each account can open only one with another.
+
+use lanternpost_identity::AccountId;
+use lanternpost_replica::Kv;
+use lanternpost_wire::limits::{MAX_GROUP_REQUESTS, STRANGERS_GROUPS_PER_DAY};
+use lanternpost_wire::{ChatId, Limit, Stance};
+use serde::{Deserialize, Serialize};
+
+use crate::debt::{Debt, Rate};
+use crate::keys::{Key, Space};
+
+const STRANGERS: Rate = Rate::per_day(STRANGERS_GROUPS_PER_DAY);
+
+/// One account's wish to add another to a group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupRequest {
+    /// Who is to be added.
+    pub account: AccountId,
+    /// Who adds them.
+    pub from: AccountId,
+    /// The group.
+    pub chat: ChatId,
+    /// When, by the gateway's clock.
+    pub at_ms: u64,
+}
+
+/// What an account's shard makes of a [`GroupRequest`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// It has been recorded.
+    Recorded,
+    /// It would be.
+    Room,
+    /// It is past this limit, unless the account has answered one of these conversations.
+    Full(Limit, Vec<ChatId>),
+    /// It may go ahead, but the asker is blocked, so the group is to be muted.
+    Muted,
+}
+
+/// What an account keeps about another.
+#[derive(Default, Serialize, Deserialize)]
+struct Acquaintance {
+    stance: Stance,
+    /// The groups that it was added to by the other, as a stranger, and is not known to have answered.
+    open: Vec<ChatId>,
+}
+
+impl GroupRequest {
+    fn acquaintance(&self) -> Key {
+        Space::Acquaintance.of(self.account).and(self.from)
+    }
+
+    fn record(&self) -> Key {
+        Space::AddedBy.of(self.account).and(self.from).and(self.chat)
+    }
+
+    pub(crate) fn judge(&self, kv: &Kv) -> Verdict {
+        let other: Acquaintance = self.acquaintance().get(kv).unwrap_or_default();
+        match (self.judge_by(&other, kv), other.stance) {
+            (Verdict::Full(limit, _), Stance::Blocked) => Verdict::Full(limit, Vec::new()),
+            (Verdict::Full(limit, mut chats), _) => {
+                chats.push(ChatId::direct(&self.account, &self.from));
+                Verdict::Full(limit, chats)
+            }
+            (_, Stance::Blocked) => Verdict::Muted,
+            (verdict, _) => verdict,
+        }
+    }
+
+    /// A blocked account fares as a stranger does, so that it is not told of the block.
+    fn judge_by(&self, other: &Acquaintance, kv: &Kv) -> Verdict {
+        if self.record().get::<()>(kv).is_some() {
+            Verdict::Recorded
+        } else if other.stance == Stance::Known {
+            Verdict::Room
+        } else if other.open.len() >= MAX_GROUP_REQUESTS {
+            Verdict::Full(Limit::Requests, other.open.clone())
+        } else {
+            let wait_ms = self.debt(kv).wait_ms(0, STRANGERS, self.at_ms);
+            wait_ms.map_or(Verdict::Room, |retry_ms| {
+                Verdict::Full(Limit::Strangers { retry_ms }, Vec::new())
+            })
+        }
+    }
+
+    /// Records the request, given that the account has accepted or written in `answered`.
+    pub(crate) fn admit(&self, answered: &[ChatId], kv: &mut Kv) -> Result<(), Limit> {
+        let mut other: Acquaintance = self.acquaintance().get(kv).unwrap_or_default();
+        other.open.retain(|chat| !answered.contains(chat));
+        let direct = ChatId::direct(&self.account, &self.from);
+        if other.stance == Stance::Stranger && answered.contains(&direct) {
+            other.stance = Stance::Known;
+        }
+        match self.judge_by(&other, kv) {
+            Verdict::Recorded => return Ok(()),
+            Verdict::Full(limit, _) => return Err(limit),
+            Verdict::Room | Verdict::Muted => {}
+        }
+        if other.stance != Stance::Known {
+            other.open.push(self.chat);
+            let mut debt = self.debt(kv);
+            debt.add(1, STRANGERS, self.at_ms);
+            Space::Strangers.of(self.account).put(kv, &debt);
+        }
+        self.acquaintance().put(kv, &other);
+        self.record().put(kv, &());
+        Ok(())
+    }
+
+    fn debt(&self, kv: &Kv) -> Debt {
+        Space::Strangers.of(self.account).get(kv).unwrap_or_default()
+    }
+}
+
+/// Returns the groups that `other` has added `account` to.
+pub(crate) fn set_stance(
+    account: &AccountId,
+    other: &AccountId,
+    stance: Stance,
+    kv: &mut Kv,
+) -> Vec<ChatId> {
+    let key = Space::Acquaintance.of(account).and(other);
+    key.put(kv, &Acquaintance { stance, ..key.get(kv).unwrap_or_default() });
+    let groups = Space::AddedBy.of(account).and(other).all(kv);
+    groups.map(|(mut rest, _)| ChatId(rest.take())).collect()
+}

@@ -1,0 +1,80 @@
+// The box to write in. All that it shows is its chat's draft.
+
+import { save } from "./api.js";
+import { button, fill, h, toast } from "./dom.js";
+import { drafts, keepDraft, NO_DRAFT, sendDraft } from "./unsent.js";
+
+/** @typedef {import("./types").Draft} Draft */
+/** @typedef {import("./types").Message} Message */
+
+/** @param {Message} message */
+function quoteOf({ id, seq, from, text = "" }) {
+  return { id, seq, from, excerpt: text.slice(0, 120) };
+}
+
+/**
+ * @param {string} name
+ * @param {() => void} onSend
+ */
+export function composer(name, onSend) {
+  const box = h("textarea", { rows: 1, placeholder: "Message", ariaLabel: "Message", dir: "auto" });
+  const context = h("div", "context");
+  const node = h("form", "composer", context, box, h("button", "primary", "Send"));
+  const draft = () => drafts.get(name) ?? NO_DRAFT;
+
+  let drawn = "";
+  const draw = () => {
+    const { text, reply_to, edit } = draft();
+    const value = edit ? edit[1] : text;
+    if (box.value !== value) box.value = value;
+    const about = edit ? edit[0] : reply_to;
+    const label = edit ? "Editing" : `Replying to ${about?.from || "an earlier message"}`;
+    const state = JSON.stringify([label, about]);
+    if (state === drawn) return;
+    drawn = state;
+    const parts = about && [h("b", "", label), h("bdi", "preview", about.excerpt)];
+    fill(context, ...(parts ? [...parts, button("Cancel", cancel, "quiet")] : []));
+  };
+  /** @param {Partial<Draft>} changes */
+  const change = (changes) => {
+    keepDraft(name, { ...draft(), ...changes });
+    draw();
+    box.focus();
+  };
+  const cancel = () => change(draft().edit ? { edit: null } : { reply_to: null });
+
+  box.oninput = () => {
+    const { edit } = draft();
+    change(edit ? { edit: [edit[0], box.value] } : { text: box.value });
+  };
+  box.onkeydown = (event) => {
+    if (event.key === "Escape") cancel();
+    if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
+    event.preventDefault();
+    node.requestSubmit();
+  };
+  node.onsubmit = (event) => {
+    event.preventDefault();
+    if (box.value.trim() === "") return;
+    const { edit } = draft();
+    if (edit) {
+      const to = { chat: name, id: edit[0].id };
+      save({ edit: { to, text: edit[1] } }).then(() => change({ edit: null }), toast);
+      return;
+    }
+    sendDraft(name);
+    box.focus();
+    onSend();
+  };
+  draw();
+  return {
+    node,
+    box,
+    draw,
+    reply: (/** @type {Message} */ message) => change({ reply_to: quoteOf(message), edit: null }),
+    edit: (/** @type {Message} */ message) =>
+      change({ edit: [quoteOf(message), message.text ?? ""] }),
+    rewrite: (/** @type {import("./types").Unsent} */ { text, reply_to }) =>
+      change({ text: [text, draft().text].filter(Boolean).join("\n"), reply_to, edit: null }),
+  };
+}

@@ -1,0 +1,144 @@
+// Drafts, and messages that are not saved yet. The device keeps both, for every tab and every start.
+
+import { all, request } from "./api.js";
+
+/** @typedef {import("./types").Draft} Draft */
+/** @typedef {import("./types").Unsent} Unsent */
+
+const RETRY_MS = 2000;
+
+/** @type {Draft} */
+export const NO_DRAFT = { text: "", reply_to: null, edit: null };
+
+/** @type {Map<string, Draft>} */
+export let drafts = new Map();
+/** @type {Unsent[]} What the device keeps. */
+let kept = [];
+/** @type {Unsent[]} What this tab has yet to see it keep. */
+let handing = [];
+/** @type {Set<string>} The chats whose drafts the device has yet to be given. */
+const changed = new Set();
+/** Counts this tab's changes of drafts, so that an older list from the device undoes none. */
+let edits = 0;
+let turn = Promise.resolve();
+let retry = 0;
+
+/** Fires `change` when drafts or unsent messages have changed. */
+export const unsentEvents = new EventTarget();
+const announce = () => unsentEvents.dispatchEvent(new Event("change"));
+
+/**
+ * A browser may reorder requests, so these go one at a time.
+ * @param {() => Promise<unknown>} work
+ */
+function inTurn(work) {
+  const ended = turn.then(work);
+  turn = ended.then(
+    () => {},
+    () => {},
+  );
+  return ended;
+}
+
+export function unsent() {
+  return [...kept, ...handing.filter((item) => !kept.some((it) => it.id === item.id))];
+}
+
+export function loadUnsent() {
+  return inTurn(async () => {
+    const before = edits;
+    /** @type {[Unsent[], (Draft & {chat: string})[]]} */
+    const [items, listed] = await Promise.all([all("unsent"), all("drafts")]);
+    kept = items;
+    if (edits === before && changed.size === 0) {
+      drafts = new Map(listed.map(({ chat, ...draft }) => [chat, draft]));
+    }
+    announce();
+  });
+}
+
+/** @param {string} chat */
+function keepCommand(chat) {
+  return { keep_draft: { chat, draft: drafts.get(chat) ?? NO_DRAFT } };
+}
+
+function storeDrafts() {
+  return inTurn(async () => {
+    for (const chat of [...changed]) {
+      const draft = drafts.get(chat);
+      await all(keepCommand(chat));
+      if (drafts.get(chat) === draft) changed.delete(chat);
+    }
+  }).catch(() => {});
+}
+
+/**
+ * @param {string} chat
+ * @param {Draft} draft
+ */
+export function keepDraft(chat, draft) {
+  drafts.set(chat, draft);
+  changed.add(chat);
+  edits++;
+  storeDrafts();
+}
+
+addEventListener("pagehide", () => {
+  for (const chat of changed) {
+    const init = { method: "POST", body: JSON.stringify(keepCommand(chat)), keepalive: true };
+    request("/api/run", init).catch(() => {});
+  }
+});
+
+/** The time, then random bits. Rising ids are the cheapest for recipients to index. */
+function newId() {
+  const random = [...crypto.getRandomValues(new Uint8Array(10))];
+  const digits = random.map((byte) => byte.toString(16).padStart(2, "0"));
+  return Date.now().toString(16).padStart(12, "0") + digits.join("");
+}
+
+/**
+ * Sends a chat's draft.
+ * @param {string} chat
+ */
+export function sendDraft(chat) {
+  const { text, reply_to } = drafts.get(chat) ?? NO_DRAFT;
+  handing.push({ id: newId(), chat, text, reply_to, status: "sending", reason: null });
+  drafts.delete(chat);
+  changed.delete(chat);
+  edits++;
+  announce();
+  handOver();
+}
+
+/** Gives the device whatever it has not taken yet. That is safe to repeat. */
+async function handOver() {
+  await inTurn(async () => {
+    for (const item of [...handing]) {
+      try {
+        await all({ queue: item });
+        handing = handing.filter((other) => other !== item);
+        kept = [...kept.filter((it) => it.id !== item.id), { ...item, status: "sending" }];
+        // The device has dropped the chat's draft, which may have been a newer one.
+        if (drafts.has(item.chat)) changed.add(item.chat);
+      } catch (error) {
+        Object.assign(item, { status: "unkept", reason: /** @type {Error} */ (error).message });
+      }
+    }
+    announce();
+  });
+  clearTimeout(retry);
+  if (handing.length > 0) retry = window.setTimeout(handOver, RETRY_MS);
+  await storeDrafts();
+}
+
+/** @param {Unsent} item */
+export async function discard({ id }) {
+  const isKept = await inTurn(async () => {
+    const wasHanding = handing.some((item) => item.id === id);
+    handing = handing.filter((item) => item.id !== id);
+    return !wasHanding || kept.some((item) => item.id === id);
+  });
+  if (isKept) await all({ discard: { id } });
+  await loadUnsent();
+}

@@ -1,0 +1,127 @@
+// Recovery shares, linking and devices, in a page that is reloaded at the worst moments.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { fillDialog, firstRun, press, Stage, shot, until } from "./harness.js";
+
+const stage = new Stage();
+before(() => stage.start());
+after(() => stage.stop());
+
+/** @typedef {import("playwright-core").Page} Page */
+
+/** @param {Page} page */
+async function sharesShown(page) {
+  await page.getByRole("button", { name: "I have saved them" }).waitFor();
+  return page.locator(".shares code").allInnerTexts();
+}
+
+/** @param {Page} page */
+function openDevices(page) {
+  return page.getByRole("link", { name: "Devices" }).click();
+}
+
+test("a sign-up's shares are shown until they are saved, though the page missed its answer", async () => {
+  const page = await stage.open("ann");
+  await page.route("**/api/run", async (route) => {
+    if (!route.request().postDataJSON().signup) return route.fallback();
+    await route.fetch();
+    await page.reload();
+  });
+  await firstRun(page, "Create an account", { "Your name": "ann" });
+  const shares = await sharesShown(page);
+  await stage.stopServing("ann", "SIGKILL");
+  await page.goto(await stage.serve("ann"));
+  assert.deepEqual(await sharesShown(page), shares);
+  await press(page, "I have saved them");
+  await page.getByText("No chats yet.").waitFor();
+  await page.reload();
+  await page.getByText("No chats yet.").waitFor();
+  stage.run("ann-2", ["recover", "--cluster", stage.clusterFile], shares.join("\n"));
+});
+
+test("old shares work until the new ones are confirmed, and a friend hears of it", async () => {
+  const old = stage.signUp("bea", "--recovery", "3/4");
+  stage.signUp("cal");
+  const [page, friend] = await Promise.all([stage.open("bea"), stage.open("cal")]);
+  await openDevices(page);
+  await press(page, "Replace the shares");
+  await page.getByLabel("Current shares").fill(old.join("\n"));
+  await press(page, "Continue");
+  const fresh = await sharesShown(page);
+  assert.equal(fresh.length, 4);
+  await page.getByText("any 3 of these").waitFor();
+  await page.keyboard.press("Escape");
+  await page.reload();
+
+  // Only a share in force can be entrusted.
+  stage.run("bea", ["shares", "entrust", "cal"], old[1]);
+  await page
+    .getByRole("listitem")
+    .filter({ hasText: "@cal keeps share 2It is in force" })
+    .waitFor();
+  await press(page, "Show them");
+  assert.deepEqual(await sharesShown(page), fresh);
+  await page.getByLabel("Current shares").fill(old.join("\n"));
+  await shot(page, "new-shares");
+  await press(page, "I have saved them");
+  await page.getByText("to @cal no longer works").waitFor();
+  await page.getByText("It has been replaced").waitFor();
+  await page.getByText("Show them").waitFor({ state: "detached" });
+  await friend.getByRole("link", { name: "People" }).click();
+  await friend.getByText("It has been replaced").waitFor();
+  stage.run("bea-2", ["recover", "--cluster", stage.clusterFile], fresh.slice(1).join("\n"));
+});
+
+test("a link outlasts a reload, and a decline reaches every page", async () => {
+  stage.signUp("dee", "--device", "desk");
+  stage.link("dee", "phone");
+  stage.link("dee", "tablet");
+  const [desk, phone, fresh] = await Promise.all([
+    stage.open("dee"),
+    stage.open("phone"),
+    stage.open("fresh"),
+  ]);
+  await Promise.all([openDevices(desk), openDevices(phone)]);
+  const ask = async () => {
+    await firstRun(fresh, "Link to my account", { "Your name": "dee", "device's name": "laptop" });
+    await desk.getByLabel("Link code").fill(await fresh.locator("code").innerText());
+    await press(desk, "Approve");
+    await desk.getByText("add laptop").waitFor();
+  };
+  await ask();
+  await press(phone, "Decline");
+  await desk.getByText("add laptop").waitFor({ state: "detached" });
+  await fresh.getByText("declined this one").waitFor();
+  await press(fresh, "Back");
+  await ask();
+  await fresh.reload();
+  await fresh.getByText("Waiting for approval").waitFor();
+  await press(phone, "Sign");
+  await fresh.getByText("No chats yet.").waitFor();
+
+  await fillDialog(phone, "Rename", { "Its name": "old phone" });
+  await press(desk, "Remove old phone");
+  await press(desk, "Remove");
+  await desk
+    .getByRole("listitem")
+    .filter({ hasText: "remove old phoneby desk" })
+    .locator("time")
+    .waitFor();
+  await shot(desk, "devices-log");
+  await phone.reload();
+  await phone.getByText("the last list that this device knew").waitFor();
+  await until(
+    async () => (await phone.getByLabel("Your devices").getByRole("listitem").count()) === 3,
+  );
+});
+
+test("a wrong cluster file is named as such", async () => {
+  const page = await stage.open("eve", {}, []);
+  await press(page, "Create an account");
+  const wrong = { name: "kit.json", mimeType: "application/json", buffer: Buffer.from("RECOVERY") };
+  await page.getByLabel("Cluster file").setInputFiles(wrong);
+  await page.getByLabel("Your name").fill("eve");
+  await press(page, "Continue");
+  assert.doesNotMatch(await page.getByText("not a cluster file").innerText(), /column|expected/);
+});

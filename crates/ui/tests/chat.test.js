@@ -1,0 +1,203 @@
+// Writing, reading and being told, in the states that a chat can be in.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { box, entry, message, press, Stage, shot, type, until } from "./harness.js";
+
+const stage = new Stage();
+before(() => stage.start());
+after(() => stage.stop());
+
+/** @typedef {import("playwright-core").Page} Page */
+
+/**
+ * Two accounts. The first has accepted the second's "hello", and is looking at it.
+ * @param {string} me
+ * @param {string} other
+ */
+async function pair(me, other) {
+  stage.signUp(me);
+  stage.signUp(other);
+  /** @type {(text: string) => string} */
+  const tell = (text) => stage.run(other, ["send", `@${me}`, "--lines"], text);
+  const hello = JSON.parse(tell("hello")).id;
+  stage.run(me, ["accept", `@${other}`]);
+  const page = await stage.open(me);
+  await entry(page, `@${other}`).click();
+  await message(page, "hello").waitFor();
+  return { page, tell, hello };
+}
+
+/**
+ * @param {Page} page
+ * @param {string} text
+ */
+async function replyTo(page, text) {
+  await message(page, text).locator(".bubble").hover();
+  await press(message(page, text), "Reply");
+}
+
+/** @param {Page} page */
+function leaveChat(page) {
+  return page.getByRole("link", { name: "People" }).click();
+}
+
+/** @type {(word: string, count: number) => string} */
+const numbered = (word, count) =>
+  Array.from({ length: count }, (_, at) => `${word} ${at}`).join("\n");
+
+test("a draft keeps what it replies to, and what can't be sent is refused and editable", async () => {
+  const { page, hello } = await pair("amy", "ben");
+  await replyTo(page, "hello");
+  await box(page).fill("who is this?");
+  await leaveChat(page);
+  await entry(page, "@ben").getByText("Draft:").click();
+  await page.getByText("Replying to ben").waitFor();
+  const tab = await page.context().newPage();
+  await tab.goto(page.url());
+  await tab.getByText("Replying to ben").waitFor();
+  assert.equal(await box(tab).inputValue(), "who is this?");
+
+  stage.run("ben", ["delete", "@amy", hello]);
+  await page.getByRole("log").getByText("This message was deleted.").waitFor();
+  await press(page, "Send");
+  await tab.getByText(/^Refused.*deleted/).waitFor();
+  await entry(page, "@ben").getByText("Not sent:").waitFor();
+  await shot(page, "refused");
+  await press(page, "Edit");
+  await press(page, "Cancel");
+  await press(page, "Send");
+  await message(page, "who is this?").waitFor();
+
+  await type(page, "long ".repeat(14_000));
+  await page.getByText(/^Refused.*at most/).waitFor();
+  await press(page.locator(".outgoing"), "Edit");
+  await until(async () => (await box(page).inputValue()).length === 70_000);
+});
+
+test("the timeline follows under a growing box, marks all that was seen, and shows what is new", async () => {
+  const { page, tell } = await pair("cat", "dan");
+  /** @param {string} text */
+  const isInSight = async (text) => {
+    const [it, window] = await Promise.all([
+      message(page, text).boundingBox(),
+      page.locator(".timeline").boundingBox(),
+    ]);
+    return it && window && it.y >= window.y && it.y + it.height <= window.y + window.height;
+  };
+  tell(numbered("old", 30));
+  await replyTo(page, "old 29");
+  // Once the read mark has come back, no news is left that would redraw the timeline anyway.
+  await entry(page, "@dan").locator(".badge").waitFor({ state: "detached" });
+  await box(page).fill("a\nb\nc\nd\ne\nf");
+  await page.evaluate(() => new Promise((drawn) => requestAnimationFrame(() => setTimeout(drawn))));
+  assert(await isInSight("old 29"));
+  for (const text of ["quick", "quicker"]) {
+    tell(text);
+    await until(() => isInSight(text));
+  }
+  await leaveChat(page);
+  await until(() => JSON.parse(stage.run("cat", ["chats"])).unread === 0);
+
+  tell(numbered("new", 100));
+  await entry(page, "@dan").getByText("100", { exact: true }).click();
+  await message(page, "new 0").getByText("New messages").waitFor();
+  await until(() => isInSight("new 0"));
+  await shot(page, "new-messages");
+});
+
+test("links open, and search shows each match and offers more", async () => {
+  const { page, tell } = await pair("eli", "fox");
+  tell(`${numbered(`${"far ".repeat(80)}cafe\u0301`, 51)}
+(see https://example.org/a?b=c). javascript:alert(1) https://example.org@example.net/`);
+  const link = page.getByRole("log").getByRole("link");
+  assert.equal(await link.getAttribute("href"), "https://example.org/a?b=c");
+  assert.equal(await link.getAttribute("rel"), "noopener noreferrer");
+  await page.getByLabel("Search").fill("CAF\u00c9");
+  await page.getByText("fox: …far far far cafe\u0301 50").waitFor();
+  await shot(page, "search-more");
+  await press(page, "Show older results");
+  await page.getByText("fox: …far far far cafe\u0301 0").waitFor();
+  assert(await page.getByText("Show older results").isHidden());
+});
+
+test("a blocked person's chat says so and takes no text, and unblocking restores it", async () => {
+  const { page } = await pair("gil", "hob");
+  await press(page, "Details");
+  await press(page, "Block");
+  await page.getByText("You have blocked @hob").waitFor();
+  assert(await box(page).isHidden());
+  await press(page, "Unblock");
+  await message(page, "hello").waitFor();
+  assert(await box(page).isVisible());
+  assert.equal(await page.getByText("request").count(), 0);
+});
+
+test("removing and leaving are asked about and shown, and one who is out is offered no writing", async () => {
+  const { page } = await pair("ivy", "jon");
+  stage.signUp("kim");
+  stage.run("ivy", ["group", "create", "club", "jon"]);
+  stage.run("jon", ["send", "club", "glad to be here"]);
+  stage.run("ivy", ["group", "add", "club", "kim"]);
+  stage.run("kim", ["group", "leave", "club"]);
+  stage.run("ivy", ["send", "club", "that was quick"]);
+  const jon = await stage.open("jon");
+  for (const it of [page, jon]) await entry(it, "club").click();
+  await message(jon, "glad to be here")
+    .locator("button", { hasText: "Edit" })
+    .waitFor({ state: "attached" });
+  await press(jon, "Details");
+  await press(jon, "Leave the group");
+  await jon.getByText("Leave this group?").waitFor();
+  await jon.reload();
+  await page.getByText("Group of 2").waitFor();
+  await press(page, "Details");
+  await press(page, "Remove");
+  await press(page.getByRole("dialog", { name: "Remove @jon?" }), "Remove");
+  await jon.getByText("You are no longer in this group.").waitFor();
+  await page.getByText("@jon left or was removed").waitFor();
+  const lines = await page.locator(".timeline :is(.change, .text)").allInnerTexts();
+  const changes = [
+    "@ivy added @kim",
+    "@kim left or was removed",
+    "that was quick",
+    "@jon left or was removed",
+  ];
+  assert.deepEqual(lines, ["glad to be here", ...changes]);
+  await message(jon, "glad to be here").getByText("@ivy added @jon").waitFor();
+  await shot(jon, "members");
+  await until(async () => (await message(jon, "glad to be here").locator("button").count()) === 0);
+});
+
+test("a message elsewhere is notified, unless it is a stranger's or the page is muted", async () => {
+  const { page, tell } = await pair("lee", "max");
+  stage.signUp("pest");
+  await page.addInitScript(() => {
+    // A browser with no screen shows none, so this one lists them in the page.
+    class Listed {
+      static permission = "default";
+      static requestPermission = async () => Object.assign(Listed, { permission: "granted" });
+      /** @param {string} title @param {{body: string}} options */
+      constructor(title, { body }) {
+        document.body.dataset.told = `${document.body.dataset.told ?? ""}${title} ${body};`;
+        Object.assign(window, { latest: this });
+      }
+      close() {}
+    }
+    Object.assign(window, { Notification: Listed });
+  });
+  await page.reload();
+  await press(page, "Notify me");
+  tell("in sight");
+  await message(page, "in sight").waitFor();
+  await leaveChat(page);
+  stage.run("pest", ["send", "@lee", "buy now"]);
+  tell("out of sight");
+  await page.locator("body[data-told]").waitFor();
+  await press(page, "Mute");
+  tell("muted");
+  await entry(page, "@max").getByText("muted").waitFor();
+  assert.equal(await page.locator("body").getAttribute("data-told"), "@max out of sight;");
+  await page.evaluate("latest.onclick()");
+  await message(page, "muted").waitFor();
+});

@@ -1,0 +1,97 @@
+// Stolen and lost devices, in a real browser on a real cluster.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { entry, firstRun, message, press, Stage, say, shot } from "./harness.js";
+
+/** @typedef {import("playwright-core").Page} Page */
+
+const stage = new Stage();
+before(() => stage.start());
+after(() => stage.stop());
+
+/**
+ * Makes an account with three devices, and returns its shares.
+ * @param {string} name The first device's label and home too.
+ * @param {string} second
+ * @param {string} third
+ */
+function withThree(name, second, third) {
+  const shares = stage.signUp(name, "--device", name);
+  stage.link(name, second);
+  stage.link(name, third);
+  stage.run(second, ["sync"]);
+  stage.run(third, ["sync"]);
+  return shares;
+}
+
+/**
+ * @param {Page} page
+ * @param {string} label
+ */
+async function remove(page, label) {
+  await press(page, `Remove ${label}`);
+  await press(page.getByRole("dialog"), "Remove");
+}
+
+test("a removed device and a barred one outvote the thief", async () => {
+  withThree("ada", "tablet", "stolen");
+  stage.signUp("bob");
+  const [removed, barred] = await Promise.all([stage.open("ada"), stage.open("tablet")]);
+  stage.run("stolen", ["device", "remove", "ada"]);
+  assert.throws(() => stage.run("stolen", ["device", "remove", "tablet"]), { status: 5 });
+  await barred.getByText("stolen has asked to remove this device").waitFor();
+  stage.run("bob", ["send", "@ada", "meanwhile"]);
+
+  await removed.getByText("This device was removed by stolen").waitFor();
+  await removed.getByRole("link", { name: "Answer it" }).click();
+  await remove(removed, "stolen");
+  await removed.getByText("This device's vote is in").waitFor();
+
+  await barred.getByRole("link", { name: "Answer it" }).click();
+  const answer = barred.getByRole("listitem").filter({ hasText: "remove stolen" });
+  await answer.getByText("No device is barred yet").waitFor();
+  await shot(barred, "barred");
+  await press(answer, "Sign");
+  await barred.getByText("Removal confirmed").waitFor();
+  await barred.getByText("has asked to remove this device").waitFor({ state: "detached" });
+  await entry(barred, "@bob").click();
+  await message(barred, "meanwhile").waitFor();
+  assert.throws(() => stage.run("stolen", ["send", "@bob", "thief"]));
+});
+
+test("a lone survivor is told what to do, chats meanwhile, and its link completes", async () => {
+  const shares = withThree("cyd", "lost", "broken");
+  stage.signUp("dee");
+  stage.run("cyd", ["send", "@dee", "before"]);
+  const [survivor, fresh] = await Promise.all([stage.open("cyd"), stage.open("fresh")]);
+  await firstRun(fresh, "Link to my account", { "Your name": "cyd", "device's name": "fresh" });
+  const code = await fresh.locator("code.secret").innerText();
+  await survivor.getByRole("link", { name: "Devices" }).click();
+  await survivor.getByLabel("Link code").fill(code);
+  await press(survivor, "Approve");
+  await survivor.getByText("If you have lost them all").waitFor();
+
+  await remove(survivor, "lost");
+  await survivor.getByText("Removal confirmed").waitFor();
+  await remove(survivor, "broken");
+  await survivor.getByText("or in 72 hours").waitFor();
+  await shot(survivor, "survivor");
+  await entry(survivor, "@dee").click();
+  await say(survivor, "still here");
+
+  await survivor.getByRole("link", { name: "Devices" }).click();
+  await useShares(survivor, shares);
+  await entry(fresh, "@dee").click();
+  await message(fresh, "still here").waitFor();
+});
+
+/**
+ * @param {Page} page
+ * @param {string[]} shares
+ */
+async function useShares(page, shares) {
+  await press(page, "Use my shares");
+  await page.getByLabel("Recovery shares").fill(shares.slice(1).join("\n"));
+  await press(page, "Remove the others");
+}

@@ -1,0 +1,85 @@
+//! What tells one history from another: of a conversation's log, and of a device's home.
+
+use lanternpost_crypto::{Hash, Signature, id_type};
+use serde::{Deserialize, Serialize};
+
+use crate::{ChatState, Head, Page, Stored};
+
+id_type! {
+    /// The running hash of a log up to some entry. It is zero for the entries that were saved before
+    /// logs had one. It tells accidents apart, and proves nothing against the store that makes it.
+    pub struct LogHash([u8; 8]);
+}
+
+/// A place in a log, with the running hash there. Two logs that share one are the same up to it.
+/// The default is the start of every log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// The place.
+    pub seq: u64,
+    /// The running hash.
+    pub hash: LogHash,
+}
+
+/// One stretch in which a device sent messages, from a start of its process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    /// One more than that of the run before it. Zero until the device has had a run.
+    pub number: u64,
+    /// Random, so that two copies of a home never begin the same run.
+    pub tag: [u8; 8],
+}
+
+impl LogHash {
+    /// The first bytes of `hash`.
+    pub fn of(hash: &Hash) -> Self {
+        Self(std::array::from_fn(|at| hash.0[at]))
+    }
+
+    /// What an entry adds to the running hash. The signature stands for the entry. The time makes it
+    /// another if it is saved again after a loss.
+    pub fn step(at_ms: u64, signature: &Signature) -> Self {
+        Self::of(&Hash::of("lanternpost 1 log step", &[&at_ms.to_be_bytes(), &signature.0]))
+    }
+}
+
+impl Checkpoint {
+    /// The checkpoint of the next entry, which is at `seq` and adds `step`.
+    pub fn next(&self, seq: u64, step: LogHash) -> Self {
+        let parts: [&[u8]; 3] = [&self.seq.to_be_bytes(), &self.hash.0, &step.0];
+        Self { seq, hash: LogHash::of(&Hash::of("lanternpost 1 log hash", &parts)) }
+    }
+}
+
+impl Head {
+    /// Where the log ends.
+    pub fn end(&self) -> Checkpoint {
+        Checkpoint { seq: self.seq, hash: self.hash }
+    }
+}
+
+impl Page {
+    /// Where the log ends.
+    pub fn end(&self) -> Checkpoint {
+        Checkpoint { seq: self.head, hash: self.head_hash }
+    }
+}
+
+impl ChatState {
+    /// Where the log ends.
+    pub fn end(&self) -> Checkpoint {
+        Checkpoint { seq: self.head, hash: self.head_hash }
+    }
+}
+
+impl Stored {
+    /// Its place, with the running hash there.
+    pub fn checkpoint(&self) -> Checkpoint {
+        Checkpoint { seq: self.seq, hash: self.hash }
+    }
+
+    /// What it adds to its log's running hash.
+    pub fn step(&self) -> LogHash {
+        LogHash::step(self.at_ms, &self.entry.signature)
+    }
+}

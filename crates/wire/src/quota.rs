@@ -1,0 +1,92 @@
+//! The limits that keep one account from filling the disks or crowding another.
+
+use std::fmt;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+
+use crate::limits::{MAX_GROUP_REQUESTS, STRANGERS_GROUPS_PER_DAY, UNANSWERED_BYTES_PER_DAY};
+
+/// What an account has told the store about another.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stance {
+    /// Its conversations are requests, and limited as such.
+    #[default]
+    Stranger,
+    /// Its conversations are welcome.
+    Known,
+    /// Its conversations are muted, and limited as a stranger's are.
+    Blocked,
+}
+
+/// The limit that a call is past. Its text names the limit, and says when to try again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each variant describes its fields")]
+pub enum Limit {
+    /// The account sends more than `per_s` bytes a second.
+    Bytes { per_s: u64, retry_ms: u64 },
+    /// It starts more than `per_hour` conversations an hour.
+    Chats { per_hour: u64, retry_ms: u64 },
+    /// It has stored as many `bytes` as it may.
+    Total { bytes: u64 },
+    /// It has written too much where no one has answered.
+    Unanswered { retry_ms: u64 },
+    /// The person whom it adds to a group has too many of its requests open.
+    Requests,
+    /// Strangers have added that person to too many groups.
+    Strangers { retry_ms: u64 },
+    /// An operator has suspended it.
+    Suspended,
+}
+
+impl Limit {
+    /// How long until the call would pass, if waiting is enough.
+    pub fn retry_ms(self) -> Option<u64> {
+        match self {
+            Self::Bytes { retry_ms, .. }
+            | Self::Chats { retry_ms, .. }
+            | Self::Unanswered { retry_ms }
+            | Self::Strangers { retry_ms } => Some(retry_ms),
+            Self::Total { .. } | Self::Requests | Self::Suspended => None,
+        }
+    }
+}
+
+impl fmt::Display for Limit {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Self::Bytes { per_s, .. } => {
+                write!(f, "this account is past its limit of {} a second", ByteSize(per_s))
+            }
+            Self::Chats { per_hour, .. } => {
+                write!(f, "this account is past its limit of {per_hour} new conversations an hour")
+            }
+            Self::Total { bytes } => write!(
+                f,
+                "this account is at its storage limit of {}; try again once the cluster's operator has raised it",
+                ByteSize(bytes)
+            ),
+            Self::Unanswered { .. } => write!(
+                f,
+                "this conversation has a limit of {} a day until someone else accepts it or writes in it",
+                ByteSize(UNANSWERED_BYTES_PER_DAY)
+            ),
+            Self::Requests => write!(
+                f,
+                "no more group requests are taken from this account (the limit is {MAX_GROUP_REQUESTS} unanswered); try again once they accept one or add you as a contact"
+            ),
+            Self::Strangers { .. } => write!(
+                f,
+                "the limit of {STRANGERS_GROUPS_PER_DAY} group requests a day from strangers is reached"
+            ),
+            Self::Suspended => write!(
+                f,
+                "this account is suspended; try again once the cluster's operator has resumed it"
+            ),
+        }?;
+        let Some(retry_ms) = self.retry_ms() else { return Ok(()) };
+        let wait = Duration::from_secs(retry_ms.div_ceil(1000).max(1));
+        write!(f, "; try again in {}", humantime::format_duration(wait))
+    }
+}
