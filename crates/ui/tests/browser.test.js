@@ -117,9 +117,11 @@ test("sign up, link, chat, make a group, remove a device, recover", async () => 
   await shot(alice, "remove");
   await press(alice, "Remove");
   await alice.getByText("Removal confirmed").waitFor();
-  await alice.getByLabel("Remove phone").waitFor({ state: "detached" });
+  // The dialog stays in the page for a moment after it has closed, and so does the device's row.
+  for (const label of ["Remove phone?", "Remove phone"])
+    await alice.getByLabel(label, { exact: true }).waitFor({ state: "detached" });
   await shot(alice, "devices");
-  await phone.getByText("This device was removed by laptop").waitFor();
+  await phone.locator(".banner").getByText("This device was removed by laptop").waitFor();
   await say(bob, "After the removal");
   await entry(alice, "Lantern walk").getByText("After the removal").waitFor();
   assert.equal(await phone.getByText("After the removal").count(), 0);
@@ -131,7 +133,7 @@ test("sign up, link, chat, make a group, remove a device, recover", async () => 
   await message(spare, "On my way").waitFor();
   await say(spare, "Back again");
   await message(bob, "Back again").waitFor();
-  await alice.getByText("This device was removed by recovery").waitFor();
+  await alice.locator(".banner").getByText("This device was removed by recovery").waitFor();
 
   const stranger = await stage.blank();
   await stranger.goto(bob.url());
@@ -217,7 +219,7 @@ test("a device that removes itself does not call that confirmed", async () => {
   await page.getByRole("link", { name: "Devices" }).click();
   await press(page, "Remove old");
   await press(page, "Remove");
-  await page.getByText("This device was removed").waitFor();
+  await page.locator(".banner").getByText("This device was removed").waitFor();
   await page.getByText(/^(Done\.|Remov(ing…|al confirmed))/).waitFor();
   // Long enough for the page to ask again how the removal stands.
   await page.waitForTimeout(1500);
