@@ -9,7 +9,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 use crate::runtime::STOP_WITH_STDIN;
 
@@ -77,10 +77,16 @@ impl Process {
         Ok(())
     }
 
+    /// A pause returns only once every thread has stopped, so that nothing more is written.
     pub fn set_paused(&mut self, paused: bool) -> Result<()> {
         self.end_stutter();
         self.paused = paused;
-        self.signal(if paused { Signal::STOP } else { Signal::CONT })
+        self.signal(if paused { Signal::STOP } else { Signal::CONT })?;
+        if let Some(child) = self.child.as_ref().filter(|_| paused) {
+            let until = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            rustix::io::retry_on_intr(|| waitid(WaitId::Pid(Pid::from_child(child)), until))?;
+        }
+        Ok(())
     }
 
     pub fn stutter(&mut self, frozen: Duration, period: Duration) {

@@ -20,7 +20,7 @@ fn a_node_that_was_removed_while_dead_says_so_and_stops() {
         wait_until("it has stopped", || !cluster.is_running(node));
         assert!(cluster.log_tail(node).contains("has been removed from the cluster"));
     }
-    assert!(cluster.status().unwrap().is_healthy());
+    assert!(cluster.status_from(3).is_healthy());
 }
 
 #[test]
@@ -37,8 +37,7 @@ fn a_node_listens_at_its_new_address() {
         };
         cluster.configure(node, move_it).unwrap();
         cluster.restart(node).unwrap();
-        wait_until("it answers there", || {
-            let status = cluster.status().unwrap();
+        cluster.wait_for_status("it answers there", |status| {
             let moved = &status.nodes[node];
             moved.info.addr == addr && moved.report.is_some() && status.is_healthy()
         });

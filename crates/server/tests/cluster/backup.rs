@@ -22,7 +22,7 @@ fn copies(dir: &Path) -> Vec<String> {
 }
 
 fn state(cluster: &Cluster) -> Option<BackupState> {
-    cluster.status().unwrap().backup.map(|backup| backup.state)
+    cluster.status_from(2).backup.map(|backup| backup.state)
 }
 
 #[test]
@@ -92,7 +92,7 @@ fn a_backup_follows_through_the_death_of_a_node_and_its_own() {
     shell.run(&format!("cluster verify {}", dir.display()));
     cluster.kill_follower().unwrap();
     wait_until("the backup is called stopped", || state(&cluster) == Some(BackupState::Stopped));
-    assert!(cluster.status().unwrap().to_string().contains("the backup has stopped"));
+    assert!(cluster.status_from(2).to_string().contains("the backup has stopped"));
     wait_until("a metric says so", || {
         metric(&cluster, "lanternpost_backup_stopped_shards") == 12.0
     });

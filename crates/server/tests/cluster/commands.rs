@@ -57,6 +57,17 @@ impl Shell {
         String::from_utf8(output.stdout).unwrap()
     }
 
+    /// The first status that exits with 0. One may not, rightly, if a node has just stalled.
+    pub fn healthy_status(&self) -> String {
+        let mut printed = Vec::new();
+        wait_until("status exits with 0", || {
+            let output = self.output("cluster status");
+            printed = output.stdout;
+            output.status.success()
+        });
+        String::from_utf8(printed).unwrap()
+    }
+
     pub fn fails(&self, line: &str, cause: &str) {
         let output = self.output(line);
         let error = String::from_utf8_lossy(&output.stderr);
@@ -146,14 +157,15 @@ fn an_operator_founds_grows_and_shrinks_a_cluster() {
     shell.run(&format!("cluster token d={d}/east"));
     let _fourth = join("d");
     wait_until("it has joined", || {
-        !shell.output("cluster status").stdout.windows(10).any(|text| text == b"not joined")
+        let status = String::from_utf8(shell.output("cluster status").stdout).unwrap();
+        status.lines().any(|row| row.starts_with("d ") && row.contains(" ready "))
     });
     shell.run("cluster drain a");
     shell.run("cluster wait --within 60");
-    assert!(shell.run("cluster status").contains("drained"));
+    assert!(shell.healthy_status().contains("drained"));
     shell.run("cluster remove a --within 60");
     first.interrupt();
-    assert!(!shell.run("cluster status").contains(&a));
+    assert!(!shell.healthy_status().contains(&a));
     assert!(read_cluster_file(&file).nodes.iter().map(|node| &node.addr).eq([&b, &c, &d]));
     people.wait_for_saves(8);
     people.assert_no_send_failed();
@@ -233,8 +245,7 @@ fn status_counts_full_disks_as_missing_replicas() {
         cluster.stop(node).unwrap();
         cluster.configure(node, |settings| settings.tuning.reserve_bytes = 1 << 60).unwrap();
         cluster.restart(node).unwrap();
-        wait_until("status shows it", || {
-            let status = cluster.status().unwrap();
+        cluster.wait_for_status("status shows it", |status| {
             (status.unavailable, status.degraded) == expected
                 && status.to_string().matches("disk full").count() == node + 1
         });

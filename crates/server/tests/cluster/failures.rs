@@ -45,9 +45,8 @@ fn without_a_majority_a_send_is_refused_and_never_appears() {
     let mut cluster = Cluster::new(3);
     let people = People::sign_up(&cluster.cluster_file(), 4);
     cluster.kill_together(&[0, 1]).unwrap();
-    wait_until("the last node knows that it is alone", || {
-        cluster.status().unwrap().unavailable == 12
-    });
+    cluster.wait_for_status("the last node is alone", |status| status.unavailable == 12);
+    people.wait_until_stranded_at(&cluster.cluster_file(), &cluster.nodes()[2].addr);
     for person in 0..4 {
         let status = people.send(person, Duration::from_secs(1));
         assert!(matches!(status, SendStatus::Refused(_)), "{status:?}");
@@ -113,8 +112,8 @@ fn a_cluster_is_not_called_healthy_until_a_wiped_node_holds_its_replicas_again()
         cluster.restart(node).unwrap();
         // Asked without a pause, since the leaders are mistaken only for a moment.
         let deadline = Instant::now() + PATIENCE;
-        let statuses = std::iter::repeat_with(|| cluster.status().unwrap());
-        let mut statuses = statuses.take_while(|_| Instant::now() < deadline);
+        let statuses = std::iter::repeat_with(|| cluster.status());
+        let mut statuses = statuses.take_while(|_| Instant::now() < deadline).flatten();
         let status = statuses.find(|status| status.is_healthy()).unwrap();
         let held = &status.nodes[node].report.as_ref().unwrap().status;
         assert_eq!(held.shards.len(), status.shards);
@@ -153,7 +152,7 @@ fn a_bad_block_among_a_replicas_keys_costs_none_of_its_history() {
     std::fs::write(table, bytes).unwrap();
     cluster.revive(0);
     assert!(cluster.nodes()[0].data.join("damaged/0/tree").exists());
-    let reports = cluster.status().unwrap().nodes.into_iter().filter_map(|node| node.report);
+    let reports = cluster.status_from(3).nodes.into_iter().filter_map(|node| node.report);
     let copied: u64 = reports.map(|report| report.status.copied_bytes).sum();
     assert!(copied > 0 && copied < history() / 2, "{copied}");
     cluster.kill(1).unwrap();

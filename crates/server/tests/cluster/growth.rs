@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::world::{Cluster, PATIENCE, People, wait_until};
+use crate::world::{Cluster, PATIENCE, People};
 
 fn grow_and_shrink(shards: u16, most: usize, fewest: usize, count: usize) {
     let mut cluster = Cluster::with(3, |options| options.shards = shards);
@@ -11,7 +11,7 @@ fn grow_and_shrink(shards: u16, most: usize, fewest: usize, count: usize) {
     people.wait_for_saves(200);
     let assert_even = |cluster: &Cluster, nodes: usize| {
         cluster.wait_settled(5 * PATIENCE).unwrap();
-        let status = cluster.status().unwrap();
+        let status = cluster.status_from(nodes);
         let held: Vec<usize> = status
             .nodes
             .iter()
@@ -62,8 +62,8 @@ fn a_node_that_stays_dead_is_replaced() {
     let mut people = People::sign_up(&cluster.cluster_file(), 6);
     people.start_chatting();
     cluster.kill(0).unwrap();
-    wait_until("the others hold its replicas", || {
-        cluster.status().unwrap().nodes[1..].iter().all(|node| node.replicas == 12)
+    cluster.wait_for_status("the others hold its replicas", |status| {
+        status.nodes[1..].iter().all(|node| node.replicas == 12)
     });
     cluster.wait_settled(PATIENCE).unwrap();
     cluster.kill(1).unwrap();

@@ -24,18 +24,18 @@ fn the_first_look_at_an_idle_node_finds_its_hung_disk() {
     wait_until("any node may stop", || passes(&cluster, 1, "safe-to-stop"));
     cluster.hang_disk(0).unwrap();
     // The node has taken the fault on once it fails a probe, and nothing else is written meanwhile.
-    wait_until("status shows it", || cluster.status().unwrap().to_string().contains("disk hung"));
+    cluster.wait_for_status("status shows it", |status| status.to_string().contains("disk hung"));
     assert!(cluster.wait_settled(Duration::ZERO).is_err());
     assert!(passes(&cluster, 0, "alive") && !passes(&cluster, 0, "ready"));
     assert_eq!(metric(&cluster, "lanternpost_disk_hung"), 1.0);
     wait_until("the others must stay", || !passes(&cluster, 1, "safe-to-stop"));
     people.all_send();
-    let status = cluster.status().unwrap();
+    let status = cluster.status_from(3);
     assert_eq!((status.unavailable, status.degraded), (0, 12));
     assert_eq!(risks(&status), ["node n2: 12", "node n3: 12"]);
 
     cluster.hang_disk(1).unwrap();
-    wait_until("no shard counts as serving", || cluster.status().unwrap().unavailable == 12);
+    cluster.wait_for_status("no shard counts as serving", |status| status.unavailable == 12);
     cluster.heal().unwrap();
     cluster.wait_settled(PATIENCE).unwrap();
     wait_until("any node may stop", || passes(&cluster, 1, "safe-to-stop"));
@@ -57,7 +57,7 @@ fn a_cluster_with_fewer_nodes_than_replicas_is_not_healthy_but_waiting_ends() {
     for (nodes, expected) in [(1, vec!["node n1: 12"]), (2, vec!["node n1: 12", "node n2: 12"])] {
         let cluster = Cluster::new(nodes);
         cluster.wait_settled(PATIENCE).unwrap();
-        let status = cluster.status().unwrap();
+        let status = cluster.status_from(nodes);
         assert!(!status.is_healthy() && status.to_string().contains("add nodes"), "{status}");
         assert_eq!(risks(&status), expected);
         assert!(passes(&cluster, 0, "ready") && !passes(&cluster, 0, "safe-to-stop"));
@@ -65,7 +65,7 @@ fn a_cluster_with_fewer_nodes_than_replicas_is_not_healthy_but_waiting_ends() {
     }
     // An operator who asked for one replica is told the cost, and gets no alarm that never ends.
     let cluster = Cluster::with(1, |options| options.replicas = 1);
-    let status = cluster.status().unwrap();
+    let status = cluster.status_from(1);
     assert!(status.is_healthy() && !passes(&cluster, 0, "safe-to-stop"));
     assert!(status.to_string().contains("Losing node n1 would stop 12 shards."));
 }
@@ -83,7 +83,7 @@ fn status_names_a_zone_that_holds_a_majority_however_it_is_spelt() {
     assert!(
         shell.run("cluster wait --within 60").ends_with("\nLosing zone x would stop 6 shards.\n")
     );
-    let status = shell.run("cluster status");
+    let status = shell.healthy_status();
     assert!(status.contains("Losing zone x") && status.contains(env!("CARGO_PKG_VERSION")));
 }
 
@@ -97,8 +97,7 @@ fn shards_whose_leader_only_the_operator_misses_are_not_called_unavailable() {
         cluster.configure(2, |settings| settings.listen = free_addr().parse().unwrap()).unwrap();
         cluster.restart(2).unwrap();
         let mut has_share = false;
-        wait_until("it leads its share, and all shards count as serving", || {
-            let status = cluster.status().unwrap();
+        cluster.wait_for_status("it leads its share, and all shards count as serving", |status| {
             has_share = status.nodes[2].leads >= 4;
             (has_share || status.nodes[2].slow.is_some())
                 && (status.unavailable, status.degraded) == (0, 12)

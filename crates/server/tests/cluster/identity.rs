@@ -156,11 +156,11 @@ fn shards_go_on_without_nodes_that_are_gone_for_good() {
     let people = People::sign_up(&cluster.cluster_file(), 4);
     cluster.wait_settled(PATIENCE).unwrap();
     cluster.kill_together(&[3, 4]).unwrap();
-    wait_until("some shards stop", || cluster.status().unwrap().unavailable > 0);
-    wait_until("no node hears the two", || {
-        cluster.status().unwrap().evidence().concat().matches("out of reach;").count() == 2
+    cluster.wait_for_status("some shards stop", |status| status.unavailable > 0);
+    let status = cluster.wait_for_status("no node hears the two", |status| {
+        status.evidence().concat().matches("out of reach;").count() == 2
     });
-    cluster.operator().trust_disks(&cluster.status().unwrap()).unwrap();
+    cluster.operator().trust_disks(&status).unwrap();
     cluster.drain(&[3, 4], PATIENCE).unwrap();
     people.all_send();
     people.check(&cluster.cluster_file());

@@ -12,13 +12,12 @@ fn status_and_metrics_name_a_node_with_a_slow_disk() {
     cluster.wait_settled(PATIENCE).unwrap();
     people.start_chatting();
     cluster.slow_disk(0, Duration::from_millis(600)).unwrap();
-    wait_until("status names the node and the cause", || {
-        let status = cluster.status().unwrap();
+    cluster.wait_for_status("status names the node and the cause", |status| {
         let (text, name) = (status.to_string(), &status.nodes[0].info.name);
         let is_its_row = |row: &str| row.starts_with(&format!("{name} ")) && row.contains(" slow ");
         text.lines().any(is_its_row)
             && text.contains(&format!("\n{name}: demoted, since its disk is slow: a write took "))
-            && serde_json::to_value(&status).unwrap()["nodes"][0]["slow"]["cause"] == "disk"
+            && serde_json::to_value(status).unwrap()["nodes"][0]["slow"]["cause"] == "disk"
     });
     wait_until("its metrics say so too", || {
         let gauge = |name| metric(&cluster, &format!("lanternpost_slow_{name}"));

@@ -7,10 +7,10 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use lanternpost_client::{
-    ChatEvent, ChatRef, Client, Content, Event, MessageId, Options, SendStatus, Sent, SignUp,
+    ChatEvent, ChatRef, Client, Content, Event, MessageId, Options, Probe, SendStatus, Sent, SignUp,
 };
-use lanternpost_server::{LocalCluster, LocalOptions};
-use lanternpost_wire::ClusterFile;
+use lanternpost_server::{ClusterStatus, LocalCluster, LocalOptions};
+use lanternpost_wire::{ClusterFile, Failure, Outage, Request};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 use tokio::task::JoinHandle;
@@ -43,6 +43,27 @@ impl Cluster {
         self.restart(index).unwrap();
         self.wait_ready(PATIENCE).unwrap();
         self.wait_settled(PATIENCE).unwrap();
+    }
+
+    /// The first status of which `holds` is true. Nodes that answer too late mean "not yet".
+    pub fn wait_for_status(
+        &self,
+        what: &str,
+        mut holds: impl FnMut(&ClusterStatus) -> bool,
+    ) -> ClusterStatus {
+        let mut found = None;
+        wait_until(what, || {
+            found = self.status().ok().filter(&mut holds);
+            found.is_some()
+        });
+        found.unwrap()
+    }
+
+    /// The first status in which so many nodes have answered in time.
+    pub fn status_from(&self, nodes: usize) -> ClusterStatus {
+        self.wait_for_status("the nodes report", |status| {
+            status.nodes.iter().filter(|node| node.report.is_some()).count() >= nodes
+        })
     }
 }
 
@@ -92,6 +113,8 @@ struct Ledger {
     sent: BTreeMap<usize, Vec<Sent>>,
     settled: BTreeMap<MessageId, SendStatus>,
     shown: BTreeMap<usize, Vec<MessageId>>,
+    /// The address of the node at which each person is signed in.
+    gateways: BTreeMap<usize, String>,
 }
 
 /// People in a ring, each of whom writes to the next.
@@ -131,6 +154,10 @@ impl People {
                     Event::Chat(ChatEvent::Message(message)) => {
                         ledger.lock().unwrap().shown.entry(person).or_default().push(message.id)
                     }
+                    Event::Online { node } => {
+                        drop(ledger.lock().unwrap().gateways.insert(person, node))
+                    }
+                    Event::Offline => drop(ledger.lock().unwrap().gateways.remove(&person)),
                     _ => {}
                 };
                 let client =
@@ -146,6 +173,23 @@ impl People {
         let people = Self { runtime, clients, ledger, stop: Arc::default(), senders: Vec::new() };
         people.all_send();
         people
+    }
+
+    /// Waits until everyone is signed in at `addr`, and that node no longer holds calls in hope of a leader.
+    pub fn wait_until_stranded_at(&self, cluster_file: &Path, addr: &str) {
+        let file = read_cluster_file(cluster_file);
+        let ask = || async {
+            let mut probe = Probe::connect(&file, addr).await.ok()?;
+            probe.call(Request::FindName("nobody".into())).await.err()
+        };
+        wait_until("the node refuses for want of a majority", || {
+            let failure = self.runtime.block_on(ask());
+            matches!(failure, Some(Failure::Unavailable { why: Outage::NoMajority, .. }))
+        });
+        wait_until("everyone is signed in there", || {
+            let ledger = self.ledger.lock().unwrap();
+            ledger.gateways.values().filter(|node| *node == addr).count() == self.clients.len()
+        });
     }
 
     pub fn chat_of(&self, person: usize) -> ChatRef {
