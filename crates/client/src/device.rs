@@ -76,6 +76,8 @@ pub struct Secrets {
     pub device: DeviceId,
     /// Its own two private keys.
     pub keyring: Keyring,
+    /// The facts that it holds of its account.
+    pub facts: Vec<EpochId>,
     /// Every epoch secret that it has opened.
     pub epochs: Vec<(EpochId, Secret)>,
     /// Every channel key that it holds.
@@ -228,13 +230,16 @@ impl Device {
     #[cfg(feature = "testing")]
     pub fn secrets(&mut self) -> Result<Secrets, Error> {
         let keyring = self.cx.member().ok_or(Error::NoAccount)?.keyring.clone();
-        let epochs = self.cx.journal(&keyring.account()).into_iter().flat_map(Journal::ids);
-        let epochs = epochs.filter_map(|id| Some((id, keyring.secret(&self.cx.db, id)?))).collect();
+        let journal = self.cx.journal(&keyring.account());
+        let facts: Vec<_> = journal.into_iter().flat_map(Journal::ids).collect();
+        let epochs = facts.iter().filter_map(|&id| Some((id, keyring.secret(&self.cx.db, id)?)));
+        let epochs = epochs.collect();
         let channel_keys = self.chats.secrets(&self.cx);
         Ok(Secrets {
             account: keyring.account(),
             device: keyring.id(),
             keyring,
+            facts,
             epochs,
             channel_keys,
         })

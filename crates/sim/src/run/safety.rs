@@ -192,6 +192,7 @@ impl Run {
                 account,
                 device,
                 keyring: Keyring::new(account, keys.clone()),
+                facts: Vec::new(),
                 epochs: Vec::new(),
                 channel_keys: Vec::new(),
             };
