@@ -80,6 +80,8 @@ pub(crate) struct Beat {
     pub unfit: bool,
     /// How long the sender may fall quiet without having failed. It is longer under overload.
     pub silence_ms: u64,
+    /// The same in calm, by the sender's settings.
+    pub usual_silence_ms: u64,
     /// The peers that the sender finds slow.
     pub suspects: Vec<Slow>,
     pub claims: Vec<Claim>,

@@ -138,6 +138,10 @@ impl<M: Machine> Group<M> {
         if self.claimant(cx).is_some() {
             self.election.fruitless_terms = 0;
             self.election.campaign_at_ms = None;
+            // An idle leader sends nothing that would end a pre-vote, and only a follower takes over.
+            if self.raft.raft.state == StateRole::PreCandidate {
+                self.raft.raft.become_follower(term, raft::INVALID_ID);
+            }
         } else if self.is_leader()
             || !has_majority
             || !self.doubt.is_cleared()
@@ -292,8 +296,8 @@ impl<M: Machine> Group<M> {
             else {
                 return false;
             };
-            let is_calm = peer.limit_ms == cx.config.tuning.silence_ms
-                && cx.now_ms >= peer.since_ms + SETTLE_MS;
+            let usual_ms = cx.config.tuning.silence_ms.max(peer.beat.usual_silence_ms);
+            let is_calm = peer.limit_ms <= usual_ms && cx.now_ms >= peer.since_ms + SETTLE_MS;
             let node = node_of(*id);
             let is_wanted = if cx.speeds.is_slow(node) {
                 !homes.contains(&cx.me()) && homes.contains(&node) && is_calm

@@ -31,6 +31,11 @@ impl<M: Machine> Host<M> {
         if node == self.cx.me() { Liveness::Up } else { known }
     }
 
+    /// Whether no link to a peer is open. A peer that is only silent may speak again at any moment.
+    pub fn is_alone(&self) -> bool {
+        self.peers().iter().all(|peer| self.liveness(peer.id) == Liveness::Down)
+    }
+
     /// Takes a frame from a peer. One of another version or cluster is dropped.
     pub fn receive(&mut self, from: NodeId, frame: Bytes) {
         let ours = self.cluster_id();
@@ -168,6 +173,7 @@ impl<M: Machine> Host<M> {
             degraded: self.leads_degraded(),
             unfit: self.shuns_leadership(),
             silence_ms: self.cx.silence_ms(),
+            usual_silence_ms: self.cx.config.tuning.silence_ms,
             suspects: self.cx.speeds.votes(),
             claims: self.groups.values().filter_map(|group| group.election.claim).collect(),
             waiting: waiting.map(|(shard, _)| *shard).collect(),

@@ -346,3 +346,74 @@ fn replicas_that_stand_at_the_same_moment_do_not_split_the_vote() {
         world.run_until(410, |world| is_served_without(world, 2));
     }
 }
+
+/// An idle cluster in which leadership has settled where the map wants it.
+fn idle(seed: u64) -> World {
+    let mut world = World::serving(seed, 3, 12, 3);
+    world.load = 0.0;
+    world.run(3_000);
+    world
+}
+
+#[test]
+fn idle_shards_are_handed_over_after_a_link_has_healed() {
+    let mut world = idle(1);
+    world.cuts.insert((1, 3));
+    world.run(1_000);
+    world.cuts.clear();
+    world.run(5_000);
+    world.host(1).step_aside();
+    world.run_until(200, |world| world.host(1).leading() == 0);
+}
+
+#[test]
+fn a_hand_over_that_a_broken_link_interrupts_is_tried_again() {
+    let mut world = idle(1);
+    world.node(3).paused = true;
+    world.host(1).step_aside();
+    world.run(100);
+    world.close(1, 3);
+    world.node(3).paused = false;
+    world.run_until(3_000, |world| world.host(1).leading() == 0);
+}
+
+#[test]
+fn a_node_that_allows_less_silence_than_its_peers_can_be_drained() {
+    let mut world = World::new(1, 3, 8, 3);
+    world.config.tuning.silence_ms = 600;
+    (1..=3).for_each(|id| world.start(id));
+    world.settle();
+    world.config.tuning.silence_ms = 300;
+    world.start(4);
+    world.run_until(10_000, |world| world.host(4).leading() == 2);
+    world.host(1).admin(Admin::Drain(4));
+    world.run_until(10_000, |world| world.host(4).status().shards.is_empty());
+}
+
+#[test]
+fn a_stopping_node_waits_for_peers_that_are_only_silent() {
+    let mut world = idle(1);
+    [2, 3].into_iter().for_each(|id| world.node(id).paused = true);
+    world.host(1).step_aside();
+    world.run(500);
+    assert!(world.host(1).leading() > 0 && !world.host(1).is_alone());
+    [2, 3].into_iter().for_each(|id| world.node(id).paused = false);
+    world.run_until(2_500, |world| world.host(1).leading() == 0);
+    [2, 3].into_iter().for_each(|id| world.kill(id));
+    world.run_until(50, |world| world.host(1).is_alone());
+}
+
+#[test]
+fn a_stall_beside_two_kills_does_not_keep_the_majority_down() {
+    for stalled in [2, 3] {
+        let mut world = World::serving(1, 3, 6, 3);
+        world.kill(1);
+        world.node(stalled).paused = true;
+        world.run(500);
+        world.kill(2);
+        world.run(500);
+        world.node(stalled).paused = false;
+        world.start(1);
+        world.run_until(1_000, |world| is_served_without(world, 2));
+    }
+}

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, bail};
 use lanternpost_node::{Checked, ConnId, Node, Output, ReadDone, Time};
-use lanternpost_replica::{Admin, AdminError, Done, Liveness, NodeId, Token};
+use lanternpost_replica::{Admin, AdminError, Done, NodeId, Token};
 use mio::{Events, Poll};
 use tokio::sync::oneshot;
 
@@ -236,8 +236,8 @@ impl Driver {
         let Some(stop_at) = &mut self.stop_at else { return false };
         let stats = self.node.stats();
         let host = self.node.host();
-        let is_alone = host.peers().iter().all(|peer| host.liveness(peer.id) != Liveness::Up);
-        if is_alone || host.leading() == 0 && stats.open_calls == 0 && stats.connections == 0 {
+        if host.is_alone() || host.leading() == 0 && stats.open_calls == 0 && stats.connections == 0
+        {
             *stop_at = (now + LINGER).min(*stop_at);
         }
         now >= *stop_at
