@@ -111,8 +111,9 @@ pub(crate) enum Outcome {
     Regroup(Result<Regrouped, DiskError>),
     /// The steps come back unless they are done.
     Duplicate(ShardId, Result<Option<Steps>, DiskError>),
-    Begin(u64, Result<Received, DiskError>),
-    Receive(u64, Received),
+    /// Both are `None` if a read has failed.
+    Begin(u64, Result<Option<Received>, DiskError>),
+    Receive(u64, Option<Received>),
     Store(Result<(), DiskError>),
     Repair(ShardId, Damage, Result<bool, DiskError>),
     Answer(u64, Result<Option<Part>, DiskError>),
@@ -176,7 +177,7 @@ impl Job {
             }
             Work::Receive { copy, slot, part } => {
                 let received = receive(&*state.snapshot(slot), slot, *part);
-                Outcome::Receive(copy, received.unwrap_or(Received::Damaged))
+                Outcome::Receive(copy, judge(received))
             }
             Work::Begin { copy, slot } => Outcome::Begin(copy, begin(&*state, slot)),
             Work::Store(writes) => Outcome::Store(state.load(&writes)),
@@ -199,11 +200,19 @@ impl Job {
     }
 }
 
-fn begin(state: &dyn StateStore, slot: Slot) -> Result<Received, DiskError> {
+/// Only damage is a reason to give up what has been copied so far.
+fn judge(received: Result<Received, DiskError>) -> Option<Received> {
+    match received {
+        Err(DiskError::Failed(_) | DiskError::Full) => None,
+        received => Some(received.unwrap_or(Received::Damaged)),
+    }
+}
+
+fn begin(state: &dyn StateStore, slot: Slot) -> Result<Option<Received>, DiskError> {
     // Should the log lose its end and name this slot as a replica's again, that must not open.
     state.load(&[StateWrite::of_checkpoint(slot, NO_CHECKPOINT.into())])?;
     let summary = Summary::of(&*state.snapshot(slot), Cursor::START);
-    Ok(summary.map_or(Received::Damaged, |it| Received::Sound { write: None, wants: Some(it) }))
+    Ok(judge(summary.map(|it| Received::Sound { write: None, wants: Some(it) })))
 }
 
 /// It reads only places that no earlier part covers, so those need not be stored yet.

@@ -6,7 +6,7 @@ mod pinned;
 use std::cell::Cell;
 use std::ops::{Bound, Range};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -24,9 +24,9 @@ thread_local! {
 
 /// A shard's ordered keys and write-once history.
 ///
-/// Reads can't fail here. If the disk is damaged they come back empty, and the host throws away
-/// whatever was computed from them along with the replica. They also come back empty if they
-/// [miss](Kv::has_missed).
+/// Reads can't fail here. A host applies commands and answers queries from memory alone, where a read
+/// can only [miss](Kv::has_missed). Any other read that fails comes back empty, and the host throws
+/// away whatever was computed from it along with this `Kv`.
 pub struct Kv {
     fresh: Keys,
     sealed: Arc<Keys>,
@@ -66,6 +66,8 @@ struct Shared {
     store: Arc<dyn StateStore>,
     tail: Mutex<Tail>,
     lost: AtomicBool,
+    /// Why it was lost, unless that was for damage.
+    failure: OnceLock<DiskError>,
     damage: Mutex<Option<Damage>>,
 }
 
@@ -100,7 +102,7 @@ impl Kv {
         }
         let shared = &self.history.0;
         let outcome = match attempt::get(&*shared.store, shared.slot, key) {
-            Ok(outcome) => outcome,
+            Ok(value) => Ok(value),
             Err(Miss) if attempt::is_on() => return None,
             Err(Miss) => self.wait_for(|store| store.get(shared.slot, key)),
         };
@@ -142,13 +144,13 @@ impl Kv {
             live += usize::from(found.entry(key).or_insert(Some(value)).is_some());
             live < limit
         };
-        let outcome = if attempt::is_on() {
-            attempt::scan(&*shared.store, shared.slot, prefix, after, visit)
-        } else {
-            Ok(self.wait_for(|store| store.scan(shared.slot, prefix, from, visit)))
-        };
-        let Ok(outcome) = outcome else { return Vec::new() };
-        shared.checked(outcome).ok();
+        if !attempt::is_on() {
+            shared
+                .checked(self.wait_for(|store| store.scan(shared.slot, prefix, from, visit)))
+                .ok();
+        } else if attempt::scan(&*shared.store, shared.slot, prefix, after, visit).is_err() {
+            return Vec::new();
+        }
         found.into_iter().filter_map(|(key, value)| Some((key, value?))).take(limit).collect()
     }
 
@@ -199,8 +201,8 @@ impl Kv {
     }
 
     pub(crate) fn new(store: Arc<dyn StateStore>, slot: Slot) -> Self {
-        let (tail, lost, damage) = Default::default();
-        let shared = Shared { slot, store, tail, lost, damage };
+        let (tail, lost, failure, damage) = Default::default();
+        let shared = Shared { slot, store, tail, lost, failure, damage };
         Self {
             fresh: Keys::new(),
             sealed: Arc::default(),
@@ -246,6 +248,13 @@ impl Kv {
     pub(crate) fn load(&self, reads: Vec<Read>, mut loaded: Loaded) -> Load {
         loaded.align(&self.version);
         Load { store: self.history.0.store.clone(), slot: self.slot(), reads, loaded }
+    }
+
+    /// Takes note of the reads that could not be loaded, and returns them.
+    pub(crate) fn take_failed(&self, loaded: &mut Loaded) -> Vec<(Read, DiskError)> {
+        let failed = loaded.take_failed(&self.version);
+        failed.iter().for_each(|(_, error)| self.note_failure(error));
+        failed
     }
 
     /// How many reads have waited for the disk since the last call. None does within an attempt.
@@ -297,12 +306,17 @@ impl Kv {
         self.history.0.lost.load(Ordering::Acquire)
     }
 
+    /// The error that it was lost for, if that says nothing against what is stored.
+    pub(crate) fn failure(&self) -> Option<DiskError> {
+        self.history.0.failure.get().cloned()
+    }
+
     pub(crate) fn mark_lost(&self) {
         self.history.0.lost.store(true, Ordering::Release);
     }
 
-    /// Runs `change`, which goes on from what it reads. If any of that failed, its writes may differ
-    /// from other replicas', so this one is lost.
+    /// Runs `change`, which waits for the disk and goes on from what it reads. If any of that failed,
+    /// its writes may differ from other replicas', so this one is lost.
     pub(crate) fn change<R>(&mut self, change: impl FnOnce(&mut Self) -> R) -> R {
         let failed = FAILED_READS.get();
         let result = change(self);
@@ -398,16 +412,16 @@ impl History {
         let mut page = Page::new(max_bytes);
         if !flushed.is_empty() {
             let Shared { store, slot, .. } = &*self.0;
-            let outcome = if attempt::is_on() {
+            if attempt::is_on() {
                 attempt::records(&**store, (*slot, log), flushed, &mut page)
-            } else {
-                Ok(store.records(*slot, log, flushed, &mut |pos, record| page.push(pos, record)))
-            };
-            outcome.map_err(|Miss| HistoryError)?.map_err(|error| {
+                    .map_err(|Miss| HistoryError)?;
+            } else if let Err(error) =
+                store.records(*slot, log, flushed, &mut |pos, record| page.push(pos, record))
+            {
                 self.0.note_failure(&error);
                 FAILED_READS.set(FAILED_READS.get() + 1);
-                HistoryError
-            })?;
+                return Err(HistoryError);
+            }
         }
         recent.records.into_iter().all(|(pos, record)| page.push(pos, record));
         if self.0.lost.load(Ordering::Acquire) { Err(HistoryError) } else { Ok(page.records) }
@@ -431,6 +445,9 @@ impl Shared {
 
     fn checked<T>(&self, outcome: Result<T, DiskError>) -> Result<T, HistoryError> {
         outcome.map_err(|error| {
+            if matches!(error, DiskError::Failed(_) | DiskError::Full) {
+                self.failure.get_or_init(|| error.clone());
+            }
             self.lose(&error);
             HistoryError
         })
@@ -439,14 +456,14 @@ impl Shared {
     fn note_failure(&self, error: &DiskError) {
         match error {
             // Running out of open files, say, is no reason to rebuild the replica.
-            DiskError::Failed(_) => {}
+            DiskError::Failed(_) | DiskError::Full => {}
             DiskError::DamagedRecords { log, positions, .. } => {
                 self.damage().get_or_insert_with(|| {
                     tracing::error!(%error, "some history can't be read");
                     Damage { log: *log, positions: positions.clone() }
                 });
             }
-            _ => self.lose(error),
+            DiskError::Damaged(_) => self.lose(error),
         }
     }
 

@@ -27,10 +27,13 @@ struct Inner {
     last_synced: Option<Contents>,
     fault: Option<DiskError>,
     is_hung: bool,
+    free_bytes: Option<u64>,
     /// Damaged data has been set aside, and takes all but a little of the space.
     holds_damaged: bool,
     /// Chooses the reads that miss the cache, each with this chance.
     misses: Option<(ChaCha8Rng, f64)>,
+    /// The same for the reads that fail.
+    read_errors: Option<(ChaCha8Rng, f64)>,
 }
 
 #[derive(Clone, Default)]
@@ -53,6 +56,8 @@ struct State {
     damaged: bool,
     /// Only a scrub or a copy comes upon the damage.
     damaged_deep: bool,
+    /// How the reads of a snapshot fail.
+    error: Option<DiskError>,
 }
 
 fn bit_flip() -> DiskError {
@@ -99,6 +104,11 @@ impl MemoryDisk {
         self.lock().fault = fault;
     }
 
+    /// Has the disk report this much free space, or plenty. Writes work all the same.
+    pub fn set_free_bytes(&self, free_bytes: Option<u64>) {
+        self.lock().free_bytes = free_bytes;
+    }
+
     /// Hangs the disk, or lets it go on. A simulator holds back each job that writes to a hung disk.
     pub fn set_hung(&self, is_hung: bool) {
         self.lock().is_hung = is_hung;
@@ -112,6 +122,11 @@ impl MemoryDisk {
     /// Makes each read miss the cache with this chance. Until then none does.
     pub fn set_miss_rate(&self, chance: f64, seed: u64) {
         self.lock().misses = Some((ChaCha8Rng::seed_from_u64(seed), chance));
+    }
+
+    /// Makes each read fail with this chance, though no stored byte has changed.
+    pub fn set_read_errors(&self, chance: f64, seed: u64) {
+        self.lock().read_errors = Some((ChaCha8Rng::seed_from_u64(seed), chance));
     }
 
     /// Sets all its data aside as damaged, where it leaves too little space for a rebuild.
@@ -147,6 +162,11 @@ impl MemoryDisk {
         Ok(())
     }
 
+    fn begin_read(&self) -> Result<(), DiskError> {
+        let fails = self.lock().read_errors.as_mut().is_some_and(|(rng, it)| rng.random_bool(*it));
+        if fails { Err(DiskError::Failed("a simulated read error".into())) } else { Ok(()) }
+    }
+
     /// Damage is found only by a read of the disk.
     fn cached<T>(&self, read: impl FnOnce() -> Result<T, DiskError>) -> Result<T, Miss> {
         let misses = self.lock().misses.as_mut().is_some_and(|(rng, it)| rng.random_bool(*it));
@@ -158,6 +178,7 @@ impl MemoryDisk {
         slot: Slot,
         read: impl FnOnce(&State) -> T,
     ) -> Result<T, DiskError> {
+        self.begin_read()?;
         match self.lock().contents.states.get(&slot) {
             Some(state) if state.damaged => Err(bit_flip()),
             state => Ok(state.map(read).unwrap_or_default()),
@@ -208,6 +229,7 @@ impl LogStore for MemoryDisk {
         indexes: Range<u64>,
         max_bytes: usize,
     ) -> Result<Vec<Entry>, DiskError> {
+        self.begin_read()?;
         let inner = self.lock();
         let log =
             inner.contents.logs.get(&slot).filter(|log| log.entries.contains_key(&indexes.start));
@@ -228,7 +250,7 @@ impl LogStore for MemoryDisk {
             free_bytes: match inner.fault {
                 Some(DiskError::Full) => 0,
                 _ if inner.holds_damaged => 64 << 20,
-                _ => u64::MAX,
+                _ => inner.free_bytes.unwrap_or(u64::MAX),
             },
             log_bytes: entries.map(|entry| entry.data.len() as u64).sum(),
         })
@@ -259,6 +281,7 @@ impl StateStore for MemoryDisk {
     }
 
     fn slots(&self) -> Result<Vec<Slot>, DiskError> {
+        self.begin_read()?;
         Ok(self.lock().contents.states.keys().copied().collect())
     }
 
@@ -303,7 +326,8 @@ impl StateStore for MemoryDisk {
     }
 
     fn snapshot(&self, slot: Slot) -> Box<dyn Snapshot> {
-        Box::new(self.lock().contents.states.get(&slot).cloned().unwrap_or_default())
+        let state = self.lock().contents.states.get(&slot).cloned().unwrap_or_default();
+        Box::new(State { error: self.begin_read().err(), ..state })
     }
 
     fn regroup(&self, _: &[Slot], _: Tiers, _: u64) -> Result<Regrouped, DiskError> {
@@ -359,6 +383,7 @@ impl super::StateCache for MemoryDisk {
 
 impl State {
     fn check(&self) -> Result<(), DiskError> {
+        self.error.clone().map_or(Ok(()), Err)?;
         if self.damaged || self.damaged_deep { Err(bit_flip()) } else { Ok(()) }
     }
 }

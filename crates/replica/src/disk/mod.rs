@@ -99,6 +99,14 @@ impl From<io::Error> for DiskError {
     }
 }
 
+/// Reads again whatever looks damaged, since only a second failure shows that it is.
+pub(crate) fn read_twice<T>(read: impl Fn() -> Result<T, DiskError>) -> Result<T, DiskError> {
+    match read() {
+        Err(DiskError::Damaged(_)) => read(),
+        outcome => outcome,
+    }
+}
+
 /// A node's log and state.
 #[derive(Clone)]
 pub struct Disk {

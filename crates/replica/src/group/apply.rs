@@ -2,7 +2,8 @@
 //!
 //! An entry is applied whole or not at all. If one of its commands misses a read, all of them are
 //! undone, and the replica applies nothing until that read has been loaded. Entries still go in
-//! order, and each sees what it would have seen had it waited, so a miss changes no result.
+//! order, and each sees what it would have seen had it waited, so a miss changes no result. Nor does
+//! a read that fails: the entry goes on waiting, and is tried again at each tick.
 //!
 //! A replica that has missed lately also makes a dry run of each new entry. What that misses is
 //! loaded while the entry is on its way to a majority's disks.
@@ -43,6 +44,9 @@ pub(super) struct Backlog {
     /// The reads that are out, and those of them that the first entry has missed.
     loading: BTreeSet<Read>,
     awaited: BTreeSet<Read>,
+    /// Since when one of those has been failing, and whether the next try waits for a tick.
+    failing_since_ms: Option<u64>,
+    is_paused: bool,
     /// The last entry that has had a dry run.
     dry_run_index: u64,
     /// The count of commands up to which entries get one.
@@ -56,7 +60,7 @@ impl Backlog {
     }
 
     pub(super) fn is_ready(&self) -> bool {
-        !self.entries.is_empty() && self.awaited.is_empty()
+        !self.entries.is_empty() && self.awaited.is_empty() && !self.is_paused
     }
 
     pub(super) fn is_full(&self) -> bool {
@@ -77,6 +81,7 @@ impl<M: Machine> Group<M> {
                 break;
             }
             bytes += entry.data.len();
+            self.backlog.failing_since_ms = None;
             let is_used = entry.index >= self.backlog.dry_run_index;
             if is_used || entry.index == self.last().index {
                 self.backlog.loaded.clear();
@@ -91,12 +96,26 @@ impl<M: Machine> Group<M> {
     }
 
     /// Takes the result of a [`Work::Load`].
-    pub(crate) fn take_loaded(&mut self, loaded: Loaded) {
-        for read in loaded.reads() {
-            self.backlog.loading.remove(read);
-            self.backlog.awaited.remove(read);
+    pub(crate) fn take_loaded(&mut self, cx: &Context<M>, mut loaded: Loaded) {
+        let backlog = &mut self.backlog;
+        loaded.reads().for_each(|read| _ = backlog.loading.remove(read));
+        for (read, error) in self.kv.take_failed(&mut loaded) {
+            if backlog.awaited.contains(&read) {
+                backlog.is_paused = true;
+                backlog.failing_since_ms.get_or_insert_with(|| {
+                    tracing::warn!(shard = self.record.shard, %error, "a command waits for a read");
+                    cx.now_ms
+                });
+            }
         }
-        self.backlog.loaded.extend(loaded);
+        backlog.awaited.retain(|read| backlog.loading.contains(read));
+        backlog.loaded.extend(loaded);
+    }
+
+    /// Has the reads that failed tried again, and says since when they have been failing.
+    pub(crate) fn retry_reads(&mut self) -> Option<u64> {
+        self.backlog.is_paused = false;
+        self.backlog.failing_since_ms
     }
 
     /// False if the entry has to wait.
@@ -142,7 +161,7 @@ impl<M: Machine> Group<M> {
                 && let Some(command) = rest.next()
             {
                 let index = self.applied.commands + outputs.len() as u64 + 1;
-                outputs.push(kv.change(|kv| machine.apply(index, &command, kv)));
+                outputs.push(machine.apply(index, &command, kv));
             }
         });
         if missed.is_empty() {

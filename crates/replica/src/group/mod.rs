@@ -407,10 +407,13 @@ impl<M: Machine> Group<M> {
         if let Some(machine) = &mut self.machine {
             machine.flush(&mut self.kv);
         }
+        if self.kv.is_lost() {
+            return None;
+        }
         let (keys, records) = self.kv.seal();
         self.sealed = Some(self.applied.at);
         let checkpoint = Some(stored::encode(&self.applied).into());
-        (!self.kv.is_lost()).then(|| StateWrite { slot: self.kv.slot(), checkpoint, keys, records })
+        Some(StateWrite { slot: self.kv.slot(), checkpoint, keys, records })
     }
 
     /// The state as it is now, to be read on another thread.

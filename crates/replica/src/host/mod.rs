@@ -210,13 +210,16 @@ impl<M: Machine> Host<M> {
     }
 
     /// As [`Host::read`], without waiting for the disk. If `look` needs it, run the [`Load`] on
-    /// another thread, and try again with what that has loaded.
+    /// another thread, and try again with what that has loaded. `None` also if that load failed.
     pub fn try_read<R>(
         &mut self,
         shard: ShardId,
-        loaded: Loaded,
+        mut loaded: Loaded,
         look: impl FnOnce(&mut M, &Kv) -> R,
     ) -> Option<Result<R, Load>> {
+        if !self.groups.get(&shard)?.kv.take_failed(&mut loaded).is_empty() {
+            return None;
+        }
         let seen = self.read(shard, |machine, kv| kv.try_read(loaded, |kv| look(machine, kv)))?;
         if let Err(load) = &seen {
             self.cx.reads.misses += load.reads() as u64;
@@ -355,6 +358,7 @@ impl<M: Machine> Host<M> {
         self.must_ask |= self.ticks.is_multiple_of(8);
         self.cx.trust.take_if(|trust| trust.until_ms <= self.cx.now_ms);
         self.tick_retired();
+        self.retry_reads();
         let is_limping = self.groups.values().any(|group| group.limping);
         // Under overload the log's thread is late too, and no other node would do better.
         let grace_ms = self.cx.silence_ms() - self.cx.config.tuning.silence_ms;

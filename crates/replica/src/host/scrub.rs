@@ -50,6 +50,7 @@ impl<M: Machine> Host<M> {
     /// The replica has noted any damage itself. The same place is read again once that is repaired.
     pub(super) fn scrubbed(&mut self, result: Result<Option<Cursor>, DiskError>) {
         let (shard, scrub) = (self.scrub.at.0, &mut self.scrub);
+        let failing_since_ms = self.storage.scrub_fails_since_ms.take();
         match (result, shard.checked_add(1)) {
             (Ok(Some(next)), _) => {
                 (scrub.at.1, scrub.due_ms) = (next, self.cx.now_ms + GAP_MS);
@@ -59,13 +60,20 @@ impl<M: Machine> Host<M> {
                 }
             }
             (Err(DiskError::DamagedRecords { .. }), _) => {}
-            (Err(DiskError::Failed(_)), _) => scrub.due_ms = self.cx.now_ms + GAP_MS,
+            (Err(error @ (DiskError::Failed(_) | DiskError::Full)), _) => {
+                scrub.due_ms = self.cx.now_ms + GAP_MS;
+                self.storage.scrub_fails_since_ms = failing_since_ms.or_else(|| {
+                    tracing::warn!(shard, %error, "the scrub can't read a replica");
+                    Some(self.cx.now_ms)
+                });
+            }
             (_, Some(next)) => scrub.at = (next, Cursor::START),
             (_, None) => self.end_scrub(),
         }
     }
 
     fn end_scrub(&mut self) {
+        self.storage.scrub_fails_since_ms = None;
         self.scrub.at = (0, Cursor::START);
         self.scrub.due_ms = self.cx.now_ms + self.cx.config.tuning.scrub_every_ms;
         self.scrub.unsaved_chunks = 0;

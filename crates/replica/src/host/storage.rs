@@ -19,7 +19,8 @@ use crate::{DiskError, Done, Event, Job, Machine, ShardId};
 
 /// How often free space is looked at, and a write to a full disk is tried again.
 const SURVEY_MS: u64 = 250;
-/// A node whose log takes longer than this over one write gives up leadership.
+/// A node gives up leadership if its log takes longer than this over one write, or if a read that a
+/// command needs fails for as long.
 const STALL_MS: u64 = 1_000;
 /// The same for other work, some of which takes seconds on a sound disk.
 const STATE_STALL_MS: u64 = 60_000;
@@ -65,7 +66,10 @@ pub(super) struct Storage {
     /// Work that must wait until a write to the log is durable.
     deferred: VecDeque<(u64, Work)>,
     last_slot: Slot,
-    failed: bool,
+    /// Since when a read that a command waits for has been failing, and one of the scrub.
+    reads_fail_since_ms: Option<u64>,
+    pub scrub_fails_since_ms: Option<u64>,
+    failure: Option<DiskError>,
 }
 
 /// A test of the disk that is under way.
@@ -107,17 +111,25 @@ impl Storage {
         self.writing.is_some_and(|(_, since_ms)| now_ms >= since_ms + STALL_MS)
     }
 
+    #[expect(dead_code)]
+    pub(super) fn is_log_stuck(&self) -> bool {
+        self.log_is_stuck
+    }
+
     pub(super) fn write_under_way(&self) -> Option<u64> {
         self.writing.map(|(write, _)| write)
     }
 
     pub(super) fn is_hung(&self, now_ms: u64) -> bool {
+        let has_lasted = |since_ms: Option<u64>, ms| since_ms.is_some_and(|it| now_ms >= it + ms);
         self.is_stalled(now_ms)
-            || self.state_since_ms.is_some_and(|since_ms| now_ms >= since_ms + STATE_STALL_MS)
+            || has_lasted(self.reads_fail_since_ms, STALL_MS)
+            || has_lasted(self.state_since_ms, STATE_STALL_MS)
+            || has_lasted(self.scrub_fails_since_ms, STATE_STALL_MS)
     }
 
     pub(super) fn has_failed(&self) -> bool {
-        self.failed
+        self.failure.is_some()
     }
 
     pub(super) fn new_slot(&mut self) -> Slot {
@@ -158,7 +170,18 @@ impl<M: Machine> Host<M> {
         }
         self.cx.ops.push(LogOp::Put(NODE_SLOT, MARK_KEY, stored::encode(&self.mark)));
         self.storage.speak_after_write = self.cx.next_write;
-        Ok(())
+        self.storage.failure.clone().map_or(Ok(()), Err)
+    }
+
+    /// Stops the node, and writes nothing more.
+    pub(super) fn fail(&mut self, error: DiskError) {
+        self.storage.failure = Some(error.clone());
+        self.cx.events.push_back(Event::Fatal(error));
+    }
+
+    pub(super) fn retry_reads(&mut self) {
+        let failing = self.groups.values_mut().filter_map(|group| group.retry_reads());
+        self.storage.reads_fail_since_ms = failing.min();
     }
 
     /// Opens a replica in place of whatever the node had of its shard.
@@ -170,13 +193,15 @@ impl<M: Machine> Host<M> {
         }
         self.close_group(shard);
         self.retired.remove(&shard).into_iter().for_each(|old| self.discard(old.slot));
-        match Group::open(&mut self.cx, slot, record) {
+        let opened = Group::open(&mut self.cx, slot, record);
+        match opened.and_then(|group| group.kv.failure().map_or(Ok(group), Err)) {
             Ok(group) => {
                 self.groups.insert(shard, Box::new(group));
                 self.share_memory();
                 self.enqueue(shard);
                 self.must_ask = true;
             }
+            Err(error @ (DiskError::Failed(_) | DiskError::Full)) => return self.fail(error),
             Err(error) => {
                 tracing::error!(shard, %error, "a replica can't be opened; it will be rebuilt");
                 let checkpoint = self.cx.disk.state.checkpoint(slot).ok().flatten();
@@ -193,6 +218,9 @@ impl<M: Machine> Host<M> {
     pub(super) fn close_group(&mut self, shard: ShardId) {
         let Some(mut group) = self.groups.remove(&shard) else { return };
         group.abandon(&mut self.cx);
+        if let Some(error) = group.kv.failure() {
+            return self.fail(error);
+        }
         self.share_memory();
         if group.removed && (group.limping || group.kv.is_lost()) {
             self.discard(group.kv.slot());
@@ -317,6 +345,9 @@ impl<M: Machine> Host<M> {
     }
 
     pub(super) fn start_jobs(&mut self) {
+        if self.storage.has_failed() {
+            return;
+        }
         let now_ms = self.cx.now_ms;
         if !self.cx.ops.is_empty() && self.next_write_ms().is_some_and(|due_ms| due_ms <= now_ms) {
             let mark = Mark { writes: self.cx.next_write, ..self.mark };
@@ -449,11 +480,11 @@ impl<M: Machine> Host<M> {
             }
             Outcome::Begin(copy, result) => {
                 let outcome = result.as_ref().map(|_| ()).map_err(DiskError::clone);
-                self.received(copy, result.ok());
+                self.received(copy, result.ok().flatten());
                 outcome
             }
             Outcome::Receive(copy, received) => {
-                self.received(copy, Some(received));
+                self.received(copy, received);
                 Ok(())
             }
             Outcome::Store(result) => {
@@ -477,7 +508,7 @@ impl<M: Machine> Host<M> {
                 Ok(())
             }
             Outcome::Load(shard, loaded) => {
-                self.with_group(shard, |group, _| group.take_loaded(loaded));
+                self.with_group(shard, |group, cx| group.take_loaded(cx, loaded));
                 Ok(())
             }
             Outcome::Scrub(result) => {
@@ -487,11 +518,7 @@ impl<M: Machine> Host<M> {
         };
         match outcome {
             Ok(()) | Err(DiskError::Full) => {}
-
-            Err(error) => {
-                self.storage.failed = true;
-                self.cx.events.push_back(Event::Fatal(error));
-            }
+            Err(error) => self.fail(error),
         }
         let storage = &self.storage;
         let is_full = storage.low_on_space || storage.log_is_stuck || storage.flush_is_stuck;

@@ -2,7 +2,7 @@
 //!
 //! Within an *attempt*, a read that memory can't answer is a *miss*: it comes back empty, and is noted.
 //! Whatever the attempt computed is then thrown away. Another thread loads what was missed, and the
-//! attempt is made again.
+//! attempt is made again. A read that fails is not loaded, so no attempt ever goes on from one.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -14,7 +14,7 @@ use bytes::Bytes;
 
 use super::Page;
 use crate::DiskError;
-use crate::disk::{Miss, Slot, StateStore};
+use crate::disk::{Miss, Slot, StateStore, read_twice};
 
 /// A scan that has missed loads this much, which seldom leaves its next page to miss too.
 const SCAN_BYTES: usize = 128 << 10;
@@ -52,7 +52,8 @@ enum Found {
 pub struct Loaded {
     /// It holds for one replica until its next flush ends.
     version: Option<Version>,
-    found: BTreeMap<Read, Result<Found, DiskError>>,
+    found: BTreeMap<Read, Found>,
+    failed: Vec<(Read, DiskError)>,
     bytes: usize,
 }
 
@@ -94,7 +95,7 @@ pub(super) fn has_missed() -> bool {
     ATTEMPT.with_borrow(|attempt| attempt.as_ref().is_some_and(|it| !it.missed.is_empty()))
 }
 
-fn recall(read: impl FnOnce() -> Read) -> Option<Result<Found, DiskError>> {
+fn recall(read: impl FnOnce() -> Read) -> Option<Found> {
     ATTEMPT.with_borrow(|attempt| {
         let found = &attempt.as_ref()?.loaded.found;
         if found.is_empty() { None } else { found.get(&read()).cloned() }
@@ -105,7 +106,7 @@ fn remember(read: impl FnOnce() -> (Read, Found)) {
     ATTEMPT.with_borrow_mut(|attempt| {
         if let Some(attempt) = attempt {
             let (read, found) = read();
-            attempt.loaded.insert(read, Ok(found));
+            attempt.loaded.insert(read, found);
         }
     });
 }
@@ -116,19 +117,14 @@ fn miss(read: Read) -> Miss {
 }
 
 /// As [`StateStore::get`], from memory. Outside an attempt, that is the cache alone.
-pub(super) fn get(
-    store: &dyn StateStore,
-    slot: Slot,
-    key: &[u8],
-) -> Result<Result<Option<Bytes>, DiskError>, Miss> {
+pub(super) fn get(store: &dyn StateStore, slot: Slot, key: &[u8]) -> Result<Option<Bytes>, Miss> {
     let read = || Read::Key(Bytes::copy_from_slice(key));
     match recall(read) {
-        Some(Ok(Found::Value(value))) => Ok(Ok(value)),
-        Some(Err(error)) => Ok(Err(error)),
+        Some(Found::Value(value)) => Ok(value),
         _ => {
             let value = store.cache().get(slot, key).map_err(|Miss| miss(read()))?;
             remember(|| (read(), Found::Value(value.clone())));
-            Ok(Ok(value))
+            Ok(value)
         }
     }
 }
@@ -140,18 +136,17 @@ pub(super) fn scan(
     prefix: &[u8],
     after: Option<&[u8]>,
     visit: &mut dyn FnMut(Bytes, Bytes) -> bool,
-) -> Result<Result<(), DiskError>, Miss> {
+) -> Result<(), Miss> {
     let mut after = after.map(Bytes::copy_from_slice);
     loop {
         let read = || Read::Scan { prefix: Bytes::copy_from_slice(prefix), after: after.clone() };
         match recall(read) {
-            Some(Ok(Found::Pairs(pairs, is_all))) => {
+            Some(Found::Pairs(pairs, is_all)) => {
                 if !pairs.iter().all(|(key, value)| visit(key.clone(), value.clone())) || is_all {
-                    return Ok(Ok(()));
+                    return Ok(());
                 }
                 after = pairs.last().map(|(key, _)| key.clone());
             }
-            Some(Err(error)) => return Ok(Err(error)),
             _ => {
                 let (from, mut pairs, mut is_all) =
                     (start(prefix, after.as_deref()), Vec::new(), true);
@@ -162,7 +157,7 @@ pub(super) fn scan(
                 });
                 outcome.map_err(|Miss| miss(read()))?;
                 remember(|| (read(), Found::Pairs(pairs.into(), is_all)));
-                return Ok(Ok(()));
+                return Ok(());
             }
         }
     }
@@ -174,18 +169,17 @@ pub(super) fn records(
     (slot, log): (Slot, u64),
     positions: Range<u64>,
     page: &mut Page,
-) -> Result<Result<(), DiskError>, Miss> {
+) -> Result<(), Miss> {
     let (from, to, max_bytes) = (positions.start, positions.end, page.room_bytes);
     let read = || Read::Records { log, from, to, max_bytes };
     match recall(read) {
-        Some(Ok(Found::Records(records))) => {
+        Some(Found::Records(records)) => {
             records.into_iter().all(|(pos, record)| page.push(pos, record));
-            Ok(Ok(()))
+            Ok(())
         }
-        Some(Err(error)) => Ok(Err(error)),
         _ => {
             let push = &mut |pos, record| page.push(pos, record);
-            store.cache().records(slot, log, positions, push).map(Ok).map_err(|Miss| miss(read()))
+            store.cache().records(slot, log, positions, push).map_err(|Miss| miss(read()))
         }
     }
 }
@@ -233,13 +227,20 @@ impl Found {
 }
 
 impl Loaded {
+    /// The reads that have ended, well or badly.
     pub(crate) fn reads(&self) -> impl Iterator<Item = &Read> {
-        self.found.keys()
+        self.found.keys().chain(self.failed.iter().map(|(read, _)| read))
+    }
+
+    /// The reads of `version` that have failed.
+    pub(super) fn take_failed(&mut self, version: &Version) -> Vec<(Read, DiskError)> {
+        let failed = std::mem::take(&mut self.failed);
+        if self.is_of(version) { failed } else { Vec::new() }
     }
 
     /// Roughly the memory that it takes.
     pub(crate) fn bytes(&self) -> usize {
-        self.bytes + self.found.len() * size_of::<(Read, Result<Found, DiskError>)>()
+        self.bytes + self.found.len() * size_of::<(Read, Found)>()
     }
 
     pub(crate) fn clear(&mut self) {
@@ -261,8 +262,8 @@ impl Loaded {
         }
     }
 
-    fn insert(&mut self, read: Read, found: Result<Found, DiskError>) {
-        self.bytes += found.as_ref().map_or(0, Found::bytes);
+    fn insert(&mut self, read: Read, found: Found) {
+        self.bytes += found.bytes();
         self.found.insert(read, found);
     }
 
@@ -276,12 +277,14 @@ impl Load {
         self.reads.len()
     }
 
-    /// Waits for the disk. A failure is reported by the attempt that comes upon it.
+    /// Waits for the disk.
     pub fn run(self) -> Loaded {
         let Self { store, slot, reads, mut loaded } = self;
         for read in reads {
-            let found = read.run(&*store, slot);
-            loaded.insert(read, found);
+            match read_twice(|| read.run(&*store, slot)) {
+                Ok(found) => loaded.insert(read, found),
+                Err(error) => loaded.failed.push((read, error)),
+            }
         }
         loaded
     }

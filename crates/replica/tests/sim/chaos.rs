@@ -167,6 +167,7 @@ fn run(seed: u64) -> World {
         world.run(11_000);
         world.settle();
     }
+    world.compare_states();
     world
 }
 

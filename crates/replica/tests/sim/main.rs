@@ -6,6 +6,7 @@ mod checker;
 mod cold;
 mod copies;
 mod damage;
+mod errors;
 mod failover;
 mod health;
 mod identity;

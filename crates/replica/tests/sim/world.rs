@@ -313,6 +313,22 @@ impl World {
         self.run_until(30_000, Self::is_whole);
     }
 
+    /// Lets the cluster come to rest, and checks that a shard's replicas hold the same keys and records.
+    #[track_caller]
+    pub fn compare_states(&mut self) {
+        let load = std::mem::take(&mut self.load);
+        self.settle();
+        self.load = load;
+        for shard in 0..self.config.shards {
+            let hosts = self.nodes.values_mut().flat_map(|node| &mut node.host);
+            let states: Vec<_> = hosts
+                .filter_map(|host| host.export(shard))
+                .map(|export| export.increment(Vec::new()).expect("a readable replica"))
+                .collect();
+            assert!(states.len() > 1 && states.iter().all(|it| *it == states[0]), "states differ");
+        }
+    }
+
     fn step(&mut self) {
         self.now_ms += 1;
         let running = self.running();
