@@ -117,15 +117,17 @@ class Account:
         return device
 
     def replace_shares(self) -> None:
-        """It is repeated only if it ends before it has printed the new shares."""
+        """The printed shares are in force once it exits 0, and it is repeated until then."""
         began = now()
 
         def attempt() -> bool:
             ran = self.live[0].run("shares", "replace", stdin=self._quorum())
-            self.note_confirmed("shares replace", began, ran)
-            printed = [line["shares"] for line in ran.lines if "shares" in line]
-            self.shares = printed[0] if printed else self.shares
-            return bool(printed)
+            if ran.code != 0:
+                return False
+            name, backed_up = f"shares replace ({self.name})", "backup has stopped" not in ran.stderr
+            self.setting.record.add(Confirmed(ran.t, began, name, backed_up))
+            self.shares = ran.lines[0]["shares"]
+            return True
 
         self.persist("shares replace", attempt)
 

@@ -27,7 +27,7 @@ impl App {
             invitation,
         };
         let made = ask!(self.device, Ask::SignUp(request), Reply::SignedUp(made) => made).await?;
-        self.show_shares(made.shares, None, &shares, kit, out).await
+        self.show_shares(made.shares, &shares, kit, out).await
     }
 
     pub(crate) async fn link(&self, link: Link, out: &Out) -> Result<Outcome, Error> {

@@ -22,9 +22,9 @@ pub enum Line {
         name: String,
         shares: Vec<String>,
         need: u8,
-        /// For the removal of the old shares.
-        #[serde(flatten)]
-        status: Option<Progress>,
+        /// Whether they are yet to take the place of older ones.
+        #[serde(skip)]
+        replace: bool,
     },
     /// New shares that the user has not yet said are saved.
     Unconfirmed {

@@ -1,12 +1,15 @@
 //! Recovery shares: using them, replacing them, and keeping new ones until the user has them.
 
 use std::fmt::Write as _;
+use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 
 use lanternpost_client::{ChangeStatus, Command as Ask, Error, Quorum, Reply, SharesInfo, Warning};
 use lanternpost_crypto::{MAX_SHARES, RecoverySecret};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
@@ -19,6 +22,11 @@ use crate::{
 };
 
 const PREPARED: &[u8] = b"vault/prepared1";
+/// The salt of a replacement on the command line, until that is confirmed.
+const REPLACING: &[u8] = b"vault/replacing1";
+
+const OLD_SHARES_GOING: &str =
+    "The old shares no longer work, but that is not yet confirmed; `sync` finishes it.";
 
 /// New shares that the user is still putting away.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -49,8 +57,15 @@ impl KitFile {
     fn write(mut self, kit: &str) -> Result<(), Error> {
         let written = self.0.write_all(kit.as_bytes()).and_then(|()| self.0.as_file().sync_all());
         written.map_err(disk_error(&self.1))?;
-        self.0.persist_noclobber(&self.1).map(drop).map_err(disk_error(&self.1))
+        self.0.persist_noclobber(&self.1).map_err(disk_error(&self.1))?;
+        sync_folder_of(&self.1)
     }
+}
+
+/// A new file's name outlasts a power cut only once its folder is synced.
+fn sync_folder_of(file: &Path) -> Result<(), Error> {
+    let folder = file.parent().filter(|it| *it != Path::new("")).unwrap_or(Path::new("."));
+    File::open(folder).and_then(|folder| folder.sync_all()).map_err(disk_error(folder))
 }
 
 impl App {
@@ -76,15 +91,7 @@ impl App {
     ) -> Result<Outcome, Error> {
         match command {
             SharesCommand::Use { shares } => self.take_over(shares, String::new(), out).await,
-            SharesCommand::Replace { new, shares } => {
-                let kit = KitFile::reserve(new.kit.as_deref())?;
-                let quorum = self.next_quorum(new.recovery, &shares).await?;
-                let request = Ask::ReplaceShares { shares: vec![shares], quorum };
-                let shares = ask!(self.device, request, Reply::Shares(shares) => shares).await?;
-                let (status, _, outcome) = progress(self.confirm_old_shares_gone().await);
-                self.show_shares(shares, Some(status), &new, kit, out).await?;
-                self.tell_of_dead_shares(out).await.map(|_| outcome)
-            }
+            SharesCommand::Replace { new, shares } => self.replace(shares, &new, out).await,
             SharesCommand::Entrust { name, share } => self.entrust(&name, share, out).await,
             SharesCommand::Entrusted => self.list_entrusted(out).await,
             SharesCommand::Held => self.list_held(out).await,
@@ -106,16 +113,17 @@ impl App {
     pub(crate) async fn show_shares(
         &self,
         shares: Vec<String>,
-        status: Option<crate::Progress>,
         new: &NewShares,
         file: Option<KitFile>,
         out: &Out,
     ) -> Result<Outcome, Error> {
-        let (me, need) = (self.me().await?.clone(), need(&shares)?);
-        let written = file.map(|file| file.write(&kit(&me.name, &shares, need)));
-        let (account, device, name) = (me.account, me.device, me.name);
-        let line = Line::Shares { account, device, name, shares: shares.clone(), need, status };
-        out.deliver(vec![(line, None)]).await?;
+        let kit = kit(&self.me().await?.name, &shares, need(&shares)?);
+        file.map_or(Ok(()), |file| file.write(&kit)).map_err(|cause| {
+            invalid(format!(
+                "the account was made, but not its kit; repeat the sign-up to get the shares ({cause})"
+            ))
+        })?;
+        self.print_shares(&shares, false, out).await?;
         // The warning that these very shares were still to be shown is now out of date.
         let warning = self.device.pulse().borrow().warning.clone();
         if let Some((id, _)) = warning.filter(|(_, it)| *it == Warning::SharesNotShown.to_string())
@@ -125,10 +133,58 @@ impl App {
         if new.printed {
             self.device.call(Ask::SharesShown(shares)).await?;
         }
-        if let Some(Err(error)) = written {
-            out.emit(Event::Warning { message: format!("no kit was written: {error}") }).await?;
-        }
         Ok(Outcome::Done)
+    }
+
+    async fn print_shares(&self, shares: &[String], replace: bool, out: &Out) -> Result<(), Error> {
+        let (me, need, shares) = (self.me().await?.clone(), need(shares)?, shares.to_vec());
+        let (account, device, name) = (me.account, me.device, me.name);
+        let line = Line::Shares { account, device, name, shares, need, replace };
+        out.deliver(vec![(line, None)]).await
+    }
+
+    /// The `old` shares work until the user has the new ones. Those follow from the old ones and a
+    /// stored salt, so a repeat gives the same set, and yet the device never stores it.
+    async fn replace(&self, old: String, new: &NewShares, out: &Out) -> Result<Outcome, Error> {
+        let old_secret = RecoverySecret::from_shares(&old).map_err(invalid)?;
+        let checked = match self.device.call(Ask::CheckShare(old.clone())).await {
+            Ok(_) => Ok(()),
+            Err(replaced @ Error::Refused(_)) => Err(replaced),
+            Err(error) => return Err(error),
+        };
+        let Quorum { need, of } = self.next_quorum(new.recovery, &old).await?;
+        let draw = |salt: &mut Option<[u8; 32]>| Ok(*salt.get_or_insert_with(rand::random));
+        let salt = Row::update(&self.device, REPLACING, draw).await?;
+        let seed = old_secret.seed().derive("lanternpost 1 next shares", &[&salt]);
+        let mut rng = StdRng::from_seed(*seed.as_bytes());
+        let secret = RecoverySecret::generate(&mut rng);
+        let shares = secret.split(need, of, &mut rng).map_err(invalid)?;
+        // An earlier attempt may have put these in force.
+        if let Err(replaced) = checked {
+            let in_force = self.device.call(Ask::CheckShare(shares.join("\n"))).await;
+            in_force.map_err(|it| if matches!(it, Error::Refused(_)) { replaced } else { it })?;
+        }
+        if let Some(path) = &new.kit {
+            let kit = kit(&self.me().await?.name, &shares, need);
+            let is_as_long = fs::metadata(path).is_ok_and(|it| it.len() == kit.len() as u64);
+            match is_as_long && fs::read_to_string(path).is_ok_and(|held| held == kit) {
+                true => sync_folder_of(path)?,
+                false => KitFile::reserve(Some(path))?.map_or(Ok(()), |file| file.write(&kit))?,
+            }
+        }
+        self.print_shares(&shares, true, out).await?;
+        let install = Ask::InstallShares { old: vec![old], new: shares };
+        if let Err(error) = self.device.call(install).await {
+            let message = "the new shares may not work yet; keep both sets, and repeat the command";
+            out.emit(Event::Warning { message: message.into() }).await.ok();
+            return Err(error);
+        }
+        let outcome = self.see_old_shares_out(out).await?;
+        if outcome == Outcome::Done {
+            let (row, _) = Row::read::<Option<[u8; 32]>>(&self.device, REPLACING).await?;
+            row.delete(&self.device).await?;
+        }
+        Ok(outcome)
     }
 
     /// The quorum that was asked for, or else that of the `old` shares.
@@ -137,7 +193,6 @@ impl App {
         if let Some(asked) = asked {
             return Ok(asked);
         }
-        self.device.call(Ask::CheckShare(old.to_owned())).await.ok();
         let noted = self.shares_info().await?.quorum.filter(|noted| noted.need == need);
         // Shares from before version 0.3 don't say how many were made.
         Ok(noted.unwrap_or(Quorum { need, of: (2 * need).saturating_sub(1).min(MAX_SHARES) }))
@@ -162,6 +217,10 @@ impl App {
     }
 
     async fn list_unconfirmed(&self, out: &Out) -> Result<Outcome, Error> {
+        let status = ask!(self.device, Ask::LocalStatus, Reply::Status(it) => it).await;
+        if status.is_ok_and(|status| status.removed) {
+            return Ok(Outcome::Done);
+        }
         let (_, prepared) = Row::read::<Prepared>(&self.device, PREPARED).await?;
         let doubtful = prepared.may_be_in_force.then_some(ShareState::Unknown);
         let sets = [
@@ -198,21 +257,22 @@ impl App {
         if prepared.shares == new {
             row.delete(&self.device).await?;
         }
-        match self.confirm_old_shares_gone().await {
-            ChangeStatus::Confirmed => {}
-            ChangeStatus::ConfirmedWithoutBackup => {
-                let message = progress(ChangeStatus::ConfirmedWithoutBackup).0.to_string();
-                out.emit(Event::Warning { message }).await?;
-            }
-            _ => out.emit(Event::Warning { message: crate::text::OLD_SHARES_GOING.into() }).await?,
-        }
-        self.tell_of_dead_shares(out).await
+        self.see_old_shares_out(out).await.map(|_| Outcome::Done)
     }
 
-    /// It can't fail, since the new shares are in force whatever comes of it.
-    async fn confirm_old_shares_gone(&self) -> ChangeStatus {
+    /// Waits for the old shares' removal to be confirmed. The new ones are in force in any case.
+    async fn see_old_shares_out(&self, out: &Out) -> Result<Outcome, Error> {
         let status = ask!(self.device, Ask::ConfirmRemovals, Reply::Change(status) => status);
-        status.await.unwrap_or(ChangeStatus::Removing)
+        let status = status.await.unwrap_or(ChangeStatus::Removing);
+        let (said, _, outcome) = progress(status);
+        match status {
+            ChangeStatus::Confirmed => {}
+            ChangeStatus::ConfirmedWithoutBackup => {
+                out.emit(Event::Warning { message: said.to_string() }).await?;
+            }
+            _ => out.emit(Event::Warning { message: OLD_SHARES_GOING.into() }).await?,
+        }
+        self.tell_of_dead_shares(out).await.map(|_| outcome)
     }
 
     async fn abandon(&self) -> Result<Outcome, Error> {

@@ -11,9 +11,6 @@ use crate::{
     Shown, Standing, Status, UnsentStatus,
 };
 
-pub(crate) const OLD_SHARES_GOING: &str =
-    "The old shares no longer work, but that is not yet confirmed; `sync` finishes it.";
-
 /// Text from anyone, made harmless for a terminal. It stays on one line.
 pub struct Safe<'a>(pub &'a str);
 
@@ -64,16 +61,12 @@ impl Display for Time {
 impl Display for Line {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Shares { name, shares, need, device, status, .. } => {
-                match status {
-                    None | Some(Progress::Confirmed) => {}
-                    Some(status @ Progress::ConfirmedWithoutBackup { .. }) => {
-                        writeln!(f, "{status}")?
-                    }
-                    Some(_) => writeln!(f, "{OLD_SHARES_GOING}")?,
-                }
+            Self::Shares { name, shares, need, device, replace, .. } => {
                 writeln!(f, "You are @{}, on device {device:.8}.\n", Safe(name))?;
                 writeln!(f, "Your recovery shares follow. They are shown only once.")?;
+                if *replace {
+                    writeln!(f, "Keep the old ones until this command has ended with no error.")?;
+                }
                 writeln!(
                     f,
                     "Whoever has {need} of them has full control, so keep each in its own place."

@@ -1,7 +1,10 @@
 //! Results go to standard output, and everything else to standard error.
 
 use std::fmt::Display;
+use std::fs::{self, File};
 use std::io::{self, BufWriter, IsTerminal, Write};
+use std::os::fd::AsFd;
+use std::path::Path;
 
 use lanternpost_app::text::Safe;
 use lanternpost_app::{Event, Line, Lines};
@@ -21,6 +24,7 @@ pub(crate) fn print(mut lines: Lines, json: bool, is_stopped: impl Fn() -> bool)
         if std::mem::take(&mut progress_shown) {
             write!(io::stderr(), "{CLEAR_LINE}")?;
         }
+        let has_shares = matches!(line, Some(Line::Shares { .. }));
         match line {
             None => return stdout.flush(),
             Some(Line::Event(progress @ Event::Progress { .. })) => {
@@ -38,7 +42,23 @@ pub(crate) fn print(mut lines: Lines, json: bool, is_stopped: impl Fn() -> bool)
         if lines.must_flush() {
             stdout.flush()?;
         }
+        if has_shares {
+            sync_stdout()?;
+        }
     }
+}
+
+/// If standard output is a file, makes it outlast a power cut. It may hold the only recovery shares.
+fn sync_stdout() -> io::Result<()> {
+    let file = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    if !file.metadata()?.is_file() {
+        return Ok(());
+    }
+    file.sync_all()?;
+    // The shell has just made its name. Not every system says where, or lets that folder be read.
+    let path = fs::read_link("/proc/self/fd/1").ok();
+    let folder = path.as_deref().and_then(Path::parent).and_then(|it| File::open(it).ok());
+    folder.map_or(Ok(()), |folder| folder.sync_all())
 }
 
 /// Waits until standard output takes more, so that no message is marked as shown and then held here.

@@ -93,6 +93,11 @@ pub enum Error {
     /// The client was closed before the command ended.
     #[error("the device was closed before the command ended")]
     Closed,
+    /// A sign-up under this name may have made an account, whose shares are only on this device.
+    #[error(
+        "the sign-up of {0} is unfinished, and only this home has its recovery shares; repeat that sign-up, or use another home"
+    )]
+    SignUpUnfinished(String),
 }
 
 impl Error {

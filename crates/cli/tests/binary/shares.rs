@@ -1,5 +1,7 @@
 //! Replacing shares, and who keeps which.
 
+use std::fs::{self, File};
+
 use anyhow::Result;
 use lanternpost::stage::{Home, Ran};
 
@@ -53,4 +55,28 @@ fn a_friend_gets_one_share_of_a_set_and_both_hear_when_it_is_replaced() -> Resul
     entrust(&alice, &shares_of(replaced)?[2])?.done()?;
     assert_eq!(states()?, "3 in_force in_force");
     Ok(())
+}
+
+#[test]
+fn old_shares_work_until_the_new_ones_are_printed_and_in_the_kit() -> Result<()> {
+    let World { stage, alice, shares, .. } = world()?;
+    let (old, replace) = (stage.home("old.txt").dir, ["shares", "replace"]);
+    fs::write(&old, shares.join("\n"))?;
+    let (mut unheard, full) = (alice.command(), File::options().write(true).open("/dev/full")?);
+    assert!(!unheard.args(replace).stdin(File::open(old)?).stdout(full).output()?.status.success());
+    // A path that ends in a slash fails as late as a full disk does.
+    let kit = format!("{}/", stage.home("kit").dir.display());
+    let ran = alice.run_with(&[&replace[..], &["--kit", &kit]].concat(), &shares.join("\n"))?;
+    assert!(ran.code == 1 && ran.lines.is_empty(), "{ran:?}");
+    stage.join("heir", &["recover"], &shares.join("\n"))?.1.done().map(drop)
+}
+
+#[test]
+fn a_sign_up_whose_kit_was_not_written_fails_and_keeps_the_shares() -> Result<()> {
+    let World { stage, .. } = world()?;
+    let kit = stage.home("kit").dir.display().to_string();
+    let sign_up = |kit: &str| stage.join("carol", &["signup", "carol", "--kit", kit], "");
+    assert_eq!(sign_up(&format!("{kit}/"))?.1.code, 1);
+    sign_up(&kit)?.1.done()?;
+    stage.join("heir", &["recover"], &fs::read_to_string(kit)?)?.1.done().map(drop)
 }

@@ -6,61 +6,168 @@ use lanternpost_wire::{self as wire, Answer, Denial, Facts, Request};
 
 use super::code::{LinkCode, Note, Offer, checked_label};
 use super::declined;
-use super::flow::{Env, Flow, call, done, sleep, synced, try_call, unexpected};
+use super::flow::{Env, Flow, call, done, sleep, synced, try_call, unexpected, when};
 use super::profile::Stage;
 use super::submit::whole_key;
 use crate::contacts::canonical_name;
-use crate::storage::Table;
-use crate::{Error, Linking, Quorum, Reply, SignUp, SignedUp};
+use crate::storage::{Key, Table};
+use crate::{CommandId, Error, Linking, Quorum, Reply, SignUp, SignedUp};
 
 /// How often a waiting device looks whether the cluster still has its offer.
 const OFFER_CHECK_MS: u64 = 1_000;
 
+/// Goes on with command `id` once no other is sending this home's first fact.
+pub(super) fn in_turn(
+    id: CommandId,
+    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
+) -> Flow {
+    let is_free = |env: &Env<'_>| {
+        let profile = &env.own.profile;
+        !matches!(profile.stage, Stage::SigningUp(_))
+            || profile.enrolling.is_none_or(|other| !env.cx.open_commands.contains(&other))
+    };
+    when(is_free, move |env| {
+        env.own.profile.enrolling = Some(id);
+        then(env)
+    })
+}
+
 /// The shares stay in the vault from before the account can exist until they have been handed
 /// out, so an interrupted sign-up that is repeated ends with the same account and its shares.
 pub(super) fn sign_up(env: &mut Env<'_>, request: SignUp) -> Flow {
-    let name = canonical_name(&request.name)?;
-    let quorum = request.recovery;
+    let (name, quorum) = (canonical_name(&request.name)?, request.recovery);
     let full = match &env.own.profile.stage {
         Stage::Member { name: own, .. } if *own == name => {
             return synced(move |env| hand_out_shares(env, quorum));
         }
         Stage::Member { .. } => return Err(Error::HasAccount),
         Stage::SigningUp(full) if full.fact.name() == Some(&name) => (**full).clone(),
-        _ => first_fact(env, &name, &request)?,
-    };
-    let sign_up = wire::SignUp {
-        fact: full.fact.clone(),
-        secrets: full.secrets.clone(),
-        invitation: request.invitation,
-    };
-    try_call(Request::SignUp(Box::new(sign_up)), move |env, answer| {
-        if !matches!(&env.own.profile.stage, Stage::SigningUp(pending) if **pending == full) {
-            return Err(Error::HasAccount);
+        Stage::SigningUp(_) => return after_sign_up(env, |env| sign_up(env, request)),
+        _ => {
+            let (full, shares) = draw_first_fact(env, &name, &request)?;
+            // With the cluster out of reach, the home stays free for another name or cluster.
+            return when(
+                |env| env.cx.session.link().is_some(),
+                move |env| {
+                    if matches!(env.own.profile.stage, Stage::Fresh | Stage::Joining { .. }) {
+                        env.cx.db.put(Table::Unshown.key(), &shares);
+                        env.own.profile.set_stage(env.cx, Stage::SigningUp(Box::new(full)));
+                    }
+                    sign_up(env, request)
+                },
+            );
         }
-        match answer {
-            Ok(Answer::Receipt(receipt)) => env.cx.keep_receipt(full.fact.id(), receipt),
-            Ok(_) => return Err(unexpected()),
-            Err(Denial::NameTaken) => return Err(Error::NameTaken(name)),
-            Err(denial) => return Err(env.denied(denial)),
-        }
-        let (account, keyring) = (full.fact.account(), env.own.keyring(full.fact.account()));
-        env.cx.db.put(whole_key(full.fact.id()), &full);
-        let own_secrets = (full.fact.id(), full.secrets.for_holder(keyring.id()));
-        env.cx.take_facts(
-            account,
-            Facts { facts: vec![full.fact], next: 1, current: true, ..Facts::default() },
-            None,
-        );
-        let journal = env.cx.contacts.journal(&account).ok_or(Error::NotCurrent)?;
-        keyring.learn(&mut env.cx.db, journal, [own_secrets]);
-        env.own.join(env.cx, account, Some(Vec::new()));
-        env.own.sign_out(env.cx);
-        hand_out_shares(env, quorum)
+    };
+    request.invitation.iter().for_each(|typed| env.cx.db.put(invitation_key(), typed));
+    *env.at_deadline = Err(Error::Unconfirmed);
+    send_first_fact(env, full, move |env, created| match created {
+        Ok(()) => hand_out_shares(env, quorum),
+        Err(Denial::NameTaken) => Err(Error::NameTaken(name)),
+        Err(denial) => Err(env.denied(denial)),
     })
 }
 
-fn first_fact(env: &mut Env<'_>, name: &str, request: &SignUp) -> Result<FullFact, Error> {
+/// Settles any unfinished sign-up, and goes on only if that has made no account.
+pub(super) fn after_sign_up(
+    env: &mut Env<'_>,
+    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
+) -> Flow {
+    let Stage::SigningUp(full) = &env.own.profile.stage else { return then(env) };
+    let full = (**full).clone();
+    let name = full.fact.name().unwrap_or_default().to_owned();
+    *env.at_deadline = Err(Error::Unconfirmed);
+    send_first_fact(env, full, move |env, created| {
+        if created.is_ok() {
+            return Err(Error::refused(format!(
+                "an earlier sign-up in this home has made the account {name}; repeat that sign-up to see its recovery shares"
+            )));
+        }
+        env.own.profile.check_not_signing_up()?;
+        *env.at_deadline = Err(Error::Unreachable);
+        then(env)
+    })
+}
+
+/// Where the invitation of an unfinished sign-up is kept.
+fn invitation_key() -> Key {
+    Table::Unshown.key().bytes(b"invitation")
+}
+
+/// Joins the account if the cluster takes `full`. A denial gives the sign-up and its shares up,
+/// unless an earlier attempt may have made the account.
+fn send_first_fact(
+    env: &Env<'_>,
+    full: FullFact,
+    then: impl FnOnce(&mut Env<'_>, Result<(), Denial>) -> Flow + Send + 'static,
+) -> Flow {
+    let (FullFact { fact, secrets }, invitation) = (full.clone(), env.cx.db.get(&invitation_key()));
+    let sign_up = wire::SignUp { fact, secrets, invitation };
+    try_call(Request::SignUp(Box::new(sign_up)), move |env, answer| {
+        check_pending(env, &full)?;
+        match answer {
+            Ok(Answer::Receipt(receipt)) => {
+                env.cx.keep_receipt(full.fact.id(), receipt);
+                enter(env, full)?;
+                then(env, Ok(()))
+            }
+            Ok(_) => Err(unexpected()),
+            Err(denial @ Denial::NameTaken) => {
+                give_up(env);
+                then(env, Err(denial))
+            }
+            Err(denial) => {
+                let name = full.fact.name().unwrap_or_default().to_owned();
+                try_call(Request::FindName(name), move |env, owner| {
+                    check_pending(env, &full)?;
+                    match owner {
+                        Ok(Answer::Account(owner)) if owner != full.fact.account() => give_up(env),
+                        Err(Denial::NoSuchAccount) => give_up(env),
+                        _ => {}
+                    }
+                    then(env, Err(denial))
+                })
+            }
+        }
+    })
+}
+
+fn check_pending(env: &Env<'_>, full: &FullFact) -> Result<(), Error> {
+    match &env.own.profile.stage {
+        Stage::SigningUp(pending) if **pending == *full => Ok(()),
+        _ => Err(Error::HasAccount),
+    }
+}
+
+fn give_up(env: &mut Env<'_>) {
+    env.cx.db.delete(Table::Unshown.key());
+    env.cx.db.delete(invitation_key());
+    env.own.profile.set_stage(env.cx, Stage::Fresh);
+}
+
+/// Becomes the first member of the account that `full` has made.
+fn enter(env: &mut Env<'_>, full: FullFact) -> Result<(), Error> {
+    let (account, keyring) = (full.fact.account(), env.own.keyring(full.fact.account()));
+    env.cx.db.delete(invitation_key());
+    env.cx.db.put(whole_key(full.fact.id()), &full);
+    let own_secrets = (full.fact.id(), full.secrets.for_holder(keyring.id()));
+    env.cx.take_facts(
+        account,
+        Facts { facts: vec![full.fact], next: 1, current: true, ..Facts::default() },
+        None,
+    );
+    let journal = env.cx.contacts.journal(&account).ok_or(Error::NotCurrent)?;
+    keyring.learn(&mut env.cx.db, journal, [own_secrets]);
+    env.own.join(env.cx, account, Some(Vec::new()));
+    env.own.sign_out(env.cx);
+    Ok(())
+}
+
+/// A new first fact, and its shares.
+fn draw_first_fact(
+    env: &mut Env<'_>,
+    name: &str,
+    request: &SignUp,
+) -> Result<(FullFact, Vec<String>), Error> {
     let note = Note { label: checked_label(&request.label)?, heads: None };
     let rng = &mut env.cx.rng;
     let secret = RecoverySecret::generate(rng);
@@ -68,13 +175,11 @@ fn first_fact(env: &mut Env<'_>, name: &str, request: &SignUp) -> Result<FullFac
     let shares =
         secret.split(request.recovery.need, request.recovery.of, rng).map_err(Error::invalid)?;
     let (device, recovery) = (&env.own.profile.keys, HolderKeys::recovery(&secret));
-    let full = create_account(name, Policy::default(), device, &recovery, &note, rng)?;
-    env.cx.db.put(Table::Unshown.key(), &shares);
-    env.own.profile.set_stage(env.cx, Stage::SigningUp(Box::new(full.clone())));
-    Ok(full)
+    Ok((create_account(name, Policy::default(), device, &recovery, &note, rng)?, shares))
 }
 
 fn hand_out_shares(env: &mut Env<'_>, quorum: Quorum) -> Flow {
+    super::shares::check_not_out(env)?;
     let mut shares: Vec<String> = env.cx.db.get(&Table::Unshown.key()).ok_or(Error::HasAccount)?;
     if Some(super::recover::recovery_keys(&shares)?.id()) != env.journal()?.recovery_key() {
         return Err(Error::HasAccount);
@@ -98,6 +203,10 @@ pub(super) fn link(env: &mut Env<'_>, name: &str, label: &str) -> Flow {
     if env.cx.member().is_some() {
         return Err(Error::HasAccount);
     }
+    after_sign_up(env, |_| offer(name, label))
+}
+
+fn offer(name: String, label: String) -> Flow {
     try_call(Request::FindName(name.clone()), move |env, answer| {
         let account = match answer {
             Ok(Answer::Account(account)) => account,
@@ -105,6 +214,7 @@ pub(super) fn link(env: &mut Env<'_>, name: &str, label: &str) -> Flow {
             Err(Denial::NoSuchAccount) => return Err(Error::NoSuchName(name)),
             Err(denial) => return Err(env.denied(denial)),
         };
+        env.own.profile.check_not_signing_up()?;
         let code = match env.own.profile.stage {
             Stage::Member { .. } => return Err(Error::HasAccount),
             Stage::Joining { account: same, code: Some(code) } if same == account => code,

@@ -73,7 +73,8 @@ pub(crate) struct Account {
 impl Account {
     pub(crate) fn open(cx: &mut Ctx) -> Result<Self, Error> {
         let (own, flows, parked) = (Own::open(cx)?, BTreeMap::new(), Vec::new());
-        if cx.member().is_some() && cx.db.get::<Vec<String>>(&Table::Unshown.key()).is_some() {
+        let is_member = cx.member().is_some() && !cx.standing.out;
+        if is_member && cx.db.get::<Vec<String>>(&Table::Unshown.key()).is_some() {
             cx.emit(Event::Warning(Warning::SharesNotShown));
         }
         Ok(Self {
@@ -137,13 +138,17 @@ impl Account {
             command if enrols || cx.member().is_some() => {
                 let recovers = matches!(command, Command::Recover { .. });
                 let purpose = if recovers { Purpose::Recovery(id) } else { Purpose::Command(id) };
-                self.start(cx, purpose, deadline_ms, move |env| begin(env, command));
+                self.start(cx, purpose, deadline_ms, move |env| match enrols {
+                    true => enrol::in_turn(id, |env| begin(env, command)),
+                    false => begin(env, command),
+                });
             }
             command if joining && !matches!(command, Command::LocalStatus) => {
                 self.parked.push(Parked { id, deadline_ms, round: self.own.want_round(), command });
                 self.own.hurry();
             }
-            _ => cx.reply(id, Err(Error::NoAccount)),
+            Command::LocalStatus => cx.reply(id, Err(Error::NoAccount)),
+            _ => cx.reply(id, self.own.profile.check_not_signing_up().and(Err(Error::NoAccount))),
         }
     }
 

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::code::LinkCode;
 use crate::storage::Table;
-use crate::{Ctx, Error};
+use crate::{CommandId, Ctx, Error};
 
 /// The version of everything that a device stores.
 const FORMAT: u8 = 1;
@@ -22,6 +22,9 @@ pub(super) struct Profile {
     /// The nodes of each zone, as of the last list from the cluster.
     #[serde(deserialize_with = "or_default")]
     zones: Vec<Vec<NodeId>>,
+    /// The last command that took its turn to sign up, link or recover.
+    #[serde(skip)]
+    pub(super) enrolling: Option<CommandId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -54,6 +57,7 @@ impl Profile {
             nodes_version: 0,
             stage: Stage::Fresh,
             zones: Vec::new(),
+            enrolling: None,
         });
         cx.session.set_zones(profile.zones.clone());
         Ok(profile)
@@ -73,6 +77,16 @@ impl Profile {
         match self.stage {
             Stage::Joining { account, .. } | Stage::Member { account, .. } => Some(account),
             Stage::Fresh | Stage::SigningUp(_) => None,
+        }
+    }
+
+    /// Fails while a sign-up may have made an account, which nothing else may then overwrite.
+    pub(super) fn check_not_signing_up(&self) -> Result<(), Error> {
+        match &self.stage {
+            Stage::SigningUp(full) => {
+                Err(Error::SignUpUnfinished(full.fact.name().unwrap_or_default().to_owned()))
+            }
+            _ => Ok(()),
         }
     }
 
@@ -105,7 +119,10 @@ impl Profile {
                 cluster.nodes.extend(unlisted.cloned().collect::<Vec<_>>());
             }
             Some(_) if matches!(self.stage, Stage::Member { .. }) => return Err(Error::HasAccount),
-            _ => cx.session.hang_up(),
+            _ => {
+                self.check_not_signing_up()?;
+                cx.session.hang_up();
+            }
         }
         cx.session.set_nodes(cluster.nodes.clone());
         (self.cluster, self.nodes_version) = (Some(cluster), 0);

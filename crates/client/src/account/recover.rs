@@ -8,6 +8,7 @@ use lanternpost_wire::{Answer, Denial, Request};
 
 use super::acting::{Acting, View};
 use super::code::{Note, checked_label};
+use super::enrol::after_sign_up;
 use super::flow::{Env, Flow, done, synced, try_call, unexpected, when};
 use super::give_back::resubmit;
 use super::pending;
@@ -28,6 +29,10 @@ pub(super) fn recover(env: &mut Env<'_>, shares: &[String], label: &str) -> Flow
     if env.cx.standing.out {
         return Err(env.denied(Denial::Removed));
     }
+    after_sign_up(env, |_| find_account(keys, label))
+}
+
+fn find_account(keys: HolderKeys, label: String) -> Flow {
     try_call(Request::FindRecovery(keys.id().key()), move |env, answer| {
         let account = match answer {
             Ok(Answer::Account(account)) => account,
@@ -39,6 +44,7 @@ pub(super) fn recover(env: &mut Env<'_>, shares: &[String], label: &str) -> Flow
             }
             Err(denial) => return Err(env.denied(denial)),
         };
+        env.own.profile.check_not_signing_up()?;
         let keyring = Keyring::new(account, keys);
         match env.cx.member() {
             Some(me) if me.account != account => return Err(Error::HasAccount),

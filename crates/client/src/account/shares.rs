@@ -2,6 +2,7 @@
 
 use lanternpost_crypto::RecoverySecret;
 use lanternpost_identity::{Change, HolderKeys, Keyring};
+use lanternpost_wire::Denial;
 
 use super::code::{Details, Note};
 use super::flow::{Env, Flow, done, synced, when};
@@ -15,6 +16,7 @@ use crate::{Error, Quorum, Reply, SharesInfo};
 pub(super) fn replace(shares: &[String], quorum: Quorum) -> Flow {
     let old = recovery_keys(shares)?;
     synced(move |env| {
+        check_not_out(env)?;
         let secret = match unshown(env) {
             Some(shares) => secret_of(&shares)?,
             None => RecoverySecret::generate(&mut env.cx.rng),
@@ -86,7 +88,8 @@ pub(super) fn describe(env: &Env<'_>) -> Flow {
     let in_force = env.journal()?.recovery_key();
     let is_in_force =
         |shares: &Vec<_>| recovery_keys(shares).is_ok_and(|it| Some(it.id()) == in_force);
-    let unshown = unshown(env).filter(is_in_force).unwrap_or_default();
+    let unshown = unshown(env).filter(|it| !env.cx.standing.out && is_in_force(it));
+    let unshown = unshown.unwrap_or_default();
     done(Reply::SharesInfo(SharesInfo { quorum: noted(env)?.quorum, unshown }))
 }
 
@@ -100,8 +103,20 @@ pub(super) fn forget(env: &mut Env<'_>, shown: &[String]) -> Flow {
     done(Reply::Done)
 }
 
+/// A device that is out hands out no shares, since it may be a thief's.
+pub(super) fn check_not_out(env: &Env<'_>) -> Result<(), Error> {
+    if env.cx.standing.out { Err(env.denied(Denial::Removed)) } else { Ok(()) }
+}
+
 /// One share can't give the recovery key, so it is compared with the digest noted beside that key.
 pub(super) fn check(share: &str) -> Flow {
+    if let Ok(keys) = recovery_keys(&[share.to_owned()]) {
+        return synced(|env| {
+            check_not_out(env)?;
+            check_holder(env, &Keyring::new(env.cx.me().account, keys))?;
+            done(Reply::ShareChecked(true))
+        });
+    }
     let set = RecoverySecret::header_of(share).map_err(Error::invalid)?.set;
     synced(move |env| match noted(env)?.set {
         Some(in_force) if in_force != set => Err(Error::refused(

@@ -1,7 +1,9 @@
 //! Signing up and linking.
 
-use lanternpost_client::{ChangeInfo, ChangeStatus, Command, Error, Event, Reply, SignUp, Signer};
-use lanternpost_sim::{Frame, Verdict, World};
+use lanternpost_client::{
+    ChangeInfo, ChangeStatus, Command, Error, Event, Reply, SignUp, SignedUp, Signer,
+};
+use lanternpost_sim::{Frame, Setup, Verdict, Who, World};
 use lanternpost_wire::{Answer, FromNode, Request};
 
 use crate::{ada_with, assert_agree, at_every_step, change_status, id};
@@ -43,6 +45,97 @@ fn a_sign_up_that_dies_at_any_step_ends_with_working_shares() {
         assert_eq!(world.status(heir).account, new.account);
         finished
     });
+}
+
+/// A device whose sign-up as `ada` has made the account, and was never answered.
+fn unanswered_sign_up(world: &mut World, invitation: Option<String>) -> Who {
+    let who = world.add_device();
+    world.filter(|_, frame| match frame {
+        Frame::Down(_, Some(Request::SignUp(_))) => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    let request = Command::SignUp(SignUp { invitation, ..SignUp::new("ada", "laptop") });
+    assert_eq!(world.call(who, request).err(), Some(Error::Unconfirmed));
+    world.release();
+    world.restart(who);
+    who
+}
+
+fn assert_repeat_gives_shares(world: &mut World, who: Who) {
+    let Ok(Reply::SignedUp(new)) = world.call(who, sign_up("ada")) else { panic!("no shares") };
+    let heir = world.recover(&new.shares);
+    assert_eq!(world.status(heir).name, "ada");
+}
+
+#[test]
+fn nothing_that_follows_an_unanswered_sign_up_erases_its_shares() {
+    for (between, is_invited) in (0..4).flat_map(|at| [(at, false), (at, true)]) {
+        let mut world = World::with(8, Setup { invitations: is_invited, ..Setup::default() });
+        let (bob, invitation) = (world.add_device(), Some(world.invite()));
+        let request = Command::SignUp(SignUp { invitation, ..SignUp::new("bob", "") });
+        let Ok(Reply::SignedUp(SignedUp { shares, .. })) = world.call(bob, request) else {
+            panic!()
+        };
+        let invitation = is_invited.then(|| world.invite());
+        let ada = unanswered_sign_up(&mut world, invitation);
+        let link = Command::Link { name: "ada".into(), label: String::new() };
+        let recover = Command::Recover { shares, label: String::new() };
+        let command = [link, recover, sign_up("bob"), sign_up("cy")][between].clone();
+        let outcome = world.call(ada, command);
+        assert_repeat_gives_shares(&mut world, ada);
+        assert!(matches!(outcome, Err(Error::Refused(why)) if why.contains("earlier sign-up")));
+    }
+}
+
+#[test]
+fn an_unfinished_sign_up_is_named_and_outlasts_a_wrong_invitation() {
+    let mut world = World::with(9, Setup { invitations: true, ..Setup::default() });
+    let invitation = world.invite();
+    let ada = unanswered_sign_up(&mut world, Some(invitation.clone()));
+    let unfinished = Error::SignUpUnfinished("ada".into());
+    assert_eq!(world.call(ada, Command::Status).unwrap_err(), unfinished);
+    let with =
+        |typed| Command::SignUp(SignUp { invitation: Some(typed), ..SignUp::new("ada", "") });
+    assert!(matches!(world.call(ada, with("typo".into())), Err(Error::Refused(_))));
+    assert_eq!(world.call(ada, sign_up("cy")).unwrap_err(), unfinished);
+    assert!(matches!(world.call(ada, with(invitation)), Ok(Reply::SignedUp(_))));
+}
+
+#[test]
+fn two_sign_ups_at_once_make_one_account_and_give_its_shares() {
+    let mut world = World::new(10, 3);
+    let (who, other) = (world.add_device(), world.add_device());
+    let tickets = ["ada", "bob"].map(|name| world.start(who, sign_up(name)));
+    let [first, second] = tickets.map(|ticket| world.finish(ticket));
+    assert!(matches!(first, Ok(Reply::SignedUp(_))) && second.is_err(), "{first:?} {second:?}");
+    world.call(other, sign_up("bob")).expect("no account has that name");
+}
+
+#[test]
+fn a_sign_up_that_never_left_binds_the_home_to_nothing() {
+    let mut world = World::new(11, 3);
+    let who = world.add_device();
+    world.set_online(who, false);
+    assert_eq!(world.call(who, sign_up("aad")).unwrap_err(), Error::Unreachable);
+    world.set_online(who, true);
+    assert_repeat_gives_shares(&mut world, who);
+}
+
+#[test]
+fn a_removed_device_hands_out_no_shares() {
+    let mut world = World::new(12, 3);
+    let stolen = world.add_device();
+    world.config(stolen).hold_shares = true;
+    world.restart(stolen);
+    world.call(stolen, sign_up("ada")).unwrap();
+    let phone = world.link(&[stolen]);
+    let removal = crate::removal(&mut world, stolen);
+    world.crash(stolen);
+    world.change(&[phone], removal);
+    world.restart(stolen);
+    assert!(matches!(world.call(stolen, sign_up("ada")), Err(Error::Removed { .. })));
+    let Ok(Reply::SharesInfo(info)) = world.call(stolen, Command::Shares) else { panic!() };
+    assert!(info.unshown.is_empty());
 }
 
 #[test]
