@@ -126,6 +126,7 @@ impl Node {
         for conn in conns {
             let Some(user) = self.sessions.user(conn) else { continue };
             user.facts = change.facts;
+            user.is_overtaken |= user.signing_in;
             if change.out.contains(&user.key) {
                 self.put_out(conn);
             } else if let Some((_, by)) = change.bars.iter().find(|(it, _)| it.key() == user.key) {
@@ -158,7 +159,9 @@ impl Node {
     pub(crate) fn lose_track(&mut self) {
         for (&conn, session) in &mut self.sessions.by_conn {
             let Some(user) = &mut session.user else { continue };
-            if user.trust == Trust::Watched {
+            if user.trust == Trust::Asking {
+                user.has_missed = true;
+            } else {
                 user.trust = Trust::Lapsed;
             }
             self.resyncs.insert(conn);
@@ -170,7 +173,8 @@ impl Node {
             let Some(conn) = self.resyncs.pop_first() else { break };
             let Some(user) = self.sessions.user(conn) else { continue };
             let is_lapsed = user.trust == Trust::Lapsed;
-            if user.takes_pushes() && user.expects_pushes {
+            // A device counts on hearing of its account's changes from its sign-in on.
+            if user.is_holder() && !user.signing_in {
                 self.stats.resyncs += 1;
                 self.notify(conn, Notice::Resync);
             }

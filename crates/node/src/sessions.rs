@@ -45,11 +45,15 @@ pub(crate) struct User {
     /// The length of the account's journal, as last heard.
     pub facts: u64,
     pub trust: Trust,
+    /// Whether the account changed while the sign-in awaited its answer, which may be older.
+    pub is_overtaken: bool,
+    /// Whether the node lost track of changes while it was [asking](Trust::Asking) for the role.
+    pub has_missed: bool,
     /// Epochs at which the device is known to be a member, newest last.
     pub epochs: Vec<EpochId>,
     /// An append waits for the store to say whether the device is a member at its epoch.
     pub checking_epoch: bool,
-    /// Whether the device counts on pushes since some answer.
+    /// Whether the device counts on pushes of entries since some answer.
     pub expects_pushes: bool,
 }
 

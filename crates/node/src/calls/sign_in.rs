@@ -34,6 +34,8 @@ impl Node {
             voucher: 0,
             facts: 0,
             trust: Trust::Asking,
+            is_overtaken: false,
+            has_missed: false,
             epochs: Vec::new(),
             checking_epoch: false,
             expects_pushes: false,
@@ -66,6 +68,7 @@ impl Node {
         {
             Ok(welcome) => {
                 self.answer(caller, Ok(Answer::Welcome(welcome)));
+                self.tell_if_overtaken(conn);
                 self.close_surplus(conn);
                 self.resume_as_checked(conn, current);
             }
@@ -90,7 +93,8 @@ impl Node {
         let user = self.sessions.user(conn).ok_or(Denial::NotSignedIn)?;
         // A removal that was pushed meanwhile is newer than any answer.
         let role = *user.role.get_or_insert(session.role);
-        (user.signing_in, user.voucher, user.facts) = (false, session.index, session.facts);
+        (user.signing_in, user.voucher) = (false, session.index);
+        user.facts = user.facts.max(session.facts);
         user.epochs.extend(session.epoch);
         let account = user.account;
         self.sessions.announce(&account, &mut self.links);
@@ -114,6 +118,14 @@ impl Node {
         })
     }
 
+    fn tell_if_overtaken(&mut self, conn: ConnId) {
+        if let Some(&mut User { facts, .. }) =
+            self.sessions.user(conn).filter(|user| user.is_overtaken && user.is_holder())
+        {
+            self.notify(conn, Notice::Account { facts });
+        }
+    }
+
     /// Closes the oldest connections of this one's key. Refusing the newest instead would let dead
     /// connections lock a device out.
     fn close_surplus(&mut self, conn: ConnId) {
@@ -132,13 +144,19 @@ impl Node {
         }
     }
 
-    /// Lets the waiting calls go on the answer just had, which lasts only if it was current.
+    /// Lets the waiting calls go on the answer just had, which lasts only if it was current, and
+    /// nothing has been missed since it was asked for.
     fn resume_as_checked(&mut self, conn: ConnId, current: bool) {
         let Some(user) = self.sessions.user(conn) else { return };
         user.trust = Trust::Watched;
+        let has_missed = std::mem::take(&mut user.has_missed);
+        if has_missed {
+            self.resyncs.insert(conn);
+        }
         self.resume(conn);
+        let lasts = current && !has_missed;
         if let Some(user) =
-            self.sessions.user(conn).filter(|user| !current && user.trust == Trust::Watched)
+            self.sessions.user(conn).filter(|user| !lasts && user.trust == Trust::Watched)
         {
             user.trust = Trust::Lapsed;
         }
@@ -178,8 +196,9 @@ impl Node {
                 } else if user.role != Some(session.role) {
                     let by = if let Role::Barred { by } = session.role { Some(by) } else { None };
                     self.change_bar(conn, by);
-                } else if current && session.proposals > 0 {
-                    // Their own notices may be among those that were missed.
+                } else if !current || session.proposals > 0 {
+                    // Their own notices may be among those that were missed, and a replica that
+                    // may be behind can't say that there are none.
                     self.notify(conn, Notice::Account { facts: session.facts });
                 }
                 self.learn_quota(&whose.0, *session.quota);

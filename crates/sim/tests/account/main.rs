@@ -8,6 +8,7 @@ mod races;
 mod recovery;
 mod restores;
 mod session;
+mod signing_in;
 mod thieves;
 
 use lanternpost_client::{ChangeStatus, Command, DeviceId, Error, Event, Reply, Status};
