@@ -23,6 +23,11 @@ impl Ctx {
         self.db.get::<(Receipt, u64)>(&key(fact)).map(|(receipt, _)| receipt)
     }
 
+    /// Whether the cluster has held the fact, or been offered it, since it last lost data.
+    pub(crate) fn is_seen_in_era(&self, fact: FactId) -> bool {
+        self.db.get::<(Receipt, u64)>(&key(fact)).is_some_and(|(_, era)| era == self.era())
+    }
+
     /// A fact without its secrets, if there is a receipt to give it back with.
     pub(crate) fn bare_fact(&self, account: AccountId, fact: FactId) -> Option<FullFact> {
         let fact = self.receipt(fact).and_then(|_| self.journal(&account)?.fact(&self.db, fact))?;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lanternpost_crypto::{PublicKey, Seal};
+use lanternpost_crypto::{Hash, PublicKey, Seal};
 use lanternpost_identity::{AccountId, DeviceId, EpochId};
 use lanternpost_replica::{HistoryError, ShardId};
 use lanternpost_wire::{
@@ -99,6 +99,8 @@ pub struct Progress {
     pub index: u64,
     /// How many facts the account has.
     pub facts: u64,
+    /// A digest of the keys that they put out.
+    pub out: Hash,
     /// Whether a removal is not yet recorded as confirmed.
     pub removing: bool,
     /// Whether the account has no sending epoch.

@@ -170,6 +170,8 @@ pub struct Facts {
 pub struct Removal {
     /// How many of the account's facts this speaks for.
     pub facts: u64,
+    /// Which keys those facts put out, as a [digest](lanternpost_identity::Journal::out_digest).
+    pub out: Hash,
     /// Whether the account needs a rotation before it has an epoch to publish.
     pub unsettled: bool,
     /// Conversations that have not yet barred the out devices and taken the new epoch.
@@ -193,7 +195,7 @@ pub enum BackedUp {
 }
 
 impl Removal {
-    /// Whether every removal among the first [`Removal::facts`] facts is confirmed.
+    /// Whether the removal of every key in [`Removal::out`] is confirmed.
     pub fn is_confirmed(&self) -> bool {
         !self.unsettled && self.untold == 0 && self.cuts.is_empty()
     }

@@ -11,9 +11,9 @@ use super::upkeep::RESUBMIT_PAUSE_MS;
 use crate::storage::Table;
 use crate::{Ctx, Error, Event, Reply, Warning};
 
-/// How many facts may have come after the ones that a restored cluster lost, and hide them.
+/// How many of the latest facts are offered again even though the cluster seems to have them.
 const NEWER_FACTS: usize = 64;
-/// How many facts a device offers when it does not know how many were lost.
+/// How many facts a device offers at first when it does not know how many were lost.
 const REJOIN_FACTS: usize = 256;
 
 /// Gives a cluster that was restored from a backup the facts that it lost, whoever wrote them. It
@@ -23,9 +23,10 @@ pub(super) fn restore(env: &mut Env<'_>) -> Flow {
 }
 
 /// As [`restore`], for a device that can't sign in because its own joining was lost. It can't ask
-/// what else was, so it offers all the latest facts.
+/// what else was, so it offers all the latest facts, and twice as many each time.
 pub(super) fn rejoin(env: &mut Env<'_>) -> Flow {
     resubmit_latest(env, |env| {
+        env.own.rejoins += 1;
         env.own.hurry();
         sleep(RESUBMIT_PAUSE_MS, |_| done(Reply::Done))
     })
@@ -36,7 +37,8 @@ pub(super) fn resubmit_latest(
     then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
 ) -> Flow {
     let journal = env.journal()?;
-    let latest = journal.ids().skip(1).rev().take(REJOIN_FACTS).filter_map(|id| held(env, id));
+    let count = REJOIN_FACTS << env.own.rejoins.min(16);
+    let latest = journal.ids().skip(1).rev().take(count).filter_map(|id| held(env, id));
     let first = journal.ids().next().and_then(|id| env.cx.db.get(&whole_key(id)));
     resubmit_each(env, latest.chain(first).collect(), then)
 }
@@ -74,9 +76,7 @@ pub(super) fn after_resubmitting(
     env: &mut Env<'_>,
     then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
 ) -> Flow {
-    let journal = env.journal()?;
-    let is_whole = journal.len() as u64 <= env.cx.fact_cursor(journal.account());
-    if (is_whole && !must_refill(env.cx)) || env.cx.standing.out {
+    if (!env.own.holds_lost_facts(env.cx) && !must_refill(env.cx)) || env.cx.standing.out {
         return then(env);
     }
     resubmit(env, |_| synced(then))
@@ -89,8 +89,12 @@ pub(super) fn resubmit(
 ) -> Flow {
     let journal = env.journal()?;
     let lost = journal.len().saturating_sub(env.cx.fact_cursor(journal.account()) as usize);
-    let recent = journal.ids().rev().take(if lost == 0 { 0 } else { lost + NEWER_FACTS });
-    let due = recent.filter(|id| !env.own.returned.contains(id) && id.0 != journal.account().0);
+    // Any number of newer facts may have come after the lost ones, which their receipts give away.
+    let all = journal.ids().rev().take_while(|_| lost > 0).enumerate();
+    let likely = all.filter(|(age, id)| *age < lost + NEWER_FACTS || !env.cx.is_seen_in_era(*id));
+    let due = likely
+        .map(|(_, id)| id)
+        .filter(|id| !env.own.returned.contains(id) && id.0 != journal.account().0);
     resubmit_each(env, due.filter_map(|id| held(env, id)).collect(), |env| refill(env, then))
 }
 

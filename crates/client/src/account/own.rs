@@ -73,6 +73,8 @@ pub(super) struct Own {
     pub(super) announced: Vec<ProposalId>,
     /// The facts that the cluster has been given again since it lost some, and has taken.
     pub(super) returned: BTreeSet<EpochId>,
+    /// How often this device has offered its facts since it could last sign in.
+    pub(super) rejoins: u32,
     role: Option<Role>,
     /// Whether the cluster's last word was that it does not know this member.
     forgotten: bool,
@@ -112,6 +114,7 @@ impl Own {
             declined: false,
             announced: Vec::new(),
             returned: BTreeSet::new(),
+            rejoins: 0,
             role: None,
             forgotten: false,
             welcomed: 0,
@@ -185,7 +188,14 @@ impl Own {
     }
 
     pub(super) fn is_current(&self, cx: &Ctx) -> bool {
-        self.current && cx.online() && cx.session.is_fresh(cx.now_ms)
+        self.current && cx.online() && cx.session.is_fresh(cx.now_ms) && !self.holds_lost_facts(cx)
+    }
+
+    /// Whether this device has facts beyond those that the cluster has given it since its last loss.
+    pub(super) fn holds_lost_facts(&self, cx: &Ctx) -> bool {
+        self.journal(cx).is_some_and(|journal| {
+            journal.len() as u64 > cx.fact_cursor(journal.account()) && !journal.needs_upgrade()
+        })
     }
 
     /// Whether the cluster takes this device for a member, although its own facts put it out.
@@ -370,7 +380,7 @@ impl Own {
 
     fn on_welcome(&mut self, cx: &mut Ctx, account: AccountId, welcome: Welcome) {
         self.role = Some(welcome.role);
-        (self.forgotten, self.due.rejoin) = (false, false);
+        (self.forgotten, self.due.rejoin, self.rejoins) = (false, false, 0);
         // A replica that may be behind can't say that nothing is open, so the device asks.
         let is_stale = !welcome.current;
         let has_removed = |journal: &Journal| !journal.out_devices().is_empty();
@@ -508,8 +518,7 @@ impl Own {
             && keyring.must_rotate(&cx.db, journal);
         self.due.resubmit |= self.vouched
             && member
-            && (journal.len() as u64 > cx.fact_cursor(account)
-                || super::give_back::must_refill(cx))
+            && (self.holds_lost_facts(cx) || super::give_back::must_refill(cx))
             && !journal.needs_upgrade();
         self.vouched &= self.role != Some(Role::Out) || journal.is_out(keyring.id());
         let mut was_out = cx.standing.out;

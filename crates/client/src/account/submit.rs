@@ -112,12 +112,14 @@ fn poll_removal(env: &mut Env<'_>, pause_ms: u64, then: Confirmed) -> Flow {
     }
     call(Request::Removal, move |env, answer| {
         let Answer::Removal(removal) = answer else { return Err(unexpected()) };
-        let held = env.journal()?.len() as u64;
-        if removal.is_confirmed() && removal.facts >= held {
+        let journal = env.journal()?;
+        // After a restore, the cluster can have more facts than this device, and yet lack a removal.
+        let (held, is_same) = (journal.len() as u64, removal.out == journal.out_digest());
+        if removal.is_confirmed() && is_same {
             env.own.removing = false;
             return then(env, removal.backed_up.into());
         }
-        if removal.unsettled || removal.facts > held {
+        if removal.unsettled || !is_same || removal.facts > held {
             env.own.want_round();
         }
         // A cut names an epoch that follows the removal, so it waits for the facts.

@@ -5,13 +5,25 @@ use lanternpost_wire::{Denial, Limit};
 use super::flow::{Env, Flow, done, synced, synced_if_possible, when, when_if_soon};
 use super::{describe, give_back, pending, submit};
 use crate::ctx::Signal;
-use crate::{Error, Reply};
+use crate::{Error, Event, Reply, Warning};
 
 pub(super) fn sync(env: &mut Env<'_>) -> Flow {
     *env.at_deadline = Err(Error::NotCurrent);
     refresh_chats(env);
     env.cx.session.is_suspended = false;
-    synced(|env| give_back::after_resubmitting(env, |_| when(has_caught_up, finish_changes)))
+    synced(|env| {
+        give_back::after_resubmitting(env, |env| {
+            warn_of_lost_facts(env);
+            when(has_caught_up, finish_changes)
+        })
+    })
+}
+
+fn warn_of_lost_facts(env: &mut Env<'_>) {
+    if env.own.holds_lost_facts(env.cx) && !env.cx.standing.out {
+        let why = "the cluster lost a change to this account in a restore, and has not taken it back; if that was a removal, repeat it on another device, or recover with your shares";
+        env.cx.emit(Event::Warning(Warning::Failed(Error::refused(why))));
+    }
 }
 
 /// It does not wait for a long backlog, and then says that the device is not current.
@@ -52,23 +64,26 @@ fn check_admitted(env: &Env<'_>) -> Result<(), Error> {
 fn finish_changes(env: &mut Env<'_>) -> Flow {
     check_admitted(env)?;
     let was_current = env.cx.chats_are_current;
-    *env.at_deadline = verdict(was_current);
+    *env.at_deadline = verdict(env, was_current);
     pending::finish_all(env, move |env| match env.own.removing {
         true => submit::confirm_removals(move |env, _| {
             if was_current {
-                return done(Reply::Done);
+                return done(verdict(env, true)?);
             }
             // What is held may have waited for just that removal.
             refresh_chats(env);
             when(has_caught_up, |env| {
                 check_admitted(env)?;
-                done(verdict(env.cx.chats_are_current)?)
+                done(verdict(env, env.cx.chats_are_current)?)
             })
         }),
-        false => done(verdict(was_current)?),
+        false => done(verdict(env, was_current)?),
     })
 }
 
-fn verdict(is_current: bool) -> Result<Reply, Error> {
+fn verdict(env: &Env<'_>, is_current: bool) -> Result<Reply, Error> {
+    if env.own.holds_lost_facts(env.cx) {
+        return Err(Error::NotCurrent);
+    }
     if is_current { Ok(Reply::Done) } else { Err(Error::Held) }
 }

@@ -210,6 +210,13 @@ impl Journal {
         out
     }
 
+    /// A digest of every key that is out. Two journals with the same one have put out the same keys.
+    pub fn out_digest(&self) -> Hash {
+        let mut out: Vec<_> = self.grants.keys().filter(|id| !self.is_holder(**id)).collect();
+        out.sort();
+        Hash::of("lanternpost out keys", &[&out.iter().flat_map(|id| id.0).collect::<Vec<_>>()])
+    }
+
     fn describe(&self, wanted: impl Fn(DeviceId) -> bool) -> Vec<DeviceInfo> {
         let signers = |at| self.effect(at).signers.iter().map(|seat| self.key(*seat)).collect();
         let mut removals = HashMap::new();

@@ -115,19 +115,22 @@ impl Node {
             Request::PutOffer { id, ciphertext } => {
                 Start::Step(Step::Do(Command::PutOffer { id, ciphertext }))
             }
-            Request::GetOffer(id) => {
-                let user = self.sessions.user(caller.conn);
-                let member = user.filter(|user| user.role == Some(Role::Member));
-                Start::Plan(plan::get_offer(id, member.map(|user| user.account)))
-            }
+            Request::GetOffer(id) => Start::Plan(plan::get_offer(id, self.member_of(caller))),
             Request::Submit(facts) if self.sessions.user(caller.conn).is_none() => {
                 Start::Plan(plan::submit_as_guest(facts, self.times()))
             }
             Request::GiveBack(lost) => {
-                Start::Plan(plan::give_back(*lost, self.times(), &self.config.receipt_key))
+                let member = self.member_of(caller);
+                Start::Plan(plan::give_back(*lost, member, self.times(), &self.config.receipt_key))
             }
             request => return self.signed_in_work(caller, request, hash, shards),
         })
+    }
+
+    /// The account of which the caller is a member, and not barred.
+    fn member_of(&mut self, caller: Caller) -> Option<AccountId> {
+        let user = self.sessions.user(caller.conn)?;
+        (user.role == Some(Role::Member)).then_some(user.account)
     }
 
     fn signed_in_work(

@@ -67,12 +67,18 @@ fn create(name: Claim, fact: Fact, secrets: FactSecrets, receipt: Receipt) -> Pl
 
 /// S8. An account that was lost whole needs no second invitation. Soon after the restore it also
 /// gets its name back from anyone who has taken it since, because the name was never really free.
-pub(crate) fn give_back(lost: LostFact, times: Times, receipt_key: &Secret) -> Planned {
+pub(crate) fn give_back(
+    lost: LostFact,
+    member: Option<AccountId>,
+    times: Times,
+    receipt_key: &Secret,
+) -> Planned {
     let LostFact { fact, secrets, receipt } = lost;
     receipt::check(receipt_key, &fact, &receipt)?;
     let account = fact.account();
     let Some(name) = fact.name().map(|name| Claim::Name(name.to_owned())) else {
-        return submit(account, vec![(fact, secrets)], times, Origin::Lost);
+        let origin = if member == Some(account) { Origin::Vouched } else { Origin::Lost };
+        return submit(account, vec![(fact, secrets)], times, origin);
     };
     Step::current(Query::Find(name.clone())).with_result(move |owner| {
         // If its name outlasted it, whoever took that has had it abandoned as a sign-up that stopped.
@@ -162,12 +168,12 @@ pub(crate) fn submit_as_guest(facts: Vec<(Fact, FactSecrets)>, times: Times) -> 
 pub(crate) fn removal(caller: Caller, all_shards: u16) -> Planned {
     let account = caller.account;
     Step::current(Query::Progress { account }).then(move |outcome| {
-        let Outcome::Progress(Progress { index, facts, removing, unsettled, untold, shards }) =
+        let Outcome::Progress(Progress { index, facts, out, removing, unsettled, untold, shards }) =
             outcome
         else {
             return unexpected();
         };
-        let mut removal = Removal { facts, unsettled, untold, ..Removal::default() };
+        let mut removal = Removal { facts, out, unsettled, untold, ..Removal::default() };
         let touched = shards.iter().copied().chain([account.shard(all_shards)]).collect();
         let shards = shards.into_iter().filter(|_| removing);
         let asks = shards.map(|shard| Step::current(Query::MissingCuts { shard, caller }));

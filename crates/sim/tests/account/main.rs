@@ -3,6 +3,7 @@
 mod bars;
 mod changes;
 mod joining;
+mod lost_facts;
 mod offers;
 mod races;
 mod recovery;

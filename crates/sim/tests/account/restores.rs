@@ -57,20 +57,20 @@ fn a_store_that_lost_a_recovery_gets_it_back_and_repeating_it_changes_nothing() 
     assert_eq!(world.shown(heir).last().map(String::as_str), Some("after"));
 }
 
-fn restore(world: &mut World, backup: &Backup) {
+pub fn restore(world: &mut World, backup: &Backup) {
     world.restore(backup);
     world.run_for(20_000);
 }
 
 /// Lets a removal that `who` has asked for alone become final.
-fn wait_out(world: &mut World, who: Who) {
+pub fn wait_out(world: &mut World, who: Who) {
     world.skip(lanternpost_wire::limits::REMOVAL_WAIT_MS);
     world.run_for(2_000);
     world.sync(who);
 }
 
 /// Asserts that `stolen` is shut out, and that `bob` and `member` can write to each other.
-fn assert_removal_holds(world: &mut World, stolen: Who, member: Who, bob: Who) {
+pub fn assert_removal_holds(world: &mut World, stolen: Who, member: Who, bob: Who) {
     world.restart(stolen);
     assert!(world.status(stolen).removed);
     world.say(bob, "@ada", "after");

@@ -101,8 +101,8 @@ impl Accounts {
         let is_published = journal.published_epoch().is_some_and(|it| journal.is_safe_epoch(it));
         let (facts, unsettled) =
             (journal.len() as u64, journal.sending_epoch().is_none() || !is_published);
-        let (index, removing) = (account.index, account.is_removing());
-        Ok(Progress { index, facts, removing, unsettled, untold, shards: account.shards })
+        let (index, removing, out) = (account.index, account.is_removing(), journal.out_digest());
+        Ok(Progress { index, facts, out, removing, unsettled, untold, shards: account.shards })
     }
 
     pub(crate) fn proposals(id: &AccountId, kv: &Kv) -> Answer {

@@ -77,6 +77,8 @@ impl Referee for Ruling {
             self.obey(&effect);
         } else if self.takes_back(&effect) {
             self.take_back(&effect);
+        } else if self.is_vouched_for(&effect) {
+            self.take_back_late(&effect)?;
         } else {
             today?;
             self.judge(&effect)?;
@@ -87,7 +89,7 @@ impl Referee for Ruling {
     }
 
     fn is_restoring(&self) -> bool {
-        self.origin == Origin::Lost
+        self.origin != Origin::New
     }
 }
 
@@ -105,11 +107,11 @@ impl Ruling {
     }
 
     /// S8. A receipt that could be kept for years would be a weapon, so later than three days
-    /// after the restore it is good only for a fact that changes no one. It never costs the account
+    /// after the restore it is by itself good only for a fact that changes no one. It never costs the account
     /// its recovery key.
     fn takes_back(&self, effect: &Effect<'_>) -> bool {
         let is_soon = self.dispute.awaits_lost_facts() || self.times.is_soon_after_restore();
-        self.origin == Origin::Lost
+        self.origin != Origin::New
             && !broken(Rule::S8)
             && (effect.before == effect.after
                 || (is_soon && effect.before.recovery == effect.after.recovery))
@@ -122,6 +124,23 @@ impl Ruling {
         if effect.fact.signers().count() > 1 || self.dispute.voters_out(&effect.after) > 1 {
             self.dispute.drop_voters(&effect.targets);
         }
+    }
+
+    /// S8. A member can't change its account while the cluster lacks one of its facts, so it may
+    /// bring one back at any time, as long as the author is still trusted.
+    fn is_vouched_for(&self, effect: &Effect<'_>) -> bool {
+        let author = effect.fact.author();
+        self.origin == Origin::Vouched
+            && !broken(Rule::S8)
+            && effect.before.members.contains(&author)
+            && self.dispute.barred_by(author).is_none()
+            && effect.before.recovery == effect.after.recovery
+    }
+
+    /// It met the threshold of its own time. But it gives no one a vote, and it puts others out
+    /// only as a new removal would.
+    fn take_back_late(&mut self, effect: &Effect<'_>) -> Result<(), Refusal> {
+        if named(effect.fact).is_empty() { Ok(()) } else { self.judge(effect) }
     }
 
     fn judge(&mut self, effect: &Effect<'_>) -> Result<(), Refusal> {

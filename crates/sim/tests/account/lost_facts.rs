@@ -1,0 +1,167 @@
+//! Lost facts that meet what the account has done since the restore.
+
+use lanternpost_client::{ChangeStatus, Command, Event, SendStatus, Warning};
+use lanternpost_sim::{Frame, Verdict, Who, World};
+use lanternpost_wire::limits::REMOVAL_WAIT_MS;
+use lanternpost_wire::{FromNode, Notice, Request};
+
+use crate::restores::{assert_removal_holds, restore, wait_out};
+use crate::{ada_with, assert_agree, change_status, count_events, removal};
+
+/// A restore loses the phone's link of a laptop, and its removal of the stolen device. Returns the
+/// phone and the laptop, which are switched off, the stolen device, and a contact that knows neither fact.
+fn lose_a_link_and_a_removal(seed: u64) -> (World, [Who; 4]) {
+    let (mut world, [phone, stolen], _) = ada_with(seed);
+    let (bob, _) = world.sign_up("bob");
+    world.say(stolen, "@bob", "kept");
+    let backup = world.back_up();
+    [stolen, bob].into_iter().for_each(|who| world.crash(who));
+    let laptop = world.link(&[phone]);
+    world.restart(stolen);
+    let remove = removal(&mut world, stolen);
+    world.crash(stolen);
+    assert_eq!(world.change(&[phone], remove), ChangeStatus::Confirmed);
+    [phone, laptop].into_iter().for_each(|who| world.crash(who));
+    restore(&mut world, &backup);
+    world.rebuild(stolen);
+    (world, [phone, laptop, stolen, bob])
+}
+
+fn hold_back_lost_facts(world: &mut World, deaf: Who) {
+    world.filter(move |who, frame| match frame {
+        Frame::Up(call) if matches!(call.request, Request::GiveBack(_)) => Verdict::Hold,
+        Frame::Down(FromNode::Notice(Notice::Account { .. }), _) if who == deaf => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+}
+
+#[test]
+fn a_removal_that_the_cluster_lacks_is_not_confirmed_however_many_facts_it_has() {
+    let (mut world, [phone, _, stolen, _]) = lose_a_link_and_a_removal(1);
+    hold_back_lost_facts(&mut world, phone);
+    world.restart(phone);
+    let remove = removal(&mut world, stolen);
+    let ticket = world.start(phone, remove.clone());
+    world.run_for(1_000);
+    (0..4).for_each(|_| _ = world.change(&[stolen], Command::Rotate));
+    assert_eq!(change_status(world.finish(ticket)), Ok(ChangeStatus::Removing));
+    assert!(!world.status(stolen).removed);
+
+    world.release();
+    assert_eq!(world.change(&[phone], remove), ChangeStatus::Confirmed);
+    assert!(world.status(stolen).removed);
+}
+
+#[test]
+fn a_device_is_not_current_while_the_cluster_lacks_its_facts() {
+    let (mut world, [phone, ..]) = lose_a_link_and_a_removal(2);
+    world.filter(|_, frame| {
+        if let Frame::Up(call) = frame
+            && let Request::GiveBack(lost) = &mut call.request
+        {
+            lost.receipt.0 = [0; 32];
+        }
+        Verdict::Pass
+    });
+    world.restart(phone);
+    assert!(world.call(phone, Command::Sync).is_err());
+    let says_why = |event: &Event| matches!(event, Event::Warning(Warning::Failed(why)) if why.to_string().contains("restore"));
+    assert_eq!(count_events(&world, phone, says_why), 1);
+    assert!(!world.status(phone).account_current);
+
+    world.release();
+    world.sync(phone);
+    assert!(world.status(phone).current);
+}
+
+#[test]
+fn a_lost_removal_comes_back_although_its_target_has_linked_a_device() {
+    for away_ms in [0, 2 * REMOVAL_WAIT_MS] {
+        let (mut world, [phone, laptop, stolen, bob]) = lose_a_link_and_a_removal(3);
+        world.skip(away_ms);
+        world.run_for(2_000);
+        let accomplice = world.link(&[stolen]);
+        world.restart(phone);
+        world.run_for(10_000);
+        assert_ne!(world.send(stolen, "@bob", "still here").status, SendStatus::Saved);
+        if away_ms > 0 {
+            // So late, it counts as one device's vote against two.
+            world.skip(REMOVAL_WAIT_MS);
+            world.run_for(10_000);
+            wait_out(&mut world, phone);
+        }
+        [laptop, bob].into_iter().for_each(|who| world.restart(who));
+        assert_agree(&mut world, &[phone, laptop]);
+        assert!(world.status(accomplice).removed);
+        assert_removal_holds(&mut world, stolen, phone, bob);
+    }
+}
+
+#[test]
+fn a_lost_link_comes_back_from_a_member_at_any_time_and_from_no_one_else() {
+    let (mut world, [phone, tablet], _) = ada_with(4);
+    let backup = world.back_up();
+    world.crash(tablet);
+    let laptop = world.link(&[phone]);
+    [phone, laptop].into_iter().for_each(|who| world.crash(who));
+    restore(&mut world, &backup);
+    world.skip(2 * REMOVAL_WAIT_MS);
+    world.run_for(2_000);
+    world.restart(tablet);
+    let desktop = world.link(&[tablet]);
+
+    world.restart(laptop);
+    world.run_for(10_000);
+    assert_eq!(world.status(tablet).members.len(), 3);
+    world.restart(phone);
+    world.run_for(30_000);
+    assert_agree(&mut world, &[phone, tablet, laptop, desktop]);
+    assert_eq!(world.change(&[phone], Command::Rotate), ChangeStatus::Done);
+}
+
+#[test]
+fn a_thief_cannot_bury_its_lost_removal_under_new_facts() {
+    for is_by_laptop in [false, true] {
+        let (mut world, [phone, laptop, stolen, _]) = lose_a_link_and_a_removal(5);
+        (0..70).for_each(|_| _ = world.change(&[stolen], Command::Rotate));
+        world.restart(if is_by_laptop { laptop } else { phone });
+        world.run_for(30_000);
+        assert!(world.status(stolen).removed);
+    }
+}
+
+#[test]
+fn a_removal_that_was_first_heard_of_many_facts_later_comes_back() {
+    for is_by_contact in [false, true] {
+        let (mut world, [phone, sleeper, stolen], _) = ada_with(6);
+        let (bob, _) = world.sign_up("bob");
+        world.say(stolen, "@bob", "kept");
+        let (backup, remove) = (world.back_up(), removal(&mut world, stolen));
+        [sleeper, stolen, bob].into_iter().for_each(|who| world.crash(who));
+        world.change(&[phone], remove);
+        (0..70).for_each(|_| _ = world.change(&[phone], Command::Rotate));
+        let witness = if is_by_contact { bob } else { sleeper };
+        world.restart(witness);
+        world.say(witness, "@ada", "lost by the store");
+        world.crash(phone);
+
+        restore(&mut world, &backup);
+        world.send(witness, "@ada", "after");
+        world.run_for(30_000);
+        world.restart(stolen);
+        assert!(world.status(stolen).removed, "by a contact: {is_by_contact}");
+    }
+}
+
+#[test]
+fn a_device_whose_link_lies_hundreds_of_lost_facts_back_gets_back_in() {
+    let (mut world, [phone], _) = ada_with(7);
+    let backup = world.back_up();
+    let laptop = world.link(&[phone]);
+    world.crash(phone);
+    (0..260).for_each(|_| _ = world.change(&[laptop], Command::Rotate));
+    restore(&mut world, &backup);
+    world.run_for(120_000);
+    world.restart(phone);
+    assert_agree(&mut world, &[phone, laptop]);
+}

@@ -1,0 +1,42 @@
+# Bug 26: a device that is signing in misses a change to its own account
+
+## How it showed
+
+A tablet reconnected while its node was frozen, and the phone removed a laptop. The tablet went on listing the laptop,
+and said that it was current, until something else made it ask.
+
+## The cause
+
+A device asks for facts if `Welcome` counts more than it holds, and relies on notices from then on. The node dropped
+the notice in three ways.
+
+| Form | What happened |
+|---|---|
+| A | The node lost track of a shard, and sent `Resync` only to sessions that had already called `Moved`. |
+| B | A change was pushed while the sign-in awaited its answer. The session had no role yet, so it was not told, and the answer was older than the change. |
+| C | After a gap, the device fetched facts but no proposals. |
+
+C was already mended: the node checks a session's role after a gap, and sends a notice if proposals wait. But it sent
+none if a replica that might be behind had answered that check. Reading showed a fourth form too. A gap that fell while
+a sign-in or a check of the role was open was forgotten, and the older answer was trusted for good.
+
+## The fix
+
+- `Resync` goes to every holder whose sign-in has been answered, barred ones included.
+- A change that is pushed during a sign-in is announced right after `Welcome`.
+- A gap during a sign-in or a check makes that answer lapse, and the session is told to resync once it has it.
+- A check that was not current always leads to a notice.
+
+Asking for proposals on every `Resync` would have been simpler. It costs every device two more calls just when its node
+is overloaded.
+
+## The tests
+
+`signing_in.rs` among the simulator's account tests has one for each of A, B and C. Those for A and B fail without the
+fix. The one for A first passed without it, because the tablet now leaves a node that is shunned, and signs in again
+elsewhere. It now withholds that notice, and asserts that the tablet has stayed. The fourth form and the stale check
+have no test of their own.
+
+## What it cost
+
+One more notice, and the calls that follow it, for a device whose sign-in meets a change or a gap. No format changed.
