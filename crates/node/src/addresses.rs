@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use lanternpost_crypto::Hash;
 use lanternpost_replica::{ClusterMap, NodeState};
-use lanternpost_wire::{FromNode, NodeAddress, NodeList, Notice, encode, to_bytes};
+use lanternpost_wire::{FromNode, NodeAddress, NodeList, Notice, Retired, encode, to_bytes};
 
 use crate::{ConnId, Node, Output};
 
@@ -25,7 +25,7 @@ impl Addresses {
     pub fn of(map: Option<&ClusterMap>) -> Self {
         let members = map.into_iter().flat_map(|map| map.nodes.values());
         let (mut addresses, mut zones) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-        for node in members.filter(|node| node.state != NodeState::Removed) {
+        for node in members.filter(|node| node.state.is_in_cluster()) {
             addresses.push(NodeAddress { id: node.info.id, addr: node.info.addr.clone() });
             zones.entry(&node.info.zone).or_default().push(node.info.id);
         }
@@ -37,7 +37,21 @@ impl Addresses {
     }
 }
 
+fn retired(map: &ClusterMap) -> Retired {
+    let removed = map.nodes.iter().filter(|(_, member)| member.state == NodeState::Removed);
+    Retired {
+        era: map.era,
+        below: map.nodes.keys().next().copied().unwrap_or(0),
+        nodes: removed.map(|(id, _)| *id).collect(),
+    }
+}
+
 impl Node {
+    /// The nodes whose certificates no longer count, once it has the map.
+    pub fn retired(&self) -> Option<Retired> {
+        self.host.map().map(retired)
+    }
+
     pub(crate) fn update_addresses(&mut self) {
         let addresses = Addresses::of(self.host.map());
         if addresses.version != self.addresses.version {

@@ -31,6 +31,15 @@ pub enum NodeState {
     Dead,
     /// It has left for good.
     Removed,
+    /// An operator has taken its number for it, and it has yet to join.
+    Reserved,
+}
+
+impl NodeState {
+    /// Whether it has joined, and has not been removed.
+    pub fn is_in_cluster(self) -> bool {
+        !matches!(self, Self::Removed | Self::Reserved)
+    }
 }
 
 /// A node as the map records it.
@@ -51,7 +60,7 @@ pub struct ClusterMap {
     pub era: u64,
     /// How many replicas each shard should have.
     pub replicas: u8,
-    /// Every node that ever joined.
+    /// Every node that ever joined, or had its number reserved.
     pub nodes: BTreeMap<NodeId, Member>,
     /// For each shard, the nodes that should hold it, with the one that should lead it first.
     pub placement: Vec<Vec<NodeId>>,
@@ -81,9 +90,17 @@ impl ClusterMap {
     pub(crate) fn after(&self, request: &Admin) -> Result<Option<Self>, AdminError> {
         let (id, state) = match request {
             Admin::Join(info) => {
+                let state = self.nodes.get(&info.id).map(|member| member.state);
                 let state =
-                    self.nodes.get(&info.id).map_or(NodeState::Active, |member| member.state);
+                    state.filter(|it| *it != NodeState::Reserved).unwrap_or(NodeState::Active);
                 return self.with(Member { info: info.clone(), state });
+            }
+            Admin::Reserve(info) => {
+                return match self.nodes.get(&info.id) {
+                    None => self.with(Member { info: info.clone(), state: NodeState::Reserved }),
+                    Some(member) if member.info == *info => Ok(None),
+                    Some(_) => Err(AdminError::NumberTaken),
+                };
             }
             Admin::Drain(id) => (id, NodeState::Draining),
             Admin::Resume(id) => (id, NodeState::Active),
@@ -150,6 +167,8 @@ pub enum Admin {
     Resume(NodeId),
     /// Moves all replicas off a node, and retires its number.
     Remove(NodeId),
+    /// Takes a number for a node that is to join later.
+    Reserve(NodeInfo),
 }
 
 /// Why an [`Admin`] request failed.
@@ -164,4 +183,7 @@ pub enum AdminError {
     /// The map group did not answer in time.
     #[error("the nodes that keep the map did not answer; the change may still happen")]
     TimedOut,
+    /// Another node has that number.
+    #[error("another node has just been given that number; repeat the command")]
+    NumberTaken,
 }

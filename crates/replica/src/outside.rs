@@ -18,19 +18,29 @@ pub struct Outside {
     pub authority: u64,
     /// The node has been in a cluster, as it has once its counter has been written on any machine.
     pub has_joined: bool,
+    /// Its cluster is a restored one, so it founds only from a backup.
+    pub needs_backup: bool,
+    /// How long it waits before founding, so that a cluster that it already has can find it.
+    pub found_after_ms: u64,
 }
 
 impl Outside {
     /// The same node after a reboot, or on another machine, with its counter in memory.
     pub fn rebooted(&self) -> Self {
         let has_joined = self.has_joined || !self.counter.read().is_empty();
-        Self { has_joined, authority: self.authority, ..Self::default() }
+        Self { has_joined, counter: Self::default().counter, ..*self }
     }
 }
 
 impl Default for Outside {
     fn default() -> Self {
-        Self { counter: Arc::new(Mutex::new(Vec::new())), authority: 0, has_joined: false }
+        Self {
+            counter: Arc::new(Mutex::new(Vec::new())),
+            authority: 0,
+            has_joined: false,
+            needs_backup: false,
+            found_after_ms: 0,
+        }
     }
 }
 

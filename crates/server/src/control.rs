@@ -63,6 +63,8 @@ pub struct Report {
     pub backup: Option<Lag>,
     /// Its replicas and peers.
     pub status: Status,
+    /// The number that was drawn when its cluster was founded.
+    pub cluster: Option<u32>,
     /// The newest map that it has heard of.
     pub map: Option<ClusterMap>,
 }

@@ -24,6 +24,8 @@ const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const JOINED: &str = "joined";
 const JOINED_TEXT: &str =
     "This node has been in a cluster, so it founds no other, even with an empty data folder.\n";
+/// Several of the pauses between two dials of a peer.
+const FOUND_AFTER_MS: u64 = 500;
 /// More than any count takes.
 const COUNT_BYTES: usize = 128;
 
@@ -75,8 +77,16 @@ pub(crate) fn open(dir: &Path, settings: &Settings, patience: Duration) -> Resul
     Ok(Outside {
         authority: authority(dir)?,
         has_joined: joined.exists(),
+        // Only the tokens of `cluster init` begin at 1.
+        needs_backup: settings.first_number() > 1,
+        found_after_ms: FOUND_AFTER_MS,
         counter: Arc::new(SharedMemory { file: file.ok(), joined, note_joining: Once::new() }),
     })
+}
+
+/// Whether the node in `dir` has been in a cluster.
+pub(crate) fn has_joined(dir: &Path) -> bool {
+    dir.join(JOINED).exists()
 }
 
 /// Why a second process under a node's name stops.

@@ -28,7 +28,7 @@ pub use local::{LocalCluster, LocalNode, LocalOptions, Twin, TwinData, Usage, me
 pub use mimalloc::MiMalloc as Allocator;
 pub use operator::{
     AccountInfo, BackupEvent, BackupState, BackupStatus, ClusterStatus, InvitationStatus, Issued,
-    NodeStatus, Operator, Plan, Risk, Site,
+    NodeStatus, Operator, Plan, Restoring, Risk, Site,
 };
 pub use runtime::raise_open_file_limit;
 pub use settings::{Limits, Settings};

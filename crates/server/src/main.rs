@@ -1,5 +1,6 @@
 //! `lanternpost-node`: the commands for servers, without those for devices.
 
+use std::io::Write;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
@@ -34,7 +35,7 @@ fn main() -> ExitCode {
         Command::Cluster(args) => args.run(json),
     };
     result.unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        writeln!(std::io::stderr(), "error: {error:#}").ok();
         ExitCode::FAILURE
     })
 }

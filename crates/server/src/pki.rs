@@ -1,14 +1,13 @@
 //! The cluster's certificates, and the TLS settings that follow from them.
 //!
 //! One authority signs all. Its key stays with the operator, so no node can mint a certificate. The
-//! names in a certificate say what its holder is: a given node, or an operator.
+//! names in a certificate say what its holder is: a given node of a given era, or an operator.
 
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
-use lanternpost_replica::NodeId;
-use lanternpost_wire::TLS_SERVER_NAME;
+use anyhow::{Context, Result, ensure};
+use lanternpost_wire::{Certified, TLS_SERVER_NAME};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose,
@@ -18,6 +17,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, CommonState, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
+use x509_parser::extensions::GeneralName;
 
 use crate::files;
 
@@ -35,16 +35,14 @@ const KEY: &str = "tls.key";
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Holder {
     AnyNode,
-    Node(NodeId),
     Operator,
 }
 
 impl Holder {
     pub fn name(self) -> ServerName<'static> {
         let name = match self {
-            Self::AnyNode => TLS_SERVER_NAME.to_owned(),
-            Self::Node(id) => format!("n{id}.{TLS_SERVER_NAME}"),
-            Self::Operator => "operator.lanternpost.invalid".to_owned(),
+            Self::AnyNode => TLS_SERVER_NAME,
+            Self::Operator => "operator.lanternpost.invalid",
         };
         ServerName::try_from(name).expect("these are valid DNS names")
     }
@@ -55,6 +53,37 @@ impl Holder {
         cert.and_then(|cert| ParsedCertificate::try_from(cert).ok())
             .is_some_and(|cert| rustls::client::verify_server_name(&cert, &self.name()).is_ok())
     }
+}
+
+/// The node that the other end of a finished handshake proved to be.
+pub(crate) fn node_behind(connection: &CommonState) -> Option<Certified> {
+    certified(connection.peer_certificates()?.first()?)
+}
+
+fn certified(cert: &CertificateDer<'_>) -> Option<Certified> {
+    let (_, cert) = x509_parser::parse_x509_certificate(cert).ok()?;
+    let names = &cert.subject_alternative_name().ok()??.value.general_names;
+    Certified::from_names(names.iter().filter_map(|name| match name {
+        GeneralName::DNSName(name) => Some(*name),
+        _ => None,
+    }))
+}
+
+/// Fails if `dir` holds a key or certificate, other than those of `own`.
+pub(crate) fn ensure_no_keys(dir: &Path, own: Option<&Credentials>) -> Result<()> {
+    let own = own.map(|own| [(AUTHORITY_CERT, &own.authority), (CERT, &own.cert), (KEY, &own.key)]);
+    for file in [AUTHORITY_KEY, KEY, CERT, AUTHORITY_CERT] {
+        let path = dir.join(file);
+        let is_own = |(name, text): &(&str, &String)| {
+            *name == file && files::read_text(&path).is_ok_and(|found| found == **text)
+        };
+        ensure!(
+            path.symlink_metadata().is_err() || own.iter().flatten().any(is_own),
+            "{} already holds another's keys ({file}); choose another folder",
+            dir.display()
+        );
+    }
+    Ok(())
 }
 
 /// The key that signs a cluster's certificates.
@@ -81,16 +110,21 @@ impl Authority {
         Ok(Self { issuer: Issuer::from_ca_cert_pem(&cert, key)?, cert })
     }
 
-    pub fn issue(&self, holder: Holder) -> Result<Credentials> {
+    pub fn issue_operator(&self) -> Result<Credentials> {
+        let name = Holder::Operator.name().to_str().into_owned();
+        self.issue(vec![name], vec![ExtendedKeyUsagePurpose::ClientAuth])
+    }
+
+    pub fn issue_node(&self, node: Certified) -> Result<Credentials> {
         use ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
-        let (holders, uses) = match holder {
-            Holder::Operator => (vec![holder], vec![ClientAuth]),
-            _ => (vec![holder, Holder::AnyNode], vec![ClientAuth, ServerAuth]),
-        };
-        let names: Vec<String> =
-            holders.iter().map(|holder| holder.name().to_str().into_owned()).collect();
+        let names = node.names().chain([TLS_SERVER_NAME.into()]).collect();
+        self.issue(names, vec![ClientAuth, ServerAuth])
+    }
+
+    fn issue(&self, names: Vec<String>, uses: Vec<ExtendedKeyUsagePurpose>) -> Result<Credentials> {
+        let subject = names[0].clone();
         let mut params = CertificateParams::new(names)?;
-        params.distinguished_name.push(DnType::CommonName, holder.name().to_str());
+        params.distinguished_name.push(DnType::CommonName, subject);
         params.extended_key_usages = uses;
         // RFC 5280 requires it, and strict clients such as Python's insist.
         params.use_authority_key_identifier_extension = true;
@@ -137,6 +171,11 @@ impl Credentials {
 
     pub fn certificate(&self) -> Result<CertificateDer<'static>> {
         CertificateDer::from_pem_slice(self.cert.as_bytes()).context(format!("{CERT} is damaged"))
+    }
+
+    /// The era that a node's certificate names.
+    pub fn era(&self) -> Option<u64> {
+        certified(&self.certificate().ok()?)?.era
     }
 
     /// Whether its certificate has an Authority Key Identifier. Those that 0.2.0 issued have none.
@@ -202,7 +241,8 @@ mod tests {
     #[test]
     fn a_certificate_holds_by_a_clock_that_was_reset_or_is_centuries_ahead() -> Result<()> {
         let dir = tempfile::tempdir()?;
-        let (roots, chain, _) = Authority::create(dir.path())?.issue(Holder::Node(1))?.parse()?;
+        let node = Certified { id: 1, era: Some(0) };
+        let (roots, chain, _) = Authority::create(dir.path())?.issue_node(node)?.parse()?;
         let verifier =
             WebPkiClientVerifier::builder_with_provider(roots.into(), provider()).build()?;
         for now_s in [0, 1000 * 365 * 24 * 60 * 60] {

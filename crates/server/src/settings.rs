@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use lanternpost_node::AccountLimits;
-use lanternpost_replica::{NodeInfo, Tuning};
+use lanternpost_replica::{NodeId, NodeInfo, Tuning};
 use serde::{Deserialize, Serialize};
 
 use crate::files;
@@ -37,7 +37,7 @@ pub struct Settings {
     pub node: NodeInfo,
     /// What the cluster was founded with.
     pub cluster: Plan,
-    /// The cluster's founders or, for a node that joined later, the nodes that it first asks.
+    /// The cluster's founders, if the node is among them. Otherwise the nodes that it first asks.
     pub seeds: Vec<NodeInfo>,
     /// Bounds on connections and memory.
     #[serde(default)]
@@ -144,6 +144,11 @@ impl Settings {
         (self.listen == listen_for(first) && self.listen != now).then_some(now)
     }
 
+    /// The lowest number that was in use when the node's token was made.
+    pub(crate) fn first_number(&self) -> NodeId {
+        self.seeds.iter().map(|seed| seed.id).fold(self.node.id, NodeId::min)
+    }
+
     fn check(&self) -> Result<()> {
         ensure!(
             self.version == VERSION,
@@ -155,6 +160,7 @@ impl Settings {
                 || self.moved_to().iter().chain([&self.listen]).all(|addr| addr.ip().is_loopback()),
             "`faults` is only for nodes that listen on loopback; delete that line"
         );
+        self.cluster.check()?;
         ensure!(self.limits.memory_mib >= 64, "`limits.memory_mib` must be at least 64");
         let AccountLimits { total_bytes, bytes_per_s, burst_bytes, chats_per_hour, burst_chats } =
             self.accounts;

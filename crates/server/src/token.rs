@@ -45,6 +45,21 @@ pub(crate) struct Restore {
 }
 
 impl Token {
+    /// Whether its node would found a cluster, on meeting the other founders with empty disks.
+    pub(crate) fn founds(&self) -> bool {
+        self.seeds.iter().map(|seed| seed.id).min() == Some(self.node.id)
+    }
+
+    /// Where it is kept in the operator's folder.
+    pub(crate) fn path(operator_dir: &Path, node: &NodeInfo) -> PathBuf {
+        operator_dir.join(format!("{}.token", node.name))
+    }
+
+    pub(crate) fn save(&self, operator_dir: &Path) -> Result<PathBuf> {
+        let path = Self::path(operator_dir, &self.node);
+        files::write(&path, &format!("{self}\n")).map(|()| path)
+    }
+
     /// The default settings of its node: all interfaces for TLS, and loopback for metrics.
     pub(crate) fn settings(&self, data: PathBuf) -> Settings {
         let listen = settings::listen_for(&self.node.addr);

@@ -1,5 +1,6 @@
 //! How a device finds and trusts a cluster.
 
+use std::collections::BTreeSet;
 use std::io::Read;
 
 use serde::{Deserialize, Serialize};
@@ -43,6 +44,54 @@ pub struct NodeList {
     pub addresses: Vec<NodeAddress>,
     /// The nodes of each zone. Those with no zone count as one.
     pub zones: Vec<Vec<NodeId>>,
+}
+
+/// The node that a certificate is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Certified {
+    /// Its number.
+    pub id: NodeId,
+    /// The era of its cluster. The certificates of 0.2.0 name none.
+    pub era: Option<u64>,
+}
+
+impl Certified {
+    /// The DNS names that say so.
+    pub fn names(self) -> impl Iterator<Item = String> {
+        let era = self.era.map(|era| format!("era{era}.{TLS_SERVER_NAME}"));
+        [format!("n{}.{TLS_SERVER_NAME}", self.id)].into_iter().chain(era)
+    }
+
+    /// Reads a certificate's DNS names. `None` if it is no node's.
+    pub fn from_names<'a>(names: impl Iterator<Item = &'a str>) -> Option<Self> {
+        let labels: Vec<_> = names
+            .filter_map(|name| name.strip_suffix(TLS_SERVER_NAME)?.strip_suffix('.'))
+            .collect();
+        let id = labels.iter().find_map(|label| label.strip_prefix('n')?.parse().ok())?;
+        let era = labels.iter().find_map(|label| label.strip_prefix("era")?.parse().ok());
+        Some(Self { id, era })
+    }
+}
+
+/// The nodes whose certificates no longer count.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retired {
+    /// The cluster's era. A restore retires every node of an earlier one.
+    pub era: u64,
+    /// The number of its first founder. Lower numbers are from before a restore.
+    pub below: NodeId,
+    /// The nodes of this era that have been removed.
+    pub nodes: BTreeSet<NodeId>,
+}
+
+impl Retired {
+    /// Whether `node` is among them. One of a later era is not, whatever its number.
+    pub fn contains(&self, node: Certified) -> bool {
+        match node.era {
+            Some(era) if era != self.era => era < self.era,
+            _ => node.id < self.below || self.nodes.contains(&node.id),
+        }
+    }
 }
 
 /// Why a cluster file can't be used.
@@ -100,6 +149,25 @@ impl ClusterFile {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_node_is_retired_by_its_removal_or_by_a_restore() {
+        let retired = Retired { era: 7, below: 4, nodes: [5].into() };
+        for (id, era, is_retired) in [
+            (4, Some(7), false),
+            (5, Some(7), true),
+            (9, Some(0), true),
+            (5, Some(8), false),
+            (3, None, true),
+            (4, None, false),
+            (5, None, true),
+        ] {
+            let names: Vec<_> = Certified { id, era }.names().collect();
+            let names = [TLS_SERVER_NAME].into_iter().chain(names.iter().map(String::as_str));
+            let read = Certified::from_names(names).unwrap();
+            assert_eq!((read, retired.contains(read)), (Certified { id, era }, is_retired));
+        }
+    }
 
     #[test]
     fn a_file_that_is_too_long_is_refused_without_being_read_whole() {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use lanternpost_replica::{Export, LogRead, NodeState, ShardId};
+use lanternpost_replica::{Export, LogRead, ShardId};
 use lanternpost_wire::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -139,7 +139,7 @@ impl Node {
         let run = self.backups.runs.get_mut(&id).expect("it has just been heard of");
         run.is_reported = true;
         let cluster = self.host.map().map(|map| {
-            let members = map.nodes.values().filter(|member| member.state != NodeState::Removed);
+            let members = map.nodes.values().filter(|member| member.state.is_in_cluster());
             let nodes = members.map(|member| (member.info.id, member.info.addr.clone())).collect();
             Cluster { era: map.era, version: map.version, nodes }
         });

@@ -9,12 +9,12 @@ use crate::backup::restored_slot;
 use crate::disk::LogOp;
 use crate::frame::Item;
 use crate::stored::{
-    self, CLUSTER_KEY, Charter, Checkpoint, MAP_GROUP, Members, NODE_SLOT, ORIGIN, ReplicaRecord,
-    replica_id,
+    self, CLUSTER_KEY, Charter, Checkpoint, MAP_GROUP, Members, NODE_SLOT, ORIGIN, RESTORED_KEY,
+    ReplicaRecord, replica_id,
 };
 use crate::{
-    Admin, AdminError, ClusterMap, Event, Machine, Member, NodeId, NodeInfo, NodeState, ShardId,
-    Token,
+    Admin, AdminError, ClusterMap, Disk, Event, Machine, Member, NodeId, NodeInfo, NodeState,
+    ShardId, Token,
 };
 
 const ADMIN_TIMEOUT_MS: u64 = 10_000;
@@ -27,6 +27,13 @@ const EARLIER_MAPS: usize = 64;
 /// Operators' requests that are still open, by token, with their deadlines.
 pub(super) type Wishes = BTreeMap<u64, (Admin, u64)>;
 
+impl Disk {
+    /// Whether a restore has filled it, and has finished.
+    pub fn is_restored(&self) -> bool {
+        self.log.get(NODE_SLOT, RESTORED_KEY).is_some()
+    }
+}
+
 impl<M: Machine> Host<M> {
     /// The nodes to keep links to. Links from others, such as joining nodes, are welcome too.
     pub fn peers(&self) -> Vec<NodeInfo> {
@@ -35,9 +42,7 @@ impl<M: Machine> Host<M> {
             Some(map) => map
                 .nodes
                 .values()
-                .filter(|member| {
-                    member.state != NodeState::Removed || self.cx.is_up(member.info.id)
-                })
+                .filter(|member| member.state.is_in_cluster() || self.cx.is_up(member.info.id))
                 .map(|member| member.info.clone())
                 .collect(),
             None => self.cx.config.founders.clone(),
@@ -53,8 +58,22 @@ impl<M: Machine> Host<M> {
         token
     }
 
-    pub(super) fn cluster_id(&self) -> Option<u32> {
+    /// The number that was drawn when its cluster was founded.
+    pub fn cluster_id(&self) -> Option<u32> {
         self.cx.cluster.as_ref().map(|(charter, _)| charter.id)
+    }
+
+    /// Whether a call from `peer`, which is of this era and of `cluster`, shows that this node's
+    /// cluster is a second one.
+    ///
+    /// A node calls only those in its map, so this one has been in the caller's cluster. Its
+    /// founders must have lost all that they had, and founded again without the nodes added since.
+    pub fn is_second_founding(&self, peer: NodeId, cluster: u32) -> bool {
+        self.cx.cluster.as_ref().is_some_and(|(charter, map)| {
+            charter.id != cluster
+                && !map.nodes.contains_key(&peer)
+                && map.nodes.keys().eq(charter.map.nodes.keys())
+        })
     }
 
     /// Whether the node has been in a cluster, though its disk may no longer show it.
@@ -71,7 +90,8 @@ impl<M: Machine> Host<M> {
             return;
         }
         let me = &self.cx.config.me;
-        let is_listed = map.nodes.get(&me.id).is_some_and(|member| member.info == *me);
+        let is_listed = (map.nodes.get(&me.id))
+            .is_some_and(|it| it.info == *me && it.state != NodeState::Reserved);
         // No token is 0, so the answer to a node's own request to join goes nowhere.
         let join = (!is_listed).then(|| (0, (Admin::Join(me.clone()), u64::MAX)));
         for (token, (request, deadline_ms)) in self.wishes.clone().into_iter().chain(join) {
@@ -89,8 +109,10 @@ impl<M: Machine> Host<M> {
 
     /// The first founder founds the cluster, once all founders are there and none knows of one.
     fn try_founding(&mut self) {
-        let config = &self.cx.config;
+        let (config, outside) = (&self.cx.config, &self.identity.outside);
         if !self.beat.is_new
+            || outside.needs_backup && self.restored.is_none()
+            || self.cx.now_ms < outside.found_after_ms
             || config.founders.iter().map(|node| node.id).min() != Some(config.me.id)
         {
             return;
@@ -183,6 +205,9 @@ impl<M: Machine> Host<M> {
 
     /// Proposes a change, or answers once there is none left to make. The asker repeats itself.
     pub(super) fn take_admin(&mut self, from: NodeId, token: u64, request: &Admin) {
+        if matches!(request, Admin::Join(node) if node.id != from) {
+            return;
+        }
         let result = match self.map_to_change().map(|map| map.after(request)) {
             None => return,
             Some(Ok(Some(next))) => return self.propose_map(&next),

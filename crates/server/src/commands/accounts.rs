@@ -153,7 +153,10 @@ impl AccountCommand {
                     say(json, to_value(info)?, usage(info))?;
                 }
                 if accounts.len() < count {
-                    eprintln!("These are {} of {count} accounts. --all shows all.", accounts.len());
+                    let shown = accounts.len();
+                    super::remark(format!(
+                        "These are {shown} of {count} accounts. --all shows all."
+                    ));
                 }
                 return Ok(());
             }

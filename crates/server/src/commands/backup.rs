@@ -6,7 +6,7 @@ use std::time::UNIX_EPOCH;
 use anyhow::Result;
 use serde_json::json;
 
-use super::say;
+use super::{remark, say};
 use crate::{BackupEvent, BackupSummary, Operator, verify_backup};
 
 pub(super) fn take(operator: &Operator, dir: &Path, follow: bool, json: bool) -> Result<()> {
@@ -14,7 +14,7 @@ pub(super) fn take(operator: &Operator, dir: &Path, follow: bool, json: bool) ->
     let tell = &mut |event| match event {
         BackupEvent::Copied { shards, of } => {
             if !json && std::mem::replace(&mut tenths, shards * 10 / of) < tenths {
-                eprintln!("{shards} of {of} shards");
+                remark(format!("{shards} of {of} shards"));
             }
             Ok(())
         }

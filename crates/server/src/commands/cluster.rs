@@ -1,6 +1,6 @@
 //! `cluster`: the operator's commands.
 
-use std::io::IsTerminal;
+use std::io::{IsTerminal, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -9,8 +9,8 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use serde_json::json;
 
-use super::{backup, say};
-use crate::{ClusterStatus, Operator, Plan, Site, Token, files};
+use super::{backup, remark, say};
+use crate::{ClusterStatus, Operator, Plan, Restoring, Site, Token};
 
 /// The exit code of `status` when a shard is unavailable or short of a replica.
 const UNHEALTHY: u8 = 4;
@@ -128,7 +128,7 @@ impl ClusterArgs {
         let mut progress = |status: &ClusterStatus| {
             let summary = status.summary();
             if !json && summary != last {
-                eprintln!("{summary}");
+                remark(&summary);
             }
             last = summary;
         };
@@ -142,9 +142,21 @@ impl ClusterArgs {
                     "Devices need {}. Keep the rest of that folder secret, and back it up.",
                     file.display()
                 );
-                say(json, json!({"cluster_file": file}), text)?;
+                say(json, json!({"cluster_file": file.to_string_lossy()}), text)?;
             }
-            Command::Token { node } => self.hand_out(&open()?.token(node)?, json)?,
+            Command::Token { node } => {
+                let operator = open()?;
+                let token = operator.token(node)?;
+                self.hand_out(&token, json)?;
+                if token.seeds.iter().all(|it| it.id > token.node.id)
+                    && !operator.has_met_cluster()?
+                {
+                    remark(
+                        "This token joins a cluster, and founds none. If the founders have never \
+                         met, use this node's first token, or run `cluster init` in a new folder.",
+                    );
+                }
+            }
             Command::People(command) => command.run(&open()?, json)?,
             Command::Status => {
                 let status = open()?.status()?;
@@ -178,10 +190,15 @@ impl ClusterArgs {
             Command::Backup { dir, follow } => backup::take(&open()?, dir, *follow, json)?,
             Command::Verify { backup } => backup::verify(backup, json)?,
             Command::Restore { backup, nodes } => {
-                open()?
-                    .restore(backup, nodes)?
-                    .iter()
-                    .try_for_each(|token| self.hand_out(token, json))?;
+                let Restoring { tokens, unheard } = open()?.restore(backup, nodes)?;
+                tokens.iter().try_for_each(|token| self.hand_out(token, json))?;
+                if !unheard.is_empty() {
+                    remark(format!(
+                        "These old nodes are out of reach, and may still be running: {}. Make sure \
+                         that they are off. They stop by themselves only on reaching a new node.",
+                        unheard.join(", ")
+                    ));
+                }
             }
             Command::TrustDisk { node, yes } => {
                 let operator = open()?;
@@ -189,7 +206,7 @@ impl ClusterArgs {
                 let evidence = status.evidence();
                 say(json, json!({"evidence": evidence}), evidence.join("\n"))?;
                 if !yes && !json && std::io::stdin().is_terminal() {
-                    eprint!("Go on from the disks that answer? Type yes: ");
+                    write!(std::io::stderr(), "Go on from the disks that answer? Type yes: ")?;
                     let answer = std::io::stdin().lines().next().transpose()?.unwrap_or_default();
                     anyhow::ensure!(
                         answer.trim().eq_ignore_ascii_case("yes"),
@@ -211,12 +228,11 @@ impl ClusterArgs {
     fn hand_out(&self, token: &Token, json: bool) -> Result<()> {
         let name = &token.node.name;
         let option = if token.restore.is_some() { " --backup DIR" } else { "" };
-        let path = self.operator.join(format!("{name}.token"));
-        files::write(&path, &format!("{token}\n"))?;
+        let path = token.save(&self.operator)?;
         let text = format!(
             "Copy {} to {name}, and there run: lanternpost node join {name}.token{option}",
             path.display()
         );
-        say(json, json!({"node": name, "token_file": path}), text)
+        say(json, json!({"node": name, "token_file": path.to_string_lossy()}), text)
     }
 }

@@ -5,6 +5,7 @@ mod accounts;
 mod backup;
 mod cluster;
 mod dev;
+mod join;
 mod node;
 
 use std::io::Write;
@@ -22,4 +23,9 @@ fn say(json: bool, value: serde_json::Value, text: impl std::fmt::Display) -> an
         writeln!(out, "{text}")?
     }
     Ok(out.flush()?)
+}
+
+/// Prints progress or advice for people. The command goes on even if that fails.
+fn remark(text: impl std::fmt::Display) {
+    writeln!(std::io::stderr(), "{text}").ok();
 }

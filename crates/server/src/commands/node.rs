@@ -5,12 +5,12 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use serde_json::json;
 
+use super::join::{Joining, join};
 use super::say;
-use crate::pki::Credentials;
 use crate::{Settings, Token, runtime, token};
 
 /// Set up or run one storage node
@@ -60,41 +60,12 @@ impl NodeArgs {
             Command::Run => runtime::run(&dir)?,
             Command::Join { token, data, memory_mib, backup, no_run } => {
                 let token = read_token(&token)?;
-                if Settings::exist_in(&dir) {
-                    let node = Settings::load(&dir)?.node;
-                    let same = node.id == token.node.id
-                        && Credentials::load(&dir)?.authority == token.credentials.authority;
-                    ensure!(
-                        same,
-                        "{} belongs to another node, {}; choose another --dir",
-                        dir.display(),
-                        node.name
-                    );
-                    if !Credentials::load(&dir)?.names_its_issuers_key()? {
-                        token.credentials.save(&dir)?;
-                    }
-                } else {
-                    let mut settings =
-                        token.settings(data.map_or(Ok("data".into()), std::path::absolute)?);
-                    settings.limits.memory_mib = memory_mib.unwrap_or(settings.limits.memory_mib);
-                    match (&token.restore, backup) {
-                        (Some(restore), Some(backup)) => {
-                            runtime::restore(&dir, &settings, restore, &backup)?
-                        }
-                        (Some(_), None) => {
-                            bail!("this token restores a cluster; name its backup with --backup")
-                        }
-                        (None, Some(_)) => {
-                            bail!("--backup needs a token from `lanternpost cluster restore`")
-                        }
-                        (None, None) => {}
-                    }
-                    token.install(&dir, &settings)?;
-                }
+                let data = data.map(std::path::absolute).transpose()?;
+                join(&dir, &token, &Joining { data, memory_mib, backup })?;
                 let name = &token.node.name;
                 say(
                     json,
-                    json!({"node": name, "dir": dir}),
+                    json!({"node": name, "dir": dir.to_string_lossy()}),
                     format!("Node {name} is set up in {}.", dir.display()),
                 )?;
                 if !no_run {

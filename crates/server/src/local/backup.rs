@@ -75,7 +75,7 @@ impl LocalCluster {
             crate::files::empty_dir(&self.nodes[old].data)?;
         }
         let mut founders = Vec::new();
-        for token in self.operator.restore(&backup, &sites)? {
+        for token in self.operator.restore(&backup, &sites)?.tokens {
             let index = self.install(&token)?;
             founders.push((self.node_dir(index), token.restore.context("it restores nothing")?));
         }

@@ -182,6 +182,7 @@ impl LocalCluster {
             let (dir, argv) = (cluster.node_dir(index), cluster.argv(index));
             let node = &mut cluster.nodes[index];
             (node.data, node.log, node.argv) = (dir.join("data"), dir.join("node.log"), argv);
+            node.removed |= cluster.operator.has_removed(node.id)?;
         }
         cluster.heal()?;
         cluster.find_outsiders();

@@ -3,11 +3,14 @@
 mod accounts;
 mod backup;
 mod backup_status;
+mod contact;
 mod invitations;
 mod line;
+mod roster;
 mod status;
 mod trust;
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::Arc;
@@ -15,7 +18,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use lanternpost_replica::{Admin, NodeId, NodeInfo, NodeState};
-use lanternpost_wire::{CLUSTER_FILE_VERSION, ClusterFile, ERA_SHIFT, NodeAddress};
+use lanternpost_wire::{CLUSTER_FILE_VERSION, Certified, ClusterFile, NodeAddress};
 use rustls::ClientConfig;
 use serde::{Deserialize, Serialize};
 
@@ -24,15 +27,14 @@ pub use self::backup::BackupEvent;
 pub use self::backup_status::{BackupState, BackupStatus};
 pub use self::invitations::{InvitationStatus, Issued};
 use self::line::Line;
+use self::roster::{ROSTER, Roster};
 pub use self::status::{ClusterStatus, NodeStatus, Risk};
 use crate::archive::Backup;
 use crate::control::{Order, Reply, Report};
 use crate::files;
-use crate::pki::{Authority, CONTROL_PROTOCOL, Credentials, Holder};
+use crate::pki::{Authority, CONTROL_PROTOCOL, Credentials, ensure_no_keys};
 use crate::token::{InvitationKey, Restore, Token};
 
-const ROSTER: &str = "roster.json";
-const ROSTER_VERSION: u32 = 1;
 const DEFAULT_PORT: u16 = 7400;
 const MAX_SHARDS: u16 = 4096;
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -40,7 +42,7 @@ const ORDER_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL: Duration = Duration::from_millis(200);
 
 /// What a cluster is founded with.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Plan {
     /// How many shards it has, for good.
@@ -49,6 +51,25 @@ pub struct Plan {
     pub replicas: u8,
     /// Whether signing up takes an invitation.
     pub invitations: bool,
+}
+
+impl Plan {
+    pub(crate) fn check(self) -> Result<()> {
+        ensure!(
+            (1..=MAX_SHARDS).contains(&self.shards),
+            "a cluster has from 1 to {MAX_SHARDS} shards"
+        );
+        ensure!([1, 3, 5].contains(&self.replicas), "a shard has 1, 3 or 5 replicas");
+        Ok(())
+    }
+}
+
+/// A restore that waits for its nodes.
+pub struct Restoring {
+    /// A token for each of them.
+    pub tokens: Vec<Token>,
+    /// The old nodes that may still be running: they neither answered nor refused the connection.
+    pub unheard: Vec<String>,
 }
 
 /// Where a node is to run. Written `NAME=HOST[:PORT][/ZONE]`.
@@ -102,56 +123,6 @@ impl FromStr for Site {
     }
 }
 
-/// Every node that was ever given a token.
-#[derive(Serialize, Deserialize)]
-struct Roster {
-    version: u32,
-    plan: Plan,
-    /// The nodes that founded the cluster, or founded it anew from a backup.
-    founders: Vec<NodeInfo>,
-    /// Raised by each restore.
-    era: u64,
-    nodes: Vec<NodeInfo>,
-    removed: Vec<NodeId>,
-}
-
-impl Roster {
-    fn current(&self) -> impl Iterator<Item = &NodeInfo> {
-        self.nodes.iter().filter(|node| !self.removed.contains(&node.id))
-    }
-
-    /// Replaces all nodes. The new ones get new numbers, so that no old node takes one for its peer.
-    fn found(&mut self, sites: &[Site]) -> Result<()> {
-        ensure!(!sites.is_empty(), "a cluster needs at least one node");
-        self.removed = self.nodes.iter().map(|node| node.id).collect();
-        self.founders = sites.iter().map(|site| self.add(site)).collect::<Result<_>>()?;
-        Ok(())
-    }
-
-    fn add(&mut self, site: &Site) -> Result<NodeInfo> {
-        let last = self.nodes.iter().map(|node| node.id).max().unwrap_or(0);
-        let id = last.checked_add(1).context("the cluster has used up its node numbers")?;
-        if let Some(other) =
-            self.current().find(|node| node.name == site.name || node.addr == site.addr)
-        {
-            bail!("node {} at {} already has that name or address", other.name, other.addr);
-        }
-        // `A` and `a` are one zone, by the spelling that came first.
-        let zone = self
-            .current()
-            .map(|node| &node.zone)
-            .find(|zone| zone.eq_ignore_ascii_case(&site.zone));
-        let node = NodeInfo {
-            id,
-            name: site.name.clone(),
-            addr: site.addr.clone(),
-            zone: zone.unwrap_or(&site.zone).clone(),
-        };
-        self.nodes.push(node.clone());
-        Ok(node)
-    }
-}
-
 /// The right to operate one cluster.
 pub struct Operator {
     dir: PathBuf,
@@ -162,33 +133,24 @@ pub struct Operator {
 impl Operator {
     /// Creates a cluster's authority in `dir`, and returns a token for each founding node.
     pub fn init(dir: &Path, plan: Plan, sites: &[Site]) -> Result<(Self, Vec<Token>)> {
+        plan.check()?;
+        let roster = Roster::new(plan, sites)?;
+        std::fs::create_dir_all(dir).with_context(|| format!("can't create {}", dir.display()))?;
+        let _lock = lock(dir)?;
         ensure!(
             !dir.join(ROSTER).exists(),
             "{} already holds a cluster; choose another folder",
             dir.display()
         );
-
-        ensure!(
-            (1..=MAX_SHARDS).contains(&plan.shards),
-            "a cluster has from 1 to {MAX_SHARDS} shards"
-        );
-        ensure!([1, 3, 5].contains(&plan.replicas), "a shard has 1, 3 or 5 replicas");
-        let mut roster = Roster {
-            version: ROSTER_VERSION,
-            plan,
-            founders: Vec::new(),
-            era: 0,
-            nodes: Vec::new(),
-            removed: Vec::new(),
-        };
-        roster.found(sites)?;
-        Authority::create(dir)?.issue(Holder::Operator)?.save(dir)?;
+        ensure_no_keys(dir, None)?;
+        Authority::create(dir)?.issue_operator()?.save(dir)?;
         InvitationKey(rand::random()).save(dir)?;
-        files::write_json(&dir.join(ROSTER), &roster)?;
+        roster.save(dir)?;
         let operator = Self::open(dir)?;
         operator.save(&roster)?;
-        let tokens =
-            roster.nodes.iter().map(|node| operator.issue(&roster, node)).collect::<Result<_>>()?;
+        let founders: Vec<_> = roster.current().cloned().collect();
+        let issue = |node| operator.issue(&roster, node, roster.era, founders.clone());
+        let tokens = founders.iter().map(issue).collect::<Result<_>>()?;
         Ok((operator, tokens))
     }
 
@@ -204,21 +166,17 @@ impl Operator {
     }
 
     fn roster(&self) -> Result<Roster> {
-        let roster: Roster = files::read_json(&self.dir.join(ROSTER))?;
-        ensure!(
-            roster.version == ROSTER_VERSION,
-            "{ROSTER} is of version {}; upgrade Lanternpost",
-            roster.version
-        );
-        Ok(roster)
+        Roster::load(&self.dir)
     }
 
+    /// Needs the folder's [`lock`].
     fn save(&self, roster: &Roster) -> Result<()> {
-        files::write_json(&self.dir.join(ROSTER), roster)?;
-        let nodes = roster
-            .current()
-            .map(|node| NodeAddress { id: node.id, addr: node.addr.clone() })
-            .collect();
+        if roster.is_met {
+            self.spend_founding_token(roster)?;
+        }
+        roster.save(&self.dir)?;
+        let address = |node: &NodeInfo| NodeAddress { id: node.id, addr: node.addr.clone() };
+        let nodes = roster.listed().map(address).collect();
         let file = ClusterFile {
             version: CLUSTER_FILE_VERSION,
             ca: self.credentials.authority.clone(),
@@ -229,91 +187,90 @@ impl Operator {
         Ok(std::fs::set_permissions(self.cluster_file(), public)?)
     }
 
-    /// Records where nodes that have moved now are. A folder that can't be written stays as it is.
-    fn note_moves<'a>(&self, members: impl Iterator<Item = &'a NodeInfo>) {
-        let Ok(mut roster) = self.roster() else { return };
-        let mut has_moved = false;
-        for member in members {
-            let nodes = roster.nodes.iter_mut().chain(&mut roster.founders);
-            for node in nodes.filter(|node| node.id == member.id && node.addr != member.addr) {
-                node.addr.clone_from(&member.addr);
-                has_moved = true;
-            }
-        }
-        if has_moved {
-            self.save(&roster).ok();
-        }
-    }
-
     /// The path of the file that devices need. It is kept up to date as nodes come and go.
     pub fn cluster_file(&self) -> PathBuf {
         self.dir.join("cluster.json")
     }
 
     /// A token for a further node. Asked again for the same site, it gives one for the same node.
+    ///
+    /// No such token founds a cluster: its node only asks the others.
     pub fn token(&self, site: &Site) -> Result<Token> {
+        let _lock = lock(&self.dir)?;
         let mut roster = self.roster()?;
-        let known =
-            roster.current().find(|node| node.name == site.name && node.addr == site.addr).cloned();
-        let node = match known {
-            Some(node) => node,
-            None => {
-                // Another copy of this folder may have added nodes, so the cluster has the last word.
-                let joined = self.status()?.nodes.into_iter().map(|node| node.info);
-                let strangers: Vec<_> = joined
-                    .filter(|node| roster.nodes.iter().all(|own| own.id != node.id))
-                    .collect();
-                roster.nodes.extend(strangers);
-                roster.add(site)?
+        if roster.restore.is_some() || roster.at(site)?.is_none() {
+            // Another copy of this folder may have added nodes, so the cluster has the last word.
+            let contact = self.contact(&mut roster);
+            self.save(&roster)?;
+            let founded = contact.and_then(|contact| {
+                ensure!(contact.map.is_some(), "the cluster's founders have not met yet");
+                Ok(contact.status(&roster))
+            });
+            let status = match founded {
+                Err(error) if roster.restore.is_some() => bail!(
+                    "a restore is waiting for its nodes, and only `cluster restore` makes their \
+                     tokens; if one is lost, stop the others and run that again ({error:#})"
+                ),
+                status => status?,
+            };
+            if roster.at(site)?.is_none() {
+                let node = roster.add(site)?;
+                self.change(&status, Admin::Reserve(node))?;
+                self.save(&roster)?;
             }
-        };
-        self.save(&roster)?;
-        self.issue(&roster, &node)
+        }
+        let node = roster.at(site)?.context("the node has been removed")?;
+        self.issue(&roster, node, roster.era, roster.others(node.id))
     }
 
-    /// Gives up all present nodes, and returns tokens for nodes that found the cluster anew from `backup`.
-    pub fn restore(&self, backup: &Path, sites: &[Site]) -> Result<Vec<Token>> {
+    /// Whether this folder has ever found its cluster founded.
+    pub(crate) fn has_met_cluster(&self) -> Result<bool> {
+        Ok(self.roster()?.is_met)
+    }
+
+    /// Whether a node has been removed, as far as this folder has heard.
+    pub(crate) fn has_removed(&self, node: NodeId) -> Result<bool> {
+        Ok(self.roster()?.current().all(|other| other.id != node))
+    }
+
+    /// Returns tokens for nodes that found the cluster anew from `backup`. Once they have, all
+    /// present nodes are given up.
+    pub fn restore(&self, backup: &Path, sites: &[Site]) -> Result<Restoring> {
         let backup = Backup::open(backup)?;
         ensure!(
             backup.authority() == self.credentials.authority,
             "that is a backup of another cluster"
         );
-        if let Ok(status) = self.status() {
-            let running: Vec<_> = status
-                .nodes
-                .into_iter()
-                .filter(|node| node.report.is_some())
-                .map(|node| node.info.name)
-                .collect();
-            bail!("a restore replaces the whole cluster, so first stop {}", running.join(", "));
-        }
+        let _lock = lock(&self.dir)?;
         let mut roster = self.roster()?;
+        self.ensure_stopped(&roster, sites)?;
         backup.verify()?;
-        roster.found(sites)?;
-        // The time keeps it new even if this folder has come from a backup too.
+        // That can take hours, in which nodes may have come back.
+        let unheard = self.ensure_stopped(&roster, sites)?;
         let now_s = std::time::UNIX_EPOCH.elapsed()?.as_secs();
-        let restores = (roster.era.max(backup.era()) >> ERA_SHIFT) + 1;
-        roster.era = restores << ERA_SHIFT | now_s;
+        let (era, founders) = roster.begin_restore(sites, backup.era(), now_s)?;
         self.save(&roster)?;
-        let restore = Some(Restore { backup: backup.id, era: roster.era });
-        roster
-            .founders
-            .iter()
-            .map(|node| Ok(Token { restore: restore.clone(), ..self.issue(&roster, node)? }))
-            .collect()
+        let restore = Some(Restore { backup: backup.id, era });
+        let issue = |node| {
+            let token = self.issue(&roster, node, era, founders.clone())?;
+            Ok(Token { restore: restore.clone(), ..token })
+        };
+        Ok(Restoring { tokens: founders.iter().map(issue).collect::<Result<_>>()?, unheard })
     }
 
-    fn issue(&self, roster: &Roster, node: &NodeInfo) -> Result<Token> {
-        let seeds = if roster.founders.contains(node) {
-            roster.founders.clone()
-        } else {
-            roster.current().filter(|other| other.id < node.id).cloned().collect()
-        };
+    fn issue(
+        &self,
+        roster: &Roster,
+        node: &NodeInfo,
+        era: u64,
+        seeds: Vec<NodeInfo>,
+    ) -> Result<Token> {
+        let certified = Certified { id: node.id, era: Some(era) };
         Ok(Token {
             node: node.clone(),
             plan: roster.plan,
             seeds,
-            credentials: Authority::load(&self.dir)?.issue(Holder::Node(node.id))?,
+            credentials: Authority::load(&self.dir)?.issue_node(certified)?,
             invitation_key: InvitationKey::load(&self.dir)?,
             restore: None,
         })
@@ -330,13 +287,13 @@ impl Operator {
     /// Starts moving all replicas off a node, which stays in the cluster.
     pub fn drain(&self, name: &str) -> Result<()> {
         let status = self.status()?;
-        self.change(&status, Admin::Drain(status.node(name)?.info.id))
+        self.change(&status, Admin::Drain(joined(&status, name)?))
     }
 
     /// Ends a drain.
     pub fn resume(&self, name: &str) -> Result<()> {
         let status = self.status()?;
-        self.change(&status, Admin::Resume(status.node(name)?.info.id))
+        self.change(&status, Admin::Resume(joined(&status, name)?))
     }
 
     /// Moves all replicas off these nodes, retires them for good, and waits for that.
@@ -347,17 +304,29 @@ impl Operator {
         progress: &mut dyn FnMut(&ClusterStatus),
     ) -> Result<()> {
         let status = self.status()?;
-        let nodes = names.iter().map(|name| status.node(name)).collect::<Result<Vec<_>>>()?;
-        let ids: Vec<NodeId> = nodes.iter().map(|node| node.info.id).collect();
-        let joined = || nodes.iter().filter(|node| node.is_in_cluster()).map(|node| node.info.id);
+        let roster = self.roster()?;
+        let mut ids = Vec::new();
+        for name in names {
+            // Version 0.2.0 struck an unused token from the roster alone.
+            let (node, state) = match status.node(name) {
+                Ok(node) => (&node.info, node.state),
+                Err(error) => (roster.struck(name).ok_or(error)?, None),
+            };
+            if state.is_none() {
+                // The map must have a number to refuse it.
+                self.change(&status, Admin::Reserve(node.clone()))?;
+            }
+            ids.extend((state != Some(NodeState::Removed)).then_some(node.id));
+        }
         // A removed node's certificate stops counting, so it must hold nothing by then.
-        joined().try_for_each(|id| self.change(&status, Admin::Drain(id)))?;
+        ids.iter().try_for_each(|id| self.change(&status, Admin::Drain(*id)))?;
         self.wait(timeout, |status| {
             progress(status);
             status.unsettled(&ids)
         })?;
         let status = self.status()?;
-        joined().try_for_each(|id| self.change(&status, Admin::Remove(id)))?;
+        ids.iter().try_for_each(|id| self.change(&status, Admin::Remove(*id)))?;
+        let _lock = lock(&self.dir)?;
         let mut roster = self.roster()?;
         roster.removed.extend(ids);
         self.save(&roster)
@@ -407,6 +376,18 @@ impl Operator {
     fn call(&self, addr: &str, timeout: Duration) -> Result<Line> {
         Line::open(self.tls.clone(), addr, timeout)
     }
+}
+
+/// Waits for the sole right to change the folder. Two commands would each undo the other's change.
+fn lock(dir: &Path) -> Result<File> {
+    let folder = File::open(dir).and_then(|folder| folder.lock().map(|()| folder));
+    folder.with_context(|| format!("can't lock {}", dir.display()))
+}
+
+fn joined(status: &ClusterStatus, name: &str) -> Result<NodeId> {
+    let node = status.node(name)?;
+    ensure!(node.is_in_cluster(), "{name} is not in the cluster");
+    Ok(node.info.id)
 }
 
 #[cfg(test)]

@@ -3,13 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use lanternpost_replica::{
     ClusterMap, NodeId, NodeInfo, NodeState, Role, ShardId, ShardStatus, Slow,
 };
 use serde::Serialize;
 
-use super::Operator;
 use crate::control::Report;
 
 /// What the nodes within reach say.
@@ -98,62 +97,7 @@ impl NodeStatus {
     }
 }
 
-impl Operator {
-    /// Asks every node about itself, all at once. Fails only if none answers.
-    pub fn status(&self) -> Result<ClusterStatus> {
-        let roster = self.roster()?;
-        let mut nodes: BTreeMap<NodeId, NodeStatus> = self.ask_all(roster.current()).collect();
-        let maps = nodes.values().filter_map(|node| node.report.as_ref()?.map.as_ref());
-        let map = maps.max_by_key(|map| (map.era, map.version)).cloned();
-        let members = || map.iter().flat_map(|map| map.nodes.values());
-        let unasked: Vec<&NodeInfo> = members()
-            .filter(|member| member.state != NodeState::Removed)
-            .map(|member| &member.info)
-            .filter(|info| nodes.get(&info.id).is_none_or(|node| node.info.addr != info.addr))
-            .collect();
-        nodes.extend(self.ask_all(unasked.into_iter()));
-        if nodes.values().all(|node| node.report.is_none()) {
-            let errors: Vec<_> = nodes
-                .values()
-                .map(|node| format!("{}: {}", node.info.addr, node.problems().concat()))
-                .collect();
-            bail!("no node answers ({})", errors.join("; "));
-        }
-        for member in members() {
-            nodes.entry(member.info.id).or_insert_with(|| unasked_node(&member.info)).state =
-                Some(member.state);
-        }
-        self.note_moves(members().map(|member| &member.info));
-        Ok(ClusterStatus::of(usize::from(roster.plan.shards), map.as_ref(), nodes))
-    }
-
-    fn ask_all<'a>(
-        &self,
-        nodes: impl Iterator<Item = &'a NodeInfo>,
-    ) -> std::vec::IntoIter<(NodeId, NodeStatus)> {
-        let ask = |info: &NodeInfo| match self.report(&info.addr) {
-            Ok(report) if report.status.node == info.id => {
-                NodeStatus { report: Some(report), ..unasked_node(info) }
-            }
-            Ok(_) => NodeStatus {
-                error: Some("another node is at its address".into()),
-                ..unasked_node(info)
-            },
-            Err(error) => NodeStatus { error: Some(format!("{error:#}")), ..unasked_node(info) },
-        };
-        std::thread::scope(|scope| {
-            let asking: Vec<_> =
-                nodes.map(|info| scope.spawn(move || (info.id, ask(info)))).collect();
-            asking
-                .into_iter()
-                .filter_map(|thread| thread.join().ok())
-                .collect::<Vec<_>>()
-                .into_iter()
-        })
-    }
-}
-
-fn unasked_node(info: &NodeInfo) -> NodeStatus {
+pub(super) fn unasked_node(info: &NodeInfo) -> NodeStatus {
     NodeStatus {
         info: info.clone(),
         state: None,
@@ -200,7 +144,7 @@ fn failure_domains(node: &NodeInfo) -> impl Iterator<Item = String> {
 }
 
 impl ClusterStatus {
-    fn of(
+    pub(super) fn of(
         shards: usize,
         map: Option<&ClusterMap>,
         mut nodes: BTreeMap<NodeId, NodeStatus>,

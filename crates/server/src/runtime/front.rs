@@ -8,9 +8,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
-use lanternpost_node::{Gate, Node};
-use lanternpost_replica::{NodeId, NodeState};
+use anyhow::{Context, Result, bail, ensure};
+use lanternpost_node::Gate;
+use lanternpost_replica::NodeId;
 use lanternpost_wire::{BINDING_LABEL, Binding, SOCKET_PATH};
 use rustix::net::sockopt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -24,9 +24,10 @@ use super::acceptor::Acceptor;
 use super::devices::{self, Device};
 use super::link::Link;
 use super::sources::{Share, Source, Sources};
+use super::standing::{Own, Verdict};
 use super::stream::Stream;
 use super::{Input, Shared, health, http, listen, orders, pace};
-use crate::pki::{CONTROL_PROTOCOL, Credentials, Holder, PEER_PROTOCOL};
+use crate::pki::{CONTROL_PROTOCOL, Credentials, Holder, PEER_PROTOCOL, node_behind};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
 /// The kernel probes a connection that has been idle for this long, to find devices that vanished.
@@ -38,6 +39,8 @@ const HTTP_CONNECTIONS: usize = 64;
 const WAITING_PER_ADDRESS: usize = 16_384;
 /// What a node says to a removed one, in place of its own number. No node has this one.
 const REMOVED: NodeId = 0;
+/// What a node says in place of its cluster's number, until it has one.
+const NO_CLUSTER: u64 = u64::MAX;
 
 /// For each peer, a connection that waits for the other of its link, with the number that it gave.
 ///
@@ -223,17 +226,18 @@ async fn greet(
             orders::refuse(&mut tls).await?;
         }
         Some(PEER_PROTOCOL) => {
-            let (peer, number) = (tls.read_u16().await?, tls.read_u64().await?);
-            ensure!(
-                Holder::Node(peer).is_behind(tls.get_ref().1),
-                "it has no certificate for node {peer}"
-            );
+            let caller = node_behind(tls.get_ref().1).context("it has no node's certificate")?;
+            let (peer, number) = (caller.id, tls.read_u64().await?);
+            let cluster = u32::try_from(tls.read_u64().await?).ok();
             ensure!(peer != shared.settings.node.id, "it claims to be this node");
             shared.faults.subscribe().wait_for(|faults| !faults.deaf_to.contains(&peer)).await?;
-            let state = move |node: &mut Node| Some(node.host().map()?.nodes.get(&peer)?.state);
-            if orders::visit(shared, state).await? == Some(NodeState::Removed) {
-                tls.write_u16(REMOVED).await?;
-                return Ok(tls.shutdown().await.map(|()| None)?);
+            match Verdict::on_caller(shared, caller, cluster).await? {
+                Verdict::Welcome => {}
+                Verdict::Removed => {
+                    tls.write_u16(REMOVED).await?;
+                    return Ok(tls.shutdown().await.map(|()| None)?);
+                }
+                Verdict::Stranger => bail!("node {peer} is not of this cluster"),
             }
             tls.write_u16(shared.settings.node.id).await?;
             tls.flush().await?;
@@ -356,18 +360,29 @@ impl Dialler {
     /// `None` if the peer says that this node has been removed.
     async fn open(&self, peer: NodeId, addr: &str) -> io::Result<Option<Link>> {
         let number = rand::random::<u64>() << 1;
+        let own = Own::of(&self.shared).await.map_err(io::Error::other)?;
         let (live, bulk) = tokio::try_join!(
-            self.connect(peer, addr, number),
-            self.connect(peer, addr, number | 1)
+            self.connect(own, peer, addr, number),
+            self.connect(own, peer, addr, number | 1)
         )?;
         Ok(live.zip(bulk).map(|(live, bulk)| Link::new(live, bulk)))
     }
 
-    async fn connect(&self, peer: NodeId, addr: &str, number: u64) -> io::Result<Option<Stream>> {
-        let greet = |socket| self.connector.connect(Holder::Node(peer).name(), socket);
+    async fn connect(
+        &self,
+        own: Own,
+        peer: NodeId,
+        addr: &str,
+        number: u64,
+    ) -> io::Result<Option<Stream>> {
+        let greet = |socket| async move {
+            let tls = self.connector.connect(Holder::AnyNode.name(), socket).await?;
+            own.check_callee(&self.shared, peer, addr, node_behind(tls.get_ref().1))?;
+            Ok(tls)
+        };
         let mut tls = lanternpost_dial::direct(addr, greet).await?;
-        let me = self.shared.settings.node.id;
-        tls.write_all(&[&me.to_be_bytes()[..], &number.to_be_bytes()].concat()).await?;
+        let cluster = own.cluster.map_or(NO_CLUSTER, u64::from);
+        tls.write_all(&[number.to_be_bytes(), cluster.to_be_bytes()].concat()).await?;
         tls.flush().await?;
         // The certificate has already proved who answers. This says whether it takes the link.
         if tls.read_u16().await? == REMOVED {

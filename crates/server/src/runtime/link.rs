@@ -235,7 +235,7 @@ mod tests {
         let near = TcpStream::connect(listener.local_addr()?).await?;
         let connector = TlsConnector::from(credentials.client_config(PEER_PROTOCOL)?);
         let (near, far) = tokio::try_join!(
-            connector.connect(Holder::Node(1).name(), near),
+            connector.connect(Holder::AnyNode.name(), near),
             TlsAcceptor::from(credentials.server_config()?).accept(listener.accept().await?.0),
         )?;
         let (near, far) = (near.into_inner(), far.into_inner());
@@ -245,7 +245,8 @@ mod tests {
     #[tokio::test]
     async fn live_frames_pass_bulk_ones_and_never_the_reverse() -> Result<()> {
         let dir = tempfile::tempdir()?;
-        let credentials = Authority::create(dir.path())?.issue(Holder::Node(1))?;
+        let node = lanternpost_wire::Certified { id: 1, era: None };
+        let credentials = Authority::create(dir.path())?.issue_node(node)?;
         let (live, bulk) = (connection(&credentials).await?, connection(&credentials).await?);
         let (mut near, mut far) = (Link::new(live.0, bulk.0), Link::new(live.1, bulk.1));
         let (mut poll, mut events) = (Poll::new()?, Events::with_capacity(4));

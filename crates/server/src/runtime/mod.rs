@@ -33,6 +33,7 @@ mod pings;
 mod process;
 mod queue;
 mod sources;
+mod standing;
 mod stranded;
 mod stream;
 mod websocket;
@@ -50,7 +51,7 @@ use tokio::sync::{Semaphore, watch};
 use self::driver::{Driver, Input};
 use self::mailbox::Mailbox;
 use self::metrics::Counters;
-pub(crate) use self::open::restore;
+pub(crate) use self::open::{is_restored, restore};
 pub use self::process::raise_open_file_limit;
 pub(crate) use self::process::{STOP_WITH_STDIN, StopSignals};
 use crate::faults::Faults;
@@ -77,6 +78,7 @@ struct Shared {
     /// Where peers' descriptors begin: above those that devices get.
     peers_fd: RawFd,
     halves: front::Halves,
+    standing: standing::Standing,
     stopping: AtomicBool,
     /// Whether a health check has seen all its replicas vote since it started.
     has_caught_up: AtomicBool,
@@ -94,6 +96,7 @@ struct Shared {
 pub(crate) fn run(dir: &Path) -> Result<()> {
     let settings = Settings::load(dir)?;
     let credentials = Credentials::load(dir)?;
+    standing::ensure_not_barred(dir)?;
     process::prepare(&settings.cpus)?;
     if !credentials.names_its_issuers_key()? {
         tracing::warn!(
@@ -141,6 +144,7 @@ pub(crate) fn run(dir: &Path) -> Result<()> {
         sockets: Arc::new(Semaphore::new(sockets)),
         peers_fd: RawFd::try_from(seats + (files - sockets) / 2).unwrap_or(0),
         halves: front::Halves::default(),
+        standing: standing::Standing::new(&credentials),
         stopping: AtomicBool::new(false),
         has_caught_up: AtomicBool::new(false),
         is_full: AtomicBool::new(false),
@@ -163,5 +167,5 @@ pub(crate) fn run(dir: &Path) -> Result<()> {
     let result = core.join().unwrap_or_else(|_| Err(anyhow::anyhow!("the core thread panicked")));
     drop(_entered);
     front.shutdown_background();
-    result
+    shared.standing.bar_if_outdated(dir).and(result)
 }

@@ -60,6 +60,13 @@ pub(super) fn node(dir: &Path, settings: &Settings) -> Result<Node> {
     Ok(node)
 }
 
+/// Whether a restore has filled the node's data folder.
+pub(crate) fn is_restored(dir: &Path, settings: &Settings) -> Result<bool> {
+    let data = dir.join(&settings.data);
+    let disk = disk(&data, settings);
+    Ok(disk.with_context(|| format!("can't use the data in {}", data.display()))?.is_restored())
+}
+
 /// Loads a founder's share of `backup` into its empty data folder.
 pub(crate) fn restore(
     dir: &Path,

@@ -149,6 +149,7 @@ pub(super) async fn report(shared: &Shared) -> Result<Report> {
         disk_free_bytes: disk.map_or(0, |disk| disk.f_bavail * disk.f_frsize),
         backup: visit(shared, |node| node.backup_lag()).await?,
         status,
+        cluster: visit(shared, |node| node.host().cluster_id()).await?,
         map,
     })
 }
@@ -168,7 +169,7 @@ pub(super) async fn unready(shared: &Shared) -> Result<Vec<String>> {
         let leaderless =
             (0..shards).filter(|&shard| node.host().leader(shard as u16).is_none()).count();
         match map.nodes.get(&me).map(|member| member.state) {
-            None => Some("it has not joined the cluster yet".into()),
+            None | Some(NodeState::Reserved) => Some("it has not joined the cluster yet".into()),
             Some(NodeState::Removed) => Some("it has been removed from the cluster".into()),
             _ if node.host().is_disk_hung() => {
                 Some("a write to its disk is overdue; check the disk".into())

@@ -1,0 +1,161 @@
+//! Finding the cluster. Any node of its authority is a way in, whatever its number.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::ErrorKind;
+
+use anyhow::{Result, bail, ensure};
+use lanternpost_replica::{ClusterMap, NodeInfo, NodeState};
+
+use super::status::unasked_node;
+use super::{ClusterStatus, Operator, Roster, Site};
+use crate::control::Report;
+use crate::files;
+use crate::token::Token;
+
+/// What was heard at each address.
+type Answers = BTreeMap<String, Result<Report>>;
+
+pub(super) struct Contact {
+    answers: Answers,
+    /// The newest map of the latest era.
+    pub map: Option<ClusterMap>,
+    cluster: Option<u32>,
+}
+
+impl Contact {
+    fn of(answers: Answers, roster: &Roster) -> Self {
+        let maps = answers.values().flatten().filter_map(|it| Some((it.map.as_ref()?, it.cluster)));
+        let maps = maps.filter(|(map, _)| !roster.has_replaced(map.era));
+        let newest = maps.max_by_key(|(map, _)| (map.era, map.version));
+        let (map, cluster) = newest.map(|(map, cluster)| (map.clone(), cluster)).unzip();
+        Self { answers, map, cluster: cluster.flatten() }
+    }
+
+    /// The nodes that make up the cluster, or that are to found it.
+    fn expected<'a>(&self, roster: &'a Roster) -> Vec<&'a NodeInfo> {
+        match &roster.restore {
+            Some(restore) if self.map.is_none() => restore.founders.iter().collect(),
+            _ => roster.current().collect(),
+        }
+    }
+
+    fn report(&self, node: &NodeInfo) -> Result<&Report, String> {
+        let report = self.answers.get(&node.addr).ok_or("it has just moved")?;
+        let report = report.as_ref().map_err(|error| format!("{error:#}"))?;
+        let era = self.map.as_ref().map(|map| map.era);
+        match &report.map {
+            Some(map) if era != Some(map.era) => {
+                Err("a node from before a restore is at its address; stop that one".into())
+            }
+            _ if report.status.node != node.id => Err("another node is at its address".into()),
+            Some(_) if report.cluster.zip(self.cluster).is_some_and(|(its, ours)| its != ours) => {
+                Err("it has founded a cluster of its own; stop it, and empty its data folder"
+                    .into())
+            }
+            _ => Ok(report),
+        }
+    }
+
+    pub fn status(&self, roster: &Roster) -> ClusterStatus {
+        let mut nodes = BTreeMap::new();
+        for info in self.expected(roster) {
+            let node = nodes.entry(info.id).or_insert(unasked_node(info));
+            match self.report(info) {
+                Ok(report) => node.report = Some(report.clone()),
+                Err(error) => node.error = Some(error),
+            }
+        }
+        let members = self.map.iter().flat_map(|map| map.nodes.values());
+        for member in members.filter(|member| member.state != NodeState::Reserved) {
+            nodes.entry(member.info.id).or_insert_with(|| unasked_node(&member.info)).state =
+                Some(member.state);
+        }
+        ClusterStatus::of(usize::from(roster.plan.shards), self.map.as_ref(), nodes)
+    }
+}
+
+impl Operator {
+    /// Asks every node about itself, all at once. Fails only if none answers.
+    pub fn status(&self) -> Result<ClusterStatus> {
+        let before = self.roster()?;
+        let mut roster = before.clone();
+        let contact = self.contact(&mut roster)?;
+        // A folder that is busy or can't be written learns it another time.
+        if roster != before
+            && let Ok(folder) = File::open(&self.dir)
+            && folder.try_lock().is_ok()
+            && self.roster().is_ok_and(|now| now == before)
+        {
+            self.save(&roster).ok();
+        }
+        Ok(contact.status(&roster))
+    }
+
+    /// Asks the nodes of `roster`, brings it up to date, and asks those that were news to it.
+    pub(super) fn contact(&self, roster: &mut Roster) -> Result<Contact> {
+        let answers = self.ask_all(roster.listed().map(|node| &node.addr));
+        let mut contact = Contact::of(answers, roster);
+        while let Some(map) = &contact.map {
+            roster.follow(map);
+            let listed = roster.listed().map(|node| &node.addr);
+            let more = self.ask_all(listed.filter(|addr| !contact.answers.contains_key(*addr)));
+            if more.is_empty() {
+                break;
+            }
+            contact = Contact::of(contact.answers.into_iter().chain(more).collect(), roster);
+        }
+        let expected = contact.expected(roster);
+        let errors: Vec<_> = (expected.iter())
+            .filter_map(|node| Some(format!("{}: {}", node.addr, contact.report(node).err()?)))
+            .collect();
+        if errors.len() == expected.len() {
+            bail!("no node answers ({})", errors.join("; "));
+        }
+        Ok(contact)
+    }
+
+    /// Rewrites the token that founded the cluster, if the folder still has it, so that it can't again.
+    pub(super) fn spend_founding_token(&self, roster: &Roster) -> Result<()> {
+        let Some(first) = roster.current().next() else { return Ok(()) };
+        let text = files::read_text(&Token::path(&self.dir, first));
+        match text.and_then(|text| text.parse::<Token>()) {
+            Ok(token) if token.node.id == first.id && token.founds() => {
+                Token { seeds: roster.others(first.id), ..token }.save(&self.dir).map(drop)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails if any node of this authority answers at an old or new address. Returns the names of
+    /// the nodes that may be running all the same.
+    pub(super) fn ensure_stopped(&self, roster: &Roster, sites: &[Site]) -> Result<Vec<String>> {
+        let known = roster.listed().map(|node| &node.addr);
+        let answers = self.ask_all(known.chain(sites.iter().map(|site| &site.addr)));
+        let mut running = BTreeSet::new();
+        for (addr, report) in answers.iter().filter_map(|(at, it)| Some((at, it.as_ref().ok()?))) {
+            let member = report.map.as_ref().and_then(|map| map.nodes.get(&report.status.node));
+            running.insert(member.map_or(format!("the node at {addr}"), |it| it.info.name.clone()));
+        }
+        let running = Vec::from_iter(running).join(", ");
+        ensure!(
+            running.is_empty(),
+            "a restore replaces the whole cluster, so first stop {running}"
+        );
+        let is_refusal = |error: &anyhow::Error| {
+            let error = error.downcast_ref::<std::io::Error>();
+            error.is_some_and(|error| error.kind() == ErrorKind::ConnectionRefused)
+        };
+        let unheard =
+            roster.current().filter(|it| !answers[&it.addr].as_ref().is_err_and(is_refusal));
+        Ok(unheard.map(|node| node.name.clone()).collect())
+    }
+
+    fn ask_all<'a>(&self, addrs: impl Iterator<Item = &'a String>) -> Answers {
+        std::thread::scope(|scope| {
+            let ask = |addr: &'a String| scope.spawn(move || (addr.clone(), self.report(addr)));
+            let asking: Vec<_> = BTreeSet::from_iter(addrs).into_iter().map(ask).collect();
+            asking.into_iter().map(|it| it.join().expect("asking does not panic")).collect()
+        })
+    }
+}

@@ -1,0 +1,169 @@
+//! What the operator's folder knows of its cluster. Whenever a node answers, the map corrects it.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use lanternpost_replica::{ClusterMap, NodeId, NodeInfo, NodeState};
+use lanternpost_wire::ERA_SHIFT;
+use serde::{Deserialize, Serialize};
+
+use super::{Plan, Site};
+use crate::files;
+
+pub(super) const ROSTER: &str = "roster.json";
+const VERSION: u32 = 1;
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Roster {
+    version: u32,
+    pub plan: Plan,
+    /// Raised by each restore.
+    pub era: u64,
+    /// Whether a node has ever shown the map of that era.
+    #[serde(default)]
+    pub is_met: bool,
+    /// Every node that was ever given a token.
+    nodes: Vec<NodeInfo>,
+    pub removed: BTreeSet<NodeId>,
+    /// A restore whose nodes have not been seen to meet. It may never be carried out.
+    pub restore: Option<PendingRestore>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct PendingRestore {
+    era: u64,
+    pub founders: Vec<NodeInfo>,
+}
+
+impl Roster {
+    pub fn new(plan: Plan, sites: &[Site]) -> Result<Self> {
+        let (nodes, removed) = Default::default();
+        let mut roster =
+            Self { version: VERSION, plan, era: 0, is_met: false, nodes, removed, restore: None };
+        roster.nodes = roster.founders(sites)?;
+        Ok(roster)
+    }
+
+    pub fn load(dir: &Path) -> Result<Self> {
+        let roster: Self = files::read_json(&dir.join(ROSTER))?;
+        let version = roster.version;
+        ensure!(version == VERSION, "{ROSTER} is of version {version}; upgrade Lanternpost");
+        Ok(roster)
+    }
+
+    pub fn save(&self, dir: &Path) -> Result<()> {
+        files::write_json(&dir.join(ROSTER), self)
+    }
+
+    pub fn current(&self) -> impl Iterator<Item = &NodeInfo> {
+        self.nodes.iter().filter(|node| !self.removed.contains(&node.id))
+    }
+
+    pub fn others(&self, node: NodeId) -> Vec<NodeInfo> {
+        self.current().filter(|other| other.id != node).cloned().collect()
+    }
+
+    fn awaited(&self) -> impl Iterator<Item = &NodeInfo> {
+        self.restore.iter().flat_map(|restore| &restore.founders)
+    }
+
+    /// One node for each address at which the cluster may be.
+    pub fn listed(&self) -> impl Iterator<Item = &NodeInfo> {
+        let is_kept = |old: &&NodeInfo| self.awaited().all(|new| new.addr != old.addr);
+        self.current().filter(is_kept).chain(self.awaited())
+    }
+
+    /// The node that already has this site.
+    pub fn at(&self, site: &Site) -> Result<Option<&NodeInfo>> {
+        let node = self.current().find(|node| node.name == site.name && node.addr == site.addr);
+        if let Some(NodeInfo { name, zone, .. }) = node {
+            ensure!(
+                site.zone.is_empty() || site.zone.eq_ignore_ascii_case(zone),
+                "{name} has the zone {zone:?}; to change that, remove it and add it again"
+            );
+        }
+        Ok(node)
+    }
+
+    /// A removed node of this name, if it is later than the cluster's first.
+    pub fn struck(&self, name: &str) -> Option<&NodeInfo> {
+        let first = self.current().map(|node| node.id).min()?;
+        self.nodes.iter().rfind(|node| node.name == name && node.id > first)
+    }
+
+    pub fn add(&mut self, site: &Site) -> Result<NodeInfo> {
+        let node = number(site, self.last(), &Vec::from_iter(self.current().cloned()))?;
+        self.nodes.push(node.clone());
+        Ok(node)
+    }
+
+    fn last(&self) -> NodeId {
+        self.nodes.iter().chain(self.awaited()).map(|node| node.id).max().unwrap_or(0)
+    }
+
+    /// They get new numbers, so that no old node takes one for its peer.
+    fn founders(&self, sites: &[Site]) -> Result<Vec<NodeInfo>> {
+        ensure!(!sites.is_empty(), "a cluster needs at least one node");
+        let mut founders: Vec<NodeInfo> = Vec::new();
+        for site in sites {
+            let last = founders.last().map_or(self.last(), |node| node.id);
+            founders.push(number(site, last, &founders)?);
+        }
+        Ok(founders)
+    }
+
+    /// Returns the new era and its founders.
+    pub fn begin_restore(
+        &mut self,
+        sites: &[Site],
+        backup_era: u64,
+        now_s: u64,
+    ) -> Result<(u64, Vec<NodeInfo>)> {
+        let founders = self.founders(sites)?;
+        // An earlier one may have been carried out unseen, so its era and numbers are spent.
+        let spent = self.restore.take().map_or(0, |earlier| {
+            self.removed.extend(earlier.founders.iter().map(|node| node.id));
+            self.nodes.extend(earlier.founders);
+            earlier.era
+        });
+        let restores = (self.era.max(backup_era).max(spent) >> ERA_SHIFT) + 1;
+        // The time keeps it new even if this folder has come from a backup too.
+        let era = restores << ERA_SHIFT | now_s;
+        self.restore = Some(PendingRestore { era, founders: founders.clone() });
+        Ok((era, founders))
+    }
+
+    /// Whether a cluster of this era is known to have been replaced.
+    pub fn has_replaced(&self, era: u64) -> bool {
+        self.is_met && era < self.era
+    }
+
+    /// Takes the cluster's own word for its era and its nodes.
+    pub fn follow(&mut self, map: &ClusterMap) {
+        if map.era != self.era {
+            self.removed = self.nodes.iter().map(|node| node.id).collect();
+            self.removed.retain(|id| !map.nodes.contains_key(id));
+        }
+        self.restore.take_if(|restore| restore.era <= map.era);
+        (self.era, self.is_met) = (map.era, true);
+        self.nodes.retain(|node| !map.nodes.contains_key(&node.id));
+        self.nodes.extend(map.nodes.values().map(|member| member.info.clone()));
+        self.nodes.sort_by_key(|node| node.id);
+        let removed = map.nodes.iter().filter(|(_, member)| member.state == NodeState::Removed);
+        self.removed.extend(removed.map(|(id, _)| *id));
+    }
+}
+
+/// Gives a site the number after `last`, unless one of `others` has its name or address.
+fn number(site: &Site, last: NodeId, others: &[NodeInfo]) -> Result<NodeInfo> {
+    let id = last.checked_add(1).context("the cluster has used up its node numbers")?;
+    if let Some(other) = others.iter().find(|node| node.name == site.name || node.addr == site.addr)
+    {
+        bail!("node {} at {} already has that name or address", other.name, other.addr);
+    }
+    // `A` and `a` are one zone, by the spelling that came first.
+    let mut zones = others.iter().map(|node| &node.zone);
+    let zone = zones.find(|zone| zone.eq_ignore_ascii_case(&site.zone)).unwrap_or(&site.zone);
+    Ok(NodeInfo { id, name: site.name.clone(), addr: site.addr.clone(), zone: zone.clone() })
+}

@@ -1,0 +1,147 @@
+//! Whether this node and the one at the other end of a connection are of one cluster.
+//!
+//! One authority signs for a cluster and for all that are restored from it. So a node that shows a
+//! good certificate may still be from before a restore, or from after one that replaced this node.
+
+use std::io;
+use std::path::Path;
+use std::sync::OnceLock;
+
+use anyhow::{Result, bail};
+use lanternpost_node::Node;
+use lanternpost_replica::NodeId;
+use lanternpost_wire::Certified;
+
+use super::{Input, Shared, orders};
+use crate::files;
+use crate::pki::Credentials;
+
+/// A file in the node's folder, which says why the node must not start.
+const BARRED: &str = "barred";
+
+pub(super) struct Standing {
+    /// The era that this node's certificate names.
+    era: Option<u64>,
+    /// Why what this node saves would be lost, once that is known.
+    outdated: OnceLock<String>,
+}
+
+impl Standing {
+    pub fn new(credentials: &Credentials) -> Self {
+        Self { era: credentials.era(), outdated: OnceLock::new() }
+    }
+
+    /// If the node has stopped for being outdated, keeps it from starting again, and fails.
+    pub fn bar_if_outdated(&self, dir: &Path) -> Result<()> {
+        let Some(why) = self.outdated.get() else { return Ok(()) };
+        if let Err(error) = files::write(&dir.join(BARRED), &format!("{why}\n")) {
+            bail!("{why}. Never start it again as it is ({error:#})");
+        }
+        ensure_not_barred(dir)
+    }
+}
+
+pub(super) fn ensure_not_barred(dir: &Path) -> Result<()> {
+    let path = dir.join(BARRED);
+    if path.exists() {
+        bail!(
+            "{}. It won't start while {} exists",
+            files::read_text(&path)?.trim(),
+            path.display()
+        );
+    }
+    Ok(())
+}
+
+/// Stops the node with no hand-over, in which it would go on saving.
+fn stop_outdated(shared: &Shared, why: String) {
+    if shared.standing.outdated.set(why).is_ok() {
+        (0..2).for_each(|_| shared.core.send(Input::Stop));
+    }
+}
+
+/// What a node knows of its own cluster when it dials.
+#[derive(Clone, Copy)]
+pub(super) struct Own {
+    era: Option<u64>,
+    pub cluster: Option<u32>,
+}
+
+impl Own {
+    pub async fn of(shared: &Shared) -> Result<Self> {
+        let certified = shared.standing.era;
+        let look = move |node: &mut Node| Self {
+            era: node.host().map().map(|map| map.era).or(certified),
+            cluster: node.host().cluster_id(),
+        };
+        orders::visit(shared, look).await
+    }
+
+    /// Checks who has answered a dial to `peer`.
+    ///
+    /// A later era counts only here, at an address of this node's own cluster. If a caller's counted
+    /// too, any token of a restore that was given up could stop the cluster from anywhere.
+    pub fn check_callee(
+        self,
+        shared: &Shared,
+        peer: NodeId,
+        addr: &str,
+        callee: Option<Certified>,
+    ) -> io::Result<()> {
+        let eras = callee.and_then(|callee| callee.era).zip(self.era);
+        if eras.is_some_and(|(theirs, ours)| theirs > ours) {
+            let why = format!(
+                "a restore has replaced this node's cluster, and one of the new nodes is at {addr}. \
+                 What this node saved would be lost, so it has stopped for good"
+            );
+            stop_outdated(shared, why);
+        }
+        let fault = match callee {
+            _ if eras.is_some_and(|(theirs, ours)| theirs != ours) => "a restore lies between them",
+            Some(callee) if callee.id == peer => return Ok(()),
+            _ => "it has another node's certificate",
+        };
+        Err(io::Error::new(io::ErrorKind::InvalidData, fault))
+    }
+}
+
+/// What to do with a node that has called.
+pub(super) enum Verdict {
+    Welcome,
+    /// Tell it that it has been removed.
+    Removed,
+    /// Hang up.
+    Stranger,
+}
+
+impl Verdict {
+    /// `cluster` is the one that the caller says that it is in.
+    pub async fn on_caller(
+        shared: &Shared,
+        caller: Certified,
+        cluster: Option<u32>,
+    ) -> Result<Self> {
+        let look = move |node: &mut Node| {
+            let is_second = cluster.is_some_and(|it| node.host().is_second_founding(caller.id, it));
+            (node.retired(), is_second)
+        };
+        let (retired, is_second) = orders::visit(shared, look).await?;
+        let era = retired.as_ref().map(|retired| retired.era).or(shared.standing.era);
+        Ok(match retired {
+            Some(retired) if retired.contains(caller) => Self::Removed,
+            None if caller.id < shared.settings.first_number() => Self::Stranger,
+            _ if caller.era.zip(era).is_some_and(|(theirs, ours)| theirs != ours) => Self::Stranger,
+            // Without an era, a caller may be from before a restore that gave its number out again.
+            _ if is_second && (caller.era.is_some() || era == Some(0)) => {
+                let why = format!(
+                    "this node has founded a second cluster with a token that had been used before, \
+                     while node {} is in the first. To have it join that one, empty its data folder",
+                    caller.id
+                );
+                stop_outdated(shared, why);
+                Self::Stranger
+            }
+            _ => Self::Welcome,
+        })
+    }
+}
