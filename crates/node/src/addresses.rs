@@ -58,6 +58,8 @@ impl Node {
             let untold = self.sessions.matching(|session| session.user.is_some());
             self.addresses = Addresses { untold, ..addresses };
             self.tell_addresses();
+            // A node that waited for its first map has been telling devices to shun it.
+            self.shun.is_due = true;
         }
     }
 

@@ -13,6 +13,8 @@ use crate::files;
 
 pub(super) const ROSTER: &str = "roster.json";
 const VERSION: u32 = 1;
+/// Read marks hold the count in one byte.
+const MAX_RESTORES: u64 = 255;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Roster {
@@ -128,6 +130,10 @@ impl Roster {
             earlier.era
         });
         let restores = (self.era.max(backup_era).max(spent) >> ERA_SHIFT) + 1;
+        ensure!(
+            restores <= MAX_RESTORES,
+            "this cluster has been restored {MAX_RESTORES} times, which is the most that devices can count"
+        );
         // The time keeps it new even if this folder has come from a backup too.
         let era = restores << ERA_SHIFT | now_s;
         self.restore = Some(PendingRestore { era, founders: founders.clone() });
