@@ -6,7 +6,9 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesOrdered;
-use lanternpost_client::{ChatCommand, ChatRef, Command, Content, Error, MessageId, Reply};
+use lanternpost_client::{
+    ChatCommand, ChatRef, ChatReply, Command, Content, Error, MessageId, Reply, SendKeys,
+};
 use lanternpost_wire::limits::PIPELINE_WINDOW;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
@@ -21,6 +23,12 @@ pub(crate) const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// A line to send, or why it cannot be sent.
 pub type Input = Result<String, String>;
+
+/// Where texts go, and how their ids follow from the caller's keys if it has any.
+struct Destination {
+    chat: ChatRef,
+    keys: Option<SendKeys>,
+}
 
 pub(crate) enum Amend {
     Reply(String),
@@ -38,7 +46,7 @@ impl App {
         mut inputs: mpsc::Receiver<Input>,
         out: Out,
     ) -> Result<Outcome, Error> {
-        let chat = self.await_destination(&chat, keep_trying).await?;
+        let to = self.await_destination(&chat, key.is_some(), keep_trying).await?;
         // A line that is tried again must not be overtaken by the next.
         let window = if keep_trying { 1 } else { PIPELINE_WINDOW };
         let mut sends = FuturesOrdered::new();
@@ -50,7 +58,7 @@ impl App {
                     reading = input.is_some();
                     number += 1;
                     let key = key.as_ref().map(|key| format!("{key}\n{number}"));
-                    let send = |text| self.submit_text(chat.clone(), text, key, keep_trying);
+                    let send = |text| self.submit_text(&to, text, key, keep_trying);
                     sends.extend(input.map(|input| input.map(send)).map(|send| async move {
                         match send {
                             Ok(send) => send.await,
@@ -74,8 +82,8 @@ impl App {
 
     pub(crate) async fn send(&self, send: Send, out: &Out) -> Result<Outcome, Error> {
         let text = send.text.ok_or_else(|| Error::Invalid("there is no text to send".into()))?;
-        let chat = self.await_destination(&send.chat, send.keep_trying).await?;
-        report(self.submit_text(chat, text, send.key, send.keep_trying).await?, out).await
+        let to = self.await_destination(&send.chat, send.key.is_some(), send.keep_trying).await?;
+        report(self.submit_text(&to, text, send.key, send.keep_trying).await?, out).await
     }
 
     pub(crate) async fn send_note(
@@ -141,10 +149,10 @@ impl App {
         &self,
         chat: ChatRef,
         content: Content,
-        key: Option<String>,
+        _key: Option<String>,
     ) -> impl Future<Output = Result<Sent, Error>> + use<> {
         let id = next_id();
-        self.start(id, first_try(chat, id, content, key))
+        self.start(id, ChatCommand::SendNew { chat, id, content })
     }
 
     /// Of all sends under one id, at most one is saved.
@@ -155,32 +163,49 @@ impl App {
         content: Content,
         is_new: bool,
     ) -> Result<Sent, Error> {
-        let command = ChatCommand::SendNew { chat, id, content };
-        self.start(id, if is_new { command } else { repetition(command) }).await
+        let command = match is_new {
+            true => ChatCommand::SendNew { chat, id, content },
+            false => ChatCommand::SendWithId { chat, id, content },
+        };
+        self.start(id, command).await
     }
 
     /// As [`App::submit`]. With `keep_trying`, it ends only once the text is saved or can't be.
-    fn submit_text(
-        &self,
-        chat: ChatRef,
+    fn submit_text<'a>(
+        &'a self,
+        to: &'a Destination,
         text: String,
         key: Option<String>,
         keep_trying: bool,
     ) -> impl Future<Output = Result<Sent, Error>> {
-        let id = next_id();
-        let command = first_try(chat, id, Content::Text(text), key);
-        let again = keep_trying.then(|| repetition(command.clone()));
-        let sending = self.start(id, command);
+        // Without a key, an id is used again only while it is in doubt, so that a refusal stands.
+        let start = move |in_doubt: Option<MessageId>| {
+            let (chat, content) = (to.chat.clone(), Content::Text(text.clone()));
+            let (id, command) = match (to.keys.as_ref().zip(key.as_ref()), in_doubt) {
+                (Some((keys, it)), _) => {
+                    (keys.id(it), ChatCommand::Send { chat, content, key: key.clone() })
+                }
+                (None, Some(id)) => (id, ChatCommand::SendAgain { chat, id, content }),
+                (None, None) => {
+                    let id = next_id();
+                    (id, ChatCommand::SendNew { chat, id, content })
+                }
+            };
+            (id, self.start(id, command))
+        };
+        let (mut id, mut sending) = start(None);
         async move {
-            let mut sent = sending.await;
-            while let Some(again) = &again
-                && sent.as_ref().map_or_else(Error::is_passing, Sent::is_worth_repeating)
-                && !self.is_removed().await
-            {
+            loop {
+                let sent = sending.await;
+                let may_pass =
+                    sent.as_ref().map_or_else(Error::is_passing, Sent::is_worth_repeating);
+                if !(keep_trying && may_pass) || self.is_removed().await {
+                    return sent;
+                }
                 sleep(RETRY_PAUSE).await;
-                sent = self.start(id, again.clone()).await;
+                let is_refused = sent.is_ok_and(|sent| sent.status == SendStatus::Refused);
+                (id, sending) = start((!is_refused).then_some(id));
             }
-            sent
         }
     }
 
@@ -189,17 +214,18 @@ impl App {
         id: MessageId,
         command: ChatCommand,
     ) -> impl Future<Output = Result<Sent, Error>> + use<> {
-        let keyed = matches!(command, ChatCommand::Send { .. });
-        let sending = ask_chat!(self.device, command => Sent);
+        let sending = self.device.send(id, Command::Chat(command));
         async move {
             match sending.await {
-                Ok(sent) => Ok(sent.into()),
-                Err(Error::Unconfirmed) if !keyed => Ok(unconfirmed(id)),
+                Ok(Reply::Chat(ChatReply::Sent(sent))) => Ok(sent.into()),
+                Ok(_) => unreachable!("each command has one kind of reply"),
+                Err(Error::Unconfirmed) => Ok(unconfirmed(id)),
                 Err(
                     error @ (Error::Removed { .. }
                     | Error::Barred { .. }
                     | Error::AccountLost(_)
                     | Error::Refused(_)
+                    | Error::HomeInUse(_)
                     | Error::Unreachable),
                 ) => Ok(Sent::refused(id, &error)),
                 Err(error) => Err(error),
@@ -207,11 +233,24 @@ impl App {
         }
     }
 
-    async fn await_destination(&self, typed: &str, keep_trying: bool) -> Result<ChatRef, Error> {
+    async fn await_destination(
+        &self,
+        typed: &str,
+        is_keyed: bool,
+        keep_trying: bool,
+    ) -> Result<Destination, Error> {
         loop {
             match async {
                 self.me().await?;
-                self.destination(typed).await
+                let chat = self.destination(typed).await?;
+                let keys = match is_keyed {
+                    true => Some(
+                        ask_chat!(self.device, ChatCommand::SendKeys(chat.clone()) => SendKeys)
+                            .await?,
+                    ),
+                    false => None,
+                };
+                Ok::<_, Error>(Destination { chat, keys })
             }
             .await
             {
@@ -225,20 +264,6 @@ impl App {
     async fn is_removed(&self) -> bool {
         let removed = ask!(self.device, Command::LocalStatus, Reply::Status(it) => it.removed);
         removed.await == Ok(true)
-    }
-}
-
-fn first_try(chat: ChatRef, id: MessageId, content: Content, key: Option<String>) -> ChatCommand {
-    match key {
-        Some(_) => ChatCommand::Send { chat, content, key },
-        None => ChatCommand::SendNew { chat, id, content },
-    }
-}
-
-fn repetition(send: ChatCommand) -> ChatCommand {
-    match send {
-        ChatCommand::SendNew { chat, id, content } => ChatCommand::SendWithId { chat, id, content },
-        keyed => keyed,
     }
 }
 

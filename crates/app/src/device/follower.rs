@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use lanternpost_client::{ChatCommand, Command, Error};
+use lanternpost_client::Error;
 use lanternpost_crypto::Secret;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use super::protocol::{self, Hello, Reader, Repeat, Request, Response, VERSION, Writer};
-use super::{Call, Link, OVERTIME, rendezvous};
+use super::{Call, Link, overdue_check, rendezvous};
 
 pub(super) struct Follower {
     reader: Reader,
@@ -41,50 +41,42 @@ impl Follower {
             {}
         });
         let mut waiting = BTreeMap::<u64, Call>::new();
-        let mut id = 0;
-        let orderly = loop {
+        let (mut id, mut check) = (0, overdue_check());
+        // The last request that the owner has read, if it has left in good order.
+        let farewell = loop {
             tokio::select! {
                 call = link.next() => {
-                    let Some(call) = call else { break true };
+                    let Some(call) = call else { break None };
                     id += 1;
-                    let (timeout, command) = (call.timeout(), call.command.clone());
-                    requests.send(Request { id, timeout, command }).ok();
+                    let deadline = call.deadline.into_std().into();
+                    requests.send(Request { id, deadline, command: call.command.clone() }).ok();
                     waiting.insert(id, call);
                 }
                 response = reader.read() => match response {
                     Some(Response::Reply(id, reply)) => {
                         if let Some(call) = waiting.remove(&id) {
-                            call.answer.send(*reply).ok();
-                            // The end of an overdue send is news, though the owner can't know.
-                            if call.deadline + OVERTIME < Instant::now() {
-                                link.pulse.send_modify(|pulse| pulse.chats = rand::random());
-                            }
+                            call.caller.answer(*reply);
                         }
                     }
                     Some(Response::Pulse(pulse)) => drop(link.pulse.send_replace(pulse)),
-                    Some(Response::Bye) => break true,
-                    None => break false,
+                    Some(Response::Bye(last)) => break Some(last),
+                    None => break None,
                 },
+                _ = check.tick(), if !waiting.is_empty() => {
+                    let now = Instant::now();
+                    let overdue = waiting.extract_if(.., |_, call| call.is_overdue(now));
+                    link.give_up(overdue.map(|(_, call)| call.left()).collect());
+                }
             }
         };
         writing.abort();
-        for mut call in waiting.into_values().rev().filter(|call| !call.answer.is_closed()) {
-            if orderly || Repeat::of(&call.command) != Repeat::Never {
-                call.command = match call.command {
-                    Command::Chat(
-                        ChatCommand::SendNew { chat, id, content }
-                        | ChatCommand::SendAgain { was_killed: false, chat, id, content },
-                    ) => Command::Chat(ChatCommand::SendAgain {
-                        was_killed: !orderly,
-                        chat,
-                        id,
-                        content,
-                    }),
-                    command => command,
-                };
-                link.orphans.push_front(call);
-            } else {
-                call.answer.send(Err(Error::Unconfirmed)).ok();
+        for (id, call) in waiting.into_iter().rev().filter(|(_, call)| !call.caller.has_gone()) {
+            match farewell {
+                Some(last) if id > last => link.orphans.push_front(call),
+                None if Repeat::of(&call.command) == Repeat::Never => {
+                    call.caller.answer(Err(Error::Unconfirmed));
+                }
+                _ => link.orphans.push_front(call.left().resumed()),
             }
         }
     }

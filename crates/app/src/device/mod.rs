@@ -4,6 +4,7 @@
 //! that process ends, for any reason, another takes the lock and unanswered commands are submitted
 //! again. Everything above this module is written as if it had the device to itself.
 
+mod call;
 mod follower;
 mod overdue;
 mod owner;
@@ -11,26 +12,24 @@ mod protocol;
 mod rendezvous;
 
 use std::collections::VecDeque;
+use std::mem::take;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::pin::pin;
 use std::time::Duration;
 
-use lanternpost_client::{ChatCommand, Command, Error, MessageId, Reply};
+use lanternpost_client::{Command, Error, MessageId, Reply};
 use lanternpost_crypto::Secret;
-use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
 
+use self::call::{Call, OVERDUE_CHECK, give_up};
 use self::follower::Follower;
 use self::overdue::Overdue;
-use self::owner::Owner;
+use self::owner::{FAREWELL, Owner};
 pub(crate) use self::protocol::Pulse;
-use self::protocol::Repeat;
 use self::rendezvous::Rendezvous;
 
-/// How long past its deadline a command waits for an owner that may be frozen.
-const OVERTIME: Duration = Duration::from_millis(700);
 const ATTACH_RETRY: Duration = Duration::from_millis(3);
 
 /// A handle on the device. Commands start in the order of the calls.
@@ -39,16 +38,8 @@ pub(crate) struct Device {
     calls: mpsc::UnboundedSender<Call>,
     pulse: watch::Receiver<Pulse>,
     closing: CancellationToken,
-    /// Once this process runs the device, every call is sure of its answer.
-    owning: Arc<AtomicBool>,
     overdue: Overdue,
     timeout: Duration,
-}
-
-struct Call {
-    command: Command,
-    deadline: Instant,
-    answer: oneshot::Sender<Result<Reply, Error>>,
 }
 
 enum Role {
@@ -59,11 +50,11 @@ enum Role {
 /// The task behind every clone of a [`Device`].
 struct Link {
     calls: mpsc::UnboundedReceiver<Call>,
-    /// Calls that a former owner left unanswered, oldest first.
+    /// Calls that wait for an owner, oldest first.
     orphans: VecDeque<Call>,
     pulse: watch::Sender<Pulse>,
     closing: CancellationToken,
-    owning: Arc<AtomicBool>,
+    overdue: Overdue,
 }
 
 impl Device {
@@ -83,16 +74,16 @@ impl Device {
             }
         };
         let (calls, queue) = mpsc::unbounded_channel();
-        let (closing, owning) = (CancellationToken::new(), Arc::<AtomicBool>::default());
+        let (closing, overdue) = (CancellationToken::new(), Overdue::new(home, &key));
         let link = Link {
             calls: queue,
             orphans: VecDeque::new(),
             pulse: beat,
             closing: closing.clone(),
-            owning: owning.clone(),
+            overdue: overdue.clone(),
         };
         tokio::spawn(link.run(role, home.to_owned(), key, timeout));
-        Ok(Self { calls, pulse, closing, owning, overdue: Overdue::default(), timeout })
+        Ok(Self { calls, pulse, closing, overdue, timeout })
     }
 
     /// The same device, with another limit on how long a command may take.
@@ -109,41 +100,31 @@ impl Device {
         &self,
         command: Command,
     ) -> impl Future<Output = Result<Reply, Error>> + Send + use<> {
-        let silence = match Repeat::of(&command) {
-            Repeat::Freely => Error::HomeInUse("this device".into()),
-            _ => Error::Unconfirmed,
-        };
-        let deadline = Instant::now() + self.timeout;
-        let send = match &command {
-            Command::Chat(ChatCommand::SendNew { id, .. }) => Some((*id, self.overdue.clone())),
-            _ => None,
-        };
-        let (answer, mut reply) = oneshot::channel();
-        // A stopped link drops the call, and with it the channel, which reads as closed.
-        self.calls.send(Call { command, deadline, answer }).ok();
-        let owning = self.owning.clone();
-        async move {
-            // The second wait is for when it was this process that had been suspended.
-            let frozen = async {
-                sleep_until(deadline).await;
-                sleep(OVERTIME).await;
-                if owning.load(Ordering::Relaxed) {
-                    std::future::pending().await
-                }
-            };
-            tokio::select! {
-                biased;
-                reply = &mut reply => return reply.unwrap_or(Err(Error::Closed)),
-                () = frozen => {}
-            }
-            if let Some((id, overdue)) = send {
-                overdue.add(id, reply);
-            }
-            Err(silence)
-        }
+        self.submit(command, None)
     }
 
-    /// The sends that this process has called unconfirmed, and the owner has yet to answer.
+    /// As [`Device::call`], for a command that sends the message `id`. If it fails as unconfirmed,
+    /// the device will settle it.
+    pub(crate) fn send(
+        &self,
+        id: MessageId,
+        command: Command,
+    ) -> impl Future<Output = Result<Reply, Error>> + Send + use<> {
+        self.submit(command, Some(id))
+    }
+
+    fn submit(
+        &self,
+        command: Command,
+        send: Option<MessageId>,
+    ) -> impl Future<Output = Result<Reply, Error>> + Send + use<> {
+        let (call, reply) = Call::new(command, send, Instant::now() + self.timeout);
+        // A stopped link drops the call, and with it the channel, which reads as closed.
+        self.calls.send(call).ok();
+        async move { reply.await.unwrap_or(Err(Error::Closed)) }
+    }
+
+    /// The sends that were called unconfirmed behind a stalled owner, and that it has yet to hear of.
     pub(crate) fn overdue(&self) -> Vec<MessageId> {
         self.overdue.ids()
     }
@@ -166,29 +147,45 @@ impl Link {
     async fn run(mut self, mut role: Role, home: PathBuf, key: Secret, timeout: Duration) {
         loop {
             match role {
-                Role::Owner(owner) => {
-                    self.owning.store(true, Ordering::Relaxed);
-                    return owner.run(&mut self).await;
-                }
+                Role::Owner(owner) => return owner.run(&mut self).await,
                 Role::Follower(follower) => follower.run(&mut self).await,
             }
             self.pulse.send_modify(Pulse::renew);
             role = loop {
-                let attached = tokio::select! {
-                    biased;
-                    () = self.closing.cancelled() => return,
-                    attached = attach(&home, &key, &self.pulse, timeout) => attached,
-                };
-                match attached {
-                    Ok(role) => break role,
-                    Err(error) => {
+                let pulse = self.pulse.clone();
+                match self.wait_for(attach(&home, &key, &pulse, timeout)).await {
+                    None => return,
+                    Some(Ok(role)) => break role,
+                    Some(Err(error)) => {
                         let Some(call) = self.next().await else { return };
-                        let sent = Repeat::of(&call.command) != Repeat::Freely;
-                        call.answer.send(Err(if sent { Error::Unconfirmed } else { error })).ok();
+                        give_up(vec![call], &error, &self.overdue);
                     }
                 }
             };
         }
+    }
+
+    /// Keeps the calls until `attaching` ends or their time is up. `None` if the device is to close.
+    async fn wait_for<T>(&mut self, attaching: impl Future<Output = T>) -> Option<T> {
+        let (mut attaching, mut check) = (pin!(attaching), overdue_check());
+        loop {
+            tokio::select! {
+                biased;
+                () = self.closing.cancelled() => return None,
+                attached = &mut attaching => return Some(attached),
+                _ = check.tick() => {
+                    let (now, mut calls) = (Instant::now(), Vec::from(take(&mut self.orphans)));
+                    self.give_up(calls.extract_if(.., |call| call.is_overdue(now)).collect());
+                    self.orphans = calls.into();
+                }
+                call = self.calls.recv() => self.orphans.push_back(call?),
+            }
+        }
+    }
+
+    /// Ends calls that have waited too long for a stalled owner.
+    fn give_up(&self, calls: Vec<Call>) {
+        give_up(calls, &Error::HomeInUse("this device".into()), &self.overdue);
     }
 
     /// The next call to submit, or `None` once the device is to close.
@@ -200,11 +197,10 @@ impl Link {
     }
 }
 
-impl Call {
-    /// What is left of its time. Never nothing, so that the device can still say how it ended.
-    fn timeout(&self) -> Duration {
-        self.deadline.saturating_duration_since(Instant::now()).max(OVERTIME / 4)
-    }
+fn overdue_check() -> Interval {
+    let mut check = interval(OVERDUE_CHECK);
+    check.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    check
 }
 
 async fn join(home: &Path, deadline: Instant) -> Result<Option<(Follower, Secret)>, Error> {
@@ -217,7 +213,8 @@ async fn attach(
     pulse: &watch::Sender<Pulse>,
     timeout: Duration,
 ) -> Result<Role, Error> {
-    let deadline = Instant::now() + timeout;
+    // An owner that is leaving holds the home and no longer listens. That wait is not the caller's.
+    let (mut deadline, left_by) = (Instant::now() + timeout, Instant::now() + FAREWELL);
     while Instant::now() < deadline {
         if let Some(rendezvous) = Rendezvous::claim(home)? {
             match Owner::start(home, key, rendezvous, pulse) {
@@ -227,6 +224,8 @@ async fn attach(
             }
         } else if let Some((follower, _)) = join(home, deadline).await? {
             return Ok(Role::Follower(follower));
+        } else {
+            deadline = left_by.min(Instant::now()) + timeout;
         }
         sleep(ATTACH_RETRY).await;
     }

@@ -1,30 +1,73 @@
-//! Sends that a suspended owner has not answered in time.
+//! Sends that a process has called unconfirmed because the home's owner did not answer in time.
 //!
-//! The device does not count them as unconfirmed, yet it may save them once it wakes.
+//! Only the owner can write to the vault. So the process leaves them in a file of the home before it
+//! says so, and whichever process runs the device next has them settled.
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
 
-use lanternpost_client::{Error, MessageId, Reply};
-use tokio::sync::oneshot::{self, error::TryRecvError};
+use futures_util::future::try_join_all;
+use lanternpost_client::{Abandoned, ChatCommand, Client, Command, Error, MessageId};
+use lanternpost_crypto::Secret;
+use tempfile::NamedTempFile;
 
-type Answer = oneshot::Receiver<Result<Reply, Error>>;
+use crate::disk_error;
 
-/// Clones share the list.
-#[derive(Clone, Default)]
-pub(super) struct Overdue(Arc<Mutex<Vec<(MessageId, Answer)>>>);
+const FOLDER: &str = "overdue";
+/// The version of a file's format: a list of [`Abandoned`], encrypted under the home's key.
+const EXTENSION: &str = "v1";
+const AAD: &[u8] = b"lanternpost 1 overdue sends";
+
+#[derive(Clone)]
+pub(super) struct Overdue {
+    home: PathBuf,
+    key: Secret,
+}
 
 impl Overdue {
-    pub(super) fn add(&self, id: MessageId, answer: Answer) {
-        self.unanswered().push((id, answer));
+    pub(super) fn new(home: &Path, key: &Secret) -> Self {
+        Self { home: home.to_owned(), key: key.clone() }
     }
 
+    /// Writes `sends` down, durably.
+    pub(super) fn add(&self, sends: &[Abandoned]) -> Result<(), Error> {
+        let folder = self.home.join(FOLDER);
+        let write = || {
+            let list = postcard::to_stdvec(sends).map_err(io::Error::other)?;
+            DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
+            let mut file = NamedTempFile::new_in(&folder)?;
+            file.write_all(&self.key.encrypt(AAD, &list, &mut rand::rng()))?;
+            file.as_file().sync_all()?;
+            file.persist(folder.join(format!("{:032x}.{EXTENSION}", rand::random::<u128>())))?;
+            [&folder, &self.home].iter().try_for_each(|path| File::open(path)?.sync_all())
+        };
+        write().map_err(disk_error::<io::Error>(&folder))
+    }
+
+    /// The sends that the device has yet to be told of.
     pub(super) fn ids(&self) -> Vec<MessageId> {
-        self.unanswered().iter().map(|(id, _)| *id).collect()
+        self.files().into_iter().flat_map(|(_, sends)| sends).map(|send| send.id).collect()
     }
 
-    fn unanswered(&self) -> MutexGuard<'_, Vec<(MessageId, Answer)>> {
-        let mut sends = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        sends.retain_mut(|(_, answer)| matches!(answer.try_recv(), Err(TryRecvError::Empty)));
-        sends
+    /// Tells the device of them. A file stays until the vault has all that is in it.
+    pub(super) async fn hand_in(&self, client: &Client) {
+        for (path, sends) in self.files() {
+            let tell = |send| client.call(Command::Chat(ChatCommand::Abandon(send)));
+            if try_join_all(sends.into_iter().map(tell)).await.is_ok() {
+                fs::remove_file(path).ok();
+            }
+        }
+    }
+
+    fn files(&self) -> Vec<(PathBuf, Vec<Abandoned>)> {
+        let entries = fs::read_dir(self.home.join(FOLDER)).into_iter().flatten().flatten();
+        let read = |path: PathBuf| {
+            path.extension().filter(|it| *it == EXTENSION)?;
+            let list = self.key.decrypt(AAD, &fs::read(&path).ok()?)?;
+            Some((path, postcard::from_bytes(&list).ok()?))
+        };
+        entries.filter_map(|entry| read(entry.path())).collect()
     }
 }

@@ -1,11 +1,12 @@
 //! The process that runs the device, for itself and for the others.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
+use futures_util::future::OptionFuture;
 use futures_util::stream::FuturesUnordered;
-use lanternpost_client::{ChatCommand, Client, Command, Error, Options};
+use lanternpost_client::{ChatCommand, Client, Command, Error, Options, Reply};
 use lanternpost_crypto::Secret;
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::watch;
@@ -23,9 +24,11 @@ const GRACE: Duration = Duration::from_millis(300);
 /// says so within a second. A send that is handed on without its answer can't be called refused.
 const LAST_ANSWERS: Duration = Duration::from_millis(1_500);
 /// How long a leaving owner waits for a follower that may be frozen.
-const FAREWELL: Duration = Duration::from_secs(10);
-/// How often the owner looks whether its socket has been cleaned away.
+pub(super) const FAREWELL: Duration = Duration::from_secs(10);
+/// How often the owner looks whether its socket has been cleaned away, and for overdue sends.
 const SOCKET_CHECK: Duration = Duration::from_millis(500);
+/// The least time that a command gets if it changes nothing, so that the device can still answer.
+const LEAST_TIME: Duration = Duration::from_millis(175);
 const MAX_IN_FLIGHT: usize = 4096;
 
 pub(super) struct Owner {
@@ -67,19 +70,22 @@ impl Owner {
         let exit = Exit::default();
         let mut followers = JoinSet::new();
         let mut socket_check = interval(SOCKET_CHECK);
+        link.overdue.hand_in(&self.client).await;
         loop {
             tokio::select! {
                 call = link.next() => {
                     let Some(call) = call else { break };
-                    let reply = self.client.with_timeout(call.timeout()).call(call.command);
-                    tokio::spawn(async move { call.answer.send(reply.await).ok() });
+                    let reply = submit(&self.client, call.command, call.deadline.into_std());
+                    tokio::spawn(async move { call.caller.answer(reply.await) });
                 }
                 Some(stream) = accept(self.listener.as_ref()) => {
+                    link.overdue.hand_in(&self.client).await;
                     let (client, key) = (self.client.clone(), self.key.clone());
                     followers.spawn(serve(stream, client, key, link.pulse.subscribe(), exit.clone()));
                 }
                 Some(_) = followers.join_next() => {}
                 _ = socket_check.tick() => {
+                    link.overdue.hand_in(&self.client).await;
                     if !self.rendezvous.can_be_found(&self.home) {
                         self.listener = self.rendezvous.listen(&self.home).ok();
                     }
@@ -120,12 +126,13 @@ async fn serve(
     writer.write(Hello { version: VERSION.into(), key }).await?;
     pulse.mark_changed();
     let old_warning = pulse.borrow().warning.clone();
-    let mut replies = FuturesUnordered::new();
+    let (mut replies, mut last) = (FuturesUnordered::new(), 0);
     while !(leaving.is_cancelled() && replies.is_empty()) {
         let open = !leaving.is_cancelled();
         let response = tokio::select! {
             request = reader.read::<Request>(), if open && replies.len() < MAX_IN_FLIGHT => {
                 let Some(request) = request else { return Ok(()) };
+                last = request.id;
                 replies.push(answer(&client, request, exit.clone()));
                 None
             }
@@ -141,7 +148,24 @@ async fn serve(
             writer.write(response).await?;
         }
     }
-    writer.write(Response::Bye).await
+    writer.write(Response::Bye(last)).await
+}
+
+/// Submits a command at once. No change begins after its deadline, since its caller may have given it
+/// up and gone on to the next. Conversations see to that themselves, and say how a send stands.
+fn submit(
+    client: &Client,
+    command: Command,
+    deadline: Instant,
+) -> impl Future<Output = Result<Reply, Error>> + use<> {
+    let now = Instant::now();
+    let deadline = match Repeat::of(&command) {
+        Repeat::Freely => deadline.max(now + LEAST_TIME),
+        _ => deadline,
+    };
+    let may_begin = matches!(command, Command::Chat(_)) || now < deadline;
+    let reply = OptionFuture::from(may_begin.then(|| client.with_deadline(deadline).call(command)));
+    async move { reply.await.unwrap_or(Err(Error::Unreachable)) }
 }
 
 /// Submits a follower's request at once. Gives `None` if it is left to the next owner.
@@ -155,7 +179,7 @@ fn answer(
         (_, Repeat::Never) => (exit.leaving, true),
         _ => (exit.handing_on, false),
     };
-    let reply = client.with_timeout(request.timeout).call(request.command);
+    let reply = submit(client, request.command, request.deadline.into());
     let given_up = async move {
         given_up.cancelled().await;
         if !is_final {

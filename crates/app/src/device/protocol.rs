@@ -1,11 +1,13 @@
 //! What the processes of one home say to each other.
 
 use std::io;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt};
 use lanternpost_client::{ChatCommand, ChatEvent, Command, Error, Event, Reply};
 use lanternpost_crypto::Secret;
+use rustix::time::{ClockId, clock_gettime};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::net::UnixStream;
@@ -26,16 +28,38 @@ pub(super) struct Hello {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Request {
     pub id: u64,
-    pub timeout: std::time::Duration,
+    pub deadline: Moment,
     pub command: Command,
+}
+
+/// An instant that means the same in every process, however long a request has lain unread. A stall
+/// in the middle of a conversion can only make it earlier.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Moment(Duration);
+
+impl From<Instant> for Moment {
+    fn from(at: Instant) -> Self {
+        Self(since_boot() + at.saturating_duration_since(Instant::now()))
+    }
+}
+
+impl From<Moment> for Instant {
+    fn from(at: Moment) -> Self {
+        Self::now() + at.0.saturating_sub(since_boot())
+    }
+}
+
+fn since_boot() -> Duration {
+    clock_gettime(ClockId::Monotonic).try_into().unwrap_or_default()
 }
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Response {
     Reply(u64, Box<Result<Reply, Error>>),
     Pulse(Pulse),
-    /// The owner is leaving. What it has not answered is not begun, or is safe to repeat.
-    Bye,
+    /// The owner is leaving, and has read the requests up to this one. What it has not answered of
+    /// those is safe to repeat.
+    Bye(u64),
 }
 
 /// A summary of the device's events. A slow reader skips to the latest, and loses nothing by it.
@@ -115,6 +139,7 @@ impl Repeat {
             Command::Remove(_)
             | Command::Decline(_)
             | Command::InstallShares { .. }
+            | Command::Confirmed(_)
             | Command::Rotate
             | Command::SetPolicy { .. }
             | Command::Chat(

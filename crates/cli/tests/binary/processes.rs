@@ -99,6 +99,34 @@ fn a_suspended_owner_costs_a_timeout_not_a_hang() -> Result<()> {
 }
 
 #[test]
+fn a_send_that_is_given_up_behind_a_suspended_owner_never_leaves_and_is_settled() -> Result<()> {
+    let World { stage: _stage, alice, bob, .. } = world()?;
+    for (ending, key) in [("CONT", &[][..]), ("CONT", &["--key", "k"]), ("KILL", &[])] {
+        let owner = watch(&alice)?;
+        let args = [&["send", "@bob", "--lines", "--timeout", "4"], key].concat();
+        let mut sending = alice.spawn(&args)?;
+        sending.write("before\n")?;
+        sending.until(|line| line.get("status").is_some())?;
+        signal(&owner, "STOP")?;
+        sending.write("late\n")?;
+        let given_up = sending.finish()?;
+        assert_eq!((given_up.code, given_up.field("status")?), (4, "unconfirmed"));
+        signal(&owner, ending)?;
+        let (id, reader) = (
+            given_up.field("id")?,
+            match ending {
+                "CONT" => owner,
+                _ => alice.spawn(&["watch"])?,
+            },
+        );
+        let told = reader.until(|line| line["event"] == "settled" && line["id"] == id)?;
+        assert_eq!(told.last().map(|line| &line["status"]), Some(&"refused".into()));
+    }
+    assert!(bob.texts(&["sync"])?.iter().all(|text| text == "before"));
+    Ok(())
+}
+
+#[test]
 fn a_copy_of_a_busy_home_does_not_reach_the_originals_owner() -> Result<()> {
     let World { stage, alice, .. } = world()?;
     let (owner, copy) = (watch(&alice)?, stage.home("copy"));

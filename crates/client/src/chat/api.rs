@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::fmt;
 use std::str::FromStr;
 
+use lanternpost_crypto::Secret;
 use lanternpost_identity::{AccountId, DeviceId};
 pub use lanternpost_wire::{ChatId, MessageId};
 use serde::{Deserialize, Serialize};
@@ -100,10 +101,9 @@ pub enum ChatCommand {
     /// Prepares to hand the device to another process. No message leaves any more, and the answer
     /// comes once none is on its way, so that the next process inherits no doubt.
     HoldSends,
-    /// Repeats a `SendWithId` that an earlier process left unanswered. It is not refused if that
+    /// Repeats a `SendNew` that was left unanswered or unconfirmed. It is not refused if that
     /// one may have saved it, and not sent if `TakeSettled` has already called it refused.
     SendAgain {
-        was_killed: bool,
         chat: ChatRef,
         id: MessageId,
         content: Content,
@@ -120,6 +120,10 @@ pub enum ChatCommand {
     ForgetSettled(Vec<Sent>),
     Held,
     MemberChanges(ChatRef),
+    /// What gives the ids of the messages that `Send` sends there under a key.
+    SendKeys(ChatRef),
+    /// Has a send settled as if this device had called it unconfirmed. Its deadline must have passed.
+    Abandon(Abandoned),
 }
 
 /// The answer to a [`ChatCommand`].
@@ -137,6 +141,22 @@ pub enum ChatReply {
     Era(u64),
     Held(Vec<Held>),
     MemberChanges(Vec<MemberChange>),
+    SendKeys(SendKeys),
+}
+
+/// A device's secret for one conversation, from which the id of each caller's key follows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SendKeys(pub(crate) Secret);
+
+/// A send whose caller stopped waiting, with no word from the device.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Abandoned {
+    /// Where it was to go.
+    pub chat: ChatRef,
+    /// The id that the caller knows it by.
+    pub id: MessageId,
+    /// Its key, if it had one, and then what it said.
+    pub keyed: Option<(String, Content)>,
 }
 
 /// Something that happened in a conversation. It is on disk by the time it is reported.

@@ -35,8 +35,15 @@ const IDLE: Duration = Duration::from_secs(3600);
 type Answer<T> = oneshot::Sender<Result<T, Error>>;
 type OnEvent = Box<dyn FnMut(Event) + Send>;
 
+/// How long a command may take.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum TimeLimit {
+    For(Duration),
+    Until(std::time::Instant),
+}
+
 pub(super) enum Control {
-    Command(Box<Command>, Duration, Answer<Reply>),
+    Command(Box<Command>, TimeLimit, Answer<Reply>),
     Online(bool),
     #[cfg(feature = "testing")]
     Shape(Shaping),
@@ -174,7 +181,7 @@ impl Driver {
     fn control(&mut self, control: Control) -> bool {
         let now_ms = self.clock.now_ms();
         match control {
-            Control::Command(command, timeout, answer) => {
+            Control::Command(command, limit, answer) => {
                 if let Command::UseCluster(cluster) = &*command {
                     self.tls = None;
                     if let Err(error) = link::trust(cluster) {
@@ -185,6 +192,10 @@ impl Driver {
                 self.next_command += 1;
                 let id = CommandId(self.next_command);
                 self.answers.insert(id, answer);
+                let timeout = match limit {
+                    TimeLimit::For(timeout) => timeout,
+                    TimeLimit::Until(at) => at.saturating_duration_since(std::time::Instant::now()),
+                };
                 let timeout_ms = timeout.as_millis().try_into().unwrap_or(u64::MAX);
                 self.device.command(now_ms, id, *command, timeout_ms);
             }

@@ -3,14 +3,14 @@
 use std::future::Future;
 use std::pin::Pin;
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lanternpost_identity::{DeviceId, ProposalId};
 use lanternpost_wire::ClusterFile;
 use tokio::sync::{mpsc, oneshot};
 
-use super::driver::{self, Control};
+use super::driver::{self, Control, TimeLimit};
 use crate::{
     AppRow, ChangeStatus, Command, Contact, DeviceInfo, Error, Event, Linking, Membership, Notice,
     Options, ProposalInfo, Quorum, Recovered, RemovalPreview, Reply, SharesInfo, SignUp, SignedUp,
@@ -28,7 +28,7 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 #[derive(Clone, Debug)]
 pub struct Client {
     controls: mpsc::UnboundedSender<Control>,
-    timeout: Duration,
+    limit: TimeLimit,
 }
 
 /// The result of a command that is already under way. Dropping it does not cancel the command.
@@ -67,13 +67,23 @@ impl Client {
         options: Options,
         on_event: impl FnMut(Event) + Send + 'static,
     ) -> Result<Self, Error> {
-        Ok(Self { controls: driver::start(options, Box::new(on_event))?, timeout: DEFAULT_TIMEOUT })
+        Ok(Self {
+            controls: driver::start(options, Box::new(on_event))?,
+            limit: TimeLimit::For(DEFAULT_TIMEOUT),
+        })
     }
 
     /// The same device, with another limit on how long each command may take. The default is 10 s.
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { controls: self.controls.clone(), timeout }
+        Self { controls: self.controls.clone(), limit: TimeLimit::For(timeout) }
+    }
+
+    /// As [`with_timeout`](Self::with_timeout), but each command must end by `deadline`. Nothing is
+    /// written in a conversation for one that the device comes to only after that.
+    #[must_use]
+    pub fn with_deadline(&self, deadline: Instant) -> Self {
+        Self { controls: self.controls.clone(), limit: TimeLimit::Until(deadline) }
     }
 
     /// Submits any command.
@@ -268,7 +278,7 @@ impl Client {
 
     pub(crate) fn ask<T>(&self, command: Command, pick: fn(Reply) -> Option<T>) -> Pending<T> {
         let (answer, reply) = oneshot::channel();
-        self.control(Control::Command(Box::new(command), self.timeout, answer));
+        self.control(Control::Command(Box::new(command), self.limit, answer));
         Pending { reply, pick }
     }
 

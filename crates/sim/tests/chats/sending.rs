@@ -1,6 +1,6 @@
 //! A send is saved once, refused for good, or settled later (D6).
 
-use lanternpost_client::{ChatReply, Command, Content, Error};
+use lanternpost_client::{Abandoned, ChatReply, Command, Content, Error};
 
 use super::*;
 
@@ -301,10 +301,7 @@ fn a_send_that_is_repeated_after_a_kill_is_refused_only_if_it_was_not_saved() {
             world.storage(ada).clear_cache();
         }
         world.restart(ada);
-        let ticket = world.start(
-            ada,
-            Command::Chat(ChatCommand::SendAgain { was_killed: true, chat, id, content }),
-        );
+        let ticket = world.start(ada, Command::Chat(ChatCommand::SendAgain { chat, id, content }));
         let status = world.finish_send(ticket).status;
         assert_eq!(status == SendStatus::Unconfirmed, cache_is_behind, "{status:?}");
         (1..=2).for_each(|node| world.start_node(node));
@@ -337,7 +334,7 @@ fn a_send_that_is_repeated_under_a_new_owner_is_never_both_refused_and_saved() {
             other => panic!("not a list: {other:?}"),
         };
         let mut refusals = if is_read_first { take(&mut world) } else { 0 };
-        let again = ChatCommand::SendAgain { was_killed: true, chat, id, content };
+        let again = ChatCommand::SendAgain { chat, id, content };
         let ticket = world.start(ada, Command::Chat(again));
         world.run_for(500);
         refusals += take(&mut world);
@@ -391,4 +388,214 @@ fn a_late_answer_that_it_was_saved_stands_while_the_fence_is_refused() {
     world.run_for(3_000);
     assert_eq!(world.texts(bob, "@ada"), ["before", "late"]);
     assert_eq!(settled(&world, ada), [(id, true)]);
+}
+
+#[test]
+fn a_refusal_that_was_told_binds_every_later_owner() {
+    let (mut world, [ada, bob]) = people(15);
+    let chat = ChatRef::Id(world.say(ada, "@bob", "before").chat);
+    let (id, content) = (MessageId([7; 16]), Content::from("pay"));
+    on_appends(&mut world, ada, Verdict::Drop, |_| true);
+    let first = ChatCommand::SendNew { chat: chat.clone(), id, content: content.clone() };
+    world.start(ada, Command::Chat(first));
+    world.run_for(50);
+    world.crash(ada);
+    world.release();
+    world.restart(ada);
+    world.run_for(1_000);
+    assert_eq!(take_settled(&mut world, ada), [(id, false)]);
+    world.rebuild(ada);
+    let ticket = world.start(ada, Command::Chat(ChatCommand::SendAgain { chat, id, content }));
+    assert!(matches!(world.finish_send(ticket).status, SendStatus::Refused(_)));
+    assert_eq!(world.texts(bob, "@ada"), ["before"]);
+}
+
+fn take_settled(world: &mut World, who: Who) -> Vec<(MessageId, bool)> {
+    let ChatReply::Unsettled(sends) = world.chat(who, ChatCommand::TakeSettled) else {
+        panic!("not a list")
+    };
+    sends.iter().map(|sent| (sent.id, sent.status == SendStatus::Saved)).collect()
+}
+
+fn send_under_key(world: &mut World, who: Who, text: &str) -> lanternpost_client::Sent {
+    let (chat, key) = (ChatRef::Name("bob".into()), Some("key".to_owned()));
+    let send = ChatCommand::Send { chat, content: text.into(), key };
+    let ticket = world.start(who, Command::Chat(send));
+    world.finish_send(ticket)
+}
+
+#[test]
+fn a_key_that_the_home_has_forgotten_is_not_refused_while_the_cluster_is_down() {
+    for (is_rewound, was_saved) in [(false, true), (true, true), (true, false)] {
+        let (mut world, [ada, bob]) = people(16);
+        world.say(ada, "@bob", "before");
+        world.stop(ada);
+        let copy = world.storage(ada).snapshot();
+        world.restart(ada);
+        if was_saved {
+            send_once(&mut world, ada, "key", "ship it");
+        }
+        world.stop(ada);
+        match is_rewound {
+            true => *world.storage(ada) = copy,
+            false => world.storage(ada).clear_cache(),
+        }
+        (1..=3).for_each(|node| world.kill_node(node));
+        world.restart(ada);
+        let sent = send_under_key(&mut world, ada, "ship it");
+        assert_eq!(sent.status, SendStatus::Unconfirmed);
+        (1..=3).for_each(|node| world.start_node(node));
+        world.run_for(30_000);
+        assert_eq!(take_settled(&mut world, ada), [(sent.id, was_saved)]);
+        assert_eq!(world.texts(bob, "@ada").len(), 1 + usize::from(was_saved));
+    }
+}
+
+#[test]
+fn a_key_that_is_known_to_be_unused_is_refused_while_the_cluster_is_down() {
+    let (mut world, [ada, _]) = people(17);
+    world.say(ada, "@bob", "before");
+    (1..=3).for_each(|node| world.kill_node(node));
+    world.run_for(500);
+    assert!(matches!(send_under_key(&mut world, ada, "new").status, SendStatus::Refused(_)));
+}
+
+#[test]
+fn a_send_that_its_caller_has_abandoned_is_settled_however_far_it_got() {
+    for steps in 0..4 {
+        let (mut world, [ada, bob]) = people(18);
+        let chat = ChatRef::Id(world.say(ada, "@bob", "before").chat);
+        let id = MessageId([7; 16]);
+        let send = ChatCommand::SendNew { chat: chat.clone(), id, content: "first".into() };
+        let is_saved = steps >= 2;
+        if is_saved {
+            world.chat(ada, send.clone());
+        }
+        if steps == 3 {
+            // The store no longer lists it among the device's latest.
+            say_all(&mut world, ada, "@bob", &numbered(600));
+        }
+        world.set_online(ada, false);
+        world.chat(ada, ChatCommand::Abandon(Abandoned { chat, id, keyed: None }));
+        world.crash(ada);
+        world.restart(ada);
+        world.set_online(ada, true);
+        world.run_for(2_000);
+        if steps == 1 {
+            // The request itself is read only now, long past its deadline.
+            let timeout_ms = std::mem::replace(&mut world.timeout_ms, 0);
+            world.chat(ada, send);
+            world.timeout_ms = timeout_ms;
+        }
+        assert_eq!(take_settled(&mut world, ada), [(id, is_saved)], "after {steps} steps");
+        assert_eq!(world.texts(bob, "@ada").contains(&"first".to_owned()), is_saved);
+    }
+}
+
+#[test]
+fn one_key_gives_each_conversation_its_own_id() {
+    let (mut world, [ada, _], club) = club(19);
+    let direct = send_once(&mut world, ada, "monday", "report");
+    let key = Some("monday".to_owned());
+    let send = ChatCommand::Send { chat: club.into(), content: "report".into(), key };
+    let ChatReply::Sent(sent) = world.chat(ada, send) else { panic!("not a send's answer") };
+    assert_eq!(sent.status, SendStatus::Saved);
+    assert_ne!(sent.id, direct);
+    let ChatReply::SendKeys(keys) = world.chat(ada, ChatCommand::SendKeys(club.into())) else {
+        panic!("not keys")
+    };
+    assert_eq!(keys.id("monday"), sent.id);
+}
+
+#[test]
+fn a_key_that_version_0_2_has_used_is_still_saved_only_once() {
+    for (since, is_rebuilt) in [(0, false), (0, true), (600, false), (600, true)] {
+        let (mut world, [ada, bob]) = people(20);
+        let signature = world.keys(ada).1.signing().sign("lanternpost 1 send key", b"key");
+        let hash = lanternpost_crypto::Hash::of("lanternpost 1 keyed message id", &[&signature.0]);
+        let (chat, id) =
+            (ChatRef::Name("bob".into()), MessageId(std::array::from_fn(|at| hash.0[at])));
+        world.chat(ada, ChatCommand::SendNew { chat, id, content: "paid".into() });
+        say_all(&mut world, ada, "@bob", &numbered(since));
+        if is_rebuilt {
+            // The repeat must not depend on history having been read.
+            world.filter(move |who, frame| match frame {
+                Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(moved)), .. }, _) => {
+                    moved.backlog.clear();
+                    Verdict::Pass
+                }
+                Frame::Down(
+                    _,
+                    Some(Request::Read(Read {
+                        from: End::Oldest,
+                        filter: Filter::All,
+                        after: 0,
+                        until,
+                        ..
+                    })),
+                ) if who == ada && *until > 2 => Verdict::Drop,
+                _ => Verdict::Pass,
+            });
+            world.rebuild(ada);
+        }
+        assert_eq!(send_once(&mut world, ada, "key", "paid"), id);
+        assert!(matches!(send_under_key(&mut world, ada, "other").status, SendStatus::Refused(_)));
+        world.release();
+        assert_eq!(world.texts(bob, "@ada").len(), 1 + since);
+    }
+}
+
+/// Runs `change` until it is given up, while the network holds back all that it writes.
+fn give_up(world: &mut World, who: Who, change: ChatCommand) {
+    world.filter(move |of, frame| match frame {
+        Frame::Up(call) if of == who && matches!(call.request, Request::Append(_)) => Verdict::Hold,
+        // The device is gone before it can do anything about it.
+        Frame::Up(call) if of == who && matches!(call.request, Request::Fence { .. }) => {
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    let timeout_ms = std::mem::replace(&mut world.timeout_ms, 500);
+    assert_eq!(world.call(who, Command::Chat(change)).err(), Some(Error::Unconfirmed));
+    world.timeout_ms = timeout_ms;
+}
+
+#[test]
+fn a_change_of_members_that_was_given_up_never_undoes_a_later_one() {
+    for kind in ["add", "remove", "leave"] {
+        let (mut world, [ada, bob, cyd]) = people(21);
+        let laptop = world.link(&[ada]);
+        let names = if kind == "add" { &["bob"][..] } else { &["bob", "cyd"] };
+        let chat = world.create_group(ada, "club", names);
+        [laptop, cyd].into_iter().for_each(|who| world.sync(who));
+        let (who, first, second) = match kind {
+            "add" => (ada, add(chat, "cyd"), remove(chat, "cyd")),
+            "remove" => (ada, remove(chat, "cyd"), add(chat, "cyd")),
+            _ => (cyd, ChatCommand::LeaveGroup(chat.into()), add(chat, "cyd")),
+        };
+        give_up(&mut world, who, first);
+        world.chat(laptop, second);
+        world.release();
+        world.run_for(500);
+        world.disconnect(who);
+        world.say(bob, "club", "for members");
+        world.sync(cyd);
+        assert_eq!(world.shown(cyd).len(), usize::from(kind != "add"), "{kind}");
+    }
+}
+
+#[test]
+fn a_change_of_members_that_was_given_up_is_fenced() {
+    let (mut world, [ada, bob, cyd], chat) = club(22);
+    on_appends(&mut world, ada, Verdict::Hold, |_| true);
+    world.timeout_ms = 500;
+    let removal = world.call(ada, Command::Chat(remove(chat, "cyd")));
+    assert_eq!(removal.err(), Some(Error::Unconfirmed));
+    world.run_for(200);
+    world.release();
+    world.run_for(500);
+    world.say(bob, "club", "for members");
+    world.sync(cyd);
+    assert_eq!(world.shown(cyd), ["for members"]);
+    assert_eq!(take_settled(&mut world, ada), []);
 }

@@ -25,15 +25,16 @@ impl Client {
     }
 
     /// As [`send`](Self::send), but safe to repeat: of all this device's sends to one conversation
-    /// under one `key`, at most one is saved, and later ones answer with that one's id. A refusal
-    /// speaks only for its own call.
+    /// under one `key`, at most one is saved, and later ones answer with that one's id. It is refused only
+    /// if the device can show that no earlier call has saved the text.
     pub fn send_once(&self, chat: ChatRef, key: String, content: Content) -> Pending<Sent> {
         let command = ChatCommand::Send { chat, content, key: Some(key) };
         ask!(self, command, ChatReply::Sent(sent) => sent)
     }
 
     /// As [`send_once`](Self::send_once), with the id itself as the key. Rising ids are cheapest
-    /// for recipients to index.
+    /// for recipients to index. It takes the home's word for which ids have been used, unless the
+    /// home is known to be a copy.
     pub fn send_with_id(&self, chat: ChatRef, id: MessageId, content: Content) -> Pending<Sent> {
         ask!(self, ChatCommand::SendWithId { chat, id, content }, ChatReply::Sent(sent) => sent)
     }

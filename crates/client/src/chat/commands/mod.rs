@@ -2,6 +2,7 @@
 
 mod describe;
 mod handle;
+mod keys;
 mod names;
 mod run;
 
@@ -11,14 +12,12 @@ pub use self::run::OpenCommand;
 use self::run::Runner;
 use crate::chat::api::{ChatCommand, ChatRef};
 use crate::chat::schedule::Scheduler;
-use crate::chat::sending::settle::ToldRefused;
 use crate::{Ctx, Reply};
 
 #[derive(Default)]
 pub struct Commands {
     /// Those that wait for a name to be looked up, or for a group to be found.
     waiting: Vec<OpenCommand>,
-    told_refused: ToldRefused,
 }
 
 impl Commands {
@@ -33,8 +32,7 @@ impl Commands {
         let chat = chat_of(&open.command);
         let is_behind = chat.is_some()
             && self.waiting.iter().rev().any(|earlier| chat_of(&earlier.command) == chat);
-        let mut runner =
-            Runner { names: Names { scheduler, state }, told_refused: &mut self.told_refused };
+        let mut runner = Runner { names: Names { scheduler, state } };
         let reply = match if is_behind { Err(Halt::Lookup) } else { runner.run(cx, &open) } {
             Ok(reply) => Ok(reply),
             Err(Halt::Queued) => return,
@@ -87,6 +85,7 @@ fn chat_of(command: &ChatCommand) -> Option<&ChatRef> {
         | ChatCommand::AddToGroup { chat, .. }
         | ChatCommand::RemoveFromGroup { chat, .. }
         | ChatCommand::LeaveGroup(chat)
+        | ChatCommand::SendKeys(chat)
         | ChatCommand::Open(chat) => Some(chat),
         _ => None,
     }

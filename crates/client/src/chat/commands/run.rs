@@ -2,19 +2,21 @@
 
 use std::cmp::Reverse;
 
-use lanternpost_crypto::Hash;
 use lanternpost_wire::limits::{MAX_CIPHERTEXT_BYTES, MAX_GROUP_ACCOUNTS, MAX_TEXT_BYTES};
 use lanternpost_wire::{ChatId, Denial, Members, MessageId, Origin};
 use rand::RngExt;
 
 use super::describe::info;
+use super::keys::former_id;
 use super::names::{Halt, Intent, Names, Target, unknown};
-use crate::chat::api::{ChatCommand, ChatRef, ChatReply, Content, Person, SendStatus, Sent};
+use crate::chat::api::{
+    Abandoned, ChatCommand, ChatRef, ChatReply, Content, Person, SendKeys, SendStatus, Sent,
+};
 use crate::chat::common::tables::Table;
 use crate::chat::history;
 use crate::chat::sending::job::Task;
 use crate::chat::sending::outbox::Founding;
-use crate::chat::sending::settle::{self, ToldRefused};
+use crate::chat::sending::settle;
 use crate::{CommandId, Ctx, Error};
 
 const MAX_TITLE_BYTES: usize = 256;
@@ -29,7 +31,6 @@ pub struct OpenCommand {
 /// What a command works on.
 pub struct Runner<'a> {
     pub names: Names<'a>,
-    pub told_refused: &'a mut ToldRefused,
 }
 
 impl Runner<'_> {
@@ -41,10 +42,14 @@ impl Runner<'_> {
             cx.shut_out().unwrap_or(Error::Unreachable)
         };
         let id = match command {
+            // Without its conversation, the device can't tell whether an earlier call has saved it.
+            ChatCommand::Send { key: Some(_), .. }
+            | ChatCommand::SendWithId { chat: ChatRef::Title(_), .. } => {
+                return Err(if why.is_passing() { Error::Unconfirmed } else { why });
+            }
             ChatCommand::SendWithId { id, .. }
             | ChatCommand::SendNew { id, .. }
             | ChatCommand::SendAgain { id, .. } => *id,
-            ChatCommand::Send { key: Some(key), .. } => keyed_id(cx, key),
             ChatCommand::Send { .. } => self.names.scheduler.shared.next_id(cx),
             _ => return Err(why),
         };
@@ -56,26 +61,26 @@ impl Runner<'_> {
             ChatReply::Messages(list.into_iter().map(|(_, message)| message).collect())
         };
         Ok(match &open.command {
-            ChatCommand::Send { chat, content, key } => {
-                let id = key.as_ref().map(|key| keyed_id(cx, key));
-                return self.send(cx, open, chat, id, content);
+            ChatCommand::Send { chat, content, .. } => {
+                return self.send(cx, open, chat, None, content);
             }
             ChatCommand::SendWithId { chat, id, content }
             | ChatCommand::SendNew { chat, id, content } => {
                 return self.send(cx, open, chat, Some(*id), content);
             }
-            ChatCommand::SendAgain { was_killed, chat, id, content } => {
-                if let Some(sent) = self.told_refused.get(*id) {
-                    return Ok(ChatReply::Sent(sent.clone()));
+            ChatCommand::SendAgain { chat, id, content } => {
+                match settle::told_refused(&cx.db, *id) {
+                    Some(sent) => ChatReply::Sent(sent),
+                    None => return self.send(cx, open, chat, Some(*id), content),
                 }
-                let sent = self.send(cx, open, chat, Some(*id), content);
-                if *was_killed && matches!(sent, Err(Halt::Queued)) {
-                    let chat = self.names.target(cx, chat, Intent::Write)?.chat;
-                    self.names.scheduler.update(cx, chat, |cx, it, around| {
-                        it.sender(around).doubt_if_forgotten(cx, *id)
-                    });
-                }
-                return sent;
+            }
+            ChatCommand::SendKeys(chat) => {
+                let chat = self.names.target(cx, chat, Intent::Write)?.chat;
+                ChatReply::SendKeys(SendKeys::of(cx, chat))
+            }
+            ChatCommand::Abandon(send) => {
+                self.abandon(cx, send);
+                ChatReply::Done
             }
             ChatCommand::Open(chat) => {
                 let target = self.names.target(cx, chat, Intent::Write)?;
@@ -181,11 +186,11 @@ impl Runner<'_> {
             }
             ChatCommand::Unsettled => ChatReply::Unsettled(self.unsettled()),
             ChatCommand::TakeSettled => {
-                let settled = self.told_refused.tell_settled(&cx.db);
+                let settled = settle::tell_settled(&mut cx.db);
                 Table::Settled.clear(&mut cx.db);
                 ChatReply::Unsettled(settled)
             }
-            ChatCommand::Settled => ChatReply::Unsettled(self.told_refused.tell_settled(&cx.db)),
+            ChatCommand::Settled => ChatReply::Unsettled(settle::tell_settled(&mut cx.db)),
             ChatCommand::ForgetSettled(told) => {
                 settle::forget(&mut cx.db, told);
                 ChatReply::Done
@@ -242,8 +247,33 @@ impl Runner<'_> {
             return Err(Error::invalid(cause).into());
         }
         let target = self.names.target(cx, chat, Intent::Write)?;
+        let (id, former) = match &open.command {
+            ChatCommand::Send { key: Some(key), .. } => {
+                (Some(SendKeys::of(cx, target.chat).id(key)), Some(former_id(cx, key)))
+            }
+            _ => (id, None),
+        };
         let keyed = id.is_some() && !matches!(open.command, ChatCommand::SendNew { .. });
-        self.queue(cx, open, &target, id, Task::Message { envelope: envelope.into(), keyed })
+        self.queue(
+            cx,
+            open,
+            &target,
+            id,
+            Task::Message { envelope: envelope.into(), keyed, former },
+        )
+    }
+
+    fn abandon(&mut self, cx: &mut Ctx, Abandoned { chat, id, keyed }: &Abandoned) {
+        // A name is pinned before anything is sent to it.
+        let Ok(Target { chat, .. }) = self.names.target(cx, chat, Intent::Write) else {
+            return settle::never_left(cx, *id);
+        };
+        let envelope = keyed.as_ref().and_then(|(_, content)| content.encode()).unwrap_or_default();
+        let former = keyed.as_ref().map(|(key, _)| former_id(cx, key));
+        let task = Task::Message { envelope: envelope.into(), keyed: keyed.is_some(), former };
+        self.names
+            .scheduler
+            .update(cx, chat, |cx, it, around| it.sender(around).doubt(cx, *id, &task));
     }
 
     fn queue(
@@ -303,11 +333,4 @@ impl Runner<'_> {
             .update(cx, chat, |_, it, around| it.sender(around).outbox.founding = Some(founding));
         self.queue(cx, open, &Target { chat, peer: None }, None, Task::Rekey { over: 0 })
     }
-}
-
-/// Only this device can compute it, so the store can't test guesses at a caller's key.
-fn keyed_id(cx: &Ctx, key: &str) -> MessageId {
-    let signature = cx.me().signing.sign("lanternpost 1 send key", key.as_bytes());
-    let hash = Hash::of("lanternpost 1 keyed message id", &[&signature.0]);
-    MessageId(std::array::from_fn(|at| hash.0[at]))
 }

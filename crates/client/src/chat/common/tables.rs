@@ -79,12 +79,15 @@ pub enum Table {
     Proved = 66,
     /// By chat and id: what this device's own messages said.
     OwnTexts = 70,
+    /// In the vault, by id: the rows of `Settled` that have been told as refused.
+    ToldRefused = 76,
 }
 
 impl Table {
     pub fn key(self) -> Key {
         use Table::*;
-        let in_vault = matches!(self, Unsettled | Settled | LastSent | LastSentReaders);
+        let in_vault =
+            matches!(self, Unsettled | Settled | ToldRefused | LastSent | LastSentReaders);
         Key::new(if in_vault { Space::Vault } else { Space::Cache }, self as u8)
     }
 

@@ -80,7 +80,7 @@ impl Sender<'_> {
             outbox.mark_landed(tip);
         }
         let job = &mut outbox.jobs[index];
-        if job.drafts.iter().all(|draft| draft.tip != tip) && job.keyed_text().is_some() {
+        if job.drafts.iter().all(|draft| draft.tip != tip) && job.task.keyed_text().is_some() {
             // The store knows a repeat by its id alone.
             job.id_taken_at = Some(seq);
             outbox.new_round();

@@ -70,7 +70,7 @@ impl Sender<'_> {
         let epoch = facts::own_epoch(cx).ok_or(Stop::Wait)?;
         let (mut generation, mut hints) = (self.members.roster.generation, Vec::new());
         let (body, seals) = match job.task.clone() {
-            Task::Message { envelope, keyed } => {
+            Task::Message { envelope, keyed, .. } => {
                 let key;
                 (generation, key) = self.message_key(cx, index, keyed)?;
                 let fits = |draft: &&Draft| {
@@ -95,7 +95,7 @@ impl Sender<'_> {
             }
             Task::Renew { .. } => self.renew(cx)?,
             Task::Rekey { .. } => self.rekey(cx)?,
-            Task::Change { added, removed } => self.change(cx, added, removed)?,
+            Task::Change { added, removed } => self.change(cx, added, removed, true)?,
             Task::Replay(step) => self.replay(cx, step)?,
             Task::Leave if !job.drafts.is_empty() && !self.members.roster.is_member(&account) => {
                 return Err(Stop::Needless);

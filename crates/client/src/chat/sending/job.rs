@@ -21,6 +21,8 @@ pub enum Task {
     Message {
         envelope: Bytes,
         keyed: bool,
+        /// If it is sent under a caller's key: the id that version 0.2.0 gave that key.
+        former: Option<MessageId>,
     },
     /// Starts the generation after `over`, unless someone else has. After 0, founds the conversation.
     Rekey {
@@ -43,6 +45,25 @@ pub enum Task {
     },
     /// The key is of this conversation, or of a group that one of its two accounts has left.
     KeyRepair(KeyChore),
+}
+
+impl Task {
+    /// What a message says, if another text may have been sent under its id.
+    pub fn keyed_text(&self) -> Option<TextDigest> {
+        match self {
+            Self::Message { envelope, keyed: true, .. } => Some(TextDigest::of(envelope)),
+            _ => None,
+        }
+    }
+
+    pub fn former_id(&self) -> Option<MessageId> {
+        if let Self::Message { former, .. } = self { *former } else { None }
+    }
+
+    /// Whether a user is told how it ends, so that no copy may outlive the device's memory of it.
+    pub fn needs_note(&self) -> bool {
+        matches!(self, Self::Message { .. } | Self::Change { .. } | Self::Leave)
+    }
 }
 
 /// A signed copy. Resealing makes another, under the same id.
@@ -121,14 +142,6 @@ impl Job {
 
     pub fn is_message(&self) -> bool {
         matches!(self.task, Task::Message { .. })
-    }
-
-    /// What it says, if another text may have been sent under its id.
-    pub fn keyed_text(&self) -> Option<TextDigest> {
-        match &self.task {
-            Task::Message { envelope, keyed: true } => Some(TextDigest::of(envelope)),
-            _ => None,
-        }
     }
 
     /// Whether some copy has been saved, or yet may be.

@@ -71,11 +71,15 @@ impl Sender<'_> {
     }
 
     /// A record for whatever part of the change has not happened yet.
+    ///
+    /// If the user `is_asking`, there is a record even if it all has. An earlier change that was given
+    /// up, on any device, may be on its way to the store and would undo this one, but can't follow it.
     pub(super) fn change(
         &mut self,
         cx: &mut Ctx,
         mut added: Vec<AccountId>,
         mut removed: Vec<AccountId>,
+        is_asking: bool,
     ) -> Result<Parts, Stop> {
         self.check_members(cx)?;
         let roster = &self.members.roster;
@@ -85,27 +89,25 @@ impl Sender<'_> {
         let absent: Vec<_> = removed.extract_if(.., |account| !present.contains(account)).collect();
         let is_admin = before.get(&cx.me().account).is_some_and(|me| me.admin);
         let after = before.changed(&cx.me().account, &added, &removed);
-        let verdict = match after {
-            Ok(members) if members != before => {
-                let parts = self.record(cx, Plan { members, added, removed })?;
-                self.members.keep_out(cx, self.log, &absent);
-                return Ok(parts);
+        // No answer that the change is needless, or is not allowed, rests on an old view of the members.
+        if !after.as_ref().is_ok_and(|members| *members != before) {
+            if !self.outbox.store.opened {
+                return Err(self.ask(cx, Question::State));
             }
-            Ok(_) => Stop::Needless,
-            Err(denial) => denial.into(),
+            if !self.log.has_control(self.log.head) {
+                return Err(self.ask(cx, Question::Records));
+            }
+        }
+        let members = after?;
+        let parts = match members != before || is_asking {
+            true => Some(self.record(cx, Plan { members, added, removed })?),
+            false => None,
         };
-        // Neither answer is given on an old view of the members.
-        if !self.outbox.store.opened {
-            return Err(self.ask(cx, Question::State));
-        }
-        if !self.log.has_control(self.log.head) {
-            return Err(self.ask(cx, Question::Records));
-        }
         // Only now, since a removal that ends in an error must have no effect.
-        if is_admin && matches!(verdict, Stop::Needless) {
+        if is_admin {
             self.members.keep_out(cx, self.log, &absent);
         }
-        Err(verdict)
+        parts.ok_or(Stop::Needless)
     }
 
     /// The entry for `step`, unless the group has changed so that it is no longer the next.
@@ -120,8 +122,8 @@ impl Sender<'_> {
             Act::Found(origin) => {
                 self.found(cx, origin, [vec![cx.me().account], step.accounts].concat())
             }
-            Act::Remove => self.change(cx, Vec::new(), step.accounts),
-            Act::Add => self.change(cx, step.accounts, Vec::new()),
+            Act::Remove => self.change(cx, Vec::new(), step.accounts, false),
+            Act::Add => self.change(cx, step.accounts, Vec::new(), false),
             Act::Ask { .. } | Act::Answer { .. } => {
                 self.check_members(cx)?;
                 self.reseat(cx)

@@ -156,6 +156,12 @@ impl Outbox {
         self.ids.contains(&id).then(|| self.jobs.iter().find(|job| job.id == id)).flatten()
     }
 
+    /// Gives another id to a message of which no copy has been signed.
+    pub fn rename(&mut self, index: usize, id: MessageId) {
+        self.ids.remove(&std::mem::replace(&mut self.jobs[index].id, id));
+        self.ids.insert(id);
+    }
+
     pub fn remove(&mut self, index: usize) -> Option<Job> {
         self.jobs.remove(index).inspect(|job| _ = self.ids.remove(&job.id))
     }

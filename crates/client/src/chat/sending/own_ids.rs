@@ -51,10 +51,43 @@ impl IdSearch {
 }
 
 impl Sender<'_> {
+    /// The id under which `task` goes: that of version 0.2.0, if its key was used then.
+    pub(super) fn id_in_use(&self, cx: &Ctx, id: MessageId, task: &Task) -> MessageId {
+        let is_new = |_: &_| self.outbox.message(id).is_none() && !self.is_known(cx, id);
+        task.former_id().filter(|it| self.is_known(cx, *it)).filter(is_new).unwrap_or(id)
+    }
+
+    /// Whether a message of this device's has, or may have, been saved here under `id`.
+    fn is_known(&self, cx: &Ctx, id: MessageId) -> bool {
+        self.unsettled.contains(id)
+            || OwnText::load(&cx.db, self.log, id).is_some()
+            || self.shared.history.ids.contains(&cx.db, self.chat, cx.me().device, id)
+    }
+
+    /// Whether the cache has every message that the vault knows this device to have had saved here.
+    fn holds_own_chain(&mut self, cx: &Ctx) -> bool {
+        let device = cx.me().device;
+        let latest = self.shared.last_sent.latest(&cx.db, self.chat).unwrap_or(0);
+        let has_start = self.chains.get(&cx.db, device, Lane::Live).anchor.is_none()
+            || self.log.is_read(Lane::Backfill) && !self.holds.contains_device(self.chat, device);
+        has_start && self.chains.end_of(&cx.db, device) >= latest
+    }
+
+    /// Whether an earlier call may have saved the message of `job`, whose own copies never will be.
+    pub(super) fn may_be_saved(&mut self, cx: &Ctx, job: &Job, why: &Error) -> bool {
+        let Task::Message { keyed: true, former, .. } = job.task else { return false };
+        // A caller's key outlives a copy of the home, and only the store can say that this is none.
+        let may_be_a_copy = cx.runs.has_found_a_copy() || former.is_some() && why.is_passing();
+        *why != other_text()
+            && ([job.id].into_iter().chain(former).any(|id| self.is_known(cx, id))
+                || may_be_a_copy && !cx.runs.allow_sending()
+                || !self.holds_own_chain(cx))
+    }
+
     /// Refuses a message whose id is known to have another text. One that is known to have been
     /// saved is in doubt until the store has answered, and is never refused.
     pub(super) fn admit_repeat(&mut self, cx: &mut Ctx, job: &mut Job) -> Result<(), Error> {
-        let Some(text) = job.keyed_text() else { return Ok(()) };
+        let Some(text) = job.task.keyed_text() else { return Ok(()) };
         if let Some(queued) = self.outbox.message(job.id) {
             let is_same = matches!((&queued.task, &job.task), (Task::Message { envelope: a, .. }, Task::Message { envelope: b, .. }) if a == b);
             return if is_same { Ok(()) } else { Err(other_text()) };
@@ -73,8 +106,15 @@ impl Sender<'_> {
     /// Stops unless the message at `index` is either unsaved, or recent enough for the store to
     /// recognise.
     pub(super) fn check_unsaved(&mut self, cx: &mut Ctx, index: usize) -> Result<(), Stop> {
+        let job = &self.outbox.jobs[index];
+        let former = job.task.former_id().filter(|it| *it != job.id && job.drafts.is_empty());
+        if let Some(former) =
+            former.filter(|it| self.is_known(cx, *it) && !self.is_known(cx, job.id))
+        {
+            self.outbox.rename(index, former);
+        }
         let (device, job) = (cx.me().device, &mut self.outbox.jobs[index]);
-        let (id, text) = (job.id, job.keyed_text());
+        let (id, text) = (job.id, job.task.keyed_text());
         match OwnText::load(&cx.db, self.log, id) {
             Some(known) if text.is_some() && known.digest != text => {
                 // No copy of this text can be saved, so none is in doubt.
@@ -105,10 +145,12 @@ impl Sender<'_> {
             Some(_) if !log.is_read(Lane::Backfill) => log.tip.n,
             _ => log.tip.n.saturating_sub(own.tip.n),
         };
-        if unread < RECOGNISED || self.has_read_own_chain(cx) {
+        // The store is not asked about the former id, so even the latest entries must be known.
+        let is_enough = unread < RECOGNISED && (former.is_none() || self.holds_own_chain(cx));
+        if is_enough || self.has_read_own_chain(cx) {
             *self.id_search = None;
         } else {
-            self.search(cx, id)?;
+            [id].into_iter().chain(former).try_for_each(|id| self.search(cx, id))?;
         }
         if self.unsettled.contains(id) { Err(Stop::Wait) } else { Ok(()) }
     }

@@ -30,17 +30,24 @@ impl Sender<'_> {
         command: Option<CommandId>,
         deadline_ms: u64,
     ) {
+        let (chat, id) = (self.chat, self.id_in_use(cx, id, &task));
+        let answer = |cx: &mut Ctx, sent| {
+            if let Some(command) = command {
+                cx.reply(command, Ok(Reply::Chat(ChatReply::Sent(sent))));
+            }
+        };
         if let Task::Message { keyed: true, .. } = task {
-            settle::reopen(&mut cx.db, self.chat, id);
+            // Its caller may have gone, so it must not take the place of what is yet to be told.
+            if deadline_ms <= cx.now_ms {
+                self.doubt(cx, id, &task);
+                return answer(cx, Sent::new(id, chat, SendStatus::Unconfirmed));
+            }
+            settle::reopen(&mut cx.db, chat, id);
         }
         let mut job =
             Job::new(self.shared.next_serial(), id, task, command, (cx.now_ms, deadline_ms));
         if let Err(why) = self.admit_repeat(cx, &mut job) {
-            let sent = Sent::refused(id, self.chat, why);
-            return job
-                .commands
-                .iter()
-                .for_each(|it| cx.reply(*it, Ok(Reply::Chat(ChatReply::Sent(sent.clone())))));
+            return answer(cx, Sent::refused(id, chat, why));
         }
         if self.outbox.jobs.len() < MAX_JOBS {
             return self.outbox.push_back(job);
@@ -134,11 +141,15 @@ impl Sender<'_> {
     /// Tells the callers of a job that has left the outbox.
     pub fn finish(&mut self, cx: &mut Ctx, job: Job, mut outcome: Outcome) {
         let chat = self.chat;
-        if job.noted.is_some() {
-            self.close_note(cx, job.id, matches!(outcome, Outcome::Unconfirmed));
-        } else if self.unsettled.contains(job.id) && !matches!(outcome, Outcome::Done) {
+        if matches!(&outcome, Outcome::Refused(why) if self.may_be_saved(cx, &job, why)) {
+            self.doubt(cx, job.id, &job.task);
+        }
+        if self.unsettled.contains(job.id) && !matches!(outcome, Outcome::Done) {
             // An earlier send under this id may still turn out to be saved.
             outcome = Outcome::Unconfirmed;
+        }
+        if job.noted.is_some() {
+            self.close_note(cx, job.id, matches!(outcome, Outcome::Unconfirmed));
         }
         if matches!(job.task, Task::Message { keyed: true, .. }) {
             settle::supersede(&mut cx.db, chat, job.id);
@@ -238,7 +249,7 @@ impl Sender<'_> {
         let (round, job) = (self.outbox.round, &mut self.outbox.jobs[index]);
         let mut append = draft.append.clone();
         append.attempt = self.log.attempt;
-        if job.is_message() && job.noted != Some(append.attempt) {
+        if job.task.needs_note() && job.noted != Some(append.attempt) {
             settle::note(&mut cx.db, self.log, job);
             job.noted = Some(append.attempt);
         }

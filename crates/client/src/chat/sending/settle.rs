@@ -1,30 +1,27 @@
 //! Finding out how an unconfirmed send ended, even after a crash (D6).
 //!
-//! Before a message first leaves, the vault notes its id. The note goes once the outcome of
+//! Before a message or a change of members first leaves, the vault notes its id.
+//! The note goes once the outcome of
 //! every copy is certain. To settle, the device fences, after which no copy can be admitted, and
 //! then looks for the id in its own chain.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeMap;
 
-use lanternpost_wire::limits::PIPELINE_WINDOW;
 use lanternpost_wire::{Answer, ChatId, ChatState, MessageId, Request, Saved, or_default};
 use serde::{Deserialize, Serialize};
 
 use super::Sender;
-use super::job::Job;
+use super::job::{Job, Task};
 use crate::chat::api::{ChatEvent, SendStatus, Sent};
 use crate::chat::calls::{self, Purpose};
 use crate::chat::common::tables::Table;
 use crate::chat::common::timing::Retry;
-use crate::chat::history;
 use crate::chat::history::own_texts::{OwnText, TextDigest};
 use crate::chat::log::Log;
 use crate::storage::{Db, Key};
 use crate::{Ctx, Event, Lost};
 
 const MAX_RETRY_MS: u64 = 2_000;
-/// Several conversations' worth of full pipelines.
-const MAX_TOLD_REFUSED: usize = 4 * PIPELINE_WINDOW;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Note {
@@ -37,6 +34,19 @@ struct Note {
     /// What it says, if another text may have been sent under its id.
     #[serde(deserialize_with = "or_default")]
     text: Option<TextDigest>,
+    /// Another id under which it may have been saved.
+    #[serde(deserialize_with = "or_default")]
+    former: Option<MessageId>,
+    /// A change of members is only fenced: the members themselves show how it ended.
+    #[serde(deserialize_with = "or_default")]
+    is_change: bool,
+}
+
+impl Note {
+    fn new(log: &Log, id: MessageId, task: &Task, after_n: u64) -> Self {
+        let (text, is_change) = (task.keyed_text(), !matches!(task, Task::Message { .. }));
+        Self { chat: log.chat, id, attempt: log.attempt, after_n, text, former: None, is_change }
+    }
 }
 
 /// One conversation's unconfirmed sends.
@@ -69,7 +79,8 @@ impl Unsettled {
     }
 
     pub fn ids(&self) -> impl Iterator<Item = MessageId> {
-        self.unfenced.keys().chain(&self.fenced).copied()
+        let messages = self.unfenced.values().filter(|note| !note.is_change);
+        messages.map(|note| note.id).chain(self.fenced.iter().copied())
     }
 
     /// Nothing more is sent in a conversation until its fence is in place, so that an unconfirmed
@@ -79,25 +90,35 @@ impl Unsettled {
     }
 }
 
-/// The latest sends that have been reported as settled and refused.
-#[derive(Default)]
-pub struct ToldRefused(VecDeque<Sent>);
-
-impl ToldRefused {
-    /// How unconfirmed sends have ended, as far as that has not been forgotten.
-    pub fn tell_settled(&mut self, db: &Db) -> Vec<Sent> {
-        let settled: Vec<_> = Table::Settled.all(db).into_iter().map(as_sent).collect();
-        let refused = settled.iter().filter(|sent| sent.status != SendStatus::Saved);
-        let ids: BTreeSet<_> = refused.clone().map(|sent| sent.id).collect();
-        self.0.retain(|sent| !ids.contains(&sent.id));
-        self.0.extend(refused.cloned());
-        self.0.drain(..self.0.len().saturating_sub(MAX_TOLD_REFUSED));
-        settled
+/// How unconfirmed sends have ended, as far as that has not been forgotten. The refusals among them
+/// are kept for good, since the process that began such a send may wake at any time and repeat it.
+pub fn tell_settled(db: &mut Db) -> Vec<Sent> {
+    let settled: Vec<_> = Table::Settled.all(db).into_iter().map(as_sent).collect();
+    for Sent { id, chat, status, .. } in &settled {
+        if *status != SendStatus::Saved && told_refused(db, *id).is_none() {
+            db.put(Table::ToldRefused.key().bytes(&id.0), &(id, chat, status));
+        }
     }
+    settled
+}
 
-    pub fn get(&self, id: MessageId) -> Option<&Sent> {
-        self.0.iter().find(|sent| sent.id == id)
-    }
+pub fn told_refused(db: &Db, id: MessageId) -> Option<Sent> {
+    db.get(&Table::ToldRefused.key().bytes(&id.0)).map(as_sent)
+}
+
+/// Settles a send that was given up before its conversation was found, and so never left.
+pub fn never_left(cx: &mut Ctx, id: MessageId) {
+    let (chat, status) = (ChatId::default(), too_late());
+    keep(&mut cx.db, chat, id, &status);
+    cx.emit(Event::Chat(ChatEvent::Settled { id, chat, status }));
+}
+
+fn too_late() -> SendStatus {
+    SendStatus::Refused("it was not saved before its deadline".to_owned())
+}
+
+fn keep(db: &mut Db, chat: ChatId, id: MessageId, status: &SendStatus) {
+    db.put(Table::Settled.of(chat).bytes(&id.0), &(id, chat, status));
 }
 
 fn key(chat: ChatId, id: MessageId) -> Key {
@@ -112,8 +133,7 @@ pub fn note(db: &mut Db, log: &Log, job: &Job) {
 
 /// Notes that `job` may be saved anywhere in this device's chain after `after_n`.
 pub fn note_from(db: &mut Db, log: &Log, job: &Job, after_n: u64) {
-    let (chat, id, text) = (log.chat, job.id, job.keyed_text());
-    db.put(key(chat, id), &Note { chat, id, attempt: log.attempt, after_n, text });
+    db.put(key(log.chat, job.id), &Note::new(log, job.id, &job.task, after_n));
 }
 
 /// Reads a row of [`Table::Settled`].
@@ -148,12 +168,12 @@ pub fn forget(db: &mut Db, told: &[Sent]) {
 }
 
 impl Sender<'_> {
-    /// A noted message has left the outbox.
+    /// A noted job has left the outbox.
     pub(super) fn close_note(&mut self, cx: &mut Ctx, id: MessageId, is_unconfirmed: bool) {
-        if !is_unconfirmed {
+        if is_unconfirmed {
+            self.unsettled.unfenced.extend(cx.db.get(&key(self.chat, id)).map(|note| (id, note)));
+        } else if !self.unsettled.contains(id) {
             cx.db.delete(key(self.chat, id));
-        } else if let Some(note) = cx.db.get(&key(self.chat, id)) {
-            self.unsettled.unfenced.insert(id, note);
         }
     }
 
@@ -171,18 +191,12 @@ impl Sender<'_> {
         (0..self.outbox.jobs.len()).for_each(|index| self.drop_needless_note(cx, index));
     }
 
-    /// Puts a queued message in doubt if the vault knows of a save that history lacks. That save
-    /// ended a note, and may have been this message's.
-    pub fn doubt_if_forgotten(&mut self, cx: &mut Ctx, id: MessageId) {
-        let (chat, attempt) = (self.chat, self.log.attempt);
-        let Some(seq) = self.shared.last_sent.latest(&cx.db, chat) else { return };
-        let found = history::after(cx, chat, seq.saturating_sub(1), 1);
-        if found.first().is_some_and(|message| message.seq == seq) || self.unsettled.contains(id) {
-            return;
-        }
-        if let Some(job) = self.outbox.jobs.iter_mut().rfind(|job| job.id == id) {
-            (job.maybe, job.noted) = (true, Some(attempt));
-            note_from(&mut cx.db, self.log, job, 0);
+    /// Has the message `id` settled, which may be anywhere in this device's chain or nowhere.
+    pub fn doubt(&mut self, cx: &mut Ctx, id: MessageId, task: &Task) {
+        if !self.unsettled.contains(id) {
+            let note = Note { former: task.former_id(), ..Note::new(self.log, id, task, 0) };
+            cx.db.put(key(self.chat, id), &note);
+            self.unsettled.unfenced.insert(id, note);
         }
     }
 
@@ -190,9 +204,18 @@ impl Sender<'_> {
     pub(super) fn settle_from_chain(&mut self, cx: &mut Ctx) {
         if !self.unsettled.asking && self.has_read_own_chain(cx) {
             for id in std::mem::take(&mut self.unsettled.fenced) {
-                let saved = self.has_text(cx, id).unwrap_or_else(|| {
-                    self.log.rewinds == 0
-                        && self.shared.history.ids.contains(&cx.db, self.chat, cx.me().device, id)
+                let note = cx.db.get::<Note>(&key(self.chat, id));
+                let (text, former) = note.map(|it| (it.text, it.former)).unwrap_or_default();
+                let saved = [id].into_iter().chain(former).any(|id| {
+                    self.has_text(cx, id, text).unwrap_or_else(|| {
+                        self.log.rewinds == 0
+                            && self.shared.history.ids.contains(
+                                &cx.db,
+                                self.chat,
+                                cx.me().device,
+                                id,
+                            )
+                    })
                 });
                 self.settled(cx, id, saved);
             }
@@ -222,8 +245,11 @@ impl Sender<'_> {
         let forgotten_n = tip.n.saturating_sub(recent.len() as u64);
         for (id, note) in ended.collect::<Vec<_>>() {
             match recent.iter().find(|(other, _)| *other == id) {
+                _ if note.is_change => cx.db.delete(key(self.chat, id)),
                 Some((_, saved)) => self.settle_saved(cx, id, saved),
-                None if forgotten_n <= note.after_n => self.settled(cx, id, false),
+                None if forgotten_n <= note.after_n && note.former.is_none() => {
+                    self.settled(cx, id, false)
+                }
                 None => self.unsettled.fenced.push(id),
             }
         }
@@ -234,8 +260,10 @@ impl Sender<'_> {
     /// The store saved an entry whose job has ended.
     pub(super) fn on_late_save(&mut self, cx: &mut Ctx, id: MessageId, saved: Saved) {
         self.log.learn_tip(saved.tip);
-        if self.unsettled.unfenced.remove(&id).is_some() {
-            self.settle_saved(cx, id, &saved);
+        match self.unsettled.unfenced.remove(&id) {
+            Some(Note { is_change: true, .. }) => cx.db.delete(key(self.chat, id)),
+            Some(_) => self.settle_saved(cx, id, &saved),
+            None => {}
         }
         let is_read = self.log.has_read(saved.seq) && self.log.head >= saved.seq;
         if !is_read && cx.online() {
@@ -247,34 +275,28 @@ impl Sender<'_> {
         self.remember_saved(cx, saved, None);
         // Its absence from the chain says nothing until the log has been read this far.
         self.log.reach(saved.seq, 0);
-        match self.has_text(cx, id) {
-            None if self.noted_text(cx, id).is_some() => self.unsettled.fenced.push(id),
+        let text = cx.db.get::<Note>(&key(self.chat, id)).and_then(|note| note.text);
+        match self.has_text(cx, id, text) {
+            None if text.is_some() => self.unsettled.fenced.push(id),
             is_same => self.settled(cx, id, is_same.unwrap_or(true)),
         }
     }
 
-    /// Whether the message under `id` is the one that was noted, once it has been read back.
-    fn has_text(&self, cx: &Ctx, id: MessageId) -> Option<bool> {
+    /// Whether the message under `id` says `text`, once it has been read back.
+    fn has_text(&self, cx: &Ctx, id: MessageId, text: Option<TextDigest>) -> Option<bool> {
         let known = OwnText::load(&cx.db, self.log, id).filter(|known| known.is_in(self.log))?;
-        Some(self.noted_text(cx, id).is_none_or(|text| known.digest == Some(text)))
-    }
-
-    fn noted_text(&self, cx: &Ctx, id: MessageId) -> Option<TextDigest> {
-        cx.db.get::<Note>(&key(self.chat, id))?.text
+        Some(text.is_none_or(|text| known.digest == Some(text)))
     }
 
     fn settled(&self, cx: &mut Ctx, id: MessageId, saved: bool) {
-        let status = match saved {
-            true => SendStatus::Saved,
-            false => SendStatus::Refused("it was not saved before its deadline".to_owned()),
-        };
+        let status = if saved { SendStatus::Saved } else { too_late() };
         let (chat, repeat) = (self.chat, self.outbox.jobs.iter().find(|job| job.id == id));
         if repeat.is_none_or(|job| job.noted.is_none()) {
             cx.db.delete(key(chat, id));
         }
         // A repeat under the same id may yet be saved, and has the last word.
         if saved || repeat.is_none() {
-            cx.db.put(Table::Settled.of(chat).bytes(&id.0), &(id, chat, &status));
+            keep(&mut cx.db, chat, id, &status);
         }
         cx.emit(Event::Chat(ChatEvent::Settled { id, chat, status }));
     }
