@@ -2,8 +2,10 @@
 //!
 //! Every value is encrypted and bound to its key. Keys are in the clear; they hold the ids and
 //! positions that the cluster sees anyway.
+//!
+//! Damage to a key in SQLite's index would hide rows. But a search that such a key misleads ends
+//! right beside it, so the keys on both sides of every answer are compared with their rows.
 
-use std::fmt::Display;
 use std::fs::{DirBuilder, File, TryLockError};
 use std::io;
 use std::ops::Bound;
@@ -11,7 +13,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use lanternpost_crypto::Secret;
-use rusqlite::{Connection, OptionalExtension, params};
+use rusqlite::{Connection, ErrorCode, OptionalExtension, params};
 
 use super::{Batch, Direction, Range, Rows, Space, Storage};
 use crate::Error;
@@ -35,6 +37,13 @@ const SCHEMA: &str = "BEGIN;
     CREATE TABLE kv (key BLOB NOT NULL UNIQUE, value BLOB NOT NULL);
     PRAGMA user_version = 2;
     COMMIT;";
+
+/// Whether the index has the same key for a row as the row itself has.
+const IS_SOUND: &str = "kv.key IS (SELECT own.key FROM kv AS own WHERE own.rowid = kv.rowid)";
+
+const CACHE: &str = "cache/cache.db";
+const CACHE_CURE: &str =
+    " (if you move the cache folder out of the closed home, it is rebuilt from the cluster)";
 
 /// Durable, encrypted storage in a folder, locked for as long as this value lives.
 pub struct HomeStorage {
@@ -69,7 +78,7 @@ impl HomeStorage {
             Error::invalid(format!("the key or passphrase does not open {}", dir.display()))
         })?;
         let cache_key = key.derive("lanternpost cache", &[&stamp]);
-        let mut cache = Database::open(dir.join("cache/cache.db"), cache_key)?;
+        let mut cache = Database::open(dir.join(CACHE), cache_key)?;
         cache.stamp(|| {
             Error::invalid(format!("{}/cache belongs to another device; delete it", dir.display()))
         })?;
@@ -103,8 +112,8 @@ impl Storage for HomeStorage {
         limit: usize,
     ) -> Result<Rows, Error> {
         let file = &self.files[space as usize];
-        let rows = file.select(range, direction, limit).map_err(|cause| file.failed(cause))?;
-        rows.into_iter()
+        file.select(range, direction, limit)?
+            .into_iter()
             .map(|(key, sealed)| file.decrypt(&key, &sealed).map(|value| (key, value)))
             .collect()
     }
@@ -130,6 +139,7 @@ impl Database {
         let prepare = || {
             // SQLite reads a path that starts with `file:` as a URI.
             let connection = Connection::open(Path::new(".").join(&path))?;
+            connection.set_prepared_statement_cache_capacity(32);
             connection.execute_batch(SETUP)?;
             let format: i64 =
                 connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
@@ -168,38 +178,68 @@ impl Database {
     }
 
     fn read(&self, key: &[u8]) -> Result<Option<Vec<u8>>, Error> {
-        self.connection
+        let found = self
+            .connection
             .prepare_cached("SELECT value FROM kv WHERE key = ?1")
             .and_then(|mut select| select.query_row([key], |row| row.get(0)).optional())
-            .map_err(|cause| self.failed(cause))
+            .map_err(|cause| self.failed(cause))?;
+        if found.is_none() {
+            self.check_nearest("<", key)?;
+            self.check_nearest(">=", key)?;
+        }
+        Ok(found)
     }
 
-    fn select(
-        &self,
-        range: Range<'_>,
-        direction: Direction,
-        limit: usize,
-    ) -> rusqlite::Result<Rows> {
-        let (above, start) = match range.0 {
-            Bound::Included(start) => (">=", start),
-            Bound::Excluded(start) => (">", start),
-            Bound::Unbounded => (">", STAMP),
+    fn select(&self, range: Range<'_>, direction: Direction, limit: usize) -> Result<Rows, Error> {
+        // Each end of the range: the tests for a key within it and beyond it, and where it is.
+        let low = match range.0 {
+            Bound::Included(start) => (">=", "<", Some(start)),
+            Bound::Excluded(start) => (">", "<=", Some(start)),
+            Bound::Unbounded => (">", "<=", Some(STAMP)),
         };
-        let (below, end) = match range.1 {
-            Bound::Included(end) => ("key <= ?2", Some(end)),
-            Bound::Excluded(end) => ("key < ?2", Some(end)),
-            Bound::Unbounded => ("?2 IS NULL", None),
+        let high = match range.1 {
+            Bound::Included(end) => ("<=", ">", Some(end)),
+            Bound::Excluded(end) => ("<", ">=", Some(end)),
+            Bound::Unbounded => ("IS NOT", "IS", None),
         };
-        let order = if direction == Direction::Forward { "ASC" } else { "DESC" };
+        let ((from, behind, start), (until, _, end), order) = match direction {
+            Direction::Forward => (low, high, "ASC"),
+            Direction::Backward => (high, low, "DESC"),
+        };
+        if let Some(start) = start {
+            self.check_nearest(behind, start)?;
+        }
+        // It runs on to the first key beyond the range, and has no value for that.
         let sql = format!(
-            "SELECT key, value FROM kv WHERE key {above} ?1 AND {below} ORDER BY key {order}"
+            "SELECT key, iif(key {until} ?2, value), iif(key {until} ?2, true, {IS_SOUND})
+             FROM kv WHERE key {from} ?1 ORDER BY key {order}"
         );
-        // With a bound `LIMIT`, SQLite would compile the statement again on every use.
-        let mut select = self.connection.prepare_cached(&sql)?;
-        select
-            .query_map(params![start, end], |row| Ok((row.get(0)?, row.get(1)?)))?
-            .take(limit)
-            .collect()
+        let scan = || {
+            // With a bound `LIMIT`, SQLite would compile the statement again on every use.
+            let mut select = self.connection.prepare_cached(&sql)?;
+            let (mut rows, mut found) = (select.query(params![start, end])?, Rows::new());
+            while found.len() < limit
+                && let Some(row) = rows.next()?
+            {
+                let Some(value) = row.get(1)? else { return Ok((found, row.get(2)?)) };
+                found.push((row.get(0)?, value));
+            }
+            Ok((found, true))
+        };
+        let (found, is_sound) = scan().map_err(|cause| self.failed(cause))?;
+        if is_sound { Ok(found) } else { Err(self.damaged()) }
+    }
+
+    /// Checks the first key of the index that is on this `side` of `key`.
+    fn check_nearest(&self, side: &str, key: &[u8]) -> Result<(), Error> {
+        let order = if side.starts_with('<') { "DESC" } else { "ASC" };
+        let sql = format!("SELECT {IS_SOUND} FROM kv WHERE key {side} ?1 ORDER BY key {order}");
+        let is_sound = self
+            .connection
+            .prepare_cached(&sql)
+            .and_then(|mut select| select.query_row([key], |row| row.get(0)).optional())
+            .map_err(|cause| self.failed(cause))?;
+        if is_sound == Some(false) { Err(self.damaged()) } else { Ok(()) }
     }
 
     fn write(&mut self, batch: Batch) -> rusqlite::Result<()> {
@@ -223,10 +263,18 @@ impl Database {
     }
 
     fn decrypt(&self, key: &[u8], sealed: &[u8]) -> Result<Vec<u8>, Error> {
-        self.key.decrypt(key, sealed).ok_or_else(|| self.failed("a record is damaged"))
+        self.key.decrypt(key, sealed).ok_or_else(|| self.damaged())
     }
 
-    fn failed(&self, cause: impl Display) -> Error {
-        Error::disk(self.path.display(), cause)
+    fn damaged(&self) -> Error {
+        let cure = if self.path.ends_with(CACHE) { CACHE_CURE } else { "" };
+        Error::disk(self.path.display(), format!("a record is damaged{cure}"))
+    }
+
+    fn failed(&self, cause: rusqlite::Error) -> Error {
+        match cause.sqlite_error_code() {
+            Some(ErrorCode::DatabaseCorrupt) => self.damaged(),
+            _ => Error::disk(self.path.display(), cause),
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! Both backends, seen through an open transaction, against a plain map.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 
 use lanternpost_crypto::Secret;
 use rand::{RngExt, SeedableRng};
@@ -107,4 +108,40 @@ fn an_erasure_that_a_crash_cut_short_is_finished_at_the_next_start() {
     assert!(has_trace());
     let _restarted = Db::new(Box::new(open()));
     assert!(!has_trace());
+}
+
+#[test]
+fn a_flipped_bit_in_a_key_never_hides_a_row() {
+    const MARK: &[u8] = b"row ";
+    let dir = tempfile::tempdir().unwrap();
+    let open = || HomeStorage::open(dir.path(), &Secret::from_bytes([1; 32]));
+    let key = |number: u16| [MARK, &number.to_be_bytes()].concat();
+    let rows: Rows = (0..400).map(|number| (key(number), vec![1])).collect();
+    let batch = rows.iter().cloned().map(|(key, value)| (key, Some(value)));
+    open().unwrap().commit(Space::Cache, batch.collect()).unwrap();
+
+    let path = dir.path().join("cache/cache.db");
+    let sound = std::fs::read(&path).unwrap();
+    let (mut rng, mut noticed) = (ChaCha8Rng::seed_from_u64(1), 0);
+    for start in (0..sound.len()).filter(|at| sound[*at..].starts_with(MARK)) {
+        let mut damaged = sound.clone();
+        damaged[start + rng.random_range(0..MARK.len() + 2)] ^= 1 << rng.random_range(0..8);
+        std::fs::write(&path, damaged).unwrap();
+        let Ok(home) = open() else { continue };
+        let number = u16::from_be_bytes([sound[start + 4], sound[start + 5]]).min(399);
+        let (from, to) = (number.saturating_sub(3), (number + 3).min(400));
+        let (first, end) = (key(from), key(to));
+        let range = (Bound::Included(&first[..]), Bound::Excluded(&end[..]));
+        let mut expected = rows[from.into()..to.into()].to_vec();
+        for direction in [Direction::Forward, Direction::Backward] {
+            let found = home.scan(Space::Cache, range, direction, usize::MAX);
+            noticed += usize::from(found.is_err());
+            assert!(found.is_err() || found == Ok(expected.clone()), "near row {number}");
+            expected.reverse();
+        }
+        for (key, _) in expected {
+            assert_ne!(home.get(Space::Cache, &key), Ok(None), "near row {number}");
+        }
+    }
+    assert!(noticed >= 400, "only {noticed} flips were met");
 }

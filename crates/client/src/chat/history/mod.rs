@@ -103,7 +103,11 @@ impl Feed {
             let numbered = (last + 1 - block.len() as u64..).zip(block);
             let kept =
                 numbered.filter(|&(position, _)| position > after).filter_map(|(position, at)| {
-                    Some((position, cx.db.get::<Row>(&Row::key(at))?.message(cx, at)))
+                    let row = cx.db.get::<Row>(&Row::key(at));
+                    if row.is_none() && cx.config.keep_messages.is_none() {
+                        cx.db.fail(cx.db.damaged("the cache lacks a message that it lists"));
+                    }
+                    Some((position, row?.message(cx, at)))
                 });
             let room = limit - found.len();
             found.extend(kept.take(room));
