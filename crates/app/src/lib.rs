@@ -32,6 +32,7 @@ mod key;
 mod labels;
 mod line;
 mod names;
+mod news;
 mod note;
 mod out;
 mod pending;

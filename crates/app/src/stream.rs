@@ -1,18 +1,16 @@
 //! New messages and events, as `sync` and `watch` show them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lanternpost_client::{
-    ChatCommand, ChatId, Command as Ask, Error, Message, Reply, Signer, Warning,
-};
-use lanternpost_identity::{FactId, ProposalId};
-use serde::{Deserialize, Serialize};
+use lanternpost_client::{ChatCommand, ChatId, Command as Ask, Error, Message, Reply, Warning};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::device::{ask, ask_chat};
+use crate::device::{Pulse, ask, ask_chat};
 use crate::held::ToldHeld;
-use crate::index::{Index, Row};
+use crate::index::Index;
+use crate::news::News;
 use crate::note::{MarkKind, Note, Target};
 use crate::shown::{self, Shown};
 use crate::{Amended, App, Event, Line, Out, Outcome, Resume, signers};
@@ -24,17 +22,8 @@ const BATCH: usize = 512;
 const PARTS: usize = 8;
 /// A shorter outage, such as a failover, is not worth a line.
 const OFFLINE_AFTER: Duration = Duration::from_secs(2);
-/// News of the account is not worth holding messages back for.
-const NEWS_TIMEOUT: Duration = Duration::from_secs(1);
 const FOLLOW_GAP: Duration = Duration::from_millis(25);
 const FOLLOW_LOADING: Duration = Duration::from_secs(1);
-
-/// The account's changes and proposals that some `sync` or `watch` has shown.
-#[derive(Default, Serialize, Deserialize)]
-struct Told {
-    facts: BTreeSet<FactId>,
-    proposals: BTreeSet<ProposalId>,
-}
 
 /// Consecutive positions in the inbox, each with its line if it has one.
 type Batch = Vec<(u64, Option<Line>)>;
@@ -55,7 +44,13 @@ impl App {
             return Ok(Outcome::Unconfirmed);
         }
         if matches!(caught_up, Ok(()) | Err(Error::Held)) {
-            reader.news().await?;
+            if let Some(news) = reader.news() {
+                match news.tell().await {
+                    _ if out.is_stopped() => return Ok(Outcome::Unconfirmed),
+                    Err(Error::Unreachable) => return Err(Error::NotCurrent),
+                    told => drop(told?),
+                }
+            }
             self.learn_names().await?;
         }
         if matches!(caught_up, Err(Error::Held | Error::NotCurrent)) {
@@ -67,7 +62,7 @@ impl App {
     pub(crate) async fn watch(&self, from: Resume, out: &Out) -> Result<Outcome, Error> {
         let mut reader = Reader::new(self, from, out).await?;
         let mut pulse = self.device.pulse();
-        let mut seen = pulse.borrow_and_update().clone();
+        let seen = pulse.borrow_and_update().clone();
         let mut told_held = ToldHeld::default();
         loop {
             let caught_up = reader.catch_up().await?;
@@ -81,9 +76,30 @@ impl App {
                 Err(error) => return reader.end(Err(error)).await,
             }
         }
-        reader.news().await?;
+        let (news, mut told_at) = (reader.news(), None);
+        if let Some(news) = &news {
+            told_at = (news.tell().await == Ok(true)).then_some(seen.account);
+        }
         self.warn(out).await?;
         out.emit(Event::Ready).await?;
+        let watching = self.watch_on(reader, (pulse, seen), told_held);
+        let Some(news) = news else { return watching.await };
+        // Side by side, so that messages never wait for the account's shard.
+        let watching = async {
+            let _done = news.done.drop_guard_ref();
+            watching.await
+        };
+        tokio::join!(watching, news.keep_telling(told_at)).0
+    }
+
+    /// The part of `watch` that follows `ready`.
+    async fn watch_on(
+        &self,
+        mut reader: Reader<'_>,
+        (mut pulse, mut seen): (watch::Receiver<Pulse>, Pulse),
+        mut told_held: ToldHeld,
+    ) -> Result<Outcome, Error> {
+        let out = reader.out;
         let (mut lost_at, mut offline, mut barred_by) = (None, false, None);
         loop {
             let overdue = lost_at.unwrap_or_else(Instant::now) + OFFLINE_AFTER;
@@ -114,7 +130,6 @@ impl App {
                     out.emit(Event::Warning { message: Error::Barred { by }.to_string() }).await?;
                 }
                 barred_by = status.barred_by;
-                reader.news().await?;
             }
             if now.warning != seen.warning || now.has_synced && !seen.has_synced {
                 self.give_back(out).await?;
@@ -312,7 +327,8 @@ impl<'a> Reader<'a> {
         ask_chat!(self.app.device, ChatCommand::Inbox { after, limit } => Messages).await
     }
 
-    /// A message shows as it now stands, so a mark that came before its target needs no line.
+    /// A message shows as it now stands, so a mark that came before its target needs no line,
+    /// and nor does an edit that a later one has replaced.
     async fn line(&mut self, index: &mut Index, message: &Message) -> Result<Option<Line>, Error> {
         let (id, chat) = (message.id, message.chat);
         let position = self.own.map(|_| position(message));
@@ -328,7 +344,7 @@ impl<'a> Reader<'a> {
                 Amended { id, chat, from: message.from.clone(), target: on.id, value, position };
             return Ok(match kind {
                 MarkKind::Reaction if post.text().is_ok() => Some(Event::Reaction(it).into()),
-                MarkKind::Edit if by_author && post.text().is_ok() => {
+                MarkKind::Edit if post.latest_edit() == Some(message.seq) => {
                     Some(Event::Edited(it).into())
                 }
                 MarkKind::Delete if by_author => Some(Event::Retracted(it).into()),
@@ -353,38 +369,10 @@ impl<'a> Reader<'a> {
         }
     }
 
-    /// Tells, once per home, of changes that other devices made and of proposals that wait.
-    async fn news(&self) -> Result<(), Error> {
-        if self.own.is_some() {
-            return Ok(());
-        }
-        let (device, me) = (&self.app.device, self.app.me().await?.device);
-        let quick = device.with_timeout(NEWS_TIMEOUT.min(device.timeout()));
-        let notices = ask!(quick, Ask::Notices, Reply::Notices(all) => all);
-        let proposals = ask!(quick, Ask::Proposals, Reply::Proposals(all) => all);
-        let Ok((notices, proposals)) = tokio::try_join!(notices, proposals) else { return Ok(()) };
-        let notices = self.app.relabel(notices).await?;
-        let (mut row, told) = Row::read::<Told>(device, b"told").await?;
-        let now = Told {
-            facts: notices.iter().map(|notice| notice.fact).collect(),
-            proposals: proposals.iter().map(|it| it.proposal).collect(),
-        };
-        let joined = notices.iter().rposition(|notice| {
-            matches!(notice.change, lanternpost_client::ChangeInfo::Add { device, .. } if device == me)
-        });
-        let notices = notices.into_iter().skip(joined.map_or(0, |joined| joined + 1));
-        let notices = notices
-            .filter(|it| !told.facts.contains(&it.fact) && it.approved_by != [Signer::Device(me)])
-            .filter(|it| !matches!(it.change, lanternpost_client::ChangeInfo::Created(_)));
-        let proposals = proposals.into_iter();
-        let proposals = proposals
-            .filter(|it| !told.proposals.contains(&it.proposal) && !it.signed_by.contains(&me));
-        let events = notices.map(Event::from).chain(proposals.map(|it| Event::Proposal(it.into())));
-        let lines: Vec<_> = events.map(Line::from).collect();
-        if !lines.is_empty() && row.replace(device, &now, Vec::new()).await? {
-            self.out.finish(lines).await?;
-        }
-        Ok(())
+    /// A caller with a place of its own is not told of the account.
+    fn news(&self) -> Option<News<'a>> {
+        let done = self.out.stopper().child_token();
+        self.own.is_none().then_some(News { app: self.app, out: self.out, done })
     }
 }
 

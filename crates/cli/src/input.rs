@@ -1,11 +1,13 @@
 //! What commands read from standard input and from the terminal.
 
-use std::io::{self, BufRead, IsTerminal, Read, Write};
+use std::io::{self, BufRead, BufReader, IsTerminal, Read, Write};
+use std::os::fd::AsFd;
 
 use anyhow::{Context, Result};
 use lanternpost_app::{Input, SharesWanted};
 use lanternpost_crypto::{RecoverySecret, SHARE_WORDS, ShareError};
 use lanternpost_wire::limits::{MAX_TEXT_BYTES, PIPELINE_WINDOW};
+use rustix::event::{PollFd, PollFlags, poll};
 use tokio::sync::mpsc;
 
 use crate::output::note;
@@ -13,13 +15,14 @@ use crate::output::note;
 /// More than any set of shares takes, so that the parser is the one to refuse.
 const MAX_SHARES_BYTES: u64 = 1 << 20;
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+const WIDE_MARKS: [&[u8]; 3] = [b"\xff\xfe", b"\xfe\xff", b"\0\0\xfe\xff"];
 
 /// Standard input's lines, read ahead on their own thread.
 pub(crate) fn lines() -> mpsc::Receiver<Input> {
     let (sender, receiver) = mpsc::channel(PIPELINE_WINDOW);
     std::thread::spawn(move || {
-        let (mut stdin, mut first) = (io::stdin().lock(), true);
-        while let Some(line) = next_line(&mut stdin, std::mem::take(&mut first)).transpose() {
+        let (mut stdin, mut start) = (BufReader::new(Patient(io::stdin())), Start::Unread);
+        while let Some(line) = next_line(&mut stdin, &mut start).transpose() {
             let failed = line.is_err();
             let line =
                 line.unwrap_or_else(|cause| Err(format!("cannot read standard input: {cause}")));
@@ -31,7 +34,32 @@ pub(crate) fn lines() -> mpsc::Receiver<Input> {
     receiver
 }
 
-fn next_line(from: &mut impl BufRead, first: bool) -> io::Result<Option<Input>> {
+/// An input that is waited for, even if some program that shares it has made it non-blocking.
+struct Patient<T>(T);
+
+impl<T: Read + AsFd> Read for Patient<T> {
+    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        loop {
+            match self.0.read(bytes) {
+                Err(empty) if empty.kind() == io::ErrorKind::WouldBlock => {
+                    poll(&mut [PollFd::new(&self.0, PollFlags::IN)], None)?;
+                }
+                read => return read,
+            }
+        }
+    }
+}
+
+/// What the input's first bytes have shown.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Start {
+    Unread,
+    Plain,
+    /// The mark of UTF-16 or UTF-32, whose later lines may well pass for UTF-8.
+    Wide,
+}
+
+fn next_line(from: &mut impl BufRead, start: &mut Start) -> io::Result<Option<Input>> {
     let mut line = Vec::new();
     let most = MAX_TEXT_BYTES + BYTE_ORDER_MARK.len() + "\r\n".len();
     if from.take(most as u64).read_until(b'\n', &mut line)? == 0 {
@@ -40,9 +68,15 @@ fn next_line(from: &mut impl BufRead, first: bool) -> io::Result<Option<Input>> 
     if line.len() == most && !line.ends_with(b"\n") {
         from.skip_until(b'\n')?;
     }
+    let first = *start == Start::Unread;
+    if first {
+        let is_wide = WIDE_MARKS.iter().any(|mark| line.starts_with(mark));
+        *start = if is_wide { Start::Wide } else { Start::Plain };
+    }
     let text = line.strip_suffix(b"\r\n").or(line.strip_suffix(b"\n")).unwrap_or(&line);
     let text = text.strip_prefix(BYTE_ORDER_MARK).filter(|_| first).unwrap_or(text);
     Ok(Some(match str::from_utf8(text) {
+        _ if *start == Start::Wide => Err("the input is UTF-16 or UTF-32; save it as UTF-8".into()),
         _ if text.len() > MAX_TEXT_BYTES => {
             Err(format!("the line is over {MAX_TEXT_BYTES} bytes; split it"))
         }
@@ -57,7 +91,7 @@ pub(crate) fn shares(wanted: SharesWanted, may_prompt: bool) -> Result<String> {
     if stdin.is_terminal() {
         return typed_shares(stdin.lock(), wanted, may_prompt);
     }
-    let text = io::read_to_string(stdin.take(MAX_SHARES_BYTES));
+    let text = io::read_to_string(Patient(stdin).take(MAX_SHARES_BYTES));
     text.context("cannot read the shares; save them as UTF-8 text")
 }
 
@@ -109,15 +143,52 @@ pub(crate) fn yes(question: &str) -> io::Result<bool> {
 
 #[cfg(test)]
 mod tests {
+    use std::os::fd::BorrowedFd;
+    use std::os::unix::net::UnixStream;
+
     use super::*;
+
+    fn all_lines(mut from: &[u8]) -> Vec<Input> {
+        let mut start = Start::Unread;
+        std::iter::from_fn(|| next_line(&mut from, &mut start).unwrap()).collect()
+    }
+
+    #[test]
+    fn every_line_of_a_utf_16_file_is_refused() {
+        for order in [u16::to_le_bytes, u16::to_be_bytes] {
+            let bytes: Vec<_> = "\u{feff}a\r\nb\r\nc".encode_utf16().flat_map(order).collect();
+            let read = all_lines(&bytes);
+            assert_eq!(read.len(), 3);
+            assert!(read.iter().all(|line| line.as_ref().is_err_and(|it| it.contains("UTF-16"))));
+        }
+    }
+
+    #[test]
+    fn an_input_that_would_block_is_waited_for() {
+        /// Its writer comes only once a read has found it empty.
+        struct Late(UnixStream, Option<UnixStream>);
+        impl Read for Late {
+            fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+                let read = self.0.read(bytes);
+                self.1.take().iter_mut().try_for_each(|writer| writer.write_all(b"late"))?;
+                read
+            }
+        }
+        impl AsFd for Late {
+            fn as_fd(&self) -> BorrowedFd<'_> {
+                self.0.as_fd()
+            }
+        }
+        let (reader, writer) = UnixStream::pair().unwrap();
+        reader.set_nonblocking(true).unwrap();
+        assert_eq!(io::read_to_string(Patient(Late(reader, Some(writer)))).unwrap(), "late");
+    }
 
     #[test]
     fn a_bad_line_costs_only_itself() {
         let (most, over) = ("x".repeat(MAX_TEXT_BYTES), "x".repeat(3 * MAX_TEXT_BYTES));
         let bytes = [format!("\u{feff}a\r\n\n{over}\n{most}\r\n").as_bytes(), b"\xff\nz"].concat();
-        let (mut from, mut first) = (&bytes[..], true);
-        let read = std::iter::from_fn(|| next_line(&mut from, std::mem::take(&mut first)).unwrap());
-        let read: Vec<_> = read.map(Result::ok).collect();
+        let read: Vec<_> = all_lines(&bytes).into_iter().map(Result::ok).collect();
         let text = |text: &str| Some(text.to_owned());
         assert_eq!(read, [text("a"), text(""), None, text(&most), None, text("z")]);
     }

@@ -137,6 +137,11 @@ impl<'a> View<'a> {
         }
     }
 
+    /// The place of the edit that gave it its text.
+    pub(crate) fn latest_edit(self) -> Option<u64> {
+        self.own_mark(MarkKind::Edit).filter(|_| self.text().is_ok()).map(|mark| mark.seq)
+    }
+
     pub(crate) fn quote(self) -> Quote {
         let start = |text: &str| text.chars().take(EXCERPT_CHARS).collect();
         let excerpt = self.text().map_or_else(|placeholder| format!("({placeholder})"), start);

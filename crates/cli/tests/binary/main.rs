@@ -10,6 +10,7 @@ mod names;
 mod page;
 mod processes;
 mod proxy;
+mod reading;
 mod restore;
 mod shares;
 mod terminal;

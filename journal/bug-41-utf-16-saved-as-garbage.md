@@ -1,0 +1,14 @@
+# Bug 41: a UTF-16 file was saved as garbage
+
+**How it showed.** `send --lines` refused the first line of a UTF-16 file, and saved the others with a NUL beside each
+letter.
+
+**Cause.** Each line was judged alone. Only the first has the byte-order mark, and Latin text in UTF-16 is valid UTF-8.
+
+**Fix.** If the input starts with the mark of UTF-16 or UTF-32, every line is refused, with that cause. Refusing only once
+would have left a script that counts answers waiting. Refusing any line with a NUL would have changed what UTF-8 input
+may say, so a file with no mark is still taken for the UTF-8 that it also is.
+
+**Test.** `every_line_of_a_utf_16_file_is_refused` in `crates/cli/src/input.rs`.
+
+**Cost.** None.
