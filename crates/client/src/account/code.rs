@@ -1,8 +1,8 @@
 //! The code that links a new device, and the offer that it opens.
 //!
 //! The new device leaves its public keys at the cluster, encrypted under a 128-bit code that only
-//! its screen shows. Whoever opens the offer knows that it is that device's. The device's consent
-//! names one account, so only someone who was given the code, in that account, can add it.
+//! its screen shows. The code is a hash of the offer, so even someone who has seen it can't make it
+//! stand for another device. The device's consent names one account, so only that one can add it.
 
 use std::sync::LazyLock;
 
@@ -29,6 +29,9 @@ static BASE32: LazyLock<Encoding> = LazyLock::new(|| {
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct LinkCode([u8; 16]);
+
+/// Keeps a code from being worked out from the device's public keys.
+type Salt = [u8; 16];
 
 /// What a new device tells the device that approves it.
 #[derive(Serialize, Deserialize)]
@@ -58,10 +61,18 @@ pub(super) struct Details {
 }
 
 impl LinkCode {
-    pub(super) fn generate(rng: &mut impl CryptoRng) -> Self {
-        let mut code = Self([0; 16]);
-        rng.fill_bytes(&mut code.0);
-        code
+    /// A new code for `offer`, and what to leave at the cluster.
+    pub(super) fn seal(offer: &Offer, rng: &mut impl CryptoRng) -> (Self, Bytes) {
+        let mut salt = Salt::default();
+        rng.fill_bytes(&mut salt);
+        let plaintext = payload::encode(&(offer, salt));
+        let code = Self::of(&plaintext);
+        (code, code.key().encrypt(&[], &plaintext, rng).into())
+    }
+
+    fn of(plaintext: &[u8]) -> Self {
+        let hash = Hash::of("lanternpost 1 link code", &[plaintext]);
+        Self(std::array::from_fn(|at| hash.0[at]))
     }
 
     pub(super) fn parse(typed: &str) -> Result<Self, Error> {
@@ -84,12 +95,10 @@ impl LinkCode {
         OfferId(std::array::from_fn(|at| hash.0[at]))
     }
 
-    pub(super) fn seal(self, offer: &Offer, rng: &mut impl CryptoRng) -> Bytes {
-        self.key().encrypt(&[], &payload::encode(offer), rng).into()
-    }
-
     pub(super) fn open(self, ciphertext: &[u8]) -> Option<Offer> {
-        payload::decode(&self.key().decrypt(&[], ciphertext)?)
+        let plaintext = self.key().decrypt(&[], ciphertext)?;
+        let (offer, _): (Offer, Salt) = payload::decode(&plaintext)?;
+        (Self::of(&plaintext).0 == self.0).then_some(offer)
     }
 
     fn key(self) -> Secret {
@@ -161,11 +170,26 @@ mod tests {
     }
 
     #[test]
+    fn a_code_opens_no_offer_but_the_one_that_it_was_made_from() {
+        let (rng, account) = (&mut rand::rng(), AccountId([1; 32]));
+        let [own, strangers] = [(); 2].map(|()| {
+            let enrolment = lanternpost_identity::HolderKeys::generate(rng).enrol(account);
+            Offer { account, enrolment, label: "phone".into() }
+        });
+        let (code, ciphertext) = LinkCode::seal(&own, rng);
+        assert_eq!(code.open(&ciphertext).map(|offer| offer.enrolment), Some(own.enrolment));
+        let plaintext = code.key().decrypt(&[], &ciphertext).unwrap();
+        let (_, salt): (Offer, Salt) = payload::decode(&plaintext).unwrap();
+        let swapped = code.key().encrypt(&[], &payload::encode(&(strangers, salt)), rng);
+        assert!(code.open(&swapped).is_none());
+    }
+
+    #[test]
     fn a_code_is_read_as_people_type_it() {
         let code = LinkCode([0; 16]);
         let typed = format!(" {}\n", code.spell().replace('0', "O").replace('-', " \u{2013} "));
         assert_eq!(LinkCode::parse(&typed).unwrap().0, code.0);
-        let code = LinkCode::generate(&mut rand::rng());
+        let code = LinkCode(rand::random());
         assert_eq!(LinkCode::parse(&code.spell().to_uppercase()).unwrap().0, code.0);
         assert!(LinkCode::parse(&code.spell()[1..]).is_err());
         assert!(LinkCode::parse("é".repeat(13).as_str()).is_err());

@@ -1,7 +1,8 @@
 //! How a device comes to have an account: by making one, or by being linked to one.
 
+use bytes::Bytes;
 use lanternpost_crypto::RecoverySecret;
-use lanternpost_identity::{FullFact, HolderKeys, Policy, create_account};
+use lanternpost_identity::{AccountId, FullFact, HolderKeys, Policy, create_account};
 use lanternpost_wire::{self as wire, Answer, Denial, Facts, Request};
 
 use super::code::{LinkCode, Note, Offer, checked_label};
@@ -214,21 +215,37 @@ fn offer(name: String, label: String) -> Flow {
             Err(Denial::NoSuchAccount) => return Err(Error::NoSuchName(name)),
             Err(denial) => return Err(env.denied(denial)),
         };
-        env.own.profile.check_not_signing_up()?;
-        let code = match env.own.profile.stage {
-            Stage::Member { .. } => return Err(Error::HasAccount),
-            Stage::Joining { account: same, code: Some(code) } if same == account => code,
-            _ => LinkCode::generate(&mut env.cx.rng),
-        };
-        env.own.begin_joining(env.cx, account, Some(code));
-        let keys = &env.own.profile.keys;
-        let linking = Linking { device: keys.id(), code: code.spell() };
-        let ciphertext =
-            code.seal(&Offer { account, enrolment: keys.enrol(account), label }, &mut env.cx.rng);
-        env.cx.db.put(Table::Offer.key(), &ciphertext);
-        call(Request::PutOffer { id: code.offer_id(), ciphertext }, move |env, _| {
-            declined::forget_earlier(env, account, |_| done(Reply::Linking(linking)))
-        })
+        leave_offer(env, account, label, true)
+    })
+}
+
+/// A repeat keeps the earlier code if it `may_reuse` it, unless someone has taken its offer's place.
+fn leave_offer(env: &mut Env<'_>, account: AccountId, label: String, may_reuse: bool) -> Flow {
+    env.own.profile.check_not_signing_up()?;
+    let earlier = match env.own.profile.stage {
+        Stage::Member { .. } => return Err(Error::HasAccount),
+        Stage::Joining { account: same, code } if same == account && may_reuse => code,
+        _ => None,
+    };
+    let earlier = earlier.zip(env.cx.db.get::<Bytes>(&Table::Offer.key()));
+    let earlier = earlier.filter(|(code, ciphertext)| code.open(ciphertext).is_some());
+    let (is_reused, keys) = (earlier.is_some(), &env.own.profile.keys);
+    let offer = Offer { account, enrolment: keys.enrol(account), label };
+    let (code, ciphertext) = earlier.unwrap_or_else(|| LinkCode::seal(&offer, &mut env.cx.rng));
+    let (id, linking) = (code.offer_id(), Linking { device: keys.id(), code: code.spell() });
+    env.own.begin_joining(env.cx, account, Some(code));
+    env.cx.db.put(Table::Offer.key(), &ciphertext);
+    let finish = move |env: &mut Env<'_>| {
+        declined::forget_earlier(env, account, |_| done(Reply::Linking(linking)))
+    };
+    call(Request::PutOffer { id, ciphertext }, move |env, _| match is_reused {
+        false => finish(env),
+        true => try_call(Request::GetOffer(id), move |env, stored| match stored {
+            Ok(Answer::Offer(stored)) if code.open(&stored).is_none() => {
+                leave_offer(env, account, offer.label, false)
+            }
+            _ => finish(env),
+        }),
     })
 }
 

@@ -4,8 +4,10 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use lanternpost_client::{ChangeStatus, Command, Error, Reply};
+use lanternpost_crypto::{Hash, Secret};
+use lanternpost_identity::HolderKeys;
 use lanternpost_sim::{Frame, Setup, Verdict, Who, World};
-use lanternpost_wire::{OfferId, Request};
+use lanternpost_wire::{OfferId, Request, to_bytes};
 
 use crate::{ada_with, assert_agree, change_status};
 
@@ -115,4 +117,29 @@ fn a_link_ends_with_one_grant_whenever_a_node_dies() {
         let phone = world.link(&[ada]);
         assert_eq!(assert_agree(&mut world, &[ada, phone]).epoch, 1);
     }
+}
+
+#[test]
+fn someone_who_saw_a_code_cannot_put_another_device_behind_it() {
+    let (mut world, ada) = one_shard(20);
+    let (phone, code) = world.offer("ada");
+    world.crash(phone);
+    flood(&mut world, ada);
+    let digits = code.chars().filter_map(|c| "0123456789abcdefghjkmnpqrstvwxyz".find(c));
+    let bits: Vec<_> = digits.flat_map(|it| (0..5).rev().map(move |at| it >> at & 1)).collect();
+    let byte = |bits: &[usize]| bits.iter().fold(0, |sum, bit| sum << 1 | *bit as u8);
+    let seen: Vec<_> = bits.chunks_exact(8).map(byte).collect();
+    let id = OfferId(Hash::of("lanternpost 1 offer id", &[&seen]).0[..16].try_into().unwrap());
+    let key = Secret::from_bytes(Hash::of("lanternpost 1 offer key", &[&seen]).0);
+    let ((account, keys), stranger) = (world.keys(ada), HolderKeys::generate(&mut world.rng));
+    let offer = to_bytes(&(1u8, account, stranger.enrol(account), "phone"));
+    let ciphertext = key.encrypt(&[], &offer, &mut world.rng).into();
+    world.ask(1, account, &keys, Request::PutOffer { id, ciphertext }).unwrap();
+    world.restart(phone);
+    assert!(matches!(approve(&mut world, ada, &code), Err(Error::NotFound(_))));
+
+    let link = Command::Link { name: "ada".into(), label: "phone".into() };
+    let Ok(Reply::Linking(again)) = world.call(phone, link) else { panic!("no code") };
+    assert_eq!(approve(&mut world, ada, &again.code), Ok(ChangeStatus::Done));
+    assert_agree(&mut world, &[ada, phone]);
 }
