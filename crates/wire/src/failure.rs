@@ -131,6 +131,9 @@ pub enum Denial {
     /// The invitation is genuine, but its terms rule this sign-up out.
     #[error("the invitation {0}; ask the cluster's operator for a new one")]
     InvitationTerms(String),
+    /// This first fact can never make an account. Its name may be free for a new one.
+    #[error("another sign-up has taken the place of this unfinished one")]
+    Abandoned,
 }
 
 impl Denial {

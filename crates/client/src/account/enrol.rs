@@ -4,6 +4,7 @@ use bytes::Bytes;
 use lanternpost_crypto::RecoverySecret;
 use lanternpost_identity::{AccountId, FullFact, HolderKeys, Policy, create_account};
 use lanternpost_wire::{self as wire, Answer, Denial, Facts, Request};
+use rand::RngExt;
 
 use super::code::{LinkCode, Note, Offer, checked_label};
 use super::declined;
@@ -16,6 +17,8 @@ use crate::{CommandId, Error, Linking, Quorum, Reply, SignUp, SignedUp};
 
 /// How often a waiting device looks whether the cluster still has its offer.
 const OFFER_CHECK_MS: u64 = 1_000;
+/// Sign-ups that have pushed each other aside wait up to this long, so that one gets through.
+const RIVAL_PAUSE_MS: u64 = 300;
 
 /// Goes on with command `id` once no other is sending this home's first fact.
 pub(super) fn in_turn(
@@ -64,6 +67,11 @@ pub(super) fn sign_up(env: &mut Env<'_>, request: SignUp) -> Flow {
     send_first_fact(env, full, move |env, created| match created {
         Ok(()) => hand_out_shares(env, quorum),
         Err(Denial::NameTaken) => Err(Error::NameTaken(name)),
+        // The sign-up that took this one's place may have stopped too, so the name may be free.
+        Err(Denial::Abandoned) => {
+            *env.at_deadline = Err(Error::Unreachable);
+            sleep(env.cx.rng.random_range(0..=RIVAL_PAUSE_MS), |env| sign_up(env, request))
+        }
         Err(denial) => Err(env.denied(denial)),
     })
 }
@@ -112,7 +120,7 @@ fn send_first_fact(
                 then(env, Ok(()))
             }
             Ok(_) => Err(unexpected()),
-            Err(denial @ Denial::NameTaken) => {
+            Err(denial @ (Denial::NameTaken | Denial::Abandoned)) => {
                 give_up(env);
                 then(env, Err(denial))
             }

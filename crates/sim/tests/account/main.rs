@@ -4,6 +4,7 @@ mod bars;
 mod changes;
 mod joining;
 mod lost_facts;
+mod names;
 mod offers;
 mod races;
 mod recovery;

@@ -100,7 +100,7 @@ impl Accounts {
             return Err(Denial::Fact(Invalid::WrongAccount.to_string()));
         }
         if Space::Abandoned.of(id).get(kv) == Some(true) {
-            return Err(Denial::NameTaken);
+            return Err(Denial::Abandoned);
         }
         let account = Account::load(id, kv).unwrap_or_default();
         let created = self.admit(id, account, &[first], None, index, kv)?;
