@@ -71,8 +71,18 @@ impl<M: Machine> Context<M> {
         self.map().map_or(&[], |map| map.homes(shard))
     }
 
+    /// Whether a shard's leader hears all the voters that it should have. No copy is erased before.
+    pub(crate) fn is_whole(&self, shard: ShardId) -> bool {
+        self.directory.get(&shard).is_some_and(|(_, claim)| claim.whole)
+    }
+
     pub(crate) fn is_up(&self, node: NodeId) -> bool {
         node == self.me() || self.links.up(node).is_some()
+    }
+
+    /// Whether a peer is up, and its disk is not full.
+    pub(crate) fn has_room(&self, peer: NodeId) -> bool {
+        self.links.up(peer).is_some_and(|peer| !peer.beat.disk_full)
     }
 
     pub(crate) fn should_not_lead(&self) -> bool {

@@ -31,7 +31,7 @@ pub(crate) struct Header {
 pub(crate) enum Item {
     Beat(Beat),
     Raft(ShardId, RaftMessage),
-    /// The sender has no such replica.
+    /// The sender has no such replica. If that is another node's, an operator has given it up.
     Missing(ShardId, ReplicaId),
     /// Where does your replica stand? Asked in the named round, by one that has applied this much.
     Ask(ShardId, u32, Position),
@@ -102,8 +102,10 @@ pub(crate) struct Restored {
 pub(crate) struct Claim {
     pub shard: ShardId,
     pub term: u64,
-    /// It has applied all earlier terms, and is not handing over.
+    /// It has applied all earlier terms, is not handing over, and does not wait for a second copy.
     pub serving: bool,
+    /// It hears as many voters as the shard should have.
+    pub whole: bool,
 }
 
 /// What a node has of a shard.

@@ -28,6 +28,8 @@ pub(crate) const PARTIAL_KEY: u8 = b'p';
 pub(crate) const REPLICA_KEY: u8 = b'r';
 /// Beside it: the incarnation in which the replica was last known to have forgotten nothing.
 pub(crate) const WHOLE_IN_KEY: u8 = b'w';
+/// And whether it may not serve as its shard's only voter.
+pub(crate) const WENT_ALONE_KEY: u8 = b'a';
 
 /// Stands in a partial copy for its checkpoint, and decodes as damage.
 pub(crate) const NO_CHECKPOINT: &[u8] = &[FORMAT];

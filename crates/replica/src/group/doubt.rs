@@ -63,7 +63,10 @@ impl Doubt {
 
 impl<M: Machine> Group<M> {
     pub(crate) fn may_answer(&self) -> bool {
-        self.doubt.is_cleared() && !self.kv.is_lost() && (!self.limping || self.is_leader())
+        self.doubt.is_cleared()
+            && !self.kv.is_lost()
+            && (!self.limping || self.is_leader())
+            && !self.awaits_fellow()
     }
 
     /// Whether it is known to have forgotten something, and has yet to catch up.
@@ -236,6 +239,12 @@ impl<M: Machine> Group<M> {
         self.unsynced.iter_mut().for_each(|round| round.messages.clear());
         self.abandon(cx);
         self.set_doubt(cx, State::Waiting);
+    }
+
+    /// Leaves a removed replica in doubt, so that a restart gives it no vote.
+    pub(crate) fn shelve(&mut self, cx: &mut Context<M>) {
+        self.doubt.state = State::Waiting;
+        self.save_doubt(cx);
     }
 
     /// Stops counting the votes and acknowledgements of a node's earlier incarnations.

@@ -9,7 +9,7 @@ use crate::context::Context;
 use crate::frame::Claim;
 use crate::links::Peer;
 use crate::stored::{Position, ReplicaId, node_of};
-use crate::{Machine, NodeId, Refusal};
+use crate::{Event, Machine, NodeId, Refusal};
 
 /// How long a node must have been up before leadership returns to it.
 const SETTLE_MS: u64 = 1_000;
@@ -22,6 +22,8 @@ pub(crate) struct Election {
     pub claim: Option<Claim>,
     /// Too few voters have room on their disks.
     disks_full: bool,
+    /// As [`Group::awaits_fellow`] at the last review.
+    awaited_fellow: bool,
     campaign_at_ms: Option<u64>,
     /// When it first stood since there was a leader or a new term.
     stood_ms: Option<u64>,
@@ -52,6 +54,13 @@ impl<M: Machine> Group<M> {
     pub(crate) fn is_serving(&self) -> bool {
         self.is_leader()
             && self.election.claim.is_some_and(|claim| claim.serving && claim.term == self.term())
+    }
+
+    /// Whether it leads, has applied all earlier terms, and is not handing over.
+    pub(super) fn is_in_charge(&self) -> bool {
+        self.is_leader()
+            && self.applied.at.term == self.term()
+            && self.raft.raft.lead_transferee.is_none()
     }
 
     /// Why a serving leader can't take a write now, if it can't.
@@ -106,12 +115,17 @@ impl<M: Machine> Group<M> {
     /// Brings its claim up to date, and stands for election if that is due.
     pub(crate) fn review(&mut self, cx: &mut Context<M>) {
         let majority = self.applied.members.majority();
-        let has_majority = self.voters_heard(cx, |_| true) >= majority;
-        let term = self.term();
+        let heard = self.voters_heard(cx, |_| true);
+        let (has_majority, term, awaits_fellow) =
+            (heard >= majority, self.term(), self.awaits_fellow());
+        if std::mem::replace(&mut self.election.awaited_fellow, awaits_fellow) != awaits_fellow {
+            cx.report(self.shard(), Event::Reset { shard: self.shard() });
+        }
         let claim = (self.is_leader() && has_majority).then(|| Claim {
             shard: self.shard(),
             term,
-            serving: self.applied.at.term == term && self.raft.raft.lead_transferee.is_none(),
+            serving: self.is_in_charge() && !awaits_fellow,
+            whole: heard >= cx.homes(self.shard()).len(),
         });
         cx.news |= std::mem::replace(&mut self.election.claim, claim) != claim;
         if self.is_leader() {

@@ -41,7 +41,7 @@ impl<M: Machine> Group<M> {
         }
     }
 
-    /// How many voters are within reach and can store an entry. A wiped node says what it lacks
+    /// How many voters are within reach and may store a command. A wiped node says what it lacks
     /// before any probe has found that out, but only of the shards that the map gives it. So a voter
     /// that is being moved away counts once it has answered this leader.
     pub(crate) fn healthy_voters(&self, cx: &Context<M>) -> usize {
@@ -58,7 +58,7 @@ impl<M: Machine> Group<M> {
             !beat.disk_full && !beat.disk_hung && beat.lacking.binary_search(&self.shard()).is_err()
         };
         let is_healthy = |id| match id == self.record.id {
-            true => !cx.disk_full && !cx.disk_hung,
+            true => !cx.disk_full && !cx.disk_hung && !self.awaits_fellow(),
             false => is_known(id) && !is_behind(id) && self.fellow(cx, id).is_some_and(can_store),
         };
         self.applied.members.voters.iter().filter(|id| is_healthy(**id)).count()
@@ -96,9 +96,10 @@ impl<M: Machine> Group<M> {
     }
 
     /// A member that can't catch up from the log. A new leader may need it to commit anything.
-    pub(crate) fn needs_copy(&self) -> Option<ReplicaId> {
-        let new = self.applied.members.learners.iter().find(|id| self.missing.contains(id));
-        new.copied().or(self.raft.store().stranded.take()).filter(|_| self.election.claim.is_some())
+    pub(crate) fn needs_copy(&self, cx: &Context<M>) -> Option<ReplicaId> {
+        let new = self.applied.members.learners.iter().filter(|id| self.missing.contains(id));
+        let mut needy = new.copied().chain(self.raft.store().stranded.take());
+        needy.find(|id| self.election.claim.is_some() && cx.has_room(node_of(*id)))
     }
 
     /// A member now has the state up to `index`.
@@ -119,7 +120,8 @@ impl<M: Machine> Group<M> {
     }
 
     pub(crate) fn reconcile(&mut self, cx: &mut Context<M>) {
-        if !self.is_serving()
+        if self.election.claim.is_none()
+            || !self.is_in_charge()
             || self.is_in_place(cx)
             || self.raft.raft.has_pending_conf()
             || cx.disk_full
@@ -140,12 +142,30 @@ impl<M: Machine> Group<M> {
         }
     }
 
+    /// Whether a voter that is missing may be removed. It may yet come back with its data, and would
+    /// then help to commit its own removal, so the others must be able to go on without it.
+    fn can_do_without(&self, cx: &Context<M>, lost: ReplicaId) -> bool {
+        let members = &self.applied.members;
+        let committed = self.raft.raft.raft_log.committed;
+        let stands_in = |id: &&ReplicaId| {
+            let can_store = |peer: &Peer| !peer.beat.disk_full && !peer.beat.disk_hung;
+            **id == self.record.id
+                || self.fellow(cx, **id).is_some_and(can_store)
+                    && self.raft.raft.prs().get(**id).is_some_and(|it| it.matched >= committed)
+        };
+        // Of five replicas, three voters would save a command on two disks.
+        let least = cx.homes(self.shard()).len().div_ceil(2).min(members.majority());
+        let majority_after = (members.voters.len() - 1) / 2 + 1;
+        members.voters.iter().filter(stands_in).count() >= members.majority()
+            && (majority_after >= least || self.overruled.contains(&lost))
+    }
+
     fn next_change(&self, cx: &Context<M>) -> Option<(ConfChangeType, ReplicaId)> {
         let (homes, members) = (cx.homes(self.shard()), &self.applied.members);
         let is_home = |id: &ReplicaId| homes.contains(&node_of(*id));
         // A voter that has lost its replica has lost its votes. It comes back under a new id.
-        let lost =
-            members.voters.iter().find(|id| self.missing.contains(id)).or(self.struck_out.first());
+        let is_lost = |id: &&ReplicaId| self.missing.contains(id) && self.can_do_without(cx, **id);
+        let lost = members.voters.iter().find(is_lost).or(self.struck_out.first());
         if let Some(id) = lost.or(members.learners.iter().find(|id| !is_home(id))) {
             return Some((ConfChangeType::RemoveNode, *id));
         }
@@ -171,10 +191,9 @@ impl<M: Machine> Group<M> {
                 return Some((ConfChangeType::RemoveNode, *id));
             }
         }
-        let has_room = |node| cx.links.up(node).is_some_and(|peer| !peer.beat.disk_full);
         let node = homes
             .iter()
-            .find(|node| has_room(**node) && !members.all().any(|id| node_of(id) == **node))?;
+            .find(|node| cx.has_room(**node) && !members.all().any(|id| node_of(id) == **node))?;
         Some((ConfChangeType::AddLearnerNode, replica_id(*node, self.last().index + 1)))
     }
 

@@ -30,7 +30,7 @@ use crate::frame::{Item, RaftMessage};
 use crate::kv::Pinned;
 use crate::stored::{
     self, Checkpoint, MAP_GROUP, ORIGIN, Position, REPLICA_KEY, ReplicaId, ReplicaRecord,
-    WHOLE_IN_KEY, node_of,
+    WENT_ALONE_KEY, WHOLE_IN_KEY, node_of,
 };
 use crate::{DiskError, Kv, Machine, ShardId};
 
@@ -65,6 +65,10 @@ pub(crate) struct Group<M> {
     missing: BTreeSet<ReplicaId>,
     /// Lost voters that are struck out here, and that the log has yet to remove.
     struck_out: Vec<ReplicaId>,
+    /// Voters that an operator has given up.
+    overruled: BTreeSet<ReplicaId>,
+    /// It has struck out its only fellow, and no operator has said that one disk will do.
+    went_alone: bool,
     /// It is known to be damaged somewhere, and is kept only for its vote.
     pub limping: bool,
     /// It is no longer a member.
@@ -106,10 +110,11 @@ impl<M: Machine> Group<M> {
             || entries.first().is_some_and(|entry| entry.term < flushed.at.term)
         {
             // The log is older than the state, which is whole and committed. Start again from there.
+            // It has lost nothing if it was trimmed that far: a purge can bring old entries back.
             cx.ops.push(LogOp::Remove(slot));
             entries.clear();
+            record.doubted |= record.trimmed.index < flushed.at.index;
             record.trimmed = flushed.at;
-            record.doubted = true;
         }
         let last = entries.last().map_or(flushed.at.index, |entry| entry.index);
         let hard_state = HardState {
@@ -180,12 +185,17 @@ impl<M: Machine> Group<M> {
             keep_after: u64::MAX,
             missing: BTreeSet::new(),
             struck_out: Vec::new(),
+            overruled: BTreeSet::new(),
+            went_alone: false,
             limping: false,
             removed: false,
             queued: false,
         };
         group.save(cx);
         group.save_doubt(cx);
+        if let Some(bytes) = cx.disk.log.get(slot, WENT_ALONE_KEY) {
+            group.set_went_alone(cx, stored::decode(&bytes)?);
+        }
         Ok(group)
     }
 

@@ -6,8 +6,9 @@ use raft::eraftpb::{ConfChange, ConfChangeType};
 
 use super::Group;
 use crate::context::Context;
+use crate::disk::LogOp;
 use crate::frame::{Answer, Item};
-use crate::stored::{ReplicaId, node_of};
+use crate::stored::{self, ReplicaId, WENT_ALONE_KEY, node_of};
 use crate::{Machine, NodeId};
 
 impl<M: Machine> Group<M> {
@@ -31,10 +32,25 @@ impl<M: Machine> Group<M> {
 
     /// Has whichever replica comes to lead remove a voter, as if its disk were empty.
     pub(crate) fn give_up(&mut self, cx: &mut Context<M>, id: ReplicaId) {
-        self.note_missing(id);
+        self.note_overruled(id);
         for node in self.everyone(cx).into_iter().filter(|node| *node != node_of(id)) {
             cx.links.send(node, &Item::Missing(self.shard(), id));
         }
+    }
+
+    pub(crate) fn note_overruled(&mut self, id: ReplicaId) {
+        self.overruled.insert(id);
+        self.note_missing(id);
+    }
+
+    /// Whether it has its shard's only copy, and so does nothing but make a second.
+    pub(crate) fn awaits_fellow(&self) -> bool {
+        self.went_alone && self.applied.members.voters.len() == 1
+    }
+
+    pub(super) fn set_went_alone(&mut self, cx: &mut Context<M>, went_alone: bool) {
+        self.went_alone = went_alone;
+        cx.ops.push(LogOp::Put(self.kv.slot(), WENT_ALONE_KEY, stored::encode(&went_alone)));
     }
 
     pub(super) fn lost_voters(&self, cx: &Context<M>) -> Vec<ReplicaId> {
@@ -52,6 +68,10 @@ impl<M: Machine> Group<M> {
     /// Strikes out the lost voters without a majority's consent, if nothing can be lost by that or
     /// an operator takes the risk.
     pub(super) fn salvage(&mut self, cx: &mut Context<M>) {
+        let mut others = cx.homes(self.shard()).iter().filter(|node| **node != cx.me());
+        if self.went_alone && cx.trust.is_some() && others.all(|node| cx.is_given_up(*node)) {
+            self.set_went_alone(cx, false);
+        }
         let (lost, members) = (self.lost_voters(cx), &self.applied.members);
         if lost.is_empty()
             || !members.voters.contains(&self.record.id)
@@ -65,6 +85,7 @@ impl<M: Machine> Group<M> {
             return;
         }
         tracing::warn!(shard = self.shard(), node = cx.me(), "going on without a lost majority");
+        self.set_went_alone(cx, cx.trust.is_none() && cx.homes(self.shard()).len() > 1);
         for node_id in lost {
             let change_type = ConfChangeType::RemoveNode;
             let change = ConfChange { change_type, node_id, ..ConfChange::default() };

@@ -67,8 +67,7 @@ impl<M: Machine> Host<M> {
             (copies.allowance_bytes + refill_bytes).min(refill_bytes.max(CHUNK_BYTES as i64));
         for (&shard, group) in &mut self.groups {
             if copies.sending.len() < MAX_SENDING
-                && let Some(to) = group.needs_copy()
-                && cx.links.up(node_of(to)).is_some_and(|peer| !peer.beat.disk_full)
+                && let Some(to) = group.needs_copy(cx)
                 && !copies.is_sending(shard)
                 && group.kv.damage().is_none()
             {

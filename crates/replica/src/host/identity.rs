@@ -209,9 +209,10 @@ impl<M: Machine> Host<M> {
             return;
         }
         for ((from, shard), (round, applied)) in std::mem::take(&mut self.identity.questions) {
+            let is_set_aside = self.is_set_aside(shard);
             let answer = match self.groups.get_mut(&shard) {
                 Some(group) => group.standing(&self.cx, from, applied).map(Answer::Stands),
-                None if self.retired.contains_key(&shard) => Some(Answer::Damaged),
+                None if is_set_aside => Some(Answer::Damaged),
                 None => Some(Answer::Absent),
             };
             if let Some(answer) = answer {

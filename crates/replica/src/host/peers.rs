@@ -97,6 +97,9 @@ impl<M: Machine> Host<M> {
                 }
             }
             Item::Raft(..) => {}
+            Item::Missing(shard, id) if node_of(id) != from => {
+                self.with_group(shard, |group, _| group.note_overruled(id));
+            }
             Item::Missing(shard, id) => self.with_group(shard, |group, _| group.note_missing(id)),
             Item::Ask(shard, round, applied) => self.take_question(from, shard, round, applied),
             Item::Answer(shard, round, answer) if round == self.cx.round => {
@@ -196,8 +199,9 @@ impl<M: Machine> Host<M> {
             }
         }
         let before = std::mem::replace(&mut self.cx.directory, directory);
-        let serving =
-            |entry: Option<&(NodeId, Claim)>| entry.copied().filter(|(_, claim)| claim.serving);
+        let serving = |entry: Option<&(NodeId, Claim)>| {
+            entry.filter(|(_, claim)| claim.serving).map(|(node, claim)| (*node, claim.term))
+        };
         let gone = before.keys().filter(|shard| !self.cx.directory.contains_key(shard));
         let changed = gone.chain(self.cx.directory.keys());
         let changed = changed

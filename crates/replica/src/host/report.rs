@@ -98,7 +98,7 @@ impl<M: Machine> Host<M> {
         let shards = self.cx.map().map_or(0, |map| map.placement.len() as ShardId);
         (0..shards).chain([MAP_GROUP]).filter(|shard| {
             self.cx.homes(*shard).contains(&self.cx.me()) && !self.groups.contains_key(shard)
-                || self.retired.contains_key(shard)
+                || self.is_set_aside(*shard)
         })
     }
 
@@ -143,12 +143,16 @@ impl<M: Machine> Host<M> {
         if lost > 0 {
             troubles.push(format!("{lost} shards have lost most of their disks; restore a backup, or go on from what is left with `cluster trust-disk`"));
         }
-        let damaged =
-            self.retired.len() + self.groups.values().filter(|group| group.limping).count();
+        let alone = self.groups.values().filter(|group| group.awaits_fellow()).count();
+        if alone > 0 {
+            troubles.push(format!("{alone} shards have only this copy, and serve once a second is made; if their other nodes are gone for good, `cluster trust-disk` goes on with one"));
+        }
+        let set_aside = self.retired.keys().filter(|shard| self.is_set_aside(**shard)).count();
+        let damaged = set_aside + self.groups.values().filter(|group| group.limping).count();
         if damaged > 0 {
             troubles.push(format!("{damaged} replicas are damaged, and wait for a copy"));
         }
-        let lacking = self.lacking().filter(|shard| !self.retired.contains_key(shard)).count();
+        let lacking = self.lacking().filter(|shard| !self.is_set_aside(*shard)).count();
         if lacking > 0 {
             troubles.push(format!("{lacking} of its replicas are yet to be copied to it"));
         }

@@ -28,6 +28,8 @@ const STATE_STALL_MS: u64 = 60_000;
 const MANY_APPENDS: usize = 24;
 /// The longest that commands pile up behind a write, before they go to the followers without it.
 const BATCH_MS: u64 = 3;
+/// So many waiting chores get their turn between two flushes, each of which leaves up to two.
+const CHORES_PER_FLUSH: usize = 4;
 /// Room for one step of compaction. One that runs out of space leaves its files until the next start.
 const COMPACTION_BYTES: u64 = 256 << 20;
 /// A damaged replica is opened again once its shard has had no leader for this long.
@@ -55,6 +57,8 @@ pub(super) struct Storage {
     /// Work for the state lane, and when the work that is out began.
     pub chores: VecDeque<Work>,
     state_since_ms: Option<u64>,
+    /// How many of the chores go before the next flush.
+    chores_due: usize,
     bulk_is_busy: bool,
     /// Old log is read for one replica at a time, which leaves the other readers to commands.
     reads_old_log: bool,
@@ -76,12 +80,14 @@ pub(super) struct Storage {
 #[derive(Clone, Copy, Debug)]
 pub struct DiskProbe(u64);
 
-/// A damaged replica. Its data is kept until the shard is known to be safe elsewhere.
+/// A damaged or removed replica. Its data is kept until the shard is known to be safe elsewhere.
 pub(super) struct Retired {
     id: ReplicaId,
     slot: Slot,
-    /// It has lost only its checkpoint and its keys, so a copy can build on it.
+    /// It is sound, or has lost only its checkpoint and its keys, so a copy can build on it.
     is_salvaged: bool,
+    /// It is no longer a member, so no one needs its vote.
+    is_removed: bool,
     /// Since when its shard counts as having had no leader.
     led_ms: u64,
 }
@@ -206,8 +212,8 @@ impl<M: Machine> Host<M> {
                 tracing::error!(shard, %error, "a replica can't be opened; it will be rebuilt");
                 let checkpoint = self.cx.disk.state.checkpoint(slot).ok().flatten();
                 let is_salvaged = checkpoint.is_some_and(|it| it == stored::NO_CHECKPOINT);
-                self.retired
-                    .insert(shard, Retired { id, slot, is_salvaged, led_ms: self.cx.now_ms });
+                let (is_removed, led_ms) = (false, self.cx.now_ms);
+                self.retired.insert(shard, Retired { id, slot, is_salvaged, is_removed, led_ms });
             }
         }
         self.cx.news = true;
@@ -222,21 +228,18 @@ impl<M: Machine> Host<M> {
             return self.fail(error);
         }
         self.share_memory();
-        if group.removed && (group.limping || group.kv.is_lost()) {
-            self.discard(group.kv.slot());
-        } else if group.removed {
-            self.keep_as_partial(shard, group.kv.slot());
+        let retired = Retired {
+            id: group.record.id,
+            slot: group.kv.slot(),
+            is_salvaged: group.removed && !group.limping && !group.kv.is_lost(),
+            is_removed: group.removed,
+            led_ms: self.cx.now_ms,
+        };
+        self.retired.insert(shard, retired);
+        if group.removed {
+            group.shelve(&mut self.cx);
         } else {
             tracing::error!(shard, "a replica is damaged; it will be rebuilt");
-            self.retired.insert(
-                shard,
-                Retired {
-                    id: group.record.id,
-                    slot: group.kv.slot(),
-                    is_salvaged: false,
-                    led_ms: self.cx.now_ms,
-                },
-            );
             for node in group.applied.members.all().map(stored::node_of) {
                 self.cx.links.send(node, &Item::Missing(shard, group.record.id));
             }
@@ -293,10 +296,18 @@ impl<M: Machine> Host<M> {
         is_due
     }
 
-    /// Looks after damaged replicas, which are still better than none.
+    /// Looks after damaged and removed replicas, which are still better than none.
     pub(super) fn tick_retired(&mut self) {
         for (shard, mut retired) in take(&mut self.retired) {
-            if let Some(&(leader, _)) = self.cx.directory.get(&shard) {
+            if retired.is_removed {
+                if self.cx.is_whole(shard) {
+                    match retired.is_salvaged {
+                        true => self.keep_as_partial(shard, retired.slot),
+                        false => self.discard(retired.slot),
+                    }
+                    continue;
+                }
+            } else if let Some(&(leader, _)) = self.cx.directory.get(&shard) {
                 if !self.cx.homes(shard).contains(&self.cx.me()) {
                     // No copy will replace it, and its vote may be needed until it is removed.
                     self.cx.links.send(leader, &Item::Ask(shard, self.cx.round, ORIGIN));
@@ -325,16 +336,23 @@ impl<M: Machine> Host<M> {
         }
     }
 
-    /// Erases a damaged replica that was being moved away, once its group has removed it.
+    /// Erases a damaged replica that was being moved away, once its group has removed it and is whole.
     pub(super) fn drop_retired(&mut self, shard: ShardId, members: &Members) {
         if let Entry::Occupied(retired) = self.retired.entry(shard)
+            && !retired.get().is_removed
             && members.have_removed(retired.get().id)
             && !self.cx.homes(shard).contains(&self.cx.me())
+            && self.cx.is_whole(shard)
         {
             let slot = retired.remove().slot;
             self.discard(slot);
             self.cx.news = true;
         }
+    }
+
+    /// Whether a replica that may still be a member is set aside.
+    pub(super) fn is_set_aside(&self, shard: ShardId) -> bool {
+        self.retired.get(&shard).is_some_and(|retired| !retired.is_removed)
     }
 
     /// Whether all that was queued for the disk a while ago is on it.
@@ -426,6 +444,7 @@ impl<M: Machine> Host<M> {
         // A leader applies entries ahead of its own log. State that is ahead of the log costs a
         // restart its vote for a while, which is worth risking only to make room on a full disk.
         if !storage.flush_is_stuck
+            && storage.chores_due == 0
             && (self.mark.writes >= storage.flush_after_write || storage.log_is_stuck)
             && let Flush::Sealed(writes) = &mut storage.flush
         {
@@ -442,6 +461,7 @@ impl<M: Machine> Host<M> {
         {
             writes.retain(|write| write.slot != *slot);
         }
+        storage.chores_due = storage.chores_due.saturating_sub(1);
         storage.chores.pop_front().or_else(|| {
             let sound = self.groups.values().filter(|it| !it.limping && it.kv.damage().is_none());
             let (slots, tiers) = (sound.map(|it| it.kv.slot()), self.cx.config.tuning.tiers());
@@ -578,6 +598,7 @@ impl<M: Machine> Host<M> {
             );
         }
         self.storage.chores.push_back(Work::Free(writes));
+        self.storage.chores_due = self.storage.chores.len().min(CHORES_PER_FLUSH);
         // While one group holds old entries no file can go, and a purge would only copy them forward.
         if self.cx.ops.len() > queued && !self.groups.values().any(|group| group.holds_log()) {
             self.storage.deferred.push_back((self.cx.next_write, Work::Purge));

@@ -114,3 +114,38 @@ fn a_leaving_voter_never_counts_for_a_replica_that_it_has_lost() {
         finish_move(&mut world);
     }
 }
+
+#[test]
+fn beside_a_dead_node_a_damaged_replica_gets_its_vote_back_and_keeps_it() {
+    for seed in 0..100 {
+        let mut world = scrubbing(seed);
+        let leader = world.host(1).leader(0).unwrap();
+        let (dead, damaged) = (leader % 3 + 1, (leader + 1) % 3 + 1);
+        world.kill(dead);
+        world.run(500 + seed % 50);
+        world.node(damaged).disk.damage_deep();
+        world.run(5_000);
+        let saved = world.checker.saved;
+        world.run(500);
+        assert!(world.checker.saved > saved, "seed {seed}: the shard has stopped");
+        assert_eq!(replica(&mut world, leader).unwrap().voters.len(), 3, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_damaged_replica_is_not_removed_while_the_third_cannot_store_that() {
+    for seed in 0..10 {
+        let mut world = scrubbing(seed);
+        let leader = world.host(1).leader(0).unwrap();
+        let (hung, damaged) = (leader % 3 + 1, (leader + 1) % 3 + 1);
+        world.node(hung).disk.set_hung(true);
+        world.run(1_500);
+        world.node(damaged).disk.damage_deep();
+        world.run(1_000);
+        world.kill(hung);
+        world.run(5_000);
+        let saved = world.checker.saved;
+        world.run(500);
+        assert!(world.checker.saved > saved, "seed {seed}: the shard has stopped");
+    }
+}

@@ -163,3 +163,29 @@ fn a_duplicate_ends_the_node_if_its_write_fails_but_not_if_the_original_is_damag
     assert!(ends(crate::DiskError::Failed("fsync".into())));
     assert!(!ends(crate::DiskError::Damaged("a bit".into())) && !ends(crate::DiskError::Full));
 }
+
+/// The log's library brings trimmed entries back once it has dropped the file that trimmed them.
+#[test]
+fn trimmed_entries_that_come_back_do_not_make_the_disk_an_old_one() {
+    for (indexes, term) in [(2..=3, 2), (2..=9, 1)] {
+        let disk = MemoryDisk::new().disk();
+        let mut host = run(1, disk.clone()).unwrap();
+        for _ in 0..3 {
+            host.propose(0, Bytes::new()).unwrap();
+            work(&mut host);
+        }
+        (0..30).for_each(|_| work(&mut host));
+        let slot = host.groups[&0].kv.slot();
+        assert_eq!(disk.log.span(slot), None);
+        let entry = |index| raft::eraftpb::Entry { index, term, ..Default::default() };
+        disk.log.write(&[LogOp::Append(slot, indexes.map(entry).collect())]).unwrap();
+
+        let (config, outside) = (host.cx.config.clone(), host.identity.outside.clone());
+        let mut host = Host::<Blank>::open_with(config, (), disk, outside, 0).unwrap();
+        assert_eq!(host.applied(0), Some(3));
+        work(&mut host);
+        host.propose(0, Bytes::new()).unwrap();
+        work(&mut host);
+        assert_eq!(host.applied(0), Some(4));
+    }
+}

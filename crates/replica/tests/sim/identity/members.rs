@@ -176,3 +176,105 @@ fn of_two_voters_a_damaged_one_keeps_its_vote() {
     assert_eq!(voters(&mut world, 3), [2, 3]);
     world.settle();
 }
+
+#[test]
+fn a_disk_that_is_mounted_late_beside_a_dead_node_keeps_its_replicas() {
+    for seed in 0..20 {
+        let mut world = World::serving(seed, 3, 6, 3);
+        world.kill(3);
+        world.run(500 + seed);
+        world.kill(2);
+        let disk = std::mem::take(&mut world.node(2).disk);
+        world.start(2);
+        world.run(1_000);
+        restart_on(&mut world, 2, disk);
+        world.run(1_000);
+        world.trust_disks(&[3]);
+        world.run_until(2_000, |world| world.host(1).status().leaderless == 0);
+        assert!(saves(&mut world));
+        let shards = world.host(2).status().shards;
+        assert_eq!(shards.len(), 6, "seed {seed}");
+        assert!(shards.iter().all(|it| it.voters == [1, 2]), "seed {seed}: {shards:?}");
+    }
+}
+
+#[test]
+fn of_five_replicas_no_command_is_saved_on_two_disks() {
+    let mut world = World::serving(1, 5, 1, 5);
+    let leader = world.host(1).leader(0).unwrap();
+    let others: Vec<_> = (1..=5).filter(|id| *id != leader).collect();
+    world.config.tuning.replace_after_ms = 600_000;
+    for &id in &others[..2] {
+        restart_on(&mut world, id, MemoryDisk::new());
+    }
+    world.run_until(1_000, |world| others[..2].iter().all(|id| world.host(*id).map().is_some()));
+    others[..2].iter().for_each(|id| world.node(*id).disk.set_fault(Some(DiskError::Full)));
+    assert!(saves(&mut world));
+    world.kill(others[2]);
+    assert!(!saves(&mut world), "the voters are {:?}", voters(&mut world, leader));
+    world.start(others[2]);
+    others[..2].iter().for_each(|id| world.node(*id).disk.set_fault(None));
+    world.settle();
+}
+
+/// Node 1 has no room for its rebuild, and node 2 starts without its disk, which is returned.
+fn one_voter(seed: u64) -> (World, MemoryDisk) {
+    let mut world = two_voters(seed);
+    world.node(1).disk.set_free_bytes(Some(0));
+    world.node(1).disk.set_fault(None);
+    world.kill(2);
+    let disk = std::mem::take(&mut world.node(2).disk);
+    world.node(2).disk.set_free_bytes(Some(0));
+    world.start(2);
+    world.run_until(2_000, |world| voters(world, 3) == [3]);
+    (world, disk)
+}
+
+#[test]
+fn the_survivor_of_two_serves_only_once_it_has_a_fellow_again() {
+    let (mut world, _) = one_voter(1);
+    for _ in 0..2 {
+        assert!(!saves(&mut world));
+        assert_eq!(world.host(3).applied(0), None);
+        // Neither a flush and a restart, nor a word about other disks, ends the wait.
+        world.kill(3);
+        world.start(3);
+        world.run(500);
+        world.trust_disks(&[]);
+    }
+    assert!(!saves(&mut world));
+    assert!(world.host(3).status().waiting[0].contains("have only this copy"));
+    world.node(2).disk.set_free_bytes(None);
+    assert!(saves(&mut world));
+    assert_eq!(voters(&mut world, 3), [3, 2]);
+}
+
+#[test]
+fn the_survivor_of_two_serves_alone_if_an_operator_gives_up_the_others() {
+    let (mut world, _) = one_voter(1);
+    [1, 2].into_iter().for_each(|id| world.kill(id));
+    assert!(!saves(&mut world));
+    world.trust_disks(&[1, 2]);
+    assert!(saves(&mut world));
+    world.kill(3);
+    world.start(3);
+    assert!(saves(&mut world));
+}
+
+#[test]
+fn a_removed_replica_is_kept_whole_until_its_shard_has_all_its_copies() {
+    let (mut world, disk) = one_voter(1);
+    disk.set_free_bytes(Some(0));
+    restart_on(&mut world, 2, disk);
+    world.run(2_000);
+    assert!(voters(&mut world, 2).is_empty(), "it has learnt of its removal");
+    // The survivor is lost too. A restart opens the removed replica, in doubt.
+    world.load = 0.0;
+    [2, 3].into_iter().for_each(|id| world.kill(id));
+    world.node(2).disk.set_free_bytes(None);
+    world.start(2);
+    world.run(1_000);
+    assert!(is_waiting(&mut world, 2));
+    world.trust_disks(&[3]);
+    world.run_until(2_000, |world| world.host(2).applied(0) >= Some(world.checker.length(0)));
+}
