@@ -1,9 +1,10 @@
 //! Looking at what the device holds: conversations, history, search and export.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use lanternpost_client::{ChatCommand, ChatId, ChatInfo, Command as Ask, Error};
+use lanternpost_client::{ChatCommand, ChatId, ChatInfo, Command as Ask, Error, OwnChatRead};
 use lanternpost_identity::AccountId;
 
 use crate::device::ask_chat;
@@ -18,10 +19,27 @@ const PROGRESS_EVERY: Duration = Duration::from_millis(500);
 const NAME_PATIENCE: Duration = Duration::from_secs(2);
 const NAME_POLL: Duration = Duration::from_millis(10);
 
+/// The least that each conversation has had left to read, since it was first seen to have any.
+#[derive(Default)]
+struct Backlogs(BTreeMap<ChatId, u64>);
+
+impl Backlogs {
+    fn have_shrunk(&mut self, now: Vec<(ChatId, u64)>) -> bool {
+        let (mut now, mut have_shrunk) = (BTreeMap::from_iter(now), false);
+        for (chat, least) in &mut self.0 {
+            let left = now.remove(chat).unwrap_or(0);
+            have_shrunk |= left < *least;
+            *least = left.min(*least);
+        }
+        self.0.extend(now);
+        have_shrunk
+    }
+}
+
 impl App {
-    /// Syncs, for as long as messages keep coming.
+    /// Syncs, for as long as a backlog keeps shrinking. Live messages are no part of one.
     pub(crate) async fn catch_up(&self, out: &Out) -> Result<(), Error> {
-        let (mut seen, mut progressed) = (None, false);
+        let (mut backlogs, mut progressed) = (Backlogs::default(), false);
         let mut syncing = Box::pin(self.device.call(Ask::Sync));
         loop {
             match tokio::time::timeout(PROGRESS_EVERY, &mut syncing).await {
@@ -33,12 +51,23 @@ impl App {
                 }
                 Ok(Err(error)) => return Err(error),
                 Err(_) => {
-                    let messages = self.index().await?.cursor();
-                    if seen.replace(messages).is_some_and(|before| before < messages) {
+                    let now = ask_chat!(self.device, ChatCommand::Backlogs => Backlogs).await?;
+                    if backlogs.have_shrunk(now) {
                         progressed = true;
+                        let messages = self.index().await?.cursor();
                         out.emit(Event::Progress { messages }).await?;
                     }
                 }
+            }
+        }
+    }
+
+    /// Reads the account's chat with itself, where its settings are, however long that is.
+    pub(crate) async fn read_settings(&self, anew: bool) -> Result<OwnChatRead, Error> {
+        loop {
+            match ask_chat!(self.device, ChatCommand::ReadOwnChat { anew } => OwnChat).await {
+                Err(Error::NotCurrent) => {}
+                read => return read,
             }
         }
     }
@@ -214,4 +243,21 @@ async fn print(
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backlog_counts_as_progress_once_and_live_traffic_never_renews_it() {
+        let (old, busy, mut backlogs) = (ChatId([1; 16]), ChatId([2; 16]), Backlogs::default());
+        assert!(!backlogs.have_shrunk(vec![(old, 900), (busy, 1)]));
+        assert!(backlogs.have_shrunk(vec![(old, 400)]));
+        for gap in [3, 1, 2, 0] {
+            assert!(!backlogs.have_shrunk(vec![(old, 400), (busy, gap)]));
+        }
+        assert!(backlogs.have_shrunk(Vec::new()));
+        assert!(!backlogs.have_shrunk(Vec::new()));
+    }
 }

@@ -66,7 +66,11 @@ impl App {
             calls.buffer_unordered(AT_ONCE).try_collect::<Vec<_>>().await?;
             row.replace(&self.device, &all, Vec::new()).await?;
             // Another device may have changed a setting meanwhile, and been overtaken by this one.
-            self.device.call(Command::Sync).await?;
+            match self.device.call(Command::Sync).await {
+                // The cluster has been told. That some conversation is out of reach changes nothing.
+                Ok(_) | Err(Error::Held | Error::NotCurrent) => {}
+                Err(error) => return Err(error),
+            }
         }
     }
 }

@@ -22,6 +22,7 @@ const BATCH: usize = 512;
 const PARTS: usize = 8;
 /// A shorter outage, such as a failover, is not worth a line.
 const OFFLINE_AFTER: Duration = Duration::from_secs(2);
+const RETRY_GAP: Duration = Duration::from_secs(1);
 const FOLLOW_GAP: Duration = Duration::from_millis(25);
 const FOLLOW_LOADING: Duration = Duration::from_secs(1);
 
@@ -34,6 +35,14 @@ struct Reader<'a> {
     /// The caller's own place in the inbox. `None` shares the home's.
     own: Option<u64>,
     titles: BTreeMap<ChatId, String>,
+    /// The settings have been waited for since the inbox reached this position.
+    awaited: u64,
+    /// The cluster has confirmed them since it reached this one.
+    confirmed: u64,
+    /// Whether the next message is a blocked account's, and the block can't be confirmed.
+    is_stuck: bool,
+    /// Whether the settings were out of reach at the last try.
+    has_warned: bool,
 }
 
 impl App {
@@ -111,6 +120,7 @@ impl App {
                     out.emit(Event::Offline).await?;
                 }
                 changed = pulse.changed() => changed.map_err(|_| Error::Closed)?,
+                () = sleep(RETRY_GAP), if reader.is_stuck => {}
             }
             let now = pulse.borrow_and_update().clone();
             match reader.drain().await {
@@ -213,7 +223,8 @@ async fn print(batch: Batch, mut shown: Option<Shown>, app: &App, out: &Out) -> 
 
 impl<'a> Reader<'a> {
     async fn new(app: &'a App, from: Resume, out: &'a Out) -> Result<Self, Error> {
-        let mut reader = Self { app, out, own: None, titles: BTreeMap::new() };
+        let (own, titles, awaited, confirmed, is_stuck, has_warned) = Default::default();
+        let mut reader = Self { app, out, own, titles, awaited, confirmed, is_stuck, has_warned };
         let Some(typed) = from.after else { return Ok(reader) };
         reader.own = Some(0);
         if typed.trim() != "start" {
@@ -250,7 +261,8 @@ impl<'a> Reader<'a> {
             self.drain().await
         };
         let (ended, shown) = tokio::join!(syncing, showing);
-        shown.map(|()| ended)
+        let is_behind = self.is_stuck && ended.is_ok();
+        shown.map(|()| if is_behind { Err(Error::NotCurrent) } else { ended })
     }
 
     async fn end(&self, ended: Result<(), Error>) -> Result<Outcome, Error> {
@@ -283,6 +295,9 @@ impl<'a> Reader<'a> {
             printed?;
             self.own = self.own.map(|_| last);
             ahead = Some((last, next?)).filter(|(_, batch)| !batch.is_empty());
+            if self.is_stuck && ahead.is_none() {
+                break;
+            }
         }
         if self.own.is_none() {
             self.tell_settled().await?;
@@ -290,15 +305,49 @@ impl<'a> Reader<'a> {
         Ok(())
     }
 
+    /// What is passed over is never looked at again, so the batch ends before a message that only
+    /// an unconfirmed block hides. Other messages don't wait long for settings that are out of reach.
     async fn batch(&mut self, after: u64) -> Result<Batch, Error> {
         let (messages, mut batch) = (self.inbox(after, BATCH).await?, Vec::new());
-        if !messages.is_empty() {
-            let mut index = self.app.index().await?;
-            for message in &messages {
-                batch.push((message.position, self.line(&mut index, message).await?));
+        self.is_stuck = false;
+        let Some(last) = messages.last() else { return Ok(batch) };
+        if last.position > self.awaited && !self.read_settings(false).await? {
+            return Ok(batch);
+        }
+        let mut index = self.app.index().await?;
+        let is_in_doubt = |index: &Index, confirmed, message: &Message| {
+            message.position > confirmed && index.settings().blocks(&message.account)
+        };
+        // The push that tells of an unblocking can come after the next message.
+        if messages.iter().any(|message| is_in_doubt(&index, self.confirmed, message)) {
+            self.read_settings(true).await?;
+            index = self.app.index().await?;
+        }
+        for message in &messages {
+            self.is_stuck = is_in_doubt(&index, self.confirmed, message);
+            if self.is_stuck {
+                break;
             }
+            batch.push((message.position, self.line(&mut index, message).await?));
         }
         Ok(batch)
+    }
+
+    /// False if the command was stopped meanwhile.
+    async fn read_settings(&mut self, anew: bool) -> Result<bool, Error> {
+        let read = tokio::select! {
+            read = self.app.read_settings(anew) => read?,
+            () = self.out.stopped() => return Ok(false),
+        };
+        self.awaited = read.inbox;
+        if anew && read.is_current {
+            self.confirmed = read.inbox;
+        }
+        if !std::mem::replace(&mut self.has_warned, !read.is_current) && !read.is_current {
+            let message = "changes that your other devices have made to blocks are out of reach; a message that would be hidden waits, and so do those after it";
+            self.out.emit(Event::Warning { message: message.into() }).await?;
+        }
+        Ok(true)
     }
 
     /// The device forgets how a send ended only once that is printed. A repeat does no harm.

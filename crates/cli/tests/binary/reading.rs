@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 
-use crate::{World, world};
+use crate::{World, numbered, send_all, world};
 
 #[test]
 fn text_that_a_later_edit_has_replaced_is_not_printed() -> Result<()> {
@@ -48,4 +48,37 @@ fn news_that_a_watch_hears_in_an_outage_is_printed() -> Result<()> {
     stage.cluster.kill_together(&[0, 1, 2])?;
     crate::signal(&watch, "CONT")?;
     watch.until(|line| line["event"] == "account").map(drop)
+}
+
+#[test]
+fn a_returning_device_judges_messages_by_the_latest_blocks() -> Result<()> {
+    let World { stage, alice, bob, .. } = world()?;
+    let club = alice.run(&["group", "create", "club", "@bob"])?.done()?.field("chat")?.to_owned();
+    let laptop = stage.link("alice", "laptop", &[&alice])?;
+    laptop.run(&["sync"])?.done()?;
+    for (change, expected) in [("block", 0), ("unblock", 1)] {
+        // The setting lies at the end of a backlog, and the message is the latest news.
+        send_all(&alice, "@alice", &numbered("note", 6000))?;
+        alice.run(&[change, "bob"])?.done()?;
+        bob.send(&club, change)?;
+        let shown = laptop.texts(&["sync"])?;
+        assert_eq!(shown.iter().filter(|text| *text == change).count(), expected, "{change}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_message_is_not_passed_over_for_a_block_that_cannot_be_confirmed() -> Result<()> {
+    let World { mut stage, alice, bob, .. } = world()?;
+    let club = alice.run(&["group", "create", "club", "@bob"])?.done()?.field("chat")?.to_owned();
+    alice.run(&["block", "bob"])?.done()?;
+    bob.send(&club, "wanted after all")?;
+    alice.run(&["chats"])?.done()?;
+    stage.cluster.kill_together(&[0, 1, 2])?;
+    let offline = alice.run(&["sync", "--timeout", "1"])?;
+    assert_eq!((offline.code, offline.texts()), (4, Vec::new()));
+    stage.cluster.restart_all()?;
+    alice.run(&["unblock", "bob", "--timeout", "60"])?.done()?;
+    assert_eq!(alice.texts(&["sync"])?, ["wanted after all"]);
+    Ok(())
 }

@@ -124,6 +124,14 @@ pub enum ChatCommand {
     SendKeys(ChatRef),
     /// Has a send settled as if this device had called it unconfirmed. Its deadline must have passed.
     Abandon(Abandoned),
+    /// Waits until the account's conversation with itself has been read to its end. With `anew`
+    /// the store is asked for that end, even if pushes should have told of it. It fails with
+    /// `NotCurrent` only if the time ran out while reading was making progress.
+    ReadOwnChat {
+        anew: bool,
+    },
+    /// How many entries each conversation is known to have left to read, if any.
+    Backlogs,
 }
 
 /// The answer to a [`ChatCommand`].
@@ -142,6 +150,8 @@ pub enum ChatReply {
     Held(Vec<Held>),
     MemberChanges(Vec<MemberChange>),
     SendKeys(SendKeys),
+    OwnChat(OwnChatRead),
+    Backlogs(Vec<(ChatId, u64)>),
 }
 
 /// A device's secret for one conversation, from which the id of each caller's key follows.
@@ -157,6 +167,15 @@ pub struct Abandoned {
     pub id: MessageId,
     /// Its key, if it had one, and then what it said.
     pub keyed: Option<(String, Content)>,
+}
+
+/// How [`ChatCommand::ReadOwnChat`] ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnChatRead {
+    /// False if the conversation is out of reach, or holds something back.
+    pub is_current: bool,
+    /// The inbox's last [position](Message::position) when the command began.
+    pub inbox: u64,
 }
 
 /// Something that happened in a conversation. It is on disk by the time it is reported.

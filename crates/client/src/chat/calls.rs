@@ -17,6 +17,8 @@ pub enum Tag {
     Moved { resets: u64 },
     /// Where is this device's latest message in that conversation? `losses` dates the question.
     LatestSend { chat: ChatId, losses: u64 },
+    /// Where does the account's conversation with itself end? The fields are as below.
+    OwnHead { rewinds: u64, purpose: Purpose },
     /// A call about one conversation, made when its log had been rewound so often.
     Conversation { chat: ChatId, rewinds: u64, purpose: Purpose },
 }

@@ -59,6 +59,7 @@ pub use self::keys::cipher;
 use self::log::Lane;
 use self::schedule::Scheduler;
 use self::sync::moved::Heads;
+use self::sync::own_chat::OwnChat;
 use self::sync::own_sends::FindOwnSends;
 use self::sync::renewal::Renewal;
 use crate::{CommandId, Ctx, Error, Lost};
@@ -73,6 +74,7 @@ const BACKFILL_YIELDS_MS: u64 = 1_000;
 pub(crate) struct Chats {
     scheduler: Scheduler,
     heads: Heads,
+    own_chat: OwnChat,
     own_sends: FindOwnSends,
     renewal: Renewal,
     commands: Commands,
@@ -87,6 +89,7 @@ impl Chats {
         Self {
             scheduler: Scheduler::open(cx, heads.baseline(&cx.db)),
             heads,
+            own_chat: OwnChat::default(),
             own_sends: FindOwnSends::default(),
             renewal: Renewal::default(),
             commands: Commands::default(),
@@ -144,12 +147,14 @@ impl Chats {
 
     pub(crate) fn on_offline(&mut self) {
         self.heads.on_interruption();
+        self.own_chat.on_interruption();
         self.scheduler.shared.on_interruption();
     }
 
     /// Begins a round of catching up.
     pub(crate) fn refresh(&mut self, cx: &mut Ctx) {
         self.heads.on_interruption();
+        self.own_chat.on_interruption();
         self.scheduler.shared.on_interruption();
         self.scheduler.update_active(cx, |cx, conversation, _| conversation.on_interruption(cx));
     }
@@ -168,6 +173,10 @@ impl Chats {
         deadline_ms: u64,
         command: ChatCommand,
     ) {
+        if let ChatCommand::ReadOwnChat { anew } = command {
+            let inbox = self.scheduler.shared.history.inbox.last();
+            return self.own_chat.wait(cx, inbox, (id, deadline_ms), anew);
+        }
         // The push that brings the group may still be on its way.
         if commands::title_of(&command).is_some_and(|it| self.scheduler.titled(cx, it).is_empty()) {
             self.heads.begin_round();
@@ -217,6 +226,9 @@ impl Chats {
         match tag {
             Tag::Moved { resets } => self.heads.on_moved(cx, &mut self.scheduler, resets, answer),
             Tag::LatestSend { chat, losses } => self.own_sends.on_answer(cx, chat, losses, answer),
+            Tag::OwnHead { rewinds, purpose } => {
+                self.own_chat.on_answer(cx, &mut self.scheduler, (purpose, rewinds), answer)
+            }
             Tag::Conversation { chat, rewinds, purpose } => {
                 let is_answered =
                     matches!(answer, Ok(Answer::Chat(_))) || calls::denial(&answer).is_some();
@@ -254,6 +266,7 @@ impl Chats {
             // A title that no group has is certain only now.
             self.retry_commands(cx);
         }
+        self.own_chat.step(cx, &mut self.scheduler, &mut self.alarm);
         let wakes =
             [self.scheduler.next_wake_ms(cx.now_ms, last_lane), self.commands.next_deadline_ms()];
         wakes.into_iter().flatten().for_each(|at_ms| self.alarm.set(at_ms));

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use lanternpost_client::Command;
+use lanternpost_client::{ChatReply, Command, Reply};
 
 use super::*;
 
@@ -144,4 +144,46 @@ fn a_cut_that_a_node_made_up_holds_back_no_proof_once_the_node_stops_lying() {
     world.rebuild(third);
     world.run_for(10_000);
     assert_eq!((lies.get(), world.texts(third, "club")), (1, vec!["hello".to_owned()]));
+}
+
+fn read_own_chat(world: &mut World, who: Who, anew: bool) -> bool {
+    match world.call(who, Command::Chat(ChatCommand::ReadOwnChat { anew })) {
+        Ok(Reply::Chat(ChatReply::OwnChat(read))) => read.is_current,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn the_own_chat_is_read_without_word_from_other_shards_and_never_on_trust() {
+    let (mut world, [ada]) = people(40);
+    let tablet = world.link(&[ada]);
+    world.set_online(tablet, false);
+    assert!(!read_own_chat(&mut world, tablet, false));
+    world.filter(move |who, frame| match frame {
+        Frame::Down(_, Some(Request::Moved { .. })) if who == tablet => Verdict::Hold,
+        _ => Verdict::Pass,
+    });
+    world.set_online(tablet, true);
+    assert!(read_own_chat(&mut world, tablet, false), "it has yet to begin");
+
+    world.set_online(tablet, false);
+    let texts = numbered(2_000);
+    say_all(&mut world, ada, "@ada", &texts);
+    world.set_online(tablet, true);
+    assert!(read_own_chat(&mut world, tablet, false));
+    assert_eq!(world.shown(tablet), texts);
+}
+
+#[test]
+fn reading_the_own_chat_anew_finds_what_a_late_push_would_have_brought() {
+    let (mut world, [ada]) = people(41);
+    let tablet = world.link(&[ada]);
+    world.sync(tablet);
+    world.filter(move |who, frame| match frame {
+        Frame::Down(FromNode::Notice(Notice::Entry(_)), _) if who == tablet => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    world.say(ada, "@ada", "a setting");
+    assert!(read_own_chat(&mut world, tablet, true));
+    assert_eq!(world.shown(tablet), ["a setting"]);
 }

@@ -174,6 +174,8 @@ impl Runner<'_> {
                     chat,
                 ))
             }
+            ChatCommand::ReadOwnChat { .. } => unreachable!("it waits elsewhere"),
+            ChatCommand::Backlogs => ChatReply::Backlogs(self.names.scheduler.backlogs().collect()),
             ChatCommand::Held => {
                 let active = self.names.scheduler.active();
                 ChatReply::Held(active.flat_map(|(it, _)| it.reported.iter().cloned()).collect())

@@ -77,6 +77,11 @@ impl Feed {
         Self { table, last: last.map_or(floor, |(_, (last, _))| last), fresh: Vec::new() }
     }
 
+    /// The position of its last message.
+    pub fn last(&self) -> u64 {
+        self.last
+    }
+
     fn push(&mut self, db: &mut Db, at: Position) -> u64 {
         if self.fresh.len() == FEED_BLOCK {
             self.save(db);

@@ -118,7 +118,10 @@ impl Work {
             messages: outbox.is_some_and(|it| it.has_messages()).into(),
             callers: has_caller.into(),
         };
-        let rank = |lane| (lane, Reverse(log.at_ms), *chat);
+        // Settings are kept there, and what is read elsewhere can't be shown until they are known.
+        let is_own = log.backlog() > 0
+            && cx.member().is_some_and(|me| *chat == ChatId::direct(&me.account, &me.account));
+        let rank = |lane| (lane, Reverse(if is_own { u64::MAX } else { log.at_ms }), *chat);
         let intake = Lane::BOTH.into_iter().find_map(|lane| {
             let parked = holds.first_ready(lane).map(|_| Intake::Parked);
             let intake = parked.or(fetch.has_page(lane).then_some(Intake::Page))?;

@@ -87,6 +87,18 @@ impl Scheduler {
             .filter_map(|(chat, work)| Some((self.directory.if_loaded(chat)?, work)))
     }
 
+    /// Those that have entries to read or to take in, each with about how many.
+    pub fn backlogs(&self) -> impl Iterator<Item = (ChatId, u64)> {
+        let all = self.active().map(|(Conversation { chat, log, holds, .. }, work)| {
+            let parked = |lane| Some(log.unread(lane).0.saturating_sub(holds.first_ready(lane)?));
+            (
+                *chat,
+                Lane::BOTH.into_iter().filter_map(parked).fold(work.backlog, u64::saturating_add),
+            )
+        });
+        all.filter(|(_, entries)| *entries > 0)
+    }
+
     /// Any conversation that has work is loaded.
     pub fn if_loaded(&self, chat: ChatId) -> Option<&Conversation> {
         self.directory.if_loaded(chat)

@@ -2,5 +2,6 @@
 
 pub mod boundary;
 pub mod moved;
+pub mod own_chat;
 pub mod own_sends;
 pub mod renewal;

@@ -1,0 +1,117 @@
+//! Reading the account's conversation with itself, for a caller who keeps settings there and is
+//! about to act on them. It asks that conversation's shard alone, so no other shard holds it up.
+
+use lanternpost_wire::{Answer, ChatId, Request};
+
+use crate::chat::api::{ChatReply, OwnChatRead};
+use crate::chat::calls::{self, Purpose, Tag};
+use crate::chat::common::timing::{Alarm, Retry};
+use crate::chat::schedule::Scheduler;
+use crate::{CommandId, Ctx, Error, Lost, Reply};
+
+/// How long a caller waits for a shard that says nothing. A failover takes much less.
+const PATIENCE_MS: u64 = 3_000;
+const MAX_RETRY_MS: u64 = 500;
+
+/// Questions for the conversation's head are numbered from 1.
+#[derive(Default)]
+pub struct OwnChat {
+    callers: Vec<Caller>,
+    asked: u64,
+    answered: u64,
+    /// The last question that was asked before pushes were last interrupted.
+    outdated: u64,
+    is_asking: bool,
+    retry: Retry,
+}
+
+struct Caller {
+    id: CommandId,
+    anew: bool,
+    /// It needs the answer to a later question than this one.
+    too_early: u64,
+    inbox: u64,
+    silent_ms: u64,
+    deadline_ms: u64,
+    /// The device's whole backlog when the head became known.
+    backlog: Option<u64>,
+}
+
+impl OwnChat {
+    pub fn on_interruption(&mut self) {
+        (self.outdated, self.retry) = (self.asked, Retry::default());
+    }
+
+    pub fn wait(&mut self, cx: &Ctx, inbox: u64, (id, deadline_ms): (CommandId, u64), anew: bool) {
+        let too_early = if anew { self.asked } else { self.outdated };
+        let silent_ms = deadline_ms.min(cx.now_ms + PATIENCE_MS);
+        let backlog = None;
+        self.callers.push(Caller { id, anew, too_early, inbox, silent_ms, deadline_ms, backlog });
+    }
+
+    /// Answers the callers whose wait is over, and asks for the head if any still lacks it.
+    pub fn step(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler, alarm: &mut Alarm) {
+        if self.callers.is_empty() {
+            return;
+        }
+        let (chat, knows_heads) = (own_chat(cx), scheduler.shared.knows_heads);
+        let own = scheduler.get(&cx.db, chat);
+        let is_read = own.log.is_caught_up()
+            && own.log.checkpoints.are_sure()
+            && !own.holds.hide_something()
+            && own.unsettled.is_empty();
+        let is_hopeless = !own.reported.is_empty() || cx.removed() || cx.shut_out().is_some();
+        let (rewinds, head, tip_n) = (own.log.rewinds, own.log.head, own.log.tip.n);
+        let backlog = || scheduler.backlogs().map(|(_, it)| it).fold(0, u64::saturating_add);
+        self.callers.retain_mut(|caller| {
+            let has_head = self.answered > caller.too_early || knows_heads && !caller.anew;
+            let is_current = has_head && is_read;
+            if has_head && !is_read {
+                caller.backlog.get_or_insert_with(backlog);
+            }
+            let due_ms = if has_head { caller.deadline_ms } else { caller.silent_ms };
+            if !is_current && !is_hopeless && !alarm.is_due(cx, due_ms) {
+                return true;
+            }
+            let is_reading = !is_current && caller.backlog.is_some_and(|then| backlog() < then);
+            let read = ChatReply::OwnChat(OwnChatRead { is_current, inbox: caller.inbox });
+            let reply = if is_reading { Err(Error::NotCurrent) } else { Ok(Reply::Chat(read)) };
+            cx.reply(caller.id, reply);
+            false
+        });
+        let lacks_head = self.callers.iter().any(|caller| caller.backlog.is_none());
+        if lacks_head && cx.online() && !self.is_asking && alarm.is_due(cx, self.retry.due_ms) {
+            (self.is_asking, self.asked) = (true, self.asked + 1);
+            let purpose = Purpose::Open { head, tip_n, for_outbox: false };
+            cx.request(Tag::OwnHead { rewinds, purpose }, Request::Open(chat));
+        }
+    }
+
+    pub fn on_answer(
+        &mut self,
+        cx: &mut Ctx,
+        scheduler: &mut Scheduler,
+        asked: (Purpose, u64),
+        answer: Result<Answer, Lost>,
+    ) {
+        self.is_asking = false;
+        let head = match &answer {
+            Ok(Answer::Chat(state)) => Some(state.head),
+            _ => calls::is_absent(&answer).then_some(0),
+        };
+        let is_taken = head.is_some_and(|head| {
+            scheduler.update(cx, own_chat(cx), |cx, conversation, around| {
+                conversation.on_answer(cx, around, asked, answer);
+                conversation.log.head >= head
+            })
+        });
+        match is_taken {
+            true => (self.answered, self.retry) = (self.asked, Retry::default()),
+            false => self.retry.back_off(cx, 1, MAX_RETRY_MS),
+        }
+    }
+}
+
+fn own_chat(cx: &Ctx) -> ChatId {
+    ChatId::direct(&cx.me().account, &cx.me().account)
+}
