@@ -36,7 +36,7 @@ pub mod fuzzing {
 pub use api::{Event, Fate, Liveness, Machine, NodeId, Priority, Refusal, ShardId, Token};
 pub use backup::{Chunks, Commit, Entries, Export, INDEX_ERA_SHIFT, Inventory, LogRead, Restore};
 pub use config::{Config, Tuning};
-pub use disk::{Disk, DiskError, MemoryDisk};
+pub use disk::{Disk, DiskError, MemoryDisk, sync_path};
 pub use host::{Confirmed, DiskProbe, Host, Terms};
 pub use job::{Done, Job, Lane};
 pub use kv::{History, HistoryError, Kv, Load, Loaded};

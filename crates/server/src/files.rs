@@ -23,10 +23,12 @@ pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
     write(path, &(serde_json::to_string_pretty(value)? + "\n"))
 }
 
-/// Writes a file that only its owner can read, durably and all at once.
+/// Writes a file that only its owner can read, durably and all at once. So are the folders that
+/// lead to it.
 pub(crate) fn write(path: &Path, text: &str) -> Result<()> {
     put(path, text.as_bytes(), File::sync_all)?;
-    Ok(File::open(parent(path))?.sync_all()?)
+    lanternpost_replica::sync_path(parent(path))
+        .with_context(|| format!("can't write {}", path.display()))
 }
 
 /// Writes a file that only its owner can read, so that a reader sees all of it or none.

@@ -86,8 +86,10 @@ impl MakeArgs {
         drop(store);
         let state = folders[0].join("state");
         for data in &folders[1..] {
-            fs::remove_dir_all(data.join("state"))?;
-            copy_folder(&state, &data.join("state"))?;
+            for part in ["tree", "history"] {
+                fs::remove_dir_all(data.join("state").join(part))?;
+                copy_folder(&state.join(part), &data.join("state").join(part))?;
+            }
         }
         fs::write(self.dir.join(MANIFEST), serde_json::to_string(&Aged { nodes, readers })?)?;
 

@@ -4,6 +4,7 @@ mod cached;
 mod flushed;
 #[cfg(feature = "fuzzing")]
 pub(crate) mod fuzzing;
+mod halves;
 mod index;
 mod layout;
 mod log_file;
@@ -21,6 +22,7 @@ mod wal;
 
 use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
@@ -73,6 +75,14 @@ pub enum DiskError {
 }
 
 impl DiskError {
+    /// What goes wrong in a write says nothing against what was stored before.
+    fn in_write(self) -> Self {
+        match self {
+            Self::Damaged(cause) => Self::Failed(cause),
+            other => other,
+        }
+    }
+
     /// Both storage libraries panic on some damage, but also when the system refuses them a thread.
     fn from_recovery(panic: Box<dyn std::any::Any + Send>) -> Self {
         let cause =
@@ -91,16 +101,16 @@ impl From<io::Error> for DiskError {
         match error.kind() {
             StorageFull | QuotaExceeded => Self::Full,
             InvalidData | UnexpectedEof | NotFound => Self::Damaged(error.to_string()),
-            _ if error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error()) => {
-                Self::Damaged(error.to_string())
-            }
+            // That includes `EIO`, which is also what shared storage answers in an outage.
             _ => Self::Failed(error.to_string()),
         }
     }
 }
 
 /// Reads again whatever looks damaged, since only a second failure shows that it is.
-pub(crate) fn read_twice<T>(read: impl Fn() -> Result<T, DiskError>) -> Result<T, DiskError> {
+pub(crate) fn read_twice<T>(
+    mut read: impl FnMut() -> Result<T, DiskError>,
+) -> Result<T, DiskError> {
     match read() {
         Err(DiskError::Damaged(_)) => read(),
         outcome => outcome,
@@ -126,15 +136,20 @@ impl Disk {
     ///
     /// What is sound of a damaged tree is salvaged. If the folder is too damaged for that, its contents
     /// move to `damaged/` within it and the node starts empty, to be rebuilt from the other replicas.
+    /// An I/O error is no damage: it is returned, and nothing is given up for it. So is one
+    /// for state that is without its own log.
     pub fn open_with_cache(dir: &Path, cache_bytes: u64) -> Result<Self, DiskError> {
         match Self::open_parts(dir, cache_bytes) {
             Err(DiskError::Damaged(cause)) => {
                 let aside = place_aside(dir)?;
                 tracing::error!(%cause, kept = %aside.display(), "the data is damaged; starting empty");
                 fs::create_dir_all(&aside)?;
-                // The log goes first: state without a log belongs to no replica.
-                for part in ["log", "state"].into_iter().filter(|part| dir.join(part).exists()) {
-                    fs::rename(dir.join(part), aside.join(part))?;
+                // The state goes first, since no start would get past state without its log.
+                for part in ["state", "log"] {
+                    if dir.join(part).try_exists()? {
+                        fs::rename(dir.join(part), aside.join(part))?;
+                        sync_path(&aside)?;
+                    }
                 }
                 Self::open_parts(dir, cache_bytes)
             }
@@ -144,13 +159,14 @@ impl Disk {
 
     fn open_parts(dir: &Path, cache_bytes: u64) -> Result<Self, DiskError> {
         fs::create_dir_all(dir)?;
-        let log = Arc::new(wal::Wal::open(&dir.join("log"))?);
+        halves::check(dir)?;
+        let log = Arc::new(read_twice(|| wal::Wal::open(&dir.join("log")))?);
         let open_state = || {
             let state = state::State::open(&dir.join("state"), cache_bytes)?;
             state.slots().map(|_| Arc::new(state))
         };
         let slots = Vec::from_iter(log.slots().into_iter().filter(|slot| *slot != NODE_SLOT));
-        let state = match open_state() {
+        let state = match read_twice(open_state) {
             // No log names the slots of a restored backup yet, so they would be lost without a sign.
             Err(DiskError::Damaged(cause)) if !slots.is_empty() => {
                 let aside = place_aside(dir)?;
@@ -158,14 +174,18 @@ impl Disk {
                 salvage::salvage(&dir.join("state"), &slots, &aside).map_err(|error| {
                     // It stays if anything has been moved there.
                     fs::remove_dir(&aside).ok();
-                    DiskError::Damaged(format!("{cause}, and can't be salvaged: {error}"))
+                    let cause = format!("{cause}, and the tree can't be salvaged: {error}");
+                    match error {
+                        DiskError::Damaged(_) => DiskError::Damaged(cause),
+                        _ => DiskError::Failed(cause),
+                    }
                 })?;
-                open_state()
+                read_twice(open_state)
             }
             opened => opened,
         }?;
-        sync_folder(dir)?;
-        dir.canonicalize()?.parent().map_or(Ok(()), sync_folder)?;
+        halves::pair(dir)?;
+        sync_path(dir)?;
         Ok(Self { log, state, was_damaged: dir.join("damaged").exists() })
     }
 }
@@ -176,8 +196,27 @@ fn place_aside(dir: &Path) -> Result<PathBuf, DiskError> {
     places.find(|path| !path.exists()).ok_or(DiskError::Full)
 }
 
+fn has_entries(dir: &Path) -> io::Result<bool> {
+    Ok(dir.try_exists()? && fs::read_dir(dir)?.next().transpose()?.is_some())
+}
+
 fn sync_folder(dir: &Path) -> io::Result<()> {
     fs::File::open(dir)?.sync_all()
+}
+
+/// Makes the names in a folder durable, and those of the folders above it, which may be just as new.
+pub fn sync_path(dir: &Path) -> io::Result<()> {
+    let dir = dir.canonicalize()?;
+    let device = dir.metadata()?.dev();
+    for folder in dir.ancestors() {
+        match fs::File::open(folder) {
+            Ok(folder) if folder.metadata()?.dev() == device => folder.sync_all()?,
+            Err(error) if error.kind() != io::ErrorKind::PermissionDenied => return Err(error),
+            // A mount point is not new, nor is a folder in one that this user can't open.
+            _ => break,
+        }
+    }
+    Ok(())
 }
 
 /// The write-ahead log that all groups share.

@@ -10,7 +10,7 @@ use std::path::Path;
 use super::index::{CHECKPOINT, KEY, key};
 use super::state::CONDEMNED;
 use super::tree::{Change, Changes, Tree};
-use super::{DiskError, Slot, sync_folder};
+use super::{DiskError, Slot, read_twice, sync_folder};
 use crate::stored::NO_CHECKPOINT;
 
 const STEP_BYTES: usize = 8 << 20;
@@ -21,7 +21,7 @@ pub(super) fn salvage(dir: &Path, slots: &[Slot], aside: &Path) -> Result<(), Di
     fs::write(dir.join(CONDEMNED), "it is being salvaged")?;
     sync_folder(dir)?;
     let (old_dir, new_dir) = (dir.join("tree"), dir.join("salvaged"));
-    match (old_dir.exists(), new_dir.exists()) {
+    match (old_dir.try_exists()?, new_dir.try_exists()?) {
         (true, true) => fs::remove_dir_all(&new_dir)?,
         // The last try was cut short between its two renames, so the new tree is whole.
         (false, true) => fs::rename(&new_dir, &old_dir)?,
@@ -33,9 +33,13 @@ pub(super) fn salvage(dir: &Path, slots: &[Slot], aside: &Path) -> Result<(), Di
         for &slot in slots {
             let end = key(slot + 1, 0, &[]);
             let pairs = |space| old.version().sweep(&key(slot, space, &[]), &end);
-            let is_whole = |space: &u8| pairs(*space).all(|pair| pair.is_ok());
-            let (first, mut changes) =
-                ([CHECKPOINT, KEY + 1].into_iter().find(is_whole), Changes::new());
+            let if_whole = |space| match read_twice(|| pairs(space).try_for_each(|it| it.map(drop)))
+            {
+                Err(DiskError::Damaged(_)) => None,
+                outcome => Some(outcome.map(|()| space)),
+            };
+            let first = [CHECKPOINT, KEY + 1].into_iter().find_map(if_whole).transpose()?;
+            let mut changes = Changes::new();
             if first != Some(CHECKPOINT) {
                 tracing::error!(
                     slot,
@@ -45,7 +49,7 @@ pub(super) fn salvage(dir: &Path, slots: &[Slot], aside: &Path) -> Result<(), Di
                 changes.push((key(slot, CHECKPOINT, &[]), Change::Put(NO_CHECKPOINT.into())));
             }
             let history = dir.join("history").join(slot.to_string());
-            if first.is_none() && history.exists() {
+            if first.is_none() && history.try_exists()? {
                 fs::rename(history, aside.join(slot.to_string()))?;
             }
             let mut bytes = 0;

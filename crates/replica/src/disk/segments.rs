@@ -9,8 +9,9 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use rustix::io::Errno;
 
-use super::{DiskError, FSYNC, RUN_BYTES, sync_folder};
+use super::{DiskError, FSYNC, RUN_BYTES, read_twice, sync_folder};
 
 const SEGMENT_BYTES: u64 = 1 << 30;
 
@@ -150,12 +151,20 @@ impl Segments {
 
     /// A run's records, with their positions.
     pub(super) fn read(&mut self, run: &Run) -> Result<Vec<(u64, Bytes)>, DiskError> {
+        read_twice(|| self.read_once(run))
+    }
+
+    fn read_once(&mut self, run: &Run) -> Result<Vec<(u64, Bytes)>, DiskError> {
         let file = match self.open.take().filter(|(segment, _)| *segment == run.segment) {
             Some((_, file)) => file,
             None => File::open(self.path(run.segment))?,
         };
         let mut bytes = vec![0; run.length];
-        file.read_exact_at(&mut bytes, run.offset)?;
+        file.read_exact_at(&mut bytes, run.offset).map_err(|error| match error.raw_os_error() {
+            // It may be a bad sector. If not, fetching the run again has done no harm.
+            Some(code) if code == Errno::IO.raw_os_error() => DiskError::Damaged(error.to_string()),
+            _ => error.into(),
+        })?;
         self.open = Some((run.segment, file));
         parse(run.log, run.last, &bytes.into()).ok_or_else(|| {
             let path = self.path(run.segment);

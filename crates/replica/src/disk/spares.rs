@@ -5,14 +5,14 @@
 //! What a reused file held before is harmless, as each checksum covers its file's number.
 
 use std::fs::{self, File};
-use std::io::{Result, Write};
+use std::io::{Error, Result, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use raft_engine::env::{DefaultFileSystem, FileSystem, Permission};
 
-use super::log_file::LogFile;
+use super::log_file::{LogFile, Reader};
 
 pub(super) const FILE_BYTES: u64 = 8 << 20;
 /// Enough for what is written between two flushes.
@@ -98,10 +98,14 @@ impl Spares {
 
 impl FileSystem for Spares {
     type Handle = LogFile;
-    type Reader = <DefaultFileSystem as FileSystem>::Reader;
+    type Reader = Reader;
     type Writer = <DefaultFileSystem as FileSystem>::Writer;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> Result<Self::Handle> {
+        // Recovery overlooks a file that it fails to look at, and would begin it anew.
+        if path.as_ref().try_exists()? {
+            return Err(Error::other(format!("{} was overlooked", path.as_ref().display())));
+        }
         match self.paths().find(|spare| is_log_file(path.as_ref()) && spare.exists()) {
             Some(spare) => self.reuse_and_open(spare.as_path(), path.as_ref()),
             None => {
@@ -125,7 +129,7 @@ impl FileSystem for Spares {
     }
 
     fn new_reader(&self, handle: Arc<Self::Handle>) -> Result<Self::Reader> {
-        DefaultFileSystem.new_reader(handle.descriptor()?)
+        Reader::new(handle)
     }
 
     fn new_writer(&self, handle: Arc<Self::Handle>) -> Result<Self::Writer> {

@@ -16,7 +16,7 @@ use super::segments::{self, Batch, Segments};
 use super::tree::{Change, Changes, Keys, Tree};
 use super::{
     DiskError, Miss, Pairs, Regrouped, Slot, Snapshot, StateStore, StateWrite, Steps, Tiers,
-    sync_folder,
+    read_twice, sync_folder,
 };
 use crate::stored;
 
@@ -39,7 +39,7 @@ pub(super) fn put_layout(slot: Slot, layout: &Layout) -> (Vec<u8>, Change) {
 
 impl State {
     pub(super) fn open(dir: &Path, cache_bytes: u64) -> Result<Self, DiskError> {
-        if dir.join(CONDEMNED).exists() {
+        if dir.join(CONDEMNED).try_exists()? {
             return Err(DiskError::Damaged("the last run found the tree damaged".into()));
         }
         let history = dir.join("history");
@@ -91,7 +91,8 @@ impl State {
             }
             if !batch.bytes().is_empty() {
                 let flushed = self.flushed(slot);
-                let mut layout = self.condemn_if_damaged(flushed.layout().cloned())?;
+                let mut layout =
+                    self.condemn_if_damaged(read_twice(|| flushed.layout().cloned()))?;
                 self.append(&flushed, layout.for_new(sorted), batch, &mut changes)?;
                 changes.push(put_layout(slot, &layout));
             }
@@ -136,7 +137,7 @@ impl State {
                 .map_err(|error| DiskError::Damaged(format!("it can't be linked: {error}")))?;
         }
         let synced = folder.ancestors().take(2).try_for_each(sync_folder);
-        synced.map_err(|error| failed_write(error.into()))?;
+        synced.map_err(|error| DiskError::from(error).in_write())?;
         Ok(self.tree.version().sweep(&key(from, KEY, &[]), &key(from + 1, 0, &[])))
     }
 }
@@ -171,14 +172,6 @@ impl super::StateCache for State {
         _: &mut dyn FnMut(u64, Bytes) -> bool,
     ) -> Result<(), Miss> {
         Err(Miss)
-    }
-}
-
-/// Tells a duplicate's failed write, which ends the node, from damage to the original, which does not.
-fn failed_write(error: DiskError) -> DiskError {
-    match error {
-        DiskError::Damaged(cause) => DiskError::Failed(cause),
-        other => other,
     }
 }
 
@@ -293,7 +286,8 @@ impl StateStore for State {
                 let (space, name) = (name[PREFIX_BYTES - 1], &name[PREFIX_BYTES..]);
                 changes.push((key(to, space, name), Change::Put(value)));
             }
-            self.commit(changes).map_err(failed_write).map(|()| bytes >= DUPLICATE_STEP_BYTES)
+            self.commit(changes).map_err(DiskError::in_write)?;
+            Ok(bytes >= DUPLICATE_STEP_BYTES)
         })
     }
 
@@ -307,11 +301,12 @@ impl StateStore for State {
     }
 
     fn erase(&self, slot: Slot, from: Bytes) -> Result<Option<Bytes>, DiskError> {
-        if self.folder(slot).exists() {
+        if self.folder(slot).try_exists()? {
             fs::remove_dir_all(self.folder(slot))?;
         }
         self.pins.forget(slot);
         self.recent.forget(slot);
-        self.condemn_if_damaged(self.erase_keys(slot, from.to_vec().max(key(slot, 0, &[]))))
+        let from = from.to_vec().max(key(slot, 0, &[]));
+        self.condemn_if_damaged(read_twice(|| self.erase_keys(slot, from.clone())))
     }
 }

@@ -22,7 +22,7 @@ use lsm_tree::{
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::cached::{CachedTables, Opener};
-use super::{DiskError, Pairs, strays};
+use super::{DiskError, Pairs, read_twice, strays};
 
 const OPEN_FILES: usize = 256;
 const TABLE_BYTES: u64 = 16 << 20;
@@ -206,6 +206,10 @@ impl Tree {
                 return Err(DiskError::Failed("the tree can't be compacted".into()));
             }
         }
+        self.add_table(sorted).map_err(DiskError::in_write)
+    }
+
+    fn add_table(&self, sorted: Changes) -> Result<(), DiskError> {
         let mut table = self.tree.ingestion()?;
         for (key, change) in sorted {
             match change {
@@ -226,7 +230,8 @@ impl Tree {
         let strategy = Leveled::default()
             .with_table_target_size(TABLE_BYTES)
             .with_l0_threshold(FRESH_TABLES.0);
-        self.tree.compact(Arc::new(strategy), SeqNo::MAX)?;
+        let strategy = Arc::new(strategy);
+        read_twice(|| Ok(self.tree.compact(strategy.clone(), SeqNo::MAX)?))?;
         self.publish();
         Ok(self.tree.current_version().id() != before)
     }
@@ -259,8 +264,12 @@ fn reopen(table: Table, cache: &Arc<Cache>) -> Table {
 /// `lsm-tree` stores its manifest's checksum but never checks it, and a flipped bit there can bring
 /// old values back.
 fn verify_manifest(dir: &Path) -> Result<(), DiskError> {
-    if !dir.join("current").exists() {
-        return Ok(());
+    if !dir.join("current").try_exists()? {
+        // It would begin a new tree, and the next start would delete the tables as left over.
+        return match super::has_entries(&dir.join("tables"))? {
+            true => Err(DiskError::Damaged("the tree's manifest is missing".into())),
+            false => Ok(()),
+        };
     }
     let current = fs::read(dir.join("current"))?;
     let fields =

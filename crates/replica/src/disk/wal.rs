@@ -1,5 +1,6 @@
 //! The shared log, on `raft-engine`.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -76,7 +77,8 @@ impl Wal {
                 |name| FileId::parse_file_name(name).is_some_and(|id| id.build_file_name() != name);
             name.to_str().is_none_or(|name| !name.is_ascii() || is_copy(name))
         })?;
-        forget_cached_writes(dir)?;
+        let spans = [span(dir, LogQueue::Append)?, span(dir, LogQueue::Rewrite)?];
+        forget_cached_writes(dir, spans)?;
         let config = raft_engine::Config {
             dir: dir
                 .to_str()
@@ -93,6 +95,11 @@ impl Wal {
         let engine = catch_unwind(open).map_err(DiskError::from_recovery)??;
         let (append, rewrite) =
             (engine.file_span(LogQueue::Append), engine.file_span(LogQueue::Rewrite));
+        // It leaves out any file that it fails to look at.
+        if spans.iter().zip([append, rewrite]).any(|(due, found)| due.is_some_and(|it| it != found))
+        {
+            return Err(DiskError::Failed("a file of the log could not be looked at".into()));
+        }
         Manifest::load(dir)?.map_or(Ok(()), |manifest| manifest.check(dir, append, rewrite))?;
         let last = FileId { queue: LogQueue::Rewrite, seq: rewrite.1 };
         *rewritten.end() = (last.seq, last.build_file_path(dir).metadata()?.len());
@@ -137,18 +144,30 @@ impl Wal {
     }
 }
 
+pub(super) fn has_files(dir: &Path) -> std::io::Result<bool> {
+    Ok(span(dir, LogQueue::Append)?.is_some())
+}
+
+/// The first and last of a queue's newest files that follow each other without a gap.
+fn span(dir: &Path, queue: LogQueue) -> std::io::Result<Option<(u64, u64)>> {
+    if !dir.try_exists()? {
+        return Ok(None);
+    }
+    let mut numbers = BTreeSet::new();
+    for entry in fs::read_dir(dir)? {
+        let id = entry?.file_name().to_str().and_then(FileId::parse_file_name);
+        numbers.extend(id.filter(|id| id.queue == queue).map(|id| id.seq));
+    }
+    let first = |last| (0..=last).rev().take_while(|number| numbers.contains(number)).last();
+    Ok(numbers.last().and_then(|&last| Some((first(last)?, last))))
+}
+
 /// Makes recovery read what the disk holds. After a failed fsync, Linux keeps the pages that it could
 /// not write in its cache, marked as written. That ends the node, so only a queue's last file has any.
-fn forget_cached_writes(dir: &Path) -> std::io::Result<()> {
-    if !dir.exists() {
-        return Ok(());
-    }
-    let names = fs::read_dir(dir)?.map(|entry| Ok(entry?.file_name()));
-    let names = names.collect::<std::io::Result<Vec<_>>>()?;
-    let files = names.iter().filter_map(|name| FileId::parse_file_name(name.to_str()?));
-    for queue in [LogQueue::Append, LogQueue::Rewrite] {
-        if let Some(last) = files.clone().filter(|id| id.queue == queue).max_by_key(|id| id.seq) {
-            let file = File::open(last.build_file_path(dir))?;
+fn forget_cached_writes(dir: &Path, spans: [Option<(u64, u64)>; 2]) -> std::io::Result<()> {
+    for (queue, span) in [LogQueue::Append, LogQueue::Rewrite].into_iter().zip(spans) {
+        if let Some((_, seq)) = span {
+            let file = File::open(FileId { queue, seq }.build_file_path(dir))?;
             // Only clean pages can be dropped. If this fails, the next start drops those too.
             file.sync_data().map_err(std::io::Error::other)?;
             rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;

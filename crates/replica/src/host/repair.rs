@@ -48,9 +48,15 @@ impl<M: Machine> Host<M> {
                 if let Some(nth) = repair.questions.checked_rem(up.len()) {
                     cx.links.send(up[nth], &Item::AskRecords(shard, repair.damage.clone()));
                 }
+                // With no records, this only looks whether the disk can read them again.
+                if repair.questions % 4 == 1 {
+                    let (slot, damage) = (group.kv.slot(), repair.damage.clone());
+                    let work = Work::Repair { shard, slot, damage, records: Vec::new() };
+                    self.storage.chores.push_back(work);
+                }
                 repair.ask_at_ms = cx.now_ms + ASK_EVERY_MS;
                 repair.questions += 1;
-                repair.unanswered += usize::from(down.is_empty());
+                repair.unanswered += usize::from(down.is_empty() && !up.is_empty());
                 if repair.unanswered > MOST_QUESTIONS {
                     tracing::error!(shard, "no other replica has supplied the damaged records");
                     group.kv.mark_lost();
@@ -89,12 +95,7 @@ impl<M: Machine> Host<M> {
     pub(super) fn repaired(&mut self, shard: ShardId, damage: &Damage) {
         if self.groups.get(&shard).is_some_and(|group| group.kv.forget_damage(damage)) {
             let Damage { log, positions } = damage;
-            tracing::warn!(
-                shard,
-                log,
-                ?positions,
-                "damaged history was repaired from another replica"
-            );
+            tracing::warn!(shard, log, ?positions, "damaged history was repaired");
             self.repairs.own.remove(&shard);
             self.repairs.count += 1;
         }

@@ -166,3 +166,43 @@ fn a_backup_founds_a_cluster_of_another_size() {
     assert_eq!(world.host(4).map().unwrap().era, 1);
     assert!(world.checker.saved > 0);
 }
+
+#[test]
+fn state_without_its_own_log_stops_the_start_and_is_left_alone() {
+    let root = TempDir::new().unwrap();
+    let mut world = serving(8, &root);
+    (1..=3).for_each(|id| world.kill(id));
+    let (data, away) = (folder(&root, 1), root.path().join("away"));
+    let (log, before) = (data.join("log"), files(&data));
+    let refusal = || match Disk::open(&data) {
+        Err(DiskError::Failed(cause)) => assert!(cause.contains(log.to_str().unwrap()), "{cause}"),
+        _ => panic!("it was not refused"),
+    };
+    fs::rename(&log, &away).unwrap();
+    refusal();
+    fs::create_dir(&log).unwrap();
+    refusal();
+    fs::remove_dir(&log).expect("nothing was written under the mount point");
+    // The log of a time when the node ran on other folders.
+    drop(Disk::open(&folder(&root, 9)).unwrap());
+    fs::rename(folder(&root, 9).join("log"), &log).unwrap();
+    refusal();
+    fs::remove_dir_all(&log).unwrap();
+    fs::rename(&away, &log).unwrap();
+    assert_eq!(files(&data), before);
+    (1..=3).for_each(|id| start(&mut world, &root, id));
+    world.settle();
+    assert_eq!((1..=3).map(|id| world.host(id).status().copied_bytes).sum::<u64>(), 0);
+}
+
+#[test]
+fn a_tree_without_its_manifest_keeps_its_tables() {
+    let root = TempDir::new().unwrap();
+    let mut world = serving(9, &root);
+    world.kill(1);
+    let data = folder(&root, 1);
+    let tables = files(&data.join("state/tree/tables")).len();
+    fs::remove_file(data.join("state/tree/current")).unwrap();
+    (0..2).for_each(|_| drop(Disk::open(&data).unwrap()));
+    assert_eq!(files(&data.join("damaged/0/state/tree/tables")).len(), tables);
+}

@@ -1,0 +1,93 @@
+//! Stands in for the C library's file calls in this program, so that chosen ones can fail.
+#![allow(unsafe_code, reason = "the storage libraries offer no other way in")]
+
+use std::ffi::{c_char, c_int, c_long, c_uint, c_void};
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Mutex;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Kind {
+    Any,
+    Read,
+    Open,
+    Look,
+    /// The test harness's own output, which never fails.
+    Print,
+}
+
+struct Plan {
+    calls: u64,
+    failing: Range<u64>,
+    errno: c_int,
+    kind: Kind,
+}
+
+static PLAN: Mutex<Option<Plan>> = Mutex::new(None);
+static SYNCED: Mutex<Option<Vec<PathBuf>>> = Mutex::new(None);
+
+/// Runs `work`, in which the calls of a kind with these numbers fail, and returns how many there were.
+pub fn failing(failing: Range<u64>, errno: c_int, kind: Kind, work: impl FnOnce()) -> u64 {
+    *PLAN.lock().unwrap() = Some(Plan { calls: 0, failing, errno, kind });
+    work();
+    PLAN.lock().unwrap().take().unwrap().calls
+}
+
+/// Runs `work`, and returns the files and folders that it has synced.
+pub fn synced(work: impl FnOnce()) -> Vec<PathBuf> {
+    *SYNCED.lock().unwrap() = Some(Vec::new());
+    work();
+    SYNCED.lock().unwrap().take().unwrap()
+}
+
+fn note_sync(fd: c_int) -> Kind {
+    if let Some(synced) = &mut *SYNCED.lock().unwrap() {
+        synced.extend(std::fs::read_link(format!("/proc/self/fd/{fd}")));
+    }
+    Kind::Any
+}
+
+fn call(kind: Kind, real: impl FnOnce() -> c_long) -> c_long {
+    let errno = PLAN.lock().unwrap().as_mut().and_then(|plan| {
+        let counts = plan.kind == kind || plan.kind == Kind::Any && kind != Kind::Print;
+        plan.calls += u64::from(counts);
+        (counts && plan.failing.contains(&(plan.calls - 1))).then_some(plan.errno)
+    });
+    let Some(errno) = errno else { return real() };
+    // SAFETY: it points to this thread's own `errno`.
+    unsafe { *libc::__errno_location() = errno };
+    -1
+}
+
+/// Defines a function that makes a system call, unless that is to fail.
+macro_rules! stand_in {
+    ([$($name:ident),+] $params:tt -> $output:ty, $kind:expr, $call:tt) => {
+        $(stand_in!(@one $name $params -> $output, $kind, $call);)+
+    };
+    (@one $name:ident $params:tt -> $output:ty, $kind:expr, ($($argument:expr),+)) => {
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name $params -> $output {
+            // SAFETY: the caller's arguments are passed on as they are.
+            call($kind, || unsafe { libc::syscall($($argument),+) }) as $output
+        }
+    };
+}
+
+type Name = *const c_char;
+const HERE: c_int = libc::AT_FDCWD;
+
+stand_in!([read] (fd: c_int, to: *mut c_void, len: usize) -> isize, Kind::Read, (libc::SYS_read, fd, to, len));
+stand_in!([pread, pread64] (fd: c_int, to: *mut c_void, len: usize, at: i64) -> isize, Kind::Read,
+    (libc::SYS_pread64, fd, to, len, at));
+stand_in!([write] (fd: c_int, from: *const c_void, len: usize) -> isize, if fd > 2 { Kind::Any } else { Kind::Print },
+    (libc::SYS_write, fd, from, len));
+stand_in!([pwrite, pwrite64] (fd: c_int, from: *const c_void, len: usize, at: i64) -> isize, Kind::Any,
+    (libc::SYS_pwrite64, fd, from, len, at));
+stand_in!([open, open64] (path: Name, flags: c_int, mode: c_uint) -> c_int, Kind::Open,
+    (libc::SYS_openat, HERE, path, flags, mode));
+stand_in!([statx] (dir: c_int, path: Name, flags: c_int, mask: c_uint, to: *mut c_void) -> c_int, Kind::Look,
+    (libc::SYS_statx, dir, path, flags, mask, to));
+stand_in!([rename] (from: Name, to: Name) -> c_int, Kind::Any, (libc::SYS_renameat2, HERE, from, HERE, to, 0));
+stand_in!([unlink] (path: Name) -> c_int, Kind::Any, (libc::SYS_unlinkat, HERE, path, 0));
+// No power is cut here, so a sync needs only to succeed or fail.
+stand_in!([fsync, fdatasync] (fd: c_int) -> c_int, note_sync(fd), (libc::SYS_fcntl, fd, libc::F_SETFD, libc::FD_CLOEXEC));

@@ -1,0 +1,110 @@
+//! A node on a real folder, on which each system call fails in its turn.
+//!
+//! The node is alone, so whatever it gives up is lost. `EVERY=1` leaves no call out.
+#![cfg(all(target_os = "linux", target_env = "gnu"))]
+#![allow(clippy::unwrap_used)]
+
+mod calls;
+#[allow(dead_code)]
+#[path = "../sim/checker.rs"]
+mod checker;
+#[path = "../sim/toy.rs"]
+mod toy;
+#[allow(dead_code)]
+#[path = "../sim/world.rs"]
+mod world;
+
+use std::fs;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
+use std::sync::Mutex;
+
+use lanternpost_replica::Disk;
+use tempfile::TempDir;
+
+use crate::calls::Kind;
+use crate::world::World;
+
+/// A test would see the calls of another beside it.
+static TURN: Mutex<()> = Mutex::new(());
+
+fn new_world(seed: u64) -> World {
+    let mut world = World::new(seed, 1, 2, 1);
+    (world.command_bytes, world.load) = (300, 0.05);
+    let tuning = &mut world.config.tuning;
+    (tuning.flush_every_ms, tuning.regroup_after_bytes, tuning.regroup_growth) = (200, 1_000, 3);
+    world
+}
+
+fn copy(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        let to = to.join(entry.file_name());
+        if entry.path().is_dir() {
+            copy(&entry.path(), &to);
+        } else if entry.file_name() == "spare-0" {
+            fs::write(to, []).unwrap();
+        } else {
+            fs::copy(entry.path(), to).unwrap();
+        }
+    }
+}
+
+/// A start, and then enough work for flushes, a compaction, a purge and some regrouping.
+fn live(world: &mut World, dir: &Path) {
+    let _stopped = catch_unwind(AssertUnwindSafe(|| {
+        if Disk::open_with_cache(dir, 0).is_ok_and(|disk| world.try_start_on(1, disk).is_ok()) {
+            world.run(900);
+        }
+    }));
+}
+
+#[test]
+fn a_new_data_folder_is_durable_with_all_that_leads_to_it() {
+    let (_turn, root) = (TURN.lock(), TempDir::new().unwrap());
+    let root = root.path().canonicalize().unwrap();
+    let synced = calls::synced(|| drop(Disk::open(&root.join("a/b/data")).unwrap()));
+    for folder in ["", "a", "a/b", "a/b/data", "a/b/data/log", "a/b/data/state"] {
+        assert!(synced.contains(&root.join(folder)), "{folder:?} is not among {synced:?}");
+    }
+}
+
+#[test]
+fn no_failing_call_costs_any_data() {
+    let _turn = TURN.lock();
+    let (base, mut first) = (TempDir::new().unwrap(), new_world(1));
+    first.start_on(1, Disk::open(base.path()).unwrap());
+    first.run(1_100);
+    first.settle();
+    first.kill(1);
+    let every: u64 = std::env::var("EVERY").map_or(17, |every| every.parse().unwrap());
+    let mut losses = Vec::new();
+    // One call fails, or a few in a row, or all from there on.
+    for (errno, lasts, kind) in [
+        (libc::EIO, 1, Kind::Any),
+        (libc::EIO, 1 << 30, Kind::Read),
+        (libc::EIO, 3, Kind::Look),
+        (libc::EMFILE, 3, Kind::Open),
+        (libc::ENOSPC, 1, Kind::Any),
+    ] {
+        for nth in (0..).filter(|nth| *nth < 30 || nth % every == 0) {
+            let (dir, mut world) = (TempDir::new().unwrap(), new_world(2));
+            copy(base.path(), dir.path());
+            world.checker.outputs = first.checker.outputs.clone();
+            let work = || live(&mut world, dir.path());
+            if calls::failing(nth..nth + lasts, errno, kind, work) <= nth {
+                assert!(nth > 50 && world.checker.saved > 20, "only {nth} calls were seen");
+                println!("{nth} calls of the kind {kind:?}");
+                break;
+            }
+            let restart = catch_unwind(AssertUnwindSafe(|| {
+                world.kill(1);
+                world.start_on(1, Disk::open(dir.path()).unwrap());
+                assert!(!dir.path().join("damaged").exists(), "data was set aside");
+                world.settle();
+            }));
+            losses.extend(restart.is_err().then_some((errno, kind, nth)));
+        }
+    }
+    assert!(losses.is_empty(), "{} of these errors and calls cost data: {losses:?}", losses.len());
+}
