@@ -1,0 +1,81 @@
+# Checking the promises from outside
+
+This is the log of every run of an outside check against [the list of promises](../check/promises.md), failing runs too. A model that had not
+read the code wrote the check for 0.2.0, and another that wrote none of the code ran it here. It is a separate program from
+[`check/`](independent-check.md), and is not in this repository.
+
+## The method
+
+Each node is a process on loopback, from a release build. Eight people with about 25 devices at a time chat, edit, block, link, remove and
+recover through the command line, while faults come one after another. Every request and answer is recorded with its times. At the end every
+device exports all that it holds, and each account gets a rebuilt, a linked or a recovered device. The record is then judged against 52 promises.
+
+The command is `run.py --faults SET --nodes N --seed S`. The set `all` has 27 faults, once each, while devices and groups change throughout:
+
+- Nodes are killed, frozen, cut off, restarted, added, drained, overloaded or run twice, and get empty disks, old disks or a wrong clock.
+- The cluster is restored three times, and once all its disks are put back (`roll_back_all`).
+- Homes are rewound, removals are left unfinished, and a send's key is used twice.
+
+A seed fixes the order of the faults, but not the timing.
+
+## The runs at `7edce37`, before this round's fixes
+
+Every promise that a row doesn't name held. The machine had 32 cores, and builds kept its load average between 11 and 60.
+
+| Seed | Nodes | Faults | Saved | Shown | Broken | Not exercised | Why, by the findings below |
+|---|---|---|---|---|---|---|---|
+| 3101 | 3 | `all` | 27,687 | 274,241 | P8 C1 C4 C6 C7 A1 A2 A3 | P9 | C1: 1. P8, C7, A1, A2: 3. C6: 3 and 4. A3: 6. C4: a |
+| 5101 | 5 | `all` | 25,995 | 226,638 | P4 P5 P10 P11 P12 C1 C6 C9 C10 W1 W5 G3 A3 | P9 | C6: 4. A3 and one of C1: 6. The rest: b |
+| 3102 | 3 | `all` but `roll_back_all` | 26,828 | 240,128 | C1 | P9 | 6 |
+| 5102 | 5 | `all` but `roll_back_all` | 33,197 | 315,240 | P8 C1 C7 C9 A3 | P9 | P8, C7: 2. The rest: 6 |
+| 5103 | 5 | `all` | 33,828 | 318,846 | P2 P12 C1 C6 | P9 O1 | P2: 5. P12, C1: 1. C6: 4 |
+| 5104 | 5 | 10 of `unfinished_removal`, `brief_visits` and `restore_late_removal`, with blocks and paused clients | 11,607 | 113,158 | None | P9 O1 O3 O4 O5 O9 L2 | |
+
+The last two rows were judged with correction b. With it, the record of seed 5101 breaks only C6, A3 and that one case of C1.
+
+No run lost a saved message outside a restore or a rollback, let a device read or write after its removal was confirmed, or left plain text on a disk.
+P9 was never exercised. It is judged only where a staged removal holds a message back at one chosen `sync`, and that never happened.
+The judge dates from 0.2.0, so it does not judge the bar of a pending removal.
+
+### What they found
+
+1. **A block mutes a group that the account has written in,** if it wrote on a linked device. Other members' messages then stop, and `sync` exits 0
+   without them. It needs no fault: write in a group on a linked device, block the group's founder, and have a third member write. The shard asks
+   only the devices in its own standing of the account whether they have written. 0.2.0 does not have this bug.
+2. **A muted conversation's history is shown as new.** Block a group's founder, link a device or delete a cache, and unblock. The old messages are
+   then printed as new, and on a rebuilt home for a second time. The likely cause is that `Moved` leaves muted conversations out, so the device
+   learns no end of history for them. 0.2.0 does not have this bug.
+3. **A rollback splits a conversation that a device has read in part.** The device adds `1 << 40` to every message that it reads afterwards, even
+   from below the fork, so its history is out of order for good. Two people who take turns to send 500 messages, and never sync, show it.
+   In the run, one such device also printed two deleted texts, lost two reactions, and showed 819 old messages as new. The script showed none of those three.
+4. **After a rollback, devices differ in `seq`.** One that saw the rollback numbers all later messages `1 << 40` higher than one that did not,
+   even after further restores. The protocol describes this, and the same fault broke C6 in 0.2.0.
+5. **A send was called refused, and was saved.** This happened once, and has no script. The home changed owner during a partition. The new owner
+   refused the resumed send with "this device must find its earlier messages before it sends", 0.4 s after others had been shown it. It is a further form of bug 24.
+6. **`sync` judges by an old block list.** It drops messages sent after an unblock, or prints those of a blocked account. This is bug 27.
+
+### Failures that were the check's own
+
+- **a.** A `watch` that the check had paused died of SIGHUP just as the shell that started the run ended. Later runs were started with `setsid`, and it did not recur.
+- **b.** Three joinings fell within the seconds that `roll_back_all` discards. The judge excused the messages of those seconds, but expected devices
+  to repeat the joinings, as they do after a restore. After a rollback they don't, by [rule D7](../docs/protocol.md#repeating-lost-changes-of-members), and no
+  promise says that they do. The judge now holds such a member to be in doubt until its next change. Removals, leavings and all that a restore loses are judged as before.
+  With that change it caught the planted fault for each of the 52 promises, on the records of seeds 3102 and 5101.
+
+### Wrong guesses
+
+The first finding came in a run just after a node was killed, and looked like a stale read. But a `watch` of the same account fell silent in that group at the very moment
+of a block. The first script for it passed, because it wrote on the account's first device. For the third, scripts with a newly linked device all kept their
+history whole. The device that showed the bug was the script's sender, which had never finished reading.
+
+## The scripted cases at `7edce37`
+
+Each of 110 scripts stages one bug of 0.2.0 on real processes. Of these, 42 held, 66 failed, and 2 could not be set up. A script that holds may only have lost its trigger.
+Of the scripts for bugs that 0.3.0 was meant to fix, one failed: while two wiped disks were being rebuilt, a send was saved on the third alone. That is bug 2.
+
+| Script that could not be set up | Why | With a copy that is adapted |
+|---|---|---|
+| One key in two chats | 0.3.0 refuses the bot's second forward, and refuses a keyed send while the nodes are frozen. | The copy also compares the two ids. It fails on 0.2.0 and at `7edce37`. |
+| Order past 1,024 conversations | A stranger may open only 100 groups. | The sender is made a contact. It held in 3 of 3 runs at `7edce37`, and failed in 2 of 3 on 0.2.0. |
+
+The scripts that measure floods and limits, and those that are Rust tests, were not run.
