@@ -25,9 +25,14 @@ pub(super) fn join(dir: &Path, token: &Token, options: &Joining) -> Result<()> {
     fs::create_dir_all(dir).with_context(|| format!("can't create {}", dir.display()))?;
     let folder = File::open(dir)?;
     let is_free = folder.try_lock().is_ok();
-    if Settings::exist_in(dir) {
-        return repeat(dir, token, options, is_free);
-    }
+    let set_up = if Settings::exist_in(dir) { repeat } else { begin };
+    let result = set_up(dir, token, options, is_free);
+    // Closing would not do, while a process that is being started has a copy of the descriptor.
+    folder.unlock()?;
+    result
+}
+
+fn begin(dir: &Path, token: &Token, options: &Joining, is_free: bool) -> Result<()> {
     ensure!(is_free, "another command is using {}; choose another folder", dir.display());
     ensure_no_keys(dir, Some(&token.credentials))?;
     let mut settings = token.settings(options.data.clone().unwrap_or("data".into()));
@@ -84,3 +89,6 @@ fn load_backup(dir: &Path, token: &Token, settings: &Settings, options: &Joining
         (None, _) => Ok(()),
     }
 }
+
+#[cfg(test)]
+mod tests;

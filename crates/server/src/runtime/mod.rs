@@ -23,6 +23,7 @@ mod http;
 mod link;
 mod links;
 mod listen;
+mod log;
 mod mailbox;
 mod memory;
 mod metrics;
@@ -94,6 +95,16 @@ struct Shared {
 
 /// Runs the node in `dir` until it is told to stop.
 pub(crate) fn run(dir: &Path) -> Result<()> {
+    log::start()?;
+    let result = serve(dir);
+    log::flush();
+    if result.is_err() {
+        log::exit_soon();
+    }
+    result
+}
+
+fn serve(dir: &Path) -> Result<()> {
     let settings = Settings::load(dir)?;
     let credentials = Credentials::load(dir)?;
     standing::ensure_not_barred(dir)?;

@@ -1,21 +1,17 @@
 //! What a node asks of the operating system.
 
-use std::io::{self, IsTerminal};
+use std::io;
 use std::sync::Arc;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use tracing_subscriber::EnvFilter;
 
-use super::{Input, Shared, devices};
+use super::{Input, Shared, devices, log};
 use crate::faults::Faults;
 
 /// If this variable is set, the node stops when its standard input ends, so that it doesn't outlive
 /// the program that started it, and reads its faults again at each line.
 pub(crate) const STOP_WITH_STDIN: &str = "LANTERNPOST_STOP_WITH_STDIN";
-
-/// The log's library warns of "corruption" whenever it drops a write that a crash cut short.
-const DEFAULT_LOG: &str = "warn,lanternpost=info,raft_engine=error";
 
 /// Raises this process's soft limit on open files to its hard limit, and returns the limit in force.
 pub fn raise_open_file_limit() -> u64 {
@@ -54,16 +50,8 @@ pub(super) fn ignore_hang_ups() -> io::Result<()> {
     Ok(())
 }
 
-/// Sets up logging, and the CPUs that later threads inherit.
+/// Sets the CPUs that later threads inherit.
 pub(super) fn prepare(cpus: &[usize]) -> anyhow::Result<()> {
-    let filter = EnvFilter::try_from_env("LANTERNPOST_LOG").unwrap_or_else(|_| DEFAULT_LOG.into());
-    let log = tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_target(false)
-        .log_internal_errors(false);
-    // The program that embeds the node may have set up its own.
-    let _ = log.with_ansi(io::stderr().is_terminal()).with_writer(io::stderr).try_init();
-
     #[cfg(target_os = "linux")]
     if !cpus.is_empty() {
         use anyhow::Context;
@@ -86,6 +74,7 @@ pub(super) fn spawn(
             Ok(Err(error)) => tracing::error!("the {name} thread failed: {error}"),
             Err(_) => tracing::error!("the {name} thread panicked"),
         }
+        log::flush();
         std::process::exit(1);
     };
     std::thread::Builder::new().name(name.into()).spawn(body).map(drop)

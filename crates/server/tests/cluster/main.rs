@@ -6,6 +6,7 @@ mod backup;
 mod commands;
 mod connecting;
 mod failures;
+mod founding;
 mod growth;
 mod health;
 mod identity;

@@ -1,0 +1,115 @@
+//! Setting up in the wrong folder, twice, or with other options. No node runs, and none is dialled.
+
+use std::collections::BTreeMap;
+
+use tempfile::TempDir;
+
+use super::*;
+use crate::archive::Backup;
+use crate::token::Restore;
+use crate::{Operator, Plan, Site};
+
+const PLAN: Plan = Plan { shards: 2, replicas: 1, invitations: false };
+
+fn site() -> Site {
+    "a=127.0.0.1:1/east".parse().unwrap()
+}
+
+fn init() -> (TempDir, Operator, Token) {
+    let root = tempfile::tempdir().unwrap();
+    let (operator, mut tokens) =
+        Operator::init(&root.path().join("operator"), PLAN, &[site()]).unwrap();
+    (root, operator, tokens.remove(0))
+}
+
+fn files_in(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = dir.read_dir().unwrap().map(|entry| entry.unwrap().path());
+    paths.filter_map(|path| Some((path.clone(), fs::read(path).ok()?))).collect()
+}
+
+#[track_caller]
+fn assert_fails<T>(result: Result<T>, cause: &str) {
+    let error = format!("{:#}", result.err().expect("it is refused"));
+    assert!(error.contains(cause), "{error}");
+}
+
+#[test]
+fn no_command_overwrites_the_keys_in_a_folder() {
+    let (root, _, token) = init();
+    let (operator, node) = (root.path().join("operator"), root.path().join("node"));
+    join(&node, &token, &Joining::default()).unwrap();
+    fs::remove_file(operator.join("roster.json")).unwrap();
+    let before = [&operator, &node].map(|dir| files_in(dir));
+    assert_fails(join(&operator, &token, &Joining::default()), "another's keys");
+    for dir in [&operator, &node] {
+        assert_fails(Operator::init(dir, PLAN, &[site()]), "another's keys");
+    }
+    assert!(before == [&operator, &node].map(|dir| files_in(dir)));
+
+    // A join that was cut short is finished.
+    fs::remove_file(node.join("node.toml")).unwrap();
+    join(&node, &token, &Joining::default()).unwrap();
+}
+
+#[test]
+fn of_several_inits_at_once_one_makes_the_cluster() {
+    let root = tempfile::tempdir().unwrap();
+    let made: Vec<_> = std::thread::scope(|scope| {
+        let inits = [(); 8].map(|()| scope.spawn(|| Operator::init(root.path(), PLAN, &[site()])));
+        inits.into_iter().filter_map(|init| init.join().unwrap().ok()).collect()
+    });
+    assert_eq!(made.len(), 1);
+    assert_eq!(
+        made[0].1[0].credentials.authority,
+        Credentials::load(root.path()).unwrap().authority
+    );
+}
+
+#[test]
+fn a_repeat_with_other_options_is_refused() {
+    let (root, operator, token) = init();
+    let (node, data) = (root.path().join("node"), Some(root.path().join("disk")));
+    let first = Joining { data: data.clone(), memory_mib: Some(100), backup: None };
+    (0..2).for_each(|_| join(&node, &token, &first).unwrap());
+    let repeat = |options| join(&node, &token, &options);
+    assert_fails(
+        repeat(Joining { data: Some(root.path().into()), ..Default::default() }),
+        "`data`",
+    );
+    assert_fails(repeat(Joining { memory_mib: Some(200), ..Default::default() }), "100 MiB");
+    assert_fails(repeat(Joining { backup: data, ..Default::default() }), "cluster restore");
+    assert_fails(operator.token(&Site { zone: "west".into(), ..site() }), "has the zone");
+}
+
+#[test]
+fn a_token_that_is_made_again_founds_nothing() {
+    let (_root, operator, first) = init();
+    let again = operator.token(&site()).unwrap();
+    assert!(first.founds() && !again.founds() && again.node == first.node);
+}
+
+#[test]
+fn a_repeated_restore_fills_an_emptied_data_folder() {
+    let (root, _, token) = init();
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/backup-1.tar.gz");
+    let mut tar = std::process::Command::new("tar");
+    assert!(tar.args(["-xzf", archive]).current_dir(root.path()).status().unwrap().success());
+    let (node, backup) = (root.path().join("node"), root.path().join("backup"));
+    let restore = Restore { backup: Backup::open(&backup).unwrap().id, era: 1 << 32 };
+    let token = Token { restore: Some(restore), ..token };
+    let options = Joining { backup: Some(backup), ..Default::default() };
+    (0..2).for_each(|_| join(&node, &token, &options).unwrap());
+
+    crate::files::empty_dir(&node.join("data")).unwrap();
+    assert_fails(join(&node, &token, &Joining::default()), "name its backup");
+    join(&node, &token, &options).unwrap();
+    assert!(runtime::is_restored(&node, &Settings::load(&node).unwrap()).unwrap());
+}
+
+#[test]
+fn settings_with_no_shards_are_refused() {
+    let (root, _, token) = init();
+    let plan = Plan { shards: 0, ..PLAN };
+    Token { plan, ..token }.settings("data".into()).save(root.path()).unwrap();
+    assert_fails(Settings::load(root.path()), "from 1 to");
+}

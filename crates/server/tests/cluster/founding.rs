@@ -1,0 +1,272 @@
+//! A cluster is founded once, and its tokens, nodes and operator's folder all keep to it.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::Write;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use lanternpost_server::{Operator, Settings, Site, Token};
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::commands::{Shell, free_addr};
+use crate::world::{Cluster, PATIENCE, PROGRAM, People, read_cluster_file, wait_until};
+
+/// A node outside any local cluster. It logs to `log` in its folder, and ends with the test.
+struct Lone(Child);
+
+impl Lone {
+    fn start(dir: &Path) -> Self {
+        Self::start_logging(dir, fs::File::create(dir.join("log")).unwrap().into())
+    }
+
+    fn start_logging(dir: &Path, log: Stdio) -> Self {
+        Settings { http: None, ..Settings::load(dir).unwrap() }.save(dir).unwrap();
+        let mut node = Command::new(PROGRAM);
+        Self(node.args(["node", "run", "--dir"]).arg(dir).stderr(log).spawn().unwrap())
+    }
+
+    fn exit_code(&mut self) -> Option<i32> {
+        wait_until("it exits", || self.0.try_wait().unwrap().is_some());
+        self.0.wait().unwrap().code()
+    }
+}
+
+impl Drop for Lone {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).ok();
+    }
+}
+
+fn join(shell: &Shell, token: &Token, dir: &str, options: &str) -> Lone {
+    fs::write(shell.path("token"), token.to_string()).unwrap();
+    shell.run(&format!("node join token --dir {dir} --no-run {options}"));
+    Lone::start(&shell.path(dir))
+}
+
+fn log(shell: &Shell, dir: &str) -> String {
+    fs::read_to_string(shell.path(dir).join("log")).unwrap()
+}
+
+/// A copy of the operator's folder as it is now.
+fn copy_operator(cluster: &Cluster, to: &Path) -> Operator {
+    fs::create_dir(to).unwrap();
+    for file in cluster.dir().join("operator").read_dir().unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), to.join(file.file_name())).unwrap();
+    }
+    Operator::open(to).unwrap()
+}
+
+fn site(name: &str, addr: &str) -> Site {
+    Site { name: name.into(), addr: addr.into(), zone: String::new() }
+}
+
+fn back_up(cluster: &Cluster, dir: &Path) {
+    cluster.operator().back_up(dir, &mut |_| Ok(())).unwrap();
+}
+
+#[test]
+fn old_nodes_that_reach_the_restored_cluster_stop_for_good() {
+    let (mut cluster, shell) = (Cluster::new(3), Shell::new());
+    back_up(&cluster, &shell.path("kept"));
+    cluster.kill(0).unwrap();
+    [1, 2].into_iter().for_each(|node| cluster.pause(node).unwrap());
+    let sites = [site("new", &cluster.nodes()[0].addr)];
+    let restoring = cluster.operator().restore(&shell.path("kept"), &sites).unwrap();
+    assert!(restoring.unheard.ends_with(&["n2".into(), "n3".into()]));
+    let _new = join(&shell, &restoring.tokens[0], "new", "--backup kept");
+    for node in [1, 2] {
+        cluster.resume(node).unwrap();
+        wait_until("it stops", || !cluster.is_running(node));
+        assert!(cluster.log_tail(node).contains("a restore has replaced this node's cluster"));
+        shell.fails(&format!("node run --dir {}/n{}", cluster.dir().display(), node + 1), "barred");
+    }
+}
+
+#[test]
+fn a_restore_is_founded_only_from_its_backup() {
+    let (mut cluster, shell) = (Cluster::new(1), Shell::new());
+    let people = People::sign_up(&cluster.cluster_file(), 2);
+    back_up(&cluster, &shell.path("kept"));
+    cluster.kill(0).unwrap();
+    let (operator, new) = (cluster.operator(), site("n1", &cluster.nodes()[0].addr));
+    let token =
+        operator.restore(&shell.path("kept"), std::slice::from_ref(&new)).unwrap().tokens.remove(0);
+    let again = operator.token(&new).map(drop).unwrap_err().to_string();
+    assert!(again.contains("only `cluster restore` makes their tokens"), "{again}");
+
+    fs::write(shell.path("token"), token.to_string()).unwrap();
+    shell.run("node join token --dir new --no-run --backup kept");
+    fs::remove_dir_all(shell.path("new/data")).unwrap();
+    let empty = Lone::start(&shell.path("new"));
+    wait_until("it has had the time to found", || {
+        operator.report(&new.addr).is_ok_and(|report| report.uptime_s >= 2)
+    });
+    assert!(operator.report(&new.addr).unwrap().map.is_none());
+    drop(empty);
+
+    shell.fails("node join token --dir new --no-run --backup kept", "empty it");
+    fs::remove_dir_all(shell.path("new/data")).unwrap();
+    let _full = join(&shell, &token, "new", "--backup kept");
+    operator.wait_settled(PATIENCE).unwrap();
+    people.all_send();
+}
+
+#[test]
+fn a_founder_on_a_new_machine_never_keeps_a_cluster_of_its_own() {
+    let shell = Shell::new();
+    let [a, b] = ["a", "b"].map(|name| site(name, &free_addr()));
+    shell.run(&format!("cluster init --shards 2 --replicas 1 a={}", a.addr));
+    let read_token =
+        || fs::read_to_string(shell.path("operator/a.token")).unwrap().parse().unwrap();
+    let (operator, first): (_, Token) =
+        (Operator::open(&shell.path("operator")).unwrap(), read_token());
+    let founder = join(&shell, &first, "a", "");
+    operator.wait_settled(PATIENCE).unwrap();
+    let second = join(&shell, &operator.token(&b).unwrap(), "b", "");
+    let cluster_of = |site: &Site| operator.report(&site.addr).ok()?.cluster;
+    wait_until("b has joined", || operator.status().unwrap().node("b").unwrap().state.is_some());
+    wait_until("b has the map", || cluster_of(&b).is_some());
+    let cluster = cluster_of(&b);
+    drop(founder);
+
+    // While no one can tell it better, the token from the operator's folder waits.
+    kill_process(Pid::from_child(&second.0), Signal::STOP).unwrap();
+    let on_new_machine = |token: &Token, dir: &str, machine: u32| {
+        fs::write(shell.path("token"), token.to_string()).unwrap();
+        shell.run(&format!("node join token --dir {dir} --no-run"));
+        let (dir, faults) = (shell.path(dir), Some("faults.json".into()));
+        fs::write(dir.join("faults.json"), format!("{{\"machine\": {machine}}}")).unwrap();
+        Settings { faults, ..Settings::load(&dir).unwrap() }.save(&dir).unwrap();
+        Lone::start(&dir)
+    };
+    let waiting = on_new_machine(&read_token(), "a2", 1);
+    wait_until("it has had the time to found", || {
+        operator.report(&a.addr).is_ok_and(|report| report.uptime_s >= 2)
+    });
+    assert_eq!(cluster_of(&a), None);
+    drop(waiting);
+
+    // A copy of the first token does found, and stops once the real cluster calls.
+    let mut founding = on_new_machine(&first, "a3", 2);
+    wait_until("it has founded", || cluster_of(&a).is_some());
+    assert_ne!(cluster_of(&a), cluster);
+    kill_process(Pid::from_child(&second.0), Signal::CONT).unwrap();
+    assert_eq!(founding.exit_code(), Some(1));
+    assert!(log(&shell, "a3").contains("founded a second cluster"), "{}", log(&shell, "a3"));
+    assert_eq!(cluster_of(&b), cluster);
+}
+
+#[test]
+fn tokens_made_at_once_or_from_copies_of_the_folder_are_for_different_nodes() {
+    let (cluster, shell) = (Cluster::new(1), Shell::new());
+    let (own, copy) = (cluster.operator(), copy_operator(&cluster, &shell.path("copy")));
+    let sites: Vec<_> = (0..5).map(|n| site(&format!("more{n}"), &free_addr())).collect();
+    let mut numbers: BTreeSet<_> = std::thread::scope(|scope| {
+        let making: Vec<_> = sites[1..].iter().map(|it| scope.spawn(|| own.token(it))).collect();
+        making.into_iter().map(|token| token.join().unwrap().unwrap().node.id).collect()
+    });
+    numbers.insert(copy.token(&sites[0]).unwrap().node.id);
+    assert!(numbers.iter().copied().eq(2..=6), "{numbers:?}");
+}
+
+#[test]
+fn a_removed_token_is_refused_even_if_it_was_never_used_and_after_a_restore() {
+    let (mut cluster, shell) = (Cluster::new(1), Shell::new());
+    let token = cluster.operator().token(&site("leaked", &free_addr())).unwrap();
+    cluster.operator().remove(&["leaked".into()], PATIENCE, &mut |_| ()).unwrap();
+    assert_eq!(join(&shell, &token, "leaked", "").exit_code(), Some(0));
+    assert!(log(&shell, "leaked").contains("has been removed from the cluster"));
+
+    back_up(&cluster, &cluster.backup_dir());
+    cluster.kill(0).unwrap();
+    let new = cluster.restore().unwrap()[0];
+    cluster.wait_ready(PATIENCE).unwrap();
+    let mut settings = Settings::load(&shell.path("leaked")).unwrap();
+    settings.seeds[0].id = cluster.nodes()[new].id;
+    settings.save(&shell.path("leaked")).unwrap();
+    // With a certificate as 0.2.0 made them, it can't tell that it is outdated, and has to be told.
+    let read = |path: std::path::PathBuf| fs::read_to_string(path).unwrap();
+    let key = |path| rcgen::KeyPair::from_pem(&read(path)).unwrap();
+    let authority = key(cluster.dir().join("operator/authority.key"));
+    let issuer =
+        rcgen::Issuer::from_ca_cert_pem(&read(shell.path("leaked/authority.crt")), authority);
+    let names = rcgen::CertificateParams::new(["n2.node.lanternpost.invalid".into()]).unwrap();
+    let cert = names.signed_by(&key(shell.path("leaked/tls.key")), &issuer.unwrap()).unwrap();
+    fs::write(shell.path("leaked/tls.crt"), cert.pem()).unwrap();
+    assert_eq!(Lone::start(&shell.path("leaked")).exit_code(), Some(0));
+    assert!(log(&shell, "leaked").contains("has been removed from the cluster"));
+    assert_eq!(cluster.status().unwrap().nodes.len(), 1);
+}
+
+#[test]
+fn the_operator_keeps_the_cluster_through_a_restore_that_is_given_up_or_that_it_missed() {
+    let (mut cluster, shell) = (Cluster::new(1), Shell::new());
+    let (backup, sites) = (cluster.backup_dir(), [site("n1", &cluster.nodes()[0].addr)]);
+    back_up(&cluster, &backup);
+    let [old, hasty] = ["old", "hasty"].map(|name| copy_operator(&cluster, &shell.path(name)));
+    let assert_operates = |operator: &Operator, folder: &str| {
+        operator.back_up(&shell.path(folder), &mut |_| Ok(())).unwrap();
+        let refusal = operator.restore(&backup, &sites).map(drop).unwrap_err().to_string();
+        assert!(refusal.contains("first stop"), "{refusal}");
+    };
+    cluster.kill(0).unwrap();
+    hasty.restore(&backup, &sites).unwrap();
+    cluster.restart(0).unwrap();
+    cluster.wait_ready(PATIENCE).unwrap();
+    assert_operates(&hasty, "after-none");
+
+    cluster.kill(0).unwrap();
+    let new = cluster.restore().unwrap()[0];
+    cluster.wait_ready(PATIENCE).unwrap();
+    assert_operates(&old, "after-one");
+    assert_eq!(read_cluster_file(&old.cluster_file()).nodes[0].id, cluster.nodes()[new].id);
+}
+
+#[test]
+fn a_local_cluster_resumes_without_a_node_that_the_operator_removed() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut options = lanternpost_server::LocalOptions::new(PROGRAM, dir.path(), 2);
+    (options.shards, options.replicas) = (2, 1);
+    let mut cluster = lanternpost_server::LocalCluster::start(options.clone()).unwrap();
+    cluster.operator().remove(&["n2".into()], PATIENCE, &mut |_| ()).unwrap();
+    cluster.stop_all().unwrap();
+    drop(cluster);
+    let mut cluster = lanternpost_server::LocalCluster::start(options).unwrap();
+    assert!(cluster.nodes()[1].removed && !cluster.is_running(1));
+}
+
+#[test]
+fn commands_do_their_work_with_a_full_log_and_in_folders_that_are_not_named_in_utf_8() {
+    let (cluster, shell) = (Cluster::new(1), Shell::new());
+    let odd = |name: &str| shell.path(name).join(std::ffi::OsStr::from_bytes(b"caf\xe9"));
+    let run = |line: &str, dir: &Path| {
+        let full = fs::File::options().write(true).open("/dev/full").unwrap();
+        let mut command = Command::new(PROGRAM);
+        command.current_dir(shell.0.path()).args(line.split(' ')).arg(dir).stderr(full);
+        assert_eq!(command.output().unwrap().status.code(), Some(0), "{line}");
+    };
+    run("cluster backup kept --operator", &cluster.dir().join("operator"));
+    run("cluster wait --operator", &cluster.dir().join("operator"));
+    run("cluster init a=127.0.0.1:1 --operator", &odd("operator"));
+    fs::copy(odd("operator").join("a.token"), shell.path("token")).unwrap();
+    run("node join token --no-run --dir", &odd("node"));
+}
+
+#[test]
+fn a_node_whose_log_is_not_read_serves_and_stops() {
+    let shell = Shell::new();
+    shell.run(&format!("cluster init --shards 2 --open-signup a={}", free_addr()));
+    shell.run("node join operator/a.token --dir a --no-run");
+    let (_unread, mut pipe) = std::io::pipe().unwrap();
+    let flags = rustix::fs::fcntl_getfl(&pipe).unwrap();
+    rustix::fs::fcntl_setfl(&pipe, flags | rustix::fs::OFlags::NONBLOCK).unwrap();
+    while pipe.write(b"x").is_ok() {}
+    rustix::fs::fcntl_setfl(&pipe, flags).unwrap();
+    let mut node = Lone::start_logging(&shell.path("a"), pipe.into());
+    Operator::open(&shell.path("operator")).unwrap().wait_settled(PATIENCE).unwrap();
+    People::sign_up(&shell.path("operator/cluster.json"), 2).all_send();
+    kill_process(Pid::from_child(&node.0), Signal::TERM).unwrap();
+    assert_eq!(node.exit_code(), Some(0));
+}
