@@ -160,7 +160,10 @@ impl<M: Machine> Host<M> {
         voters.sort_unstable();
         let members = Members { index: ORIGIN.index, voters, learners: Vec::new() };
         let (slot, commands) = if self.restored.is_some() && shard != MAP_GROUP {
-            let checkpoint = self.cx.disk.state.checkpoint(restored_slot(shard)).ok().flatten();
+            let checkpoint = match self.cx.disk.state.checkpoint(restored_slot(shard)) {
+                Err(error @ crate::DiskError::Failed(_)) => return self.fail(error),
+                checkpoint => checkpoint.ok().flatten(),
+            };
             // Without its restored state it stays missing, and gets a copy.
             let Some(restored) =
                 checkpoint.and_then(|bytes| stored::decode::<Checkpoint>(&bytes).ok())

@@ -69,6 +69,10 @@ pub(super) struct Storage {
     survey_at_ms: u64,
     /// Work that must wait until a write to the log is durable.
     deferred: VecDeque<(u64, Work)>,
+    /// Slots that the log did not name at the start.
+    leftovers: Vec<Slot>,
+    /// Slots whose erasing ran out of space.
+    half_erased: Vec<Slot>,
     last_slot: Slot,
     /// Since when a read that a command waits for has been failing, and one of the scrub.
     reads_fail_since_ms: Option<u64>,
@@ -144,7 +148,7 @@ impl Storage {
     }
 
     /// Erases a slot that the log doesn't name.
-    pub(super) fn erase(&mut self, slot: Slot) {
+    fn erase(&mut self, slot: Slot) {
         self.chores.push_back(Work::Erase(slot, Bytes::new()));
     }
 }
@@ -153,6 +157,13 @@ impl<M: Machine> Host<M> {
     pub(super) fn load(&mut self) -> Result<(), DiskError> {
         let logged = self.cx.disk.log.slots();
         let stored = self.cx.disk.state.slots()?;
+        if logged.is_empty() && !stored.is_empty() {
+            return Err(DiskError::Failed(
+                "`state` holds data but `log` does not, as after an unfinished restore; put its \
+                 own log back, or empty the whole data folder"
+                    .into(),
+            ));
+        }
         self.storage.last_slot = logged.iter().chain(&stored).copied().max().unwrap_or(NODE_SLOT);
         self.storage.flush_at_ms = self.cx.config.tuning.flush_every_ms;
         for &slot in &logged {
@@ -169,10 +180,7 @@ impl<M: Machine> Host<M> {
         self.storage.must_regroup = true;
         // Before founding, state without a log is a restored backup. After, it is a leftover.
         if self.cx.cluster.is_some() || self.restored.is_none() {
-            stored
-                .into_iter()
-                .filter(|slot| !logged.contains(slot))
-                .for_each(|slot| self.storage.erase(slot));
+            self.storage.leftovers.extend(stored.iter().filter(|slot| !logged.contains(slot)));
         }
         self.cx.ops.push(LogOp::Put(NODE_SLOT, MARK_KEY, stored::encode(&self.mark)));
         self.storage.speak_after_write = self.cx.next_write;
@@ -490,6 +498,10 @@ impl<M: Machine> Host<M> {
                 result.map(|has_more| self.storage.must_compact |= has_more)
             }
             Outcome::Space(result) => result.map(|space| self.surveyed(space)),
+            Outcome::Erase(slot, Err(DiskError::Full)) => {
+                self.storage.half_erased.push(slot);
+                Ok(())
+            }
             Outcome::Erase(slot, result) => result
                 .map(|rest| self.storage.chores.extend(rest.map(|from| Work::Erase(slot, from)))),
             Outcome::Regroup(result) => result.map(|step| self.regrouped(step)),
@@ -619,15 +631,22 @@ impl<M: Machine> Host<M> {
     fn surveyed(&mut self, space: Space) {
         self.storage.log_bytes = space.log_bytes;
         self.storage.room_bytes = space.free_bytes.saturating_sub(COMPACTION_BYTES);
-        // Once every shard serves, what was set aside holds nothing that the cluster needs.
+        // Once every shard serves, the cluster needs nothing that was set aside or left over. Until
+        // then the log may be an old one, and a leftover the last copy of a shard.
         let shards = self.cx.map().map_or(0, |map| map.placement.len() as ShardId);
-        if self.cx.disk.was_damaged
-            && self.storage.room_bytes == 0
+        let needs_room = self.cx.disk.was_damaged && self.storage.room_bytes == 0;
+        if (needs_room || !self.storage.leftovers.is_empty())
             && shards > 0
             && (0..shards).all(|shard| self.leader(shard).is_some())
         {
-            self.cx.disk.was_damaged = false;
-            self.storage.chores.push_back(Work::DiscardDamaged);
+            take(&mut self.storage.leftovers).into_iter().for_each(|it| self.storage.erase(it));
+            if needs_room {
+                self.cx.disk.was_damaged = false;
+                self.storage.chores.push_back(Work::DiscardDamaged);
+            }
+        }
+        if self.storage.room_bytes > 0 {
+            take(&mut self.storage.half_erased).into_iter().for_each(|it| self.storage.erase(it));
         }
         self.storage.low_on_space = space.free_bytes < self.cx.config.tuning.reserve_bytes;
         // A flush waits until it would fit, and leave room for the log.

@@ -206,3 +206,38 @@ fn a_tree_without_its_manifest_keeps_its_tables() {
     (0..2).for_each(|_| drop(Disk::open(&data).unwrap()));
     assert_eq!(files(&data.join("damaged/0/state/tree/tables")).len(), tables);
 }
+
+#[test]
+fn state_that_an_older_log_does_not_name_stays_until_every_shard_serves() {
+    let root = TempDir::new().unwrap();
+    let mut world = World::new(10, 3, 3, 3);
+    let (data, away) = (folder(&root, 1), root.path().join("away"));
+    // The log as it was before its first write, and then before the cluster was founded.
+    let keep_log = |name: &str| {
+        fs::create_dir_all(away.join(name)).unwrap();
+        for file in files(&data.join("log")) {
+            fs::copy(&file, away.join(name).join(file.file_name().unwrap())).unwrap();
+        }
+    };
+    start(&mut world, &root, 1);
+    keep_log("unwritten");
+    world.run(100);
+    keep_log("unfounded");
+    (2..=3).for_each(|id| start(&mut world, &root, id));
+    world.run(2_500);
+    (1..=3).for_each(|id| world.kill(id));
+    let history = files(&data.join("state/history"));
+    assert!(!history.is_empty());
+    let put_back = |name: &str| {
+        fs::remove_dir_all(data.join("log")).unwrap();
+        fs::rename(away.join(name), data.join("log")).unwrap();
+        Disk::open(&data).unwrap()
+    };
+    assert!(world.try_start_on(1, put_back("unwritten")).is_err());
+    world.start_on(1, put_back("unfounded"));
+    world.run(3_000);
+    assert_eq!(files(&data.join("state/history")), history);
+    (2..=3).for_each(|id| start(&mut world, &root, id));
+    world.settle();
+    assert!(history.iter().all(|file| !file.exists()));
+}
