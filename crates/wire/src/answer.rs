@@ -264,6 +264,12 @@ pub enum StaleReason {
     },
     /// A cut's device is not barred yet, or its tip is another, or it has a cut already.
     Cut,
+    /// A key record that changes no member must wait: its account has replaced the key too often, or
+    /// the admin is changing the members.
+    TooSoon {
+        /// When to try again.
+        retry_ms: u32,
+    },
 }
 
 /// A conversation as one device needs to see it.

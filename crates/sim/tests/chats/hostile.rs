@@ -121,3 +121,26 @@ fn a_fact_too_large_for_contacts_to_fetch_is_refused() {
     let answer = world.ask(1, account, &keys, submission(FullFact { fact, secrets }));
     assert!(matches!(answer, Err(Failure::Denied(Denial::TooLarge { .. }))), "{answer:?}");
 }
+
+#[test]
+fn a_member_that_takes_the_turn_to_write_the_key_and_never_does_stops_no_one() {
+    use lanternpost_wire::{Stale, StaleReason};
+
+    let (mut world, [ada, bob]) = people(5);
+    let others: Vec<_> = (0..16).map(|number| format!("guest{number}")).collect();
+    others.iter().for_each(|name| _ = world.sign_up(name));
+    let names: Vec<_> = others.iter().map(String::as_str).chain(["bob"]).collect();
+    let chat = world.create_group(ada, "club", &names);
+    world.say(ada, "club", "before");
+    world.sync(bob);
+    world.chat(bob, ChatCommand::LeaveGroup(chat.into()));
+    world.filter(|_, frame| {
+        if let Frame::Down(FromNode::Answer { result: Ok(Answer::Stale(stale)), .. }, _) = frame
+            && let Stale { reason: reason @ StaleReason::Roster(_), .. } = stale
+        {
+            *reason = StaleReason::Wait { retry_ms: 50 };
+        }
+        Verdict::Pass
+    });
+    world.say(ada, "club", "after");
+}

@@ -14,6 +14,7 @@ use super::Chats;
 use super::admit::{Objection, Scene};
 use super::authors::Authors;
 use super::moved::Commit;
+use super::pace;
 use super::reader::Reader;
 use super::record::{self, Shelf};
 use super::requests::{Screen, keep_answer};
@@ -88,6 +89,12 @@ impl Chats {
                 let (log, circle) = log.as_mut().zip(circle).ok_or(Denial::NoSuchChat)?;
                 Err(ask_for_key(log.edit(), &circle.members, &who.device, proposed.at_ms, kv))
             }
+        };
+        let reason = match circle.filter(|_| proposed.version > 1) {
+            Some(it) => {
+                pace::check(reason, (&entry, proposed.at_ms), (&it.members, before.key), kv)
+            }
+            None => reason,
         };
         let members = match reason {
             Ok(members) => members,

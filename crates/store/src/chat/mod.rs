@@ -8,6 +8,7 @@ mod append;
 mod authors;
 mod bars;
 mod moved;
+mod pace;
 mod query;
 mod reader;
 mod record;

@@ -9,6 +9,7 @@ use lanternpost_replica::Kv;
 use lanternpost_wire::{ChatId, Checkpoint, Head, LogHash, Member, Members, MessageId, Tip};
 use serde::{Deserialize, Serialize};
 
+use super::pace::Pace;
 use super::record::Shelf;
 use super::requests::{Screen, Wishes};
 use super::window::Window;
@@ -198,6 +199,8 @@ pub(super) struct LaterAccess {
     /// The running hash at the end of the last stay.
     left_hash: LogHash,
     pub wishes: Wishes,
+    #[serde(deserialize_with = "or_default")]
+    pub pace: Pace,
 }
 
 /// A membership that has ended.

@@ -123,3 +123,41 @@ fn in_a_large_group_one_sender_at_a_time_is_asked_for_the_key() {
     a.rekey(w, &[], &[]);
     saved(a.say(w));
 }
+
+#[test]
+fn a_member_replaces_a_key_that_still_fits_only_now_and_then() {
+    let w = &mut World::new(5);
+    let (ann, mut eve) = (Person::new(w, 1), Person::new(w, 1));
+    let [mut a, mut e] = group(w, [&ann, &eve]);
+    (0..8).for_each(|_| _ = e.rekey(w, &[], &[]));
+    let record = e.next_key(w, &[], &[]);
+    assert_eq!(stale(e.write(w, record.clone())), StaleReason::TooSoon { retry_ms: 2_000 });
+    w.now_ms += 2_000;
+    saved(e.write(w, record));
+    a.rekey(w, &[], &[]);
+    // A key that no longer fits may always be replaced.
+    eve.change(w, Change::EpochRotated);
+    w.tell();
+    e.rekey(w, &[], &[]);
+}
+
+#[test]
+fn a_member_that_keeps_outdating_the_key_does_not_outrun_its_removal() {
+    let w = &mut World::new(6);
+    let (ann, bob, mut eve) = (Person::new(w, 1), Person::new(w, 1), Person::new(w, 1));
+    let [mut a, mut b, mut e] = group(w, [&ann, &bob, &eve]);
+    let victim = eve.id;
+    let mut outrun = |w: &mut World| {
+        eve.change(w, Change::EpochRotated);
+        w.tell();
+        let record = e.next_key(w, &[], &[]);
+        e.write(w, record)
+    };
+    let removal = a.next_key(w, &[], &[victim]);
+    saved(outrun(w));
+    assert_eq!(stale(a.write(w, removal)), StaleReason::Generation);
+    let removal = a.next_key(w, &[], &[victim]);
+    assert!(matches!(stale(outrun(w)), StaleReason::TooSoon { .. }));
+    saved(a.write(w, removal));
+    b.rekey(w, &[], &[]);
+}

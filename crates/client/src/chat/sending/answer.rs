@@ -197,8 +197,14 @@ impl Sender<'_> {
             _ if stale.generation != store.generation => {}
             StaleReason::Attempt | StaleReason::Generation => {}
             StaleReason::Unregistered(accounts) => store.unregistered = accounts,
+            StaleReason::TooSoon { retry_ms } => {
+                store.wait_until_ms = cx.now_ms + u64::from(retry_ms).min(MAX_WAIT_MS);
+            }
             StaleReason::Wait { retry_ms } => {
-                store.turn = RekeyTurn::Stale;
+                // A member can keep taking the turn and never use it. The store takes anyone's record.
+                let since_ms = *store.waited_since_ms.get_or_insert(cx.now_ms);
+                let is_overdue = cx.now_ms >= since_ms + MAX_WAIT_MS;
+                store.turn = if is_overdue { RekeyTurn::Ours } else { RekeyTurn::Stale };
                 store.wait_until_ms = cx.now_ms + u64::from(retry_ms).min(MAX_WAIT_MS);
             }
             StaleReason::Roster(seats) => {

@@ -60,6 +60,8 @@ pub struct StoreView {
     pub unregistered: Vec<AccountId>,
     /// When to send again, while another device writes the key record.
     pub wait_until_ms: u64,
+    /// When the store first said that another device would write it.
+    pub waited_since_ms: Option<u64>,
 }
 
 pub struct Outbox {
