@@ -16,7 +16,8 @@ for line in watch.stdout or []:
     message: dict[str, str] = json.loads(line)
     if "text" in message and message["from"] != me:
         # Under one key at most one message is saved, so repeating the send is safe.
-        send = [*lanternpost, "send", message["chat"], "--lines", "--key", message["id"]]
+        key = f"{message['device']} {message['id']}"
+        send = [*lanternpost, "send", message["chat"], "--lines", "--key", key]
         answer = f"You said: {' '.join(message['text'][:1000].split())}"
         sent = subprocess.run([*send, "--keep-trying"], input=answer.encode(), check=False)
         if sent.returncode not in (0, 3):  # Neither saved nor refused: the next start tries again.

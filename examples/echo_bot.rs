@@ -17,7 +17,8 @@ async fn main() -> anyhow::Result<()> {
         for message in unread {
             if let Some(text) = message.content.text().filter(|_| message.account != me) {
                 // Under one key at most one message is saved, so repeating the send is safe.
-                let (key, answer) = (message.id.to_string(), format!("You said: {text:.1000}"));
+                let key = format!("{} {}", message.device, message.id);
+                let answer = format!("You said: {text:.1000}");
                 let send = || client.send_once(message.chat.into(), key.clone(), answer[..].into());
                 while send().await?.is_worth_repeating() {
                     tokio::time::sleep(std::time::Duration::from_secs(1)).await;

@@ -36,6 +36,9 @@ def refused_never_appears(story: Story) -> Iterator[str]:
         words = {a.line["status"] for a in message.answers if not a.keyed} | {message.settled}
         if (message.status == "refused" or "refused" in words) and message.stored_by < inf:
             yield f"{message} was refused, yet was stored by {message.stored_by:.2f}"
+        # A later try under the same key may save it, but no earlier one may have.
+        elif any(a.t > message.stored_by for a in message.answers if a.line["status"] == "refused"):
+            yield f"{message} was refused under its key, yet was stored by {message.stored_by:.2f}"
 
 
 def nothing_saved_without_majority(story: Story) -> Iterator[str]:

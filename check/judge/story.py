@@ -44,10 +44,7 @@ class Message:
             return "saved"
         if not self.answers:
             return "unanswered"
-        last = self.answers[-1]
-        if last.keyed and any(a.line["status"] == "unconfirmed" for a in self.answers):
-            return "unconfirmed"
-        return self.settled or str(last.line["status"])
+        return self.settled or str(self.answers[-1].line["status"])
 
     @property
     def stored_by(self) -> float:

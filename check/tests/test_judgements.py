@@ -68,6 +68,7 @@ def ran(home: str, code: int | None, *args: str) -> Step:
     return add(Ran(41, 40, home, list(args), code, [], ""))
 
 
+REFUSAL = {"id": "new", "status": "refused", "code": "unavailable"}
 OUTAGE = add(Mark(45, "majority-dead", "outage"), Mark(55, "healed"))
 SILENCE = add(Mark(45, "no-majority"), Mark(55, "healed"))
 KILL = add(Staged(9, "bob.0", "killed"), Staged(9.5, "bob.0", "awake"))
@@ -136,6 +137,7 @@ FAULTS: list[tuple[str, list[Step]]] = [
     ("nothing_lost", [send("unconfirmed"), show(51, "bob.0", "new")]),
     ("refused_never_appears", [send("refused"), show(51, "bob.0", "new")]),
     ("refused_never_appears", [send("unconfirmed"), settle("refused"), show(61, "bob.0", "new")]),
+    ("refused_never_appears", [send("saved"), add(Answered(52, "new", REFUSAL, keyed=True))]),
     ("nothing_saved_without_majority", [add(Mark(29, "no-majority"), Mark(35, "healed"))]),
     ("refused_without_majority", [OUTAGE, send("unconfirmed")]),
     ("refused_on_a_new_connection", [SILENCE, ran("ann.0", 0, "sync"), send("unconfirmed")]),

@@ -228,6 +228,9 @@ pub struct Waiting {
 #[derive(Clone, Serialize)]
 pub struct Sent {
     pub id: MessageId,
+    /// Absent if the device never got as far as finding the conversation.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub chat: Option<ChatId>,
     pub status: SendStatus,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub code: Option<Refusal>,
@@ -428,7 +431,8 @@ impl From<lanternpost_client::Sent> for Sent {
         };
         let cause = sent.cause.as_ref().map_or(Refusal::Unavailable, Refusal::from);
         let code = reason.is_some().then_some(cause);
-        Self { id: sent.id, status, code, reason }
+        let chat = Some(sent.chat).filter(|chat| *chat != ChatId::default());
+        Self { id: sent.id, chat, status, code, reason }
     }
 }
 

@@ -138,10 +138,11 @@ impl App {
 
     pub(crate) async fn unsettled(&self, out: &Out) -> Result<Outcome, Error> {
         // An overdue send can pass to the device's list but never back, so this order misses none.
-        let mut ids = BTreeSet::from_iter(self.device.overdue());
+        let mut overdue = BTreeSet::from_iter(self.device.overdue());
         let sends = ask_chat!(self.device, ChatCommand::Unsettled => Unsettled).await?;
-        ids.extend(sends.iter().map(|sent| sent.id));
-        out.finish(ids.into_iter().map(|id| Line::Sent(unconfirmed(id)))).await
+        sends.iter().for_each(|sent| _ = overdue.remove(&sent.id));
+        let sends = sends.into_iter().map(Sent::from).chain(overdue.into_iter().map(unconfirmed));
+        out.finish(sends.map(Line::Sent)).await
     }
 
     /// Starts a send at once. Its id is fixed first, so it can be repeated under a new owner.
@@ -277,13 +278,13 @@ pub(crate) fn next_id() -> MessageId {
 }
 
 fn unconfirmed(id: MessageId) -> Sent {
-    Sent { id, status: SendStatus::Unconfirmed, code: None, reason: None }
+    Sent { id, chat: None, status: SendStatus::Unconfirmed, code: None, reason: None }
 }
 
 impl Sent {
     pub(crate) fn refused(id: MessageId, error: &Error) -> Self {
         let (code, reason) = (Some(error.into()), Some(error.to_string()));
-        Self { id, status: SendStatus::Refused, code, reason }
+        Self { id, chat: None, status: SendStatus::Refused, code, reason }
     }
 
     /// Whether the same send might yet be saved.
