@@ -66,6 +66,7 @@ fn a_joiner_is_shown_each_change_of_admin_and_no_other_earlier_roster() {
         for _ in 0..records {
             let Body::Key(mut record) = c.next_key(w, &[], &[]) else { panic!("no record") };
             record.info = vec![0; MAX_INFO_BYTES].into();
+            w.now_ms += 2_000;
             saved(c.write(w, Body::Key(record)));
         }
         b.rekey(w, &[], &[]);
