@@ -3,6 +3,8 @@
 //! A share travels with the public name of its recovery key. The owner's journal says which key is
 //! in force, so both sides can tell when the share has been replaced.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use lanternpost_client::{ChatCommand, ChatId, ChatRef, Command as Ask, Contact, Error, Reply};
 use lanternpost_crypto::{RecoverySecret, ShareError};
 
@@ -88,35 +90,52 @@ impl App {
         Ok(Outcome::Done)
     }
 
+    /// A line for each owner, about the latest of their shares that is in the best state.
     pub(crate) async fn list_held(&self, out: &Out) -> Result<Outcome, Error> {
         let index = self.current_index(out).await?;
-        for (held, origin) in index.shares().held.values() {
-            out.emit(self.held_line(&index, held, *origin, None).await).await?;
+        let mut by_owner: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for held in index.held_shares().await? {
+            by_owner.entry(held.share.from.clone()).or_default().push(held);
+        }
+        for (from, all) in by_owner {
+            let owner = self.look_up(&from, &index).await.ok();
+            let states = all.iter().map(|it| (held_state(it.origin, &owner), it.share.at_ms));
+            let rank = |(state, _): &(ShareState, u64)| {
+                (matches!(state, ShareState::InForce), matches!(state, ShareState::Unknown))
+            };
+            if let Some((state, at_ms)) = states.max_by_key(rank) {
+                out.emit(Line::HeldShare { from, at_ms, state, share: None }).await?;
+            }
         }
         Ok(Outcome::Done)
     }
 
+    /// Every share that `name` has entrusted, oldest first. What is no share is left out.
     pub(crate) async fn reveal(&self, name: &str, out: &Out) -> Result<Outcome, Error> {
         let (index, name) = (self.current_index(out).await?, bare(name));
-        let held = index.shares().held.values().find(|(it, _)| it.from.eq_ignore_ascii_case(&name));
-        let missing = || format!("you keep no share from @{name}; see `lanternpost shares held`");
-        let (held, origin) = held.ok_or_else(|| Error::NotFound(missing()))?;
-        let unseal = Ask::Unseal(held.sealed.clone());
-        let words = ask!(self.device, unseal, Reply::Bytes(words) => words).await?;
-        let share = Some(String::from_utf8_lossy(&words).into_owned());
-        out.finish([self.held_line(&index, held, *origin, share).await]).await
-    }
-
-    async fn held_line(
-        &self,
-        index: &Index,
-        held: &HeldShare,
-        origin: Option<Origin>,
-        share: Option<String>,
-    ) -> Line {
-        let owner = self.look_up(&held.from, index).await;
-        let state = owner.map_or(ShareState::Unknown, |owner| state(origin, &owner));
-        Line::HeldShare { from: held.from.clone(), at_ms: held.at_ms, state, share }
+        let mut all = index.held_shares().await?;
+        all.retain(|held| held.share.from.eq_ignore_ascii_case(&name));
+        let missing = format!("you keep no share from @{name}; see `lanternpost shares held`");
+        let (mut shown, mut failure) = (BTreeSet::new(), Error::NotFound(missing));
+        let owner = if all.is_empty() { None } else { self.look_up(&name, &index).await.ok() };
+        for held in all {
+            let HeldShare { from, at_ms, sealed, .. } = held.share;
+            let share = match ask!(self.device, Ask::Unseal(sealed), Reply::Bytes(it) => it).await {
+                Ok(words) => String::from_utf8_lossy(&words).into_owned(),
+                Err(unreadable @ Error::Invalid(_)) => {
+                    failure = unreadable;
+                    continue;
+                }
+                Err(error) => return Err(error),
+            };
+            let is_share =
+                matches!(RecoverySecret::header_of(&share), Ok(_) | Err(ShareError::NewerVersion));
+            if is_share && shown.insert(share.clone()) {
+                let state = held_state(held.origin, &owner);
+                out.emit(Line::HeldShare { from, at_ms, state, share: Some(share) }).await?;
+            }
+        }
+        if shown.is_empty() { Err(failure) } else { Ok(Outcome::Done) }
     }
 
     async fn entrusted(&self, index: &Index) -> Result<Vec<Entrusted>, Error> {
@@ -141,4 +160,8 @@ fn state(origin: Option<Origin>, owner: &Contact) -> ShareState {
         None if owner.shares_replaced => ShareState::Unknown,
         _ => ShareState::InForce,
     }
+}
+
+fn held_state(origin: Option<Origin>, owner: &Option<Contact>) -> ShareState {
+    owner.as_ref().map_or(ShareState::Unknown, |owner| state(origin, owner))
 }

@@ -26,7 +26,7 @@ impl App {
         }
         let (mut row, done_in_era) = Row::read::<u64>(&self.device, b"given back").await?;
         if done_in_era != era {
-            for part in in_parts(self.index().await?.kept()) {
+            for part in in_parts(self.index().await?.kept().await?) {
                 self.note_to_self(Note::Kept(part)).await?;
             }
             row.replace(&self.device, &era, Vec::new()).await?;

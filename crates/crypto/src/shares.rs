@@ -12,7 +12,7 @@
 
 mod words;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::CryptoRng;
 use vsss_rs::Gf256;
@@ -28,6 +28,8 @@ pub const MAX_SHARES: u8 = 15;
 const VERSION: u8 = 1;
 const SECRET_BYTES: usize = 24;
 const MAX_TEXT_BYTES: usize = 64 * 1024;
+/// How many choices of shares are tried, in case some are forged.
+const MAX_TRIES: usize = 20_000;
 
 /// Why a secret could not be split or put together. `share` and `word` count from 1, in the order
 /// given. No message repeats a word.
@@ -117,7 +119,8 @@ impl RecoverySecret {
     /// Finds shares in `text` and combines them.
     ///
     /// Case, spacing, line breaks, numbering and any text around the shares make no difference,
-    /// and a word may be cut to its first four letters. [`ShareError::NotEnough`] means that all
+    /// and a word may be cut to its first four letters. Nor do forged shares or those of other
+    /// sets, as long as just one set has a quorum. [`ShareError::NotEnough`] means that all
     /// is well so far, so a prompt can append a line and call again.
     pub fn from_shares(text: &str) -> Result<Self, ShareError> {
         if text.len() > MAX_TEXT_BYTES {
@@ -128,36 +131,76 @@ impl RecoverySecret {
     }
 
     fn combine(shares: &[Share]) -> Result<Self, ShareError> {
-        let first = shares.first().ok_or(ShareError::NoShares)?;
-        if shares.iter().any(|share| share[0] != VERSION) {
-            return Err(ShareError::NewerVersion);
+        let mut sets: BTreeMap<_, Vec<&Share>> = BTreeMap::new();
+        for share in shares.iter().filter(|share| share[0] == VERSION) {
+            let set = sets.entry((usize::from(share[1] >> 4).max(1), &share[2..5])).or_default();
+            set.extend((!set.contains(&share)).then_some(share));
         }
-        if shares.iter().any(|share| share[2..5] != first[2..5]) {
-            return Err(ShareError::MixedSets);
+        let search = |((need, _), set): (&(usize, _), &Vec<&Share>)| {
+            Self::search(&mut Vec::new(), set, *need, &mut (MAX_TRIES / sets.len()))
+        };
+        let mut found: Vec<_> = sets.iter().filter_map(search).collect();
+        found.dedup_by_key(|secret| secret.seed());
+        match (&found[..], sets.first_key_value()) {
+            ([secret], _) => Ok(secret.clone()),
+            _ if shares.iter().any(|share| share[0] != VERSION) => Err(ShareError::NewerVersion),
+            (_, None) => Err(ShareError::NoShares),
+            (_, Some((&(need, _), set))) => {
+                let have = set.iter().map(|share| share[1]).collect::<BTreeSet<_>>().len();
+                let is_short = sets.len() == 1 && have < need;
+                Err(if is_short {
+                    ShareError::NotEnough { have, need }
+                } else {
+                    ShareError::MixedSets
+                })
+            }
         }
-        let need = usize::from(first[1] >> 4).max(1);
-        let by_number: BTreeMap<u8, _> = shares.iter().map(|s| (s[1] & 15, &s[5..])).collect();
-        if by_number.len() < need {
-            return Err(ShareError::NotEnough { have: by_number.len(), need });
-        }
-        let points = by_number.iter().take(need).map(|(x, y)| [&[*x], *y].concat());
-        let points = Zeroizing::new(points.collect::<Vec<_>>());
-        let bytes = Zeroizing::new(match need {
-            1 => first[5..].to_vec(),
-            _ => Gf256::combine_bytes(&*points).map_err(|_| ShareError::MixedSets)?,
-        });
-        let secret = bytes.as_slice().try_into().ok().map(Self);
-        secret.filter(|secret| secret.set() == first[2..5]).ok_or(ShareError::MixedSets)
     }
 
-    /// What the first share in `text` says of itself.
-    pub fn header_of(text: &str) -> Result<ShareHeader, ShareError> {
-        match Self::from_shares(text) {
-            Ok(_) | Err(ShareError::NotEnough { .. }) => {}
-            Err(mistake) => return Err(mistake),
+    /// Adds to `chosen` from `rest` until `need` shares give the secret whose digest they carry.
+    fn search<'a>(
+        chosen: &mut Vec<&'a Share>,
+        rest: &[&'a Share],
+        need: usize,
+        tries: &mut usize,
+    ) -> Option<Self> {
+        *tries = tries.checked_sub(1)?;
+        if chosen.len() == need {
+            return Self::interpolate(chosen);
         }
+        for (at, share) in rest.iter().enumerate() {
+            if chosen.len() + rest.len() - at >= need && chosen.iter().all(|it| it[1] != share[1]) {
+                chosen.push(share);
+                if let Some(secret) = Self::search(chosen, &rest[at + 1..], need, tries) {
+                    return Some(secret);
+                }
+                chosen.pop();
+            }
+        }
+        None
+    }
+
+    fn interpolate(quorum: &[&Share]) -> Option<Self> {
+        let points = quorum.iter().map(|share| [&[share[1] & 15], &share[5..]].concat());
+        let points = Zeroizing::new(points.collect::<Vec<_>>());
+        let bytes = Zeroizing::new(match quorum {
+            [only] => only[5..].to_vec(),
+            _ => Gf256::combine_bytes(&*points).ok()?,
+        });
+        let secret = bytes.as_slice().try_into().ok().map(Self);
+        secret.filter(|secret| secret.set() == quorum[0][2..5])
+    }
+
+    /// What the first share in `text` says of itself, or the first of the set that has a quorum.
+    pub fn header_of(text: &str) -> Result<ShareHeader, ShareError> {
+        let set = match Self::from_shares(text) {
+            Ok(secret) => Some(secret.set()),
+            Err(ShareError::NotEnough { .. }) => None,
+            Err(mistake) => return Err(mistake),
+        };
         let scan = words::Scan::of(text);
-        let &[_, counts, a, b, c, ..] = &**scan.shares.first().ok_or(ShareError::NoShares)?;
+        let share = scan.shares.iter().find(|share| set.is_none_or(|set| set == share[2..5]));
+        let &[_, counts, a, b, c, ..] = &**share.ok_or(ShareError::NoShares)?;
         Ok(ShareHeader { set: [a, b, c], need: counts >> 4, number: counts & 15 })
     }
 
@@ -171,5 +214,34 @@ impl RecoverySecret {
 impl std::fmt::Debug for RecoverySecret {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.write_str("RecoverySecret(..)")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn a_quorum_is_found_among_forged_shares_and_those_of_other_sets() {
+        let rng = &mut ChaCha8Rng::seed_from_u64(1);
+        let [secret, other] = [(); 2].map(|()| RecoverySecret::generate(rng));
+        let (real, others) = (secret.split(3, 5, rng).unwrap(), other.split(2, 3, rng).unwrap());
+        let forge = |share: &String| {
+            let mut share = words::Scan::of(share).shares.remove(0);
+            share[9] ^= share[1];
+            words::spell(&share)
+        };
+        let forged: Vec<_> = real.iter().map(forge).collect();
+        let seed = |parts: &[&[String]]| {
+            RecoverySecret::from_shares(&parts.concat().join("\n")).map(|secret| secret.seed())
+        };
+        assert_eq!(seed(&[&others[..1], &forged, &real[2..], &forged]), Ok(secret.seed()));
+        assert_eq!(seed(&[&forged[..3], &real[3..]]), Err(ShareError::MixedSets));
+        assert_eq!(seed(&[&others, &real]), Err(ShareError::MixedSets));
+        let header = RecoverySecret::header_of(&[&others[..1], &real].concat().join("\n"));
+        assert_eq!(header.map(|it| (it.set, it.need)), Ok((secret.set(), 3)));
     }
 }

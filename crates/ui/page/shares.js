@@ -132,12 +132,16 @@ export function entrustShare() {
 
 /** @param {string} name */
 export async function revealShare(name) {
-  /** @type {import("./types").HeldShare} */
-  const { share, state } = await one({ shares: { reveal: { name } } });
+  const held = /** @type {import("./types").HeldShare[]} */ (
+    await all({ shares: { reveal: { name } } })
+  );
   const advice = "Hand it back in person or by voice. A message asking for it may be from a thief.";
   dialog(`The share of @${name}`, () => [
-    state !== "in_force" && h("p", "danger", SHARE_STATES[state]),
-    h("code", "secret", share),
+    ...held.flatMap(({ share, state, at_ms }) => [
+      held.length > 1 && h("p", "", `Given on ${new Date(at_ms).toLocaleString()}`),
+      state !== "in_force" && h("p", "danger", SHARE_STATES[state]),
+      h("code", "secret", share),
+    ]),
     h("p", "", advice),
   ]);
 }

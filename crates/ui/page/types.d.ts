@@ -130,6 +130,7 @@ export type ShareState = "in_force" | "replaced" | "unknown";
 
 export interface HeldShare {
   from: string;
+  at_ms: number;
   state: ShareState;
   share?: string;
 }

@@ -28,7 +28,7 @@ use crate::note::{Kept, Note, Origin, Target, place};
 use crate::{Quote, Shown};
 
 /// Begins every key. A release that folds differently changes it, and so folds everything anew.
-const PREFIX: &[u8] = b"index2";
+const PREFIX: &[u8] = b"index3";
 const FORMER_PREFIX: &[u8] = b"index1";
 const BATCH: usize = 1024;
 /// How many messages may be folded in memory only: at rest, and while more are coming.
@@ -231,8 +231,9 @@ impl Index {
     }
 
     /// All that the account's devices share.
-    pub(crate) fn kept(&self) -> Vec<Kept> {
-        self.settings().kept().chain(self.shares().kept()).collect()
+    pub(crate) async fn kept(&self) -> Result<Vec<Kept>, Error> {
+        let shares = self.held_shares().await?.into_iter().map(Kept::from);
+        Ok(self.settings().kept().chain(shares).collect())
     }
 
     fn take_back(&mut self, note: &Message, kept: Kept) {
@@ -265,6 +266,7 @@ impl Index {
     async fn save(&mut self) -> Result<bool, Error> {
         let pages = std::mem::take(&mut self.unsaved).into_iter();
         let rows = pages.map(|((chat, n), page)| (page_key(chat, n), Some(table::encode(&page))));
+        let rows = rows.chain(Arc::make_mut(&mut self.head).shares.take_rows());
         self.unsaved_weight = 0;
         self.row.replace(&self.device, &self.head, rows.collect()).await
     }

@@ -4,6 +4,9 @@ use std::fs::{self, File};
 
 use anyhow::Result;
 use lanternpost::stage::{Home, Ran};
+use lanternpost_client::{Client, Content, Options, SendStatus};
+use lanternpost_crypto::RecoverySecret;
+use lanternpost_wire::to_bytes;
 
 use crate::{World, world};
 
@@ -79,4 +82,49 @@ fn a_sign_up_whose_kit_was_not_written_fails_and_keeps_the_shares() -> Result<()
     assert_eq!(sign_up(&format!("{kit}/"))?.1.code, 1);
     sign_up(&kit)?.1.done()?;
     stage.join("heir", &["recover"], &fs::read_to_string(kit)?)?.1.done().map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_that_a_thief_sends_takes_a_share_from_a_friend() -> Result<()> {
+    let World { stage, alice, bob, shares } = world()?;
+    let (carol, _) = stage.sign_up("carol", "carol")?;
+    let stolen = async |name: &str, home: &Home| -> Result<Client> {
+        let cluster = lanternpost_app::read_cluster_file(&stage.cluster.cluster_file())?;
+        let thief = Client::open(Options::memory(cluster), |_| {})?;
+        home.run(&["device", "approve", &thief.link(name, "phone").await?.code])?.done()?;
+        thief.joined().await?;
+        thief.sync().await?;
+        Ok(thief)
+    };
+    let send = async |thief: &Client, chat: &str, bytes| -> Result<()> {
+        let note = Content::App { kind: Content::FIRST_APP_KIND, bytes };
+        assert_eq!(thief.send(chat.parse()?, note).await?.status, SendStatus::Saved);
+        Ok(())
+    };
+    // The numbers are those of the app's `Note::Share`, `Note::Kept` and `Kept::Share`.
+    let (thief, bobs_thief) = (stolen("alice", &alice).await?, stolen("bob", &bob).await?);
+    let owner = thief.contact("alice").await?.account;
+    let pinned = [(1u8, owner, "alice", u64::MAX, b"junk".to_vec(), u64::MAX)].to_vec();
+    send(&bobs_thief, "@bob", to_bytes(&(4u8, pinned))).await?;
+    let other = RecoverySecret::generate(&mut rand::rng()).split(2, 3, &mut rand::rng())?;
+    for (name, share) in ["@bob", "@carol"].into_iter().zip(&shares) {
+        alice.run_with(&["shares", "entrust", name], share)?.done()?;
+        let keeper = thief.contact(name).await?.account;
+        for words in ["nothing".to_owned(), other[0].clone()] {
+            let sealed = thief.seal_for(name, words.into()).await?;
+            send(&thief, name, to_bytes(&(3u8, keeper, sealed.to_vec()))).await?;
+        }
+    }
+    // Enough messages follow for bob's index to be saved, while carol's stays in memory.
+    let filler = vec!["filler"; 300].join("\n");
+    alice.run_with(&["send", "@bob", "--lines"], &filler)?.done()?;
+    assert_eq!(bob.run(&["shares", "held"])?.done()?.column("from"), ["alice"]);
+
+    let mut revealed = Vec::new();
+    for (keeper, share) in [&bob, &carol].into_iter().zip(&shares) {
+        let kept = keeper.run(&["shares", "reveal", "@alice"])?.done()?.column("share");
+        assert_eq!(kept, [share.clone(), other[0].clone()]);
+        revealed.extend(kept);
+    }
+    stage.join("heir", &["recover"], &revealed.join("\n"))?.1.done().map(drop)
 }
