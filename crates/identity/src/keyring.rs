@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::journal::Position;
 use crate::kv::Table;
+use crate::sabotage::{Rule, broken};
 use crate::{AccountId, DeviceId, EpochId, HolderKeys, Journal, Kv, Link, OwnSecrets};
 
 pub(crate) const SEAL: &str = "lanternpost epoch seal";
@@ -204,12 +205,25 @@ impl Keyring {
         Some(self.secret(kv, journal.sending_epoch()?)?.commitment("lanternpost key check"))
     }
 
-    /// K2: whether this holder should rotate now, since the account is unsettled or has a
-    /// [`spoiled_epoch`](Self::spoiled_epoch).
+    /// K2: whether this holder should rotate now, since the account is unsettled, has a
+    /// [`spoiled_epoch`](Self::spoiled_epoch), or has an epoch that a rotation would bring within
+    /// every holder's reach.
     pub fn must_rotate(&self, kv: &(impl Kv + ?Sized), journal: &Journal) -> bool {
         journal.is_holder(self.id())
             && !journal.needs_upgrade()
-            && (journal.sending_epoch().is_none() || self.spoiled_epoch(kv, journal).is_some())
+            && (journal.sending_epoch().is_none()
+                || self.spoiled_epoch(kv, journal).is_some()
+                || has_head_apart(journal)
+                || self.can_mend_links(kv, journal))
+    }
+
+    /// Whether this holder opens an epoch that no links lead to from the sending epoch. That is so
+    /// if the sending epoch's author was no holder when that one was made.
+    fn can_mend_links(&self, kv: &(impl Kv + ?Sized), journal: &Journal) -> bool {
+        let sending = journal.sending_epoch().filter(|_| !broken(Rule::K1));
+        sending
+            .and_then(|id| Some((id, journal.position(id)?)))
+            .is_some_and(|(id, at)| !self.unreached(kv, journal, &[at], &[id]).to_link.is_empty())
     }
 
     /// An epoch that this holder can't open and that conversations may be sealing to: the sending
@@ -287,6 +301,13 @@ impl Keyring {
     fn put(&self, kv: &mut (impl Kv + ?Sized), id: EpochId, epoch: &Epoch) {
         Table::Epoch.put(kv, self.account, &id.0, epoch);
     }
+}
+
+/// Whether some head was not sealed to every holder. It may be the published epoch, if a restore
+/// lost that holder's joining.
+fn has_head_apart(journal: &Journal) -> bool {
+    let heads = journal.heads().len();
+    heads > 1 && journal.holders().into_iter().any(|id| journal.heads_known_to(id).count() < heads)
 }
 
 /// The secret that `link` offers for its epoch.

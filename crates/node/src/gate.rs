@@ -111,7 +111,7 @@ impl Gate {
             Request::PutOffer { ciphertext, .. } => {
                 Denial::check_limit("an offer's bytes", ciphertext.len(), MAX_OFFER_BYTES)
             }
-            Request::Secrets(epochs) => {
+            Request::Secrets(epochs) | Request::SecretsFor { epochs, .. } => {
                 Denial::check_limit("the number of epochs", epochs.len(), MAX_SECRETS_ASKED)
             }
             Request::Check { checkpoints, .. } => {

@@ -153,6 +153,13 @@ pub enum Request {
     },
     /// Says that a conversation is wanted, which lifts the limits on a request. Answered `Done`.
     Accept(ChatId),
+    /// As `Secrets`, with the seals of another holder, whose keys the caller has too.
+    SecretsFor {
+        /// That holder.
+        holder: DeviceId,
+        /// The epochs.
+        epochs: Vec<EpochId>,
+    },
 }
 
 /// Proof that the caller holds a key of an account.

@@ -305,7 +305,7 @@ fn complete(env: &mut Env<'_>, proposal: Proposal, remakes: Option<u32>) -> Flow
         return author(proposal, Note::default(), remakes);
     }
     find_heads(Heads::default(), Bytes::new(), 0, move |_, heads| {
-        author(proposal, Note { label, heads }, remakes)
+        author(proposal, Note { label, heads: Some(heads) }, remakes)
     })
 }
 
@@ -314,9 +314,7 @@ fn author(proposal: Proposal, note: Note, remakes: Option<u32>) -> Flow {
 }
 
 fn author_now(env: &mut Env<'_>, proposal: Proposal, mut note: Note, remakes: Option<u32>) -> Flow {
-    if note.encode().len() + NOTE_MARGIN_BYTES > MAX_NOTE_BYTES {
-        note.heads = None;
-    }
+    fit_heads(&mut note, MAX_NOTE_BYTES - NOTE_MARGIN_BYTES);
     let cx = &mut *env.cx;
     let me = cx.standing.me.as_ref().ok_or(Error::NoAccount)?;
     let journal = cx.contacts.journal(&me.account).ok_or(Error::NotCurrent)?;
@@ -364,13 +362,33 @@ struct Heads {
     latest: BTreeMap<ChatId, u64>,
 }
 
-/// Finds where each of the account's conversations stands. If some shard stays out of reach the
-/// grant goes ahead without, and the new device draws the line at its first catch-up instead.
+/// Lists heads that may leave some history to be shown as news. Any message may then follow news
+/// elsewhere, so all the first heads are 0.
+fn without_first_heads(heads: impl IntoIterator<Item = (ChatId, u64)>) -> Vec<(ChatId, u64)> {
+    heads.into_iter().filter(|(_, seq)| *seq > 0).flat_map(|head| [(head.0, 0), head]).collect()
+}
+
+/// Leaves out the shortest conversations until `note` fits. All their messages will be news.
+fn fit_heads(note: &mut Note, room_bytes: usize) {
+    if note.encode().len() <= room_bytes {
+        return;
+    }
+    let latest: BTreeMap<_, _> = note.heads.iter().flatten().copied().collect();
+    let mut kept: Vec<_> = latest.into_iter().collect();
+    kept.sort_by_key(|(_, seq)| std::cmp::Reverse(*seq));
+    while note.encode().len() > room_bytes && !kept.is_empty() {
+        kept.truncate(kept.len() * 15 / 16);
+        note.heads = Some(without_first_heads(kept.iter().copied()));
+    }
+}
+
+/// Finds where each of the account's conversations stands. If some shard stays out of reach, this
+/// device's own heads stand in there. They may be low, which shows history as news, and hides nothing.
 fn find_heads(
     mut heads: Heads,
     cursor: Bytes,
     calls: u32,
-    then: impl FnOnce(&mut Env<'_>, Option<Vec<(ChatId, u64)>>) -> Flow + Send + 'static,
+    then: impl FnOnce(&mut Env<'_>, Vec<(ChatId, u64)>) -> Flow + Send + 'static,
 ) -> Flow {
     call(Request::Moved { cursor, backlog_after_ms: None }, move |env, answer| {
         let Answer::Moved(moved) = answer else { return Err(unexpected()) };
@@ -382,9 +400,13 @@ fn find_heads(
                     |(chat, seq)| [(chat, first.get(&chat).copied().unwrap_or(0)), (chat, seq)];
                 let mut listed: Vec<_> = heads.latest.into_iter().flat_map(both).collect();
                 listed.dedup();
-                return then(env, Some(listed));
+                return then(env, listed);
             }
-            _ if calls >= MAX_HEAD_CALLS => return then(env, None),
+            _ if calls >= MAX_HEAD_CALLS => {
+                let mut known = env.cx.known_heads();
+                known.extend(heads.latest);
+                return then(env, without_first_heads(known));
+            }
             None if moved.complete => heads.first = Some(heads.latest.clone()),
             _ => {}
         }
@@ -403,4 +425,19 @@ pub(super) fn conclude(env: &mut Env<'_>, removes: bool) -> Flow {
 
 pub(super) fn changed(status: ChangeStatus) -> Flow {
     done(Reply::Change(status))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_note_that_is_too_long_keeps_the_heads_of_the_longest_conversations() {
+        let head = |at: u8| (ChatId([at; _]), u64::from(at));
+        let mut note = Note { label: "phone".into(), heads: Some((1..=200).map(head).collect()) };
+        fit_heads(&mut note, 1_000);
+        let heads = note.heads.clone().unwrap();
+        assert!((800..=1_000).contains(&note.encode().len()));
+        assert_eq!(heads[..4], [(head(200).0, 0), head(200), (head(199).0, 0), head(199)]);
+    }
 }

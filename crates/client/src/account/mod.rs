@@ -15,6 +15,7 @@ mod pending;
 mod people;
 mod profile;
 mod recover;
+mod reopen;
 mod shares;
 mod submit;
 mod syncing;

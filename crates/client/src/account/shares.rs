@@ -7,6 +7,7 @@ use lanternpost_wire::Denial;
 use super::code::{Details, Note};
 use super::flow::{Env, Flow, done, synced, when};
 use super::recover::{author, check_holder, recovery_keys};
+use super::reopen;
 use super::submit::{Verdict, confirm_removals, submit};
 use crate::storage::Table;
 use crate::{Error, Quorum, Reply, SharesInfo};
@@ -15,7 +16,7 @@ use crate::{Error, Quorum, Reply, SharesInfo};
 /// out. Otherwise a lost answer could leave the account with shares that no one has seen.
 pub(super) fn replace(shares: &[String], quorum: Quorum) -> Flow {
     let old = recovery_keys(shares)?;
-    synced(move |env| {
+    reopen::synced_with(old.clone(), move |env| {
         check_not_out(env)?;
         let secret = match unshown(env) {
             Some(shares) => secret_of(&shares)?,
@@ -40,7 +41,7 @@ pub(super) fn replace(shares: &[String], quorum: Quorum) -> Flow {
 /// Puts in force a whole set of shares that the user already has.
 pub(super) fn install(old: &[String], new: &[String]) -> Flow {
     let (old, secret, quorum) = (recovery_keys(old)?, secret_of(new)?, quorum_of(new)?);
-    synced(move |env| {
+    reopen::synced_with(old.clone(), move |env| {
         if env.journal()?.recovery_key() == Some(HolderKeys::recovery(&secret).id()) {
             return confirm(env, Reply::Done);
         }

@@ -15,7 +15,7 @@ const SETTLE_SPREAD_MS: u64 = 150;
 const HELP_AFTER_MS: u64 = 1_000;
 pub(super) const RESUBMIT_PAUSE_MS: u64 = 2_000;
 
-/// K2: rotates if the account is unsettled, or if an epoch in use does not open.
+/// K2: rotates if the account is unsettled, if an epoch in use does not open, or to mend links.
 pub(super) fn settle(env: &mut Env<'_>) -> Flow {
     sleep(env.cx.rng.random_range(0..=SETTLE_SPREAD_MS), |_| {
         synced(|env| {
@@ -30,6 +30,8 @@ pub(super) fn settle(env: &mut Env<'_>) -> Flow {
                 .keyring
                 .spoiled_epoch(&cx.db, journal)
                 .filter(|epoch| me.keyring.has_received(&cx.db, *epoch))
+                // One that was proposed before this device joined owed it no seal.
+                .filter(|epoch| journal.is_member_at(me.device, *epoch) == Some(true))
                 .and_then(|epoch| journal.fact(&cx.db, epoch));
             let authors: Option<Vec<Signer>> =
                 spoiled.map(|fact| describe::signers(journal, &fact));

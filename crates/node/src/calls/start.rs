@@ -202,6 +202,9 @@ impl Node {
             Request::SetStance { account: other, stance } => {
                 return Ok(Start::Plan(plan::set_stance(account, other, stance)));
             }
+            Request::SecretsFor { holder, epochs } => {
+                Step::current(Query::Secrets { account, key: holder.key(), epochs })
+            }
             Request::Accept(chat) => Step::Do(Command::Consent {
                 chat,
                 is_direct: false,

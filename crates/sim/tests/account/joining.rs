@@ -6,7 +6,7 @@ use lanternpost_client::{
 use lanternpost_sim::{Frame, Setup, Verdict, Who, World};
 use lanternpost_wire::{Answer, FromNode, Request};
 
-use crate::{ada_with, assert_agree, at_every_step, change_status, id};
+use crate::{ada_with, assert_agree, at_every_step, change_status, count_events, id};
 
 fn sign_up(name: &str) -> Command {
     Command::SignUp(SignUp::new(name, "laptop"))
@@ -241,4 +241,57 @@ fn what_is_sealed_for_an_account_opens_on_its_later_devices_only() {
         matches!(world.call(heir, Command::Unseal(sealed.clone())), Ok(Reply::Bytes(text)) if text == "a share")
     );
     assert!(matches!(world.call(bob, Command::Unseal(sealed)), Err(Error::Invalid(_))));
+}
+
+fn is_rotation(request: &Request) -> bool {
+    let rotation = Some(&lanternpost_identity::Change::EpochRotated);
+    matches!(request, Request::Submit(facts) if facts[0].0.change() == rotation)
+}
+
+#[test]
+fn no_one_is_blamed_for_an_epoch_that_was_proposed_before_the_device_joined() {
+    let (mut world, [phone, laptop, _], _) = ada_with(20);
+    let set = Command::SetPolicy { grant: None, revoke: Some(2) };
+    let ChangeStatus::Pending(policy) = world.change(&[phone], set) else { panic!("not pending") };
+    let tablet = world.link(&[phone, laptop]);
+    // A rotation by an older device would give the tablet that epoch.
+    world.filter(|_, frame| match frame {
+        Frame::Up(call) if is_rotation(&call.request) => Verdict::Hold,
+        _ => Verdict::Pass,
+    });
+    assert_eq!(world.change(&[laptop], Command::Sign(policy)), ChangeStatus::Done);
+    let (newcomer, code) = world.offer("ada");
+    world.crash(newcomer);
+    assert_eq!(world.change(&[phone, tablet], Command::Approve { code }), ChangeStatus::Done);
+    world.run_for(3_000);
+    let blames = |event: &Event| {
+        matches!(event, Event::Warning(lanternpost_client::Warning::SpoiledEpoch { .. }))
+    };
+    assert_eq!(count_events(&world, tablet, blames), 0);
+}
+
+#[test]
+fn a_link_that_is_approved_while_a_shard_is_down_hides_no_later_message() {
+    let (mut world, [ada], _) = ada_with(21);
+    let (bob, _) = world.sign_up("bob");
+    let [down, _] = ["down", "up"].map(|title| world.create_group(bob, title, &["ada"]));
+    ["down", "up"].into_iter().for_each(|chat| _ = world.say(bob, chat, "before"));
+    world.sync(ada);
+    let (tablet, code) = world.offer("ada");
+    world.crash(tablet);
+    world.filter(move |_, frame| {
+        if let Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(moved)), .. }, _) = frame {
+            moved.heads.retain(|head| head.chat != down);
+            moved.complete = false;
+        }
+        Verdict::Pass
+    });
+    assert_eq!(world.change(&[ada], Command::Approve { code }), ChangeStatus::Done);
+    world.release();
+    ["up", "down"].into_iter().for_each(|chat| _ = world.say(bob, chat, chat));
+
+    world.restart(tablet);
+    world.sync(tablet);
+    assert_eq!(world.shown(tablet), ["up", "down"]);
+    assert_eq!(world.texts(tablet, "down"), ["before", "down"]);
 }

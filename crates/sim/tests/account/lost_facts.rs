@@ -1,6 +1,6 @@
 //! Lost facts that meet what the account has done since the restore.
 
-use lanternpost_client::{ChangeStatus, Command, Event, SendStatus, Warning};
+use lanternpost_client::{ChangeStatus, Command, Event, Reply, SendStatus, Warning};
 use lanternpost_sim::{Frame, Verdict, Who, World};
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
 use lanternpost_wire::{FromNode, Notice, Request};
@@ -164,4 +164,41 @@ fn a_device_whose_link_lies_hundreds_of_lost_facts_back_gets_back_in() {
     world.run_for(120_000);
     world.restart(phone);
     assert_agree(&mut world, &[phone, laptop]);
+}
+
+/// A laptop gets back in after a restore, and merges an epoch that the tablet has made without it.
+/// The tablet has written a note under that epoch, and is switched off.
+fn rejoin_past_a_note(seed: u64) -> (World, [Who; 2], Vec<String>) {
+    let (mut world, [phone, tablet], shares) = ada_with(seed);
+    let backup = world.back_up();
+    world.crash(tablet);
+    let laptop = world.link(&[phone]);
+    [phone, laptop].into_iter().for_each(|who| world.crash(who));
+    restore(&mut world, &backup);
+    world.restart(tablet);
+    world.change(&[tablet], Command::Rotate);
+    world.say(tablet, "@ada", "note");
+    world.crash(tablet);
+    world.restart(laptop);
+    world.run_for(30_000);
+    assert!(world.status(laptop).key_check.is_some());
+    (world, [tablet, laptop], shares)
+}
+
+#[test]
+fn a_device_that_rejoins_reads_what_was_saved_meanwhile_once_a_holder_of_its_key_connects() {
+    let (mut world, [tablet, laptop], _) = rejoin_past_a_note(8);
+    world.restart(tablet);
+    world.run_for(5_000);
+    assert_eq!(world.texts(laptop, "@ada"), ["note"]);
+}
+
+#[test]
+fn new_shares_open_all_that_the_old_ones_did_whatever_their_device_could_open() {
+    let (mut world, [_, laptop], shares) = rejoin_past_a_note(9);
+    let replace = Command::ReplaceShares { shares, quorum: Default::default() };
+    let Ok(Reply::Shares(shares)) = world.call(laptop, replace) else { panic!("no shares") };
+    let heir = world.recover(&shares);
+    world.run_for(15_000);
+    assert_eq!(world.texts(heir, "@ada"), ["note"]);
 }

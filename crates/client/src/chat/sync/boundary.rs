@@ -10,12 +10,21 @@ use std::collections::BTreeMap;
 use lanternpost_wire::{ChatId, Head};
 
 use crate::Ctx;
+use crate::chat::common::tables::Table;
 use crate::chat::common::watchers::Topic;
+use crate::chat::log::Log;
 use crate::chat::schedule::Scheduler;
 
 /// How long the first heads wait for a shard that is out of reach. After that, the others go ahead,
 /// and all the history on that shard is overlap.
 const PATIENCE_MS: u64 = 1_000;
+
+impl Ctx {
+    /// How far this device knows each conversation to have come, without asking.
+    pub(crate) fn known_heads(&self) -> BTreeMap<ChatId, u64> {
+        Table::Logs.all::<Log>(&self.db).iter().map(|log| (log.chat, log.head)).collect()
+    }
+}
 
 /// They are kept only until the boundary is known.
 #[derive(Default)]

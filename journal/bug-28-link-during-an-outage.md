@@ -1,0 +1,30 @@
+# Bug 28: a link that is approved while one shard is down hides later mail
+
+## How it showed
+
+One shard was frozen while `device approve` ran. The cluster healed, and a contact wrote in a conversation on another
+shard. The new device's first `sync` exited 0 and never showed that message, which was only in `history`.
+
+## The cause
+
+The approver notes where each conversation stands, and that is where the new device's history ends. If it had no complete
+answer after 24 calls, or the list was too long for the note, it left the whole list out. The new device then drew the
+line at its own first connection, which can be days later.
+
+## The fix
+
+The approver always leaves a list. For conversations that no answer named, it uses the heads that it knows itself. If the
+list is too long, the shortest conversations are left out, and all their messages are news. Both errors are on the safe
+side: an old message may be shown as new, and no new one is hidden. Since any message may then follow news elsewhere, all
+the first heads are 0, so that order holds.
+
+Waiting for the shard would also be right, but then one shard's outage would stop every link.
+
+## The tests
+
+`a_link_that_is_approved_while_a_shard_is_down_hides_no_later_message` in the simulator fails without the fix.
+`a_note_that_is_too_long_keeps_the_heads_of_the_longest_conversations` covers the shortening alone.
+
+## What it cost
+
+After such a link, long histories load oldest first, and new messages wait for them. No format changed.
