@@ -307,7 +307,9 @@ impl Keyring {
 /// lost that holder's joining.
 fn has_head_apart(journal: &Journal) -> bool {
     let heads = journal.heads().len();
-    heads > 1 && journal.holders().into_iter().any(|id| journal.heads_known_to(id).count() < heads)
+    heads > 1
+        && !broken(Rule::S2)
+        && journal.holders().into_iter().any(|id| journal.heads_known_to(id).count() < heads)
 }
 
 /// The secret that `link` offers for its epoch.

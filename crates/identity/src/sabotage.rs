@@ -11,7 +11,7 @@ pub enum Rule {
     J4,
     /// Facts carry no links.
     K1,
-    /// The store lets an add leave several heads.
+    /// The store lets an add leave several heads, and no device merges them.
     S2,
     /// The store admits sends without checking for barred devices and stale keys.
     S4,

@@ -147,7 +147,10 @@ fn a_device_that_cannot_open_the_sending_epoch_rotates_and_warns() {
         Verdict::Pass
     });
     world.change(&[a], Command::Rotate);
-    assert_eq!(assert_agree(&mut world, &[a, b]).epoch, 3);
+    // One rotation by b replaces that epoch, and one by a then links to it, so that b opens it too.
+    assert_eq!(assert_agree(&mut world, &[a, b]).epoch, 4);
+    let opened = world.with_device(b, |device, _| device.secrets()).unwrap().unwrap().epochs;
+    assert_eq!(opened.len(), 5);
     assert_eq!(
         count_events(&world, b, |event| matches!(
             event,
