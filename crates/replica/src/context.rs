@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use raft::eraftpb::Entry;
 use rand_chacha::ChaCha8Rng;
 
 use crate::disk::LogOp;
@@ -12,6 +13,9 @@ use crate::patience::Patience;
 use crate::speed::Speeds;
 use crate::stored::{Charter, MAP_GROUP};
 use crate::{ClusterMap, Config, Disk, Event, Machine, NodeId, ReadCounts, ShardId};
+
+/// About what the log stores with an entry that has a write to itself.
+const ENTRY_OVERHEAD_BYTES: u64 = 128;
 
 pub(crate) struct Context<M: Machine> {
     pub config: Config,
@@ -41,6 +45,10 @@ pub(crate) struct Context<M: Machine> {
     pub patience: Patience,
     pub speeds: Speeds,
     pub disk_full: bool,
+    /// The entries that were taken since the disk became full.
+    pub reserve_used_bytes: u64,
+    /// The disk is too full to take any entry.
+    pub reserve_spent: bool,
     /// A write to the disk is overdue.
     pub disk_hung: bool,
     /// This node should not lead: it is stopping, or its disk is full, stalled or damaged.
@@ -83,6 +91,28 @@ impl<M: Machine> Context<M> {
     /// Whether a peer is up, and its disk is not full.
     pub(crate) fn has_room(&self, peer: NodeId) -> bool {
         self.links.up(peer).is_some_and(|peer| !peer.beat.disk_full)
+    }
+
+    /// Whether entries may be stored. A full disk takes them only where the shard can't commit
+    /// without it. Their leader then takes no commands, so they are few: those that were under way, a
+    /// new leader's first, changes of members, and the map's.
+    pub(crate) fn take_room(&mut self, shard: ShardId, entries: &[Entry]) -> bool {
+        if !self.disk_full {
+            return true;
+        }
+        let is_needed = self.directory.get(&shard).is_some_and(|(_, claim)| claim.disks_full);
+        let fits = is_needed && !self.reserve_spent;
+        if fits {
+            let sizes = entries.iter().map(|entry| entry.data.len() as u64 + ENTRY_OVERHEAD_BYTES);
+            self.reserve_used_bytes += sizes.sum::<u64>();
+            self.reserve_spent = self.has_used_reserve();
+        }
+        fits
+    }
+
+    /// Entries may take a quarter of a full disk's reserve. The rest is for votes and restarts.
+    pub(crate) fn has_used_reserve(&self) -> bool {
+        self.reserve_used_bytes > self.config.tuning.reserve_bytes / 4
     }
 
     pub(crate) fn should_not_lead(&self) -> bool {

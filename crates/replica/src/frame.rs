@@ -1,5 +1,7 @@
 //! What hosts send each other. A frame is a [`Header`] and then [`Item`]s to its end.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
@@ -9,7 +11,7 @@ use crate::kv::Damage;
 use crate::speed::{Slow, Stamp};
 use crate::stored::{Charter, Checkpoint, Mark, Members, Position, ReplicaId};
 use crate::transfer::{Part, Summary};
-use crate::{Admin, AdminError, ClusterMap, ShardId};
+use crate::{Admin, AdminError, ClusterMap, NodeId, ShardId};
 
 pub(crate) const VERSION: u8 = 2;
 
@@ -72,10 +74,14 @@ pub(crate) struct Beat {
     /// Before founding: the backup that the disk was restored from.
     pub restored: Option<Restored>,
     pub disk_full: bool,
+    /// It is too full to take any entry, even where it is needed.
+    pub reserve_spent: bool,
     /// A write to the sender's disk is overdue.
     pub disk_hung: bool,
     /// The sender leads a group that is short of a healthy voter.
     pub degraded: bool,
+    /// The nodes whose voters are far behind in a group that the sender leads.
+    pub behind: BTreeSet<NodeId>,
     /// The sender should not be handed leadership.
     pub unfit: bool,
     /// How long the sender may fall quiet without having failed. It is longer under overload.
@@ -106,6 +112,8 @@ pub(crate) struct Claim {
     pub serving: bool,
     /// It hears as many voters as the shard should have.
     pub whole: bool,
+    /// The voters with room on their disks are no majority.
+    pub disks_full: bool,
 }
 
 /// What a node has of a shard.

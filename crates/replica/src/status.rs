@@ -33,7 +33,7 @@ pub struct Status {
     pub disk_hung: bool,
     /// The nodes that most of their peers find slow.
     pub slow: Vec<Slow>,
-    /// Whether some replica that the map gives this node doesn't vote yet.
+    /// Whether some replica that the map gives this node doesn't vote yet, or is far behind.
     pub catching_up: bool,
     /// Why the node is not fully serving, in words for an operator. Empty when all is well.
     pub waiting: Vec<String>,

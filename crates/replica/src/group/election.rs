@@ -8,7 +8,7 @@ use super::Group;
 use crate::context::Context;
 use crate::frame::Claim;
 use crate::links::Peer;
-use crate::stored::{Position, ReplicaId, node_of};
+use crate::stored::{MAP_GROUP, Position, ReplicaId, node_of};
 use crate::{Event, Machine, NodeId, Refusal};
 
 /// How long a node must have been up before leadership returns to it.
@@ -20,8 +20,6 @@ const DEPOSE_MS: u64 = 200;
 #[derive(Default)]
 pub(crate) struct Election {
     pub claim: Option<Claim>,
-    /// Too few voters have room on their disks.
-    disks_full: bool,
     /// As [`Group::awaits_fellow`] at the last review.
     awaited_fellow: bool,
     campaign_at_ms: Option<u64>,
@@ -65,12 +63,21 @@ impl<M: Machine> Group<M> {
 
     /// Why a serving leader can't take a write now, if it can't.
     pub(crate) fn write_refusal(&self, cx: &Context<M>) -> Option<Refusal> {
-        if cx.disk_full || self.election.disks_full {
+        // The map is how full disks get more nodes.
+        let is_full = match self.shard() {
+            MAP_GROUP => cx.reserve_spent,
+            _ => cx.disk_full || self.are_disks_full(),
+        };
+        if is_full {
             return Some(Refusal::DiskFull);
         }
         let is_overloaded =
             cx.is_backed_up(4) || cx.proposed_bytes > 32 << 20 || self.backlog.is_full();
         (is_overloaded || self.is_becoming_a_pair()).then_some(Refusal::Busy)
+    }
+
+    fn are_disks_full(&self) -> bool {
+        self.election.claim.is_some_and(|claim| claim.disks_full)
     }
 
     /// Another member's node, if that member can be expected to answer.
@@ -126,13 +133,13 @@ impl<M: Machine> Group<M> {
             term,
             serving: self.is_in_charge() && !awaits_fellow,
             whole: heard >= cx.homes(self.shard()).len(),
+            disks_full: self.voters_heard(cx, |peer| !peer.beat.disk_full)
+                < majority + usize::from(cx.disk_full),
         });
         cx.news |= std::mem::replace(&mut self.election.claim, claim) != claim;
         if self.is_leader() {
             cx.elections_won +=
                 u64::from(std::mem::replace(&mut self.election.won_term, term) != term);
-            self.election.disks_full =
-                self.voters_heard(cx, |peer| !peer.beat.disk_full) < majority;
             if !has_majority {
                 self.abandon(cx);
             }
@@ -276,6 +283,7 @@ impl<M: Machine> Group<M> {
             (stuck || was_idle && behind)
                 && self.fellow(cx, *id).is_some_and(|peer| {
                     !peer.beat.disk_full
+                        || self.are_disks_full() && !peer.beat.reserve_spent
                         || progress.committed_index < progress.matched.min(committed)
                 })
         });
@@ -293,8 +301,13 @@ impl<M: Machine> Group<M> {
         {
             return false;
         }
-        // An election needs a majority that can write down its votes.
-        if self.voters_heard(cx, |peer| !peer.beat.disk_full) - usize::from(cx.disk_full)
+        // An election needs a majority that can write down its votes. Only a move is worth relying
+        // on a full disk's reserve for that.
+        let is_leaving = !homes.contains(&cx.me());
+        let is_stuck = |is_full, is_spent| if is_leaving { is_spent } else { is_full };
+        let writers =
+            self.voters_heard(cx, |peer| !is_stuck(peer.beat.disk_full, peer.beat.reserve_spent));
+        if writers - usize::from(is_stuck(cx.disk_full, cx.reserve_spent))
             < self.applied.members.majority()
         {
             return false;

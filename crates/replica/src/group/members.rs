@@ -49,19 +49,24 @@ impl<M: Machine> Group<M> {
             cx.homes(self.shard()).contains(&node_of(id))
                 || self.raft.raft.prs().get(id).is_some_and(|progress| progress.matched > 0)
         };
-        // Only a leader knows. One that lacks what was flushed can't stand in for another at once.
-        let is_behind = |id| {
-            let progress = self.raft.raft.prs().get(id).filter(|_| self.is_leader());
-            progress.is_some_and(|progress| progress.matched.max(ORIGIN.index) < self.flushed.index)
-        };
         let can_store = |Peer { beat, .. }: &Peer| {
             !beat.disk_full && !beat.disk_hung && beat.lacking.binary_search(&self.shard()).is_err()
         };
         let is_healthy = |id| match id == self.record.id {
             true => !cx.disk_full && !cx.disk_hung && !self.awaits_fellow(),
-            false => is_known(id) && !is_behind(id) && self.fellow(cx, id).is_some_and(can_store),
+            false => {
+                is_known(id)
+                    && !self.is_far_behind(id)
+                    && self.fellow(cx, id).is_some_and(can_store)
+            }
         };
         self.applied.members.voters.iter().filter(|id| is_healthy(**id)).count()
+    }
+
+    /// Whether a follower lacks what this leader has flushed, and so can't stand in for another at once.
+    pub(crate) fn is_far_behind(&self, id: ReplicaId) -> bool {
+        let progress = self.raft.raft.prs().get(id).filter(|_| self.is_leader());
+        progress.is_some_and(|progress| progress.matched.max(ORIGIN.index) < self.flushed.index)
     }
 
     /// The members after each change that is in the log, and not yet applied.
@@ -124,7 +129,7 @@ impl<M: Machine> Group<M> {
             || !self.is_in_charge()
             || self.is_in_place(cx)
             || self.raft.raft.has_pending_conf()
-            || cx.disk_full
+            || cx.reserve_spent
         {
             return;
         }
@@ -148,7 +153,7 @@ impl<M: Machine> Group<M> {
         let members = &self.applied.members;
         let committed = self.raft.raft.raft_log.committed;
         let stands_in = |id: &&ReplicaId| {
-            let can_store = |peer: &Peer| !peer.beat.disk_full && !peer.beat.disk_hung;
+            let can_store = |peer: &Peer| !peer.beat.reserve_spent && !peer.beat.disk_hung;
             **id == self.record.id
                 || self.fellow(cx, **id).is_some_and(can_store)
                     && self.raft.raft.prs().get(**id).is_some_and(|it| it.matched >= committed)
@@ -183,11 +188,14 @@ impl<M: Machine> Group<M> {
         }
         if members.voters.len() > homes.len() {
             // A leader that must go hands over first. A working voter stays while another is down.
-            let all_keep_up = members.voters.iter().all(keeps_up);
+            let rest_keep_up = |id| members.voters.iter().all(|it| *it == id || keeps_up(it));
             let mut extra =
                 members.voters.iter().filter(|id| !is_home(id) && **id != self.record.id);
-            let is_down = |id| self.fellow(cx, id).is_none_or(|peer| peer.beat.disk_hung);
-            if let Some(id) = extra.find(|id| all_keep_up || is_down(**id)) {
+            let is_down = |id| {
+                let is_stuck = |peer: &Peer| peer.beat.disk_full && !keeps_up(&id);
+                self.fellow(cx, id).is_none_or(|peer| peer.beat.disk_hung || is_stuck(peer))
+            };
+            if let Some(id) = extra.find(|id| rest_keep_up(**id) || is_down(**id)) {
                 return Some((ConfChangeType::RemoveNode, *id));
             }
         }

@@ -231,7 +231,9 @@ impl<M: Machine> Group<M> {
         match message.msg_type {
             MessageType::MsgAppend
                 if !message.entries.is_empty()
-                    && (cx.disk_full || cx.is_backed_up(8) || self.backlog.is_full()) =>
+                    && (cx.is_backed_up(8)
+                        || self.backlog.is_full()
+                        || !cx.take_room(self.shard(), &message.entries)) =>
             {
                 return;
             }

@@ -128,6 +128,8 @@ impl<M: Machine> Host<M> {
                 patience: Default::default(),
                 speeds: Default::default(),
                 disk_full: false,
+                reserve_used_bytes: 0,
+                reserve_spent: false,
                 disk_hung: false,
                 unfit: false,
                 news: true,
@@ -367,7 +369,9 @@ impl<M: Machine> Host<M> {
             tracing::warn!(is_hung = is_stalled, "the disk's state has changed");
             self.cx.news = true;
         }
-        self.cx.news |= self.ticks.is_multiple_of(4) && self.beat.degraded != self.leads_degraded();
+        self.weigh_reserve();
+        self.cx.news |= self.ticks.is_multiple_of(4)
+            && (self.beat.degraded != self.leads_degraded() || self.beat.behind != self.laggards());
         let unfit = self.stepping_aside || is_limping || self.cx.disk_full || is_stalled;
         self.cx.unfit = unfit;
         self.cx.news |= self.beat.unfit != self.shuns_leadership();
@@ -389,6 +393,15 @@ impl<M: Machine> Host<M> {
         self.tick_copies();
         self.tick_partials();
         self.tick_repairs();
+    }
+
+    fn weigh_reserve(&mut self) {
+        let cx = &mut self.cx;
+        if !cx.disk_full {
+            cx.reserve_used_bytes = 0;
+        }
+        cx.reserve_spent = self.storage.is_log_stuck() || cx.has_used_reserve();
+        cx.news |= self.beat.reserve_spent != cx.reserve_spent;
     }
 
     /// A node that is behind keeps what it leads, but would stall any shard that it was handed.

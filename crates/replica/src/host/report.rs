@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use super::Host;
 use crate::group::Group;
 use crate::stored::{MAP_GROUP, node_of};
-use crate::{Machine, Role, ShardId, ShardStatus, Status};
+use crate::{Machine, NodeId, Role, ShardId, ShardStatus, Status};
 
 impl<M: Machine> Host<M> {
     /// Metrics and health.
@@ -41,6 +41,7 @@ impl<M: Machine> Host<M> {
             disk_hung: self.cx.disk_hung,
             slow: self.slow_nodes().collect(),
             catching_up: self.lacking().next().is_some()
+                || self.is_called_behind()
                 || self
                     .groups
                     .values()
@@ -68,6 +69,19 @@ impl<M: Machine> Host<M> {
 
     pub(super) fn leads_degraded(&self) -> bool {
         self.degraded().next().is_some()
+    }
+
+    pub(super) fn laggards(&self) -> BTreeSet<NodeId> {
+        let voters = self.groups.values().flat_map(|group| {
+            group.applied.members.voters.iter().filter(|id| group.is_far_behind(**id))
+        });
+        voters.map(|id| node_of(*id)).collect()
+    }
+
+    /// Only a leader can tell that a voter lacks much.
+    fn is_called_behind(&self) -> bool {
+        let mut up = self.cx.links.peers.keys().filter_map(|node| self.cx.links.up(*node));
+        up.any(|peer| peer.beat.behind.contains(&self.cx.me()))
     }
 
     fn role(&self, group: &Group<M>) -> Role {

@@ -121,7 +121,6 @@ impl Storage {
         self.writing.is_some_and(|(_, since_ms)| now_ms >= since_ms + STALL_MS)
     }
 
-    #[expect(dead_code)]
     pub(super) fn is_log_stuck(&self) -> bool {
         self.log_is_stuck
     }

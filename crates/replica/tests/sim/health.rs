@@ -86,3 +86,25 @@ fn a_busy_cluster_with_slow_but_working_disks_raises_no_alarm() {
         assert_eq!(degraded(&mut world), 0);
     }
 }
+
+#[test]
+fn a_restarted_node_counts_as_catching_up_until_it_has_its_copy() {
+    let mut world = World::new(1, 3, 1, 3);
+    (world.command_bytes, world.config.tuning.copy_bytes_per_s) = (20_000, 2 << 20);
+    (1..=3).for_each(|id| world.start(id));
+    world.settle();
+    world.kill(1);
+    world.run_until(10_000, |world| world.checker.saved >= 400);
+    world.load = 0.0;
+    world.run(1_500);
+    world.start(1);
+    world.run_until(1_000, |world| world.host(1).status().leaderless == 0);
+    let copying_ms = world.run_until(10_000, |world| {
+        let has_all = world.host(1).applied(0) == Some(world.checker.length(0));
+        assert!(has_all || world.host(1).status().catching_up, "it would be called ready");
+        assert!(has_all || degraded(world) == 1, "the shard would be called whole");
+        has_all
+    });
+    assert!(copying_ms > 1_000);
+    world.run_until(1_000, |world| !world.host(1).status().catching_up && degraded(world) == 0);
+}

@@ -8,6 +8,7 @@ mod copies;
 mod damage;
 mod errors;
 mod failover;
+mod full;
 mod health;
 mod identity;
 mod real_disk;

@@ -47,12 +47,15 @@ async fn status(shared: &Shared) -> Result<Status> {
 async fn against_devices(shared: &Shared) -> Result<Vec<String>> {
     let status = status(shared).await?;
     let mut reasons = orders::unready(shared).await?;
-    if reasons.is_empty() && !status.catching_up {
+    if reasons.is_empty() && !status.catching_up && status.leaderless == 0 {
         shared.has_caught_up.store(true, Relaxed);
     }
     // While a shard has no leader, its replicas can't catch up, and the others' devices still need a node.
     if status.catching_up && status.leaderless == 0 && !shared.has_caught_up.load(Relaxed) {
-        reasons.push("it has just started, and some of its replicas don't vote yet".into());
+        reasons.push(
+            "it has just started, and some of its replicas don't vote yet, or are far behind"
+                .into(),
+        );
     }
     Ok(reasons)
 }

@@ -1,0 +1,103 @@
+//! Disks that are down to their reserve: what goes on, and how more nodes cure them.
+
+use lanternpost_replica::{Admin, NodeId, Refusal};
+
+use crate::world::World;
+
+/// Fills the disks one after the other, under load, so that the first is left behind.
+fn filled(seed: u64, shards: u16, full: &[NodeId]) -> World {
+    let mut world = World::serving(seed, 3, shards, 3);
+    world.config.tuning.replace_after_ms = 600_000;
+    world.load = 1.0;
+    for &id in full {
+        world.node(id).disk.set_free_bytes(Some(15 << 20));
+        world.run(seed % 4 * 200);
+    }
+    world.run(500);
+    world.load = 0.2;
+    world
+}
+
+fn join(world: &mut World, id: NodeId) {
+    world.start(id);
+    world.run_until(2_000, |world| {
+        world.host(id).map().is_some_and(|it| it.nodes.contains_key(&id))
+    });
+}
+
+fn empty(world: &mut World, leaving: &[NodeId]) {
+    leaving.iter().for_each(|id| _ = world.host(*id).admin(Admin::Drain(*id)));
+    world.run_until(30_000, |world| {
+        leaving.iter().all(|id| {
+            let status = world.host(*id).status();
+            status.shards.is_empty() && !status.keeps_map
+        })
+    });
+}
+
+#[test]
+fn a_full_node_is_emptied_onto_a_new_one() {
+    for seed in 0..8 {
+        let mut world = filled(seed, 6, &[3]);
+        join(&mut world, 4);
+        empty(&mut world, &[3]);
+    }
+}
+
+#[test]
+fn a_full_cluster_is_emptied_onto_new_nodes() {
+    for seed in 0..16 {
+        let mut world = filled(seed, 6, &[1, 2, 3]);
+        (4..=6).for_each(|id| join(&mut world, id));
+        empty(&mut world, &[1, 2, 3]);
+        (1..=3).for_each(|id| world.kill(id));
+        let saved = world.checker.saved;
+        world.settle();
+        world.run(500);
+        assert!(world.checker.saved > saved);
+    }
+}
+
+#[test]
+fn a_full_leader_makes_way_for_the_only_node_with_room() {
+    let mut world = filled(0, 1, &[1, 2, 3]);
+    let leader = world.host(1).leader(0).unwrap();
+    join(&mut world, 4);
+    empty(&mut world, &[leader]);
+}
+
+#[test]
+fn a_full_cluster_serves_reads_after_each_restart() {
+    for seed in 0..16 {
+        let mut world = filled(seed, 6, &[1, 2, 3]);
+        let saved = world.checker.saved;
+        for id in [1, 2, 3, 2] {
+            world.kill(id);
+            world.run(seed * 50);
+            world.start(id);
+            world.run(1_500);
+            for shard in 0..6 {
+                let leader = world.host(id).leader(shard).expect("a leader");
+                assert_eq!(world.propose(leader, shard), Err(Refusal::DiskFull));
+                world.barrier(leader, shard).unwrap();
+                assert_eq!(world.host(leader).applied(shard), Some(world.checker.length(shard)));
+            }
+        }
+        assert_eq!(world.checker.saved, saved);
+    }
+}
+
+#[test]
+fn a_full_node_that_is_far_behind_keeps_most_of_its_reserve() {
+    let mut world = World::new(1, 3, 1, 3);
+    (world.command_bytes, world.config.tuning.retain_log_bytes) = (20_000, 1 << 30);
+    (1..=3).for_each(|id| world.start(id));
+    world.settle();
+    world.node(3).disk.set_free_bytes(Some(15 << 20));
+    world.run_until(20_000, |world| world.checker.saved > 1_000);
+    let had = world.host(3).applied(0).unwrap();
+    world.kill(2);
+    world.run(3_000);
+    let taken = world.host(3).applied(0).unwrap() - had;
+    assert!(taken > 0 && taken * 20_000 < 5 << 20, "it took {taken} commands");
+}

@@ -1,0 +1,36 @@
+# Full disks could not be cured by adding nodes
+
+## How it showed
+1. `cluster remove` of one full node never ended, though a new node had room.
+2. Three nodes hold the same data, so they fill together. New nodes then never joined.
+3. After one restart in a full cluster, reads and backups stopped too.
+
+## Causes
+1. A leaving voter was removed only if all voters kept up, itself included, and a full one takes no entries.
+2. The map's entries were refused like messages, a full leader changed no members, and full followers dropped every entry.
+3. A new leader serves once its first entry is committed, and full followers dropped that too.
+
+## The fix
+A voter leaves once the others keep up, or if it is full and behind.
+
+A leader's claim says when the voters with room are no majority. It then takes no commands, so what is left in its log is small,
+and a full follower takes all of that out of its reserve. It stops after a quarter of the reserve, or when a write to its log
+fails for want of space, and its heartbeats say so. The map takes changes, and leaders change members, until then. A full leader
+hands a shard over with the help of full voters only if the map has moved that shard away.
+
+## Options, and a wrong guess
+- *Let only empty entries, changes of members and the map's entries use the reserve.* Disks fill under load, so commands that were
+  under way lie ahead of those in the log, and a follower can't skip them.
+- *Let a full follower take anything, up to a bound.* The first node to fill would spend that on ordinary traffic.
+- We first let every hand-over count on full voters. `full_disks_refuse_writes_and_serve_reads` failed: a disk with no byte free
+  is not known to be stuck until it has tried a write, and the shard was left with no leader.
+
+## Tests
+`full.rs` in the replica simulator has five, which all failed before. They fill the disks one after another under load.
+
+## Cost
+Up to 4 MiB of a full disk's 16 MiB reserve goes to the log. Heartbeats and claims each have one more byte.
+
+## What remains
+The first node to fill falls behind, and can't take a copy. If one of the other two then dies, the shard serves no reads until
+that node is back or there is room.
