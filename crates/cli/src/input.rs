@@ -7,13 +7,17 @@ use anyhow::{Context, Result};
 use lanternpost_app::{Input, SharesWanted};
 use lanternpost_crypto::{RecoverySecret, SHARE_WORDS, ShareError};
 use lanternpost_wire::limits::{MAX_TEXT_BYTES, PIPELINE_WINDOW};
-use rustix::event::{PollFd, PollFlags, poll};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::retry_on_intr;
+use rustix::termios::{QueueSelector, tcflush};
 use tokio::sync::mpsc;
 
 use crate::output::note;
 
 /// More than any set of shares takes, so that the parser is the one to refuse.
 const MAX_SHARES_BYTES: u64 = 1 << 20;
+/// A terminal that has brought no line for this long is taken to be at the end of a paste.
+const PASTE_PAUSE: Timespec = Timespec { tv_sec: 0, tv_nsec: 300_000_000 };
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 const WIDE_MARKS: [&[u8]; 3] = [b"\xff\xfe", b"\xfe\xff", b"\0\0\xfe\xff"];
 
@@ -89,10 +93,27 @@ fn next_line(from: &mut impl BufRead, start: &mut Start) -> io::Result<Option<In
 pub(crate) fn shares(wanted: SharesWanted, may_prompt: bool) -> Result<String> {
     let stdin = io::stdin();
     if stdin.is_terminal() {
-        return typed_shares(stdin.lock(), wanted, may_prompt);
+        let typed = typed_shares(stdin.lock(), wanted, may_prompt);
+        discard_typed(&stdin).context("cannot clear the terminal's input")?;
+        return typed;
     }
     let text = io::read_to_string(Patient(stdin).take(MAX_SHARES_BYTES));
     text.context("cannot read the shares; save them as UTF-8 text")
+}
+
+/// Drops the rest of a paste, which the shell would otherwise run and write to its history.
+fn discard_typed(terminal: &io::Stdin) -> io::Result<()> {
+    let mut polled = [PollFd::new(terminal, PollFlags::IN)];
+    loop {
+        let is_quiet = retry_on_intr(|| poll(&mut polled, Some(&PASTE_PAUSE)))? == 0;
+        if !is_quiet && polled[0].revents() != PollFlags::IN {
+            return Ok(());
+        }
+        tcflush(terminal, QueueSelector::IFlush)?;
+        if is_quiet {
+            return Ok(());
+        }
+    }
 }
 
 /// A share may run over several lines. A mistake costs only the share that it is in.

@@ -75,3 +75,23 @@ fn a_person_recovers_at_a_prompt_and_sets_a_passphrase() -> Result<()> {
     converse(&["status"], &[("Passphrase: ", "correct horse")], "under the passphrase")?;
     converse(&["status", "--json"], &[], "LANTERNPOST_PASSPHRASE")
 }
+
+#[test]
+fn pasted_shares_are_not_left_for_the_shell() -> Result<()> {
+    let World { stage, shares, .. } = world()?;
+    let (recover, mut shell) = (stage.home("new").command(), std::process::Command::new("sh"));
+    shell.args(["-c", r#""$@"; echo ended; read next; echo "next: $next.""#, "sh"]);
+    shell.arg(recover.get_program()).args(recover.get_args());
+    shell.envs(recover.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    shell.args(["recover", "--cluster"]).arg(stage.cluster.cluster_file());
+    let mut session = spawn_command(shell, PATIENCE_MS)?;
+    session.exp_string("Share 1: ")?;
+    // The last line has no end, as when a selection stops at the last word.
+    session.send(&[&shares[..], &shares[..1]].concat().join("\n"))?;
+    session.flush()?;
+    assert!(session.exp_string("ended")?.contains("Recovered @alice"));
+    session.send_line("ls")?;
+    let printed = session.exp_eof()?;
+    assert!(printed.contains("next: ls."), "{printed}");
+    Ok(())
+}
