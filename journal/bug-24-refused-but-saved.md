@@ -6,7 +6,10 @@
 2. `send --key` was saved, the cache was deleted, and the cluster went down. The repeat exited 3 with the same id. A home that was put
    back from a copy did the same.
 
-Reading showed a third. `send --keep-trying` tried an unconfirmed send again under its id, after a `watch` might have printed that id as refused.
+The black-box check found a third, after a first version of the fix had been written. A new owner fenced a send, found it saved, and dropped its note.
+The same send, resumed, then ran out of time before the device could read it back, and was refused.
+
+Reading showed a fourth. `send --keep-trying` tried an unconfirmed send again under its id, after a `watch` might have printed that id as refused.
 
 ## The cause
 Refusals that had been told were kept in one process's memory. And a keyed send was refused whenever this call's copies had not been
@@ -17,7 +20,7 @@ A refusal goes into the vault before it is handed to a reader, and `SendAgain` l
 bytes each: any bound would be a guess at how long a process can sleep.
 
 A send under an id that may have been used is refused only if the device can show that the id is unused. Its cache must hold its own
-chain as far as the vault's mark of its latest save. For a caller's key, the process must also have begun its run at the store, since nothing
+chain as far as the vault's mark of its latest save, and as far as the store has said that it reaches. For a caller's key, the process must also have begun its run at the store, since nothing
 else tells an old copy of a home from the real one. Otherwise the send is unconfirmed, and is settled from the chain. This replaced the
 narrower check for a send that is repeated after a kill.
 
@@ -31,7 +34,8 @@ can show that, and "unconfirmed" is never false. `send_with_id` does trust the h
 doubt costs the store a fence.
 
 ## Tests
-`a_refusal_that_was_told_binds_every_later_owner`, `a_key_that_the_home_has_forgotten_is_not_refused_while_the_cluster_is_down`, and
+`a_refusal_that_was_told_binds_every_later_owner`, `a_resumed_send_that_a_fence_found_saved_is_not_refused_while_it_cannot_be_read_back`,
+`a_key_that_the_home_has_forgotten_is_not_refused_while_the_cluster_is_down`, and
 for the other side `a_key_that_is_known_to_be_unused_is_refused_while_the_cluster_is_down`. The change to `--keep-trying` has no test that fails without it.
 
 ## What it cost

@@ -599,3 +599,35 @@ fn a_change_of_members_that_was_given_up_is_fenced() {
     assert_eq!(world.shown(cyd), ["for members"]);
     assert_eq!(take_settled(&mut world, ada), []);
 }
+
+#[test]
+fn a_resumed_send_that_a_fence_found_saved_is_not_refused_while_it_cannot_be_read_back() {
+    for is_told_first in [false, true] {
+        let (mut world, [ada, bob]) = people(23);
+        let chat = ChatRef::Id(world.say(bob, "@ada", "hello").chat);
+        world.sync(ada);
+        let (id, content) = (MessageId([7; 16]), Content::from("hi"));
+        world.admit_lost_pushes();
+        world.filter(move |who, frame| match frame {
+            Frame::Down(_, Some(Request::Append(_) | Request::Read(_) | Request::Moved { .. }))
+            | Frame::Down(FromNode::Notice(Notice::Entry(_)), _)
+                if who == ada =>
+            {
+                Verdict::Drop
+            }
+            _ => Verdict::Pass,
+        });
+        let first = ChatCommand::SendNew { chat: chat.clone(), id, content: content.clone() };
+        world.start(ada, Command::Chat(first));
+        world.run_for(200);
+        world.rebuild(ada);
+        if is_told_first {
+            world.run_for(1_000);
+            assert_eq!(take_settled(&mut world, ada), [(id, true)]);
+        }
+        let ticket = world.start(ada, Command::Chat(ChatCommand::SendAgain { chat, id, content }));
+        let status = world.finish_send(ticket).status;
+        assert_eq!(world.shown(bob), ["hi"]);
+        assert!(!matches!(status, SendStatus::Refused(_)), "{status:?}");
+    }
+}

@@ -81,7 +81,15 @@ impl Sender<'_> {
         *why != other_text()
             && ([job.id].into_iter().chain(former).any(|id| self.is_known(cx, id))
                 || may_be_a_copy && !cx.runs.allow_sending()
-                || !self.holds_own_chain(cx))
+                || settle::was_saved(&cx.db, self.chat, job.id)
+                || self.has_unread_entries(cx))
+    }
+
+    /// Whether the vault or the store has named an entry of this device's that is yet to be read.
+    fn has_unread_entries(&mut self, cx: &Ctx) -> bool {
+        let read = Lane::BOTH.map(|lane| self.chains.get(&cx.db, cx.me().device, lane).tip.n);
+        let is_behind = read.iter().all(|n| *n < self.log.tip.n) || !self.holds_own_chain(cx);
+        is_behind && !self.has_read_own_chain(cx)
     }
 
     /// Refuses a message whose id is known to have another text. One that is known to have been

@@ -106,6 +106,12 @@ pub fn told_refused(db: &Db, id: MessageId) -> Option<Sent> {
     db.get(&Table::ToldRefused.key().bytes(&id.0)).map(as_sent)
 }
 
+/// Whether a send under `id` has been settled as saved, and that is yet to be told.
+pub fn was_saved(db: &Db, chat: ChatId, id: MessageId) -> bool {
+    let settled = db.get(&Table::Settled.of(chat).bytes(&id.0)).map(as_sent);
+    settled.is_some_and(|sent| sent.status == SendStatus::Saved)
+}
+
 /// Settles a send that was given up before its conversation was found, and so never left.
 pub fn never_left(cx: &mut Ctx, id: MessageId) {
     let (chat, status) = (ChatId::default(), too_late());
