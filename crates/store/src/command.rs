@@ -6,7 +6,9 @@ use lanternpost_identity::{AccountId, DeviceId, EpochId, Fact, FactSecrets, Prop
 use lanternpost_replica::ShardId;
 use lanternpost_wire::Stance;
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
-use lanternpost_wire::{Append, ChatId, Checkpoint, Denial, OfferId, Read, Run, Vote, to_bytes};
+use lanternpost_wire::{
+    Append, ChainPlace, ChatId, Checkpoint, Denial, OfferId, Read, Run, Vote, to_bytes,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::or_default;
@@ -136,7 +138,14 @@ pub enum Query {
     /// Answered `Page`.
     Read { account: AccountId, asker: Asker, read: Read },
     /// Answered `Proof`.
-    Proof { account: AccountId, asker: Asker, chat: ChatId, device: DeviceId, after_n: u64 },
+    Proof {
+        account: AccountId,
+        asker: Asker,
+        chat: ChatId,
+        device: DeviceId,
+        after_n: u64,
+        until: Option<ChainPlace>,
+    },
     /// Answered `Pending`.
     Pending { caller: Caller, times: Times },
     /// The next few accounts of `shard`. Answered [`Outcome::Quotas`](crate::Outcome::Quotas).

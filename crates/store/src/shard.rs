@@ -276,8 +276,10 @@ impl Shard {
             Query::Read { account, read, .. } => {
                 return chats.read(account, *read, kv).map(Work::Job);
             }
-            Query::Proof { account, chat, device, after_n, .. } => {
-                return chats.proof(account, (*chat, *device), *after_n, kv).map(Work::Job);
+            Query::Proof { account, chat, device, after_n, until, .. } => {
+                return chats
+                    .proof(account, (*chat, *device), (*after_n, *until), kv)
+                    .map(Work::Job);
             }
         };
         Ok(Work::Ready(Ok(outcome)))

@@ -317,13 +317,24 @@ pub struct Checked {
 }
 
 /// Shows that the entries of an out device that a reader holds lead to its cut.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proof {
-    /// The digest of each later entry of that device, in order.
+    /// The digest of each later entry of that device, in order. Of a long chain, only the last.
     pub digests: Vec<Hash>,
     /// The cut, once it is written. For a device of the caller's own account that is not barred,
     /// its latest message, if that is later than the entries held.
     pub cut: Option<Stored>,
+    /// The entry that `digests` follow, unless the reader holds it. The next page ends there.
+    pub rest: Option<ChainPlace>,
+}
+
+/// An entry of a device's chain, and where the log has it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChainPlace {
+    /// Its place in the log.
+    pub seq: u64,
+    /// Its place in the chain.
+    pub tip: Tip,
 }
 
 /// Conversations that have grown since a cursor.

@@ -8,7 +8,8 @@ use lanternpost_identity::{AccountId, DeviceId, EpochId, Fact, FactSecrets, Prop
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ChatId, Checkpoint, Entry, Hint, LogHash, LostFact, NodeId, OfferId, Run, Stance, Vote,
+    ChainPlace, ChatId, Checkpoint, Entry, Hint, LogHash, LostFact, NodeId, OfferId, Run, Stance,
+    Vote,
 };
 
 /// A frame from a device.
@@ -101,6 +102,8 @@ pub enum Request {
         device: DeviceId,
         /// The last `n` of that device that the reader holds.
         after_n: u64,
+        /// Where the page is to end, if not at the cut: the `rest` of the page before.
+        until: Option<ChainPlace>,
     },
     /// Which of the account's conversations have grown since `cursor`; all of them if it is
     /// empty. Entries saved after the answer are pushed. Answered `Moved`.

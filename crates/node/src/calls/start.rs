@@ -212,8 +212,8 @@ impl Node {
                 consent: Consent::Accept,
             }),
             Request::Open(chat) => Step::current(Query::Open { chat, caller: who, asker }),
-            Request::Proof { chat, device, after_n } => {
-                Step::current(Query::Proof { account, asker, chat, device, after_n })
+            Request::Proof { chat, device, after_n, until } => {
+                Step::current(Query::Proof { account, asker, chat, device, after_n, until })
             }
             Request::Check { chat, checkpoints } => {
                 Step::current(Query::Check { account, asker, chat, checkpoints })

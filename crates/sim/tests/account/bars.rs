@@ -131,7 +131,7 @@ fn a_sign_in_at_a_stale_replica_lets_a_barred_device_read_nothing() {
         Request::Read(Read { chat, after: 0, until: u64::MAX, from, filter, limit: 9 }),
         Request::Open(chat),
         Request::Fence { chat, attempt: 9 },
-        Request::Proof { chat, device, after_n: 0 },
+        Request::Proof { chat, device, after_n: 0, until: None },
         Request::Check { chat, checkpoints: Vec::new() },
     ] {
         let answers = world.ask_all(gateway, (account, &keys), vec![request], 9_000);

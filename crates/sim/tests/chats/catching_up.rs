@@ -187,3 +187,59 @@ fn reading_the_own_chat_anew_finds_what_a_late_push_would_have_brought() {
     assert!(read_own_chat(&mut world, tablet, true));
     assert_eq!(world.shown(tablet), ["a setting"]);
 }
+
+/// Bob has left, and a device of ada's has written `count` messages since and been removed.
+fn after_a_long_chain(count: usize) -> (World, Who) {
+    let (mut world, [ada, bob], chat) = club(6);
+    world.say(ada, "club", "before bob left");
+    world.chat(bob, ChatCommand::LeaveGroup(chat.into()));
+    say_all(&mut world, ada, "club", &numbered(count));
+    let laptop = world.link(&[ada]);
+    world.remove(&[laptop], ada);
+    (world, bob)
+}
+
+#[test]
+fn a_long_proof_comes_in_pages_and_goes_on_after_a_restart() {
+    let (mut world, bob) = after_a_long_chain(5_000);
+    world.crash(bob);
+    world.storage(bob).clear_cache();
+    let largest = Rc::new(Cell::new(0));
+    // Each process lives to see two pages.
+    for _ in 0..4 {
+        let (mut pages, largest) = (0, largest.clone());
+        world.filter(move |_, frame| match frame {
+            Frame::Down(FromNode::Answer { result: Ok(Answer::Proof(proof)), .. }, _)
+                if !proof.digests.is_empty() =>
+            {
+                largest.set(proof.digests.len().max(largest.get()));
+                pages += 1;
+                if pages > 2 { Verdict::Drop } else { Verdict::Pass }
+            }
+            _ => Verdict::Pass,
+        });
+        world.restart(bob);
+        world.run_for(1_000);
+    }
+    assert_eq!(world.texts(bob, "club"), ["before bob left"]);
+    assert_eq!(largest.get(), 1024);
+}
+
+#[test]
+fn a_page_of_a_proof_that_does_not_lead_to_the_one_before_proves_nothing() {
+    let (mut world, bob) = after_a_long_chain(1_500);
+    world.filter(|_, frame| {
+        if let Frame::Down(
+            FromNode::Answer { result: Ok(Answer::Proof(proof)), .. },
+            Some(Request::Proof { until: Some(_), .. }),
+        ) = frame
+        {
+            proof.digests[0].0[0] ^= 1;
+        }
+        Verdict::Pass
+    });
+    world.rebuild(bob);
+    assert_eq!(world.texts_while_holding(bob, "club"), [""; 0]);
+    world.release();
+    assert_eq!(world.texts(bob, "club"), ["before bob left"]);
+}

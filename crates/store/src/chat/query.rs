@@ -5,7 +5,8 @@ use std::borrow::Cow;
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_replica::Kv;
 use lanternpost_wire::{
-    Answer, ChatId, ChatState, Checked, Checkpoint, Denial, MissingCut, Proof, Read,
+    Answer, ChainPlace, ChatId, ChatState, Checked, Checkpoint, Denial, MissingCut, Proof, Read,
+    Tip,
 };
 
 use super::Chats;
@@ -17,8 +18,8 @@ use crate::{Caller, Outcome, ReadJob};
 
 /// The most missing cuts in one shard's answer.
 const MAX_CUTS: usize = 128;
-/// The most digests in a proof. They fit a frame, beside the cut.
-const MAX_PROOF_DIGESTS: usize = 120_000;
+/// The most digests in a page of a proof. Each is a read of history, which may be cold.
+const PROOF_PAGE_DIGESTS: usize = 1024;
 
 impl Chats {
     pub(crate) fn read(&self, account: &AccountId, read: Read, kv: &Kv) -> Result<ReadJob, Denial> {
@@ -62,7 +63,7 @@ impl Chats {
         &self,
         account: &AccountId,
         (chat, device): (ChatId, DeviceId),
-        after_n: u64,
+        (after_n, until): (u64, Option<ChainPlace>),
         kv: &Kv,
     ) -> Result<ReadJob, Denial> {
         let (log, _) = self.authorise(account, &chat, kv)?;
@@ -73,26 +74,37 @@ impl Chats {
             let places: Vec<_> = writer.recent().take(later as usize).collect();
             return Ok(ReadJob::new(move || {
                 let cut = reader.first_message(places)?;
-                Ok(answer(Answer::Proof(Box::new(Proof { digests: Vec::new(), cut }))))
+                Ok(answer(Answer::Proof(Box::new(Proof { digests: Vec::new(), cut, rest: None }))))
             }));
         }
-        let (count, cut_seq) = match writer.status {
-            Status::Cut { seq } => (writer.tip.n.saturating_sub(after_n), Some(seq)),
-            _ => (0, None),
+        let nothing = || answer(Answer::Proof(Box::default()));
+        let Status::Cut { seq: cut_seq } = writer.status else {
+            return Ok(ReadJob::new(move || Ok(nothing())));
         };
-        Denial::check_limit("a proof's number of entries", count as usize, MAX_PROOF_DIGESTS)?;
-        let mut seq = writer.seq;
+        let mut at = until.unwrap_or(ChainPlace { seq: writer.seq, tip: writer.tip });
         Ok(ReadJob::new(move || {
+            // The caller may name any place, but is told only of this device's entries.
+            if until.is_some() {
+                let is_there = at.seq < cut_seq && reader.hash(at.seq)?.is_some() && {
+                    let entry = reader.entry(at.seq)?.entry;
+                    (entry.device, entry.n, entry.hash()) == (device, at.tip.n, at.tip.hash)
+                };
+                if !is_there {
+                    return Ok(nothing());
+                }
+            }
             let mut digests = Vec::new();
-            for _ in 0..count {
-                let stored = reader.entry(seq)?;
+            while at.tip.n > after_n && digests.len() < PROOF_PAGE_DIGESTS {
+                let stored = reader.entry(at.seq)?;
                 digests.push(stored.entry.digest());
-                seq = stored.prev_seq;
+                let tip = Tip { n: at.tip.n - 1, hash: stored.entry.prev };
+                at = ChainPlace { seq: stored.prev_seq, tip };
             }
             digests.reverse();
-            let mut cut = cut_seq.map(|seq| reader.entry(seq)).transpose()?;
-            cut.iter_mut().for_each(|cut| cut.hints.clear());
-            Ok(answer(Answer::Proof(Box::new(Proof { digests, cut }))))
+            let mut cut = reader.entry(cut_seq)?;
+            cut.hints.clear();
+            let rest = Some(at).filter(|at| at.tip.n > after_n);
+            Ok(answer(Answer::Proof(Box::new(Proof { digests, cut: Some(cut), rest }))))
         }))
     }
 

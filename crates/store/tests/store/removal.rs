@@ -122,6 +122,7 @@ fn bars_and_cuts_reach_a_group_that_the_account_has_left() {
         chat: a.chat,
         device: ann.device(1),
         after_n: 1,
+        until: None,
     });
     assert!(matches!(proof, Ok(Answer::Proof(proof)) if proof.cut.is_some()));
 }
@@ -138,7 +139,14 @@ fn a_proof_leads_from_what_a_leaver_holds_to_the_cut() {
     let last = saved(stolen.say(w)).tip;
     let (chat, device) = (a.chat, stolen.caller.device);
     let prove = |w: &mut World, account| {
-        w.ask(Query::Proof { asker: Default::default(), account, chat, device, after_n: held.n })
+        w.ask(Query::Proof {
+            asker: Default::default(),
+            account,
+            chat,
+            device,
+            after_n: held.n,
+            until: None,
+        })
     };
     let Ok(Answer::Proof(proof)) = prove(w, bob.id) else { panic!("no proof") };
     assert_eq!((proof.digests, proof.cut), (Vec::new(), None));
@@ -172,4 +180,41 @@ fn a_removal_in_many_conversations_tells_each_shard_once() {
     w.tell();
     assert!(pens.iter_mut().all(|a| matches!(stale(a.say(w)), StaleReason::Roster(_))));
     assert_eq!(cut_all(w, &pens[0]), 300);
+}
+
+#[test]
+fn a_long_proof_comes_in_pages_that_end_only_at_that_devices_entries() {
+    let w = &mut World::new(16);
+    let (mut ann, bob) = (Person::new(w, 2), Person::new(w, 1));
+    let [a, mut b] = group(w, [&ann, &bob]);
+    let mut bot = ann.pen(w, 1, a.chat);
+    let held = saved(bot.say(w)).tip;
+    let leaving = saved(b.write(w, Body::Leave));
+    bot.rekey(w, &[], &[]);
+    (0..2_500).for_each(|_| _ = saved(bot.say(w)));
+    ann.remove(w, 1);
+    w.tell();
+    cut_all(w, &a);
+    let (asker, account, chat, device) = (Default::default(), bob.id, a.chat, bot.caller.device);
+    let mut page = |until| match w.ask(Query::Proof {
+        asker,
+        account,
+        chat,
+        device,
+        after_n: held.n,
+        until,
+    }) {
+        Ok(Answer::Proof(proof)) => *proof,
+        other => panic!("no proof: {other:?}"),
+    };
+    let first = page(None);
+    let second = page(first.rest);
+    let third = page(second.rest);
+    assert_eq!(third.rest, None);
+    let digests = [third.digests, second.digests, first.digests].concat();
+    assert_eq!(digests.iter().fold(held.hash, |prev, next| chain_hash(&prev, next)), bot.tip.hash);
+    for seq in [0, leaving.seq, u64::MAX] {
+        let place = lanternpost_wire::ChainPlace { seq, tip: leaving.tip };
+        assert_eq!(page(Some(place)), Default::default());
+    }
 }

@@ -1,7 +1,8 @@
 //! Showing that an out device's entry leads to its cut, without reading the entries between (D2).
 //!
 //! The store gives the digests of those entries, and the cut. If the cut's author is itself out,
-//! the same is then asked of that entry, until a present device is reached.
+//! the same is then asked of that entry, until a present device is reached. A long chain comes
+//! in pages, from the cut backwards, each of which must hash to the start of the one before.
 //!
 //! Once an account has left, its devices write only cuts there, so most such steps need no digests.
 //! The cuts of all its out devices are therefore fetched side by side, and the way is found among them.
@@ -10,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, DeviceId};
-use lanternpost_wire::{Body, ChatId, Proof, Request, Tip, chain_hash};
+use lanternpost_wire::{Body, ChainPlace, ChatId, Proof, Request, Tip, chain_hash};
 
 use super::signed::vouched;
 use crate::Ctx;
@@ -38,6 +39,8 @@ pub struct ProofStep {
     device: DeviceId,
     from: Tip,
     depth: u32,
+    /// The earliest entry that has been shown to lead to that cut, and the tip that the cut names.
+    reached: Option<(ChainPlace, Tip)>,
 }
 
 /// Where an answer leaves a proof.
@@ -45,6 +48,8 @@ pub enum ProofOutcome {
     Proved,
     /// This is to be asked next.
     Next(ProofStep),
+    /// The same, for an earlier part of the same chain.
+    Page(ProofStep),
     /// The cut names an epoch of this account whose fact has not come.
     NeedsFacts(AccountId),
     /// The store showed no way to a cut.
@@ -73,11 +78,12 @@ pub struct ProofCache {
 impl ProofStep {
     /// The first step from the entry `held` of an out device.
     pub fn first(chat: ChatId, account: AccountId, device: DeviceId, held: Tip) -> Self {
-        Self { chat, held, account, device, from: held, depth: 0 }
+        Self { chat, held, account, device, from: held, depth: 0, reached: None }
     }
 
     pub fn request(&self) -> Request {
-        Request::Proof { chat: self.chat, device: self.device, after_n: self.from.n }
+        let until = self.reached.map(|(place, _)| place);
+        Request::Proof { chat: self.chat, device: self.device, after_n: self.from.n, until }
     }
 
     /// Whether it only fetches a cut ahead of need.
@@ -85,17 +91,22 @@ impl ProofStep {
         self.depth > 0 && self.held.n == 0
     }
 
-    /// The cut in `proof`, if it is signed and the digests lead to it.
-    fn check(&self, cx: &mut Ctx, proof: Proof) -> Option<CutEntry> {
-        let hash =
-            proof.digests.iter().fold(self.from.hash, |hash, digest| chain_hash(&hash, digest));
-        let tip = Tip { n: self.from.n.checked_add(proof.digests.len() as u64)?, hash };
+    /// The cut in `proof` and the tip that it names, if it is signed and the digests lead to it, or to
+    /// what has been reached from it.
+    fn check(&self, cx: &mut Ctx, proof: Proof) -> Option<(CutEntry, Tip)> {
+        let start = proof.rest.map_or(self.from, |rest| rest.tip);
+        let hash = proof.digests.iter().fold(start.hash, |hash, digest| chain_hash(&hash, digest));
+        let tip = Tip { n: start.n.checked_add(proof.digests.len() as u64)?, hash };
+        let (expected, end) = self.reached.map_or((tip, tip), |(place, end)| (place.tip, end));
+        let gets_nearer = proof.rest.is_none() || (self.from.n < start.n && start.n < tip.n);
         let cut = vouched(cx, self.chat, vec![proof.cut?]).pop()?;
         let entry = &cut.stored.entry;
-        let fits = entry.account == self.account
+        let fits = tip == expected
+            && gets_nearer
+            && entry.account == self.account
             && entry.device != self.device
-            && entry.body == Body::Cut { device: self.device, tip };
-        fits.then(|| CutEntry { by: Author::of(entry), at: cut.tip() })
+            && entry.body == Body::Cut { device: self.device, tip: end };
+        fits.then(|| (CutEntry { by: Author::of(entry), at: cut.tip() }, end))
     }
 
     fn cache_key(&self) -> (AccountId, DeviceId, Hash) {
@@ -118,7 +129,10 @@ impl ProofCache {
         let devices: Vec<_> = wanted.take(MAX_AHEAD).collect();
         self.awaited.extend(&devices);
         let (held, from) = (Tip::default(), Tip { n: PAST_THE_END, ..Tip::default() });
-        devices.into_iter().map(|device| ProofStep { held, device, from, ..*step }).collect()
+        devices
+            .into_iter()
+            .map(|device| ProofStep { held, device, from, reached: None, ..*step })
+            .collect()
     }
 
     /// Says whether `step` is kept until the cuts that are on their way have come.
@@ -139,7 +153,8 @@ impl ProofCache {
         if let Some(proof) = proof
             && let Some(&Body::Cut { tip, .. }) = proof.cut.as_ref().map(|cut| &cut.entry.body)
             && let step = (ProofStep { from: tip, ..step })
-            && let Some(cut) = step.check(cx, proof)
+            && proof.rest.is_none()
+            && let Some((cut, _)) = step.check(cx, proof)
         {
             self.remember(&step, cut);
         }
@@ -149,7 +164,21 @@ impl ProofCache {
 
     /// Takes the store's answer to `step`, and goes on through the steps that are known.
     pub fn follow(&mut self, cx: &mut Ctx, step: ProofStep, proof: Proof) -> ProofOutcome {
-        let Some(cut) = step.check(cx, proof) else { return self.dead_end(&step) };
+        let (rest, key) = (proof.rest, Table::ProofProgress.of(step.chat).bytes(&step.device.0));
+        let checked = step.check(cx, proof);
+        if let Some((place, (_, end))) = rest.zip(checked) {
+            // An earlier try may have come further, and a process may not live to see a whole proof.
+            let is_further = |it: &(ChainPlace, Tip)| {
+                it.1 == end && (step.from.n + 1..place.tip.n).contains(&it.0.tip.n)
+            };
+            let reached = cx.db.get(&key).filter(is_further).unwrap_or((place, end));
+            cx.db.put(key, &reached);
+            return ProofOutcome::Page(ProofStep { reached: Some(reached), ..step });
+        }
+        if step.reached.is_some() {
+            cx.db.delete(key);
+        }
+        let Some((cut, _)) = checked else { return self.dead_end(&step) };
         // A first step starts from a waiting entry, which no other proof passes through.
         if step.depth > 0 {
             self.remember(&step, cut);
@@ -176,7 +205,7 @@ impl ProofCache {
                 AuthorStatus::Member => return ProofOutcome::Proved,
                 AuthorStatus::Out if step.depth < MAX_PROOF_DEPTH => {
                     let (device, depth) = (cut.by.device, step.depth + 1);
-                    step = ProofStep { device, from: cut.at, depth, ..step };
+                    step = ProofStep { device, from: cut.at, depth, reached: None, ..step };
                     match self.steps.get(&step.cache_key()) {
                         Some(known) => cut = *known,
                         None => return ProofOutcome::Next(step),

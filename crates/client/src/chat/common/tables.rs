@@ -81,6 +81,8 @@ pub enum Table {
     OwnTexts = 70,
     /// In the vault, by id: the rows of `Settled` that have been told as refused.
     ToldRefused = 76,
+    /// By chat and device: how far back from its cut a long proof has come.
+    ProofProgress = 77,
 }
 
 impl Table {

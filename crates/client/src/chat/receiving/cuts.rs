@@ -131,6 +131,10 @@ impl Receiver<'_> {
                 self.ask_next(cx, waiter, next);
                 return false;
             }
+            ProofOutcome::Page(next) => {
+                calls::prove(cx, self.log, waiter, next);
+                return false;
+            }
             ProofOutcome::NeedsFacts(account) => {
                 cx.want_facts(account);
                 waiter.into_iter().for_each(|it| self.holds.end_probe_for_facts(cx, it));

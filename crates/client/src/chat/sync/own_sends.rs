@@ -149,7 +149,7 @@ impl FindOwnSends {
             let after_n = if own.anchor.is_some() { 0 } else { own.tip.n };
             cx.request(
                 Tag::LatestSend { chat, losses: self.losses },
-                Request::Proof { chat, device, after_n },
+                Request::Proof { chat, device, after_n, until: None },
             );
         }
     }
