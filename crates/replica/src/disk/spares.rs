@@ -2,11 +2,12 @@
 //!
 //! Syncing a write to a new block also commits the file system's journal, which doubles its cost.
 //! `raft-engine` can reuse files itself, but only by keeping several times the log that is needed.
-//! What a reused file held before is harmless, as each checksum covers its file's number.
+//!
+//! A spare holds only zeros. After a crash, recovery reads on behind the last write, and a user could
+//! have chosen the old bytes there to look like one more.
 
 use std::fs::{self, File};
-use std::io::{Error, Result, Write};
-use std::os::unix::fs::FileExt;
+use std::io::{Error, ErrorKind, Read, Result, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
@@ -17,6 +18,7 @@ use super::log_file::{LogFile, Reader};
 pub(super) const FILE_BYTES: u64 = 8 << 20;
 /// Enough for what is written between two flushes.
 const MOST_SPARES: usize = 5;
+const UNFINISHED: &str = "spare-new";
 
 /// The log's file system. A spare also takes the writes that must go on once the disk is full.
 pub(super) struct Spares {
@@ -29,12 +31,11 @@ fn is_log_file(path: &Path) -> bool {
     path.extension().is_some_and(|extension| extension == "raftlog")
 }
 
-/// After a crash at the start of a file, `raft-engine` goes on in it with its first format, whose
-/// checksums don't cover the file's number. The format follows a magic string of 53 bytes.
-fn is_reusable(path: &Path) -> bool {
-    let mut format = [0; 8];
-    let read = File::open(path).and_then(|file| file.read_exact_at(&mut format, 53));
-    is_log_file(path) && read.is_ok() && u64::from_be_bytes(format) >= 2
+/// Version 0.2.0 kept its spares as they were, with their headers.
+fn is_blank(spare: &Path) -> Result<bool> {
+    let mut start = Vec::new();
+    File::open(spare)?.take(8).read_to_end(&mut start)?;
+    Ok(start.iter().all(|byte| *byte == 0))
 }
 
 impl Spares {
@@ -53,9 +54,14 @@ impl Spares {
     /// Deletes the purged files, or keeps them as spares.
     pub(super) fn release_purged(&self) -> Result<()> {
         let purged = std::mem::take(&mut *self.purged());
-        purged.iter().try_for_each(|path| match is_reusable(path) {
-            true => self.keep(path),
-            false => fs::remove_file(path),
+        purged.iter().try_for_each(|path| match self.paths().find(|spare| !spare.exists()) {
+            Some(spare) if is_log_file(path) => {
+                // A crash must not leave zeros under the name of a file of the log.
+                fs::rename(path, self.dir.join(UNFINISHED))?;
+                super::sync_folder(&self.dir)?;
+                self.finish(&spare)
+            }
+            _ => fs::remove_file(path),
         })
     }
 
@@ -67,14 +73,13 @@ impl Spares {
     pub(super) fn restock(&self) -> Result<u64> {
         let stats = rustix::fs::statvfs(&self.dir)?;
         let free_bytes = stats.f_bavail * stats.f_frsize;
+        for spare in self.paths() {
+            if is_blank(&spare).is_ok_and(|is_blank| !is_blank) {
+                fs::remove_file(spare)?;
+            }
+        }
         if free_bytes > 4 * FILE_BYTES && !self.paths().any(|spare| spare.exists()) {
-            let blank = self.dir.join("spare-new");
-            let mut file = File::create(&blank)?;
-            // Small writes, because the kernel would cache a large one in large pages, and then
-            // write a whole such page back for each entry.
-            (0..FILE_BYTES / 4_096).try_for_each(|_| file.write_all(&[0; 4_096]))?;
-            file.sync_all()?;
-            self.keep(&blank)?;
+            self.paths().take(1).try_for_each(|spare| self.finish(&spare))?;
         }
         Ok(free_bytes)
     }
@@ -88,10 +93,17 @@ impl Spares {
         Ok(())
     }
 
-    fn keep(&self, path: &Path) -> Result<()> {
-        match self.paths().find(|spare| !spare.exists()) {
-            Some(spare) => fs::rename(path, spare),
-            None => fs::remove_file(path),
+    /// Fills the unfinished spare with zeros, and only then gives it its name.
+    fn finish(&self, spare: &Path) -> Result<()> {
+        let path = self.dir.join(UNFINISHED);
+        let mut file = File::options().write(true).create(true).truncate(false).open(&path)?;
+        // Small writes, because the kernel would cache a large one in large pages, and then
+        // write a whole such page back for each entry.
+        let written = (0..FILE_BYTES / 4_096).try_for_each(|_| file.write_all(&[0; 4_096]));
+        match written.and_then(|()| file.set_len(FILE_BYTES)).and_then(|()| file.sync_all()) {
+            Ok(()) => fs::rename(path, spare),
+            Err(error) if error.kind() == ErrorKind::StorageFull => fs::remove_file(path),
+            Err(error) => Err(error),
         }
     }
 }
@@ -106,7 +118,8 @@ impl FileSystem for Spares {
         if path.as_ref().try_exists()? {
             return Err(Error::other(format!("{} was overlooked", path.as_ref().display())));
         }
-        match self.paths().find(|spare| is_log_file(path.as_ref()) && spare.exists()) {
+        let is_usable = |spare: &PathBuf| is_blank(spare).unwrap_or(false);
+        match self.paths().filter(|_| is_log_file(path.as_ref())).find(is_usable) {
             Some(spare) => self.reuse_and_open(spare.as_path(), path.as_ref()),
             None => {
                 DefaultFileSystem.create(&path)?;

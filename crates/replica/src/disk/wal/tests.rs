@@ -190,3 +190,42 @@ fn a_read_that_races_a_purge_gets_its_entries() {
         });
     }
 }
+
+#[test]
+fn no_command_in_a_reused_file_is_taken_for_a_write() {
+    let dirs = [(); 4].map(|()| tempfile::tempdir().unwrap());
+    let [forger, trial, live, crashed] = [0, 1, 2, 3].map(|nth| dirs[nth].path());
+    // A command fills the first file, which is then reused as the third.
+    let run = |dir, mut command: Vec<u8>, votes: &[u8]| {
+        let wal = Wal::open(dir).unwrap();
+        command.resize(FILE_BYTES as usize, 7);
+        wal.write(&[LogOp::Append(9, vec![Entry { data: command.into(), ..entry(1, 0) }])])
+            .unwrap();
+        let first = fs::read(file(dir, LogQueue::Append, 1)).unwrap();
+        let second = entry(2, FILE_BYTES as usize);
+        wal.write(&[LogOp::Append(9, vec![second]), LogOp::Trim(9, 1)]).unwrap();
+        wal.purge().unwrap();
+        votes.iter().for_each(|vote| put(&wal, vec![*vote; 1_000]));
+        (wal, first, fs::read(file(dir, LogQueue::Append, 3)).unwrap())
+    };
+    let (_, _, forged) = run(forger, Vec::new(), &[1, 2]);
+    let (_, first, _) = run(trial, b"marker".into(), &[1]);
+    let at = first.windows(6).position(|bytes| bytes == b"marker").unwrap();
+    let _running = run(live, forged[at..4_000].into(), &[1]);
+    for file in fs::read_dir(live).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), crashed.join(file.file_name())).unwrap();
+    }
+    assert_eq!(Wal::open(crashed).unwrap().get(1, 0).unwrap()[0], 1);
+}
+
+#[test]
+fn a_spare_that_an_earlier_version_left_unwiped_is_not_used() {
+    let (earlier, dir) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    put(&Wal::open(earlier.path()).unwrap(), vec![7]);
+    fs::copy(file(earlier.path(), LogQueue::Append, 1), dir.path().join("spare-0")).unwrap();
+    let wal = Wal::open(dir.path()).unwrap();
+    wal.space().unwrap();
+    assert!(fs::read(dir.path().join("spare-0")).unwrap().iter().all(|byte| *byte == 0));
+    let log = fs::read(file(dir.path(), LogQueue::Append, 1)).unwrap();
+    assert!(log.iter().skip(64).all(|byte| *byte == 0));
+}

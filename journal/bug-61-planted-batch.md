@@ -1,0 +1,35 @@
+# Bug 61: a message in a reused log file could be taken for a Raft batch
+
+## How it showed
+
+A model review found it by reading, and a test has now reproduced it. The test writes a command whose bytes are those of
+a later log file, lets its file be reused under that number, and crashes the log just before the planted bytes. At the
+next start the log held a vote that had never been written.
+
+## The cause
+
+Finished log files are kept as spares, since a sync is cheaper in blocks that are already written. A spare kept its old
+bytes. After a crash, recovery reads on behind the last write until something fails its checksum. That checksum covers
+the file's number, which keeps old *writes* out. But it is a CRC with no key, so a sender who guesses the number and the
+offset can make a message pass it.
+
+## The fix
+
+A file is filled with zeros, and synced, before it becomes a spare. It is renamed first, so a crash leaves no zeros under
+a log file's name. Spares that 0.2.0 left are recognised by their header, and are deleted unused.
+
+| Option | Why not |
+|---|---|
+| Key the checksum with a secret of the node | `raft-engine` has no place for one, and 0.2.0's logs must still be read. |
+| Write zeros behind each batch | A power cut can keep the batch and lose the zeros. |
+| Reuse no files | Each sync would also commit the file system's journal, on the path of every send. |
+
+## Tests
+
+`no_command_in_a_reused_file_is_taken_for_a_write` and `a_spare_that_an_earlier_version_left_unwiped_is_not_used`, in
+`crates/replica/src/disk/wal/tests.rs`. Both failed before the fix.
+
+## Cost
+
+Each byte of the log is now written twice. The zeros are written 8 MiB at a time between flushes, off the path of a send.
+The effect on latency was not measured. The one file that 0.2.0 was writing when it stopped is still read as it is.
