@@ -226,7 +226,7 @@ pub struct Operation {
 }
 
 /// The tree state and keys of one user's online devices, at a time when they must agree.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Comparison {
     /// The user.
     pub user: User,
@@ -234,12 +234,16 @@ pub struct Comparison {
     pub at_us: Micros,
     /// Each device's root commitment and key check; none if it has no sending key.
     pub states: Vec<(DeviceNo, Option<String>)>,
+    /// What was wrong between the devices and the store.
+    #[serde(default)]
+    pub amiss: Vec<String>,
 }
 
 impl Comparison {
-    /// Whether all the devices have a sending key, and the same state.
+    /// Whether all the devices have a sending key and the same state, and nothing is amiss.
     pub fn agrees(&self) -> bool {
-        self.states.iter().all(|(_, state)| state.is_some() && *state == self.states[0].1)
+        self.amiss.is_empty()
+            && self.states.iter().all(|(_, state)| state.is_some() && *state == self.states[0].1)
     }
 }
 

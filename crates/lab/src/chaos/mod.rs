@@ -11,8 +11,7 @@ mod outcome;
 mod restore;
 mod slow;
 
-use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -79,14 +78,32 @@ pub struct ChaosArgs {
 }
 
 impl ChaosArgs {
-    /// Prints the outcome, and fails unless the run passed. It needs Tokio's multi-threaded runtime.
+    /// Plays rounds until every named fault has come. It prints each outcome, and fails at the first
+    /// round that does. It needs Tokio's multi-threaded runtime.
     pub async fn run(self, json: bool) -> Result<ExitCode> {
-        let outcome = self.play().await?;
-        println!("{}", if json { serde_json::to_string(&outcome)? } else { outcome.to_string() });
-        Ok(if outcome.passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        let (mut dir, mut missed) = (self.dir.clone(), Vec::new());
+        loop {
+            let outcome = self.play(dir.as_deref(), missed.clone()).await?;
+            println!(
+                "{}",
+                if json { serde_json::to_string(&outcome)? } else { outcome.to_string() }
+            );
+            if !outcome.passed {
+                return Ok(ExitCode::FAILURE);
+            }
+            let owed = if missed.is_empty() { self.faults.clone() } else { missed };
+            let has_come = |fault: &Fault| outcome.episodes.iter().any(|it| it.fault == *fault);
+            missed = owed.iter().copied().filter(|fault| !has_come(fault)).collect();
+            if missed.is_empty() {
+                return Ok(ExitCode::SUCCESS);
+            }
+            ensure!(missed != owed, "the load ended before {missed:?}: raise --secs");
+            dir = dir.map(|dir| dir.join("next"));
+        }
     }
 
-    async fn play(&self) -> Result<Outcome> {
+    /// One round, whose first faults are those in `deck`.
+    async fn play(&self, dir: Option<&Path>, deck: Vec<Fault>) -> Result<Outcome> {
         let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
         tracing::info!("seed {seed}");
         let workload = self.load(seed)?;
@@ -95,7 +112,7 @@ impl ChaosArgs {
         schedule.faults = vec![schedule::Fault::new(EventKind::Kill, 0, schedule.end_us())];
 
         let temporary = TempDir::with_prefix("lanternpost-chaos-")?;
-        let dir = self.dir.as_deref().unwrap_or(temporary.path());
+        let dir = dir.unwrap_or(temporary.path());
         let options = LocalOptions::new(std::env::current_exe()?, dir, self.nodes.into());
         // So small that faults meet history being regrouped.
         let tuning = Tuning {
@@ -123,7 +140,7 @@ impl ChaosArgs {
 
         let (playing, mut episodes) = (crowd.play(), Vec::new());
         let tormented =
-            tokio::task::block_in_place(|| self.torment(&mut nemesis, &crowd, &mut episodes));
+            tokio::task::block_in_place(|| self.torment(&mut nemesis, &crowd, deck, &mut episodes));
         let failure = tormented.err().map(|error| format!("{error:#}"));
         if let Some(failure) = &failure {
             tracing::error!("{failure}");
@@ -177,6 +194,7 @@ impl ChaosArgs {
         &self,
         nemesis: &mut Nemesis,
         crowd: &Arc<Crowd>,
+        mut deck: Vec<Fault>,
         episodes: &mut Vec<Episode>,
     ) -> Result<()> {
         let clock = &crowd.stage.clock;
@@ -186,7 +204,6 @@ impl ChaosArgs {
             _ => self.faults.contains(fault),
         };
         let last_start_us = crowd.stage.schedule.end_us() - micros(self.hold_secs as f64);
-        let mut deck = Vec::new();
         // Once a backup follows, it has to last through every other fault too.
         let is_followed = wanted(&Fault::Restore) || wanted(&Fault::StopBackup);
         if is_followed {
@@ -207,9 +224,6 @@ impl ChaosArgs {
             ensure!(nemesis.cluster.is_followed() == is_followed, "the backup stopped by itself");
             nemesis.wait(CALM)?;
         }
-        let done: BTreeSet<_> = episodes.iter().map(|episode| episode.fault).collect();
-        let missed: Vec<_> = self.faults.iter().filter(|fault| !done.contains(fault)).collect();
-        ensure!(missed.is_empty(), "the load ended before {missed:?}: raise --secs");
         Ok(())
     }
 }

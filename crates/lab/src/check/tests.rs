@@ -67,6 +67,7 @@ pub(crate) fn clean() -> Record {
             user: 1,
             at_us: 0,
             states: vec![(1, Some("a".into())), (2, Some("a".into()))],
+            amiss: Vec::new(),
         }],
         ..Record::default()
     }
@@ -104,6 +105,7 @@ fn each_planted_violation_is_caught() {
     assert_eq!(found(|r| r.devices[3].shows.insert(0, show(1))), [Outsider]);
     assert_eq!(found(|r| r.comparisons[0].states[1].1 = Some("b".into())), [Diverged]);
     assert_eq!(found(|r| r.comparisons[0].states = vec![(1, None)]), [Diverged]);
+    assert_eq!(found(|r| r.comparisons[0].amiss.push("a fact is lacking".into())), [Diverged]);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 //! [`run`] does it all. For other uses, a [`Crowd`] goes through [`Crowd::set_up`], [`Crowd::start`],
 //! [`Crowd::play`], [`Crowd::drain`] and [`Crowd::finish`], and its [`Puppet`]s can be driven by hand in between.
 
+mod last_look;
 mod operate;
 mod outbox;
 mod play;

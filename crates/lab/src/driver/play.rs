@@ -9,7 +9,6 @@ use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
 use super::Crowd;
-use super::operate::catch_up;
 use crate::fleet::Fleet;
 use crate::record::{self, Arrival, Comparison};
 use crate::schedule::{Action, Operation, Step};
@@ -17,7 +16,7 @@ use crate::{DeviceNo, Micros, SECOND_US, User};
 
 const DRAIN_US: Micros = 300 * SECOND_US;
 /// How long after the last fault and a user's last operation its online devices must agree.
-const AGREE_US: Micros = 30 * SECOND_US;
+pub(super) const AGREE_US: Micros = 30 * SECOND_US;
 /// A device that came online more recently than this is still catching up, and is not compared.
 const SETTLE_US: Micros = 5 * SECOND_US;
 
@@ -160,7 +159,7 @@ impl Crowd {
     /// Reads the tree state and keys of those of a user's member devices that `include` picks.
     pub async fn compare(&self, user: User, include: impl Fn(DeviceNo) -> bool) -> Comparison {
         let mut comparison =
-            Comparison { user, at_us: self.stage.clock.now_us(), states: Vec::new() };
+            Comparison { user, at_us: self.stage.clock.now_us(), ..Comparison::default() };
         for &device in &self.person(user).devices {
             if self.puppet(device).is_member() && include(device) {
                 let status = self.puppet(device).client.local_status().await.ok();
@@ -191,12 +190,11 @@ impl Crowd {
         }
         fleet.barrier().await?;
         let visit = |crowd: Arc<Self>, user| async move {
-            for &device in &crowd.person(user).devices {
-                if crowd.puppet(device).is_member() {
-                    catch_up(crowd.puppet(device)).await;
-                }
-            }
-            let comparison = crowd.compare(user, |_| true).await;
+            let comparison = crowd.last_look(user).await.unwrap_or_else(|error| Comparison {
+                user,
+                amiss: vec![format!("a device can't be asked: {error:#}")],
+                ..Comparison::default()
+            });
             crowd.record.lock().comparisons.push(comparison);
         };
         if !matches!(

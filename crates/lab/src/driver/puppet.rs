@@ -2,8 +2,8 @@
 
 use std::sync::{Arc, OnceLock};
 
-use anyhow::Result;
-use lanternpost_client::{ChatEvent, Client, Event, Options};
+use anyhow::{Context, Result};
+use lanternpost_client::{ChatEvent, Client, ClusterFile, Event, Options};
 use lanternpost_identity::DeviceId;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
@@ -19,6 +19,7 @@ pub struct Puppet {
     pub client: Client,
     /// Its id, once it has asked to join an account.
     pub id: OnceLock<DeviceId>,
+    pub(super) cluster: ClusterFile,
     pub(super) log: Arc<Mutex<record::Device>>,
     /// The place in its conversation of each message that the log has as history.
     history_seqs: Arc<Mutex<Vec<u64>>>,
@@ -84,6 +85,7 @@ impl Puppet {
             }
         };
         let puppet = Arc::new(Self {
+            cluster: options.cluster.clone().context("a device needs a cluster")?,
             client: Client::open(Options { online: false, ..options }, on_event)?,
             id: OnceLock::new(),
             log,
