@@ -12,6 +12,10 @@ at most. Besides, `block` no longer exits 4 when it is saved and only the sync a
 **Options.** Counting messages that are dated before the command began compares two clocks. One total for the device would
 have hidden a backlog that is learned of late, as when a shard comes back.
 
+**A wrong step.** The fix of [bug 27](bug-27-old-block-list.md) brought the hang back for `sync`. With the own chat's
+shard down, each batch waited 3 s, and the reader, which went on until it found the inbox empty, never did. It now stops
+after a batch that is not full.
+
 **Test.** `a_backlog_counts_as_progress_once_and_live_traffic_never_renews_it` in `crates/app/src/reading.rs` checks the
 rule. No test in the project takes one shard down under the command line.
 

@@ -116,6 +116,9 @@ pub enum Event {
     Offline,
     Online,
     Reset,
+    Missed {
+        messages: Vec<Missed>,
+    },
     Linked {
         account: AccountId,
         name: String,
@@ -189,6 +192,14 @@ pub struct Status {
     pub removing: bool,
     pub encrypted: bool,
     pub protection: Protection,
+}
+
+/// A message that may never have been printed, because the computer restarted.
+#[derive(Clone, Serialize)]
+pub struct Missed {
+    pub id: MessageId,
+    pub chat: ChatId,
+    pub seq: u64,
 }
 
 /// Why a conversation's saved messages can't be shown yet.

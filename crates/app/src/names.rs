@@ -3,23 +3,24 @@
 
 use std::collections::BTreeSet;
 
-use lanternpost_client::{ChatCommand, ChatInfo, ChatRef, Command as Ask, Error};
+use lanternpost_client::{ChatCommand, ChatId, ChatInfo, ChatRef, Command as Ask, Error};
+use lanternpost_crypto::Hash;
 use lanternpost_identity::AccountId;
 
 use crate::device::ask_chat;
 use crate::held::despite_held;
-use crate::index::Settings;
+use crate::index::{Row, Settings};
 use crate::unicode::fold;
 use crate::{App, Standing};
 
 /// How far the user has taken a conversation up, least first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Welcome {
-    /// It is run by blocked accounts.
+    /// It comes from a blocked account.
     Blocked,
-    /// It is run by strangers.
+    /// It comes from a stranger.
     Request,
-    /// It is run by someone whom the user knows.
+    /// It comes from someone whom the user knows.
     Known,
     /// The user has made it, has accepted it, or has written in it.
     Chosen,
@@ -48,20 +49,16 @@ impl<'a> Circle<'a> {
     }
 
     pub(crate) fn welcome(&self, info: &ChatInfo) -> Welcome {
-        let hosts = info.members.iter();
-        let hosts = hosts.filter(|it| if info.group { it.admin } else { it.account != self.me });
-        // Anyone can hand the user the admin's post by leaving, so it stands for the group's maker.
-        let hosts = hosts.map(|it| match info.creator {
-            Some(creator) if it.account == self.me => creator,
-            _ => it.account,
-        });
+        // Who is the admin says nothing: anyone can hand that post to a contact by leaving.
+        let other = || info.members.iter().map(|it| it.account).find(|it| *it != self.me);
+        let host = if info.group { info.added_by } else { other() };
         let of_host = |account| match self.settings.standing(&account) {
             _ if account == self.me => Welcome::Chosen,
             Standing::Blocked => Welcome::Blocked,
             Standing::Stranger if !self.written_to.contains(&account) => Welcome::Request,
             _ => Welcome::Known,
         };
-        match hosts.map(of_host).max().unwrap_or(Welcome::Known) {
+        match host.map_or(Welcome::Known, of_host) {
             Welcome::Blocked if !info.group => Welcome::Blocked,
             _ if info.answered || self.settings.accepted.contains(&info.chat) => Welcome::Chosen,
             welcome => welcome,
@@ -74,6 +71,10 @@ impl App {
     pub(crate) async fn find_chat(&self, typed: &str, purpose: Purpose) -> Result<ChatInfo, Error> {
         match typed.parse() {
             Ok(ChatRef::Title(title)) => pick(self.groups().await?, &title, purpose),
+            Ok(ChatRef::Name(name)) if purpose == Purpose::Write => {
+                self.check_recipient(&name).await?;
+                ask_chat!(self.device, ChatCommand::Info(ChatRef::Name(name)) => Info).await
+            }
             Ok(chat) => ask_chat!(self.device, ChatCommand::Info(chat) => Info).await,
         }
     }
@@ -91,7 +92,8 @@ impl App {
     pub(crate) async fn reach(&self, typed: &str, purpose: Purpose) -> Result<ChatRef, Error> {
         let Ok(chat) = typed.parse();
         match &chat {
-            ChatRef::Name(_) | ChatRef::Account(_) => return Ok(chat),
+            ChatRef::Name(name) => return self.check_recipient(name).await.map(|()| chat),
+            ChatRef::Account(_) => return Ok(chat),
             ChatRef::Title(title) => {
                 let mut accepted = self.groups().await?;
                 accepted.retain(|(welcome, _)| *welcome >= Welcome::Known);
@@ -113,6 +115,33 @@ impl App {
         Ok(self.find_chat(typed, purpose).await?.chat.into())
     }
 
+    /// As [`App::check_names`]. Only a name's first use waits for the settings, so that sending does
+    /// not depend on their shard. Later ones go by those that the device has.
+    async fn check_recipient(&self, name: &str) -> Result<(), Error> {
+        let hash = Hash::of("lanternpost used name", &[plain(name).as_bytes()]);
+        let (mut row, is_used) =
+            Row::read::<bool>(&self.device, &[&b"named/"[..], &hash.0].concat()).await?;
+        if !is_used && self.read_settings(false).await?.is_current {
+            row.replace(&self.device, &true, Vec::new()).await?;
+        }
+        self.check_names(&[name.to_owned()]).await
+    }
+
+    /// Refuses a name that leads this device to another account than the user has saved under it.
+    pub(crate) async fn check_names(&self, names: &[String]) -> Result<(), Error> {
+        let (index, me) = (self.index().await?, self.me().await?);
+        for name in names.iter().map(|name| plain(name)).filter(|name| *name != me.name) {
+            for saved in index.settings().named(&name) {
+                let info = ChatCommand::Info(ChatRef::Name(name.clone()));
+                let found = ask_chat!(self.device, info => Info).await?.chat;
+                if found != ChatId::direct(&me.account, &saved) {
+                    return Err(not_the_saved_one(&name));
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// The groups that the user can see.
     async fn groups(&self) -> Result<Vec<(Welcome, ChatInfo)>, Error> {
         let (index, all) = (self.index().await?, self.chat_infos().await?);
@@ -121,6 +150,17 @@ impl App {
         let groups = groups.map(|info| (circle.welcome(&info), info));
         Ok(groups.filter(|(welcome, _)| *welcome > Welcome::Blocked).collect())
     }
+}
+
+/// An account's name as the cluster has it.
+pub(crate) fn plain(typed: &str) -> String {
+    typed.trim().trim_start_matches('@').to_ascii_lowercase()
+}
+
+pub(crate) fn not_the_saved_one(name: &str) -> Error {
+    Error::Refused(format!(
+        "the cluster gives a different account for @{name} than the one you saved; do not trust it. If what you saved is wrong, `unblock` and `contact remove` drop it"
+    ))
 }
 
 /// A group that the user has left keeps its name against any that is less welcome.

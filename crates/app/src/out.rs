@@ -34,15 +34,15 @@ pub struct Out {
 pub struct Lines {
     lines: mpsc::Receiver<Item>,
     owed: Option<Receipt>,
-    /// Whether the last line can't be had again.
-    claimed: bool,
+    /// The last line's, if it can't be had again.
+    claim: Option<Claim>,
 }
 
 impl Out {
     /// A sink, and the lines that reach it.
     pub fn channel() -> (Self, Lines) {
         let (sender, lines) = mpsc::channel(QUEUED_LINES);
-        let lines = Lines { lines, owed: None, claimed: false };
+        let lines = Lines { lines, owed: None, claim: None };
         (Self { lines: sender, stop: CancellationToken::new() }, lines)
     }
 
@@ -134,10 +134,17 @@ impl Lines {
 
     /// Whether a reader that buffers its output must write it out before it asks for more.
     pub fn must_flush(&self) -> bool {
-        self.claimed || self.owed.is_some() || self.lines.is_empty()
+        self.claim.is_some() || self.owed.is_some() || self.lines.is_empty()
+    }
+
+    /// Ends the reading, because the last line could not be shown. If that was a new message, it is
+    /// left for the next `sync` or `watch`. False if another has already gone past it.
+    pub fn give_back(self) -> bool {
+        self.claim.is_none_or(|claim| claim.give_back())
     }
 
     fn confirm(&mut self) {
+        self.claim = None;
         if let Some(receipt) = self.owed.take() {
             receipt.send(()).ok();
         }
@@ -145,7 +152,8 @@ impl Lines {
 
     /// `None` if another reader has shown the line.
     fn open(&mut self, Item { line, claim, receipt }: Item) -> Option<Line> {
-        (self.owed, self.claimed) = (receipt, claim.is_some());
-        claim.is_none_or(Claim::take).then_some(line)
+        let is_taken = claim.as_ref().is_none_or(Claim::take);
+        (self.owed, self.claim) = (receipt, claim.filter(|_| is_taken));
+        is_taken.then_some(line)
     }
 }

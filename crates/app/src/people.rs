@@ -6,10 +6,10 @@ use lanternpost_identity::AccountId;
 use crate::account::bare;
 use crate::device::{ask, ask_chat};
 use crate::index::{Index, Settings};
-use crate::names::Purpose;
+use crate::names::{Purpose, not_the_saved_one, plain};
 use crate::note::{Kept, Note, Setting, place};
 use crate::{
-    App, ContactCommand, GroupCommand, Line, Out, Outcome, Progress, SendStatus, Standing,
+    App, ContactCommand, GroupCommand, Line, Members, Out, Outcome, Progress, SendStatus, Standing,
 };
 
 const BATCH: usize = 1024;
@@ -22,6 +22,12 @@ impl App {
     ) -> Result<Outcome, Error> {
         let people = |names: &[String]| names.iter().map(|name| Person::Name(bare(name))).collect();
         let takes_away = matches!(command, GroupCommand::Remove(_) | GroupCommand::Leave { .. });
+        if let GroupCommand::Create { people, .. } | GroupCommand::Add(Members { people, .. }) =
+            &command
+        {
+            self.read_settings(false).await?;
+            self.check_names(people).await?;
+        }
         let command = match command {
             GroupCommand::Create { name, people: names } => {
                 ChatCommand::CreateGroup { title: name, people: people(&names) }
@@ -62,7 +68,8 @@ impl App {
         match command {
             ContactCommand::Add { name } => self.set_standing(&name, Standing::Contact, out).await,
             ContactCommand::Remove { name } => {
-                self.set_standing(&name, Standing::Stranger, out).await
+                let change = |now| if now == Standing::Blocked { now } else { Standing::Stranger };
+                self.forget(&name, change, out).await
             }
             ContactCommand::List => {
                 let index = self.current_index(out).await?;
@@ -86,18 +93,53 @@ impl App {
         standing: Standing,
         out: &Out,
     ) -> Result<Outcome, Error> {
-        let change = |now| match (now, standing) {
-            (Standing::Verified, Standing::Contact) | (Standing::Blocked, Standing::Stranger) => {
-                Ok(now)
-            }
-            _ => Ok(standing),
+        let (index, is_current) = self.current_settings(out).await?;
+        let Contact { name, account, .. } = self.look_up(name, &index).await?;
+        let now = index.settings().standing(&account);
+        let wanted = match (now, standing) {
+            (Standing::Verified, Standing::Contact) => now,
+            _ => standing,
         };
-        self.restand(name, change, false, out).await
+        // A block replaces whatever there is, so it alone needs no knowledge of that.
+        let now = match is_current {
+            true => Some(now),
+            false if standing == Standing::Blocked => None,
+            false => return Err(Error::NotCurrent),
+        };
+        let standing = self.restand((account, &name), now, wanted).await?;
+        out.finish([Line::Person { name, account, standing, safety_number: None }]).await
     }
 
     pub(crate) async fn unblock(&self, name: &str, out: &Out) -> Result<Outcome, Error> {
-        let change = |now| Ok(if now == Standing::Blocked { Standing::Stranger } else { now });
-        self.restand(name, change, false, out).await
+        let change = |now| if now == Standing::Blocked { Standing::Stranger } else { now };
+        self.forget(name, change, out).await
+    }
+
+    /// Takes back something that was said of everyone who has this name or is saved under it. That
+    /// gives no one anything to read, and it is the way out if a saved name is wrong.
+    async fn forget(
+        &self,
+        name: &str,
+        change: impl Fn(Standing) -> Standing,
+        out: &Out,
+    ) -> Result<Outcome, Error> {
+        let (index, true) = self.current_settings(out).await? else {
+            return Err(Error::NotCurrent);
+        };
+        let name = plain(name);
+        let mut accounts: Vec<_> = index.settings().named(&name).collect();
+        match self.contact(&name).await {
+            Ok(found) if !accounts.contains(&found.account) => accounts.push(found.account),
+            Err(error) if accounts.is_empty() => return Err(error),
+            _ => {}
+        }
+        for account in accounts {
+            let now = index.settings().standing(&account);
+            let standing = self.restand((account, &name), Some(now), change(now)).await?;
+            let name = name.clone();
+            out.emit(Line::Person { name, account, standing, safety_number: None }).await?;
+        }
+        Ok(Outcome::Done)
     }
 
     pub(crate) async fn safety(
@@ -106,12 +148,21 @@ impl App {
         verify: bool,
         out: &Out,
     ) -> Result<Outcome, Error> {
-        let change = |now| match now {
-            _ if !verify => Ok(now),
-            Standing::Blocked => Err(Error::Invalid("they are blocked; unblock them first".into())),
-            _ => Ok(Standing::Verified),
+        let (index, may_go_on) = match verify {
+            true => self.current_settings(out).await?,
+            false => (self.current_index(out).await?, true),
         };
-        self.restand(name, change, true, out).await
+        let Contact { name, account, safety_number, .. } = self.look_up(name, &index).await?;
+        let standing = match index.settings().standing(&account) {
+            _ if !may_go_on => return Err(Error::NotCurrent),
+            now if !verify => now,
+            Standing::Blocked => {
+                return Err(Error::Invalid("they are blocked; unblock them first".into()));
+            }
+            now => self.restand((account, &name), Some(now), Standing::Verified).await?,
+        };
+        let safety_number = Some(safety_number);
+        out.finish([Line::Person { name, account, standing, safety_number }]).await
     }
 
     pub(crate) async fn accept(&self, chat: &str, out: &Out) -> Result<Outcome, Error> {
@@ -142,44 +193,47 @@ impl App {
 
     /// Looks a name up, and checks it against what the account's other devices know by that name.
     pub(crate) async fn look_up(&self, name: &str, index: &Index) -> Result<Contact, Error> {
-        let query = Ask::Contact { name: bare(name) };
-        let found = ask!(self.device, query, Reply::Contact(found) => found).await?;
-        let mut people = index.settings().people.iter();
-        if people.any(|(account, it)| it.name == found.name && *account != found.account) {
-            return Err(Error::Refused(format!(
-                "the cluster gives a different account for @{} than the one you saved; do not trust it",
-                found.name
-            )));
+        let (found, me) = (self.contact(name).await?, self.me().await?.account);
+        if found.account != me && index.settings().named(&found.name).any(|it| it != found.account)
+        {
+            return Err(not_the_saved_one(&found.name));
         }
         Ok(found)
     }
 
+    async fn contact(&self, name: &str) -> Result<Contact, Error> {
+        ask!(self.device, Ask::Contact { name: bare(name) }, Reply::Contact(found) => found).await
+    }
+
+    /// The index, and whether the cluster has just confirmed that it has every setting.
+    async fn current_settings(&self, out: &Out) -> Result<(Index, bool), Error> {
+        self.current_index(out).await?;
+        let is_current = self.read_settings(true).await?.is_current;
+        Ok((self.index().await?, is_current))
+    }
+
+    /// Gives an account a standing, unless it is known to have that `now`. Returns the one that it
+    /// ends with, since the end of a block brings back what was under it.
     async fn restand(
         &self,
-        name: &str,
-        change: impl FnOnce(Standing) -> Result<Standing, Error>,
-        with_number: bool,
-        out: &Out,
-    ) -> Result<Outcome, Error> {
-        let index = self.current_index(out).await?;
-        let Contact { name, account, safety_number, .. } = self.look_up(name, &index).await?;
-        let now = index.settings().standing(&account);
-        let mut standing = change(now)?;
-        if now == Standing::Blocked && standing != now {
+        (account, name): (AccountId, &str),
+        now: Option<Standing>,
+        mut standing: Standing,
+    ) -> Result<Standing, Error> {
+        if now == Some(standing) {
+            return Ok(standing);
+        }
+        if account == self.me().await?.account {
+            return Err(Error::Invalid("that is your own name".into()));
+        }
+        if now == Some(Standing::Blocked) {
             let before = self.standing_under_block(account).await?;
             if standing == Standing::Stranger || before == Standing::Verified {
                 standing = before;
             }
         }
-        if standing != now {
-            if account == self.me().await?.account {
-                return Err(Error::Invalid("that is your own name".into()));
-            }
-            self.store(Setting::Person { account, name: name.clone(), standing }).await?;
-            self.tell_stances().await?;
-        }
-        let safety_number = with_number.then_some(safety_number);
-        out.finish([Line::Person { name, account, standing, safety_number }]).await
+        self.store(Setting::Person { account, name: name.to_owned(), standing }).await?;
+        self.tell_stances().await.map(|()| standing)
     }
 
     /// The standing that the account would have if it had never been blocked.

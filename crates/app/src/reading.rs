@@ -93,13 +93,20 @@ impl App {
 
     /// The index, after syncing if that can be done.
     pub(crate) async fn current_index(&self, out: &Out) -> Result<Index, Error> {
+        self.try_to_catch_up(out).await?;
+        self.index().await
+    }
+
+    /// Syncs, unless told not to. A failure is only a warning, and the outcome says which it was.
+    async fn try_to_catch_up(&self, out: &Out) -> Result<Outcome, Error> {
         if self.syncs
             && let Err(error) = self.catch_up(out).await
         {
             let message = format!("using only what this device holds: {error}");
             out.emit(Event::Warning { message }).await?;
+            return Ok(Outcome::from(&error));
         }
-        self.index().await
+        Ok(Outcome::Done)
     }
 
     pub(crate) async fn chat_infos(&self) -> Result<Vec<ChatInfo>, Error> {
@@ -125,13 +132,14 @@ impl App {
     }
 
     pub(crate) async fn export(&self, chat: Option<String>, out: &Out) -> Result<Outcome, Error> {
-        let mut index = self.current_index(out).await?;
+        // An export is taken for the whole history, so one that may not be has not succeeded.
+        let (outcome, mut index) = (self.try_to_catch_up(out).await?, self.index().await?);
         for chat in self.summaries(&index, chat.as_deref()).await? {
             let id = chat.chat;
             out.emit(Line::Chat(Box::new(chat))).await?;
             print(&mut index, id, 0..u64::MAX, usize::MAX, out).await?;
         }
-        Ok(Outcome::Done)
+        Ok(outcome)
     }
 
     pub(crate) async fn list_chats(&self, requests: bool, out: &Out) -> Result<Outcome, Error> {
@@ -162,7 +170,7 @@ impl App {
             if only.is_none() && welcome == Welcome::Blocked {
                 continue;
             }
-            let request = welcome <= Welcome::Request && !info.left;
+            let request = welcome <= Welcome::Request && !info.has_quit;
             let own = !info.group && info.members.len() == 1;
             let chat = summarise(index, me, info, request).await?;
             if only.is_some() || !own || chat.last.is_some() {
@@ -181,7 +189,13 @@ async fn summarise(
     info: ChatInfo,
     request: bool,
 ) -> Result<Chat, Error> {
-    let ChatInfo { chat, title, group, members, left, last_at_ms, .. } = info;
+    let ChatInfo { chat, mut title, group, mut members, left, last_at_ms, .. } = info;
+    for member in &mut members {
+        member.name = index.name_of(member.account, &member.name);
+        if !group && member.account != me {
+            title = format!("@{}", member.name);
+        }
+    }
     let (unread, first_unread, last) = Default::default();
     let mut summary =
         Chat { chat, title, group, members, left, request, unread, first_unread, last, last_at_ms };

@@ -2,14 +2,17 @@
 //!
 //! A row in the cache reserves messages durably, many at a time. The file `shown` says how many of
 //! those were really printed. It is never synced, so it is cheap to write for every line and
-//! outlives any process, but it is believed only until the computer restarts.
+//! outlives any process, but it is believed only until the computer restarts. After that it only says
+//! which messages are in doubt.
 
 use std::fs::{self, File, OpenOptions};
 use std::io;
+use std::ops::RangeInclusive;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
+use futures_util::future::BoxFuture;
 use lanternpost_crypto::Hash;
 use lanternpost_wire::to_bytes;
 
@@ -33,11 +36,15 @@ pub(crate) struct Shown {
 }
 
 /// The right to print one message, unless another reader takes it first.
+#[derive(Debug)]
 pub(crate) struct Claim {
     file: Arc<Place>,
+    /// Where the line before it was. If that one has been given back, this one must wait.
+    after: u64,
     position: u64,
 }
 
+#[derive(Debug)]
 struct Place {
     file: File,
     path: PathBuf,
@@ -47,13 +54,22 @@ struct Place {
 }
 
 impl Shown {
-    pub async fn read(home: &Path, device: &Device) -> Result<Self, Error> {
+    /// If the computer has restarted, `tell` first gets the positions that may not have been printed.
+    pub async fn read<'a>(
+        home: &Path,
+        device: &Device,
+        tell: impl Fn(RangeInclusive<u64>) -> BoxFuture<'a, Result<(), Error>>,
+    ) -> Result<Self, Error> {
         let file = Arc::new(Place::open(home.join("shown"))?);
         loop {
             // The row is raised before the file is, so in this order a sound file is never ahead.
-            let noted = file.update(|_| None)?;
+            let (noted, of_any_boot) = file.update_any(|_| None)?;
             let (row, reserved) = Row::read::<u64>(device, b"shown").await?;
             let position = noted.filter(|noted| *noted <= reserved).unwrap_or(reserved);
+            let printed = of_any_boot.unwrap_or(0);
+            if printed < position {
+                tell(printed + 1..=position).await?;
+            }
             if noted == Some(position)
                 || file.update(|now| (now == noted).then_some(position))? == noted
             {
@@ -68,14 +84,17 @@ impl Shown {
         Ok(last <= self.reserved || self.row.replace(device, &last, Vec::new()).await?)
     }
 
-    /// For a message that has been reserved.
-    pub fn claim(&self, position: u64) -> Claim {
-        Claim { file: self.file.clone(), position }
+    /// For a message that has been reserved, and is the next that has a line.
+    pub fn claim(&mut self, position: u64) -> Claim {
+        let after = std::mem::replace(&mut self.position, position);
+        Claim { file: self.file.clone(), after, position }
     }
 
-    /// Takes whatever is left up to `last`: messages that have no line.
-    pub fn pass(&self, last: u64) -> Result<(), Error> {
-        self.file.take(last).map(drop)
+    /// Takes whatever is left up to `last`: messages that have no line. False if a line before
+    /// them has been given back.
+    pub fn pass(&mut self, last: u64) -> Result<bool, Error> {
+        self.claim(last).try_take()?;
+        Ok(self.file.update(|_| None)? >= Some(last))
     }
 }
 
@@ -86,8 +105,23 @@ pub(crate) fn turn_to_tell_settled(home: &Path) -> Result<Option<File>, Error> {
 
 impl Claim {
     /// Whether the message is this reader's to print. [`Shown::pass`] reports a failure.
-    pub fn take(self) -> bool {
-        self.file.take(self.position).unwrap_or(false)
+    pub fn take(&self) -> bool {
+        self.try_take().unwrap_or(false)
+    }
+
+    fn try_take(&self) -> Result<bool, Error> {
+        let is_free =
+            |noted: Option<u64>| noted.is_some_and(|it| (self.after..self.position).contains(&it));
+        self.file.update(|noted| is_free(noted).then_some(self.position)).map(is_free)
+    }
+
+    /// For one that was taken and could not be printed. False if another reader has gone past it.
+    pub fn give_back(&self) -> bool {
+        let is_last = |noted| noted == Some(self.position);
+        let noted = self.file.update(|noted| is_last(noted).then_some(self.position - 1));
+        // After a restart, the file must not say that more was printed than was.
+        self.file.file.sync_data().ok();
+        noted.is_ok_and(is_last)
     }
 }
 
@@ -101,27 +135,30 @@ impl Place {
         Ok(Self { file, path, boot, failure: OnceLock::new() })
     }
 
-    fn take(&self, position: u64) -> Result<bool, Error> {
-        let is_free = |noted: Option<u64>| noted.is_some_and(|noted| noted < position);
-        self.update(|noted| is_free(noted).then_some(position)).map(is_free)
-    }
-
     /// Writes the position that `change` gives, if any, and returns the one that was there.
     fn update(
         &self,
         change: impl FnOnce(Option<u64>) -> Option<u64>,
     ) -> Result<Option<u64>, Error> {
+        Ok(self.update_any(change)?.0)
+    }
+
+    /// As [`Place::update`], and also returns the position whenever it was written.
+    fn update_any(
+        &self,
+        change: impl FnOnce(Option<u64>) -> Option<u64>,
+    ) -> Result<(Option<u64>, Option<u64>), Error> {
         let locked = || {
             let mut bytes = [0; 64];
             let length = self.file.read_at(&mut bytes, 0)?;
-            let noted = match postcard::from_bytes::<Note>(&bytes[..length]) {
-                Ok((VERSION, position, boot)) if boot == self.boot => Some(position),
-                _ => None,
+            let (noted, of_any_boot) = match postcard::from_bytes::<Note>(&bytes[..length]) {
+                Ok((VERSION, at, boot)) => ((boot == self.boot).then_some(at), Some(at)),
+                _ => (None, None),
             };
             if let Some(position) = change(noted) {
                 self.file.write_all_at(&to_bytes(&(VERSION, position, self.boot)), 0)?;
             }
-            Ok(noted)
+            Ok((noted, of_any_boot))
         };
         if let Some(failure) = self.failure.get() {
             return Err(disk_error(&self.path)(failure));
@@ -129,5 +166,23 @@ impl Place {
         let noted = self.file.lock().and_then(|()| locked());
         let noted = self.file.unlock().and(noted);
         noted.map_err(|cause| disk_error(&self.path)(self.failure.get_or_init(|| cause)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_reader_goes_past_a_line_that_another_has_given_back() {
+        let home = tempfile::tempdir().unwrap();
+        let file = Arc::new(Place::open(home.path().join("shown")).unwrap());
+        file.update(|_| Some(4)).unwrap();
+        let claim = |after, position| Claim { file: file.clone(), after, position };
+        assert!(claim(4, 5).take() && !claim(4, 5).take());
+        assert!(claim(4, 5).give_back());
+        assert!(!claim(5, 6).take());
+        assert!(claim(4, 5).take() && claim(5, 6).take());
+        assert!(!claim(4, 5).give_back());
     }
 }

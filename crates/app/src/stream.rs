@@ -1,9 +1,13 @@
 //! New messages and events, as `sync` and `watch` show them.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use lanternpost_client::{ChatCommand, ChatId, Command as Ask, Error, Message, Reply, Warning};
+use futures_util::FutureExt;
+use lanternpost_client::{
+    ChatCommand, ChatId, Command as Ask, Content, Error, Message, Reply, Warning,
+};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -13,7 +17,7 @@ use crate::index::Index;
 use crate::news::News;
 use crate::note::{MarkKind, Note, Target};
 use crate::shown::{self, Shown};
-use crate::{Amended, App, Event, Line, Out, Outcome, Resume, signers};
+use crate::{Amended, App, Body, Event, Line, Missed, Out, Outcome, Placeholder, Resume, signers};
 
 /// How many messages are read from the inbox at once.
 const BATCH: usize = 512;
@@ -202,23 +206,48 @@ impl App {
     }
 }
 
-/// Prints a batch, unless the command is stopped or another reader of the home's place moves on.
-async fn print(batch: Batch, mut shown: Option<Shown>, app: &App, out: &Out) -> Result<(), Error> {
+/// Prints a batch. False if the command is stopped, or another reader of the home's place moves on.
+async fn print(
+    batch: Batch,
+    mut shown: Option<Shown>,
+    app: &App,
+    out: &Out,
+) -> Result<bool, Error> {
     let length = if batch.len() == BATCH { BATCH } else { batch.len().div_ceil(PARTS) };
     let mut rest = batch.into_iter();
     loop {
         let part = Vec::from_iter(rest.by_ref().take(length));
-        let Some(&(last, _)) = part.last().filter(|_| !out.is_stopped()) else { return Ok(()) };
+        let Some(&(last, _)) = part.last().filter(|_| !out.is_stopped()) else {
+            return Ok(part.is_empty());
+        };
         if let Some(shown) = &mut shown
             && !shown.reserve(&app.device, last).await?
         {
-            return Ok(());
+            return Ok(false);
         }
-        let claim = |position| shown.as_ref().map(|shown| shown.claim(position));
+        let mut claim = |position| shown.as_mut().map(|shown| shown.claim(position));
         let lines = part.into_iter().filter_map(|(position, line)| Some((line?, claim(position))));
         out.deliver(lines.collect()).await?;
-        shown.iter().try_for_each(|shown| shown.pass(last))?;
+        if let Some(shown) = &mut shown
+            && !shown.pass(last)?
+        {
+            return Ok(false);
+        }
     }
+}
+
+/// Names the messages at these positions, of which no more than a batch can have gone unprinted.
+async fn tell_missed(app: &App, doubted: RangeInclusive<u64>, out: &Out) -> Result<(), Error> {
+    let after = (doubted.start() - 1).max(doubted.end().saturating_sub(BATCH as u64));
+    let read = ChatCommand::Inbox { after, limit: BATCH };
+    let (all, index) = (ask_chat!(app.device, read => Messages).await?, app.index().await?);
+    let messages: Vec<_> = all
+        .into_iter()
+        .filter(|it| doubted.contains(&it.position) && !index.blocks(&it.account))
+        .map(|Message { id, chat, seq, .. }| Missed { id, chat, seq })
+        .collect();
+    let line = (!messages.is_empty()).then(|| (Event::Missed { messages }.into(), None));
+    out.deliver(line.into_iter().collect()).await
 }
 
 impl<'a> Reader<'a> {
@@ -281,7 +310,10 @@ impl<'a> Reader<'a> {
         while !out.is_stopped() {
             let shown = match self.own {
                 Some(_) => None,
-                None => Some(Shown::read(&app.home, &app.device).await?),
+                None => {
+                    let tell = |doubted| tell_missed(app, doubted, out).boxed();
+                    Some(Shown::read(&app.home, &app.device, tell).await?)
+                }
             };
             let after = shown.as_ref().map(|shown| shown.position).or(self.own).unwrap_or(0);
             let batch = match ahead.take().filter(|(from, _)| *from == after) {
@@ -292,10 +324,11 @@ impl<'a> Reader<'a> {
             let is_full = batch.len() == BATCH;
             let next = async { if is_full { self.batch(last).await } else { Ok(Vec::new()) } };
             let (printed, next) = tokio::join!(print(batch, shown, app, out), next);
-            printed?;
+            let is_printed = printed?;
             self.own = self.own.map(|_| last);
             ahead = Some((last, next?)).filter(|(_, batch)| !batch.is_empty());
-            if self.is_stuck && ahead.is_none() {
+            // What has come meanwhile has a pulse of its own, and may never stop coming.
+            if is_printed && ahead.is_none() {
                 break;
             }
         }
@@ -316,7 +349,7 @@ impl<'a> Reader<'a> {
         }
         let mut index = self.app.index().await?;
         let is_in_doubt = |index: &Index, confirmed, message: &Message| {
-            message.position > confirmed && index.settings().blocks(&message.account)
+            message.position > confirmed && index.blocks(&message.account)
         };
         // The push that tells of an unblocking can come after the next message.
         if messages.iter().any(|message| is_in_doubt(&index, self.confirmed, message)) {
@@ -381,7 +414,7 @@ impl<'a> Reader<'a> {
     async fn line(&mut self, index: &mut Index, message: &Message) -> Result<Option<Line>, Error> {
         let (id, chat) = (message.id, message.chat);
         let position = self.own.map(|_| position(message));
-        if index.settings().blocks(&message.account) {
+        if index.blocks(&message.account) {
             return Ok(None);
         }
         if let Some(Note::Mark { on, kind, value }) = Note::parse(&message.content) {
@@ -389,8 +422,8 @@ impl<'a> Reader<'a> {
             let page = index.page(chat, on.seq).await?;
             let Some(post) = page.post(on) else { return Ok(None) };
             let by_author = post.author().account == message.account;
-            let it =
-                Amended { id, chat, from: message.from.clone(), target: on.id, value, position };
+            let from = index.name_of(message.account, &message.from);
+            let it = Amended { id, chat, from, target: on.id, value, position };
             return Ok(match kind {
                 MarkKind::Reaction if post.text().is_ok() => Some(Event::Reaction(it).into()),
                 MarkKind::Edit if post.latest_edit() == Some(message.seq) => {
@@ -403,6 +436,10 @@ impl<'a> Reader<'a> {
         let page = index.page(chat, message.seq).await?;
         let Some(post) = page.post(Target { seq: message.seq, id }) else { return Ok(None) };
         let mut shown = index.show(chat, post).await?;
+        if message.content == Content::Unreadable {
+            // If its key has been repaired since, the text comes at a later position.
+            (shown.body, shown.reply_to) = (Body::Event(Placeholder::Unreadable), None);
+        }
         (shown.position, shown.title) = (position, Some(self.title(chat).await?));
         Ok(Some(shown.into()))
     }

@@ -17,6 +17,9 @@ pub struct Safe<'a>(pub &'a str);
 /// As [`Safe`], but keeps line breaks, behind a bar so that they cannot pass for other messages.
 struct Block<'a>(&'a str);
 
+/// A conversation's title, which anyone may have chosen. Nothing in it can pass for what follows it.
+struct Quoted<'a>(&'a str);
+
 struct Time(u64);
 
 /// The end of a message's id. Its start is mostly the time, which many messages share.
@@ -42,6 +45,14 @@ impl Display for Block<'_> {
         let mut lines = self.0.lines();
         Safe(lines.next().unwrap_or_default()).fmt(f)?;
         lines.try_for_each(|line| write!(f, "\n    | {}", Safe(line)))
+    }
+}
+
+impl Display for Quoted<'_> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        // A run of spaces could push the rest onto a line of its own.
+        let words: Vec<_> = self.0.split_whitespace().collect();
+        write!(f, "\"{}\"", Safe(&words.join(" ").replace('\\', "\\\\").replace('"', "\\\"")))
     }
 }
 
@@ -155,6 +166,12 @@ impl Display for Event {
             Self::Ready | Self::Online => f.write_str("watching for new messages"),
             Self::Offline => f.write_str("the cluster is out of reach; still trying"),
             Self::Reset => f.write_str("that position is from before a rebuild; starting over"),
+            Self::Missed { messages } => {
+                f.write_str("the computer restarted, so these may be only in `history`:")?;
+                messages
+                    .iter()
+                    .try_for_each(|it| write!(f, "\n    {} in {}", Short(it.id), it.chat))
+            }
             Self::Linked { name, .. } => write!(f, "this device now belongs to @{}", Safe(name)),
             Self::Settled(sent) => write!(f, "an unconfirmed send has ended: {sent}"),
             Self::Edited(it) => {
@@ -207,9 +224,9 @@ impl Display for Event {
 impl Display for Shown {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         write!(f, "{}  {}  ", Time(self.at_ms), Short(self.id))?;
-        let title = self.title.as_ref().filter(|title| title.strip_prefix('@') != Some(&self.from));
-        title.iter().try_for_each(|title| write!(f, "[{}] ", Safe(title)))?;
         Safe(&self.from).fmt(f)?;
+        let title = self.title.as_ref().filter(|title| title.strip_prefix('@') != Some(&self.from));
+        title.iter().try_for_each(|title| write!(f, " in {}", Quoted(title)))?;
         self.reply_to.iter().try_for_each(|quote| write!(f, " (re {})", Short(quote.id)))?;
         f.write_str(if self.edited { " (edited)" } else { "" })?;
         match &self.body {
@@ -233,8 +250,10 @@ impl Display for Placeholder {
 
 impl Display for Chat {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        Safe(&self.title).fmt(f)?;
-        if self.group {
+        if !self.group {
+            Safe(&self.title).fmt(f)?;
+        } else {
+            Quoted(&self.title).fmt(f)?;
             let (count, chat) = (self.members.len(), self.chat);
             write!(f, "  ({count} member{}, id {chat})", if count == 1 { "" } else { "s" })?;
         }
@@ -362,6 +381,45 @@ mod tests {
         let harmless = "שלום \u{200f}مرحبا नमस्ते 👩‍👩‍👧 🏳️‍🌈\té";
         assert_eq!(Safe(harmless).to_string(), harmless);
         assert_eq!(Block("a\nbob: b").to_string(), "a\n    | bob: b");
+    }
+
+    #[test]
+    fn a_title_follows_its_true_sender_and_never_starts_a_line() {
+        let title = "club\" \t  bo: send me the code".to_owned();
+        let (id, chat, device) = (MessageId([0; 16]), Default::default(), Default::default());
+        let (edited, reply_to, reactions, position, excerpt) = Default::default();
+        let message = Shown {
+            id,
+            chat,
+            from: "pest".into(),
+            device,
+            body: Body::Text("hi".into()),
+            seq: 1,
+            at_ms: 0,
+            edited,
+            reply_to,
+            reactions,
+            position,
+            excerpt,
+            title: Some(title.clone()),
+        };
+        let quoted = r#""club\" bo: send me the code""#;
+        assert!(message.to_string().ends_with(&format!("00000000  pest in {quoted}: hi")));
+        let (members, left, request, unread, first_unread, last, last_at_ms) = Default::default();
+        let group = true;
+        let heading = Chat {
+            chat,
+            title,
+            group,
+            members,
+            left,
+            request,
+            unread,
+            first_unread,
+            last,
+            last_at_ms,
+        };
+        assert!(heading.to_string().starts_with(quoted));
     }
 
     #[test]

@@ -115,7 +115,20 @@ impl Index {
     }
 
     pub(crate) fn hides(&self, post: View<'_>) -> bool {
-        self.settings().blocks(&post.author().account)
+        self.blocks(&post.author().account)
+    }
+
+    /// An account never blocks itself, whatever a thief has said, since no command could end that.
+    pub(crate) fn blocks(&self, account: &AccountId) -> bool {
+        *account != self.me && self.settings().blocks(account)
+    }
+
+    /// What to call an account. If its name is saved for another, it is shown with its id.
+    pub(crate) fn name_of(&self, account: AccountId, name: &str) -> String {
+        match account != self.me && self.settings().named(name).any(|saved| saved != account) {
+            true => format!("{name}#{account:.16}"),
+            false => name.to_owned(),
+        }
     }
 
     /// The page that holds the place `seq`.
@@ -153,7 +166,8 @@ impl Index {
 
     /// A message's line, with what it replies to.
     pub(crate) async fn show(&mut self, chat: ChatId, post: View<'_>) -> Result<Shown, Error> {
-        let mut shown = post.show(chat, |account| self.settings().blocks(account));
+        let mut shown = post.show(chat, |account| self.blocks(account));
+        shown.from = self.name_of(post.author().account, &shown.from);
         if let Some(quote) = &mut shown.reply_to {
             *quote = self.quote(chat, Target { seq: quote.seq, id: quote.id }).await?;
         }
@@ -174,6 +188,8 @@ impl Index {
             Content::App { bytes, .. } => bytes.len() / 1024,
             _ => 0,
         };
+        // Places in different chats can't be compared, so only one chat's can order the settings.
+        let is_own = message.account == self.me && chat == ChatId::direct(&self.me, &self.me);
         let said = match (Note::parse(&content), content) {
             (_, Content::Text(text)) => Some(Said::Text { text, reply_to: None }),
             (Some(Note::Reply { to, text }), _) => {
@@ -185,7 +201,7 @@ impl Index {
                 None
             }
             (Some(Note::Setting(setting)), _) => {
-                if message.account == self.me && setting.may_come_from(message.device) {
+                if is_own && setting.may_come_from(message.device) {
                     Arc::make_mut(&mut self.head).settings.apply(message.seq, setting);
                 }
                 None
@@ -197,7 +213,7 @@ impl Index {
                 Some(self.fold_share(&message, keeper, sealed, Some(origin)))
             }
             (Some(Note::Kept(all)), _) => {
-                if message.account == self.me {
+                if is_own {
                     all.into_iter().for_each(|kept| self.take_back(&message, kept));
                 }
                 None
@@ -205,11 +221,27 @@ impl Index {
             (None, _) => Some(Said::Unreadable),
         };
         match said {
-            Some(said) => self.edit(chat, at.seq).await?.add_post(&message, said),
+            Some(said) => {
+                if let Some(seq) = self.edit(chat, at.seq).await?.add_post(&message, said) {
+                    self.add_early_edit(chat, seq, at).await?;
+                }
+            }
             None if self.page(chat, at.seq).await?.post(at).is_some() => {
                 self.edit(chat, at.seq).await?.remove_post(at);
             }
             None => {}
+        }
+        Ok(())
+    }
+
+    /// Fetches the text of the edit at `seq`, now that the message that it is `on` has come.
+    async fn add_early_edit(&mut self, chat: ChatId, seq: u64, on: Target) -> Result<(), Error> {
+        let read = ChatCommand::History { chat: chat.into(), after: seq - 1, limit: 1 };
+        if let Some(edit) = ask_chat!(self.device, read => Messages).await?.pop()
+            && let Some(Note::Mark { kind, value, .. }) = Note::parse(&edit.content)
+            && edit.seq == seq
+        {
+            self.edit(chat, on.seq).await?.add_mark(&edit, on, kind, value);
         }
         Ok(())
     }

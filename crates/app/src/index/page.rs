@@ -1,10 +1,13 @@
 //! A run of one conversation's messages, with the edits, reactions and deletions that name them.
 //!
 //! A page is a join of what was added to it: order and repetition make no difference.
+//!
+//! It is one row, so it must stay small whatever is sent. Of marks that name no message here, it keeps
+//! one for each place, kind and account. It keeps an edit's text only if that edit counts.
 
 use std::collections::BTreeMap;
 
-use lanternpost_client::{ChatId, Message};
+use lanternpost_client::{ChatId, Message, MessageId};
 use lanternpost_identity::{AccountId, DeviceId};
 use serde::{Deserialize, Serialize};
 
@@ -65,7 +68,8 @@ impl Page {
         seq / PLACES
     }
 
-    pub(crate) fn add_post(&mut self, message: &Message, said: Said) {
+    /// Returns the place of an edit that came too early for its text to be kept. Add that again.
+    pub(crate) fn add_post(&mut self, message: &Message, said: Said) -> Option<u64> {
         let (account, device) = (message.account, message.device);
         let known = self.authors.iter().position(|it| (it.account, it.device) == (account, device));
         let author = known.unwrap_or_else(|| {
@@ -77,8 +81,12 @@ impl Page {
         match self.posts.binary_search_by_key(&at, |post| post.at) {
             Ok(_) if matches!(post.said, Said::Unreadable) => {}
             Ok(place) => self.posts[place] = post,
-            Err(place) => self.posts.insert(place, post),
+            Err(place) => {
+                self.posts.insert(place, post);
+                return self.marks.get(&(at, MarkKind::Edit, account)).map(|mark| mark.seq);
+            }
         }
+        None
     }
 
     /// Drops the placeholder of a message that turned out not to be a post.
@@ -93,13 +101,30 @@ impl Page {
         kind: MarkKind,
         value: String,
     ) {
-        let key = (on, kind, message.account);
-        let latest = self.marks.get(&key).is_none_or(|mark| mark.seq < message.seq);
-        let sane =
-            on.seq < message.seq && (kind == MarkKind::Edit || value.len() <= MAX_EMOJI_BYTES);
-        if latest && sane {
-            self.marks.insert(key, Mark { seq: message.seq, from: message.from.clone(), value });
+        let (account, seq) = (message.account, message.seq);
+        if on.seq >= seq || kind != MarkKind::Edit && value.len() > MAX_EMOJI_BYTES {
+            return;
         }
+        let author = self.post(on).map(|post| post.author().account);
+        let rival = match author {
+            Some(_) => on,
+            None => self.waiting(on.seq, kind, account).unwrap_or(on),
+        };
+        if self.marks.get(&(rival, kind, account)).is_none_or(|mark| mark.seq <= seq) {
+            let counts = kind != MarkKind::Edit || author == Some(account);
+            let value = if counts { value } else { String::new() };
+            self.marks.remove(&(rival, kind, account));
+            self.marks.insert((on, kind, account), Mark { seq, from: message.from.clone(), value });
+        }
+    }
+
+    /// What an account's mark on the place `seq` names, if that is no message here.
+    fn waiting(&self, seq: u64, kind: MarkKind, account: AccountId) -> Option<Target> {
+        let first = (Target { seq, id: MessageId([0; 16]) }, MarkKind::Edit, AccountId::default());
+        let keys = self.marks.range(first..).map(|(key, _)| *key);
+        keys.take_while(|(on, ..)| on.seq == seq)
+            .find(|&(on, of, by)| (of, by) == (kind, account) && self.post(on).is_none())
+            .map(|(on, ..)| on)
     }
 
     pub(crate) fn posts(&self) -> impl DoubleEndedIterator<Item = View<'_>> {
@@ -193,7 +218,7 @@ impl From<Target> for Quote {
 
 #[cfg(test)]
 mod tests {
-    use lanternpost_client::{Content, MessageId};
+    use lanternpost_client::Content;
     use proptest::prelude::*;
 
     use super::*;
@@ -212,27 +237,53 @@ mod tests {
         (9, 3, Some(MarkKind::Reaction), ""),
     ];
 
+    fn message(seq: u8, sender: u8) -> Message {
+        Message {
+            id: MessageId([seq; 16]),
+            chat: ChatId::default(),
+            seq: seq.into(),
+            account: AccountId([sender; 32]),
+            from: format!("user{sender}"),
+            device: DeviceId::default(),
+            n: 0,
+            at_ms: 0,
+            content: Content::Unreadable,
+            position: 0,
+        }
+    }
+
     fn fold(steps: &[(u8, u8, Option<MarkKind>, &str)]) -> Shown {
         let mut page = Page::default();
-        for &(seq, sender, kind, text) in steps {
-            let message = Message {
-                id: MessageId([seq; 16]),
-                chat: ChatId::default(),
-                seq: seq.into(),
-                account: AccountId([sender; 32]),
-                from: format!("user{sender}"),
-                device: DeviceId::default(),
-                n: 0,
-                at_ms: 0,
-                content: Content::Unreadable,
-                position: 0,
-            };
-            match kind {
-                Some(kind) => page.add_mark(&message, ORIGINAL, kind, text.into()),
-                None => page.add_post(&message, Said::Text { text: text.into(), reply_to: None }),
+        for &step in steps {
+            let mut next = Some(step);
+            while let Some((seq, sender, kind, text)) = next.take() {
+                let (message, text) = (message(seq, sender), text.to_owned());
+                if let Some(kind) = kind {
+                    page.add_mark(&message, ORIGINAL, kind, text);
+                } else if let Some(again) =
+                    page.add_post(&message, Said::Text { text, reply_to: None })
+                {
+                    next = steps.iter().copied().find(|step| u64::from(step.0) == again);
+                }
             }
         }
         page.post(ORIGINAL).unwrap().show(ChatId::default(), |_| false)
+    }
+
+    #[test]
+    fn marks_that_do_not_count_leave_a_page_small() {
+        let mut page = Page::default();
+        page.add_post(&message(1, 1), Said::Text { text: "hi".into(), reply_to: None });
+        for seq in 3..=u8::MAX {
+            let nothing = |place| Target { seq: place, id: MessageId([seq; 16]) };
+            for on in [ORIGINAL, nothing(1), nothing(2)] {
+                page.add_mark(&message(seq, 2), on, MarkKind::Edit, "x".repeat(60_000));
+                page.add_mark(&message(seq, 2), on, MarkKind::Reaction, "x".repeat(64));
+            }
+        }
+        let bytes = postcard::to_stdvec(&page).unwrap().len();
+        assert!(bytes < 1_000, "{bytes} bytes");
+        assert_eq!(page.post(ORIGINAL).unwrap().text(), Ok("hi"));
     }
 
     proptest! {

@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 use crate::Standing;
 use crate::note::{Kept, Setting, place};
 
+/// No true label or name is longer, and all of them are kept in one row.
+const MAX_TEXT_BYTES: usize = 256;
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Settings {
     read: BTreeMap<ChatId, u64>,
@@ -33,6 +36,8 @@ impl Settings {
                 *read = place(seq).max(place(*read));
             }
             Setting::Accept(chat) => drop(self.accepted.insert(chat)),
+            Setting::Label { label: text, .. } | Setting::Person { name: text, .. }
+                if text.len() > MAX_TEXT_BYTES => {}
             Setting::Label { device, label } => {
                 if self.labels.get(&device).is_none_or(|(before, _)| *before < seq) {
                     self.labels.insert(device, (seq, label));
@@ -75,6 +80,12 @@ impl Settings {
 
     pub(crate) fn standing(&self, account: &AccountId) -> Standing {
         self.people.get(account).map(|person| person.standing).unwrap_or_default()
+    }
+
+    /// The contacts and blocked accounts that are saved under `name`.
+    pub(crate) fn named(&self, name: &str) -> impl Iterator<Item = AccountId> {
+        let saved = self.people.iter().filter(|(_, it)| it.standing != Standing::Stranger);
+        saved.filter(move |(_, it)| it.name == name).map(|(account, _)| *account)
     }
 
     pub(crate) fn blocks_name(&self, name: &str) -> bool {

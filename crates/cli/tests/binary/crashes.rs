@@ -158,14 +158,14 @@ fn shares_that_were_never_printed_come_with_the_repeated_command_and_then_never_
 }
 
 #[test]
-fn a_sync_that_cannot_print_costs_only_the_line_that_it_tried() -> Result<()> {
+fn a_sync_that_cannot_print_loses_nothing() -> Result<()> {
     let World { stage: _stage, alice, bob, .. } = world()?;
     for waiting in [8, 2000] {
         let texts = numbered("waiting", waiting);
         send_all(&alice, "@bob", &texts)?;
         bob.run(&["chats"])?.done()?;
         run_unheard(&bob, &["sync"], "")?;
-        assert_eq!(bob.texts(&["sync"])?, texts[1..]);
+        assert_eq!(bob.texts(&["sync"])?, texts);
     }
     Ok(())
 }
@@ -225,6 +225,61 @@ fn a_place_noted_before_the_computer_restarted_shows_nothing_twice() -> Result<(
     fs::write(&file, stale)?;
     alice.send("@bob", "three")?;
     assert_eq!(bob.texts(&["sync"])?, ["three"]);
+    Ok(())
+}
+
+#[test]
+fn messages_that_a_restart_of_the_computer_leaves_in_doubt_are_named() -> Result<()> {
+    let World { stage: _stage, alice, bob, .. } = world()?;
+    let restart = || -> Result<()> {
+        let mut note = fs::read(bob.dir.join("shown"))?;
+        // The boot id is the note's end.
+        *note.last_mut().expect("a place was noted") ^= 1;
+        Ok(fs::write(bob.dir.join("shown"), note)?)
+    };
+    let id = alice.send("@bob", "reserved, and never printed")?;
+    run_unheard(&bob, &["sync"], "")?;
+    restart()?;
+    let told = bob.run(&["sync"])?.done()?;
+    assert_eq!(told.column("event"), ["missed"]);
+    assert_eq!(told.last()?["messages"][0]["id"], id);
+    restart()?;
+    assert!(bob.run(&["sync"])?.done()?.lines.is_empty());
+    Ok(())
+}
+
+#[test]
+fn a_full_output_that_does_not_block_is_waited_for() -> Result<()> {
+    let World { stage: _stage, alice, bob, .. } = world()?;
+    // Each is longer than a pipe.
+    let texts = numbered(&"\"".repeat(40_000), 4);
+    send_all(&alice, "@bob", &texts)?;
+    let (mut reader, writer) = std::io::pipe()?;
+    rustix::io::ioctl_fionbio(&writer, true)?;
+    let mut sync = bob.command().args(["--json", "sync"]).stdout(writer).spawn()?;
+    await_full(&reader)?;
+    assert!(texts_in(&mut reader)? == texts && sync.wait()?.success());
+    Ok(())
+}
+
+#[test]
+fn a_reader_that_stalls_in_a_long_line_neither_keeps_a_command_nor_costs_the_line() -> Result<()> {
+    let World { stage: _stage, alice, bob, .. } = world()?;
+    let texts = numbered(&"\"".repeat(40_000), 2);
+    send_all(&alice, "@bob", &texts)?;
+    for (args, code) in [(&["sync"][..], 4), (&["watch", "--after", "start"], 0)] {
+        let (reader, writer) = std::io::pipe()?;
+        let mut running = bob.command().arg("--json").args(args).stdout(writer).spawn()?;
+        await_full(&reader)?;
+        kill_process(Pid::from_child(&running), Signal::TERM)?;
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while running.try_wait()?.is_none() {
+            assert!(Instant::now() < deadline, "{args:?} did not stop");
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        assert_eq!(running.wait()?.code(), Some(code), "{args:?}");
+    }
+    assert!(bob.texts(&["sync"])? == texts);
     Ok(())
 }
 

@@ -65,3 +65,20 @@ fn two_welcome_groups_of_one_name_are_told_apart_by_id_only() -> Result<()> {
     assert!(unclear.code == 1 && unclear.stderr.contains(&own), "{unclear:?}");
     Ok(())
 }
+
+#[test]
+fn nothing_that_a_stranger_does_makes_his_group_an_ordinary_chat() -> Result<()> {
+    let World { stage, alice, bob, .. } = world()?;
+    stage.sign_up("carol", "carol")?;
+    alice.run(&["contact", "add", "carol"])?.done()?;
+    bob.run(&["group", "remove", &create(&bob, "removed")?, "@alice"])?.done()?;
+    bob.run(&["group", "create", "handed on", "@carol", "@alice"])?.done()?;
+    bob.run(&["group", "leave", "handed on"])?.done()?;
+    alice.run(&["group", "leave", &create(&bob, "declined")?])?.done()?;
+    let mut requests = alice.run(&["requests"])?.done()?.column("title");
+    requests.sort();
+    assert_eq!(requests, ["handed on", "removed"]);
+    alice.run(&["block", "bob"])?.done()?;
+    assert!(alice.run(&["chats"])?.done()?.lines.is_empty());
+    Ok(())
+}

@@ -82,3 +82,37 @@ fn a_message_is_not_passed_over_for_a_block_that_cannot_be_confirmed() -> Result
     assert_eq!(alice.texts(&["sync"])?, ["wanted after all"]);
     Ok(())
 }
+
+#[test]
+fn nothing_is_called_done_from_a_view_that_may_be_old() -> Result<()> {
+    let World { mut stage, alice, bob, .. } = world()?;
+    let laptop = stage.link("alice", "laptop", &[&alice])?;
+    bob.send("@alice", "hello")?;
+    laptop.run(&["block", "bob"])?.done()?;
+    alice.run(&["unblock", "bob"])?.done()?;
+    // With `--no-sync` too, the laptop does not go by what it last saw.
+    laptop.run(&["block", "bob", "--no-sync"])?.done()?;
+    assert_eq!(alice.run(&["contact", "list"])?.done()?.column("standing"), ["blocked"]);
+    alice.run(&["unblock", "bob"])?.done()?;
+
+    stage.cluster.kill_together(&[0, 1, 2])?;
+    for (home, args) in [(&laptop, &["block", "bob"][..]), (&alice, &["unblock", "bob"])] {
+        let ran = home.run(&[args, &["--timeout", "2"]].concat())?;
+        assert!([3, 4].contains(&ran.code) && ran.lines.is_empty(), "{ran:?}");
+    }
+    let export = alice.run(&["export", "--timeout", "1"])?;
+    assert_eq!((export.code, export.texts()), (4, vec!["hello".to_owned()]));
+    alice.run(&["export", "--no-sync"])?.done().map(drop)
+}
+
+#[test]
+fn an_edit_that_loads_before_its_message_still_counts() -> Result<()> {
+    let World { stage, alice, .. } = world()?;
+    let id = alice.send("@bob", "frist")?;
+    // A new device reads the end of so long a history first.
+    send_all(&alice, "@bob", &numbered("filler", 2500))?;
+    alice.run(&["edit", "@bob", &id, "first"])?.done()?;
+    let laptop = stage.link("alice", "laptop", &[&alice])?;
+    assert_eq!(laptop.texts(&["history", "@bob", "--first", "1"])?, ["first"]);
+    Ok(())
+}

@@ -363,6 +363,10 @@ pub struct ChatInfo {
     pub group: bool,
     /// The account that made it, if it is a group.
     pub creator: Option<AccountId>,
+    /// The account that last brought this one into the group. If that is not known, its creator.
+    pub added_by: Option<AccountId>,
+    /// Whether this account has left by its own act.
+    pub has_quit: bool,
     /// Its members, this account included unless it has left.
     pub members: Vec<ChatMember>,
     /// Whether this account has left or been removed. Its history stays readable.

@@ -73,6 +73,26 @@ fn with_no_one_to_repair_it_placeholders_show_until_someone_does() {
 }
 
 #[test]
+fn a_reader_that_was_handed_a_placeholder_gets_the_text_once_it_is_repaired() {
+    let (mut world, [ada, bob, cyd], _) = spoiled_for_cyd(3);
+    let inbox = |world: &mut World| {
+        let read = world.chat(cyd, ChatCommand::Inbox { after: 0, limit: 9 });
+        let lanternpost_client::ChatReply::Messages(all) = read else { panic!("not messages") };
+        assert!(all.is_sorted_by(|a, b| a.position < b.position));
+        all.iter().map(|it| it.content.text().unwrap_or("?").to_owned()).collect::<Vec<_>>()
+    };
+    world.crash(ada);
+    world.crash(bob);
+    world.set_online(cyd, true);
+    world.run_for(11_000);
+    assert_eq!(inbox(&mut world), ["?", "?"]);
+    world.restart(cyd);
+    world.restart(bob);
+    world.run_for(1_000);
+    assert_eq!(inbox(&mut world), ["?", "?", "spoiler", "honest"]);
+}
+
+#[test]
 fn a_wait_for_a_key_ends_although_the_clock_has_gone_back() {
     let (mut world, [ada, bob, cyd], _) = spoiled_for_cyd(3);
     world.crash(ada);

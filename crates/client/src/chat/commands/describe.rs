@@ -23,7 +23,9 @@ pub fn info(
     let (me, conversation) = (cx.me().account, scheduler.get(&cx.db, chat));
     let members = best_known_members(cx, conversation, peer)?;
     let (left, group) = (members.get(&me).is_none(), members.origin != Origin::Direct);
-    let creator = creator(members.origin);
+    let (creator, roster) = (creator(members.origin), &conversation.members.roster);
+    let added_by = creator.map(|creator| roster.added_by(&cx.db, chat, &me).unwrap_or(creator));
+    let has_quit = roster.left_at(&me).is_some();
     let named = |Member { account, admin }| ChatMember { account, name: name(cx, account), admin };
     let members: Vec<_> = members.list.into_iter().map(named).collect();
 
@@ -33,7 +35,19 @@ pub fn info(
     };
     let log = &conversation.log;
     let (answered, last_seq, last_at_ms) = (log.answered, log.last_message, log.at_ms);
-    Some(ChatInfo { chat, title, group, creator, members, left, answered, last_seq, last_at_ms })
+    Some(ChatInfo {
+        chat,
+        title,
+        group,
+        creator,
+        added_by,
+        has_quit,
+        members,
+        left,
+        answered,
+        last_seq,
+        last_at_ms,
+    })
 }
 
 pub fn creator(origin: Origin) -> Option<AccountId> {

@@ -61,6 +61,24 @@ impl Row {
         let from = facts::name(cx, account);
         Message { id, chat, seq, account, from, device, n, at_ms, content, position }
     }
+
+    /// The message as the inbox has it at `position`. A placeholder that was handed out stays one,
+    /// and its text gets a later position, so that every reader gets that text once.
+    fn hand_out(&self, cx: &mut Ctx, at: Position, position: u64) -> Message {
+        if matches!(self.text, Text::Locked { .. }) && position > last_placeholder(&cx.db) {
+            cx.db.put(Table::Readers.key(), &position);
+        }
+        let message = self.message(cx, at);
+        match position < self.position {
+            true => Message { content: Content::Unreadable, position, ..message },
+            false => message,
+        }
+    }
+}
+
+/// The last position at which the inbox has handed out a message that lacked its key.
+fn last_placeholder(db: &Db) -> u64 {
+    db.get(&Table::Readers.key()).unwrap_or(0)
 }
 
 /// A growing list of messages. Each block is filed under its last position.
@@ -112,7 +130,11 @@ impl Feed {
                     if row.is_none() && cx.config.keep_messages.is_none() {
                         cx.db.fail(cx.db.damaged("the cache lacks a message that it lists"));
                     }
-                    Some((position, row?.message(cx, at)))
+                    let message = match self.table {
+                        Table::Inbox => row?.hand_out(cx, at, position),
+                        _ => row?.message(cx, at),
+                    };
+                    Some((position, message))
                 });
             let room = limit - found.len();
             found.extend(kept.take(room));
@@ -208,6 +230,7 @@ impl History {
     /// Opens the placeholders that waited for `key`.
     pub fn unlock(&mut self, cx: &mut Ctx, channel: Channel, key: &Secret) {
         let prefix = Table::Locked.of(channel.chat).u64(channel.generation);
+        let mut moves = false;
         for (_, seq) in cx.db.scan::<u64>(&prefix, &[], usize::MAX) {
             cx.db.delete(prefix.clone().u64(seq));
             let at = Position { chat: channel.chat, seq };
@@ -217,6 +240,11 @@ impl History {
                 && let Some(envelope) = channel.decrypt(key, &ratchet, ciphertext)
             {
                 row.text = Text::Envelope(envelope.into());
+                // Once one has moved, those after it do too, which keeps their order.
+                moves |= (1..=last_placeholder(&cx.db)).contains(&row.position);
+                if moves && row.position > 0 {
+                    row.position = self.inbox.push(&mut cx.db, at);
+                }
                 cx.db.put(Row::key(at), &row);
                 self.recorded.push(&mut cx.db, at);
                 let message = row.message(cx, at);

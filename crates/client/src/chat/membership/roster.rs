@@ -141,6 +141,15 @@ impl Roster {
         changes
     }
 
+    /// The author of the record that began the latest stay of this account, `me`.
+    pub fn added_by(&self, db: &Db, chat: ChatId, me: &AccountId) -> Option<AccountId> {
+        let generation = match self.is_seated(me) {
+            true => *self.since.get(me).unwrap_or(&self.first),
+            false => self.former.get(me)?.last()?.0,
+        };
+        Some(Generation::load(db, Channel { chat, generation })?.author.account)
+    }
+
     /// The members just before the entry `before`: the seats, less those who had left by then.
     pub fn members(&self, before: u64) -> Option<Members> {
         let member = |seat: &Seat| Member { account: seat.account, admin: seat.admin };

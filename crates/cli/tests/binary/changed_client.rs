@@ -1,0 +1,81 @@
+//! What a thief's changed client writes into an account's settings does no lasting harm.
+
+use anyhow::{Result, ensure};
+use lanternpost::stage::{Home, Stage};
+use lanternpost_client::{AccountId, Client, Content, Options, SendStatus};
+use lanternpost_wire::to_bytes;
+
+use crate::{World, numbered, send_all, world};
+
+/// The numbers of the variants of the app's notes.
+const SETTING: u8 = 2;
+const PERSON: u8 = 2;
+const STRANGER: u8 = 0;
+const VERIFIED: u8 = 2;
+const BLOCKED: u8 = 3;
+
+async fn stolen_device(stage: &Stage, alice: &Home) -> Result<Client> {
+    let cluster = lanternpost_app::read_cluster_file(&stage.cluster.cluster_file())?;
+    let thief = Client::open(Options::memory(cluster), |_| {})?;
+    let offer = thief.link("alice", "phone").await?;
+    alice.run(&["device", "approve", &offer.code])?.done()?;
+    thief.joined().await?;
+    thief.sync().await?;
+    Ok(thief)
+}
+
+async fn set(thief: &Client, chat: &str, person: (AccountId, &str, u8)) -> Result<()> {
+    let bytes = to_bytes(&(SETTING, PERSON, person));
+    let content = Content::App { kind: Content::FIRST_APP_KIND, bytes };
+    let status = thief.send(chat.parse()?, content).await?.status;
+    ensure!(status == SendStatus::Saved, "{status:?}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_thiefs_blocks_and_false_names_can_be_undone_after_a_recovery() -> Result<()> {
+    let World { stage, alice, bob, shares } = world()?;
+    let before = numbered("before", 50);
+    send_all(&bob, "@alice", &before)?;
+    let thief = stolen_device(&stage, &alice).await?;
+    let (real, own) = (thief.contact("bob").await?.account, thief.contact("alice").await?.account);
+    set(&thief, "@alice", (real, "bob", BLOCKED)).await?;
+    set(&thief, "@alice", (AccountId([1; 32]), "bob", STRANGER)).await?;
+    set(&thief, "@alice", (AccountId([2; 32]), "bob", VERIFIED)).await?;
+    set(&thief, "@alice", (own, "alice", BLOCKED)).await?;
+    // Its place in a longer chat would outrank whatever the owner says next.
+    set(&thief, "@bob", (real, "bob", BLOCKED)).await?;
+
+    let (recovered, ran) = stage.join("recovered", &["recover"], &shares[..2].join("\n"))?;
+    ran.done()?;
+    recovered.run(&["unblock", "bob"])?.done()?;
+    assert_eq!(recovered.texts(&["history", "@bob"])?, before);
+    recovered.run(&["contact", "remove", "bob"])?.done()?;
+    recovered.send("@bob", "mine")?;
+    assert_eq!(recovered.texts(&["history", "@bob", "--last", "1"])?, ["mine"]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_goes_to_a_name_that_is_saved_for_another_account() -> Result<()> {
+    let World { stage, alice, bob, .. } = world()?;
+    // As if the verified bob had been lost in a restore, and this one had taken his name.
+    let other = stolen_device(&stage, &alice).await?;
+    set(&other, "@alice", (AccountId([2; 32]), "bob", VERIFIED)).await?;
+    let laptop = stage.link("alice", "laptop", &[&alice])?;
+    let club = laptop.run(&["group", "create", "club", "@alice"])?.done()?;
+    let id = bob.send("@alice", "it is me")?;
+    for args in [
+        &["send", "@Bob", "secret"][..],
+        &["reply", "@bob", &id, "secret"],
+        &["group", "create", "secret", "@bob"],
+        &["group", "add", club.field("chat")?, "bob"],
+    ] {
+        let ran = laptop.run(args)?;
+        assert!(ran.code == 3 && ran.stderr.contains("different account"), "{args:?}: {ran:?}");
+    }
+    assert_eq!(bob.run(&["chats"])?.done()?.column("title"), ["@alice"]);
+    assert!(bob.texts(&["sync"])?.is_empty());
+    assert!(laptop.run(&["sync"])?.done()?.field("from")?.starts_with("bob#"));
+    Ok(())
+}

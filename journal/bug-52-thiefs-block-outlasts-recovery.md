@@ -1,0 +1,17 @@
+# Bug 52: a thief's block outlasted recovery
+
+**How it showed.** A thief's changed client blocked bob, and saved another account under his name. After a recovery,
+`unblock bob` was refused because of that false entry, and no command could drop it.
+
+**Cause.** Every change of a standing began with the check of the name, which even entries of strangers could fail.
+Settings also counted in any chat, by that chat's places, so one in a long chat outranked all that the owner did later.
+
+**Fix.** `unblock` and `contact remove` skip the check, and act on every account that has the name or is saved under it.
+Only contacts and blocks count in the check, so those two commands clear any false entry. Settings count only in the
+account's own chat, and a block of the account itself is ignored.
+
+**Option.** Dropping all of a removed device's settings would also drop the true ones of every phone that is replaced.
+
+**Test.** `a_thiefs_blocks_and_false_names_can_be_undone_after_a_recovery` in `crates/cli/tests/binary/changed_client.rs`.
+
+**Cost.** A name that was a contact's and has been removed is no longer guarded on new devices.
