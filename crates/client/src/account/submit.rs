@@ -67,7 +67,11 @@ fn attempt(env: &mut Env<'_>, mut submission: Submission) -> Flow {
     // S2: a fact that brings in a holder must leave one head, so that the holder can open it all.
     let brings_in =
         full.fact.change().is_some_and(|change| change.device().or(change.recovery()).is_some());
-    if (brings_in || submission.attempts > 0) && full.fact.parents() != journal.heads() {
+    let must_merge =
+        (brings_in || submission.attempts > 0) && full.fact.parents() != journal.heads();
+    // The old recovery key knows the epoch that replaces it, so the next must come with that one.
+    let replaces = full.fact.change().is_some_and(|change| change.recovery().is_some());
+    if must_merge || (replaces && env.cx.standing.barred_by.is_none()) {
         let merger: Keyring = env.own.keyring(account);
         let view = View::new(&mut env.cx.db, &mut env.own.recovery);
         batch.push(merger.merge_after(&view, journal, full, &mut env.cx.rng)?);

@@ -5,6 +5,7 @@ use std::ops::Bound;
 use lanternpost_client::{
     ChangeStatus, Command, Direction, Error, Quorum, Reply, Signer, Space, Storage,
 };
+use lanternpost_wire::{Answer, Request};
 
 use crate::{ada_with, assert_agree, at_every_step, hold_submissions};
 
@@ -152,4 +153,24 @@ fn a_recovery_that_never_finishes_leaves_no_secret_on_the_device() {
     };
     let secrets = world.with_device(ada, |device, _| device.secrets()).unwrap().unwrap();
     assert!(on_disk(&account.0) && !on_disk(secrets.epochs[0].1.as_bytes()));
+}
+
+#[test]
+fn once_the_shares_are_replaced_contacts_have_a_new_key_whenever_the_device_dies() {
+    at_every_step(|die| {
+        let (mut world, [ada], old) = ada_with(8);
+        let (bob, _) = world.sign_up("bob");
+        world.say(bob, "@ada", "before");
+        let ((account, keys), (other, bobs)) = (world.keys(ada), world.keys(bob));
+        let replace = Command::ReplaceShares { shares: old, quorum: Quorum::default() };
+        let finished = die(&mut world, ada, replace).is_ok();
+        world.run_for(2_000);
+        let [own, contacts] = [(account, keys), (other, bobs)].map(|(asker, keys)| {
+            let answer = world.ask(1, asker, &keys, Request::Facts { account, after: 0 });
+            let Ok(Answer::Facts(page)) = answer else { panic!("no facts: {answer:?}") };
+            page.facts.len()
+        });
+        assert_eq!(own, contacts, "contacts still send under a key that the old shares open");
+        finished
+    });
 }
