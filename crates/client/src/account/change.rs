@@ -15,7 +15,7 @@ use super::{describe, pending};
 use crate::{ChangeStatus, Error, ProposalInfo, RemovalPreview, Reply};
 
 /// How often a change is made afresh because the account moved under it.
-const MAX_REMAKES: u32 = 3;
+pub(super) const MAX_REMAKES: u32 = 3;
 /// How many calls a new device's grant may spend on finding where conversations stand.
 const MAX_HEAD_CALLS: u32 = 24;
 /// A missing offer is asked for this often and this far apart, so that its device can post it again.
@@ -100,6 +100,9 @@ pub(super) fn sign(id: ProposalId) -> Flow {
             return synced(move |env| remove_known(env, devices));
         }
         match proposals.into_iter().find(|proposal| proposal.id() == id) {
+            Some(stale) if env.journal()?.would_change_policy(&stale) => {
+                remove_known(env, stale.change.removed().to_vec())
+            }
             Some(proposal) => advance(env, proposal, None),
             None => synced(move |env| {
                 let journal = env.journal()?;
@@ -261,12 +264,13 @@ fn join_waiting(
 ) -> Flow {
     live_proposals(|env, proposals| {
         // A thief can leave a proposal for the same change on an old view, which this device could
-        // not sign, or which would void others. Only an explicit `sign` takes up such a one.
+        // not sign, or which would void a policy or other devices.
         let (journal, me) = (env.journal()?, env.cx.me().device);
         let waiting = proposals.into_iter().filter(|proposal| {
             proposal.change == fresh.change
                 && journal.signatures_missing(proposal, Some(me)).is_ok()
                 && journal.would_void(proposal).is_empty()
+                && !journal.would_change_policy(proposal)
         });
         let best = waiting.max_by_key(|proposal| proposal.attestations.len());
         then(env, best.unwrap_or(fresh))

@@ -4,6 +4,7 @@ use lanternpost_crypto::RecoverySecret;
 use lanternpost_identity::{Change, HolderKeys, Keyring};
 use lanternpost_wire::Denial;
 
+use super::change::MAX_REMAKES;
 use super::code::{Details, Note};
 use super::flow::{Env, Flow, done, synced, when};
 use super::recover::{author, check_holder, recovery_keys};
@@ -34,7 +35,7 @@ pub(super) fn replace(shares: &[String], quorum: Quorum) -> Flow {
         let old = Keyring::new(env.cx.me().account, old);
         check_holder(env, &old)?;
         env.cx.db.put(Table::Unshown.key(), &shares);
-        hand_over(env, &old, &secret, quorum, Reply::Shares(shares))
+        hand_over(env, old, secret, quorum, Reply::Shares(shares), 0)
     })
 }
 
@@ -47,28 +48,32 @@ pub(super) fn install(old: &[String], new: &[String]) -> Flow {
         }
         let old = Keyring::new(env.cx.me().account, old);
         check_holder(env, &old)?;
-        hand_over(env, &old, &secret, quorum, Reply::Done)
+        hand_over(env, old, secret, quorum, Reply::Done, 0)
     })
 }
 
 fn hand_over(
     env: &mut Env<'_>,
-    old: &Keyring,
-    secret: &RecoverySecret,
+    old: Keyring,
+    secret: RecoverySecret,
     quorum: Quorum,
     reply: Reply,
+    remakes: u32,
 ) -> Flow {
-    let new = HolderKeys::recovery(secret);
+    let new = HolderKeys::recovery(&secret);
     let (policy, recovery) = (env.journal()?.policy(), Some(new.enrol(old.account())));
-    let note = Note::default().encode_with_shares(env.cx.now_ms, secret, quorum);
-    let full = author(env, old, Change::PolicyChanged { policy, recovery }, &note)?;
+    let note = Note::default().encode_with_shares(env.cx.now_ms, &secret, quorum);
+    let full = author(env, &old, Change::PolicyChanged { policy, recovery }, &note)?;
     submit(env, full, Ok(reply.clone()), move |env, verdict| match verdict {
         // The fact of an earlier attempt may have arrived first, with the same new key.
         Verdict::Denied(denial) if env.journal()?.recovery_key() != Some(new.id()) => {
-            Err(env.denied(denial))
+            if env.journal()?.policy() == policy || remakes >= MAX_REMAKES {
+                return Err(env.denied(denial));
+            }
+            check_holder(env, &old)?;
+            hand_over(env, old, secret, quorum, reply, remakes + 1)
         }
-        // Contacts hear of the new key only with the rotation that follows, which a process that
-        // ends with this command would never get to.
+        // Contacts hear of the new key only once the account is settled.
         _ => {
             *env.at_deadline = Ok(reply.clone());
             let is_settled = |env: &Env<'_>| {

@@ -1,6 +1,6 @@
 //! Gets a fact into the store, and a removal from there to its confirmation.
 
-use lanternpost_identity::{FullFact, Invalid, Keyring};
+use lanternpost_identity::{Change, FullFact, Invalid, Keyring};
 use lanternpost_wire::{Answer, Denial, Pending, Request};
 
 use super::acting::View;
@@ -63,6 +63,12 @@ fn attempt(env: &mut Env<'_>, mut submission: Submission) -> Flow {
     let full = &submission.full;
     let account = full.fact.account();
     let journal = env.cx.contacts.journal(&account).ok_or(Error::NotCurrent)?;
+    // A replacement of the shares repeats the policy, and would undo a change that has crossed it.
+    let replaces = full.fact.change().is_some_and(|change| change.recovery().is_some());
+    if replaces && full.fact.change().and_then(Change::policy) != Some(journal.policy()) {
+        let crossed = Denial::Fact("the account's policy keeps changing; try again".into());
+        return (submission.then)(env, Verdict::Denied(crossed));
+    }
     let mut batch = vec![full.clone()];
     // S2: a fact that brings in a holder must leave one head, so that the holder can open it all.
     let brings_in =
@@ -70,7 +76,6 @@ fn attempt(env: &mut Env<'_>, mut submission: Submission) -> Flow {
     let must_merge =
         (brings_in || submission.attempts > 0) && full.fact.parents() != journal.heads();
     // The old recovery key knows the epoch that replaces it, so the next must come with that one.
-    let replaces = full.fact.change().is_some_and(|change| change.recovery().is_some());
     if must_merge || (replaces && env.cx.standing.barred_by.is_none()) {
         let merger: Keyring = env.own.keyring(account);
         let view = View::new(&mut env.cx.db, &mut env.own.recovery);

@@ -49,10 +49,26 @@ impl Journal {
     /// The members that `removal` does not name but would put out, because a device that it names
     /// approved them after it was proposed (J4).
     pub fn would_void(&self, removal: &Proposal) -> Vec<DeviceId> {
-        let Ok(parents) = self.positions_of(&removal.parents) else { return Vec::new() };
+        let Some(trial) = self.after_removal(removal) else { return Vec::new() };
+        let targets = removal.change.removed();
+        self.members()
+            .into_iter()
+            .filter(|id| !trial.is_member(*id) && !targets.contains(id))
+            .collect()
+    }
+
+    /// Whether `removal` would undo the policy, because a device that it names signed that after
+    /// it was proposed (J4).
+    pub fn would_change_policy(&self, removal: &Proposal) -> bool {
+        self.after_removal(removal).is_some_and(|trial| trial.policy() != self.policy())
+    }
+
+    /// This journal as `removal` would leave it. `None` if it removes no one.
+    fn after_removal(&self, removal: &Proposal) -> Option<Self> {
+        let parents = self.positions_of(&removal.parents).ok()?;
         let (past, targets) = (self.view_of(&parents), removal.change.removed());
         let revokes: Seats = targets.iter().filter_map(|id| self.seat_in(&past, *id)).collect();
-        let Some(&author) = revokes.first() else { return Vec::new() };
+        let author = *revokes.first()?;
         let effect = Effect { after: past.tips.clone(), revokes, ..Effect::default() };
         let mut trial = self.clone();
         trial.summary.heads.push(self.end());
@@ -64,10 +80,7 @@ impl Journal {
             Some(effect),
         ));
         trial.refresh();
-        self.members()
-            .into_iter()
-            .filter(|id| !trial.is_member(*id) && !targets.contains(id))
-            .collect()
+        Some(trial)
     }
 
     /// J2: judges `fact` on its own past, and returns the record that it would get.

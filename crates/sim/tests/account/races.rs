@@ -308,3 +308,74 @@ fn a_thief_who_drains_the_accounts_rate_is_slowed_and_its_removal_is_not() {
     world.remove(&[ada], stolen);
     assert!(!limited.get());
 }
+
+#[test]
+fn a_policy_that_is_called_done_outlasts_new_shares_that_cross_it() {
+    for seed in 30..42 {
+        let (mut world, [a, b], shares) = ada_with(seed);
+        world.filter(move |who, frame| match frame {
+            Frame::Up(call) if who == a && matches!(call.request, Request::Submit(_)) => {
+                Verdict::Hold
+            }
+            _ => Verdict::Pass,
+        });
+        let replacing =
+            world.start(a, Command::ReplaceShares { shares, quorum: Quorum::default() });
+        world.run_for(200);
+        let stricter = Command::SetPolicy { grant: None, revoke: Some(2) };
+        assert_eq!(world.change(&[b], stricter), ChangeStatus::Done);
+        world.release();
+        let Ok(Reply::Shares(new)) = world.finish(replacing) else { panic!("not replaced") };
+        assert_eq!(assert_agree(&mut world, &[a, b]).revoke, 2, "seed {seed}");
+        world.recover(&new);
+    }
+}
+
+#[test]
+fn a_removal_that_has_waited_does_not_undo_a_policy_that_its_target_signed_since() {
+    for is_signed_by_id in [false, true] {
+        let (mut world, [a, b, c, d, old], _) = ada_with(43);
+        world.change(&[a, b], Command::SetPolicy { grant: None, revoke: Some(2) });
+        let remove = removal(&mut world, old);
+        let sign = pending(&mut world, a, remove.clone());
+        world.change(&[old, b], Command::SetPolicy { grant: Some(3), revoke: Some(3) });
+        let command = if is_signed_by_id { sign } else { remove };
+        let mut ends = [b, c, d].into_iter().map(|who| world.change(&[who], command.clone()));
+        assert!(ends.any(|status| status == ChangeStatus::Confirmed));
+        let status = assert_agree(&mut world, &[a, b, c, d]);
+        assert_eq!((status.grant, status.revoke), (3, 3));
+    }
+}
+
+#[test]
+fn a_thief_cannot_plant_a_removal_of_itself_that_undoes_the_policy() {
+    let (mut world, [a, b, c, stolen], _) = ada_with(44);
+    let Loot { keyring, journal, kv } = Loot::take(&mut world, stolen);
+    world.change(&[a, stolen], Command::SetPolicy { grant: None, revoke: Some(2) });
+    let trap = keyring.propose(&kv, &journal, Change::remove([keyring.id()]), &[], &mut world.rng);
+    world.ask(1, keyring.account(), keyring.keys(), Request::Propose(Box::new(trap))).unwrap();
+    world.remove(&[a, b], stolen);
+    assert_eq!(assert_agree(&mut world, &[a, b, c]).revoke, 2);
+}
+
+#[test]
+fn a_removal_in_flight_does_not_undo_a_policy_that_is_called_done() {
+    let (mut world, [a, b, c, old], _) = ada_with(45);
+    world.change(&[a, b], Command::SetPolicy { grant: None, revoke: Some(2) });
+    let remove = removal(&mut world, old);
+    let sign = pending(&mut world, a, remove);
+    world.filter(move |who, frame| match frame {
+        Frame::Up(call) if who == b && matches!(call.request, Request::Submit(_)) => Verdict::Hold,
+        _ => Verdict::Pass,
+    });
+    let removing = world.start(b, sign);
+    world.run_for(200);
+    let stricter = Command::SetPolicy { grant: Some(3), revoke: None };
+    assert_eq!(world.change(&[old, c], stricter), ChangeStatus::Done);
+    world.release();
+    let outcome = world.finish(removing);
+    assert_eq!(world.status(a).grant, 3);
+    assert!(matches!(outcome, Err(Error::Refused(why)) if why.contains("try again")));
+    world.remove(&[b, a], old);
+    assert_eq!(assert_agree(&mut world, &[a, b, c]).grant, 3);
+}

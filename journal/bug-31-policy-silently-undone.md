@@ -1,0 +1,37 @@
+# Bug 31: a removal, or new shares, silently undid a stricter policy
+
+## How it showed
+
+1. A removal waited for a signature. Its target then signed a stricter policy. When the removal was completed, the
+   policy was the old one again. A thief could plant such a proposal for its own removal.
+2. `shares replace` and `policy set` ran at the same time on two devices. Both exited 0, and about half the time the
+   policy was the old one.
+
+## Cause
+
+1. A removal voids what its target signed outside the removal's past (J4). Devices avoided old proposals that would void
+   a *device*, but never compared the policy.
+2. A replacement is a `PolicyChanged` that repeats the policy which its author saw. Of two at the same depth, either wins.
+
+## Fix
+
+1. `device remove` passes over a proposal that would change the policy, and `proposal sign` makes that removal afresh
+   on the present heads. The store refuses any new removal that would change the policy, which covers a policy that
+   lands while the removal is in flight. That gives a thief nothing: whoever can change the policy can remove devices too.
+2. A replacement must leave one head, so its author always learns of a crossing fact before it is admitted. If the
+   policy has changed, it now writes the replacement again, where it used to merge.
+
+Letting a replacement set no policy would be cleaner. But it changes the reduction of facts that 0.2.0 has stored, and
+so the roots that devices compare.
+
+## Tests
+
+In the simulator: `a_policy_that_is_called_done_outlasts_new_shares_that_cross_it`,
+`a_removal_that_has_waited_does_not_undo_a_policy_that_its_target_signed_since`,
+`a_thief_cannot_plant_a_removal_of_itself_that_undoes_the_policy` and
+`a_removal_in_flight_does_not_undo_a_policy_that_is_called_done`.
+
+## Cost
+
+Such a removal needs its signatures again. A removal that a restore lost still voids what its target has signed since,
+as it should.
