@@ -156,13 +156,14 @@ pub(crate) struct Chunk {
 }
 
 #[derive(Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "nearly all are parts, and a chunk is boxed")]
 pub(crate) enum ChunkBody {
     Offer,
     /// What the last summary lacked of the state at this checkpoint.
     Part(Part, Checkpoint),
     /// The last summary had records that the sender has not.
     Diverged,
+    /// The next bytes of the pieces of a part that takes several frames.
+    Front(Bytes),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -171,6 +172,8 @@ pub(crate) enum ChunkAnswer {
     Wants(Summary),
     Whole,
     Refused,
+    /// The last [`ChunkBody::Front`] has arrived.
+    More,
 }
 
 /// The fields of a Raft message that this host uses.

@@ -3,6 +3,8 @@
 //! The leader offers a copy, and then answers each [`Summary`] with the [`Part`] that the receiver
 //! lacks. One is in flight at a time, so memory is bounded whatever the shard's size. A copy that is
 //! broken off is simply offered again, since the receiver keeps what it has.
+//!
+//! A part never ends within a value. One that is long for that reason travels in several frames.
 
 use std::collections::BTreeMap;
 
@@ -17,6 +19,8 @@ use crate::transfer::{CHUNK_BYTES, Part, Summary};
 use crate::{DiskError, Machine, NodeId, ShardId};
 
 const MAX_SENDING: usize = 4;
+/// The most of a part that goes in one frame.
+const FRAME_BYTES: usize = 2 * CHUNK_BYTES;
 /// A copy that makes no progress for this long is broken off.
 const PATIENCE_MS: u64 = 30_000;
 
@@ -36,6 +40,8 @@ struct Sending {
     state: Option<(Checkpoint, Pinned)>,
     /// The summary that is to be answered next.
     asked: Option<Summary>,
+    /// What is yet to be sent of the last answer.
+    unsent: Option<Part>,
     active_ms: u64,
 }
 
@@ -72,7 +78,8 @@ impl<M: Machine> Host<M> {
                 && group.kv.damage().is_none()
             {
                 let (copy, term, active_ms) = (cx.rng.random(), group.term(), cx.now_ms);
-                let sending = Sending { shard, to, term, state: None, asked: None, active_ms };
+                let (state, asked, unsent) = (None, None, None);
+                let sending = Sending { shard, to, term, state, asked, unsent, active_ms };
                 copies.sending.insert(copy, sending);
                 let offer = Chunk { shard, to, copy, body: ChunkBody::Offer };
                 cx.links.send(node_of(to), &Item::Chunk(Box::new(offer)));
@@ -103,11 +110,22 @@ impl<M: Machine> Host<M> {
     /// The replica has noted any damage itself.
     pub(super) fn part_read(&mut self, copy: u64, result: Result<Option<Part>, DiskError>) {
         let (Some(sending), Ok(part)) = (self.copies.sending.remove(&copy), result) else { return };
-        let Sending { shard, to, state: Some((checkpoint, _)), .. } = &sending else { return };
-        let body = part.map_or(ChunkBody::Diverged, |part| {
-            self.copies.allowance_bytes -= part.pieces.len() as i64;
-            self.copies.sent_bytes += part.pieces.len() as u64;
-            ChunkBody::Part(part, checkpoint.clone())
+        self.copies.allowance_bytes -= part.as_ref().map_or(0, |part| part.pieces.len() as i64);
+        self.send_part(copy, sending, part);
+    }
+
+    fn send_part(&mut self, copy: u64, mut sending: Sending, part: Option<Part>) {
+        let Sending { shard, to, state: Some((checkpoint, _)), unsent, .. } = &mut sending else {
+            return;
+        };
+        let body = part.map_or(ChunkBody::Diverged, |mut part| {
+            self.copies.sent_bytes += part.pieces.len().min(FRAME_BYTES) as u64;
+            if part.pieces.len() <= FRAME_BYTES {
+                return ChunkBody::Part(part, checkpoint.clone());
+            }
+            let front = part.pieces.split_to(FRAME_BYTES);
+            *unsent = Some(part);
+            ChunkBody::Front(front)
         });
         let chunk = Chunk { shard: *shard, to: *to, copy, body };
         self.cx.links.send(node_of(*to), &Item::Chunk(Box::new(chunk)));
@@ -124,6 +142,15 @@ impl<M: Machine> Host<M> {
                 sending.state.get_or_insert_with(|| group.pin());
                 (sending.asked, sending.active_ms) = (Some(summary), self.cx.now_ms);
                 self.copies.sending.insert(copy, sending);
+            }
+            (ChunkAnswer::More, _) => {
+                if let Some(part) = sending.unsent.take() {
+                    self.send_part(
+                        copy,
+                        Sending { active_ms: self.cx.now_ms, ..sending },
+                        Some(part),
+                    );
+                }
             }
             (ChunkAnswer::Whole, Some((checkpoint, _))) => {
                 group.copied(sending.to, checkpoint.at.index);

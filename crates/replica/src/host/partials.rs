@@ -42,6 +42,8 @@ struct Receiving {
     copy: u64,
     /// The state that the parts so far are of.
     checkpoint: Option<Checkpoint>,
+    /// What has arrived of a part that takes several frames.
+    front: Vec<u8>,
     /// One that has yet to be looked at.
     part: Option<Box<(Part, Checkpoint)>>,
 }
@@ -100,7 +102,8 @@ impl<M: Machine> Host<M> {
 
     pub(super) fn take_chunk(&mut self, from: NodeId, Chunk { shard, to, copy, body }: Chunk) {
         if matches!(body, ChunkBody::Offer) {
-            self.take_offer(shard, Receiving { from, id: to, copy, checkpoint: None, part: None });
+            let (checkpoint, front, part) = Default::default();
+            self.take_offer(shard, Receiving { from, id: to, copy, checkpoint, front, part });
         }
         let refuse = Item::ChunkAnswer(copy, Box::new(ChunkAnswer::Refused));
         let Some(Partial { slot, copy: Some(current), active_ms, .. }) =
@@ -114,7 +117,15 @@ impl<M: Machine> Host<M> {
             ChunkBody::Part(_, checkpoint) if !checkpoint.is_sound() => {
                 self.cx.links.send(from, &refuse)
             }
-            ChunkBody::Part(part, checkpoint) => {
+            ChunkBody::Front(bytes) => {
+                current.front.extend_from_slice(&bytes);
+                self.cx.links.send(from, &Item::ChunkAnswer(copy, Box::new(ChunkAnswer::More)));
+            }
+            ChunkBody::Part(mut part, checkpoint) => {
+                if !current.front.is_empty() {
+                    current.front.extend_from_slice(&part.pieces);
+                    part.pieces = std::mem::take(&mut current.front).into();
+                }
                 current.checkpoint = Some(checkpoint.clone());
                 current.part = Some(Box::new((part, checkpoint)));
             }

@@ -2,11 +2,12 @@
 
 use std::fs;
 
-use lanternpost_replica::{NodeId, Role, ShardId};
+use lanternpost_replica::{MemoryDisk, NodeId, Role, ShardId};
 use rand::RngExt;
 use tempfile::TempDir;
 
 use crate::real_disk::{self, files, folder};
+use crate::toy::HUGE_COMMAND_BYTES;
 use crate::world::World;
 
 const COMMAND_BYTES: u64 = 50_000;
@@ -39,6 +40,12 @@ fn copied(world: &mut World) -> u64 {
 
 fn shards(world: &mut World, id: NodeId) -> Vec<ShardId> {
     world.host(id).status().shards.iter().map(|it| it.shard).collect()
+}
+
+fn wipe(world: &mut World, root: &TempDir, id: NodeId) {
+    world.kill(id);
+    fs::remove_dir_all(folder(root, id)).unwrap();
+    real_disk::start(world, root, id);
 }
 
 fn a_follower(world: &mut World) -> NodeId {
@@ -94,9 +101,7 @@ fn a_copy_resumes_after_a_pause_a_restart_and_a_new_leader() {
     let root = TempDir::new().unwrap();
     let (mut world, stored) = filled(&root, 30_000_000);
     let wiped = a_follower(&mut world);
-    world.kill(wiped);
-    fs::remove_dir_all(folder(&root, wiped)).unwrap();
-    real_disk::start(&mut world, &root, wiped);
+    wipe(&mut world, &root, wiped);
 
     world.run_until(20_000, |world| copied(world) > stored / 4);
     world.node(wiped).paused = true;
@@ -114,6 +119,77 @@ fn a_copy_resumes_after_a_pause_a_restart_and_a_new_leader() {
 
     let copied = by_first_leader + copied(&mut world);
     assert!((stored..stored * 12 / 10).contains(&copied), "{copied} for {stored}");
+}
+
+#[test]
+fn a_value_of_any_size_is_copied_in_small_frames() {
+    let root = TempDir::new().unwrap();
+    let (mut world, _) = filled(&root, 2_000_000);
+    let (leader, wiped) = (world.host(1).leader(0).unwrap(), a_follower(&mut world));
+    world.command_bytes = HUGE_COMMAND_BYTES;
+    world.propose(leader, 0).unwrap();
+    write(&mut world, 1_000_000);
+    wipe(&mut world, &root, wiped);
+    // The first try is broken off in the middle of the value.
+    world.run_until(20_000, |world| copied(world) > 20_000_000);
+    world.run(30);
+    world.close(leader, wiped);
+    world.compare_states();
+    assert!(world.largest_frame_bytes < 4 << 20, "a frame had {}", world.largest_frame_bytes);
+}
+
+#[test]
+fn copies_end_however_low_their_rate_is() {
+    let mut world = World::new(1, 3, 8, 3);
+    (world.command_bytes, world.config.tuning.copy_bytes_per_s) = (COMMAND_BYTES as usize, 30_000);
+    (1..=3).for_each(|id| world.start(id));
+    world.run_until(60_000, |world| (0..8).all(|shard| world.checker.length(shard) > 50));
+    world.load = 0.0;
+    world.run(1_500);
+    let stored: u64 = (0..8).map(|shard| world.checker.length(shard) * COMMAND_BYTES).sum();
+    world.kill(3);
+    world.node(3).disk = MemoryDisk::new();
+    world.start(3);
+    // A part then takes longer than a copy's patience, so each is broken off again and again.
+    world.run_until(2 * stored / 30, World::is_whole);
+    assert!(copied(&mut world) < stored * 12 / 10);
+}
+
+/// Flips one bit, so many tenths into the node's largest file of history.
+fn flip(root: &TempDir, id: NodeId, tenths: usize) {
+    let history = files(&folder(root, id).join("state/history"));
+    let path = history.iter().max_by_key(|path| path.metadata().unwrap().len()).unwrap();
+    let mut bytes = fs::read(path).unwrap();
+    let at = bytes.len() * tenths / 10;
+    bytes[at] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn damage_that_only_a_backup_meets_is_repaired_for_its_next_try() {
+    let root = TempDir::new().unwrap();
+    let (mut world, _) = filled(&root, 3_000_000);
+    flip(&root, 1, 5);
+    let back_up = |world: &mut World| world.host(1).export(0).unwrap().increment(Vec::new());
+    assert!(back_up(&mut world).is_err());
+    assert_eq!(world.host(1).status().awaits_repair, 1);
+    world.run(500);
+    assert!(back_up(&mut world).is_ok());
+}
+
+#[test]
+fn a_wiped_node_is_rebuilt_from_two_that_are_damaged_in_different_places() {
+    let root = TempDir::new().unwrap();
+    let (mut world, _) = filled(&root, 3_000_000);
+    flip(&root, 1, 1);
+    flip(&root, 2, 8);
+    wipe(&mut world, &root, 3);
+    world.run_until(30_000, World::is_whole);
+    world.kill(1);
+    world.kill(2);
+    (1..=2).for_each(|id| real_disk::start(&mut world, &root, id));
+    world.run(3_000);
+    world.compare_states();
 }
 
 #[test]

@@ -4,6 +4,8 @@ use bytes::Bytes;
 use lanternpost_replica::{Kv, Machine, ShardId};
 
 pub const LOGS: u64 = 4;
+/// A command of this length also stores one value of 40 MB.
+pub const HUGE_COMMAND_BYTES: usize = 11;
 
 /// Keeps a hash of all commands in memory, and writes it back only on a flush.
 pub struct Toy {
@@ -38,6 +40,9 @@ impl Machine for Toy {
             kv.delete(&key);
         } else {
             kv.put(&key, command.slice(..8));
+        }
+        if command.len() == HUGE_COMMAND_BYTES {
+            kv.put(b"huge", (0..5_000_000).flat_map(|n| (n ^ id).to_be_bytes()).collect::<Bytes>());
         }
         kv.append(index % LOGS, index, command.clone());
         (id, self.chain)

@@ -42,6 +42,7 @@ pub struct World {
     pub has_demoted: bool,
     /// A hash of all traffic, to show that a seed repeats.
     pub trace: crc32fast::Hasher,
+    pub largest_frame_bytes: usize,
     /// A count of this thread's reads of files, and how many of those were made by hosts themselves.
     pub file_reads: Option<(fn() -> u64, u64)>,
     last_command: u64,
@@ -108,6 +109,7 @@ impl World {
             zones: (1, 0, 0),
             has_demoted: false,
             trace: crc32fast::Hasher::new(),
+            largest_frame_bytes: 0,
             file_reads: None,
             last_command: 0,
         }
@@ -444,6 +446,7 @@ impl World {
             match event {
                 Event::Send { to, frame, priority } => {
                     self.trace.update(&frame);
+                    self.largest_frame_bytes = self.largest_frame_bytes.max(frame.len());
                     let at_ms = now_ms + self.rng.random_range(1..=3);
                     let at_ms = at_ms
                         + match priority {

@@ -10,7 +10,8 @@ use bytes::Bytes;
 use lanternpost_replica::{Chunks, DiskError};
 use serde::{Deserialize, Serialize};
 
-const MAX_CHUNK_BYTES: usize = 64 << 20;
+/// No checksum has vouched for the length of such a chunk when it is read.
+const MAX_CHECKED_BYTES: u32 = 64 << 20;
 const HASH_BYTES: usize = 16;
 
 /// A finished file, which never changes.
@@ -101,16 +102,23 @@ pub(crate) fn write_chunk(to: &mut impl Write, chunk: &[u8]) -> io::Result<()> {
     to.write_all(chunk)
 }
 
-/// `None` for a chunk of no length, which ends a stream.
+/// `None` for a chunk of no length, which ends a stream. One is as long as the stored value in it.
 pub(crate) fn read_chunk(from: &mut impl Read) -> io::Result<Option<Bytes>> {
+    read_up_to(from, u32::MAX)
+}
+
+fn read_up_to(from: &mut impl Read, max_bytes: u32) -> io::Result<Option<Bytes>> {
     let mut length = [0; 4];
     from.read_exact(&mut length)?;
-    let length = u32::from_be_bytes(length) as usize;
-    if length > MAX_CHUNK_BYTES {
+    let length = u32::from_be_bytes(length);
+    if length > max_bytes {
         return Err(io::Error::other("a chunk is too long"));
     }
-    let mut chunk = vec![0; length];
-    from.read_exact(&mut chunk)?;
+    // Memory is taken as the bytes arrive.
+    let mut chunk = Vec::with_capacity(length.min(MAX_CHECKED_BYTES) as usize);
+    if from.take(length.into()).read_to_end(&mut chunk)? < length as usize {
+        return Err(io::ErrorKind::UnexpectedEof.into());
+    }
     Ok((length > 0).then(|| chunk.into()))
 }
 
@@ -121,7 +129,7 @@ pub(super) fn with_checksum(value: &impl Serialize) -> Vec<u8> {
 }
 
 pub(super) fn read_checked<T: serde::de::DeserializeOwned>(from: &mut impl Read) -> Result<T> {
-    let chunk = read_chunk(from)?.unwrap_or_default();
+    let chunk = read_up_to(from, MAX_CHECKED_BYTES)?.unwrap_or_default();
     let (sum, body) = chunk.split_at_checked(HASH_BYTES).context("a chunk is too short")?;
     ensure!(blake3::hash(body).as_bytes().starts_with(sum), "a chunk fails its checksum");
     Ok(postcard::from_bytes(body)?)

@@ -160,3 +160,18 @@ fn a_folder_that_is_not_this_writers_alone_and_whole_is_refused() {
     fs::remove_file(dir.path().join(MANIFEST)).unwrap();
     assert!(refusal(open(dir.path())).contains("not empty"));
 }
+
+#[test]
+fn a_value_of_any_size_is_backed_up_and_read_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut writer = open(dir.path()).unwrap();
+    let piece = lanternpost_wire::to_bytes(&(0u8, "key", "x".repeat(70 << 20)));
+    let answer = [vec![1, 1, 0, 0, 0, 0], lanternpost_wire::to_bytes(&piece)].concat();
+    let mut line = Vec::new();
+    write_chunk(&mut line, &answer).unwrap();
+    let ask = &mut |_: &[u8]| Ok(read_chunk(&mut &line[..])?.unwrap());
+    let files = writer.begin_copy(0, 1).take(&[1], ask).unwrap();
+    writer.end_copy(1, Some(files));
+    cut_through(&mut writer, 1);
+    assert!(restored(dir.path())[1..] == piece);
+}

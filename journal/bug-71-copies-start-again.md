@@ -1,0 +1,29 @@
+# Bug 71: a copy started again at each pause, so a large rebuild might never end
+
+## How it showed
+
+In 0.2.0, a copy began from nothing after any pause of 0.45 s, new leader or broken link. By reading, it also began again
+for ever if `copy_bytes_per_s` was so low that a copy waited over 30 s for its next turn.
+
+## The cause
+
+The receiver threw away what it had whenever a copy was broken off.
+
+## The fix
+
+The first version of 0.3.0 had fixed it. The receiver keeps a partial copy through new senders and restarts, and
+[asks only for what it lacks](../docs/replication.md#copies). A copy that waits too long is still broken off, but the next
+builds on it.
+
+One form was left: a read that failed on the receiver, for any reason, counted as damage and threw the partial copy away.
+That went with [bug 1](bug-01-failed-read-in-apply.md).
+
+## Tests
+
+In `crates/replica/tests/sim/copies.rs`: `a_copy_resumes_after_a_pause_a_restart_and_a_new_leader`, and the new
+`copies_end_however_low_their_rate_is`, which passed at once.
+
+## Cost
+
+A copy that resumes first compares what the receiver has, at 4,096 keys or 128 logs a round trip. A link that breaks more
+often than that comparison takes would still keep a copy from ending.
