@@ -104,6 +104,5 @@ cut, a learner had its promotion and more in its log, and the voters had less. T
 that the promotion was committed, and so never stood. The story also had a wiped disk, but a scripted power cut alone did the same.
 
 Such a log is now ignored when three voters were becoming four, since any three of those include a majority of the earlier three. When two were becoming three,
-the learner and a voter that has since forgotten may have committed an entry, so it still counts, until an operator says otherwise. That wait could be removed:
-the leader would propose nothing while a promotion is uncommitted, and the learner would save the commit index with the next entry. It was not built. It puts a pause
-into every change of members, for a window of milliseconds in a shard that is already short of a replica.
+the learner and a voter that has since forgotten may have committed an entry, so at first it still counted, until an operator said otherwise.
+That wait [has since been removed](bug-new-power-cut-during-promotion.md).

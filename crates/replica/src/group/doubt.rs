@@ -171,11 +171,8 @@ impl<M: Machine> Group<M> {
             || cx.trust.is_some() && self.has_heard_everyone(cx)
         {
             // A learner couldn't be elected to hand its entries out, and nor could one that does not
-            // know of its promotion. Only an odd number of voters has a majority that needs its log:
-            // any three of four include two of the earlier three.
-            let may_matter = |list: &&Members| list.voters.len() % 2 == 1 && cx.trust.is_none();
-            let counted = lists[..1].iter().chain(lists[1..].iter().filter(may_matter));
-            let voters = counted.flat_map(|members| &members.voters);
+            // know of its promotion. No majority has needed such a log: see `must_pause`.
+            let voters = lists[0].voters.iter();
             let logs = voters.filter_map(|id| self.answer_of(*id)).map(|answer| answer.last);
             let floor = logs.max().unwrap_or_default();
             match &mut self.doubt.state {

@@ -73,7 +73,7 @@ impl<M: Machine> Group<M> {
         }
         let is_overloaded =
             cx.is_backed_up(4) || cx.proposed_bytes > 32 << 20 || self.backlog.is_full();
-        (is_overloaded || self.is_becoming_a_pair()).then_some(Refusal::Busy)
+        (is_overloaded || self.must_pause()).then_some(Refusal::Busy)
     }
 
     fn are_disks_full(&self) -> bool {

@@ -90,14 +90,28 @@ impl<M: Machine> Group<M> {
         unapplied.filter_map(after).collect()
     }
 
-    /// Whether a change is under way that leaves two voters. Either of those may have to go on alone,
-    /// so no command may be committed behind that change by a majority that one of them is not in.
-    pub(super) fn is_becoming_a_pair(&self) -> bool {
-        let present = self.applied.members.voters.iter().filter(|id| !self.missing.contains(id));
-        let is_new_pair = |list: &Members| {
-            list.voters.len() == 2 && BTreeSet::from_iter(&list.voters) != present.clone().collect()
+    /// Whether a change is under way behind which no command may be proposed.
+    ///
+    /// Either of two voters may have to go on alone, so no command may be committed behind the change
+    /// by a majority that one of them is not in. And a third or fifth voter makes majorities with a
+    /// minority of the earlier ones, so it must not get a command before it knows that it votes.
+    pub(super) fn must_pause(&self) -> bool {
+        let voters = &self.applied.members.voters;
+        let present = voters.iter().filter(|id| !self.missing.contains(id));
+        let pauses = |list: &Members| match list.voters.len() {
+            2 => BTreeSet::from_iter(&list.voters) != present.clone().collect(),
+            count => count % 2 == 1 && count > voters.len(),
         };
-        self.raft.raft.has_pending_conf() && self.proposed_members().iter().any(is_new_pair)
+        self.raft.raft.has_pending_conf() && self.proposed_members().iter().any(pauses)
+    }
+
+    /// Whether it knows a change of members to be committed, and its record does not say so.
+    pub(super) fn has_unsaved_change(&self) -> bool {
+        let known = self.record.commit.max(self.applied.at.index);
+        (known + 1..=self.raft.raft.raft_log.committed).any(|index| {
+            let entry = self.raft.store().cached(index);
+            entry.is_some_and(|entry| entry.entry_type != EntryType::EntryNormal)
+        })
     }
 
     /// A member that can't catch up from the log. A new leader may need it to commit anything.

@@ -320,9 +320,11 @@ impl<M: Machine> Group<M> {
         self.send(cx, ready.take_messages());
         let entries = ready.take_entries();
         // The commit index is saved with a change of members, so that a restart can't fall two
-        // changes behind the log. Otherwise it is learnt again.
+        // changes behind the log, and with the first entries behind a committed one, so that a
+        // restart knows who voted for those. Otherwise it is learnt again.
         let must_save = (self.term(), self.raft.raft.vote) != (self.record.term, self.record.vote)
-            || entries.iter().any(|entry| entry.entry_type != EntryType::EntryNormal);
+            || entries.iter().any(|entry| entry.entry_type != EntryType::EntryNormal)
+            || !entries.is_empty() && self.has_unsaved_change();
         if let Some(first) = entries.first() {
             // They may replace entries that are on the disk, or on their way there.
             self.durable = self.durable.min(first.index - 1);

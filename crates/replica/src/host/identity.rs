@@ -11,13 +11,16 @@ use crate::frame::{Answer, Item};
 use crate::incarnation::{Fences, Incarnation};
 use crate::outside::Count;
 use crate::stored::{
-    self, INCARNATIONS_KEY, Mark, NODE_SLOT, OWNER_KEY, Owner, Position, REPLICA_KEY,
+    self, ENDS_KEY, INCARNATIONS_KEY, Mark, NODE_SLOT, OWNER_KEY, Owner, Position, REPLICA_KEY,
     ReplicaRecord, node_of,
 };
 use crate::{Machine, NodeId, OpenError, Outside, ShardId};
 
 /// How long an operator's word waits for the answers of the nodes that are there.
 const TRUST_MS: u64 = 5_000;
+
+/// For how many incarnations a disk remembers where they ended.
+const ENDS: usize = 16;
 
 pub(super) struct Identity {
     pub outside: Outside,
@@ -30,6 +33,8 @@ pub(super) struct Identity {
     questions: BTreeMap<(NodeId, ShardId), (u32, Position)>,
     /// How far the disk had come at the start, until it is known to have been an old one.
     found: Option<(Incarnation, u64)>,
+    /// The same for earlier starts that nothing vouched for. A peer that saw more may come late.
+    ends: Vec<(Incarnation, u64)>,
 }
 
 impl Identity {
@@ -41,6 +46,7 @@ impl Identity {
             fences_write: 0,
             questions: BTreeMap::new(),
             found: None,
+            ends: Vec::new(),
         }
     }
 }
@@ -113,6 +119,8 @@ impl<M: Machine> Host<M> {
         let count = Count::read(counter);
         self.identity.was_counted = count.is_some();
         self.identity.found = Some((own, self.found.writes));
+        let ends = self.cx.disk.log.get(NODE_SLOT, ENDS_KEY).map(|bytes| stored::decode(&bytes));
+        self.identity.ends = ends.transpose()?.unwrap_or_default();
         match count {
             Some(count) if count.is_met_by(own, self.found) => {
                 Count { mark: self.found, run: self.mark.run, ..count }.write(counter)?;
@@ -121,9 +129,18 @@ impl<M: Machine> Host<M> {
             Some(count) if count.incarnation.number >= own.number => {
                 self.supersede(count.incarnation);
             }
-            _ => self.begin_incarnation(own),
+            _ => {
+                self.identity.ends.truncate(ENDS - 1);
+                self.identity.ends.insert(0, (own, self.found.writes));
+                self.save_ends();
+                self.begin_incarnation(own);
+            }
         }
         Ok(())
+    }
+
+    fn save_ends(&mut self) {
+        self.cx.ops.push(LogOp::Put(NODE_SLOT, ENDS_KEY, stored::encode(&self.identity.ends)));
     }
 
     /// What the counter is raised to after a write. Outside a cluster there is nothing to forget.
@@ -144,6 +161,8 @@ impl<M: Machine> Host<M> {
         if other.disk == self.mark.disk {
             tracing::warn!("this disk is an old one, so its replicas catch up before they vote");
             self.cx.incarnations.old_before = other.number + 1;
+            self.identity.ends.clear();
+            self.save_ends();
         }
         self.begin_incarnation(other);
         (self.mark.run, self.identity.found, self.cx.trust) = (self.cx.rng.random(), None, None);
@@ -152,9 +171,10 @@ impl<M: Machine> Host<M> {
         self.judge_peers();
     }
 
-    /// Compares what a peer saw of an earlier run with what the disk held at the start.
+    /// Compares what a peer saw of an earlier run with what the disk held at the starts since.
     pub(super) fn weigh_sighting(&mut self, incarnation: Incarnation, writes: u64) {
-        if self.identity.found.is_some_and(|found| found.0 == incarnation && found.1 < writes) {
+        let mut found = self.identity.found.iter().chain(&self.identity.ends);
+        if found.any(|found| found.0 == incarnation && found.1 < writes) {
             self.supersede(self.cx.incarnations.own);
         }
     }

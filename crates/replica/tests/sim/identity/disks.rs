@@ -84,6 +84,28 @@ fn an_old_disk_is_known_after_a_reboot_too_if_a_peer_saw_more() {
 }
 
 #[test]
+fn restarts_do_not_hide_an_old_disk_from_a_peer_that_saw_more() {
+    for stop in [World::kill, World::reboot] {
+        let mut world = World::serving(1, 3, 4, 3);
+        let old = [1, 2].map(|id| world.node(id).disk.copy());
+        world.run(500);
+        partition(&mut world, &[3]);
+        assert!(saves(&mut world));
+        [1, 2].into_iter().for_each(|id| world.kill(id));
+        (1..).zip(old).for_each(|(id, disk)| reboot_on(&mut world, id, disk));
+        // Once before node 3 has told them, and once after.
+        for _ in 0..2 {
+            world.run(500);
+            [1, 2].into_iter().for_each(|id| stop(&mut world, id));
+            [1, 2].into_iter().for_each(|id| world.start(id));
+            world.cuts.clear();
+            assert!(!saves(&mut world));
+            assert!(world.host(1).status().waiting[0].contains("its disk is an old one"));
+        }
+    }
+}
+
+#[test]
 fn when_every_disk_goes_back_the_nodes_say_so_and_wait() {
     for nodes in [1, 3] {
         let mut world = World::serving(1, nodes, 4, 3);

@@ -113,6 +113,45 @@ fn beside_two_voters_such_a_learner_does_not_defeat_the_operator() {
 }
 
 #[test]
+fn a_power_cut_while_a_third_or_fifth_voter_is_promoted_needs_no_operator() {
+    let third = |seed| {
+        let mut world = two_voters(seed);
+        world.node(1).disk.set_fault(None);
+        (world, 1)
+    };
+    cut_power_during_a_promotion(third, |_| ());
+    let fifth = |seed| {
+        let mut world = World::serving(seed, 5, 1, 5);
+        restart_on(&mut world, 1, MemoryDisk::new());
+        world.run_until(1_000, |world| voters(world, 2).len() == 4);
+        world.node(1).disk.set_fault(Some(DiskError::Full));
+        world.run(1_000);
+        world.node(1).disk.set_fault(None);
+        (world, 1)
+    };
+    cut_power_during_a_promotion(fifth, |_| ());
+}
+
+#[test]
+fn what_a_new_voter_helped_to_save_outlives_a_power_cut_and_an_old_leader() {
+    for seed in 0..60 {
+        let mut world = two_voters(seed);
+        world.load = 1.0;
+        let old = [2, 3].map(|id| world.node(id).disk.copy());
+        let (leader, other) = promote_third(&mut world);
+        partition(&mut world, &[1, leader]);
+        world.run(seed / 2);
+        (1..=3).for_each(|id| world.reboot(id));
+        world.node(leader).disk = old[usize::from(leader) - 2].clone();
+        world.cuts.clear();
+        [1, leader, other].into_iter().for_each(|id| world.start(id));
+        world.run(1_000);
+        world.trust_disks(&[]);
+        world.settle();
+    }
+}
+
+#[test]
 fn the_survivor_of_two_does_not_go_on_past_a_third_voter_that_has_more() {
     for seed in 0..40 {
         let mut world = two_voters(seed);
