@@ -86,6 +86,10 @@ impl App {
             }
             DeviceCommand::Remove { devices, dry_run } => self.remove(&devices, dry_run, out).await,
             DeviceCommand::Rename { label } => self.rename(&label, out).await,
+            DeviceCommand::UseCluster { file } => {
+                self.device.call(Ask::RenewCluster(read_cluster_file(&file)?)).await?;
+                out.finish([Line::Change { status: Progress::Done, proposal: None }]).await
+            }
             DeviceCommand::List => {
                 // New labels come as messages. Someone with a stolen device can't wait for many.
                 tokio::time::timeout(LABELS_WAIT, self.current_index(out)).await.ok();

@@ -369,6 +369,12 @@ pub enum DeviceCommand {
     List,
     /// List the latest changes to the account
     Log,
+    /// Give this device a current cluster.json, if all the nodes that it knows have gone
+    #[serde(skip)]
+    UseCluster {
+        /// The cluster's cluster.json
+        file: PathBuf,
+    },
 }
 
 #[derive(Clone, Subcommand, Deserialize)]
@@ -471,7 +477,15 @@ impl Command {
 
     /// False for the commands that give a device its account.
     pub fn needs_account(&self) -> bool {
-        !matches!(self, Self::Signup(_) | Self::Link(_) | Self::Recover(_) | Self::Follow)
+        // Finding the account can take the cluster, which `use-cluster` is there to find.
+        !matches!(
+            self,
+            Self::Signup(_)
+                | Self::Link(_)
+                | Self::Recover(_)
+                | Self::Follow
+                | Self::Device(DeviceCommand::UseCluster { .. })
+        )
     }
 
     /// Whether it goes on until its [`Out`](crate::Out) is stopped.

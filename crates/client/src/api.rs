@@ -21,6 +21,7 @@ pub struct CommandId(pub u64);
 #[allow(missing_docs)]
 pub enum Command {
     UseCluster(ClusterFile),
+    RenewCluster(ClusterFile),
     SignUp(SignUp),
     Link {
         name: String,

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use lanternpost_crypto::Secret;
 #[cfg(feature = "testing")]
 use lanternpost_identity::{AccountId, DeviceId, EpochId, Journal, Keyring};
-use lanternpost_wire::{Binding, Call, ClusterFile, FromNode, NodeAddress, Notice};
+use lanternpost_wire::{Binding, Call, ClusterFile, FromNode, NodeAddress, Notice, Retired};
 
 use crate::account::{Account, ChatsState};
 use crate::chat::{self, Chats};
@@ -147,6 +147,11 @@ impl Device {
     /// The cluster that this device uses.
     pub fn cluster(&self) -> Option<&ClusterFile> {
         self.account.cluster()
+    }
+
+    /// The nodes whose certificates its connections must refuse.
+    pub fn retired_nodes(&self) -> &Retired {
+        self.account.retired_nodes()
     }
 
     /// Starts a command, which ends in one [`Output::Reply`] within `timeout_ms`.

@@ -58,11 +58,13 @@ pub enum Error {
     Unavailable(String),
     /// The cluster did not answer in time. Nothing was changed.
     #[error(
-        "the cluster did not answer in time and nothing was changed; check the network and try again"
+        "the cluster did not answer in time and nothing was changed; check the network and try again. If its nodes have all moved, run `device use-cluster` with a new cluster.json"
     )]
     Unreachable,
     /// The device could not catch up in time.
-    #[error("could not catch up with the cluster in time; check the network and try again")]
+    #[error(
+        "could not catch up with the cluster in time; check the network and try again. If its nodes have all moved, run `device use-cluster` with a new cluster.json"
+    )]
     NotCurrent,
     /// The device has caught up, but for what [`Client::held`](crate::Client::held) lists.
     #[error("some messages are held back, and will show once what they wait for has come")]

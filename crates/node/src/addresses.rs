@@ -29,7 +29,8 @@ impl Addresses {
             addresses.push(NodeAddress { id: node.info.id, addr: node.info.addr.clone() });
             zones.entry(&node.info.zone).or_default().push(node.info.id);
         }
-        let nodes = NodeList { addresses, zones: zones.into_values().collect() };
+        let retired = map.map(retired).unwrap_or_default();
+        let nodes = NodeList { addresses, zones: zones.into_values().collect(), retired };
         let digest = Hash::of("lanternpost 2 node list", &[&to_bytes(&nodes)]);
         let version = u64::from_le_bytes(std::array::from_fn(|i| digest.0[i])) | 1;
         let notice = encode(&FromNode::Notice(Notice::Nodes { version, nodes: nodes.clone() }));

@@ -479,3 +479,21 @@ fn a_message_that_was_sealed_before_a_restore_keeps_its_senders_order_after_it()
         assert_eq!(world.shown(bob), texts, "seed {seed}");
     }
 }
+
+#[test]
+fn a_backup_ends_and_is_whole_however_far_its_nodes_are() {
+    for delays_ms in [[150, 150, 150], [900, 900, 900], [0, 0, 400], [0, 0, 1_200]] {
+        let mut world = World::with(1, Setup { shards: 3, ..Setup::default() });
+        let ((ada, shares), (bob, _)) = (world.sign_up("ada"), world.sign_up("bob"));
+        world.say(bob, "@ada", "before");
+        world.run_for(10_000);
+        assert!((0..3).any(|shard| world.leader(shard) == Some(3)));
+        (1..).zip(delays_ms).for_each(|(node, delay_ms)| world.delay_backups(node, delay_ms));
+        let backup = world.back_up();
+        assert!(backup.behind().is_empty());
+        [ada, bob].into_iter().for_each(|who| world.crash(who));
+        world.restore(&backup);
+        let reader = world.recover(&shares);
+        assert_eq!(world.texts(reader, "@bob"), ["before"], "{delays_ms:?}");
+    }
+}

@@ -44,6 +44,8 @@ pub struct NodeList {
     pub addresses: Vec<NodeAddress>,
     /// The nodes of each zone. Those with no zone count as one.
     pub zones: Vec<Vec<NodeId>>,
+    /// The nodes that devices must no longer accept.
+    pub retired: Retired,
 }
 
 /// The node that a certificate is for.
@@ -85,6 +87,16 @@ pub struct Retired {
 }
 
 impl Retired {
+    /// Adds what a node says. One that is behind, or from before a restore, takes nothing back.
+    pub fn add(&mut self, heard: Self) {
+        if heard.era > self.era {
+            *self = heard;
+        } else if heard.era == self.era {
+            self.below = self.below.max(heard.below);
+            self.nodes.extend(heard.nodes);
+        }
+    }
+
     /// Whether `node` is among them. One of a later era is not, whatever its number.
     pub fn contains(&self, node: Certified) -> bool {
         match node.era {

@@ -129,6 +129,10 @@ impl Account {
             matches!(command, Command::SignUp(_) | Command::Link { .. } | Command::Recover { .. });
         let joining = matches!(self.own.profile.stage, Stage::Joining { .. });
         match command {
+            Command::RenewCluster(cluster) => {
+                let result = self.renew_cluster(cx, cluster);
+                cx.reply(id, result.map(|()| Reply::Done));
+            }
             Command::UseCluster(cluster) => {
                 let result = self.use_cluster(cx, cluster);
                 cx.reply(id, result.map(|()| Reply::Done));
@@ -360,6 +364,7 @@ fn begin(env: &mut Env<'_>, command: Command) -> Flow {
         Command::Accept(chat) => people::accept(chat),
         Command::SealFor { name, plaintext } => people::seal_for(name, plaintext),
         Command::UseCluster(_)
+        | Command::RenewCluster(_)
         | Command::AppRead { .. }
         | Command::AppWrite { .. }
         | Command::Confirmed(_)

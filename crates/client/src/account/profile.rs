@@ -1,9 +1,10 @@
 //! What the vault says of this device: its keys, its cluster, and how far it has come in joining.
 
 use lanternpost_identity::{AccountId, FullFact, HolderKeys};
-use lanternpost_wire::{ClusterFile, NodeId, NodeList, or_default};
+use lanternpost_wire::{ClusterFile, NodeId, NodeList, Retired, or_default};
 use serde::{Deserialize, Serialize};
 
+use super::Account;
 use super::code::LinkCode;
 use crate::storage::Table;
 use crate::{CommandId, Ctx, Error};
@@ -25,6 +26,9 @@ pub(super) struct Profile {
     /// The last command that took its turn to sign up, link or recover.
     #[serde(skip)]
     pub(super) enrolling: Option<CommandId>,
+    /// The nodes that the cluster has said to accept no longer.
+    #[serde(deserialize_with = "or_default")]
+    retired: Retired,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -43,6 +47,30 @@ pub(super) enum Stage {
     },
 }
 
+impl Account {
+    pub(crate) fn retired_nodes(&self) -> &Retired {
+        &self.own.profile.retired
+    }
+
+    /// Takes a person's word that `cluster` is current, over what nodes have said of retired ones.
+    pub(super) fn renew_cluster(
+        &mut self,
+        cx: &mut Ctx,
+        cluster: ClusterFile,
+    ) -> Result<(), Error> {
+        let profile = &mut self.own.profile;
+        if profile.cluster.as_ref().ok_or(Error::NoAccount)?.ca != cluster.ca {
+            return Err(Error::invalid("that is the file of another cluster than this device's"));
+        }
+        profile.use_cluster(cx, cluster)?;
+        (profile.retired, profile.nodes_version) = (Retired::default(), 0);
+        profile.save(cx);
+        // The next sign-in brings the cluster's list.
+        cx.session.hang_up();
+        Ok(())
+    }
+}
+
 impl Profile {
     /// Loads the profile, or draws the keys of a new device.
     pub(super) fn open(cx: &mut Ctx) -> Result<Self, Error> {
@@ -57,6 +85,7 @@ impl Profile {
             nodes_version: 0,
             stage: Stage::Fresh,
             zones: Vec::new(),
+            retired: Retired::default(),
             enrolling: None,
         });
         cx.session.set_zones(profile.zones.clone());
@@ -92,16 +121,17 @@ impl Profile {
 
     /// Takes the cluster's own list of its nodes. An empty one means that it has not changed.
     pub(super) fn learn_nodes(&mut self, cx: &mut Ctx, version: u64, list: NodeList) {
-        let NodeList { addresses: nodes, zones } = list;
+        let NodeList { addresses: nodes, zones, retired } = list;
         if let Some(cluster) = self.cluster.as_mut().filter(|_| !nodes.is_empty()) {
             cx.session.set_nodes(nodes.clone());
             cx.session.set_zones(zones.clone());
             (cluster.nodes, self.nodes_version, self.zones) = (nodes, version, zones);
+            self.retired.add(retired);
             self.save(cx);
         }
     }
 
-    /// Adopts `cluster`. A member can't change clusters, but learns any new addresses.
+    /// Adopts `cluster`. A member can't change clusters, but adds any new addresses to those it has.
     pub(super) fn use_cluster(
         &mut self,
         cx: &mut Ctx,
@@ -109,18 +139,27 @@ impl Profile {
     ) -> Result<(), Error> {
         match &self.cluster {
             Some(held) if held.ca == cluster.ca => {
-                if cluster.nodes.iter().all(|node| held.nodes.contains(node)) {
+                let mut nodes = held.nodes.clone();
+                for mut node in cluster.nodes {
+                    if nodes.iter().any(|known| known.addr == node.addr) {
+                        continue;
+                    }
+                    // Either address may be the outdated one, and dials go by number. So this one
+                    // has a spare number until the cluster next gives its own list.
+                    let is_free = |id: &NodeId| nodes.iter().all(|known| known.id != *id);
+                    let mut numbers = [node.id].into_iter().chain((0..=NodeId::MAX).rev());
+                    node.id = numbers.find(is_free).unwrap_or(node.id);
+                    nodes.push(node);
+                }
+                if nodes == held.nodes {
                     return Ok(());
                 }
-                let unlisted = held
-                    .nodes
-                    .iter()
-                    .filter(|old| cluster.nodes.iter().all(|new| new.id != old.id));
-                cluster.nodes.extend(unlisted.cloned().collect::<Vec<_>>());
+                cluster.nodes = nodes;
             }
             Some(_) if matches!(self.stage, Stage::Member { .. }) => return Err(Error::HasAccount),
             _ => {
                 self.check_not_signing_up()?;
+                self.retired = Retired::default();
                 cx.session.hang_up();
             }
         }

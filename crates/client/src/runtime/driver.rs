@@ -182,7 +182,7 @@ impl Driver {
         let now_ms = self.clock.now_ms();
         match control {
             Control::Command(command, limit, answer) => {
-                if let Command::UseCluster(cluster) = &*command {
+                if let Command::UseCluster(cluster) | Command::RenewCluster(cluster) = &*command {
                     self.tls = None;
                     if let Err(error) = link::trust(cluster) {
                         drop(answer.send(Err(error)));
@@ -288,6 +288,7 @@ impl Driver {
             id,
             node,
             self.tls.clone(),
+            self.device.retired_nodes().clone(),
             outbound,
             self.inbound.clone(),
             self.obstacle.clone(),

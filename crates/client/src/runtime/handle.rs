@@ -96,6 +96,12 @@ impl Client {
         self.ask(Command::UseCluster(cluster), |_| Some(()))
     }
 
+    /// Gives a device that reaches none of its nodes a current file of its cluster. Until it next
+    /// signs in, it also accepts the nodes that it had been told were removed.
+    pub fn renew_cluster(&self, cluster: ClusterFile) -> Pending<()> {
+        self.ask(Command::RenewCluster(cluster), |_| Some(()))
+    }
+
     /// Creates an account with this as its first device. Repeating it after a failure resumes.
     pub fn sign_up(&self, request: SignUp) -> Pending<SignedUp> {
         ask!(self, Command::SignUp(request) => SignedUp)

@@ -9,7 +9,9 @@ use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt};
 use lanternpost_dial::{Proxies, connect};
 use lanternpost_wire::limits::MAX_FRAME_BYTES;
-use lanternpost_wire::{BINDING_LABEL, ClusterFile, DEVICE_PROTOCOL, Denial, TLS_SERVER_NAME};
+use lanternpost_wire::{
+    BINDING_LABEL, Certified, ClusterFile, DEVICE_PROTOCOL, Denial, Retired, TLS_SERVER_NAME,
+};
 use rustls::client::Resumption;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
@@ -130,11 +132,22 @@ pub(super) fn trust(cluster: &ClusterFile) -> Result<Arc<ClientConfig>, Error> {
     })
 }
 
+/// The authority's signature never expires, so it does not show that a node is still in the cluster.
+fn refuse_retired(connection: &rustls::CommonState, retired: &Retired) -> io::Result<()> {
+    let cert = connection.peer_certificates().and_then(<[_]>::first);
+    let cert = cert.and_then(|cert| webpki::EndEntityCert::try_from(cert).ok());
+    match cert.and_then(|cert| Certified::from_names(cert.valid_dns_names())) {
+        Some(node) if !retired.contains(node) => Ok(()),
+        _ => Err(io::Error::other(rustls::Error::from(CertificateError::Revoked))),
+    }
+}
+
 /// Connects, then carries frames both ways until either side fails.
 pub(super) async fn run(
     link: LinkId,
     addr: String,
     tls: Option<Arc<ClientConfig>>,
+    retired: Retired,
     outbound: UnboundedReceiver<Bytes>,
     inbound: Sender<Box<Input>>,
     obstacle: Obstacle,
@@ -146,7 +159,8 @@ pub(super) async fn run(
             inbound.send(Box::new(Input::Progress(link))).await.map_err(io::Error::other)?;
             let tcp = InspectReader::new(tcp, report_progress(link, inbound.clone()));
             let name = ServerName::try_from(TLS_SERVER_NAME).map_err(io::Error::other)?;
-            TlsConnector::from(tls.clone()).connect(name, tcp).await
+            let stream = TlsConnector::from(tls.clone()).connect(name, tcp).await?;
+            refuse_retired(stream.get_ref().1, &retired).map(|()| stream)
         };
         // Boxed, so that the handshake's state is freed once it is over.
         let opening = async { frame(connect(Proxies::from_env(), &addr, greet).await?).await };

@@ -29,6 +29,7 @@ impl Probe {
             LinkId(0),
             addr.to_owned(),
             Some(link::trust(cluster)?),
+            Default::default(),
             frames,
             inputs,
             link::Obstacle::default(),

@@ -19,6 +19,8 @@ const ROUND_MS: u64 = 200;
 /// A round waits for a node three times as long as half the nodes took, within these bounds.
 const LEAST_PATIENCE_MS: u64 = 300;
 const MOST_PATIENCE_MS: u64 = 2_000;
+/// How long it waits for a node whose answers come, but too late for that.
+const LATE_PATIENCE_MS: u64 = 5_000;
 /// How long a shard's log must be out of reach before the shard is copied again.
 const STRANDED_MS: u64 = 1_000;
 /// How long cuts wait for a shard to find a leader, before they go on without it.
@@ -78,6 +80,8 @@ pub struct Follower {
     nodes_version: u64,
     /// Nodes that owe an answer, perhaps to an earlier round.
     busy: BTreeSet<NodeId>,
+    /// Nodes that have answered after their round, while a shard was short of notes.
+    late: BTreeSet<NodeId>,
     /// The shard and the number of the copy that each node is sending.
     copying: BTreeMap<NodeId, (ShardId, u64)>,
     /// Copies, each with a replica whose log doesn't go on from its head.
@@ -142,6 +146,7 @@ impl Follower {
             nodes,
             nodes_version: 0,
             busy: BTreeSet::new(),
+            late: BTreeSet::new(),
             copying: BTreeMap::new(),
             lacking: BTreeSet::new(),
             stranded: BTreeMap::new(),
@@ -176,7 +181,8 @@ impl Follower {
 
     /// When [`Follower::next_action`] is due if nothing else happens.
     pub fn wake_at_ms(&self) -> u64 {
-        self.round.deadline_ms
+        let Round { awaited, phase_ms, deadline_ms, .. } = &self.round;
+        if awaited.is_disjoint(&self.late) { *deadline_ms } else { phase_ms + LATE_PATIENCE_MS }
     }
 
     /// The next thing to do. `now_ms` is on any clock that never goes back.
@@ -188,8 +194,11 @@ impl Follower {
                 if round.awaited.is_empty() { now_ms } else { round.phase_ms + patience_ms };
             round.deadline_ms = round.deadline_ms.min(end_ms);
         }
-        if self.actions.is_empty() && round.deadline_ms <= now_ms {
-            match round.phase {
+        if round.phase == Phase::Fetching && now_ms < round.began_ms + LEAST_PATIENCE_MS {
+            self.late.retain(|node| !round.steady.contains(node));
+        }
+        if self.actions.is_empty() && self.wake_at_ms() <= now_ms {
+            match self.round.phase {
                 Phase::Resting => self.mark(now_ms),
                 Phase::Marking => self.fetch(now_ms),
                 Phase::Fetching => self.end_round(now_ms),
@@ -203,6 +212,9 @@ impl Follower {
     pub fn answered(&mut self, node: NodeId, answer: Answer) {
         let is_awaited = self.round.awaited.contains(&node);
         self.unanswered(node);
+        if !is_awaited && !self.leaderless.is_empty() {
+            self.late.insert(node);
+        }
         match answer {
             Answer::Marked(note) if is_awaited => self.take_note(node, note),
             Answer::Marked(_) => {}

@@ -2,13 +2,17 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::io::Write;
+use std::io::{Read, Write};
+use std::net::TcpListener;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
+use lanternpost_client::{Client, Options, SignUp};
 use lanternpost_server::{Operator, Settings, Site, Token};
 use rustix::process::{Pid, Signal, kill_process};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
 use crate::commands::{Shell, free_addr};
 use crate::world::{Cluster, PATIENCE, PROGRAM, People, read_cluster_file, wait_until};
@@ -198,6 +202,37 @@ fn a_removed_token_is_refused_even_if_it_was_never_used_and_after_a_restore() {
     assert_eq!(Lone::start(&shell.path("leaked")).exit_code(), Some(0));
     assert!(log(&shell, "leaked").contains("has been removed from the cluster"));
     assert_eq!(cluster.status().unwrap().nodes.len(), 1);
+}
+
+/// Takes one connection with the credentials in a node's folder, and says whether the caller spoke.
+fn is_spoken_to(listener: &TcpListener, node: &Path) -> bool {
+    let cert = CertificateDer::from_pem_file(node.join("tls.crt")).unwrap();
+    let key = PrivateKeyDer::from_pem_file(node.join("tls.key")).unwrap();
+    #[allow(deprecated)]
+    let config = rustls::ServerConfig::builder().with_no_client_auth();
+    let mut config = config.with_single_cert(vec![cert], key).unwrap();
+    config.alpn_protocols = vec![lanternpost_wire::DEVICE_PROTOCOL.into()];
+    let tls = rustls::ServerConnection::new(config.into()).unwrap();
+    let mut stream = rustls::StreamOwned::new(tls, listener.accept().unwrap().0);
+    stream.read(&mut [0]).is_ok_and(|bytes| bytes > 0)
+}
+
+#[test]
+fn a_device_does_not_speak_to_a_removed_node() {
+    let mut cluster = Cluster::with(2, |options| options.replicas = 1);
+    let options = Options::memory(read_cluster_file(&cluster.cluster_file()));
+    cluster.drain(&[1], PATIENCE).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _ada = runtime.block_on(async {
+        let ada = Client::open(options, drop).unwrap().with_timeout(PATIENCE);
+        ada.sign_up(SignUp::new("ada", "phone")).await.unwrap();
+        ada.sync().await.unwrap();
+        ada
+    });
+    cluster.kill(0).unwrap();
+    let listener = TcpListener::bind(&cluster.nodes()[0].addr).unwrap();
+    assert!(!is_spoken_to(&listener, &cluster.dir().join("n2")));
+    wait_until("it speaks to the other", || is_spoken_to(&listener, &cluster.dir().join("n1")));
 }
 
 #[test]

@@ -1,0 +1,21 @@
+# A backup needed the operator close to every node
+
+## How it showed
+In 0.2.0 a backup froze all nodes for two round trips, and gave up after ten tries. Markers have since replaced that. A
+test with delays showed that a form was left: a backup never ended if one node was much further away than the others.
+
+## The cause
+A round waits 300 ms, or three times as long as half the nodes took. A node that is always later than that never gets its
+note in, so the shards that it leads seem to have no leader. A single backup then fails after 30 s, and a following
+one leaves those shards behind for good.
+
+## The fix
+A node that answers after its round, while some shard lacks a leader's note, counts as late. Rounds wait up to 5 s for
+a late node, until it next gets through a whole round in 300 ms. A longer wait for all nodes would have made every frozen
+node cost that long.
+
+## The test
+`a_backup_ends_and_is_whole_however_far_its_nodes_are`, in the simulator, with up to 1.2 s to one node or 0.9 s to all.
+
+## What it cost
+If a late node freezes, one round takes 5 s. A node that takes over 5 s to answer still can't be backed up from.
