@@ -108,3 +108,12 @@ fn a_restarted_node_counts_as_catching_up_until_it_has_its_copy() {
     assert!(copying_ms > 1_000);
     world.run_until(1_000, |world| !world.host(1).status().catching_up && degraded(world) == 0);
 }
+
+#[test]
+#[should_panic(expected = "a node's own word removed another")]
+fn known_issue_a_node_cannot_remove_another_without_the_operator() {
+    let mut world = World::serving(1, 4, 4, 3);
+    world.host(4).admin(lanternpost_replica::Admin::Remove(1));
+    world.run(3_000);
+    assert!(state(&mut world, 1) != NodeState::Removed, "a node's own word removed another");
+}
