@@ -5,7 +5,10 @@ use lanternpost_sim::{Who, World};
 use lanternpost_wire::Certified;
 
 fn held(world: &mut World, who: Who) -> ClusterFile {
-    world.with_device(who, |device, _| device.cluster().cloned()).flatten().unwrap()
+    world
+        .with_device(who, |device, _| device.cluster().cloned())
+        .flatten()
+        .expect("it has a cluster")
 }
 
 #[test]
