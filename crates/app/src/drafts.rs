@@ -16,14 +16,19 @@ const ROW: &[u8] = b"vault/drafts1";
 pub struct Draft {
     text: String,
     reply_to: Option<Target>,
-    /// A message that is being edited, and its new text so far.
-    edit: Option<(Target, String)>,
+    /// A message that is being edited, and its new text so far, if that differs from its own.
+    edit: Option<(Target, Option<String>)>,
 }
 
 type Drafts = BTreeMap<String, Draft>;
 
 impl App {
-    pub(crate) async fn keep_draft(&self, chat: &str, draft: Draft) -> Result<Outcome, Error> {
+    pub(crate) async fn keep_draft(&self, chat: &str, mut draft: Draft) -> Result<Outcome, Error> {
+        if let Some((at, typed)) = &mut draft.edit
+            && let Ok(own) = self.text_of(chat, *at).await
+        {
+            typed.take_if(|typed| Some(&*typed) == own.as_ref());
+        }
         let keep = |drafts: &mut Drafts| {
             drafts.insert(chat.to_owned(), draft.clone());
             drafts.retain(|_, draft| *draft != Draft::default());
@@ -38,11 +43,26 @@ impl App {
             Row::read::<Drafts>(&self.device, ROW).await?.1
         {
             let reply_to = self.quote(&mut index, &chat, reply_to).await;
-            let edited = self.quote(&mut index, &chat, edit.as_ref().map(|(at, _)| *at)).await;
-            let edit = edited.zip(edit.map(|(_, text)| text));
+            let edit = match edit {
+                Some((at, typed)) => {
+                    // What was typed is mostly the message's text, so it goes when that is deleted.
+                    let text = match self.text_of(&chat, at).await {
+                        Ok(own) => own.map(|own| typed.unwrap_or(own)),
+                        Err(_) => typed,
+                    };
+                    self.quote(&mut index, &chat, Some(at)).await.zip(text)
+                }
+                None => None,
+            };
             out.emit(Line::Draft { chat, text, reply_to, edit }).await?;
         }
         Ok(Outcome::Done)
+    }
+
+    /// A message's text as it now stands. `None` if it has been deleted.
+    async fn text_of(&self, chat: &str, at: Target) -> Result<Option<String>, Error> {
+        let page = self.index().await?.page(self.chat_info(chat).await?.chat, at.seq).await?;
+        Ok(page.post(at).ok_or(Error::NotCurrent)?.text().ok().map(str::to_owned))
     }
 
     /// Only a message's place is kept, so its text leaves a draft too when it is deleted.

@@ -14,6 +14,12 @@ export function takeToken() {
 /** The device cannot be reached at all. */
 export class Unreachable extends Error {}
 
+/** The cluster, or the process that runs the device, did not answer in time. */
+export class NoAnswer extends Error {}
+
+/** The exit code of a command that got no answer. */
+const UNCONFIRMED = 4;
+
 /**
  * @param {string} path
  * @param {RequestInit} [init]
@@ -44,7 +50,7 @@ export async function stream(command, onLine, signal) {
     const lines = (rest + chunk.value).split("\n");
     rest = lines.pop() ?? "";
     for (const line of lines.map((text) => JSON.parse(text))) {
-      if (line.error) throw new Error(line.error);
+      if (line.error) throw new (line.exit === UNCONFIRMED ? NoAnswer : Error)(line.error);
       if (!("exit" in line)) onLine(line);
     }
   }

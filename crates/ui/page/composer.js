@@ -1,7 +1,7 @@
 // The box to write in. All that it shows is its chat's draft.
 
 import { save } from "./api.js";
-import { button, fill, h, toast } from "./dom.js";
+import { button, failedMeanwhile, fill, h } from "./dom.js";
 import { drafts, keepDraft, NO_DRAFT, sendDraft } from "./unsent.js";
 
 /** @typedef {import("./types").Draft} Draft */
@@ -58,8 +58,14 @@ export function composer(name, onSend) {
     if (box.value.trim() === "") return;
     const { edit } = draft();
     if (edit) {
-      const to = { chat: name, id: edit[0].id };
-      save({ edit: { to, text: edit[1] } }).then(() => change({ edit: null }), toast);
+      const [{ id }, text] = edit;
+      // The user may have gone on to another edit by the time that this one is saved.
+      const saved = () => {
+        const now = draft().edit;
+        if (now?.[0].id === id && now[1] === text) change({ edit: null });
+      };
+      const failed = (/** @type {unknown} */ error) => failedMeanwhile("An edit", error);
+      save({ edit: { to: { chat: name, id }, text } }).then(saved, failed);
       return;
     }
     sendDraft(name);

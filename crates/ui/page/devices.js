@@ -6,13 +6,13 @@ import {
   button,
   coalesce,
   dayAndTime,
+  describe,
   field,
   fill,
   form,
   h,
   input,
   reconcile,
-  toast,
 } from "./dom.js";
 import { loadStatus, model } from "./model.js";
 import { page, section } from "./people.js";
@@ -20,16 +20,27 @@ import { entrustShare, replaceShares, SHARE_STATES, useShares } from "./shares.j
 
 /** @typedef {import("./types").Device} Device */
 /** @typedef {import("./types").Change} Change */
+/**
+ * What the user last asked for here, and how it stands.
+ * @typedef {object} Action
+ * @property {string} what
+ * @property {Device} [removes]
+ * @property {Change["status"] | "asked" | "failed"} status
+ */
 
 const RECHECK_MS = 1000;
 const NOT_BACKED_UP = " But the cluster’s backup has stopped, so a restore could undo it.";
 const PROGRESS = {
+  asked: "Waiting for the cluster…",
+  failed: "Not confirmed. ",
   done: "Done.",
-  confirmed: "Removal confirmed: that device cannot read anything sent from now on.",
+  confirmed: "Removal confirmed, so nothing sent from now on can be read there.",
   removing: "Removing… The removal is stored, and is on its way to every conversation.",
   pending: "This has to wait. What you can do about it is shown above.",
 };
-
+const OUT = "This device is out. Only your others can tell when that is confirmed.";
+const UNDONE = "The device is still in the account. Remove it again.";
+const OTHER_REMOVAL = "A removal is stored, and is still on its way to every conversation.";
 const ANSWERED = "This device's vote is in. Open Devices on your others, and sign there too.";
 
 /** @returns {import("./types").Pane} */
@@ -38,7 +49,7 @@ export function devicesPane() {
   const progress = h("p", { className: "progress", role: "status" });
   const withShares = button("Use my shares", () => useShares(refresh));
   const toSign = section("Waiting for a signature", proposals, h("div", "row", withShares));
-  const stale = h("p", "progress");
+  const [stale, unfinished] = [h("p", "progress"), h("p", "progress")];
   const entrusted = h("ul", "list");
   const code = input();
   /** @type {Map<string, string>} */
@@ -47,23 +58,44 @@ export function devicesPane() {
   const inWords = (/** @type {string} */ change) =>
     change.replace(/^add \w+ \((.*)\)$/s, "add $1").replace(/\b[0-9a-f]{64}\b/g, called);
 
-  /** @param {Change["status"]} status */
-  const report = (status) => {
-    progress.dataset.status = status;
-    fill(progress, PROGRESS[status]);
+  /** @type {Action | undefined} */
+  let latest;
+  /**
+   * @param {Action} action
+   * @param {Action["status"]} status
+   * @param {string} [words]
+   */
+  const report = (action, status, words = PROGRESS[status]) => {
+    action.status = status;
+    if (action === latest) fill(progress, h("bdi", "", action.what), `: ${words}`);
   };
-  /** @param {unknown} command */
-  const change = async (command) => {
+  /**
+   * @param {string} what
+   * @param {unknown} command
+   * @param {Device} [removes]
+   */
+  const change = async (what, command, removes) => {
     const isAnswer = model.me.removed;
-    const change = /** @type {Change} */ (await one(command));
-    report(change.status);
-    if (change.backed_up === false) progress.append(NOT_BACKED_UP);
-    if (isAnswer) fill(progress, ANSWERED);
-    refresh();
+    /** @type {Action} */
+    const action = { what, removes, status: "asked" };
+    latest = action;
+    report(action, "asked");
+    try {
+      const { status, backed_up } = /** @type {Change} */ (await one(command));
+      const caveat = backed_up === false ? NOT_BACKED_UP : "";
+      if (isAnswer) report(action, "done", ANSWERED);
+      else report(action, status, PROGRESS[status] + caveat);
+    } catch (error) {
+      report(action, "failed", PROGRESS.failed + describe(error));
+      throw error;
+    } finally {
+      refresh();
+    }
   };
 
-  /** @param {Device} device */
-  const remove = async ({ device, label, this: own }) => {
+  /** @param {Device} it */
+  const remove = async (it) => {
+    const { device, label, this: own } = it;
     /** @type {import("./types").RemovalPreview} */
     const { approved, voided } = await one({
       device: { remove: { devices: [device], dry_run: true } },
@@ -74,7 +106,7 @@ export function devicesPane() {
     ask(
       `Remove ${label}?`,
       "Remove",
-      () => change({ device: { remove: { devices: [device] } } }),
+      () => change(`Remove ${label}`, { device: { remove: { devices: [device] } } }, it),
       h("p", "", "It keeps what it already holds, but can read and send nothing new."),
       own &&
         h(
@@ -123,7 +155,8 @@ export function devicesPane() {
   const proposalNode = ({ proposal: id, change: what, signed_by, advice }) => {
     const by = h("small", "", `signed by ${signed_by.map(called).join(" and ")}`);
     const help = h("small", "", advice.replace(/ \(`.*?`\)/, ""));
-    const sign = button("Sign", () => change({ proposal: { sign: { id } } }), "primary");
+    const act = () => change(`Sign “${inWords(what)}”`, { proposal: { sign: { id } } });
+    const sign = button("Sign", act, "primary");
     const text = h("span", "grow lines", h("bdi", "", inWords(what)), by, help);
     const decline = button(
       "Decline",
@@ -177,37 +210,50 @@ export function devicesPane() {
     );
     reconcile(log, notices.reverse().slice(0, 20), noticeNode);
     list.ariaBusy = log.ariaBusy = null;
+    return devices;
   };
 
   const refresh = coalesce(async () => {
-    await loadStatus();
-    await drawDevices();
+    // Only what is read after an action's answer says anything about that action.
+    const awaited = latest?.status === "removing" ? latest : undefined;
+    const me = await loadStatus();
+    const devices = await drawDevices();
+    fill(unfinished, me.removing && !me.removed && latest?.status !== "removing" && OTHER_REMOVAL);
     // A device that is out, or behind, can't tell whether a removal has been confirmed.
-    if (model.me.removed) return;
-    const awaited = progress.dataset.status === "removing";
-    if (model.me.removing || (awaited && !model.me.account_current)) {
-      report("removing");
-      setTimeout(() => node.isConnected && refresh(), RECHECK_MS);
-    } else if (awaited) report("confirmed");
+    if (me.removed) return awaited && report(awaited, "done", OUT);
+    if (me.removing || (awaited && !me.account_current)) {
+      clearTimeout(recheck);
+      recheck = window.setTimeout(() => node.isConnected && refresh(), RECHECK_MS);
+    } else if (awaited && devices.some((it) => it.device === awaited.removes?.device)) {
+      report(awaited, "failed", PROGRESS.failed + UNDONE);
+    } else if (awaited) report(awaited, "confirmed");
+    refreshProposals();
+  });
+  let recheck = 0;
+
+  /** This waits for the cluster, so it holds up nothing else. */
+  const refreshProposals = coalesce(async () => {
+    if (!node.isConnected || model.me.removed) return;
     if (!model.me.account_current && !model.me.barred_by) return;
+    const pending = latest?.status === "pending" && latest;
     /** @type {import("./types").Proposal[]} */
     const waiting = await all({ proposal: "list" });
     reconcile(proposals, waiting, proposalNode);
     toSign.hidden = waiting.length === 0;
-    if (toSign.hidden && progress.dataset.status === "pending") fill(progress);
+    if (toSign.hidden && pending === latest) fill(progress);
   });
 
-  const redraw = coalesce(drawDevices);
+  const redraw = coalesce(async () => void (await drawDevices()));
   const refreshEntrusted = coalesce(async () => {
     if (!model.me.removed) reconcile(entrusted, await all({ shares: "entrusted" }), entrustedNode);
     entrusted.hidden = !entrusted.firstChild;
   });
 
   const approve = async () => {
-    await change({ device: { approve: { code: [code.value] } } });
+    await change("Add a device", { device: { approve: { code: [code.value] } } });
     code.value = "";
   };
-  const rotate = () => one("rotate").then(() => toast("The account has new keys."));
+  const rotate = () => change("Rotate the keys", "rotate").then(() => progress.scrollIntoView());
   const atRest = model.me.encrypted
     ? "This device's keys and history are encrypted on its disk."
     : "This device's files are not encrypted. To fix that, run: lanternpost protect passphrase";
@@ -215,7 +261,7 @@ export function devicesPane() {
   const node = page(
     "Devices",
     toSign,
-    section("Your devices", stale, progress, list),
+    section("Your devices", stale, unfinished, progress, list),
     section("Add a device", form("Approve", approve, field("Link code", code, hint))),
     section(
       "Keys and recovery",
@@ -240,7 +286,8 @@ export function devicesPane() {
     async refresh(changed) {
       if (changed === "unsent") return;
       // New labels and entrusted shares come as messages.
-      await Promise.all([refreshEntrusted(), changed === "account" ? refresh() : redraw()]);
+      refreshEntrusted();
+      await (changed === "account" ? refresh() : redraw());
     },
     focus: () => node.querySelector("h2")?.focus(),
   };

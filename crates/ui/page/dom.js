@@ -1,6 +1,11 @@
 // Building blocks. Text only ever enters the page as text nodes.
 
+import { NoAnswer } from "./api.js";
+
 /** @typedef {Node | string | false | null | undefined} Child */
+
+const READ_AGAIN_MS = 2000;
+const TOAST_MS = 6000;
 
 /**
  * @template {keyof HTMLElementTagNameMap} Tag
@@ -57,22 +62,39 @@ export function reconcile(parent, items, draw) {
 const drawnFrom = new WeakMap();
 
 /**
- * Wraps work so that calls never overlap: those made meanwhile become one more run.
+ * Wraps the page's own reading so that calls never overlap: those made meanwhile become one more run.
  * @param {() => Promise<void>} work
  */
 export function coalesce(work) {
   let running = Promise.resolve();
   let queued = false;
-  return () => {
+  let timer = 0;
+  const run = () => {
     if (!queued) {
       queued = true;
       running = running.then(() => {
         queued = false;
-        return work().catch(toast);
+        clearTimeout(timer);
+        return work().catch((problem) => {
+          timer = readAgain(problem, run);
+        });
       });
     }
     return running;
   };
+  return run;
+}
+
+/**
+ * Deals with a failure of the page's own reading. Its words for a missing answer would be taken
+ * for the fate of the user's last action, so that is only tried again. Returns the timer.
+ * @param {unknown} problem
+ * @param {() => unknown} again
+ */
+export function readAgain(problem, again) {
+  if (problem instanceof NoAnswer) return window.setTimeout(again, READ_AGAIN_MS);
+  toast(problem);
+  return 0;
 }
 
 /** @param {unknown} problem */
@@ -84,8 +106,22 @@ export function describe(problem) {
 /** @param {unknown} message */
 export function toast(message) {
   const node = h("div", "toast", describe(message));
-  document.getElementById("toasts")?.replaceChildren(node);
-  setTimeout(() => node.remove(), 6000);
+  const toasts = document.getElementById("toasts");
+  [...(toasts?.children ?? [])].find((it) => it.textContent === node.textContent)?.remove();
+  toasts?.append(node);
+  setTimeout(() => node.remove(), TOAST_MS);
+}
+
+/**
+ * Tells of a failure that the user has stopped waiting for. It stays until it is dismissed.
+ * @param {string} action
+ * @param {unknown} problem
+ */
+export function failedMeanwhile(action, problem) {
+  const text = h("span", "", h("bdi", "", action), ` was not confirmed. ${describe(problem)}`);
+  const node = h("div", "toast failed", text);
+  node.append(button("Dismiss", () => node.remove()));
+  document.getElementById("toasts")?.append(node);
 }
 
 /**
@@ -98,7 +134,9 @@ export function button(label, act, className = "") {
   node.onclick = async () => {
     if (node.ariaBusy) return;
     node.ariaBusy = "true";
-    await (async () => act())().catch(toast);
+    await (async () => act())().catch((error) =>
+      node.checkVisibility() ? toast(error) : failedMeanwhile(`“${label}”`, error),
+    );
     node.ariaBusy = null;
   };
   return node;
@@ -130,7 +168,7 @@ export function sharesInput() {
 }
 
 /**
- * A form that shows its own errors.
+ * A form that shows its own errors, also if it has been closed or left by then.
  * @param {string} label
  * @param {() => Promise<unknown>} act
  * @param {...Child} children
@@ -144,7 +182,11 @@ export function form(label, act, ...children) {
     if (submit.ariaBusy) return;
     submit.ariaBusy = "true";
     fill(problem);
-    await act().catch((error) => fill(problem, describe(error)));
+    const place = node.closest("dialog, section[aria-label]")?.ariaLabel ?? label;
+    await act().catch((error) => {
+      if (node.checkVisibility()) fill(problem, describe(error));
+      else failedMeanwhile(`“${place.replace(/\?$/, "")}”`, error);
+    });
     submit.ariaBusy = null;
   };
   return node;

@@ -1,16 +1,17 @@
 // Starts the page, follows the device, and shows the pane that the address names.
 
-import { all, request, stream, takeToken, Unreachable } from "./api.js";
+import { all, request, takeToken, Unreachable } from "./api.js";
 import { chatPane } from "./chat.js";
 import { devicesPane } from "./devices.js";
 import { button, coalesce, fill, h, toast } from "./dom.js";
+import { follow } from "./follow.js";
 import { drawHeld } from "./held.js";
 import { loadChats, loadStatus, model } from "./model.js";
 import { notify } from "./notify.js";
 import { peoplePane } from "./people.js";
 import { showNewShares, unconfirmedShares } from "./shares.js";
 import { sidebar } from "./sidebar.js";
-import { loadUnsent, unsentEvents } from "./unsent.js";
+import { loadUnsent, quotesMessages, unsentEvents } from "./unsent.js";
 import { card, firstShares, welcome } from "./welcome.js";
 
 /** @typedef {import("./types").Pane} Pane */
@@ -116,7 +117,10 @@ async function shell(root) {
   return (/** @type {Changed} */ now) => {
     if (now.chats !== seen?.chats) refreshChats();
     if (now.account !== seen?.account || now.caught_up !== seen?.caught_up) refreshAccount();
-    if (now.vault !== seen?.vault || now.account !== seen?.account) refreshVault();
+    const quotesMayDiffer = now.chats !== seen?.chats && quotesMessages();
+    if (now.vault !== seen?.vault || now.account !== seen?.account || quotesMayDiffer) {
+      refreshVault();
+    }
     if (now.caught_up !== seen?.caught_up) {
       clearTimeout(timer);
       const show = () => {
@@ -145,7 +149,7 @@ async function start(root) {
     await firstShares(root);
     return shell(root);
   };
-  await stream("follow", (/** @type {import("./types").Pulse} */ pulse) => {
+  await follow((pulse) => {
     if (pulse.event === "warning") return toast(pulse.message);
     app ??= open(pulse.member);
     if (pulse.member) join();

@@ -15,6 +15,7 @@ export const model = {
 
 export async function loadStatus() {
   model.me = await one("status");
+  return model.me;
 }
 
 export async function loadChats() {

@@ -9,7 +9,7 @@ const MUTED = "muted";
 const permission = () => globalThis.Notification?.permission;
 const isOn = () => permission() === "granted" && !localStorage.getItem(MUTED);
 
-/** @type {Map<string, Notification>} By chat. */
+/** @type {Map<string, {notification: Notification, of: import("./types").Quote}>} By chat. */
 const shown = new Map();
 
 /** The switch. A browser asks for permission only after a click. */
@@ -30,15 +30,16 @@ export function notificationsButton() {
 }
 
 /**
- * Tells of what has come since `before`, and takes back what has been read. Requests stay silent,
- * so that a stranger can't put words on the screen.
+ * Tells of what has come since `before`, and takes back what has been read, edited or deleted.
+ * Requests stay silent, so that a stranger can't put words on the screen.
  * @param {Chat[]} before
  */
 export function notify(before) {
   const newest = new Map(before.map((chat) => [chat.chat, chat.last?.seq ?? 0]));
   const unread = model.chats.filter((chat) => chat.unread > 0 && !chat.request);
-  for (const [chat, notification] of shown) {
-    if (unread.some((it) => it.chat === chat)) continue;
+  for (const [chat, { notification, of }] of shown) {
+    const last = unread.find((it) => it.chat === chat)?.last;
+    if (last?.id === of.id && last.excerpt === of.excerpt) continue;
     notification.close();
     shown.delete(chat);
   }
@@ -54,7 +55,6 @@ export function notify(before) {
       window.focus();
       location.hash = link;
     };
-    shown.get(chat.chat)?.close();
-    shown.set(chat.chat, notification);
+    shown.set(chat.chat, { notification, of: last });
   }
 }

@@ -1,7 +1,7 @@
 // A window on a conversation. However long that is, only a few hundred messages are in the page.
 
 import { all } from "./api.js";
-import { h, reconcile, toast } from "./dom.js";
+import { h, readAgain, reconcile } from "./dom.js";
 import { changeNode, messageNode, place, rows } from "./message.js";
 import { canWriteIn, chatNamed, model } from "./model.js";
 
@@ -22,6 +22,7 @@ export class Timeline {
   #hasOlder = false;
   #hasNewer = false;
   #queue = Promise.resolve();
+  #retry = 0;
   #paging = false;
   /** Whether the window was at its end when it last moved, and so should stay there. */
   #follows = true;
@@ -212,7 +213,11 @@ export class Timeline {
 
   /** @param {() => Promise<void>} work */
   #inTurn(work) {
-    this.#queue = this.#queue.then(work).then(this.onMove).catch(toast);
+    const failed = (/** @type {unknown} */ problem) => {
+      clearTimeout(this.#retry);
+      this.#retry = readAgain(problem, () => this.node.isConnected && this.#inTurn(work));
+    };
+    this.#queue = this.#queue.then(work).then(this.onMove).catch(failed);
     return this.#queue;
   }
 }

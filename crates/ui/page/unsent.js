@@ -11,15 +11,13 @@ const RETRY_MS = 2000;
 export const NO_DRAFT = { text: "", reply_to: null, edit: null };
 
 /** @type {Map<string, Draft>} */
-export let drafts = new Map();
+export const drafts = new Map();
 /** @type {Unsent[]} What the device keeps. */
 let kept = [];
 /** @type {Unsent[]} What this tab has yet to see it keep. */
 let handing = [];
 /** @type {Set<string>} The chats whose drafts the device has yet to be given. */
 const changed = new Set();
-/** Counts this tab's changes of drafts, so that an older list from the device undoes none. */
-let edits = 0;
 let turn = Promise.resolve();
 let retry = 0;
 
@@ -44,14 +42,26 @@ export function unsent() {
   return [...kept, ...handing.filter((item) => !kept.some((it) => it.id === item.id))];
 }
 
+/** Whether a draft or an unsent message shows another message's text, which may change. */
+export function quotesMessages() {
+  return (
+    [...drafts.values()].some((it) => it.edit || it.reply_to) || kept.some((it) => it.reply_to)
+  );
+}
+
 export function loadUnsent() {
   return inTurn(async () => {
-    const before = edits;
     /** @type {[Unsent[], (Draft & {chat: string})[]]} */
     const [items, listed] = await Promise.all([all("unsent"), all("drafts")]);
     kept = items;
-    if (edits === before && changed.size === 0) {
-      drafts = new Map(listed.map(({ chat, ...draft }) => [chat, draft]));
+    const stored = new Map(listed.map(({ chat, ...draft }) => [chat, draft]));
+    for (const chat of new Set([...drafts.keys(), ...stored.keys()])) {
+      // The device's draft is older if this tab has changed or sent it since.
+      const isSent = handing.some((item) => item.chat === chat);
+      if (isSent || changed.has(chat)) continue;
+      const draft = stored.get(chat);
+      if (draft) drafts.set(chat, draft);
+      else drafts.delete(chat);
     }
     announce();
   });
@@ -79,7 +89,6 @@ function storeDrafts() {
 export function keepDraft(chat, draft) {
   drafts.set(chat, draft);
   changed.add(chat);
-  edits++;
   storeDrafts();
 }
 
@@ -106,7 +115,6 @@ export function sendDraft(chat) {
   handing.push({ id: newId(), chat, text, reply_to, status: "sending", reason: null });
   drafts.delete(chat);
   changed.delete(chat);
-  edits++;
   announce();
   handOver();
 }

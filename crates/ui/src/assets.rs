@@ -18,6 +18,7 @@ const FILES: &[(&str, &str)] = files![
     "details.js",
     "devices.js",
     "dom.js",
+    "follow.js",
     "held.js",
     "icon.svg",
     "index.html",

@@ -79,6 +79,7 @@ test("sign up, link, chat, make a group, remove a device, recover", async () => 
   await bob.keyboard.press("ArrowUp");
   await bob.keyboard.press("e");
   await say(bob, "I'll bring the tea and spare candles 🕯️");
+  await bob.getByText("Editing", { exact: true }).waitFor({ state: "detached" });
   await message(alice, "I'll bring the tea and spare candles 🕯️").getByText("edited").waitFor();
   for (const key of ["ArrowUp", "ArrowUp", "r"]) await alice.keyboard.press(key);
   await say(alice, "Six works. Which side of the river?");
@@ -92,6 +93,7 @@ test("sign up, link, chat, make a group, remove a device, recover", async () => 
   await say(bob, "wrong chat");
   for (const key of ["ArrowUp", "Delete", "Enter"]) await bob.keyboard.press(key);
   await alice.getByRole("log").getByText("This message was deleted.").waitFor();
+  await bob.getByLabel("Delete this message?", { exact: true }).waitFor({ state: "detached" });
 
   await entry(phone, "Lantern walk").click();
   await say(phone, "On my way");
@@ -108,7 +110,7 @@ test("sign up, link, chat, make a group, remove a device, recover", async () => 
   await alice.getByRole("dialog", { name: "@bob" }).waitFor({ state: "detached" });
   await alice.keyboard.press("Escape");
   await alice.getByRole("link", { name: "People" }).click();
-  await alice.getByText("verified").waitFor();
+  await alice.getByLabel("Contacts and blocks").getByText("verified", { exact: true }).waitFor();
   await shot(alice, "people");
 
   await alice.getByRole("link", { name: "Devices" }).click();
@@ -192,8 +194,10 @@ test("a device that is behind does not call a removal confirmed", async () => {
   let [current, asked] = [false, 0];
   await page.route("**/api/run", async (route) => {
     const command = route.request().postDataJSON();
-    if (command.device?.remove && !command.device.remove.dry_run)
+    if (command.device?.remove && !command.device.remove.dry_run) {
+      await route.fetch();
       return route.fulfill({ body: '{"status":"removing"}\n{"exit":4}\n' });
+    }
     if (command !== "status" || current) return route.fallback();
     const body = await (await route.fetch()).text();
     await route.fulfill({ body: body.replaceAll('current":true', 'current":false') });
@@ -202,7 +206,7 @@ test("a device that is behind does not call a removal confirmed", async () => {
   await page.getByRole("link", { name: "Devices" }).click();
   await press(page, "Remove old");
   await press(page, "Remove");
-  await page.getByText(/^Remov(ing…|al confirmed)/).waitFor();
+  await page.getByText(/^Remove old: Remov(ing…|al confirmed)/).waitFor();
   for (const enough = asked + 2; asked < enough; await page.waitForTimeout(100)) {
     assert.equal(await page.getByText("Removal confirmed").count(), 0);
   }
@@ -220,9 +224,8 @@ test("a device that removes itself does not call that confirmed", async () => {
   await press(page, "Remove old");
   await press(page, "Remove");
   await page.locator(".banner").getByText("This device was removed").waitFor();
-  await page.getByText(/^(Done\.|Remov(ing…|al confirmed))/).waitFor();
-  // Long enough for the page to ask again how the removal stands.
-  await page.waitForTimeout(1500);
+  // After either of these, the page no longer asks how the removal stands.
+  await page.getByText(/^Remove old: (Done\.|This device is out|Removal confirmed)/).waitFor();
   assert.equal(await page.getByText("Removal confirmed").count(), 0);
 });
 

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
-import { box, entry, message, press, Stage, shot, type, until } from "./harness.js";
+import { box, entry, message, press, Stage, say, shot, type, until } from "./harness.js";
 
 const stage = new Stage();
 before(() => stage.start());
@@ -56,7 +56,7 @@ test("a draft keeps what it replies to, and what can't be sent is refused and ed
   const tab = await page.context().newPage();
   await tab.goto(page.url());
   await tab.getByText("Replying to ben").waitFor();
-  assert.equal(await box(tab).inputValue(), "who is this?");
+  await until(async () => (await box(tab).inputValue()) === "who is this?");
 
   stage.run("ben", ["delete", "@amy", hello]);
   await page.getByRole("log").getByText("This message was deleted.").waitFor();
@@ -64,7 +64,7 @@ test("a draft keeps what it replies to, and what can't be sent is refused and ed
   await tab.getByText(/^Refused.*deleted/).waitFor();
   await entry(page, "@ben").getByText("Not sent:").waitFor();
   await shot(page, "refused");
-  await press(page, "Edit");
+  await press(page.locator(".outgoing"), "Edit");
   await press(page, "Cancel");
   await press(page, "Send");
   await message(page, "who is this?").waitFor();
@@ -127,9 +127,10 @@ test("a blocked person's chat says so and takes no text, and unblocking restores
   await press(page, "Block");
   await page.getByText("You have blocked @hob").waitFor();
   assert(await box(page).isHidden());
+  await message(page, "hello").waitFor({ state: "detached" });
   await press(page, "Unblock");
+  await box(page).waitFor();
   await message(page, "hello").waitFor();
-  assert(await box(page).isVisible());
   assert.equal(await page.getByText("request").count(), 0);
 });
 
@@ -182,7 +183,9 @@ test("a message elsewhere is notified, unless it is a stranger's or the page is 
         document.body.dataset.told = `${document.body.dataset.told ?? ""}${title} ${body};`;
         Object.assign(window, { latest: this });
       }
-      close() {}
+      close() {
+        Object.assign(this, { closed: true });
+      }
     }
     Object.assign(window, { Notification: Listed });
   });
@@ -190,14 +193,59 @@ test("a message elsewhere is notified, unless it is a stranger's or the page is 
   await press(page, "Notify me");
   tell("in sight");
   await message(page, "in sight").waitFor();
+  // Whether to notify is decided when the list of chats learns of a message.
+  await entry(page, "@max").getByText("in sight", { exact: true }).waitFor();
   await leaveChat(page);
   stage.run("pest", ["send", "@lee", "buy now"]);
-  tell("out of sight");
+  const { id } = JSON.parse(tell("out of sight"));
   await page.locator("body[data-told]").waitFor();
+  stage.run("max", ["delete", "@lee", id]);
+  await until(() => page.evaluate("latest.closed"));
   await press(page, "Mute");
   tell("muted");
   await entry(page, "@max").getByText("muted").waitFor();
   assert.equal(await page.locator("body").getAttribute("data-told"), "@max out of sight;");
   await page.evaluate("latest.onclick()");
   await message(page, "muted").waitFor();
+});
+
+test("text that is edited away or deleted elsewhere leaves the reply bar and the edit box", async () => {
+  const { page, hello } = await pair("ned", "oli");
+  const bar = page.locator(".composer .preview");
+  await replyTo(page, "hello");
+  await bar.getByText("hello", { exact: true }).waitFor();
+  await until(() => stage.run("ned", ["chats"]).includes('"unread":0'));
+  stage.run("oli", ["edit", "@ned", hello, "good day"]);
+  await bar.getByText("good day", { exact: true }).waitFor();
+  stage.run("oli", ["delete", "@ned", hello]);
+  await bar.getByText(/^\(.*deleted.*\)$/).waitFor();
+  await press(page, "Cancel");
+
+  const { id } = JSON.parse(stage.run("ned", ["send", "@oli", "a secret"]));
+  const kept = page.waitForResponse((it) => !!it.request().postDataJSON()?.keep_draft?.draft.edit);
+  await message(page, "a secret").press("e");
+  await kept;
+  await page.evaluate('import("/unsent.js").then((it) => it.loadUnsent())');
+  stage.run("ned", ["edit", "@oli", id, "no secret"]);
+  await until(async () => (await box(page).inputValue()) === "no secret");
+  await box(page).fill("no secret at all");
+  stage.run("ned", ["delete", "@oli", id]);
+  await bar.waitFor({ state: "detached" });
+  assert.equal(await box(page).inputValue(), "");
+});
+
+test("eight tabs all work, also once the first is closed", async () => {
+  const { page, tell } = await pair("pam", "quin");
+  const tabs = [];
+  for (let count = 1; count < 8; count++) {
+    const tab = await page.context().newPage();
+    await tab.goto(page.url());
+    await message(tab, "hello").waitFor();
+    tabs.push(tab);
+  }
+  await say(page, "from the first");
+  await page.close();
+  tell("to the rest");
+  for (const tab of tabs) await message(tab, "to the rest").waitFor();
+  await page.context().close();
 });

@@ -31,7 +31,20 @@ function withThree(name, second, third) {
  */
 async function remove(page, label) {
   await press(page, `Remove ${label}`);
-  await press(page.getByRole("dialog"), "Remove");
+  const dialog = page.getByLabel(`Remove ${label}?`, { exact: true });
+  await press(dialog, "Remove");
+  await dialog.waitFor({ state: "detached" });
+}
+
+/**
+ * @param {Page} page
+ * @param {string} change
+ */
+function proposal(page, change) {
+  return page
+    .getByLabel("Waiting for a signature")
+    .getByRole("listitem")
+    .filter({ hasText: change });
 }
 
 test("a removed device and a barred one outvote the thief", async () => {
@@ -40,21 +53,24 @@ test("a removed device and a barred one outvote the thief", async () => {
   const [removed, barred] = await Promise.all([stage.open("ada"), stage.open("tablet")]);
   stage.run("stolen", ["device", "remove", "ada"]);
   assert.throws(() => stage.run("stolen", ["device", "remove", "tablet"]), { status: 5 });
-  await barred.getByText("stolen has asked to remove this device").waitFor();
+  await barred.locator(".banner").getByText("stolen has asked to remove this device").waitFor();
   stage.run("bob", ["send", "@ada", "meanwhile"]);
 
-  await removed.getByText("This device was removed by stolen").waitFor();
+  await removed.locator(".banner").getByText("This device was removed by stolen").waitFor();
   await removed.getByRole("link", { name: "Answer it" }).click();
   await remove(removed, "stolen");
   await removed.getByText("This device's vote is in").waitFor();
 
   await barred.getByRole("link", { name: "Answer it" }).click();
-  const answer = barred.getByRole("listitem").filter({ hasText: "remove stolen" });
+  const answer = proposal(barred, "remove stolen");
   await answer.getByText("No device is barred yet").waitFor();
   await shot(barred, "barred");
   await press(answer, "Sign");
   await barred.getByText("Removal confirmed").waitFor();
-  await barred.getByText("has asked to remove this device").waitFor({ state: "detached" });
+  await barred
+    .locator(".banner")
+    .getByText("has asked to remove this device")
+    .waitFor({ state: "detached" });
   await entry(barred, "@bob").click();
   await message(barred, "meanwhile").waitFor();
   assert.throws(() => stage.run("stolen", ["send", "@bob", "thief"]));
@@ -70,12 +86,12 @@ test("a lone survivor is told what to do, chats meanwhile, and its link complete
   await survivor.getByRole("link", { name: "Devices" }).click();
   await survivor.getByLabel("Link code").fill(code);
   await press(survivor, "Approve");
-  await survivor.getByText("If you have lost them all").waitFor();
+  await proposal(survivor, "add fresh").getByText("If you have lost them all").waitFor();
 
   await remove(survivor, "lost");
   await survivor.getByText("Removal confirmed").waitFor();
   await remove(survivor, "broken");
-  await survivor.getByText("or in 72 hours").waitFor();
+  await proposal(survivor, "remove broken").getByText("or in 72 hours").waitFor();
   await shot(survivor, "survivor");
   await entry(survivor, "@dee").click();
   await say(survivor, "still here");

@@ -215,7 +215,7 @@ export function message(page, text) {
  */
 export async function type(page, text) {
   await box(page).fill(text);
-  await page.keyboard.press("Enter");
+  await box(page).press("Enter");
 }
 
 /**
@@ -258,7 +258,7 @@ export async function firstRun(page, choice, fields) {
  */
 export async function fillDialog(page, opener, fields) {
   await press(page, opener);
-  const dialog = page.getByRole("dialog");
+  const dialog = page.locator("dialog");
   for (const [label, value] of Object.entries(fields)) await dialog.getByLabel(label).fill(value);
   await page.keyboard.press("Enter");
   await dialog.waitFor({ state: "detached" });

@@ -2,7 +2,18 @@
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
-import { box, entry, fillDialog, message, press, Stage, say, shot, type } from "./harness.js";
+import {
+  box,
+  entry,
+  fillDialog,
+  message,
+  press,
+  Stage,
+  say,
+  shot,
+  type,
+  until,
+} from "./harness.js";
 
 const stage = new Stage();
 before(() => stage.start());
@@ -32,7 +43,7 @@ test("unsent texts and drafts outlast a reload and a kill, and go once, in order
     await page.locator(".outgoing.waiting", { hasText: "three" }).waitFor();
     await page.reload();
     await press(page.locator(".outgoing", { hasText: "regret" }), "Discard");
-    await page.getByText("regret").waitFor({ state: "detached" });
+    await page.locator(".outgoing", { hasText: "regret" }).waitFor({ state: "detached" });
     await shot(page, "waiting");
 
     await stage.stopServing("erin", "SIGKILL");
@@ -40,7 +51,7 @@ test("unsent texts and drafts outlast a reload and a kill, and go once, in order
     await page.goto(await stage.serve("erin", ["--timeout", "1"]));
     await page.getByRole("link", { name: "Devices" }).click();
     await page.getByText("the last list that this device knew").waitFor();
-    await page.getByLabel("Remove desk").waitFor();
+    await page.getByLabel("Remove desk", { exact: true }).waitFor();
     await entry(page, "@erin").getByText("Waiting:").click();
     await message(page, "before").waitFor();
     assert.deepEqual(await page.locator(".outgoing .text").allInnerTexts(), [
@@ -54,7 +65,7 @@ test("unsent texts and drafts outlast a reload and a kill, and go once, in order
     stage.signalNodes("SIGCONT");
   }
   await message(page, "three").getByLabel("Saved").waitFor();
-  await page.locator(".outgoing").waitFor({ state: "detached" });
+  await page.locator(".outgoing").first().waitFor({ state: "detached" });
   assert.deepEqual(history("erin"), ["before", "one", "two", "three"]);
 });
 
@@ -74,4 +85,148 @@ test("a send behind a suspended owner of the home is not called refused, and goe
   }
   await message(page, "during").getByLabel("Saved").waitFor();
   assert.deepEqual(history("hal"), ["before", "during"]);
+});
+
+/** @typedef {import("playwright-core").Page} Page */
+
+/**
+ * Keeps the page's matching commands from the device until `release` is called.
+ * @param {Page} page
+ * @param {(command: any) => unknown} matches
+ */
+async function holdBack(page, matches) {
+  let release = () => {};
+  const released = new Promise((resolve) => {
+    release = () => resolve(undefined);
+  });
+  await page.route("**/api/run", async (route) => {
+    if (matches(route.request().postDataJSON())) await released;
+    await route.fallback();
+  });
+  return release;
+}
+
+/**
+ * Confirms a dialog, and closes it while it waits.
+ * @param {Page} page
+ * @param {string} title
+ * @param {string} label
+ */
+async function confirmAndClose(page, title, label) {
+  const dialog = page.getByLabel(title, { exact: true });
+  await press(dialog, label);
+  await page.keyboard.press("Escape");
+  await dialog.waitFor({ state: "detached" });
+}
+
+test("a removal that fails is not called confirmed, and is told of though its dialog is closed", async () => {
+  stage.signUp("ina", "--device", "desk");
+  stage.link("ina", "first");
+  const page = await stage.open("ina", {}, ["--timeout", "5"]);
+  await page.getByRole("link", { name: "Devices" }).click();
+  const line = page.getByLabel("Your devices").getByRole("status");
+  await press(page, "Remove first");
+  await press(page.getByRole("dialog"), "Remove");
+  await line.filter({ hasText: "Removal confirmed" }).waitFor();
+  stage.link("ina", "second");
+  await press(page, "Remove second");
+  await page.getByRole("dialog").waitFor();
+  const release = await holdBack(page, (command) => command.device?.remove);
+  stage.signalNodes("SIGSTOP", 2);
+  try {
+    await confirmAndClose(page, "Remove second?", "Remove");
+    assert.equal(await line.innerText(), "Remove second: Waiting for the cluster…");
+    release();
+    await page.locator(".toast", { hasText: "“Remove second” was not confirmed" }).waitFor();
+    assert.match(await line.innerText(), /^Remove second: Not confirmed/);
+  } finally {
+    stage.signalNodes("SIGCONT");
+  }
+});
+
+test("a deletion that fails is told of, though its dialog is closed", async () => {
+  stage.signUp("joy");
+  const page = await stage.open("joy", {}, ["--timeout", "5"]);
+  await fillDialog(page, "New chat", { "Their name": "joy" });
+  await say(page, "regret");
+  await message(page, "regret").press("Delete");
+  const release = await holdBack(page, (command) => command.delete);
+  stage.signalNodes("SIGSTOP", 2);
+  try {
+    await confirmAndClose(page, "Delete this message?", "Delete");
+    release();
+    const told = page.locator(".toast", { hasText: "“Delete this message” was not confirmed" });
+    await press(told, "Dismiss");
+    await told.waitFor({ state: "detached" });
+  } finally {
+    stage.signalNodes("SIGCONT");
+  }
+});
+
+test("a read that fails after a removal is repeated, and does not say that nothing was changed", async () => {
+  stage.signUp("kay", "--device", "desk");
+  stage.link("kay", "kay-old");
+  const page = await stage.open("kay");
+  await page.getByRole("link", { name: "Devices" }).click();
+  await press(page, "Remove kay-old");
+  // Nodes can't be stopped between a removal and the next read, so the page is told that they were.
+  const error = "the cluster did not answer in time and nothing was changed";
+  let failed = 0;
+  await page.route("**/api/run", (route) => {
+    if (route.request().postDataJSON().proposal !== "list") return route.fallback();
+    failed++;
+    return route.fulfill({ body: `${JSON.stringify({ exit: 4, error })}\n` });
+  });
+  await page.evaluate(() => {
+    const toasts = document.getElementById("toasts") ?? document.body;
+    const note = () => {
+      document.body.dataset.told = `${document.body.dataset.told ?? ""}${toasts.textContent}`;
+    };
+    new MutationObserver(note).observe(toasts, { childList: true });
+  });
+  await press(page.getByRole("dialog"), "Remove");
+  await page.getByText("Removal confirmed").waitFor();
+  const enough = failed + 3;
+  await until(async () => {
+    assert.doesNotMatch(
+      (await page.getAttribute("body", "data-told")) ?? "",
+      /nothing was changed/,
+    );
+    return failed >= enough;
+  });
+});
+
+test("an edit that is saved late leaves the next one's text alone", async () => {
+  stage.signUp("lou");
+  const page = await stage.open("lou");
+  await fillDialog(page, "New chat", { "Their name": "lou" });
+  for (const text of ["one", "two"]) await say(page, text);
+  const release = await holdBack(page, (command) => command.edit?.text === "one, edited");
+  await message(page, "one").press("e");
+  await type(page, "one, edited");
+  await message(page, "two").press("e");
+  await box(page).fill("two, half");
+  const answered = page.waitForResponse((it) => !!it.request().postDataJSON()?.edit);
+  release();
+  await answered;
+  stage.run("lou", ["send", "@lou", "later"]);
+  for (const text of ["one, edited", "later"]) await message(page, text).waitFor();
+  assert.equal(await box(page).inputValue(), "two, half");
+});
+
+test("a text that is sent while the device is slow does not come back as a draft", async () => {
+  stage.signUp("mia");
+  const page = await stage.open("mia");
+  await fillDialog(page, "New chat", { "Their name": "mia" });
+  await say(page, "before");
+  const release = await holdBack(page, (command) => command.keep_draft);
+  const keeping = page.waitForRequest((it) => !!it.postDataJSON()?.keep_draft);
+  await box(page).fill("once");
+  await keeping;
+  // News from the device has the page read the drafts, which waits for its turn.
+  await page.evaluate('import("/unsent.js").then((it) => void it.loadUnsent())');
+  await page.keyboard.press("Enter");
+  release();
+  await message(page, "once").getByLabel("Saved").waitFor();
+  assert.equal(await box(page).inputValue(), "");
 });

@@ -1,0 +1,31 @@
+# Bug 76: a sixth tab hung the page, typed text was wiped, and states went stale
+
+## The sixth tab
+
+Each tab held a stream of the device's news open, and a browser opens six connections to an address. With six tabs, no
+command of any tab was answered.
+
+Now the tab that holds a Web Lock reads the one stream, and passes it on over a `BroadcastChannel`. When that tab ends, the
+browser gives the lock to the next. A WebSocket would have worked too, but it can't carry the token in a header, so it
+would have needed a second way in to guard, and another dependency.
+
+The test is "eight tabs all work, also once the first is closed", in `crates/ui/tests/chat.test.js`.
+
+## Typed text
+
+- An edit that was saved late cleared whatever edit was in the box by then. It now clears only itself.
+- A text that had just been sent could come back as a draft. This was found when the longest browser test failed once on a
+  busy machine. A read of the drafts that was waiting for its turn when Enter was pressed ran before the device had been
+  given the message, and brought the old draft back. The page counted changes from the start of the read, which was too
+  late. It now leaves out each chat whose draft or message the device has yet to be given.
+
+The tests are "an edit that is saved late …" and "a text that is sent while the device is slow …", in
+`crates/ui/tests/outage.test.js`. Each failed before its fix.
+
+## Stale states
+
+- The list of devices, opened in an outage, was already drawn from what the device holds. The proposals, which do need the
+  cluster, are now asked for again until they come.
+- A device that removed itself said "Removing…" for good. It now says that it is out, and that only the others can tell
+  when that is confirmed.
+- A sign-up in another tab already ended the first tab's welcome.
