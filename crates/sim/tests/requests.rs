@@ -1,6 +1,7 @@
 //! The limit on a stranger's groups refuses only a stranger, and only once it has been reached.
+//! A block mutes only what has not been answered, and changes nothing about what is history.
 
-use lanternpost_client::{ChatCommand, Command, Person};
+use lanternpost_client::{ChatCommand, Command, Person, Stance};
 use lanternpost_sim::{Who, World};
 use lanternpost_wire::limits::MAX_GROUP_REQUESTS;
 
@@ -53,4 +54,47 @@ fn having_written_counts_after_every_device_has_been_replaced() {
     world.recover(&shares);
     assert_eq!(create_at_once(&mut world, ada, MAX_GROUP_REQUESTS), MAX_GROUP_REQUESTS);
     assert_eq!(create_at_once(&mut world, ada, 1), 1);
+}
+
+fn set_stance(world: &mut World, who: Who, other: Who, stance: Stance) {
+    let account = world.keys(other).0;
+    world.call(who, Command::SetStance { account, stance }).expect("the cluster takes it");
+}
+
+#[test]
+fn having_written_on_a_linked_device_keeps_a_group_from_being_muted() {
+    let (mut world, ada, bob) = ada_and_bob(4);
+    let cyd = world.sign_up("cyd").0;
+    let club = world.create_group(ada, "club", &["bob", "cyd"]).to_string();
+    let laptop = world.link(&[bob]);
+    world.sync(laptop);
+    world.say(laptop, &club, "hello");
+    set_stance(&mut world, laptop, ada, Stance::Blocked);
+    world.sync(bob);
+    world.sync(cyd);
+    world.say(cyd, &club, "from cyd");
+    world.sync(bob);
+    assert_eq!(world.shown(bob), ["hello", "from cyd"]);
+}
+
+#[test]
+fn what_was_muted_at_a_link_or_a_rebuild_is_history_and_is_not_fetched() {
+    let (mut world, ada, bob) = ada_and_bob(5);
+    let club = world.create_group(ada, "club", &["bob"]).to_string();
+    world.say(ada, &club, "old");
+    world.sync(bob);
+    set_stance(&mut world, bob, ada, Stance::Blocked);
+    let tablet = world.link(&[bob]);
+    world.rebuild(bob);
+    for who in [tablet, bob] {
+        world.sync(who);
+        let listed = world.chat(who, ChatCommand::List);
+        assert!(matches!(listed, lanternpost_client::ChatReply::Chats(all) if all.is_empty()));
+    }
+    world.say(ada, &club, "new");
+    set_stance(&mut world, bob, ada, Stance::Stranger);
+    assert_eq!(world.texts(tablet, &club), ["old", "new"]);
+    assert_eq!(world.texts(bob, &club), ["old", "new"]);
+    assert_eq!(world.shown(tablet), ["new"]);
+    assert_eq!(world.shown(bob), ["old", "new"]);
 }

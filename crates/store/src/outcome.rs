@@ -45,6 +45,8 @@ pub enum Outcome {
         more: bool,
         /// As in [`Moved`](lanternpost_wire::Moved).
         backlog: Vec<Stored>,
+        /// The same.
+        muted: Vec<(ChatId, u64)>,
     },
     /// The shard no longer has all that a cursor covers.
     Forked,

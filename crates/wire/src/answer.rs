@@ -349,6 +349,9 @@ pub struct Moved {
     pub complete: bool,
     /// The last few entries of some of those conversations, one after another, each in rising order.
     pub backlog: Vec<Stored>,
+    /// Where the conversations end that a block keeps out of `heads`, on shards of which the cursor
+    /// has listed nothing. A new device needs that to tell their history from news.
+    pub muted: Vec<(ChatId, u64)>,
 }
 
 /// The end of a conversation, for one account.

@@ -364,6 +364,8 @@ struct Heads {
     /// What the first complete round found.
     first: Option<BTreeMap<ChatId, u64>>,
     latest: BTreeMap<ChatId, u64>,
+    /// These get no first head, which would have the new device fetch their history.
+    muted: BTreeMap<ChatId, u64>,
 }
 
 /// Lists heads that may leave some history to be shown as news. Any message may then follow news
@@ -398,17 +400,19 @@ fn find_heads(
         let Answer::Moved(moved) = answer else { return Err(unexpected()) };
         let pause_ms = if moved.heads.is_empty() && !moved.complete { 100 } else { 0 };
         heads.latest.extend(moved.heads.iter().map(|head| (head.chat, head.seq)));
+        heads.muted.extend(moved.muted);
         match &heads.first {
             Some(first) if moved.complete => {
                 let both =
                     |(chat, seq)| [(chat, first.get(&chat).copied().unwrap_or(0)), (chat, seq)];
-                let mut listed: Vec<_> = heads.latest.into_iter().flat_map(both).collect();
+                let all: BTreeMap<_, _> = heads.muted.into_iter().chain(heads.latest).collect();
+                let mut listed: Vec<_> = all.into_iter().flat_map(both).collect();
                 listed.dedup();
                 return then(env, listed);
             }
             _ if calls >= MAX_HEAD_CALLS => {
                 let mut known = env.cx.known_heads();
-                known.extend(heads.latest);
+                known.extend(heads.muted.into_iter().chain(heads.latest));
                 return then(env, without_first_heads(known));
             }
             None if moved.complete => heads.first = Some(heads.latest.clone()),

@@ -105,10 +105,14 @@ fn ask(
 
 fn gather(mut places: Vec<Place>, questions: Vec<Question>, results: Vec<StepResult>) -> Plan {
     let (mut all_heads, mut whole_backlog, mut complete) = (Vec::new(), Vec::new(), true);
+    let mut all_muted = Vec::new();
     for (Question { at, period }, result) in questions.into_iter().zip(results) {
         match result {
             Ok(Outcome::Forked) => return forked(),
-            Ok(Outcome::Moved { heads, cursor, more, backlog }) if all_heads.len() < MOST_HEADS => {
+            Ok(Outcome::Moved { heads, cursor, more, backlog, muted })
+                if all_heads.len() < MOST_HEADS =>
+            {
+                all_muted.extend(muted.into_iter().take(MOST_HEADS - all_muted.len()));
                 all_heads.extend(heads);
                 whole_backlog.extend(backlog);
                 places[at] = Place { cursor, period: period.filter(|_| !more), ..places[at] };
@@ -125,6 +129,7 @@ fn gather(mut places: Vec<Place>, questions: Vec<Question>, results: Vec<StepRes
         cursor,
         complete,
         backlog: whole_backlog,
+        muted: all_muted,
     }))
 }
 

@@ -112,7 +112,7 @@ impl Chats {
             None => listing.into_chats(account, kv),
         };
         let since = cursor.listed.map_or(0, |listed| listed.commit.index);
-        let mut heads: Vec<(Commit, Head)> = Vec::new();
+        let (mut heads, mut muted) = (Vec::<(Commit, Head)>::new(), Vec::new());
         for chat in chats {
             let Some(log) = self.logs.peek(&chat, kv) else { continue };
             if log.index <= since {
@@ -127,6 +127,9 @@ impl Chats {
                 }
                 let news_index = access.later.wishes.muted_at.map_or(index, |at| at.min(index));
                 heads.extend((news_index > since).then_some((commit, head)));
+                if news_index == 0 && !cursor.has_listed() && muted.len() < MAX_HEADS {
+                    muted.push((chat, head.seq));
+                }
                 let is_unread = |after_ms: &u64| news_index > since && head.at_ms > *after_ms;
                 if let Some(after_ms) = backlog_after_ms.filter(is_unread)
                     && let Some((first, last)) = access.ranges(&log).pop().map(|it| it.into_inner())
@@ -155,7 +158,7 @@ impl Chats {
             scanned: self.growth.0.back().map(|(commit, _)| *commit).filter(|_| is_long && !more),
         };
         let heads = heads.into_iter().map(|(_, head)| head).collect();
-        let moved = move |backlog| Ok(Outcome::Moved { heads, cursor, more, backlog });
+        let moved = move |backlog| Ok(Outcome::Moved { heads, cursor, more, backlog, muted });
         // The cursor's conversation has grown, so only its history says whether the entry stands.
         // The device checks whatever is listed, so that matters only if something is not.
         let unproved = history.filter(|_| !are_all_listed).map(|(listed, shelf)| {

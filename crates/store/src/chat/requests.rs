@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Chats;
 use super::moved::Commit;
-use super::standing::held;
+use super::standing::writing_devices;
 use super::state::{Access, Circle};
 use crate::Change;
 use crate::debt::{Debt, Rate};
@@ -93,7 +93,7 @@ impl Circle {
     }
 }
 
-/// Only present devices are asked whether they have written, so a removed one leaves its answer here.
+/// A device that has been cut is not asked whether it has written, so it leaves its answer here.
 pub(super) fn keep_answer(chat: &ChatId, account: &AccountId, kv: &mut Kv) {
     let key = Access::key(account, chat);
     let mut access: Access = key.get(kv).unwrap_or_default();
@@ -142,7 +142,7 @@ impl Chats {
         let has_written =
             |device| self.writers.peek(&(*chat, device), kv).is_some_and(|it| it.named.is_some());
         Access::key(account, chat).get::<Access>(kv).is_some_and(|it| it.later.wishes.is_accepted)
-            || held(account, kv).is_some_and(|held| held.devices.into_iter().any(has_written))
+            || writing_devices(account, kv).any(has_written)
     }
 
     /// A wish about a one-to-one conversation is kept even if that has yet to begin.

@@ -83,6 +83,19 @@ pub(super) fn writer_key(space: Space, who: &Caller, chat: &ChatId) -> Key {
     space.of(who.account).and(who.device).and(chat)
 }
 
+/// The account's devices that have written on this shard, but for those whose chains have been cut.
+/// A standing would not do: it names no device that has been linked since it was told.
+pub(super) fn writing_devices(account: &AccountId, kv: &Kv) -> impl Iterator<Item = DeviceId> {
+    [Space::Unbarred, Space::Uncut].into_iter().flat_map(move |space| {
+        let next = move |after: Option<&DeviceId>| {
+            let after = after.map(|device| [&device.0[..], &[u8::MAX; 16]].concat());
+            let (mut rest, _) = space.of(account).page(kv, after.as_deref(), 1).pop()?;
+            Some(DeviceId(rest.take()))
+        };
+        std::iter::successors(next(None), move |device| next(Some(device)))
+    })
+}
+
 /// The chain of a device that has neither written nor fenced in a conversation.
 pub(super) fn newcomer(who: &Caller, voucher: u64, kv: &Kv) -> Writer {
     let barred = held(&who.account, kv).is_some_and(|held| held.bars(&who.device, voucher));

@@ -179,7 +179,7 @@ impl Heads {
     ) {
         let is_fresh = std::mem::take(&mut self.round) == Round::Asked;
         let mut expected = std::mem::take(&mut self.expected);
-        let Moved { heads, cursor, complete, backlog } = match answer {
+        let Moved { heads, cursor, complete, backlog, muted } = match answer {
             Ok(Answer::Moved(moved)) if resets == self.resets => moved,
             _ => return self.retry.back_off(cx, 1, MAX_RETRY_MS),
         };
@@ -198,6 +198,11 @@ impl Heads {
             scheduler.update(cx, head.chat, |cx, it, around| {
                 it.on_listed(cx, around.shared, head, seen)
             });
+        }
+        if !self.first_heads.is_taking && !self.knows_boundary {
+            for (chat, seq) in muted {
+                self.first_heads.bound(cx, scheduler, chat, seq);
+            }
         }
         for (chat, seen) in expected.into_iter().filter(|_| complete) {
             scheduler.update(cx, chat, |_, conversation, _| {
