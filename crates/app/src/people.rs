@@ -260,7 +260,7 @@ impl App {
 
     pub(crate) async fn note_to_self(&self, note: Note) -> Result<(), Error> {
         let own = self.me().await?.account.into();
-        let sent = self.submit(own, note.into(), None).await?;
+        let sent = self.submit(own, note.into()).await?;
         match sent.status {
             SendStatus::Saved => Ok(()),
             SendStatus::Refused => Err(Error::Refused(sent.reason.unwrap_or_default())),

@@ -92,7 +92,7 @@ impl App {
         note: Note,
         out: &Out,
     ) -> Result<Outcome, Error> {
-        report(self.submit(chat, note.into(), None).await?, out).await
+        report(self.submit(chat, note.into()).await?, out).await
     }
 
     pub(crate) async fn amend(
@@ -150,7 +150,6 @@ impl App {
         &self,
         chat: ChatRef,
         content: Content,
-        _key: Option<String>,
     ) -> impl Future<Output = Result<Sent, Error>> + use<> {
         let id = next_id();
         self.start(id, ChatCommand::SendNew { chat, id, content })
