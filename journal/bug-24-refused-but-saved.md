@@ -20,13 +20,15 @@ A refusal goes into the vault before it is handed to a reader, and `SendAgain` l
 bytes each: any bound would be a guess at how long a process can sleep.
 
 A send under an id that may have been used is refused only if the device can show that the id is unused. Its cache must hold its own
-chain as far as the vault's mark of its latest save, and as far as the store has said that it reaches. For a caller's key, the process must also have begun its run at the store, since nothing
+chain as far as the vault's mark of its latest save, and as far as the store has said that it reaches. For a caller's key, the process must also have caught up once, or begun its run at the store, since nothing
 else tells an old copy of a home from the real one. Otherwise the send is unconfirmed, and is settled from the chain. This replaced the
 narrower check for a send that is repeated after a kill.
 
 Without a key, `--keep-trying` now repeats an id only while it is in doubt, and draws a new one after a refusal.
 
-The black-box check no longer excuses a keyed refusal of a message that was already stored.
+The black-box check no longer excuses a keyed refusal of a message that was already stored. It did demand that a new key be refused in an outage, and
+failed on a process that had started after the nodes died. That process can't know, so keyed sends are now left out of that one judgement. The record doesn't say which
+process ran the device, so the simulator checks the rest: a process that has caught up refuses a new key.
 
 ## Options
 Trusting the home unless something shows it to be a copy would have kept "refused" for a new key during an outage. But offline nothing

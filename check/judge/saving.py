@@ -67,8 +67,11 @@ def refused_on_a_new_connection(story: Story) -> Iterator[str]:
 
 
 def _left_unconfirmed(story: Story, began: float, ended: float) -> Iterator[Message]:
+    """A send under a key is left out. A process that has yet to catch up can't tell its home from
+    an old copy that has forgotten the key, and the record doesn't say which process answered.
+    """
     for message in story.messages.values():
-        for answer in message.answers[:1]:
+        for answer in (first for first in message.answers[:1] if not first.keyed):
             within = began + NOTICE_S < message.sent.t and answer.t < ended
             if within and answer.line["status"] == "unconfirmed":
                 yield message

@@ -263,6 +263,7 @@ impl Chats {
             self.scheduler.start_reads(cx, last_lane, allows_long);
         }
         if self.is_caught_up() {
+            self.scheduler.shared.has_caught_up = true;
             // A title that no group has is certain only now.
             self.retry_commands(cx);
         }

@@ -37,6 +37,8 @@ pub struct Shared {
     pub knows_heads: bool,
     /// Whether the store has said what moved since the device was opened, or last saw it lose data.
     pub has_heard_heads: bool,
+    /// Whether the device has caught up at any time since it was opened.
+    pub has_caught_up: bool,
     /// Whether the store is to be asked afresh what has moved.
     pub wants_heads: bool,
     /// Whether the device knows enough of its own earlier sends to seal a message (D5).
@@ -60,6 +62,7 @@ impl Shared {
             mail: VecDeque::new(),
             knows_heads: false,
             has_heard_heads: false,
+            has_caught_up: false,
             wants_heads: false,
             may_send: false,
             is_handing_over: false,

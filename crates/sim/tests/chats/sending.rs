@@ -453,11 +453,21 @@ fn a_key_that_the_home_has_forgotten_is_not_refused_while_the_cluster_is_down() 
 
 #[test]
 fn a_key_that_is_known_to_be_unused_is_refused_while_the_cluster_is_down() {
-    let (mut world, [ada, _]) = people(17);
-    world.say(ada, "@bob", "before");
-    (1..=3).for_each(|node| world.kill_node(node));
-    world.run_for(500);
-    assert!(matches!(send_under_key(&mut world, ada, "new").status, SendStatus::Refused(_)));
+    // The process has sent a message, or has only caught up, with its cache or without.
+    for (start, dead) in [0, 1, 2].into_iter().flat_map(|start| [(start, 2), (start, 3)]) {
+        let (mut world, [ada, _]) = people(17);
+        world.say(ada, "@bob", "before");
+        match start {
+            0 => {}
+            1 => world.restart(ada),
+            _ => world.rebuild(ada),
+        }
+        world.sync(ada);
+        (1..=dead).for_each(|node| world.kill_node(node));
+        world.run_for(2_000);
+        let status = send_under_key(&mut world, ada, "new").status;
+        assert!(matches!(status, SendStatus::Refused(_)), "{status:?} after start {start}");
+    }
 }
 
 #[test]

@@ -77,7 +77,10 @@ impl Sender<'_> {
     pub(super) fn may_be_saved(&mut self, cx: &Ctx, job: &Job, why: &Error) -> bool {
         let Task::Message { keyed: true, former, .. } = job.task else { return false };
         // A caller's key outlives a copy of the home, and only the store can say that this is none.
-        let may_be_a_copy = cx.runs.has_found_a_copy() || former.is_some() && why.is_passing();
+        let has_read_all =
+            self.shared.has_caught_up && !self.holds.contains_device(self.chat, cx.me().device);
+        let may_be_a_copy =
+            cx.runs.has_found_a_copy() || former.is_some() && why.is_passing() && !has_read_all;
         *why != other_text()
             && ([job.id].into_iter().chain(former).any(|id| self.is_known(cx, id))
                 || may_be_a_copy && !cx.runs.allow_sending()
