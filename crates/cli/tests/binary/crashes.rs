@@ -2,12 +2,14 @@
 
 use std::fs;
 use std::io::{PipeReader, Write};
+use std::os::fd::AsRawFd;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use lanternpost::stage::{Home, Ran, Running};
 use rand::{RngExt, SeedableRng};
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{World, copy, numbered, send_all, world};
@@ -170,10 +172,13 @@ fn a_sync_that_cannot_print_loses_nothing() -> Result<()> {
     Ok(())
 }
 
-/// Waits until the pipe's writer has come to rest.
+/// Waits until the pipe's writer has come to rest for want of room.
 fn await_full(pipe: &PipeReader) -> Result<()> {
     let (started, mut held) = (Instant::now(), 0);
-    while held == 0 || held != rustix::io::ioctl_fionread(pipe)? {
+    // A writer that the machine holds up is quiet too, so the pipe must also have no room.
+    let writing = fs::File::options().write(true).open(format!("/dev/fd/{}", pipe.as_raw_fd()))?;
+    let has_room = || poll(&mut [PollFd::new(&writing, PollFlags::OUT)], Some(&Default::default()));
+    while has_room()? > 0 || held != rustix::io::ioctl_fionread(pipe)? {
         assert!(started.elapsed() < Duration::from_secs(120), "the pipe never filled");
         held = rustix::io::ioctl_fionread(pipe)?;
         std::thread::sleep(Duration::from_millis(500));
