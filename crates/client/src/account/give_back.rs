@@ -1,6 +1,6 @@
 //! Giving a restored cluster the facts that it has lost (S8).
 
-use lanternpost_identity::{FactId, FactSecrets, FullFact};
+use lanternpost_identity::{FactId, FactSecrets, FullFact, Journal};
 use lanternpost_wire::limits::MAX_SUBMITTED_FACTS;
 use lanternpost_wire::{Answer, Denial, Facts, LostFact, Request, SignUp};
 
@@ -76,10 +76,38 @@ pub(super) fn after_resubmitting(
     env: &mut Env<'_>,
     then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
 ) -> Flow {
-    if (!env.own.holds_lost_facts(env.cx) && !must_refill(env.cx)) || env.cx.standing.out {
+    if env.cx.standing.out {
+        return resubmit_replacement(env, then);
+    }
+    if !env.own.holds_lost_facts(env.cx) && !must_refill(env.cx) {
         return then(env);
     }
     resubmit(env, |_| synced(then))
+}
+
+/// The replacement of the shares that is in force, if the cluster may lack it or its secrets.
+pub(super) fn lost_replacement(cx: &Ctx, journal: &Journal) -> Option<FactId> {
+    let replacement = journal.recovery_grant().filter(|grant| grant.0 != journal.account().0)?;
+    let is_lost =
+        journal.len() as u64 > cx.fact_cursor(journal.account()) && !cx.is_seen_in_era(replacement);
+    (is_lost || must_refill(cx)).then_some(replacement)
+}
+
+/// All that a device gives back once it is out. Retired shares, which the restore revived, may have
+/// put it out. Their replacement voids the devices that they let in, and makes the new shares work.
+pub(super) fn resubmit_replacement(
+    env: &mut Env<'_>,
+    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
+) -> Flow {
+    let journal = env.journal()?;
+    let Some(replacement) = lost_replacement(env.cx, journal) else { return then(env) };
+    let past = journal.ids().skip(1).rev().skip_while(|id| *id != replacement).enumerate();
+    let likely = past.filter(|(age, id)| *age < NEWER_FACTS || !env.cx.is_seen_in_era(*id));
+    let due = likely.map(|(_, id)| id).filter(|id| !env.own.returned.contains(id));
+    resubmit_each(env, due.filter_map(|id| held(env, id)).collect(), |env| {
+        env.cx.db.delete(Table::Refill.key());
+        then(env)
+    })
 }
 
 /// Submits again what this device holds of the facts that the cluster may lack.

@@ -520,6 +520,7 @@ impl Own {
             && member
             && (self.holds_lost_facts(cx) || super::give_back::must_refill(cx))
             && !journal.needs_upgrade();
+        self.due.resubmit |= out && super::give_back::lost_replacement(cx, journal).is_some();
         self.vouched &= self.role != Some(Role::Out) || journal.is_out(keyring.id());
         let mut was_out = cx.standing.out;
         if let Stage::Joining { code, .. } = &self.profile.stage

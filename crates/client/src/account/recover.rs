@@ -39,7 +39,7 @@ fn find_account(keys: HolderKeys, label: String) -> Flow {
             Ok(_) => return Err(unexpected()),
             Err(Denial::NoSuchAccount) => {
                 return Err(Error::NotFound(
-                    "no account of this cluster has these shares; check the cluster file, and that the shares are the latest".to_owned(),
+                    "no account of this cluster has these shares; check the cluster file, and that the shares are the latest. If the cluster was restored since they were made, first run `sync` on any of the account's devices, even a removed one".to_owned(),
                 ));
             }
             Err(denial) => return Err(env.denied(denial)),

@@ -5,8 +5,12 @@ use std::ops::Bound;
 use lanternpost_client::{
     ChangeStatus, Command, Direction, Error, Quorum, Reply, Signer, Space, Storage,
 };
+use lanternpost_crypto::RecoverySecret;
+use lanternpost_identity::{Change, HolderKeys, Keyring, Policy};
+use lanternpost_sim::{Who, World};
 use lanternpost_wire::{Answer, Request};
 
+use crate::races::Loot;
 use crate::{ada_with, assert_agree, at_every_step, hold_submissions};
 
 fn recover(shares: &[String]) -> Command {
@@ -173,4 +177,113 @@ fn once_the_shares_are_replaced_contacts_have_a_new_key_whenever_the_device_dies
         assert_eq!(own, contacts, "contacts still send under a key that the old shares open");
         finished
     });
+}
+
+fn replace(world: &mut World, who: Who, shares: &[String]) -> Result<Vec<String>, Error> {
+    let replace = Command::ReplaceShares { shares: shares.to_vec(), quorum: Quorum::default() };
+    let Reply::Shares(new) = world.call(who, replace)? else { panic!("not shares") };
+    Ok(new)
+}
+
+/// A restore has lost ada's replacement of her shares, and no one has connected since.
+struct Revived {
+    world: World,
+    ada: Who,
+    /// A device that was in the account at the backup, and whose removal is lost too.
+    stolen: Who,
+    bob: Who,
+    retired: Vec<String>,
+    current: Vec<String>,
+}
+
+impl Revived {
+    fn new() -> Self {
+        let (mut world, [ada, stolen], retired) = ada_with(9);
+        let (bob, _) = world.sign_up("bob");
+        world.say(bob, "@ada", "private");
+        let backup = world.back_up();
+        let removal = crate::removal(&mut world, stolen);
+        world.crash(stolen);
+        world.change(&[ada], removal);
+        let current = replace(&mut world, ada, &retired).expect("they are in force");
+        world.say(bob, "@ada", "lost by the store");
+        [ada, bob].into_iter().for_each(|who| world.crash(who));
+        world.restore(&backup);
+        world.run_for(20_000);
+        Self { world, ada, stolen, bob, retired, current }
+    }
+
+    /// Ada's device runs one `sync`, after which her current shares must win against `thief`.
+    fn assert_owner_wins(mut self, thief: Who) {
+        let world = &mut self.world;
+        world.restart(self.ada);
+        world.call(self.ada, Command::Sync).ok();
+        world.crash(self.ada);
+        let heir = world.add_device();
+        assert_eq!(world.call(heir, recover(&self.current)).err(), None, "the owner is shut out");
+        assert_agree(world, &[heir]);
+        assert!(world.status(thief).removed);
+        assert!(matches!(world.call(thief, recover(&self.retired)), Err(Error::Removed { .. })));
+        world.restart(self.bob);
+        world.say(self.bob, "@ada", "after");
+        assert_eq!(world.texts(heir, "@bob"), ["private", "after"]);
+    }
+}
+
+#[test]
+fn retired_shares_that_act_first_after_a_restore_lose_to_the_current_ones() {
+    for is_contact_first in [false, true] {
+        let mut it = Revived::new();
+        let thief = it.world.recover(&it.retired);
+        if is_contact_first {
+            it.world.restart(it.bob);
+            it.world.send(it.bob, "@ada", "this gives the facts back, without their secrets");
+            it.world.crash(it.bob);
+        }
+        it.assert_owner_wins(thief);
+    }
+}
+
+#[test]
+fn retired_shares_cannot_replace_themselves_soon_after_a_restore() {
+    let mut it = Revived::new();
+    let thief = it.world.recover(&it.retired);
+    let refused = replace(&mut it.world, thief, &it.retired);
+    assert!(matches!(refused, Err(Error::Refused(why)) if why.contains("three days")));
+    it.assert_owner_wins(thief);
+}
+
+#[test]
+fn retired_shares_cannot_replace_themselves_with_no_device_either() {
+    let mut it = Revived::new();
+    let world = &mut it.world;
+    world.restart(it.stolen);
+    let mut loot = Loot::take(world, it.stolen);
+    let secret = RecoverySecret::from_shares(&it.retired.join("\n")).unwrap();
+    let (account, keys) = (loot.keyring.account(), HolderKeys::recovery(&secret));
+    let recovery = Some(HolderKeys::generate(&mut world.rng).enrol(account));
+    let change = Change::PolicyChanged { policy: Policy::default(), recovery };
+    let full = loot.sign(world, &Keyring::new(account, keys.clone()), change);
+    world.ask(1, account, &keys, Request::Submit(vec![(full.fact, full.secrets)])).ok();
+    let stolen = it.stolen;
+    it.assert_owner_wins(stolen);
+}
+
+#[test]
+fn shares_that_were_used_after_a_restore_can_be_replaced_three_days_later() {
+    let Revived { mut world, retired, .. } = Revived::new();
+    let heir = world.recover(&retired);
+    world.skip(lanternpost_wire::limits::REMOVAL_WAIT_MS);
+    world.run_for(2_000);
+    replace(&mut world, heir, &retired).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the owner is shut out")]
+fn known_issue_a_thief_with_a_device_and_retired_shares_replaces_them_after_a_restore() {
+    let mut it = Revived::new();
+    it.world.restart(it.stolen);
+    replace(&mut it.world, it.stolen, &it.retired).ok();
+    let stolen = it.stolen;
+    it.assert_owner_wins(stolen);
 }
