@@ -182,6 +182,10 @@ impl Index {
 
     async fn fold(&mut self, mut message: Message) -> Result<(), Error> {
         let (chat, at) = (message.chat, Target { seq: message.seq, id: message.id });
+        for &seq in &message.former_seqs {
+            let marks = self.edit(chat, seq).await?.take_moved(Target { seq, ..at });
+            self.edit(chat, at.seq).await?.put_moved(at, marks);
+        }
         let content = std::mem::replace(&mut message.content, Content::Unreadable);
         self.unsaved_weight += 1 + match &content {
             Content::Text(text) => text.len() / 1024,

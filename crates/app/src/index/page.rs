@@ -55,6 +55,9 @@ struct Mark {
     value: String,
 }
 
+/// One message's marks, on their way to another page.
+pub(crate) struct Marks(Vec<((Target, MarkKind, AccountId), Mark)>);
+
 /// A message within its page.
 #[derive(Clone, Copy)]
 pub(crate) struct View<'a> {
@@ -92,6 +95,19 @@ impl Page {
     /// Drops the placeholder of a message that turned out not to be a post.
     pub(crate) fn remove_post(&mut self, at: Target) {
         self.posts.retain(|post| post.at != at);
+    }
+
+    /// Takes out a message that has moved to another place, and returns its marks.
+    pub(crate) fn take_moved(&mut self, at: Target) -> Marks {
+        self.remove_post(at);
+        Marks(self.marks.extract_if(.., |(on, ..), _| *on == at).collect())
+    }
+
+    /// Puts those marks on the message at its new place, where any that have come are later.
+    pub(crate) fn put_moved(&mut self, at: Target, Marks(marks): Marks) {
+        for ((_, kind, account), mark) in marks {
+            self.marks.entry((at, kind, account)).or_insert(mark);
+        }
     }
 
     pub(crate) fn add_mark(
@@ -249,6 +265,7 @@ mod tests {
             at_ms: 0,
             content: Content::Unreadable,
             position: 0,
+            former_seqs: Vec::new(),
         }
     }
 
@@ -284,6 +301,21 @@ mod tests {
         let bytes = postcard::to_stdvec(&page).unwrap().len();
         assert!(bytes < 1_000, "{bytes} bytes");
         assert_eq!(page.post(ORIGINAL).unwrap().text(), Ok("hi"));
+    }
+
+    #[test]
+    fn a_message_that_moves_leaves_nothing_behind_and_stays_deleted() {
+        let (mut old, mut new) = (Page::default(), Page::default());
+        let (moved, text) = (Target { seq: 9, ..ORIGINAL }, || "oops".to_owned());
+        old.add_post(&message(1, 1), Said::Text { text: text(), reply_to: None });
+        old.add_mark(&message(2, 1), ORIGINAL, MarkKind::Delete, String::new());
+        new.put_moved(moved, old.take_moved(ORIGINAL));
+        new.add_post(
+            &Message { seq: 9, ..message(1, 1) },
+            Said::Text { text: text(), reply_to: None },
+        );
+        assert!(old.posts.is_empty() && old.marks.is_empty());
+        assert_eq!(new.post(moved).unwrap().text(), Err(Placeholder::Deleted));
     }
 
     proptest! {

@@ -199,7 +199,7 @@ pub enum ChatEvent {
         /// How it ended.
         status: SendStatus,
     },
-    /// A conversation appeared, or its members changed.
+    /// A conversation appeared, its members changed, or one of its messages moved to another `seq`.
     Changed(ChatId),
     /// What a conversation holds back has changed. While it holds anything, the device is not current.
     Held {
@@ -321,6 +321,8 @@ pub struct Message {
     /// Its place in this device's inbox, which only grows. Zero for history and for this device's
     /// own messages.
     pub position: u64,
+    /// The places where this device held it before, if a restore lost it and it was saved again.
+    pub former_seqs: Vec<u64>,
 }
 
 impl Message {

@@ -143,6 +143,15 @@ impl Log {
         }
     }
 
+    /// The message of `stored` is held at `seq`.
+    pub fn note_message(&mut self, seq: u64, stored: &Stored) {
+        if seq > self.last_message {
+            self.last_message = seq;
+            let is_head = stored.seq >= self.head;
+            self.at_ms = if is_head { stored.at_ms } else { self.at_ms.max(stored.at_ms) };
+        }
+    }
+
     /// History ends at `boundary`, and nothing up to `old` follows any news.
     pub fn set_boundary(&mut self, db: &mut Db, old: u64, boundary: u64) {
         let old = old.min(boundary);

@@ -256,3 +256,19 @@ fn someone_who_has_not_heard_of_a_removal_hands_no_later_key_to_an_earlier_epoch
     }
     assert!(records > 0, "the store has not misled him");
 }
+
+#[test]
+fn placeholders_still_open_after_their_log_has_been_read_afresh() {
+    let (mut world, [ada, bob, cyd], _) = spoiled_for_cyd(3);
+    let backup = world.back_up();
+    world.say(ada, "club", "lost");
+    [ada, bob].into_iter().for_each(|who| world.crash(who));
+    world.set_online(cyd, true);
+    world.run_for(11_000);
+    assert_eq!(world.shown(cyd), ["?", "?", "?"]);
+    world.restore(&backup);
+    world.run_for(30_000);
+    world.restart(bob);
+    world.run_for(60_000);
+    assert_eq!(world.texts(cyd, "club")[..2], ["spoiler", "honest"]);
+}

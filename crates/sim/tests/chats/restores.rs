@@ -505,3 +505,164 @@ fn a_change_that_is_answered_just_after_a_rewind_outlasts_a_second_restore() {
         assert_eq!(members(&mut world, ada, chat), expected);
     }
 }
+
+#[test]
+fn a_sender_whose_cache_is_deleted_after_a_restore_is_still_shown() {
+    for is_deleted_first in [false, true] {
+        let (mut world, [ada, bob], _) = club(30);
+        world.create_group(ada, "other", &["bob"]);
+        world.say(ada, "club", "before");
+        let backup = world.back_up();
+        world.sync(bob);
+        world.crash(bob);
+        world.say(ada, "club", "lost");
+        if is_deleted_first {
+            world.rebuild(ada);
+        }
+        restore(&mut world, &backup, &[ada]);
+        wake(&mut world, bob);
+        world.say(bob, "club", "someone else writes there");
+        world.rebuild(ada);
+        let chats = ["other", "club", "@bob"];
+        chats.into_iter().for_each(|chat| _ = world.say(ada, chat, chat));
+        world.sync(bob);
+        assert_eq!(world.shown(bob)[1..], chats);
+    }
+}
+
+#[test]
+fn a_message_that_is_saved_again_after_a_restore_has_its_new_seq_on_every_device() {
+    let (mut world, [ada, bob], _) = club(31);
+    world.say(ada, "club", "before");
+    let backup = world.back_up();
+    world.filter(move |who, frame| match frame {
+        Frame::Down(..) if who == ada => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    let ticket = world.start_send(ada, "club", "in flight");
+    world.run_for(100);
+    assert_eq!(world.shown(bob), ["before", "in flight"]);
+    world.restore(&backup);
+    world.release();
+    assert_eq!(world.finish_send(ticket).status, SendStatus::Saved);
+    world.run_for(2_000);
+
+    let laptop = world.link(&[bob]);
+    let mut places = |who| Vec::from_iter(world.history(who, "club").iter().map(|it| it.seq));
+    let all = places(laptop);
+    assert!(all.len() == 2 && all[1] > 1 << 32, "{all:?}");
+    assert_eq!([places(ada), places(bob)], [all.clone(), all.clone()]);
+    assert_eq!(world.shown(bob), ["before", "in flight"]);
+    // A reader that had yet to take it from the inbox still gets it, once.
+    let inbox = world.chat(bob, ChatCommand::Inbox { after: 0, limit: 10 });
+    let ChatReply::Messages(inbox) = inbox else { panic!("no inbox") };
+    assert_eq!(Vec::from_iter(inbox.iter().map(|it| it.seq)), all);
+}
+
+#[test]
+fn a_rollback_leaves_the_messages_that_a_device_had_yet_to_read_in_their_places() {
+    let (mut world, [ada, bob], _) = club(32);
+    world.filter(move |who, frame| match frame {
+        _ if who != ada => Verdict::Pass,
+        Frame::Down(FromNode::Notice(Notice::Entry(_)), _) => Verdict::Drop,
+        Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(moved)), .. }, _) => {
+            moved.backlog.clear();
+            Verdict::Pass
+        }
+        Frame::Up(call) if matches!(call.request, Request::Read(_)) => Verdict::Hold,
+        _ => Verdict::Pass,
+    });
+    for (who, text) in [(ada, "1"), (bob, "2"), (ada, "3"), (bob, "4")] {
+        world.say(who, "club", text);
+    }
+    let disks = world.copy_disks();
+    world.say(ada, "club", "lost");
+    world.crash(ada);
+    world.roll_back(disks);
+    world.restart(ada);
+    world.run_for(1_000);
+    world.release();
+    world.sync(ada);
+    world.say(bob, "club", "after");
+    assert_eq!(world.texts(ada, "club"), ["1", "2", "3", "4", "lost", "after"]);
+}
+
+/// Ada, the admin, leaves after a backup. The restore makes her the admin again, and she is away.
+fn after_the_admins_leaving_is_lost(seed: u64) -> (World, [Who; 4], ChatId) {
+    let (mut world, [ada, bob, cyd], chat) = club(seed);
+    let (eve, _) = world.sign_up("eve");
+    let backup = world.back_up();
+    world.chat(ada, leave(chat));
+    restore(&mut world, &backup, &[ada]);
+    (world, [ada, bob, cyd, eve], chat)
+}
+
+#[test]
+fn whoever_a_departed_admin_adds_after_a_restore_is_sent_nothing_and_put_out() {
+    let (mut world, [ada, bob, cyd, eve], chat) = after_the_admins_leaving_is_lost(33);
+    world.crash(bob);
+    // With no cache, her device knows nothing of her leaving.
+    world.rebuild(ada);
+    world.sync(ada);
+    world.chat(ada, add(chat, "eve"));
+    world.chat(ada, leave(chat));
+    world.sync(cyd);
+    let status = world.send(cyd, "club", "secret").status;
+    assert!(matches!(&status, SendStatus::Refused(why) if why.contains("@eve")), "{status:?}");
+
+    wake(&mut world, bob);
+    world.say(cyd, "club", "after");
+    assert_eq!(members(&mut world, cyd, chat), "bob cyd");
+    assert!(reads(&mut world, bob, "after") && !reads(&mut world, eve, "after"));
+}
+
+#[test]
+fn a_departed_admin_cannot_declare_its_own_return() {
+    let (mut world, [ada, bob, ..], chat) = after_the_admins_leaving_is_lost(34);
+    world.rebuild(ada);
+    world.say(ada, "club", "I am back");
+    let before = log(&mut world, bob, chat);
+    let newest = before.iter().rev().find_map(|it| match &it.entry.body {
+        Body::Key(record) => Some((**record).clone()),
+        _ => None,
+    });
+    let record = newest.expect("a record");
+    let generation = record.generation + 1;
+    let record = KeyRecord { generation, added: Vec::new(), ..record };
+    let mut answer = forge(&mut world, ada, &before, |_| Body::Key(record.into()));
+    answer.seq = before.last().expect("an entry").seq + 1;
+    let mut entry = Entry { id: stamp(0xfd, 0, answer.seq), ..(*answer.entry).clone() };
+    entry.sign(world.keys(ada).1.signing());
+    push(&mut world, bob, &Stored { entry: entry.into(), ..answer });
+    let status = world.send(bob, "club", "secret").status;
+    assert!(matches!(&status, SendStatus::Refused(why) if why.contains("@ada")), "{status:?}");
+}
+
+#[test]
+fn a_member_who_slept_through_the_admins_return_takes_its_successors_word() {
+    let (mut world, [ada, bob, cyd], chat) = club(35);
+    let (eve, _) = world.sign_up("eve");
+    let backup = world.back_up();
+    world.chat(ada, leave(chat));
+    world.sync(cyd);
+    world.crash(cyd);
+    world.chat(bob, add(chat, "ada"));
+    world.chat(bob, add(chat, "eve"));
+    restore(&mut world, &backup, &[bob]);
+    wake(&mut world, cyd);
+    wake(&mut world, bob);
+    world.say(cyd, "club", "after");
+    assert!(reads(&mut world, ada, "after") && reads(&mut world, eve, "after"));
+}
+
+#[test]
+#[should_panic(expected = "the group stays silent")]
+fn known_issue_a_group_carries_on_although_its_departed_admin_never_connects_after_a_restore() {
+    let (mut world, [_, bob, ..], _) = after_the_admins_leaving_is_lost(36);
+    world.run_for(30_000);
+    assert_eq!(
+        world.send(bob, "club", "hello").status,
+        SendStatus::Saved,
+        "the group stays silent"
+    );
+}

@@ -3,11 +3,12 @@
 mod ids;
 pub mod last_sent;
 pub mod own_texts;
+mod places;
 
 use bytes::Bytes;
 use lanternpost_crypto::{Hash, Secret};
 use lanternpost_identity::{AccountId, DeviceId};
-use lanternpost_wire::{ChatId, MessageId, Position, Stored};
+use lanternpost_wire::{ChatId, MessageId, Position, Stored, or_default};
 use serde::{Deserialize, Serialize};
 
 use self::ids::Ids;
@@ -45,6 +46,8 @@ struct Row {
     at_ms: u64,
     position: u64,
     text: Text,
+    #[serde(deserialize_with = "or_default")]
+    former_seqs: Vec<u64>,
 }
 
 impl Row {
@@ -59,7 +62,8 @@ impl Row {
             Text::Garbled(_) | Text::Locked { .. } => Content::Unreadable,
         };
         let from = facts::name(cx, account);
-        Message { id, chat, seq, account, from, device, n, at_ms, content, position }
+        let former_seqs = self.former_seqs.clone();
+        Message { id, chat, seq, account, from, device, n, at_ms, content, position, former_seqs }
     }
 
     /// The message as the inbox has it at `position`. A placeholder that was handed out stays one,
@@ -126,13 +130,14 @@ impl Feed {
             let numbered = (last + 1 - block.len() as u64..).zip(block);
             let kept =
                 numbered.filter(|&(position, _)| position > after).filter_map(|(position, at)| {
-                    let row = cx.db.get::<Row>(&Row::key(at));
+                    let row = places::follow(&cx.db, at);
                     if row.is_none() && cx.config.keep_messages.is_none() {
                         cx.db.fail(cx.db.damaged("the cache lacks a message that it lists"));
                     }
+                    let (at, row) = row?;
                     let message = match self.table {
-                        Table::Inbox => row?.hand_out(cx, at, position),
-                        _ => row?.message(cx, at),
+                        Table::Inbox => row.hand_out(cx, at, position),
+                        _ => row.message(cx, at),
                     };
                     Some((position, message))
                 });
@@ -184,35 +189,23 @@ impl History {
             OwnText::save(&mut cx.db, log, entry.id, digest);
         }
         if !self.ids.insert(&mut cx.db, entry.chat, entry.device, entry.id) {
+            if log.rewinds > 0 && keep != Some(0) {
+                self.meet_again(cx, log, stored, text);
+            }
             return;
         }
-        let seq = (self.rollbacks + log.rollbacks) << Message::RELAPSE_SHIFT | stored.seq;
-        let mut at = Position { chat: entry.chat, seq };
-        // A store that uses a `seq` again must not displace what is held, even before that is noticed.
-        while (cx.era() > 0 || log.rewinds > 0 || !log.checkpoints.are_sure())
-            && at.seq <= log.last_message
-            && cx.db.get::<Row>(&Row::key(at)).is_some_and(|row| row.id != entry.id)
-        {
-            at.seq = at.seq.wrapping_add(1 << Message::RELAPSE_SHIFT);
-        }
-        let is_history = log.is_history(stored) || is_overtaken;
-        if at.seq > log.last_message {
-            log.last_message = at.seq;
-            let is_head = stored.seq >= log.head;
-            log.at_ms = if is_head { stored.at_ms } else { log.at_ms.max(stored.at_ms) };
-        }
+        let (at, is_history) =
+            (self.place(cx, log, stored), log.is_history(stored) || is_overtaken);
+        log.note_message(at.seq, stored);
         log.answered |= entry.account == cx.me().account;
         let (id, account, device, n) = (entry.id, entry.account, entry.device, entry.n);
-        let mut row = Row { id, account, device, n, at_ms: stored.at_ms, position: 0, text };
+        let (at_ms, former_seqs) = (stored.at_ms, Vec::new());
+        let mut row = Row { id, account, device, n, at_ms, position: 0, text, former_seqs };
         if keep != Some(0) {
             if !is_own && !is_history {
                 row.position = self.inbox.push(&mut cx.db, at);
             }
-            self.recorded.push(&mut cx.db, at);
-            cx.db.put(Row::key(at), &row);
-            if let Text::Locked { generation, .. } = row.text {
-                cx.db.put(Table::Locked.of(at.chat).u64(generation).u64(at.seq), &at.seq);
-            }
+            self.file(&mut cx.db, at, &row);
             if let Some(oldest) = keep.and_then(|keep| log.last_message.checked_sub(keep as u64)) {
                 forget_up_to(&mut cx.db, at.chat, oldest);
             }
@@ -225,6 +218,14 @@ impl History {
         };
         let message = row.message(cx, at);
         cx.emit(Event::Chat(event(message)));
+    }
+
+    fn file(&mut self, db: &mut Db, at: Position, row: &Row) {
+        self.recorded.push(db, at);
+        db.put(Row::key(at), row);
+        if let Text::Locked { generation, .. } = row.text {
+            db.put(Table::Locked.of(at.chat).u64(generation).u64(at.seq), &at.seq);
+        }
     }
 
     /// Opens the placeholders that waited for `key`.

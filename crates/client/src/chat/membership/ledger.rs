@@ -4,7 +4,8 @@
 //! A change is dated by its `seq`, and no `seq` is used twice. An entry that repeats a lost
 //! change carries the original's date in its id. So the latest change wins on every device, in
 //! whatever order they are repeated. A device that saw someone go, and finds them seated, may have
-//! missed their return. It asks, and the admin answers if it knows of a later joining.
+//! missed their return. It asks, and the admin answers if it knows of a later joining. If the question
+//! is about the admin, its successor answers, since a restore may have brought a departed admin back.
 
 use std::collections::BTreeSet;
 
@@ -140,8 +141,17 @@ impl Ledger {
         if joins && record.generation > 1 {
             self.join(db, record, row.seq, known.is_none_or(|known| !known.is_counted));
         }
+        let is_new = known.is_none_or(|known| !known.is_counted);
+        let is_usurper = is_new && !joins && self.is_back_by_loss(db, &row.author.account, row.seq);
         for (accounts, is_out) in [(&record.added, false), (&record.removed, true)] {
             for (rank, &account) in accounts.iter().enumerate() {
+                if is_usurper && !is_out {
+                    // Dated just before, so that an answer can show the joining to be true after all.
+                    if self.latest(db, &account).is_none_or(|known| known.is_out) {
+                        self.count_departure(db, account, date.saturating_sub(1));
+                    }
+                    continue;
+                }
                 let is_outdone =
                     |change| self.may_be_reused(&change, date) && change.logged.0 != self.reading;
                 if known.is_none() && self.latest(db, &account).is_some_and(is_outdone) {
@@ -150,6 +160,12 @@ impl Ledger {
                 self.offer(db, self.new_change((date, row.seq), is_out, rank, account));
             }
         }
+    }
+
+    /// Whether `account` had departed before `seq`, and only the store's loss has seated it again.
+    fn is_back_by_loss(self, db: &Db, account: &AccountId, seq: u64) -> bool {
+        self.latest(db, account)
+            .is_some_and(|it| it.is_out && it.date < seq && it.logged.0 != self.reading)
     }
 
     /// Counts a change that this device made at `seq`, ahead of its record.
@@ -175,18 +191,25 @@ impl Ledger {
         let (is_sound, db) = (row.author.status(cx) == AuthorStatus::Member, &mut cx.db);
         let seat = record.roster.get(usize::from(stamp.seat));
         let Some(change) = seat.and_then(|seat| self.latest(db, &seat.account)) else { return };
-        let is_admin =
-            record.roster.iter().any(|seat| seat.admin && seat.account == row.author.account);
+        let is_of_admin = seat.is_some_and(|seat| seat.admin);
+        let witness = record.roster.iter().find(|seat| seat.admin != is_of_admin);
+        let is_witness = witness.is_some_and(|seat| seat.account == row.author.account)
+            && !self.is_back_by_loss(db, &row.author.account, row.seq);
         match stamp.kind {
             // It asks what this device would, or what this device can answer.
             StampKind::Question if change.is_out == (stamp.date >= change.date) => {
                 self.put(db, Change { asked_in: Some(self.reading), ..change });
             }
             // A thief may have written it, so the question is put again.
-            StampKind::Answer if is_admin && !is_sound && change.is_out => {
+            StampKind::Answer if is_witness && !is_sound && change.is_out => {
                 self.put(db, Change { asked_in: None, ..change });
             }
-            StampKind::Answer if is_admin && is_sound => {
+            StampKind::Answer if is_witness && is_sound => {
+                if is_of_admin && change.is_out && stamp.date > change.date {
+                    // The admin's own answers have not counted so far.
+                    let all = self.changes(db).into_iter().filter(|it| it.is_out);
+                    all.for_each(|it| self.put(db, Change { asked_in: None, ..it }));
+                }
                 self.offer(
                     db,
                     self.new_change((stamp.date, row.seq), false, change.rank, change.account),

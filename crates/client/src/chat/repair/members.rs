@@ -251,13 +251,19 @@ impl Progress {
         let change = of_others(Act::Remove).or(of_others(Act::Add)).filter(|_| is_admin);
         change.or_else(|| alone(Act::Leave)).or_else(|| {
             let changes = ledger.changes(&cx.db);
-            let mut due = changes.iter().filter(|change| match is_admin {
-                true => !change.is_out && ledger.is_asked(change),
-                false => change.is_out && !ledger.is_asked(change) && lost.contains(change),
+            // The admin answers for the others, and its successor for the admin.
+            let is_witness = |change: &Change| {
+                let is_of_admin = present.get(&change.account).is_some_and(|it| it.admin);
+                let witness = present.list.iter().find(|it| it.admin != is_of_admin);
+                witness.is_some_and(|it| it.account == me)
+            };
+            let mut due = changes.iter().filter(|change| match change.is_out {
+                false => ledger.is_asked(change) && is_witness(change),
+                true => !is_admin && !ledger.is_asked(change) && lost.contains(change),
             });
             due.find_map(|change| {
                 let seat = present.list.iter().position(|it| it.account == change.account)? as u16;
-                let act = if is_admin { Act::Answer { seat } } else { Act::Ask { seat } };
+                let act = if change.is_out { Act::Ask { seat } } else { Act::Answer { seat } };
                 Some(ReplayStep { date: change.date, act, accounts: Vec::new() })
             })
         })

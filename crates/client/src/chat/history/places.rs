@@ -1,0 +1,117 @@
+//! Where a message is filed once the store has lost part of its conversation's log.
+
+use lanternpost_wire::{ERA_SHIFT, Position, Stored};
+
+use super::{History, Row, Text, last_placeholder};
+use crate::chat::api::{ChatEvent, Message};
+use crate::chat::common::tables::Table;
+use crate::chat::log::Log;
+use crate::storage::{Db, Key};
+use crate::{Ctx, Event};
+
+const SHIFT: u32 = Message::RELAPSE_SHIFT;
+/// A message that was lost is among the last of its era. So many pages of those are searched.
+const SEARCHED_PAGES: usize = 64;
+const PAGE_ROWS: usize = 256;
+
+fn move_key(from: Position) -> Key {
+    Table::Moves.of(from.chat).u64(from.seq)
+}
+
+/// The message that was filed at `at`, and where it is now.
+pub(super) fn follow(db: &Db, mut at: Position) -> Option<(Position, Row)> {
+    loop {
+        match db.get(&Row::key(at)) {
+            Some(row) => return Some((at, row)),
+            None => at.seq = db.get(&move_key(at))?,
+        }
+    }
+}
+
+/// The last messages held below `at`, newest first, each with its `seq`.
+fn below(db: &Db, at: Position, limit: usize) -> Vec<(u64, Row)> {
+    let rows = db.scan_back(&Table::Messages.of(at.chat), Some(&at.seq.to_be_bytes()), limit);
+    let numbered = |(key, row): (Vec<u8>, _)| Some((u64::from_be_bytes(key.try_into().ok()?), row));
+    rows.into_iter().filter_map(numbered).collect()
+}
+
+/// This entry's message, if it is held from an earlier era than that of `at`.
+fn find_lost(db: &Db, at: Position, stored: &Stored) -> Option<(Position, Row)> {
+    let era = stored.seq >> ERA_SHIFT;
+    let mut end = Position { seq: at.seq >> ERA_SHIFT << ERA_SHIFT, ..at };
+    for _ in (0..SEARCHED_PAGES).take_while(|_| era > 0) {
+        let page = below(db, end, PAGE_ROWS);
+        end.seq = page.last()?.0;
+        if let Some((seq, row)) = page.into_iter().find(|(_, row)| row.is_of(stored)) {
+            return ((seq % (1 << SHIFT)) >> ERA_SHIFT < era)
+                .then_some((Position { seq, ..at }, row));
+        }
+    }
+    None
+}
+
+impl Row {
+    fn is_of(&self, stored: &Stored) -> bool {
+        (self.id, self.device) == (stored.entry.id, stored.entry.device)
+    }
+}
+
+impl History {
+    /// Where the message of `stored` belongs. What was saved after a rollback sorts after all that
+    /// was held by then. A message that is older than one of those has outlasted the rollback, and
+    /// sorts among them, unless an earlier entry has already shown the log to have forked.
+    pub(super) fn place(&self, cx: &Ctx, log: &Log, stored: &Stored) -> Position {
+        let within = |count: u64| Position { chat: log.chat, seq: count << SHIFT | stored.seq };
+        let mut count = self.rollbacks + log.rollbacks;
+        while count > 0
+            && let Some((seq, row)) = below(&cx.db, within(count), 1).pop()
+            && seq >> SHIFT < count
+            && seq % (1 << SHIFT) >= stored.seq
+            && row.at_ms >= stored.at_ms
+        {
+            count = seq >> SHIFT;
+        }
+        let mut at = within(count);
+        // A store that uses a `seq` again must not displace what is held, even before that is noticed.
+        while (cx.era() > 0 || log.rewinds > 0 || !log.checkpoints.are_sure())
+            && at.seq <= log.last_message
+            && cx.db.get::<Row>(&Row::key(at)).is_some_and(|row| row.id != stored.entry.id)
+        {
+            at.seq = at.seq.wrapping_add(1 << SHIFT);
+        }
+        at
+    }
+
+    /// Takes a message that has been recorded before. If a restore lost it and it was saved again,
+    /// it moves to the place that other devices give it. If it is a placeholder, the rewind has
+    /// ended its wait for a key, so it opens now or waits again.
+    pub(super) fn meet_again(&mut self, cx: &mut Ctx, log: &mut Log, stored: &Stored, text: Text) {
+        let at = self.place(cx, log, stored);
+        let held = cx.db.get::<Row>(&Row::key(at)).filter(|row| row.is_of(stored));
+        let held = held.map(|row| (at, row)).or_else(|| find_lost(&cx.db, at, stored));
+        let Some((was, mut row)) = held else { return };
+        let is_locked = matches!(row.text, Text::Locked { .. });
+        let opens = is_locked && matches!(text, Text::Envelope(_));
+        if was != at {
+            cx.db.delete(Row::key(was));
+            cx.db.put(move_key(was), &at.seq);
+            row.former_seqs.push(was.seq);
+            log.note_message(at.seq, stored);
+            cx.emit(Event::Chat(ChatEvent::Changed(at.chat)));
+        } else if !is_locked {
+            return;
+        }
+        (row.n, row.at_ms) = (stored.entry.n, stored.at_ms);
+        if is_locked {
+            row.text = text;
+        }
+        if opens && row.position > 0 && last_placeholder(&cx.db) > 0 {
+            row.position = self.inbox.push(&mut cx.db, at);
+        }
+        self.file(&mut cx.db, at, &row);
+        if opens {
+            let message = row.message(cx, at);
+            cx.emit(Event::Chat(ChatEvent::Repaired(message)));
+        }
+    }
+}
