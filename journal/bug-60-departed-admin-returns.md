@@ -46,4 +46,5 @@ That was not attempted.
 The departed admin can also remove the other members, and add them again to a list of its choosing, which they then take as
 any joiner does. A device that never saw it go can't know any of this.
 
-A member who dates its leaving back can still be added again at a group's second restore.
+A member who dates its leaving back is still added again in a group that has been through a restore. It looks just
+like a sleeping device that repeats a leaving from before its account's return.
