@@ -27,4 +27,4 @@ nothing shows whether the other never had it or forgot it.
 `what_a_new_voter_helped_to_save_outlives_a_power_cut_and_an_old_leader` puts the leader's disk back too. Both failed before.
 
 ## Cost
-At the end of a rebuild the shard answers "busy" for one round trip, and the gateway tries again. Ordinary moves don't pause.
+At the end of a rebuild the shard answers "busy" for one round trip, and the device tries again. Ordinary moves don't pause.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use super::Host;
 use crate::frame::{Beat, Claim, Header, Item, VERSION};
 use crate::stored::node_of;
-use crate::{Event, Liveness, Machine, NodeId, Priority, ShardId};
+use crate::{Event, Liveness, Machine, NodeId, NodeInfo, Priority, ShardId};
 
 impl<M: Machine> Host<M> {
     /// A link to `peer` is open.
@@ -29,6 +29,16 @@ impl<M: Machine> Host<M> {
     pub fn liveness(&self, node: NodeId) -> Liveness {
         let known = self.cx.links.peers.get(&node).map_or(Liveness::Down, |peer| peer.liveness);
         if node == self.cx.me() { Liveness::Up } else { known }
+    }
+
+    /// Where else to look for a peer while the map has yet to learn of this node's own move. If all
+    /// nodes have moved, only their settings can say where they are.
+    pub fn other_address(&self, peer: NodeId) -> Option<&str> {
+        let (nodes, config) = (&self.cx.map()?.nodes, &self.cx.config);
+        let differs =
+            |node: &NodeInfo| nodes.get(&node.id).is_some_and(|it| it.info.addr != node.addr);
+        let seed = config.founders.iter().find(|node| node.id == peer)?;
+        (differs(&config.me) && differs(seed)).then_some(&seed.addr)
     }
 
     /// Whether no link to a peer is open. A peer that is only silent may speak again at any moment.

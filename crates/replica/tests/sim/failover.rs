@@ -417,3 +417,14 @@ fn a_stall_beside_two_kills_does_not_keep_the_majority_down() {
         world.run_until(1_000, |world| is_served_without(world, 2));
     }
 }
+
+#[test]
+fn nodes_that_have_all_moved_look_for_each_other_where_their_settings_say() {
+    let mut world = World::serving(1, 3, 1, 3);
+    (1..=3).for_each(|id| world.kill(id));
+    world.config.founders.iter_mut().for_each(|node| node.addr = format!("new-{}", node.id));
+    (1..=3).for_each(|id| world.start(id));
+    assert_eq!(world.host(1).other_address(2), Some("new-2"));
+    world.run_until(2_000, |world| world.host(1).peers().iter().all(|it| it.addr.contains("new")));
+    assert_eq!(world.host(1).other_address(2), None);
+}

@@ -42,7 +42,8 @@ struct Rival {
 
 /// A peer that should have a link.
 struct Wanted {
-    addr: String,
+    /// They are dialled in turn.
+    addrs: Vec<String>,
     /// `None` while a dial is under way.
     dial_at: Option<Instant>,
 }
@@ -86,7 +87,8 @@ impl Links {
         {
             let first = Instant::now() + if id < self.me { Duration::ZERO } else { LATE_REDIAL };
             let dial_at = before.remove(&id).map_or(Some(first), |wanted| wanted.dial_at);
-            self.wanted.insert(id, Wanted { addr, dial_at });
+            let addrs = [addr].into_iter().chain(node.host().other_address(id).map(String::from));
+            self.wanted.insert(id, Wanted { addrs: addrs.collect(), dial_at });
         }
         let members = node.host().map().into_iter().flat_map(|map| &map.nodes);
         for (&id, _) in members.filter(|(_, member)| member.state == NodeState::Removed) {
@@ -236,7 +238,8 @@ impl Links {
         for (&peer, wanted) in &mut self.wanted {
             let missing = !self.links.contains_key(&peer) && !self.deaf_to.contains(&peer);
             if missing && wanted.dial_at.take_if(|at| *at <= now).is_some() {
-                self.dialler.dial(peer, wanted.addr.clone());
+                self.dialler.dial(peer, wanted.addrs[0].clone());
+                wanted.addrs.rotate_left(1);
             }
         }
     }
