@@ -13,36 +13,31 @@ gave nothing back.
 
 ## Fix
 
-- A device that is out gives back the replacement in force, with the facts before it: at `sync`, and by itself when it
-  learns that it is out. It does so even if a contact was first, since a contact has no secrets to give, and the new
-  shares open nothing without them. The thief's devices are then void, and the owner recovers with the current shares.
-- The thief's next move would be to replace the shares too. Two replacements of one key void each other, so the store
-  keeps the later one. Therefore, for three days after a restore, a replacement needs a member's fact on top of it in
-  the same batch, and is refused if the shares have added a device since the restore.
+A device that is out gives back the replacement in force, with the facts before it: at `sync`, and by itself when it
+learns that it is out. It does so even if a contact was first, since a contact has no secrets to give, and the new shares
+open nothing without them. The thief's devices are then void, and the owner recovers with the current shares.
 
 ## Tests
 
-In the simulator: `retired_shares_that_act_first_after_a_restore_lose_to_the_current_ones`,
-`a_running_device_that_retired_shares_put_out_gives_their_replacement_back`,
-`retired_shares_cannot_replace_themselves_soon_after_a_restore` and
-`retired_shares_cannot_replace_themselves_with_no_device_either`.
+In the simulator: `retired_shares_that_act_first_after_a_restore_lose_to_the_current_ones` and
+`a_running_device_that_retired_shares_put_out_gives_their_replacement_back`.
 
 ## Cost
 
-An owner who recovers in the three days after a restore can't replace the shares until those days are over. Nor can a
-barred device. A dispute's record has one more field.
+Up to 64 more calls, once, by a removed device after a restore.
 
 ## Still open
 
-The thief still wins for good by replacing the revived shares before the lost replacement is back, in two cases: with a
-device that was a member at the backup, or after the three days. The first has the test
-`known_issue_a_thief_with_a_device_and_retired_shares_replaces_them_after_a_restore`. And until the replacement is back,
-the retired shares read the history, since the restored cluster can't know better.
+The thief still wins for good by *replacing* the revived shares before the lost replacement is back. Two replacements of
+one key void each other, so the store keeps the one that it has. The test is
+`known_issue_retired_shares_replace_themselves_before_their_lost_replacement_is_back`. And until the replacement is
+back, the retired shares read the history, since the restored cluster can't know better.
 
-| Way to close it | Why not |
+| Way to close it | Verdict |
 |---|---|
-| Refuse every replacement for three days after a restore | It closes the first case. But an owner whose shares leak in those days, or whose replacement was lost with its device, could not retire them. |
+| For three days after a restore, refuse a replacement if the shares have added a device since, or if no member builds on it in the same batch | Built, and undone. It stopped a thief with only the shares. But the store can't tell him from an owner who recovers and then retires shares that have leaked, and the simulator's `liar` seed 15 failed on just that. A thief with a device from before the backup got past it, and so did one who waited. |
+| Lift that refusal once an earlier member has connected | Not built. A sign-in leaves nothing in the store, and an owner with no device left would still be refused. |
 | Let the lost replacement in regardless | Both are void, and the account has no recovery key at all. |
-| Let the earlier of two replacements win | Facts carry no time, so this needs a new kind of fact, and a change to the reduction that 0.2.0's stored facts and roots depend on. |
+| Let the earlier of two replacements win | This would close it. Facts carry no time, so it needs a new kind of fact, and a change to the reduction that 0.2.0's stored facts and roots depend on. Not built. |
 
 A backup that follows the cluster closes all of it, since a replacement is confirmed only once that backup has it.

@@ -75,11 +75,6 @@ pub enum Refusal {
     /// Its author's own removal is pending (S7).
     #[error("this device is barred while its removal is pending")]
     Barred,
-    /// The shares that asked may be retired ones, whose replacement a restore has lost (S8).
-    #[error(
-        "the shares were used after the cluster was restored, so they can't be replaced until three days after that restore"
-    )]
-    TooSoon,
 }
 
 /// What the [`Kv`](crate::Kv) holds for an account is damaged, or is from a newer version.

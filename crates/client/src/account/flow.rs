@@ -56,6 +56,8 @@ pub(super) enum Purpose {
     /// A removal or a link that this device has signed may have waited long enough.
     FinishWaiting,
     Resubmit,
+    /// This device is out, and holds a replacement of the shares that the cluster has lost.
+    ReturnShares,
     /// The cluster has lost the facts that made this device a member.
     Rejoin,
     /// The device waits to be approved.

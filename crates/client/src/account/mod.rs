@@ -246,9 +246,18 @@ impl Account {
 
     fn start_upkeep(&mut self, cx: &mut Ctx) {
         if cx.standing.out {
-            return self.flows.retain(|_, flow| {
-                matches!(flow.purpose, Purpose::Command(_) | Purpose::Recovery(_))
+            self.flows.retain(|_, flow| {
+                matches!(
+                    flow.purpose,
+                    Purpose::Command(_) | Purpose::Recovery(_) | Purpose::ReturnShares
+                )
             });
+            if self.own.take_due(Purpose::ReturnShares, cx.now_ms) {
+                let begin =
+                    |env: &mut Env<'_>| give_back::resubmit_replacement(env, |_| done(Reply::Done));
+                self.start(cx, Purpose::ReturnShares, u64::MAX, begin);
+            }
+            return;
         }
         if cx.now_ms < self.rest_until_ms {
             return;

@@ -255,7 +255,7 @@ impl Own {
             Purpose::FinishWaiting => {
                 self.due.waiting_ms.take_if(|at_ms| *at_ms <= now_ms).is_some()
             }
-            Purpose::Resubmit => std::mem::take(&mut self.due.resubmit),
+            Purpose::Resubmit | Purpose::ReturnShares => std::mem::take(&mut self.due.resubmit),
             Purpose::Rejoin => std::mem::take(&mut self.due.rejoin),
             Purpose::KeepOffer => std::mem::take(&mut self.due.offer),
             Purpose::FinishRemoval => self.removing,

@@ -7,7 +7,7 @@
 use lanternpost_identity::{AccountId, DeviceId, Holders, Journal};
 use lanternpost_replica::Kv;
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
-use lanternpost_wire::{Pending, PendingRemoval, or_default};
+use lanternpost_wire::{Pending, PendingRemoval};
 use serde::{Deserialize, Serialize};
 
 use super::Bars;
@@ -28,9 +28,6 @@ pub(super) struct Dispute {
     restored_ms: u64,
     /// Whether facts that this restore lost may yet come back (S8).
     awaits_lost_facts: bool,
-    /// The last restore after which the recovery key has added a device.
-    #[serde(deserialize_with = "or_default")]
-    recovered_after_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -195,17 +192,7 @@ impl Dispute {
 
     /// The recovery key has chosen the members, so no lost fact can matter more.
     pub fn overrule(&mut self) {
-        let Self { restored_ms, recovered_after_ms, .. } = *self;
-        *self = Self { restored_ms, recovered_after_ms, ..Self::default() };
-    }
-
-    /// The recovery key has added a device.
-    pub fn note_recovery(&mut self) {
-        self.recovered_after_ms = self.restored_ms;
-    }
-
-    pub fn is_recovered_since_restore(&self) -> bool {
-        self.recovered_after_ms == self.restored_ms
+        *self = Self { restored_ms: self.restored_ms, ..Self::default() };
     }
 
     pub fn add_voters(&mut self, devices: impl Iterator<Item = DeviceId>) {

@@ -144,9 +144,7 @@ impl Accounts {
         let mut ruling = terms
             .map(|(times, origin)| Ruling::new(Dispute::at(times, journal, kv), times, origin));
         let admitted = match &mut ruling {
-            Some(ruling) => ruling
-                .check_batch(journal, batch)
-                .and_then(|()| journal.admit_under(ruling, &mut Writing(kv), batch)),
+            Some(ruling) => journal.admit_under(ruling, &mut Writing(kv), batch),
             None => journal.admit(&mut Writing(kv), batch),
         };
         let admitted = match admitted {

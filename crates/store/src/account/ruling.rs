@@ -4,9 +4,7 @@
 //! out the devices that its target approved since (J4).
 
 use lanternpost_identity::sabotage::{Rule, broken};
-use lanternpost_identity::{
-    Candidate, Change, DeviceId, Fact, FullFact, Holders, Journal, Referee, Refusal,
-};
+use lanternpost_identity::{Candidate, Change, DeviceId, Fact, Holders, Referee, Refusal};
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
 
 use super::dispute::{Dispute, takes_two};
@@ -69,10 +67,6 @@ fn named(fact: &Fact) -> &[DeviceId] {
     fact.change().map(Change::removed).unwrap_or_default()
 }
 
-fn replaces_shares(fact: &Fact) -> bool {
-    matches!(fact.change(), Some(Change::PolicyChanged { recovery: Some(_), .. }))
-}
-
 impl Referee for Ruling {
     fn rule(
         &mut self,
@@ -80,7 +74,7 @@ impl Referee for Ruling {
     ) -> Result<(), Refusal> {
         let effect = Effect::new(fact, before, after);
         if effect.is_by_recovery_key() && today.is_ok() {
-            self.obey(&effect)?;
+            self.obey(&effect);
         } else if self.takes_back(&effect) {
             self.take_back(&effect);
         } else if self.is_vouched_for(&effect) {
@@ -104,36 +98,12 @@ impl Ruling {
         Self { dispute, times, origin, deferred: Deferred::default() }
     }
 
-    /// S8. Soon after a restore, the shares can't replace themselves unless a member builds on that
-    /// in the same batch. Whoever has only retired shares must then add a device first.
-    pub fn check_batch(&self, journal: &Journal, batch: &[FullFact]) -> Result<(), Refusal> {
-        let facts = || batch.iter().map(|full| &full.fact).filter(|it| !journal.contains(it.id()));
-        let is_seconded = |fact: &Fact| {
-            facts().any(|it| it.parents().contains(&fact.id()) && journal.is_member(it.author()))
-        };
-        let is_guarded = self.origin == Origin::New && self.times.is_soon_after_restore();
-        match is_guarded && facts().any(|fact| replaces_shares(fact) && !is_seconded(fact)) {
-            true => Err(Refusal::Behind),
-            false => Ok(()),
-        }
-    }
-
-    /// The shares always win. But those that a restore has revived must not be replaced by a thief
-    /// before their lost replacement is back, since the two would void each other (S8).
-    fn obey(&mut self, effect: &Effect<'_>) -> Result<(), Refusal> {
-        if self.origin == Origin::New && self.times.is_soon_after_restore() {
-            if replaces_shares(effect.fact) && self.dispute.is_recovered_since_restore() {
-                return Err(Refusal::TooSoon);
-            }
-            if effect.joined().next().is_some() {
-                self.dispute.note_recovery();
-            }
-        }
+    /// The shares always win.
+    fn obey(&mut self, effect: &Effect<'_>) {
         self.dispute.add_voters(effect.joined());
         if !named(effect.fact).is_empty() {
             self.dispute.overrule();
         }
-        Ok(())
     }
 
     /// S8. A receipt that could be kept for years would be a weapon, so later than three days
