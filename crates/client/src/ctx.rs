@@ -1,6 +1,6 @@
 //! What the parts of a device share: time, randomness, storage, the connection and the journals.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::ControlFlow;
 
 use lanternpost_crypto::SigningKey;
@@ -66,8 +66,9 @@ pub(crate) struct Ctx {
     pub(crate) signals: VecDeque<Signal>,
     pub(crate) open_commands: BTreeSet<CommandId>,
     pub(crate) confirmations: Confirmations,
-    /// Groups whose confirmation waits until any changes that a restore lost are saved again.
-    pub(crate) awaited_groups: BTreeSet<lanternpost_wire::ChatId>,
+    /// Groups whose confirmation waits until any changes that a restore lost are saved again,
+    /// each with whether this account has been a member during that wait.
+    pub(crate) awaited_groups: BTreeMap<ChatId, bool>,
     pub(crate) standing: Standing,
     /// As of the latest flush or command.
     pub(crate) chats_are_current: bool,
@@ -114,7 +115,7 @@ impl Ctx {
             signals: VecDeque::new(),
             open_commands: BTreeSet::new(),
             confirmations: Confirmations::default(),
-            awaited_groups: BTreeSet::new(),
+            awaited_groups: BTreeMap::new(),
             standing: Standing::default(),
             chats_are_current: false,
         }

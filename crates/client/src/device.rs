@@ -341,7 +341,7 @@ impl Device {
             if cx.member().is_some() {
                 chats.flush(cx);
                 let mut groups = std::mem::take(&mut cx.awaited_groups);
-                groups.retain(|chat| chats.may_lack_changes(cx, *chat));
+                groups.retain(|chat, was_member| chats.may_lack_changes(cx, *chat, was_member));
                 cx.awaited_groups = groups;
             }
             cx.chats_are_current = chats.is_current();

@@ -16,8 +16,8 @@ impl From<BackedUp> for ChangeStatus {
 
 pub(super) fn confirm_chat(env: &mut Env<'_>, chat: ChatId) -> Flow {
     *env.at_deadline = Ok(Reply::Change(ChangeStatus::Removing));
-    env.cx.awaited_groups.insert(chat);
-    when(move |env| !env.cx.awaited_groups.contains(&chat), move |env| ask(env, chat))
+    env.cx.awaited_groups.entry(chat).or_default();
+    when(move |env| !env.cx.awaited_groups.contains_key(&chat), move |env| ask(env, chat))
 }
 
 fn ask(env: &mut Env<'_>, chat: ChatId) -> Flow {

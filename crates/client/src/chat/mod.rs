@@ -274,11 +274,23 @@ impl Chats {
         self.scheduler.save(&mut cx.db);
     }
 
-    /// Whether the store may have lost changes of members that this device knows of.
-    pub(crate) fn may_lack_changes(&mut self, cx: &Ctx, chat: ChatId) -> bool {
+    /// Whether the store may have lost changes of members that this device knows of. An account
+    /// that has gone puts none back. That does not matter to its own leaving, but it does to a change that it
+    /// made while it `was_member`.
+    pub(crate) fn may_lack_changes(
+        &mut self,
+        cx: &Ctx,
+        chat: ChatId,
+        was_member: &mut bool,
+    ) -> bool {
         let is_informed = cx.online() && self.scheduler.shared.has_heard_heads;
         let group = self.scheduler.get(&cx.db, chat);
         let is_compared = group.log.listed > 0 || self.heads.are_known();
+        let is_member = group.members.roster.is_member(&cx.me().account);
+        *was_member |= is_member;
+        if *was_member && !is_member && group.members.lost_changes(cx).iter().any(|it| it.is_out) {
+            return true;
+        }
         !(is_informed
             && is_compared
             && group.log.checkpoints.are_sure()

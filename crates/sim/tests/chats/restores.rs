@@ -666,3 +666,27 @@ fn known_issue_a_group_carries_on_although_its_departed_admin_never_connects_aft
         "the group stays silent"
     );
 }
+
+#[test]
+fn a_lost_removal_is_not_confirmed_once_the_admins_other_device_has_left_the_group() {
+    let (mut world, [ada, bob, _], chat) = club(37);
+    let tablet = world.link(&[ada]);
+    let backup = world.back_up();
+    [bob, tablet].into_iter().for_each(|who| world.crash(who));
+    world.chat(ada, remove(chat, "cyd"));
+    world.set_online(ada, false);
+    let ticket = world.start(ada, lanternpost_client::Command::ConfirmGroup(chat));
+    world.restore(&backup);
+    world.restart(tablet);
+    world.chat(tablet, leave(chat));
+    world.set_online(ada, true);
+    let status = world.finish(ticket);
+    let is_removing = |reply| {
+        matches!(
+            reply,
+            lanternpost_client::Reply::Change(lanternpost_client::ChangeStatus::Removing)
+        )
+    };
+    assert!(status.clone().is_ok_and(is_removing), "{status:?}");
+    assert_eq!(members(&mut world, ada, chat), "bob cyd");
+}
