@@ -6,24 +6,27 @@ A member appended a key record that changed no one every 5 ms. The others were 2
 ## The cause
 Any member could write a key record at any time. A message needs the current generation and a removal the next, so whoever wrote faster than the others' round trip always won.
 In a group of over 16, a member could also keep taking the turn to write the key, and the others waited without bound.
+And two members could keep a key spoiled: one sealed junk, the other answered each request with junk, and honest members stood down for that answer.
 
 ## The fix
 - While the key is current, an account may write eight records that change no member, and then one every 2 s. The store answers `TooSoon`.
 - A member can make the key stale at will by rotating, and a stale key may always be replaced. So once an admin's change of members has been overtaken, other accounts' records wait
   for it, for at most 2 s.
 - A sender that has been told to wait for 2 s writes the record itself. The store never required the turn.
+- Members stand down for an account's answer to a key request only once. If the asker asks again, that answer has failed. So each hostile member delays a repair by one request,
+  and the request needs no new field.
 
 Both rules of the store use the times in the commands, and apply only to commands of version 2, so 0.2.0's logs replay as they did.
 
 Pacing every record, stale key or not, would be one rule in place of two. But an honest sender would then wait whenever members change devices more than once in 2 s.
 
 ## Tests
-`a_member_replaces_a_key_that_still_fits_only_now_and_then`, `a_member_that_keeps_outdating_the_key_does_not_outrun_its_removal` and
-`a_member_that_takes_the_turn_to_write_the_key_and_never_does_stops_no_one`. An existing test of the store wrote many records with its clock stopped, and now lets 2 s pass between them.
+`a_member_replaces_a_key_that_still_fits_only_now_and_then`, `a_member_that_keeps_outdating_the_key_does_not_outrun_its_removal`,
+`two_members_that_answer_with_junk_do_not_keep_a_key_spoiled` and `a_member_that_takes_the_turn_to_write_the_key_and_never_does_stops_no_one`. An existing test of the store wrote many records with its clock stopped, and now lets 2 s pass between them.
 
 ## What it cost
-A new reason in `Stale`, and two times in an account's row for a conversation. If an admin's device dies just after it was overtaken, others can't replace the key for 2 s.
+A new reason in `Stale`, and two times in an account's row for a conversation. A new table in the cache. If an admin's device dies just after it was overtaken, others can't replace the key for 2 s.
 
 ## What is left
-- A member who rotates its own account without pause still holds back messages until the admin removes it. No limit may refuse a rotation, so the fix is to publish an account's epochs at a bounded rate, unless they follow a removal.
-- Two members who answer each key request with junk still keep a key spoiled until one is removed. The asker would have to name the answers that failed.
+A member who rotates its own account without pause still holds back messages until the admin removes it. No limit may refuse a rotation, so the fix is to publish an account's epochs at a bounded rate, unless they follow a removal.
+`known_issue_a_member_that_rotates_without_pause_holds_back_no_message` shows it.

@@ -144,3 +144,63 @@ fn a_member_that_takes_the_turn_to_write_the_key_and_never_does_stops_no_one() {
     });
     world.say(ada, "club", "after");
 }
+
+#[test]
+fn two_members_that_answer_with_junk_do_not_keep_a_key_spoiled() {
+    let (mut world, [ada, bob, cyd, dee], _) = club(6);
+    let (victim, mut rng) = (world.keys(cyd).0, world.rng.clone());
+    world.set_online(dee, false);
+    world.filter(move |who, frame| {
+        if let Frame::Up(call) = frame
+            && let Request::Append(append) = &mut call.request
+            && [ada, bob].contains(&who)
+        {
+            let seals = append.seals.iter_mut().filter(|(account, _)| *account == victim);
+            seals.for_each(|(_, seal)| *seal = lanternpost_crypto::Seal::junk(&mut rng));
+        }
+        Verdict::Pass
+    });
+    world.change(&[ada], Command::Rotate);
+    world.say(ada, "club", "spoiled");
+    // The honest member never sees a request before the junk that follows it.
+    world.run_for(20_000);
+    world.set_online(dee, true);
+    world.run_for(2_000);
+    assert_eq!(world.texts(cyd, "club"), ["spoiled"]);
+}
+
+#[test]
+#[should_panic(expected = "its removal has not finished")]
+fn known_issue_a_group_can_send_while_the_removal_of_its_admins_device_is_unfinished() {
+    let (mut world, [phone, bob], chat) = club(7);
+    let laptop = world.link(&[phone]);
+    world.sign_up("cyd");
+    world.chat(phone, add(chat, "cyd"));
+    on_appends(&mut world, laptop, Verdict::Drop, |_| true);
+    let removal = Command::Remove(vec![world.keys(phone).1.id()]);
+    world.change(&[laptop], removal);
+    world.crash(laptop);
+    world.say(bob, "club", "still here");
+}
+
+#[test]
+#[should_panic(expected = "the send is saved")]
+fn known_issue_a_member_that_rotates_without_pause_holds_back_no_message() {
+    let (mut world, [ada, bob], _) = club(8);
+    world.filter(move |who, frame| match frame {
+        Frame::Up(call) if who == ada && matches!(call.request, Request::Append(_)) => {
+            Verdict::Hold
+        }
+        _ => Verdict::Pass,
+    });
+    let ticket = world.start_send(ada, "club", "hello");
+    // Bob rotates each time that ada's entries are on their way.
+    for _ in 0..110 {
+        world.change(&[bob], Command::Rotate);
+        world.run_for(50);
+        world.release();
+        on_appends(&mut world, ada, Verdict::Hold, |_| true);
+        world.run_for(50);
+    }
+    assert_eq!(world.finish_send(ticket).status, SendStatus::Saved, "the send is saved");
+}

@@ -83,6 +83,8 @@ pub enum Table {
     ToldRefused = 76,
     /// By chat and device: how far back from its cut a long proof has come.
     ProofProgress = 77,
+    /// By chat, generation, asker and answerer: who has answered a request for a key.
+    Answerers = 78,
     /// By chat and `seq`: the `seq` to which a message has moved.
     Moves = 90,
 }

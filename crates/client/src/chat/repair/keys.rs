@@ -163,7 +163,7 @@ impl KeyRepair {
 
     pub fn rewind(&mut self, db: &mut Db) {
         *self = Self::new(self.chat);
-        for table in [Table::Requests, Table::MissingKeys, Table::Locked] {
+        for table in [Table::Requests, Table::Answerers, Table::MissingKeys, Table::Locked] {
             table.clear_of(db, self.chat);
         }
     }
@@ -186,9 +186,17 @@ impl KeyRepair {
                 cx.db.put(key(&request), &(channel.chat, channel.generation, account, epoch));
             }
             KeyNews::Answered { request, by, seq, seal } => {
-                // Whoever sealed junk could answer with more, so others don't stand down for it.
+                // Whoever sealed junk could answer with more, so others don't stand down for it. That
+                // is the record's author, or anyone whose earlier answer has left the asker asking.
+                let answerer = Table::Answerers
+                    .of(self.chat)
+                    .u64(request.channel.generation)
+                    .bytes(&request.account.0)
+                    .bytes(&by.0);
+                let is_first = cx.db.get::<()>(&answerer).is_none();
+                cx.db.put(answerer, &());
                 let record = Generation::load(&cx.db, request.channel);
-                if by == me || record.is_none_or(|record| record.author.account != by) {
+                if by == me || is_first && record.is_none_or(|record| record.author.account != by) {
                     self.close(&mut cx.db, &request);
                 }
                 if let Some(seal) = seal.filter(|_| request.account == me) {
