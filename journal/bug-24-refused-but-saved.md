@@ -16,7 +16,7 @@ Refusals that had been told were kept in one process's memory. And a keyed send 
 saved, whatever an earlier call had done.
 
 ## The fix
-A refusal goes into the vault before it is handed to a reader, and `SendAgain` looks there. The rows are kept for good, at about 80
+A refusal goes into the vault before it is handed to a reader, and a resumed send looks there, with or without a key. A row is kept until a new call asks for that id, at about 80
 bytes each: any bound would be a guess at how long a process can sleep.
 
 A send under an id that may have been used is refused only if the device can show that the id is unused. Its cache must hold its own
@@ -36,7 +36,8 @@ can show that, and "unconfirmed" is never false. `send_with_id` does trust the h
 doubt costs the store a fence.
 
 ## Tests
-`a_refusal_that_was_told_binds_every_later_owner`, `a_resumed_send_that_a_fence_found_saved_is_not_refused_while_it_cannot_be_read_back`,
+`a_refusal_that_was_told_binds_every_later_owner`, `a_refusal_that_was_told_ends_a_resumed_send_under_a_key_but_not_a_new_one`,
+`a_resumed_send_that_a_fence_found_saved_is_not_refused_while_it_cannot_be_read_back`,
 `a_key_that_the_home_has_forgotten_is_not_refused_while_the_cluster_is_down`, and
 for the other side `a_key_that_is_known_to_be_unused_is_refused_while_the_cluster_is_down`. The change to `--keep-trying` has no test that fails without it.
 

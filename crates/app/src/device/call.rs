@@ -59,6 +59,9 @@ impl Call {
             Command::Chat(ChatCommand::SendNew { chat, id, content }) => {
                 Command::Chat(ChatCommand::SendAgain { chat, id, content })
             }
+            Command::Chat(ChatCommand::Send { chat, content, key: Some(key) }) => {
+                Command::Chat(ChatCommand::SendKeyAgain { chat, content, key })
+            }
             command => command,
         };
         // The device itself knows which sends are in doubt.
@@ -73,6 +76,7 @@ impl Call {
         let (chat, content, key) = match command {
             ChatCommand::SendNew { .. } if !self.has_left => return None,
             ChatCommand::Send { chat, content, key } => (chat, content, key),
+            ChatCommand::SendKeyAgain { chat, content, key } => (chat, content, Some(key)),
             ChatCommand::SendNew { chat, content, .. }
             | ChatCommand::SendAgain { chat, content, .. }
             | ChatCommand::SendWithId { chat, content, .. } => (chat, content, None),

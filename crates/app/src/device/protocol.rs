@@ -147,6 +147,7 @@ impl Repeat {
                 | Chat::SendWithId { .. }
                 | Chat::SendNew { .. }
                 | Chat::SendAgain { .. }
+                | Chat::SendKeyAgain { .. }
                 | Chat::AddToGroup { .. }
                 | Chat::RemoveFromGroup { .. }
                 | Chat::LeaveGroup(_),

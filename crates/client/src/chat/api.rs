@@ -124,6 +124,12 @@ pub enum ChatCommand {
     SendKeys(ChatRef),
     /// Has a send settled as if this device had called it unconfirmed. Its deadline must have passed.
     Abandon(Abandoned),
+    /// As `SendAgain`, for a `Send` with a key.
+    SendKeyAgain {
+        chat: ChatRef,
+        content: Content,
+        key: String,
+    },
     /// Waits until the account's conversation with itself has been read to its end. With `anew`
     /// the store is asked for that end, even if pushes should have told of it. It fails with
     /// `NotCurrent` only if the time ran out while reading was making progress.

@@ -641,3 +641,25 @@ fn a_resumed_send_that_a_fence_found_saved_is_not_refused_while_it_cannot_be_rea
         assert!(!matches!(status, SendStatus::Refused(_)), "{status:?}");
     }
 }
+
+#[test]
+fn a_refusal_that_was_told_ends_a_resumed_send_under_a_key_but_not_a_new_one() {
+    let (mut world, [ada, bob]) = people(24);
+    let chat = ChatRef::Id(world.say(ada, "@bob", "before").chat);
+    on_appends(&mut world, ada, Verdict::Drop, |_| true);
+    let id = send_under_key(&mut world, ada, "pay").id;
+    world.release();
+    world.run_for(1_000);
+    assert_eq!(take_settled(&mut world, ada), [(id, false)]);
+    world.restart(ada);
+    let again = ChatCommand::SendKeyAgain { chat, content: "pay".into(), key: "key".into() };
+    let resume = |world: &mut World| {
+        let ticket = world.start(ada, Command::Chat(again.clone()));
+        world.finish_send(ticket).status
+    };
+    assert!(matches!(resume(&mut world), SendStatus::Refused(_)));
+    assert_eq!(world.texts(bob, "@ada"), ["before"]);
+    assert_eq!(send_once(&mut world, ada, "key", "pay"), id);
+    assert_eq!(resume(&mut world), SendStatus::Saved);
+    assert_eq!(world.texts(bob, "@ada"), ["before", "pay"]);
+}

@@ -85,6 +85,7 @@ fn chat_of(command: &ChatCommand) -> Option<&ChatRef> {
         | ChatCommand::AddToGroup { chat, .. }
         | ChatCommand::RemoveFromGroup { chat, .. }
         | ChatCommand::LeaveGroup(chat)
+        | ChatCommand::SendKeyAgain { chat, .. }
         | ChatCommand::SendKeys(chat)
         | ChatCommand::Open(chat) => Some(chat),
         _ => None,

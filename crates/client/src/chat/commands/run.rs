@@ -44,6 +44,7 @@ impl Runner<'_> {
         let id = match command {
             // Without its conversation, the device can't tell whether an earlier call has saved it.
             ChatCommand::Send { key: Some(_), .. }
+            | ChatCommand::SendKeyAgain { .. }
             | ChatCommand::SendWithId { chat: ChatRef::Title(_), .. } => {
                 return Err(if why.is_passing() { Error::Unconfirmed } else { why });
             }
@@ -72,6 +73,15 @@ impl Runner<'_> {
                 match settle::told_refused(&cx.db, *id) {
                     Some(sent) => ChatReply::Sent(sent),
                     None => return self.send(cx, open, chat, Some(*id), content),
+                }
+            }
+            ChatCommand::SendKeyAgain { chat, content, key } => {
+                let here = self.names.target(cx, chat, Intent::Write)?.chat;
+                let ids = [SendKeys::of(cx, here).id(key), former_id(cx, key)].into_iter();
+                let mut told = ids.filter_map(|id| settle::told_refused(&cx.db, id));
+                match told.find(|sent| sent.chat == here) {
+                    Some(sent) => ChatReply::Sent(sent),
+                    None => return self.send(cx, open, chat, None, content),
                 }
             }
             ChatCommand::SendKeys(chat) => {
@@ -250,7 +260,7 @@ impl Runner<'_> {
         }
         let target = self.names.target(cx, chat, Intent::Write)?;
         let (id, former) = match &open.command {
-            ChatCommand::Send { key: Some(key), .. } => {
+            ChatCommand::Send { key: Some(key), .. } | ChatCommand::SendKeyAgain { key, .. } => {
                 (Some(SendKeys::of(cx, target.chat).id(key)), Some(former_id(cx, key)))
             }
             _ => (id, None),

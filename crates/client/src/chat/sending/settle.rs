@@ -91,7 +91,7 @@ impl Unsettled {
 }
 
 /// How unconfirmed sends have ended, as far as that has not been forgotten. The refusals among them
-/// are kept for good, since the process that began such a send may wake at any time and repeat it.
+/// are kept, since the process that began such a send may wake at any time and repeat it.
 pub fn tell_settled(db: &mut Db) -> Vec<Sent> {
     let settled: Vec<_> = Table::Settled.all(db).into_iter().map(as_sent).collect();
     for Sent { id, chat, status, .. } in &settled {
@@ -155,8 +155,11 @@ pub fn supersede(db: &mut Db, chat: ChatId, id: MessageId) {
     }
 }
 
-/// Takes back the refusal of an earlier send under `id`, which no one has read yet.
+/// Takes back the refusal of an earlier send under `id`, since its caller has asked for another try.
 pub fn reopen(db: &mut Db, chat: ChatId, id: MessageId) {
+    if told_refused(db, id).is_some() {
+        db.delete(Table::ToldRefused.key().bytes(&id.0));
+    }
     let key = Table::Settled.of(chat).bytes(&id.0);
     if db.get(&key).map(as_sent).is_some_and(|sent| sent.status != SendStatus::Saved) {
         db.delete(key);
