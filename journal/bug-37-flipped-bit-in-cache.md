@@ -25,3 +25,4 @@ each of 400 keys. It failed before the fix.
 **Still open.** A flip in the structure of an index page, such as its count of cells, can take a key out whole, and its
 neighbours are then sound. In 5,000 flips at random non-zero bytes of a file of 300 rows, 2 hid a row from the storage's
 reads. If that row is a message, `Feed::read` notices. If it is any other, nothing does.
+`known_issue_a_flipped_bit_in_a_pages_count_of_cells_hides_a_row` shows that.

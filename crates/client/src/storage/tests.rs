@@ -145,3 +145,25 @@ fn a_flipped_bit_in_a_key_never_hides_a_row() {
     }
     assert!(noticed >= 400, "only {noticed} flips were met");
 }
+
+#[test]
+#[should_panic(expected = "a row has vanished")]
+fn known_issue_a_flipped_bit_in_a_pages_count_of_cells_hides_a_row() {
+    /// In SQLite's format: the first byte of an index's leaf, and the low byte of its count of cells.
+    const INDEX_LEAF: u8 = 10;
+    const COUNT_AT: usize = 4;
+    let dir = tempfile::tempdir().unwrap();
+    let open = || HomeStorage::open(dir.path(), &Secret::from_bytes([1; 32]));
+    // With the file's stamp, that makes three.
+    let batch = Batch::from([(vec![1], Some(vec![1])), (vec![2], Some(vec![2]))]);
+    open().unwrap().commit(Space::Cache, batch).unwrap();
+    let path = dir.path().join("cache/cache.db");
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes.chunks_mut(4096).find(|page| page[0] == INDEX_LEAF).unwrap()[COUNT_AT] ^= 1;
+    std::fs::write(&path, bytes).unwrap();
+    assert_ne!(
+        open().and_then(|home| home.get(Space::Cache, &[2])),
+        Ok(None),
+        "a row has vanished"
+    );
+}
