@@ -10,8 +10,13 @@ Settings also counted in any chat, by that chat's places, so one in a long chat 
 Only contacts and blocks count in the check, so those two commands clear any false entry. Settings count only in the
 account's own chat, and a block of the account itself is ignored.
 
+A thief could also make a chat read for good, with a mark far beyond its end. Such a mark now covers only the messages that
+are older than itself, and the latest mark is kept beside the highest. Ignoring it would have been wrong after a restore,
+when a true mark can name a message that is lost. Dating all marks would have made unread counts depend on nodes' clocks.
+
 **Option.** Dropping all of a removed device's settings would also drop the true ones of every phone that is replaced.
 
-**Test.** `a_thiefs_blocks_and_false_names_can_be_undone_after_a_recovery` in `crates/cli/tests/binary/changed_client.rs`.
+**Tests.** `a_thiefs_blocks_and_false_names_can_be_undone_after_a_recovery` and
+`a_thiefs_read_mark_does_not_cover_later_messages` in `crates/cli/tests/binary/changed_client.rs`.
 
 **Cost.** A name that was a contact's and has been removed is no longer guarded on new devices.

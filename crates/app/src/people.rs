@@ -185,7 +185,7 @@ impl App {
         // No sync first: that would mark messages which no one has seen.
         let (index, info) = (self.index().await?, self.chat_info(chat).await?);
         let seq = info.last_seq.min(seq.unwrap_or(u64::MAX));
-        if !index.settings().has_read(info.chat, seq) {
+        if !index.settings().has_read(&info, (seq, u64::MAX)) {
             self.store(Setting::Read { chat: info.chat, seq }).await?;
         }
         out.finish([Line::Change { status: Progress::Done, proposal: None }]).await
@@ -248,7 +248,7 @@ impl App {
                 messages.iter().filter(|it| it.account == me).flat_map(settings_in)
             {
                 if !matches!(setting, Setting::Person { standing: Standing::Blocked, .. }) {
-                    settings.apply(seq, setting);
+                    settings.apply((seq, 0), setting);
                 }
             }
         }

@@ -189,7 +189,7 @@ async fn summarise(
     info: ChatInfo,
     request: bool,
 ) -> Result<Chat, Error> {
-    let ChatInfo { chat, mut title, group, mut members, left, last_at_ms, .. } = info;
+    let ChatInfo { chat, mut title, group, mut members, left, last_at_ms, .. } = info.clone();
     for member in &mut members {
         member.name = index.name_of(member.account, &member.name);
         if !group && member.account != me {
@@ -205,7 +205,7 @@ async fn summarise(
             if summary.last.is_none() {
                 (summary.last, summary.last_at_ms) = (Some(post.quote()), post.at_ms());
             }
-            if index.settings().has_read(chat, post.at().seq)
+            if index.settings().has_read(&info, (post.at().seq, post.at_ms()))
                 || post.author().account == me
                 || summary.unread == MAX_UNREAD
             {

@@ -206,7 +206,9 @@ impl Index {
             }
             (Some(Note::Setting(setting)), _) => {
                 if is_own && setting.may_come_from(message.device) {
-                    Arc::make_mut(&mut self.head).settings.apply(message.seq, setting);
+                    Arc::make_mut(&mut self.head)
+                        .settings
+                        .apply((message.seq, message.at_ms), setting);
                 }
                 None
             }
@@ -276,7 +278,7 @@ impl Index {
         let Head { settings, shares, .. } = Arc::make_mut(&mut self.head);
         match kept {
             Kept::Setting { seq, setting } if setting.may_come_from(note.device) => {
-                settings.apply(seq.min(place(note.seq)), setting);
+                settings.apply((seq.min(place(note.seq)), note.at_ms), setting);
             }
             Kept::Setting { .. } => {}
             Kept::Share { owner, share } => shares.hold(owner, share, None),

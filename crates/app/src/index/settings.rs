@@ -1,8 +1,9 @@
 //! What an account's devices have told each other. Like a page, it is the same in any order.
 
+use std::cmp::max_by_key;
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternpost_client::ChatId;
+use lanternpost_client::{ChatId, ChatInfo};
 use lanternpost_identity::{AccountId, DeviceId};
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +15,8 @@ const MAX_TEXT_BYTES: usize = 256;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Settings {
-    read: BTreeMap<ChatId, u64>,
+    /// The highest mark and the latest. The latest matters if a thief has set the other.
+    read: BTreeMap<ChatId, [ReadMark; 2]>,
     pub accepted: BTreeSet<ChatId>,
     pub people: BTreeMap<AccountId, Person>,
     labels: BTreeMap<DeviceId, (u64, String)>,
@@ -27,13 +29,23 @@ pub(crate) struct Person {
     pub seq: u64,
 }
 
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct ReadMark {
+    up_to: u64,
+    /// The setting's own place and date.
+    seq: u64,
+    at_ms: u64,
+}
+
 impl Settings {
     /// `seq` is the setting's place in the account's conversation with itself. The later one wins.
-    pub(crate) fn apply(&mut self, seq: u64, setting: Setting) {
+    pub(crate) fn apply(&mut self, (seq, at_ms): (u64, u64), setting: Setting) {
         match setting {
-            Setting::Read { chat, seq } => {
-                let read = self.read.entry(chat).or_default();
-                *read = place(seq).max(place(*read));
+            Setting::Read { chat, seq: up_to } => {
+                let mark = ReadMark { up_to: place(up_to), seq, at_ms };
+                let [highest, latest] = self.read.entry(chat).or_default();
+                *highest = max_by_key(*highest, mark, |it| (it.up_to, it.at_ms));
+                *latest = max_by_key(*latest, mark, |it| (it.seq, it.up_to, it.at_ms));
             }
             Setting::Accept(chat) => drop(self.accepted.insert(chat)),
             Setting::Label { label: text, .. } | Setting::Person { name: text, .. }
@@ -57,7 +69,11 @@ impl Settings {
             (place(*seq), Setting::Person { account, name: name.clone(), standing: *standing })
         });
         let accepted = self.accepted.iter().map(|&chat| (0, Setting::Accept(chat)));
-        let read = self.read.iter().map(|(&chat, &seq)| (0, Setting::Read { chat, seq }));
+        let read = self.read.iter().flat_map(|(&chat, [highest, latest])| {
+            let marks = [Some(highest), Some(latest).filter(|it| it.up_to != highest.up_to)];
+            let kept = move |it: &ReadMark| (place(it.seq), Setting::Read { chat, seq: it.up_to });
+            marks.into_iter().flatten().map(kept)
+        });
         let labels = self.labels.iter().map(|(&device, (seq, label))| {
             (place(*seq), Setting::Label { device, label: label.clone() })
         });
@@ -68,9 +84,12 @@ impl Settings {
             .map(|(seq, setting)| Kept::Setting { seq, setting })
     }
 
-    /// Whether the message at `seq` is at or before the read mark of `chat`.
-    pub(crate) fn has_read(&self, chat: ChatId, seq: u64) -> bool {
-        self.read.get(&chat).is_some_and(|read| place(seq) <= place(*read))
+    /// Whether a read mark covers the message of this place and date. A mark beyond the chat's end
+    /// covers only what is older than itself, so that none makes a chat read for good.
+    pub(crate) fn has_read(&self, chat: &ChatInfo, (seq, at_ms): (u64, u64)) -> bool {
+        self.read.get(&chat.chat).into_iter().flatten().any(|mark| {
+            place(seq) <= mark.up_to && (mark.up_to <= place(chat.last_seq) || at_ms <= mark.at_ms)
+        })
     }
 
     /// What a device has called itself since it was linked.

@@ -9,6 +9,7 @@ use crate::{World, numbered, send_all, world};
 
 /// The numbers of the variants of the app's notes.
 const SETTING: u8 = 2;
+const READ: u8 = 0;
 const PERSON: u8 = 2;
 const STRANGER: u8 = 0;
 const VERIFIED: u8 = 2;
@@ -25,7 +26,10 @@ async fn stolen_device(stage: &Stage, alice: &Home) -> Result<Client> {
 }
 
 async fn set(thief: &Client, chat: &str, person: (AccountId, &str, u8)) -> Result<()> {
-    let bytes = to_bytes(&(SETTING, PERSON, person));
+    save(thief, chat, to_bytes(&(SETTING, PERSON, person))).await
+}
+
+async fn save(thief: &Client, chat: &str, bytes: Vec<u8>) -> Result<()> {
     let content = Content::App { kind: Content::FIRST_APP_KIND, bytes };
     let status = thief.send(chat.parse()?, content).await?.status;
     ensure!(status == SendStatus::Saved, "{status:?}");
@@ -77,5 +81,22 @@ async fn nothing_goes_to_a_name_that_is_saved_for_another_account() -> Result<()
     assert_eq!(bob.run(&["chats"])?.done()?.column("title"), ["@alice"]);
     assert!(bob.texts(&["sync"])?.is_empty());
     assert!(laptop.run(&["sync"])?.done()?.field("from")?.starts_with("bob#"));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_thiefs_read_mark_does_not_cover_later_messages() -> Result<()> {
+    let World { stage, alice, bob, .. } = world()?;
+    bob.send("@alice", "before")?;
+    let thief = stolen_device(&stage, &alice).await?;
+    let chat = thief.chat_info("@bob".parse()?).await?.chat;
+    save(&thief, "@alice", to_bytes(&(SETTING, READ, chat, (1u64 << 40) - 1))).await?;
+    let unread =
+        || Ok::<_, anyhow::Error>(alice.run(&["chats"])?.done()?.last()?["unread"].clone());
+    assert_eq!(unread()?, 0);
+    bob.send("@alice", "after")?;
+    assert_eq!(unread()?, 1);
+    alice.run(&["read", "@bob"])?.done()?;
+    assert_eq!(unread()?, 0);
     Ok(())
 }
