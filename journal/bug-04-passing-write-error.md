@@ -45,7 +45,7 @@ An outage that comes and goes meets every such rule, and it comes to several nod
 
 `crates/replica/tests/failing_calls` fails every 17th call, and the first 30 of each kind. With `EVERY=1` it made 8,345
 runs, with `EIO`, `EMFILE` and `ENOSPC`, and none lost or set aside anything. `a_tree_without_its_manifest_keeps_its_tables`
-is in `tests/sim/real_disk.rs`.
+is in `tests/sim/real_disk.rs`. A second sweep fails each call of a salvage.
 
 ## Cost
 

@@ -28,7 +28,8 @@ Checking each form found one more: a command that needed a damaged run still cos
 
 In `crates/replica/tests/sim/copies.rs`: `damage_that_only_a_backup_meets_is_repaired_for_its_next_try`,
 `a_wiped_node_is_rebuilt_from_two_that_are_damaged_in_different_places` and
-`a_scrub_that_restarts_often_still_reaches_the_end`. The first two are new, and passed at once. The salvage's tests are in
+`a_scrub_that_restarts_often_still_reaches_the_end`. The first two are new, and passed at once.
+`a_command_that_needs_damaged_history_waits_for_its_repair` shows the further form. The salvage's tests are in
 `crates/replica/src/disk/salvage.rs`.
 
 ## What is left

@@ -3,10 +3,12 @@
 //! The host's own recent writes are the memtable and its log is the journal, so a flush arrives
 //! sorted and becomes a table directly. Compaction runs only when asked, and returns its errors.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::ops::Bound;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, PoisonError, RwLock};
 
 use bytes::Bytes;
@@ -50,6 +52,12 @@ pub(super) struct Tree {
     version: RwLock<Arc<Version>>,
     /// Held during a compaction. A second one beside it would find the fresh tables taken, and do nothing.
     compacting: Mutex<()>,
+    /// Held while a table is added. It is taken after `compacting`.
+    adding: Mutex<()>,
+    /// The tables that a reader may have been given, and perhaps some that are gone.
+    published: Mutex<BTreeSet<u64>>,
+    /// The manifest on the disk is not the one in memory, so another write could destroy it.
+    is_astray: AtomicBool,
     /// Holds nothing.
     no_cache: Arc<Cache>,
     opener: Arc<Opener>,
@@ -161,6 +169,10 @@ impl Tree {
     /// Damage to a table then shows only when its block is read.
     pub(super) fn open_unverified(dir: &Path, cache_bytes: u64) -> Result<Self, DiskError> {
         verify_manifest(dir)?;
+        // Opening deletes what the manifest doesn't name, and the last run may not have synced that.
+        if dir.try_exists()? {
+            super::sync_folder(dir)?;
+        }
         strays::move_out(&dir.join("tables"), |entry| {
             let is_number = |name: &str| name.parse().is_ok_and(|id: u64| id.to_string() == name);
             entry.path().is_dir() || !entry.file_name().to_str().is_some_and(is_number)
@@ -188,6 +200,9 @@ impl Tree {
             version: RwLock::new(version),
             opener,
             compacting: Mutex::default(),
+            adding: Mutex::default(),
+            published: Mutex::new(tree.current_version().iter_tables().map(Table::id).collect()),
+            is_astray: AtomicBool::new(false),
             no_cache,
             tree,
         })
@@ -206,10 +221,12 @@ impl Tree {
                 return Err(DiskError::Failed("the tree can't be compacted".into()));
             }
         }
-        self.add_table(sorted).map_err(DiskError::in_write)
+        self.tidy_after(self.add_table(sorted).map_err(DiskError::in_write))
     }
 
     fn add_table(&self, sorted: Changes) -> Result<(), DiskError> {
+        let _turn = self.adding.lock().unwrap_or_else(PoisonError::into_inner);
+        self.check_writable()?;
         let mut table = self.tree.ingestion()?;
         for (key, change) in sorted {
             match change {
@@ -225,7 +242,12 @@ impl Tree {
 
     /// Does one step of compaction, and says whether there was one to do.
     pub(super) fn compact(&self) -> Result<bool, DiskError> {
+        self.tidy_after(self.merge_tables())
+    }
+
+    fn merge_tables(&self) -> Result<bool, DiskError> {
         let _turn = self.compacting.lock().unwrap_or_else(PoisonError::into_inner);
+        self.check_writable()?;
         let before = self.tree.current_version().id();
         let strategy = Leveled::default()
             .with_table_target_size(TABLE_BYTES)
@@ -234,6 +256,40 @@ impl Tree {
         read_twice(|| Ok(self.tree.compact(strategy.clone(), SeqNo::MAX)?))?;
         self.publish();
         Ok(self.tree.current_version().id() != before)
+    }
+
+    fn check_writable(&self) -> Result<(), DiskError> {
+        match self.is_astray.load(Ordering::Acquire) {
+            true => Err(DiskError::Failed("the tree's manifest could not be synced".into())),
+            false => Ok(()),
+        }
+    }
+
+    /// A node goes on after a write that ran out of space, so that must have changed nothing, and must
+    /// not keep the space that it took.
+    fn tidy_after<T>(&self, outcome: Result<T, DiskError>) -> Result<T, DiskError> {
+        if !matches!(outcome, Err(DiskError::Full)) {
+            return outcome;
+        }
+        let _turns = [&self.compacting, &self.adding].map(Mutex::lock);
+        let dir = &self.tree.tree_config().path;
+        // `lsm-tree` syncs a new manifest after switching to it, and forgets it if that fails.
+        let id = self.tree.current_version().id().to_le_bytes();
+        if !fs::read(dir.join("current")).is_ok_and(|current| current.starts_with(&id)) {
+            self.is_astray.store(true, Ordering::Release);
+        }
+        self.check_writable()?;
+        // The error may have come after the new version was in place.
+        self.publish();
+        let published = self.published.lock().unwrap_or_else(PoisonError::into_inner);
+        for entry in fs::read_dir(dir.join("tables"))? {
+            let entry = entry?;
+            let id = entry.file_name().to_str().and_then(|name| name.parse().ok());
+            if id.is_some_and(|id| !published.contains(&id)) {
+                fs::remove_file(entry.path())?;
+            }
+        }
+        outcome
     }
 
     /// The tree as it is now, however long that is kept.
@@ -246,6 +302,13 @@ impl Tree {
         let _turn = self.tree.get_flush_lock();
         let version =
             Version::of(&self.tree, self.no_cache.clone(), &self.opener, &self.version().cached);
+        let mut published = self.published.lock().unwrap_or_else(PoisonError::into_inner);
+        let tables: Vec<_> = version.runs.iter().flatten().map(Table::id).collect();
+        if published.len() > 2 * tables.len() + OPEN_FILES {
+            let dir = self.tree.tree_config().path.join("tables");
+            published.retain(|id| dir.join(id.to_string()).try_exists().unwrap_or(true));
+        }
+        published.extend(tables);
         let _freed_outside_the_lock = std::mem::replace(
             &mut *self.version.write().unwrap_or_else(PoisonError::into_inner),
             version,

@@ -12,6 +12,9 @@ pub enum Kind {
     Read,
     Open,
     Look,
+    /// A write or a sync of the tree's tables, and of its manifest.
+    TableWrite,
+    ManifestWrite,
     /// The test harness's own output, which never fails.
     Print,
 }
@@ -42,9 +45,23 @@ pub fn synced(work: impl FnOnce()) -> Vec<PathBuf> {
 
 fn note_sync(fd: c_int) -> Kind {
     if let Some(synced) = &mut *SYNCED.lock().unwrap() {
-        synced.extend(std::fs::read_link(format!("/proc/self/fd/{fd}")));
+        synced.push(path_of(fd));
     }
-    Kind::Any
+    kind_of_write(fd)
+}
+
+fn kind_of_write(fd: c_int) -> Kind {
+    let path = path_of(fd);
+    match fd {
+        ..=2 => Kind::Print,
+        _ if path.iter().any(|name| name == "tables") => Kind::TableWrite,
+        _ if path.iter().any(|name| name == "tree") => Kind::ManifestWrite,
+        _ => Kind::Any,
+    }
+}
+
+fn path_of(fd: c_int) -> PathBuf {
+    std::fs::read_link(format!("/proc/self/fd/{fd}")).unwrap_or_default()
 }
 
 fn call(kind: Kind, real: impl FnOnce() -> c_long) -> c_long {
@@ -79,7 +96,7 @@ const HERE: c_int = libc::AT_FDCWD;
 stand_in!([read] (fd: c_int, to: *mut c_void, len: usize) -> isize, Kind::Read, (libc::SYS_read, fd, to, len));
 stand_in!([pread, pread64] (fd: c_int, to: *mut c_void, len: usize, at: i64) -> isize, Kind::Read,
     (libc::SYS_pread64, fd, to, len, at));
-stand_in!([write] (fd: c_int, from: *const c_void, len: usize) -> isize, if fd > 2 { Kind::Any } else { Kind::Print },
+stand_in!([write] (fd: c_int, from: *const c_void, len: usize) -> isize, kind_of_write(fd),
     (libc::SYS_write, fd, from, len));
 stand_in!([pwrite, pwrite64] (fd: c_int, from: *const c_void, len: usize, at: i64) -> isize, Kind::Any,
     (libc::SYS_pwrite64, fd, from, len, at));

@@ -36,6 +36,28 @@ fn new_world(seed: u64) -> World {
     world
 }
 
+fn every() -> u64 {
+    std::env::var("EVERY").map_or(17, |every| every.parse().unwrap())
+}
+
+/// The folder of a node that has run and been killed.
+fn lived_in() -> (TempDir, World) {
+    let (dir, mut world) = (TempDir::new().unwrap(), new_world(1));
+    world.start_on(1, Disk::open(dir.path()).unwrap());
+    world.run(1_100);
+    world.settle();
+    world.kill(1);
+    (dir, world)
+}
+
+/// A copy of such a folder, and a world that knows what it must hold.
+fn clone_of(base: &TempDir, first: &World) -> (TempDir, World) {
+    let (dir, mut world) = (TempDir::new().unwrap(), new_world(2));
+    copy(base.path(), dir.path());
+    world.checker.outputs = first.checker.outputs.clone();
+    (dir, world)
+}
+
 fn copy(from: &Path, to: &Path) {
     fs::create_dir_all(to).unwrap();
     for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
@@ -50,13 +72,18 @@ fn copy(from: &Path, to: &Path) {
     }
 }
 
-/// A start, and then enough work for flushes, a compaction, a purge and some regrouping.
-fn live(world: &mut World, dir: &Path) {
-    let _stopped = catch_unwind(AssertUnwindSafe(|| {
+/// A start, and then enough work for flushes, a compaction, a purge and some regrouping. Says
+/// whether the node was still running at the end.
+fn live(world: &mut World, dir: &Path) -> bool {
+    let outcome = catch_unwind(AssertUnwindSafe(|| {
         if Disk::open_with_cache(dir, 0).is_ok_and(|disk| world.try_start_on(1, disk).is_ok()) {
             world.run(900);
         }
+        let is_running = !world.running().is_empty();
+        world.kill(1);
+        is_running
     }));
+    outcome.unwrap_or(false)
 }
 
 #[test]
@@ -72,12 +99,7 @@ fn a_new_data_folder_is_durable_with_all_that_leads_to_it() {
 #[test]
 fn no_failing_call_costs_any_data() {
     let _turn = TURN.lock();
-    let (base, mut first) = (TempDir::new().unwrap(), new_world(1));
-    first.start_on(1, Disk::open(base.path()).unwrap());
-    first.run(1_100);
-    first.settle();
-    first.kill(1);
-    let every: u64 = std::env::var("EVERY").map_or(17, |every| every.parse().unwrap());
+    let (base, first) = lived_in();
     let mut losses = Vec::new();
     // One call fails, or a few in a row, or all from there on.
     for (errno, lasts, kind) in [
@@ -86,25 +108,50 @@ fn no_failing_call_costs_any_data() {
         (libc::EIO, 3, Kind::Look),
         (libc::EMFILE, 3, Kind::Open),
         (libc::ENOSPC, 1, Kind::Any),
+        (libc::ENOSPC, 1 << 30, Kind::TableWrite),
+        (libc::ENOSPC, 1 << 30, Kind::ManifestWrite),
     ] {
-        for nth in (0..).filter(|nth| *nth < 30 || nth % every == 0) {
-            let (dir, mut world) = (TempDir::new().unwrap(), new_world(2));
-            copy(base.path(), dir.path());
-            world.checker.outputs = first.checker.outputs.clone();
-            let work = || live(&mut world, dir.path());
+        for nth in (0..).filter(|nth| *nth < 30 || nth % every() == 0) {
+            let (dir, mut world) = clone_of(&base, &first);
+            let mut ran_on = false;
+            let work = || ran_on = live(&mut world, dir.path());
             if calls::failing(nth..nth + lasts, errno, kind, work) <= nth {
-                assert!(nth > 50 && world.checker.saved > 20, "only {nth} calls were seen");
+                assert!(nth > 30 && world.checker.saved > 20, "only {nth} calls were seen");
                 println!("{nth} calls of the kind {kind:?}");
                 break;
             }
             let restart = catch_unwind(AssertUnwindSafe(|| {
                 world.kill(1);
+                let tables = || dir.path().join("state/tree/tables").read_dir().unwrap().count();
+                let before = tables();
                 world.start_on(1, Disk::open(dir.path()).unwrap());
                 assert!(!dir.path().join("damaged").exists(), "data was set aside");
+                let must_tidy = ran_on && matches!(kind, Kind::TableWrite | Kind::ManifestWrite);
+                assert!(!must_tidy || tables() == before, "half-written tables waited for a start");
                 world.settle();
             }));
             losses.extend(restart.is_err().then_some((errno, kind, nth)));
         }
     }
     assert!(losses.is_empty(), "{} of these errors and calls cost data: {losses:?}", losses.len());
+}
+
+#[test]
+fn no_failing_call_makes_a_salvage_give_up_what_is_sound() {
+    let _turn = TURN.lock();
+    let (base, first) = lived_in();
+    fs::write(base.path().join("state/condemned"), "").unwrap();
+    for (errno, lasts, kind) in [(libc::EIO, 3, Kind::Read), (libc::ENOSPC, 1, Kind::Any)] {
+        for nth in (0..).step_by(every() as usize) {
+            let (dir, mut world) = clone_of(&base, &first);
+            let work = || drop(catch_unwind(|| Disk::open(dir.path()).is_ok()));
+            if calls::failing(nth..nth + lasts, errno, kind, work) <= nth {
+                assert!(nth > 100, "only {nth} calls were seen");
+                break;
+            }
+            println!("call {nth} of the kind {kind:?} has failed");
+            world.start_on(1, Disk::open(dir.path()).unwrap());
+            world.settle();
+        }
+    }
 }

@@ -178,6 +178,21 @@ fn damage_that_only_a_backup_meets_is_repaired_for_its_next_try() {
 }
 
 #[test]
+fn a_command_that_needs_damaged_history_waits_for_its_repair() {
+    let root = TempDir::new().unwrap();
+    let (mut world, stored) = filled(&root, 3_000_000);
+    // The next commands read the second half of what there is, and nothing else does for now.
+    world.config.tuning.regroup_after_bytes = u64::MAX;
+    world.kill(1);
+    real_disk::start(&mut world, &root, 1);
+    world.run(2_000);
+    (0..10).for_each(|tenths| flip(&root, 1, tenths));
+    write(&mut world, stored);
+    assert!(world.host(1).status().repairs > 0);
+    assert_eq!(copied(&mut world), 0);
+}
+
+#[test]
 fn a_wiped_node_is_rebuilt_from_two_that_are_damaged_in_different_places() {
     let root = TempDir::new().unwrap();
     let (mut world, _) = filled(&root, 3_000_000);

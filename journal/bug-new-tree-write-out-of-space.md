@@ -1,0 +1,40 @@
+# A write to the tree that ran out of space could destroy its manifest, and kept its half-written tables
+
+## How it showed
+
+The test of [bug 4](bug-04-passing-write-error.md) was given two more faults: every write to the tree's tables, or to its
+manifest, fails with `ENOSPC` from some call on. In some runs the node's next start set all its data aside. In most, the
+tables of the failed write stayed on the full disk until a restart, which was also a known form of bug 64.
+
+## The cause
+
+A node goes on after `ENOSPC`, and tries the write again. That is right only if the write has changed nothing.
+
+`lsm-tree` writes manifest number N + 1, points the file `current` at it, and then syncs twice more. If one of those
+syncs fails, it stays at N in memory. Its next write begins manifest N + 1 again, by emptying the very file that `current`
+names. If that write fails too, the tree can't be opened or salvaged. Some file systems, such as btrfs and NFS, report a
+full disk from a sync.
+
+It deletes tables that no manifest names only when it is opened.
+
+## The fix
+
+After a write or a compaction has run out of space, the node waits for the other of the two to end, and reads `current`.
+If that is not the manifest in memory, the tree takes no more writes and the node exits. Its next start finds a whole
+manifest. Otherwise it deletes every table that no reader was ever given.
+
+The first try deleted live tables, and the test caught it. A compaction can fail *after* its new version is in place, while
+it removes old manifests, and its tables had then not been recorded as given out. They now are, before anything is deleted.
+
+A start also syncs the tree's folder before `lsm-tree` deletes anything there, since the last run may have died between
+switching `current` and syncing it. That form was found by reading, and has no test.
+
+## Test
+
+`no_failing_call_costs_any_data` in `crates/replica/tests/failing_calls`, with the kinds `TableWrite` and `ManifestWrite`.
+Before the fix, 75 of its runs failed, two of them with data set aside.
+
+## Cost
+
+None in format or speed. A flush and a compaction can still meet in the moment between the failed sync and the exit, if
+both fail to write the manifest just then.
