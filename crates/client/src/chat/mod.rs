@@ -46,7 +46,9 @@ mod wait;
 
 use lanternpost_identity::AccountId;
 use lanternpost_identity::sabotage::{Rule, broken};
-use lanternpost_wire::{Answer, ChatId, ERA_SHIFT, MessageId, MissingCut, Stored};
+use lanternpost_wire::{
+    Answer, ChatId, Denial, ERA_SHIFT, Failure, Limit, MessageId, MissingCut, Stored,
+};
 
 use self::api::{ChatCommand, SendStatus, Sent};
 use self::calls::Purpose;
@@ -223,6 +225,13 @@ impl Chats {
     }
 
     pub(crate) fn on_answer(&mut self, cx: &mut Ctx, tag: Tag, answer: Result<Answer, Lost>) {
+        // A send may be waiting for a read, and would be denied like that read.
+        if let Err(Lost::Failed(Failure::Denied(Denial::Limit(limit @ Limit::Suspended)))) = &answer
+        {
+            self.scheduler.update_active(cx, |_, conversation, _| {
+                conversation.outbox.iter_mut().for_each(|it| it.deny_all(&Error::refused(limit)));
+            });
+        }
         match tag {
             Tag::Moved { resets } => self.heads.on_moved(cx, &mut self.scheduler, resets, answer),
             Tag::LatestSend { chat, losses } => self.own_sends.on_answer(cx, chat, losses, answer),

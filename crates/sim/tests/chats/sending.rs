@@ -663,3 +663,38 @@ fn a_refusal_that_was_told_ends_a_resumed_send_under_a_key_but_not_a_new_one() {
     assert_eq!(resume(&mut world), SendStatus::Saved);
     assert_eq!(world.texts(bob, "@ada"), ["before", "pay"]);
 }
+
+#[test]
+fn a_send_is_refused_at_once_if_a_suspension_stops_the_reads_that_it_waits_for() {
+    use lanternpost_wire::{Denial, Limit};
+
+    for has_sent in [false, true] {
+        let (mut world, [ada, bob]) = people(25);
+        world.say(bob, "@ada", "hello");
+        world.sync(ada);
+        if has_sent {
+            world.say(ada, "@bob", "before");
+        }
+        world.stop(ada);
+        world.change(&[bob], Command::Rotate);
+        world.say(bob, "@ada", "under a new key");
+        world.filter(|_, frame| {
+            if let Frame::Down(
+                FromNode::Answer { result, .. },
+                Some(Request::Read(_) | Request::Moved { .. } | Request::Open(_)),
+            ) = frame
+            {
+                *result = Err(Denial::Limit(Limit::Suspended).into());
+            }
+            Verdict::Pass
+        });
+        world.restart(ada);
+        let began_ms = world.now_ms();
+        let status = world.send(ada, "@bob", "hi").status;
+        assert!(
+            matches!(&status, SendStatus::Refused(why) if why.contains("suspended")),
+            "{status:?}"
+        );
+        assert!(world.now_ms() - began_ms < 500, "it took {} ms", world.now_ms() - began_ms);
+    }
+}

@@ -181,6 +181,12 @@ impl Outbox {
         expired
     }
 
+    /// Gives up every job but the cuts, which nothing may refuse.
+    pub fn deny_all(&mut self, why: &Error) {
+        let jobs = self.jobs.iter_mut().filter(|job| !matches!(job.task, Task::Cut { .. }));
+        jobs.for_each(|job| job.denied = Some(why.clone()));
+    }
+
     pub fn next_deadline_ms(&self) -> Option<u64> {
         (!self.jobs.is_empty()).then_some(self.deadline_ms)
     }
