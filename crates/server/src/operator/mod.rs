@@ -310,7 +310,7 @@ impl Operator {
             // Version 0.2.0 struck an unused token from the roster alone.
             let (node, state) = match status.node(name) {
                 Ok(node) => (&node.info, node.state),
-                Err(error) => (roster.struck(name).ok_or(error)?, None),
+                Err(error) => (roster.struck(name, status.nodes[0].info.id).ok_or(error)?, None),
             };
             if state.is_none() {
                 // The map must have a number to refuse it.

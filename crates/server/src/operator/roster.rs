@@ -88,9 +88,8 @@ impl Roster {
         Ok(node)
     }
 
-    /// A removed node of this name, if it is later than the cluster's first.
-    pub fn struck(&self, name: &str) -> Option<&NodeInfo> {
-        let first = self.current().map(|node| node.id).min()?;
+    /// The last node of this name, unless it is from before the cluster's `first` founder.
+    pub fn struck(&self, name: &str, first: NodeId) -> Option<&NodeInfo> {
         self.nodes.iter().rfind(|node| node.name == name && node.id > first)
     }
 
