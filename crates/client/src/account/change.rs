@@ -9,7 +9,7 @@ use lanternpost_identity::{
 use lanternpost_wire::{Answer, ChatId, Denial, Pending, Request};
 
 use super::code::{LinkCode, Note};
-use super::flow::{Env, Flow, call, done, sleep, synced, try_call, unexpected, when};
+use super::flow::{Env, Flow, call, done, sleep, synced, synced_facts, try_call, unexpected, when};
 use super::submit::{Verdict, confirm_removals, submit};
 use super::{describe, pending};
 use crate::{ChangeStatus, Error, ProposalInfo, RemovalPreview, Reply};
@@ -51,7 +51,7 @@ fn fetch_offer(code: LinkCode, retries: u32) -> Flow {
 }
 
 pub(super) fn remove(devices: Vec<DeviceId>) -> Flow {
-    synced(move |env| {
+    synced_facts(move |env| {
         check_targets(env, &devices)?;
         let me = env.cx.me().device;
         if devices.contains(&me) && devices.iter().any(|it| *it != me) {
@@ -97,7 +97,7 @@ pub(super) fn sign(id: ProposalId) -> Flow {
     all_waiting(move |env, proposals, pending| {
         if let Some(devices) = pending::targets(env, &pending, id) {
             // A target may be newer than this device's facts, and must not pass for one that is out.
-            return synced(move |env| remove_known(env, devices));
+            return synced_facts(move |env| remove_known(env, devices));
         }
         match proposals.into_iter().find(|proposal| proposal.id() == id) {
             Some(stale) if env.journal()?.would_change_policy(&stale) => {
@@ -155,6 +155,10 @@ pub(super) fn list_waiting(
     then: impl FnOnce(&mut Env<'_>, Vec<ProposalInfo>) -> Flow + Send + 'static,
 ) -> Flow {
     all_waiting(|env, proposals, pending| {
+        // A new device's label is among the secrets.
+        if !proposals.is_empty() && !env.own.has_all_secrets(env.cx) {
+            return synced(|_| list_waiting(then));
+        }
         let journal = env.journal()?;
         let mut all = pending::describe(journal.account(), &pending);
         all.extend(proposals.iter().filter_map(|it| describe::proposal(env.cx, journal, it)));
@@ -176,7 +180,7 @@ pub(super) fn all_waiting(
 
 pub(super) fn preview_removal(devices: Vec<DeviceId>) -> Flow {
     // A device that is out only votes, and is given no proposals.
-    synced(|env| match env.cx.standing.out {
+    synced_facts(|env| match env.cx.standing.out {
         true => done(Reply::RemovalPreview(RemovalPreview::default())),
         false => preview(devices),
     })
@@ -208,7 +212,7 @@ fn live_proposals(then: impl FnOnce(&mut Env<'_>, Vec<Proposal>) -> Flow + Send 
         if proposals.is_empty() {
             return then(env, proposals);
         }
-        synced(move |env| {
+        synced_facts(move |env| {
             let journal = env.journal()?;
             proposals.retain(|proposal| journal.signatures_missing(proposal, None).is_ok());
             then(env, proposals)
@@ -304,6 +308,9 @@ fn post(env: &mut Env<'_>, mut proposal: Proposal, too_few: usize) -> Flow {
 }
 
 fn complete(env: &mut Env<'_>, proposal: Proposal, remakes: Option<u32>) -> Flow {
+    if proposal.change.device().is_some() && !env.own.has_all_secrets(env.cx) {
+        return synced(move |env| complete(env, proposal, remakes));
+    }
     let label = Note::decode(env.cx.keyring().proposal_note(&env.cx.db, &proposal)).label;
     if proposal.change.device().is_none() {
         return author(proposal, Note::default(), remakes);
@@ -314,7 +321,11 @@ fn complete(env: &mut Env<'_>, proposal: Proposal, remakes: Option<u32>) -> Flow
 }
 
 fn author(proposal: Proposal, note: Note, remakes: Option<u32>) -> Flow {
-    when(|env| env.own.has_all_secrets(env.cx), move |env| author_now(env, proposal, note, remakes))
+    let removes = !proposal.change.removed().is_empty();
+    let is_ready = move |env: &Env<'_>| {
+        env.own.has_all_secrets(env.cx) || (removes && env.own.is_backlogged_since(0))
+    };
+    when(is_ready, move |env| author_now(env, proposal, note, remakes))
 }
 
 fn author_now(env: &mut Env<'_>, proposal: Proposal, mut note: Note, remakes: Option<u32>) -> Flow {

@@ -127,6 +127,22 @@ pub(super) fn synced(then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static) -
     Ok(Step::Sync { must: true, then: plain(then) })
 }
 
+/// As [`synced`], but does not wait for a backlog of the facts' secrets.
+pub(super) fn synced_facts(then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static) -> Flow {
+    sleep(0, |env| {
+        let round = env.own.want_urgent_round();
+        let is_ready = move |env: &Env<'_>| {
+            (env.own.has_synced(round) && env.own.has_all_secrets(env.cx))
+                || env.own.is_backlogged_since(round)
+                || env.cx.standing.out
+        };
+        when(
+            move |env| is_ready(env) || env.cx.standing.lost.is_some(),
+            move |env| if is_ready(env) { then(env) } else { synced(then) },
+        )
+    })
+}
+
 /// As [`synced`], but goes on without if the cluster is out of reach.
 pub(super) fn synced_if_possible(then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static) -> Flow {
     Ok(Step::Sync { must: false, then: plain(then) })

@@ -88,6 +88,10 @@ pub(super) struct Own {
     wanted: u64,
     begun: u64,
     synced: u64,
+    /// The latest round that a removal has waited for.
+    urgent: u64,
+    /// The latest round whose facts were current while pages of their secrets were still to come.
+    backlogged: u64,
     /// Whether the last round ended current, on the present connection.
     current: bool,
     /// Whether the round under way is current so far.
@@ -125,6 +129,8 @@ impl Own {
             wanted: 0,
             begun: 0,
             synced: 0,
+            urgent: 0,
+            backlogged: 0,
             current: false,
             vouched: false,
             progress: progress.unwrap_or(Progress { secrets: 0, announces: false }),
@@ -171,11 +177,23 @@ impl Own {
         self.wanted
     }
 
+    /// As [`want_round`](Self::want_round), without waiting for a backlog of secrets to end.
+    pub(super) fn want_urgent_round(&mut self) -> u64 {
+        self.urgent = self.want_round();
+        self.urgent
+    }
+
+    /// Whether `round` or a later one has current facts, and is still fetching many secrets.
+    pub(super) fn is_backlogged_since(&self, round: u64) -> bool {
+        self.backlogged >= round && self.backlogged > self.synced
+    }
+
     pub(super) fn has_synced(&self, round: u64) -> bool {
         self.synced >= round
     }
 
-    /// A fact must be authored only while this holds, or it could not link to the latest epochs.
+    /// Any fact but a removal must be authored only while this holds, or it could not link to the
+    /// latest epochs. A removal brings in no one who would need the links.
     pub(super) fn has_all_secrets(&self, cx: &Ctx) -> bool {
         self.journal(cx).is_none_or(|journal| journal.len() <= self.secrets_fetched())
             || self.is_shut_out(cx)
@@ -495,8 +513,8 @@ impl Own {
             return self.fail(cx, 0);
         }
         if let Some(acting) = &mut self.recovery {
-            acting.secrets += asked.len();
-            return self.ask_secrets(cx, account);
+            acting.advance(&mut cx.db, asked.len());
+            return self.ask_more_secrets(cx, account);
         }
         self.progress.secrets += asked.len();
         self.save_progress(cx);
@@ -504,6 +522,20 @@ impl Own {
             let notices: Vec<_> =
                 asked.into_iter().filter_map(|id| describe::notice(cx, id)).collect();
             notices.into_iter().for_each(|notice| cx.emit(Event::Notice(notice)));
+        }
+        self.ask_more_secrets(cx, account);
+    }
+
+    /// A thief can write secrets faster than this device fetches them. So once they run to several
+    /// pages, a removal goes ahead on the facts alone, and a round that it waits for begins at once.
+    fn ask_more_secrets(&mut self, cx: &mut Ctx, account: AccountId) {
+        if !self.has_all_secrets(cx) {
+            if self.vouched {
+                self.backlogged = self.begun;
+            }
+            if self.urgent > self.begun {
+                return;
+            }
         }
         self.ask_secrets(cx, account);
     }

@@ -6,10 +6,10 @@ use lanternpost_crypto::RecoverySecret;
 use lanternpost_identity::{Change, FullFact, HolderKeys, Keyring};
 use lanternpost_wire::{Answer, Denial, Request};
 
-use super::acting::{Acting, View};
+use super::acting::{self, Acting, View};
 use super::code::{Note, checked_label};
 use super::enrol::after_sign_up;
-use super::flow::{Env, Flow, done, synced, try_call, unexpected, when};
+use super::flow::{Env, Flow, done, synced, synced_facts, try_call, unexpected, when};
 use super::give_back::resubmit;
 use super::pending;
 use super::submit::{Verdict, confirm_removals, submit};
@@ -52,14 +52,14 @@ fn find_account(keys: HolderKeys, label: String) -> Flow {
             // A cluster restored from a backup may have lost this device's own recovery.
             Some(_) => {
                 env.own.sign_out(env.cx);
-                env.own.recovery = Some(Acting::new(keyring.clone()));
+                env.own.recovery = Some(Acting::new(env.cx, keyring.clone()));
             }
             None => {
                 env.own.begin_joining(env.cx, account, None);
-                env.own.recovery = Some(Acting::new(keyring.clone()));
+                env.own.recovery = Some(Acting::new(env.cx, keyring.clone()));
             }
         }
-        synced(|env| resubmit(env, |_| synced(|env| take_over(env, keyring, label, 0))))
+        synced_facts(|env| resubmit(env, |_| synced_facts(|env| take_over(env, keyring, label, 0))))
     })
 }
 
@@ -74,6 +74,10 @@ fn take_over(env: &mut Env<'_>, keyring: Keyring, label: String, written: u32) -
         journal.members().into_iter().filter(|device| *device != keys.id()).collect();
     let change = match others.is_empty() {
         false => Change::remove(others),
+        true if !env.own.has_all_secrets(env.cx) => {
+            *env.at_deadline = Err(Error::Unconfirmed);
+            return synced(move |env| take_over(env, keyring, label, written));
+        }
         true if !journal.is_member(keys.id()) => Change::DeviceAdded(keys.enrol(keyring.account())),
         true => return finish(env, &keyring),
     };
@@ -92,6 +96,7 @@ fn finish(env: &mut Env<'_>, keyring: &Keyring) -> Flow {
     let recovered = move |status| Reply::Recovered(Recovered { account, device, status });
     *env.at_deadline = Ok(recovered(ChangeStatus::Removing));
     env.own.end_recovery(env.cx);
+    acting::forget(&mut env.cx.db);
     when(
         |env| env.cx.online() && (env.chats.bounded || env.cx.session.is_suspended),
         move |_| {

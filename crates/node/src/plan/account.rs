@@ -10,6 +10,10 @@ use lanternpost_wire::{
 use super::{Plan, Planned, Step, all, answer, each, unexpected};
 use crate::{Config, Invitation, receipt, router::Freshness};
 
+/// The most missing cuts that one answer lists, which take under half a frame. The rest come once
+/// these are written.
+const MAX_CUTS: usize = 16_384;
+
 /// Takes the invitation, the name and the recovery key, then creates the account. Every step is
 /// safe to repeat, so a device that is interrupted starts again with the same first fact.
 pub(crate) fn sign_up(sign_up: SignUp, config: &Config, now_ms: u64) -> Planned {
@@ -178,9 +182,13 @@ pub(crate) fn removal(caller: Caller, all_shards: u16) -> Planned {
         let shards = shards.into_iter().filter(|_| removing);
         let asks = shards.map(|shard| Step::current(Query::MissingCuts { shard, caller }));
         each(asks.collect(), move |results| {
+            let per_shard = (MAX_CUTS / results.len().max(1)).max(1);
             for result in results {
                 match result {
-                    Ok(Outcome::Cuts(cuts)) => removal.cuts.extend(cuts),
+                    Ok(Outcome::Cuts(cuts)) => {
+                        let room = per_shard.min(MAX_CUTS - removal.cuts.len());
+                        removal.cuts.extend(cuts.into_iter().take(room));
+                    }
                     // Cuts elsewhere need not wait for this shard, but confirmation must.
                     _ => removal.untold += 1,
                 }

@@ -5,6 +5,7 @@ mod changes;
 mod cluster_files;
 mod joining;
 mod lost_facts;
+mod many_cuts;
 mod names;
 mod offers;
 mod races;

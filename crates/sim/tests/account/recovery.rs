@@ -5,8 +5,9 @@ use std::ops::Bound;
 use lanternpost_client::{
     ChangeStatus, Command, Direction, Error, Quorum, Reply, Signer, Space, Storage,
 };
-use lanternpost_sim::{Who, World};
-use lanternpost_wire::{Answer, Request};
+use lanternpost_identity::{Change, Journal, Keyring, MAX_NOTE_BYTES, MemoryKv};
+use lanternpost_sim::{Frame, Verdict, Who, World};
+use lanternpost_wire::{Answer, Request, encode};
 
 use crate::{ada_with, assert_agree, at_every_step, hold_submissions};
 
@@ -256,4 +257,71 @@ fn a_running_device_that_retired_shares_put_out_gives_their_replacement_back() {
     world.run_for(5_000);
     assert!(world.status(thief).removed);
     world.recover(&current);
+}
+
+/// `stolen` stops being a device of its own, and writes 26 MB of notes.
+fn write_long_notes(world: &mut World, stolen: Who) {
+    let (account, keys) = world.keys(stolen);
+    world.crash(stolen);
+    let facts = world.ask(1, account, &keys, Request::Facts { account, after: 0 });
+    let Ok(Answer::Facts(page)) = facts else { panic!("no facts") };
+    let (mut journal, mut kv) = (Journal::new(account), MemoryKv::new());
+    journal.insert(&mut kv, page.facts);
+    let (keyring, note) = (Keyring::new(account, keys.clone()), vec![0; MAX_NOTE_BYTES - 64]);
+    for _ in 0..100 {
+        let full = keyring.author_alone(&kv, &journal, Change::EpochRotated, &note, &mut world.rng);
+        let full = full.expect("it may rotate");
+        let submit = Request::Submit(vec![(full.fact.clone(), full.secrets.clone())]);
+        assert_eq!(world.ask(1, account, &keys, submit), Ok(Answer::Done));
+        keyring.accept(&mut kv, &mut journal, &full);
+    }
+}
+
+/// Runs `command` in a new process that gets 12 MB, which is its 10 s at 10 Mbit/s.
+fn on_a_slow_line(world: &mut World, who: Who, command: Command) -> Result<Reply, Error> {
+    let mut received = 0;
+    world.filter(move |_, frame| {
+        if let Frame::Down(frame, _) = frame {
+            received += encode(&*frame).len();
+        }
+        if received > 12_000_000 { Verdict::Drop } else { Verdict::Pass }
+    });
+    world.restart(who);
+    let outcome = world.call(who, command);
+    world.crash(who);
+    world.release();
+    outcome
+}
+
+#[test]
+fn long_notes_delay_no_removal_and_a_repeated_recovery_gets_through_them() {
+    let (mut world, [stolen], shares) = ada_with(10);
+    world.sign_up("bob");
+    world.say(stolen, "@bob", "hello");
+    write_long_notes(&mut world, stolen);
+    let heir = world.add_device();
+    assert!(on_a_slow_line(&mut world, heir, recover(&shares)).is_err());
+    world.restart(stolen);
+    assert!(world.status(stolen).removed, "the first attempt shuts the thief out");
+    assert!((0..8).any(|_| on_a_slow_line(&mut world, heir, recover(&shares)).is_ok()));
+    world.restart(heir);
+    assert_eq!(world.texts(heir, "@bob"), ["hello"]);
+    assert_agree(&mut world, &[heir]);
+}
+
+#[test]
+fn a_device_removes_a_thief_before_it_has_fetched_its_long_notes() {
+    let (mut world, [ada, stolen], _) = ada_with(11);
+    world.sign_up("bob");
+    world.say(stolen, "@bob", "hello");
+    let removal = crate::removal(&mut world, stolen);
+    world.crash(ada);
+    write_long_notes(&mut world, stolen);
+    on_a_slow_line(&mut world, ada, removal.clone()).ok();
+    world.restart(stolen);
+    assert!(world.status(stolen).removed);
+    world.restart(ada);
+    assert_eq!(world.change(&[ada], removal), ChangeStatus::Confirmed);
+    let new = world.link(&[ada]);
+    assert_eq!(world.texts(new, "@bob"), ["hello"]);
 }

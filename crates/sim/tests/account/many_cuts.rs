@@ -1,0 +1,94 @@
+//! However many conversations a stolen device has written in, the answer to `Removal` fits a frame.
+
+use lanternpost_identity::{Change, FullFact, Journal, Keyring, MemoryKv};
+use lanternpost_sim::{Setup, World};
+use lanternpost_store::Placed;
+use lanternpost_wire::{
+    Answer, Append, Body, ChatId, ENTRY_VERSION, Entry, KeyRecord, Origin, Request, Seat,
+};
+
+const GROUPS_PER_SHARD: usize = 128;
+
+/// The simulator decodes each frame as a device does, and panics on one that is too large.
+#[test]
+fn the_cuts_of_a_thief_who_wrote_in_every_shard_of_a_large_cluster_fit_a_frame() {
+    let shards = 288;
+    let mut world = World::with(1, Setup { shards, ..Setup::default() });
+    let (laptop, _) = world.sign_up("ada");
+    let phone = world.link(&[laptop]);
+    let ((account, owner), (_, thief)) = (world.keys(laptop), world.keys(phone));
+    [laptop, phone].into_iter().for_each(|who| world.crash(who));
+
+    // The stolen phone founds groups with no one else in them, as many in each shard.
+    let mut nonces = vec![Vec::new(); usize::from(shards)];
+    for nonce in (0..u128::from(shards) * 400).map(u128::to_le_bytes) {
+        nonces[usize::from(ChatId::group(&account, &nonce).shard(shards))].push(nonce);
+    }
+    for (shard, nonces) in nonces.into_iter().enumerate() {
+        // It keeps within the account's rate of new conversations.
+        if shard % 96 == 95 {
+            world.skip(16 * 60 * 60 * 1000);
+            world.run_for(5_000);
+        }
+        let chat = ChatId::group(&account, &nonces[0]);
+        let registered =
+            world.ask(1, account, &thief, Request::Register { chat, accounts: vec![account] });
+        let Ok(Answer::Published(epochs)) = registered else { panic!("not registered") };
+        let epoch = epochs[0].1;
+        let Ok(Answer::Facts(own)) =
+            world.ask(1, account, &thief, Request::Facts { account, after: 0 })
+        else {
+            panic!("no facts")
+        };
+        let found = |&nonce: &[u8; 16]| {
+            let record = KeyRecord {
+                generation: 1,
+                origin: Origin::Group { creator: account, nonce },
+                roster: vec![Seat { account, epoch, admin: true }],
+                added: vec![account],
+                removed: Vec::new(),
+                commitment: Default::default(),
+                previous: None,
+                info: Default::default(),
+            };
+            let mut entry = Entry {
+                version: ENTRY_VERSION,
+                chat: ChatId::group(&account, &nonce),
+                account,
+                device: thief.id(),
+                epoch: own.facts[own.facts.len() - 1].id(),
+                n: 1,
+                prev: Default::default(),
+                id: Default::default(),
+                body: Body::Key(record.into()),
+                signature: Default::default(),
+            };
+            entry.sign(thief.signing());
+            let (seals, hints) = Default::default();
+            Request::Append(Append {
+                attempt: 0,
+                entry: entry.into(),
+                seals,
+                hints,
+                key_record: Default::default(),
+            })
+        };
+        let appends = nonces.iter().take(GROUPS_PER_SHARD).map(found).collect();
+        world.ask_all(1, (account, &thief), appends, 5_000);
+    }
+
+    // The laptop removes it, and asks how far that has come.
+    let facts = world.ask(1, account, &owner, Request::Facts { account, after: 0 });
+    let Ok(Answer::Facts(page)) = facts else { panic!("no facts") };
+    let (mut journal, mut kv) = (Journal::new(account), MemoryKv::new());
+    journal.insert(&mut kv, page.facts);
+    let FullFact { fact, secrets } = Keyring::new(account, owner.clone())
+        .author_alone(&kv, &journal, Change::remove([thief.id()]), &[], &mut world.rng)
+        .expect("one device may remove another");
+    let removed = world.ask(1, account, &owner, Request::Submit(vec![(fact, secrets)]));
+    assert_eq!(removed, Ok(Answer::Done));
+    world.run_for(2_000);
+    let answer = world.ask(1, account, &owner, Request::Removal);
+    let Ok(Answer::Removal(removal)) = answer else { panic!("no answer: {answer:?}") };
+    assert!(removal.cuts.len() > 10_000 && !removal.is_confirmed(), "{}", removal.cuts.len());
+}
