@@ -21,7 +21,8 @@ That went with [bug 1](bug-01-failed-read-in-apply.md).
 ## Tests
 
 In `crates/replica/tests/sim/copies.rs`: `a_copy_resumes_after_a_pause_a_restart_and_a_new_leader`, and the new
-`copies_end_however_low_their_rate_is`, which passed at once.
+`copies_end_however_low_their_rate_is`, which passed at once. `a_copy_resumes_after_its_receiver_has_failed_to_read`
+shows the form that was left.
 
 ## Cost
 

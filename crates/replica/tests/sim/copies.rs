@@ -139,6 +139,21 @@ fn a_value_of_any_size_is_copied_in_small_frames() {
 }
 
 #[test]
+fn a_copy_resumes_after_its_receiver_has_failed_to_read() {
+    let mut world = World::serving(1, 3, 1, 3);
+    let (stored, wiped) = (write(&mut world, 30_000_000), a_follower(&mut world));
+    world.kill(wiped);
+    world.node(wiped).disk = MemoryDisk::new();
+    world.start(wiped);
+    world.run_until(20_000, |world| copied(world) > 10_000_000);
+    world.node(wiped).disk.set_read_errors(1.0, 1);
+    world.run(200);
+    world.node(wiped).disk.set_read_errors(0.0, 1);
+    world.settle();
+    assert!(copied(&mut world) < stored * 12 / 10, "{} for {stored}", copied(&mut world));
+}
+
+#[test]
 fn copies_end_however_low_their_rate_is() {
     let mut world = World::new(1, 3, 8, 3);
     (world.command_bytes, world.config.tuning.copy_bytes_per_s) = (COMMAND_BYTES as usize, 30_000);
