@@ -29,3 +29,15 @@ The tests are "an edit that is saved late …" and "a text that is sent while th
 - A device that removed itself said "Removing…" for good. It now says that it is out, and that only the others can tell
   when that is confirmed.
 - A sign-up in another tab already ended the first tab's welcome.
+- "Not encrypted" can no longer go stale, since [`protect`](bug-49-home-opens-without-its-key.md) refuses an open home.
+- Going back from a slow link left it running, and its code later replaced whatever form was there. Back now ends it.
+- "Already has 12 devices" stayed after one was removed. It now goes when the list gets shorter.
+- A refused invitation named an option that `ui` lacks. The page now tells a missing invitation from one that was not accepted.
+
+The last three have tests at the end of `crates/ui/tests/account.test.js`, which failed before their fixes.
+
+## What is left
+
+- A thirteenth device can't learn that the account is full, since it is no member. Its page states the limit and goes on
+  waiting, and its code works once a place is free.
+- A mistyped invitation and a used one still share a sentence, because the cluster gives one refusal for both.

@@ -15,3 +15,6 @@ a server with no one to ask, and for twenty commands at once.
 
 `a_home_at_rest_gives_up_nothing_and_status_says_when_it_would` searches a home's files for a message's text, after a search
 has built its pages.
+
+The second and fourth rows describe 0.2.0. Since [bug 49](bug-49-home-opens-without-its-key.md), `protect` draws a new key and
+rewrites the databases.

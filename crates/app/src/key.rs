@@ -1,20 +1,27 @@
 //! The key that a home is encrypted under, and what protects that key.
 //!
-//! Each home has a random key. `HOME/key.json` holds it, wrapped under a key from one source, so
-//! changing the source rewrites that one file.
+//! Each home has a random key. `HOME/key.json` holds it, wrapped under a key from one source.
+//! Changing the source draws a new key, so that nothing which opened the home before does so after.
+
+mod change;
+#[cfg(test)]
+mod tests;
 
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
-use std::sync::Arc;
-use std::{env, fmt};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+use std::{env, fmt, thread};
 
 use lanternpost_client::Error;
 use lanternpost_crypto::{Hash, Secret};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+pub(crate) use self::change::settle;
+use crate::device::Rendezvous;
 use crate::disk_error;
 
 const FILE: &str = "key.json";
@@ -23,6 +30,8 @@ const PURPOSE: &str = "lanternpost home key";
 const MIN_KEY_CHARS: usize = 32;
 /// Argon2id's memory, passes and lanes: the second choice of RFC 9106.
 const STRETCH: (u32, u32, u32) = (64 * 1024, 3, 4);
+/// Long enough for a person to answer the keyring's own prompt.
+const KEYRING_WAIT: Duration = Duration::from_secs(45);
 
 /// What protects a home's key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
@@ -63,18 +72,28 @@ struct KeyFile {
     wrapped: Vec<u8>,
 }
 
+/// Why a key was not wrapped. A new home does without a keyring only if the system has none to use.
+#[derive(Debug)]
+enum Unwrapped {
+    NoKeyring(keyring::Error),
+    Failed(Error),
+}
+
+impl From<Unwrapped> for Error {
+    fn from(why: Unwrapped) -> Self {
+        match why {
+            Unwrapped::NoKeyring(cause) => keyring_error(cause),
+            Unwrapped::Failed(error) => error,
+        }
+    }
+}
+
 impl Credentials {
     /// Reads `LANTERNPOST_KEY`, `LANTERNPOST_KEY_FILE` and `LANTERNPOST_PASSPHRASE`.
     ///
     /// One that is set and empty is most likely a secret that failed to load. So it counts as a bad
     /// secret and not as none, which could leave a new home unencrypted.
     pub fn from_env() -> Result<Self, Error> {
-        let var = |name| match env::var(name) {
-            Err(env::VarError::NotUnicode(_)) => {
-                Err(Error::Invalid(format!("{name} is not UTF-8 text; set it to text")))
-            }
-            value => Ok(value.ok().map(Zeroizing::new)),
-        };
         let key = match (var("LANTERNPOST_KEY")?, var("LANTERNPOST_KEY_FILE")?) {
             (Some(key), _) if !key.is_empty() => Some(key),
             (_, Some(path)) if !path.is_empty() => {
@@ -88,37 +107,68 @@ impl Credentials {
         Ok(Self { key, passphrase: var("LANTERNPOST_PASSPHRASE")?, prompt: None })
     }
 
+    /// Reads `LANTERNPOST_NEW_KEY` and `LANTERNPOST_NEW_PASSPHRASE`.
+    pub fn new_from_env() -> Result<Self, Error> {
+        let (key, passphrase) = (var("LANTERNPOST_NEW_KEY")?, var("LANTERNPOST_NEW_PASSPHRASE")?);
+        Ok(Self { key, passphrase, prompt: None })
+    }
+
     /// Opens the home's key. A new home gets one, under the best protection at hand.
     pub fn unlock(&self, home: &Path) -> Result<Secret, Error> {
-        if let Some(file) = KeyFile::read(home)? {
-            return file.open(self);
-        }
-        let key = Secret::generate(&mut rand::rng());
-        let wrap = |protection| KeyFile::wrap(&key, protection, self);
-        let file = match (&self.key, &self.passphrase) {
-            (Some(_), _) => wrap(Protection::Key),
-            (None, Some(_)) => wrap(Protection::Passphrase),
-            (None, None) => wrap(Protection::Keyring).or_else(|_| wrap(Protection::None)),
-        }?;
-        match file.write(home, false) {
-            Err(cause) if cause.kind() == ErrorKind::AlreadyExists => self.unlock(home),
-            written => written.map(|()| key).map_err(disk_error(home)),
+        let file = match KeyFile::read(home)? {
+            Some(file) => file,
+            None => {
+                let key = Secret::generate(&mut rand::rng());
+                let protection = match (&self.key, &self.passphrase) {
+                    (Some(_), _) => Protection::Key,
+                    (None, Some(_)) => Protection::Passphrase,
+                    (None, None) => Protection::Keyring,
+                };
+                let file = match KeyFile::wrap(&key, protection, self) {
+                    Err(Unwrapped::NoKeyring(_)) => KeyFile::wrap(&key, Protection::None, self),
+                    wrapped => wrapped,
+                }?;
+                let Err(cause) = file.create(home) else { return Ok(key) };
+                // Another command may have been quicker.
+                KeyFile::read(home)?.ok_or_else(|| disk_error(home)(cause))?
+            }
+        };
+        self.check_needed(home)?;
+        file.open(self)
+    }
+
+    /// Whoever gives a secret takes the home to be shut without it.
+    pub(crate) fn check_needed(&self, home: &Path) -> Result<(), Error> {
+        let given = match (&self.key, &self.passphrase) {
+            (Some(_), _) => "key",
+            (None, Some(_)) => "passphrase",
+            (None, None) => return Ok(()),
+        };
+        match Protection::of(home)? {
+            Some(Protection::None | Protection::Keyring) => Err(Error::Invalid(format!(
+                "a {given} is given in the environment, but {} opens without it; run `lanternpost \
+                 protect {given}` on that home, or give none",
+                home.display()
+            ))),
+            _ => Ok(()),
         }
     }
 
-    /// Opens the home's key, and puts it under `protection` with the credentials `new`.
+    /// Encrypts the home under a new key, which `protection` guards with the credentials `new`. No
+    /// process may have the home open.
     pub fn protect(&self, home: &Path, protection: Protection, new: &Self) -> Result<(), Error> {
-        let old = KeyFile::read(home)?;
-        let key = match &old {
-            Some(file) => file.open(self)?,
-            None => Secret::generate(&mut rand::rng()),
-        };
-        KeyFile::wrap(&key, protection, new)?
-            .write(home, old.is_some())
-            .map_err(disk_error(home))?;
-        if let Some(old) = old.filter(|old| old.protection == Protection::Keyring) {
-            // An entry that stays behind opens nothing, now that its file is gone.
-            keyring_entry(&old.salt).and_then(|entry| entry.delete_credential()).ok();
+        let key = Secret::generate(&mut rand::rng());
+        if KeyFile::read(home)?.is_none() {
+            return KeyFile::wrap(&key, protection, new)?.create(home).map_err(disk_error(home));
+        }
+        let in_use = || Error::HomeInUse(home.display().to_string());
+        let _lock = Rendezvous::claim(home)?.ok_or_else(in_use)?;
+        settle(home)?;
+        let old = KeyFile::read(home)?.ok_or(Error::NoAccount)?;
+        change::run(home, &old.open(self)?, &key, &KeyFile::wrap(&key, protection, new)?)?;
+        if old.protection == Protection::Keyring {
+            // An entry that stays behind opens nothing, now that its key is no longer used.
+            ask_keyring(&old.salt, |entry| entry.delete_credential()).ok();
         }
         Ok(())
     }
@@ -128,7 +178,7 @@ impl Credentials {
         match protection {
             Protection::None => Ok(hashed(b"")),
             Protection::Keyring => {
-                let stored = keyring_entry(salt).and_then(|entry| entry.get_password());
+                let stored = ask_keyring(salt, |entry| entry.get_password())?;
                 Ok(hashed(Zeroizing::new(stored.map_err(keyring_error)?).as_bytes()))
             }
             Protection::Key => {
@@ -172,22 +222,35 @@ impl Protection {
 impl KeyFile {
     fn read(home: &Path) -> Result<Option<Self>, Error> {
         let path = home.join(FILE);
-        let file: Self = match fs::read(&path) {
-            Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(None),
-            read => serde_json::from_slice(&read.map_err(disk_error(&path))?)
+        // A key is made before its vault, so this must be looked at first.
+        let has_vault = home.join("vault.db").exists();
+        let file: Self = match change::decided(home)?.ok_or_else(|| fs::read(&path)) {
+            Ok(next) => next,
+            Err(Err(cause)) if cause.kind() == ErrorKind::NotFound => {
+                let problem = match fs::read_link(&path) {
+                    Ok(target) => format!("a link to {}, which is missing", target.display()),
+                    Err(_) if has_vault => "missing".into(),
+                    Err(_) => return Ok(None),
+                };
+                return Err(Error::Invalid(format!(
+                    "this device's key, {}, is {problem}; put it back, or use another home",
+                    path.display()
+                )));
+            }
+            Err(read) => serde_json::from_slice(&read.map_err(disk_error(&path))?)
                 .map_err(disk_error(&path))?,
         };
         if file.version == VERSION { Ok(Some(file)) } else { Err(Error::Upgrade) }
     }
 
-    fn wrap(key: &Secret, protection: Protection, with: &Credentials) -> Result<Self, Error> {
+    fn wrap(key: &Secret, protection: Protection, with: &Credentials) -> Result<Self, Unwrapped> {
         let salt: [u8; 16] = rand::random();
         if protection == Protection::Keyring {
             let password = Zeroizing::new(hex::encode(rand::random::<[u8; 32]>()));
-            let stored = keyring_entry(&salt).and_then(|entry| entry.set_password(&password));
-            stored.map_err(keyring_error)?;
+            let stored = ask_keyring(&salt, move |entry| entry.set_password(&password));
+            stored.map_err(Unwrapped::Failed)?.map_err(Unwrapped::NoKeyring)?;
         }
-        let outer = with.wrapping_key(protection, &salt)?;
+        let outer = with.wrapping_key(protection, &salt).map_err(Unwrapped::Failed)?;
         let wrapped = outer.wrap(PURPOSE.as_bytes(), key, &mut rand::rng());
         Ok(Self { version: VERSION, protection, salt, wrapped })
     }
@@ -199,15 +262,23 @@ impl KeyFile {
         })
     }
 
-    fn write(&self, home: &Path, replace: bool) -> std::io::Result<()> {
+    fn create(&self, home: &Path) -> std::io::Result<()> {
         DirBuilder::new().recursive(true).mode(0o700).create(home)?;
         fs::set_permissions(home, Permissions::from_mode(0o700))?;
         let mut draft = tempfile::NamedTempFile::new_in(home)?;
         draft.write_all(&serde_json::to_vec_pretty(self)?)?;
         draft.as_file().sync_all()?;
-        let path = home.join(FILE);
-        if replace { draft.persist(path) } else { draft.persist_noclobber(path) }?;
+        draft.persist_noclobber(home.join(FILE))?;
         File::open(home)?.sync_all()
+    }
+}
+
+fn var(name: &str) -> Result<Option<Zeroizing<String>>, Error> {
+    match env::var(name) {
+        Err(env::VarError::NotUnicode(_)) => {
+            Err(Error::Invalid(format!("{name} is not UTF-8 text; set it to text")))
+        }
+        value => Ok(value.ok().map(Zeroizing::new)),
     }
 }
 
@@ -224,8 +295,29 @@ fn stretch(passphrase: &str, salt: &[u8]) -> Result<Secret, Error> {
     Ok(Secret::from_bytes(*key))
 }
 
-fn keyring_entry(salt: &[u8]) -> keyring::Result<keyring::Entry> {
-    keyring::Entry::new("lanternpost", &hex::encode(salt))
+/// The keyring's answer, or an error if it gives none.
+fn ask_keyring<T: Send + 'static>(
+    salt: &[u8],
+    ask: impl FnOnce(keyring::Entry) -> keyring::Result<T> + Send + 'static,
+) -> Result<keyring::Result<T>, Error> {
+    let name = hex::encode(salt);
+    within(KEYRING_WAIT, move || keyring::Entry::new("lanternpost", &name).and_then(ask))
+}
+
+/// A call to the keyring can't be broken off, so a silent one is left behind on its thread.
+fn within<T: Send + 'static>(
+    limit: Duration,
+    ask: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, Error> {
+    let (answer, answered) = mpsc::channel();
+    thread::spawn(move || answer.send(ask()).ok());
+    answered.recv_timeout(limit).map_err(|_| {
+        Error::Invalid(format!(
+            "the system's keyring did not answer in {} s; unlock it, or give a new home another \
+             protection with `lanternpost protect`",
+            limit.as_secs()
+        ))
+    })
 }
 
 fn keyring_error(cause: keyring::Error) -> Error {
@@ -240,39 +332,5 @@ impl fmt::Display for Protection {
             Self::Key => "key from the environment",
             Self::None => "key in the home",
         })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn key(text: &str) -> Credentials {
-        Credentials { key: Some(text.to_owned().into()), ..Default::default() }
-    }
-
-    fn passphrase(text: &str) -> Credentials {
-        Credentials { passphrase: Some(text.to_owned().into()), ..Default::default() }
-    }
-
-    #[test]
-    fn the_key_survives_a_change_of_protection_and_the_old_one_stops_working() {
-        let home = tempfile::tempdir().unwrap();
-        let (home, text) = (home.path(), "k".repeat(32));
-        let secret = key(&text).unlock(home).unwrap();
-        assert_eq!(key(&format!("\u{feff}{text}\r\n")).unlock(home).unwrap(), secret);
-        assert!(key(&"x".repeat(32)).unlock(home).is_err());
-
-        key(&text).protect(home, Protection::Passphrase, &passphrase("horse")).unwrap();
-        assert_eq!(passphrase("horse").unlock(home).unwrap(), secret);
-        assert!(passphrase("house").unlock(home).unwrap_err().to_string().contains("passphrase"));
-        assert!(key(&text).unlock(home).is_err());
-    }
-
-    #[test]
-    fn a_short_key_makes_no_home() {
-        let home = tempfile::tempdir().unwrap();
-        assert!(key("short").unlock(home.path()).is_err());
-        assert_eq!(Protection::of(home.path()), Ok(None));
     }
 }

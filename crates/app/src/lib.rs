@@ -109,6 +109,8 @@ impl App {
 
     /// Opens the device in `home`, creating the folder if need be. It does not wait for the network.
     pub async fn open(home: &Path, keys: Credentials, timeout: Duration) -> Result<Self, Error> {
+        // A home that another process has open is joined without being unlocked.
+        keys.check_needed(home)?;
         let folder = home.to_owned();
         let unlock = async move || {
             let unlocking = tokio::task::spawn_blocking(move || keys.unlock(&folder));

@@ -1,6 +1,7 @@
 //! Runs a device's commands in this process.
 
 use std::io::{self, IsTerminal, Write};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
@@ -31,10 +32,11 @@ pub(crate) fn run(options: &Options, mut command: Command) -> Result<Outcome> {
         execute(runtime, app, command, options.json)
     })?;
     if joins && !options.json && Protection::of(&home)? == Some(Protection::None) {
-        output::note(
-            "There is no keyring here, so this device's files are private to you but not encrypted.\n\
-             To encrypt them, run `lanternpost protect passphrase`.",
-        );
+        output::note(format!(
+            "This device's files are private to you but not encrypted, as no keyring was used.\n\
+             To encrypt them, run `{}`.",
+            protect_command(options)?
+        ));
     }
     Ok(outcome)
 }
@@ -44,7 +46,13 @@ pub(crate) fn serve_page(options: &Options, ui: Ui) -> Result<Outcome> {
     with_app(options, |runtime, app| {
         let (cluster_json, command) =
             (cluster.map(|file| file.to_json()), command_again(options, &ui)?);
-        let binding = Server::bind(app.clone(), ui.port, cluster_json, command.clone());
+        let binding = Server::bind(
+            app.clone(),
+            ui.port,
+            cluster_json,
+            command.clone(),
+            protect_command(options)?,
+        );
         let server = runtime.block_on(binding).with_context(|| {
             format!("cannot listen on port {}; choose another with --port", ui.port)
         })?;
@@ -74,35 +82,50 @@ pub(crate) fn serve_page(options: &Options, ui: Ui) -> Result<Outcome> {
 
 /// The command that serves the same page again, from any folder.
 fn command_again(options: &Options, ui: &Ui) -> Result<String> {
-    let mut words = vec!["lanternpost".to_owned(), "ui".to_owned()];
-    for (option, path) in [("--home", &options.home), ("--cluster", &ui.cluster)] {
+    let again = command_line(&["ui"], &[("--home", &options.home), ("--cluster", &ui.cluster)])?;
+    Ok(if ui.port == 0 { again } else { format!("{again} --port {}", ui.port) })
+}
+
+fn protect_command(options: &Options) -> Result<String> {
+    command_line(&["protect", "passphrase"], &[("--home", &options.home)])
+}
+
+/// A command to type, with those of `paths` that were given.
+fn command_line(command: &[&str], paths: &[(&str, &Option<PathBuf>)]) -> Result<String> {
+    let mut words: Vec<_> =
+        ["lanternpost"].iter().chain(command).map(|&it| it.to_owned()).collect();
+    for &(option, path) in paths {
         if let Some(path) = path {
             words.extend([option.to_owned(), std::path::absolute(path)?.display().to_string()]);
         }
-    }
-    if ui.port != 0 {
-        words.extend(["--port".to_owned(), ui.port.to_string()]);
     }
     Ok(shlex::try_join(words.iter().map(String::as_str))?)
 }
 
 pub(crate) fn protect(options: &Options, protection: Protection) -> Result<Outcome> {
-    let (old, var) = (credentials(options)?, |name| std::env::var(name).ok().map(Into::into));
+    let (old, given, home) = (credentials(options)?, Credentials::new_from_env()?, options.home()?);
     let new = Credentials {
-        key: var("LANTERNPOST_NEW_KEY").or(old.key.clone()),
-        passphrase: var("LANTERNPOST_NEW_PASSPHRASE"),
+        key: given.key.or(old.key.clone()),
+        passphrase: given.passphrase,
         prompt: old.prompt.as_ref().map(|_| Arc::new(input::new_passphrase) as _),
     };
     if protection == Protection::Passphrase && new.passphrase.is_none() && new.prompt.is_none() {
         bail!("there is no prompt here; put the new passphrase in LANTERNPOST_NEW_PASSPHRASE");
     }
-    old.protect(&options.home()?, protection, &new)?;
+    let is_new = Protection::of(&home)?.is_none();
+    old.protect(&home, protection, &new)?;
+    let home = home.display().to_string();
     let said = match protection {
         _ if options.json => {
-            serde_json::json!({"status": "done", "protection": protection}).to_string()
+            serde_json::json!({"status": "done", "protection": protection, "home": home})
+                .to_string()
         }
-        Protection::None => "This device's files are no longer protected by encryption.".into(),
-        _ => format!("This device's files are now encrypted under the {protection}."),
+        _ if is_new => format!(
+            "There is no device in {home} yet, so only one that you make there will use the \
+             {protection}.\nIf you meant a device that you already have, pass --home."
+        ),
+        Protection::None => format!("The files in {home} are no longer protected by encryption."),
+        _ => format!("The files in {home} are now encrypted under the {protection}."),
     };
     writeln!(io::stdout(), "{said}")?;
     Ok(Outcome::Done)

@@ -29,6 +29,7 @@ import { entrustShare, replaceShares, SHARE_STATES, useShares } from "./shares.j
  */
 
 const RECHECK_MS = 1000;
+const ADD = "Add a device";
 const NOT_BACKED_UP = " But the cluster’s backup has stopped, so a restore could undo it.";
 const PROGRESS = {
   asked: "Waiting for the cluster…",
@@ -203,6 +204,11 @@ export function devicesPane() {
       stale,
       !known && "This is the last list that this device knew. It may have changed since.",
     );
+    // A place has come free, so a refusal for want of one no longer holds.
+    if (devices.length < list.children.length) {
+      approval.querySelector(".problem")?.replaceChildren();
+      if (latest?.what === ADD && latest.status === "failed") fill(progress);
+    }
     reconcile(
       list,
       devices.map((it) => ({ ...it, removed: model.me.removed, by: it.approved_by.map(called) })),
@@ -250,19 +256,20 @@ export function devicesPane() {
   });
 
   const approve = async () => {
-    await change("Add a device", { device: { approve: { code: [code.value] } } });
+    await change(ADD, { device: { approve: { code: [code.value] } } });
     code.value = "";
   };
   const rotate = () => change("Rotate the keys", "rotate").then(() => progress.scrollIntoView());
   const atRest = model.me.encrypted
     ? "This device's keys and history are encrypted on its disk."
-    : "This device's files are not encrypted. To fix that, run: lanternpost protect passphrase";
+    : `This device's files are not encrypted. To fix that, stop Lanternpost and run: ${model.about.protect}`;
   const hint = "Enter only a code that a device of your own shows. It will read all your history.";
+  const approval = form("Approve", approve, field("Link code", code, hint));
   const node = page(
     "Devices",
     toSign,
     section("Your devices", stale, unfinished, progress, list),
-    section("Add a device", form("Approve", approve, field("Link code", code, hint))),
+    section("Add a device", approval),
     section(
       "Keys and recovery",
       h("p", "muted", atRest),

@@ -146,6 +146,7 @@ export interface Entrusted {
 export interface About {
   cluster: string | null;
   command: string;
+  protect: string;
   label: string;
 }
 

@@ -7,6 +7,9 @@ import { sharesView, unconfirmedShares } from "./shares.js";
 
 /** Holds a link that waits for approval, so that a reload goes on with it. */
 const LINKING = "linking";
+const NO_INVITATION = "This cluster needs an invitation. Ask its operator for one.";
+const BAD_INVITATION =
+  "This invitation is mistyped, used up or for another cluster. Check it, or ask for a new one.";
 
 /**
  * @param {string} title
@@ -79,18 +82,21 @@ export async function welcome(root, joined) {
     const act = async () =>
       join({
         signup: { ...(await joining()), name: name.value, invitation: invitation.value || null },
+      }).catch((error) => {
+        // The device's own words name an option of the command line.
+        if (!describe(error).includes("--invitation")) throw error;
+        throw new Error(invitation.value.trim() ? BAD_INVITATION : NO_INVITATION);
       });
     const invited = field("Invitation", invitation, "Only if the cluster asks for one.");
     step("Create an account", act, field("Your name", name, "People write to you by it."), invited);
   };
 
+  /** @type {AbortController | undefined} */
+  let linking;
   /** @param {unknown} link */
   const awaitApproval = async (link) => {
     const cancel = new AbortController();
-    const back = () => {
-      cancel.abort();
-      choose();
-    };
+    linking = cancel;
     /** @param {{code?: string}} line */
     const onLine = ({ code }) => {
       if (code === undefined) return;
@@ -101,13 +107,15 @@ export async function welcome(root, joined) {
         h("code", "secret", code),
         button("Copy", () => navigator.clipboard.writeText(code)),
         h("p", { className: "waiting", role: "status" }, "Waiting for approval…"),
-        button("Back", back, "quiet"),
+        h("small", "", "An account holds twelve devices. If yours is full, remove one first."),
+        button("Back", choose, "quiet"),
       );
     };
     await stream({ link }, onLine, cancel.signal).catch((error) => {
+      if (cancel.signal.aborted) return;
       if (name.isConnected) throw error;
       // A reload ends the stream with a TypeError, and the link must outlast that.
-      if (cancel.signal.aborted || error instanceof TypeError || hasJoined) return;
+      if (error instanceof TypeError || hasJoined) return;
       sessionStorage.removeItem(LINKING);
       show("Not linked", h("p", "problem", describe(error)), button("Back", choose));
     });
@@ -126,6 +134,7 @@ export async function welcome(root, joined) {
   };
 
   const choose = () => {
+    linking?.abort();
     sessionStorage.removeItem(LINKING);
     show(
       "Lanternpost",

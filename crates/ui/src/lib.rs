@@ -6,6 +6,7 @@
 //! on the host, and so to other users' servers.
 
 mod assets;
+mod strangers;
 
 use std::convert::Infallible;
 use std::io;
@@ -14,7 +15,7 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::body::{Body, Bytes};
-use axum::extract::{Request, State};
+use axum::extract::{ConnectInfo, Request, State};
 use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
@@ -24,6 +25,8 @@ use futures_util::{StreamExt, stream};
 use lanternpost_app::{App, Command, Error, Line, Out, Outcome};
 use subtle::ConstantTimeEq;
 use tokio::net::TcpListener;
+
+use crate::strangers::{Connection, Door};
 
 const LINES_PER_CHUNK: usize = 256;
 const HEADERS: [(HeaderName, &str); 4] = [
@@ -54,16 +57,17 @@ struct Site {
 
 impl Server {
     /// Listens on loopback. Port 0 picks a free one. `cluster_json` saves a new user from choosing
-    /// the file in the page. `command` is how to serve the page again once this has stopped.
+    /// the file in the page. `command` is how to serve the page again once this has stopped, and
+    /// `protect` how to encrypt the home.
     pub async fn bind(
         app: App,
         port: u16,
         cluster_json: Option<String>,
         command: String,
+        protect: String,
     ) -> io::Result<Self> {
         let label = lanternpost_app::default_label();
-        let about =
-            serde_json::json!({"cluster": cluster_json, "command": command, "label": label});
+        let about = serde_json::json!({"cluster": cluster_json, "command": command, "protect": protect, "label": label});
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await?;
         let site = Site {
             // The device follows the cluster for as long as it is open, so reads need not wait.
@@ -87,8 +91,9 @@ impl Server {
             .route("/api/about", get(async |State(site): State<Arc<Site>>| site.about.clone()))
             .fallback(get(assets::serve))
             .layer(middleware::from_fn_with_state(self.site.clone(), guard))
-            .with_state(self.site.clone());
-        let listener = self.listener.tap_io(|socket| drop(socket.set_nodelay(true)));
+            .with_state(self.site.clone())
+            .into_make_service_with_connect_info::<Arc<Connection>>();
+        let listener = Door::new(self.listener).tap_io(|socket| drop(socket.set_nodelay(true)));
         tokio::select! {
             ended = axum::serve(listener, router) => ended,
             never = self.site.app.send_unsent() => match never {},
@@ -97,7 +102,7 @@ impl Server {
 }
 
 impl Site {
-    fn admits(&self, path: &str, headers: &HeaderMap) -> bool {
+    fn admits(&self, path: &str, headers: &HeaderMap, connection: &Connection) -> bool {
         let get = |name| headers.get(name).map(HeaderValue::as_bytes);
         let (host, bearer) = (self.address.to_string(), format!("Bearer {}", self.token));
         // Another host name here would be a foreign site that resolves to loopback.
@@ -105,12 +110,20 @@ impl Site {
         let own_origin =
             get(header::ORIGIN).is_none_or(|it| it == format!("http://{host}").as_bytes());
         let token = get(header::AUTHORIZATION).is_some_and(|it| it.ct_eq(bearer.as_bytes()).into());
+        if token {
+            connection.trust();
+        }
         own_host && own_origin && (token || !path.starts_with("/api/"))
     }
 }
 
-async fn guard(State(site): State<Arc<Site>>, request: Request, next: Next) -> Response {
-    let mut response = match site.admits(request.uri().path(), request.headers()) {
+async fn guard(
+    State(site): State<Arc<Site>>,
+    ConnectInfo(connection): ConnectInfo<Arc<Connection>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let mut response = match site.admits(request.uri().path(), request.headers(), &connection) {
         true => next.run(request).await,
         false => {
             (StatusCode::FORBIDDEN, "Open the link that `lanternpost ui` printed.").into_response()

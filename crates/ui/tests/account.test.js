@@ -88,6 +88,7 @@ test("a link outlasts a reload, and a decline reaches every page", async () => {
     await desk.getByLabel("Link code").fill(await fresh.locator("code").innerText());
     await press(desk, "Approve");
     await desk.getByText("add laptop").waitFor();
+    await until(async () => (await desk.getByLabel("Link code").inputValue()) === "");
   };
   await ask();
   await press(phone, "Decline");
@@ -124,4 +125,48 @@ test("a wrong cluster file is named as such", async () => {
   await page.getByLabel("Your name").fill("eve");
   await press(page, "Continue");
   assert.doesNotMatch(await page.getByText("not a cluster file").innerText(), /column|expected/);
+});
+
+test("going back from a slow link ends it, so that its code replaces no later form", async () => {
+  stage.signUp("flo");
+  const page = await stage.open("flo-2");
+  /** @param {import("playwright-core").Request} request */
+  const isLink = (request) => request.postDataJSON()?.link?.name === "flo";
+  await page.route("**/api/run", (route) => isLink(route.request()) || route.fallback());
+  const asked = page.waitForRequest(isLink);
+  await firstRun(page, "Link to my account", { "Your name": "flo" });
+  const link = await asked;
+  await Promise.all([page.waitForEvent("requestfailed", (it) => it === link), press(page, "Back")]);
+  await press(page, "Create an account");
+  assert.equal(await page.locator(".toast").count(), 0);
+});
+
+test("a full account refuses a link only while it is full", async () => {
+  stage.signUp("gia");
+  stage.run("gia", ["policy", "set", "--grant", "1", "--revoke", "1"]);
+  for (let number = 2; number <= 12; number++) stage.link("gia", `gia-${number}`);
+  const [page, fresh] = await Promise.all([stage.open("gia"), stage.open("gia-13")]);
+  await firstRun(fresh, "Link to my account", { "Your name": "gia" });
+  await fresh.getByText("An account holds twelve devices").waitFor();
+  await openDevices(page);
+  await page.getByLabel("Link code").fill(await fresh.locator("code").innerText());
+  await press(page, "Approve");
+  await page.locator(".problem", { hasText: "12 devices" }).waitFor();
+  stage.run("gia", ["device", "remove", "gia-12"]);
+  await until(async () => (await page.getByText("12 devices").count()) === 0);
+  await press(page, "Approve");
+  await fresh.getByText("No chats yet.").waitFor();
+});
+
+test("a refused invitation is explained in the page's terms", async (context) => {
+  const closed = new Stage();
+  context.after(() => closed.stop());
+  await closed.start(["--invitations"]);
+  const page = await closed.open("hugo");
+  await firstRun(page, "Create an account", { "Your name": "hugo" });
+  const problem = page.locator(".problem");
+  await problem.getByText("This cluster needs an invitation. Ask its operator for one.").waitFor();
+  await page.getByLabel("Invitation").fill("mistyped");
+  await press(page, "Continue");
+  await problem.getByText("This invitation is mistyped").waitFor();
 });

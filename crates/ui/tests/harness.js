@@ -29,13 +29,14 @@ export class Stage {
   /** @type {import("playwright-core").Browser | undefined} */
   #browser;
 
-  async start() {
+  /** @param {string[]} [args] For `dev`. */
+  async start(args = []) {
     const executablePath =
       process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
     // Chromium itself crashes on about one start in a thousand, before it has seen any page.
     const launch = () => chromium.launch({ executablePath });
     this.#browser = await launch().catch(launch);
-    await this.#firstLine(["dev", "--dir", join(this.folder, "dev")]);
+    await this.#firstLine(["dev", "--dir", join(this.folder, "dev"), ...args]);
   }
 
   async stop() {

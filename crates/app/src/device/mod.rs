@@ -25,10 +25,10 @@ use tokio_util::sync::CancellationToken;
 
 use self::call::{Call, OVERDUE_CHECK, give_up};
 use self::follower::Follower;
-use self::overdue::Overdue;
+pub(crate) use self::overdue::Overdue;
 use self::owner::{FAREWELL, Owner};
 pub(crate) use self::protocol::Pulse;
-use self::rendezvous::Rendezvous;
+pub(crate) use self::rendezvous::Rendezvous;
 
 const ATTACH_RETRY: Duration = Duration::from_millis(3);
 
@@ -217,12 +217,16 @@ async fn attach(
     let (mut deadline, left_by) = (Instant::now() + timeout, Instant::now() + FAREWELL);
     while Instant::now() < deadline {
         if let Some(rendezvous) = Rendezvous::claim(home)? {
+            crate::key::settle(home)?;
             match Owner::start(home, key, rendezvous, pulse) {
                 // A killed owner's two locks are not released in one instant.
                 Err(Error::HomeInUse(_)) => {}
                 started => return started.map(Role::Owner),
             }
-        } else if let Some((follower, _)) = join(home, deadline).await? {
+        } else if let Some((follower, owners_key)) = join(home, deadline).await? {
+            if owners_key != *key {
+                return Err(crate::invalid("this device's key has just been changed; start again"));
+            }
             return Ok(Role::Follower(follower));
         } else {
             deadline = left_by.min(Instant::now()) + timeout;

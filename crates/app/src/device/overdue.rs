@@ -21,18 +21,18 @@ const EXTENSION: &str = "v1";
 const AAD: &[u8] = b"lanternpost 1 overdue sends";
 
 #[derive(Clone)]
-pub(super) struct Overdue {
+pub(crate) struct Overdue {
     home: PathBuf,
     key: Secret,
 }
 
 impl Overdue {
-    pub(super) fn new(home: &Path, key: &Secret) -> Self {
+    pub(crate) fn new(home: &Path, key: &Secret) -> Self {
         Self { home: home.to_owned(), key: key.clone() }
     }
 
     /// Writes `sends` down, durably.
-    pub(super) fn add(&self, sends: &[Abandoned]) -> Result<(), Error> {
+    pub(crate) fn add(&self, sends: &[Abandoned]) -> Result<(), Error> {
         let folder = self.home.join(FOLDER);
         let write = || {
             let list = postcard::to_stdvec(sends).map_err(io::Error::other)?;
@@ -47,7 +47,7 @@ impl Overdue {
     }
 
     /// The sends that the device has yet to be told of.
-    pub(super) fn ids(&self) -> Vec<MessageId> {
+    pub(crate) fn ids(&self) -> Vec<MessageId> {
         self.files().into_iter().flat_map(|(_, sends)| sends).map(|send| send.id).collect()
     }
 
@@ -59,6 +59,16 @@ impl Overdue {
                 fs::remove_file(path).ok();
             }
         }
+    }
+
+    /// Writes the sends down for `other` too, which has another key.
+    pub(crate) fn copy_to(&self, other: &Self) -> Result<(), Error> {
+        self.files().iter().try_for_each(|(_, sends)| other.add(sends))
+    }
+
+    /// Deletes the files that this key opens.
+    pub(crate) fn discard(&self) {
+        self.files().into_iter().for_each(|(path, _)| drop(fs::remove_file(path)));
     }
 
     fn files(&self) -> Vec<(PathBuf, Vec<Abandoned>)> {

@@ -19,14 +19,14 @@ const LOCK_FILE: &str = "owner";
 const SOCKET: &str = "socket";
 
 /// The right to run a home's device. It ends with this value, or with the process.
-pub(super) struct Rendezvous {
+pub(crate) struct Rendezvous {
     folder: Option<TempDir>,
     lock: File,
 }
 
 impl Rendezvous {
     /// `None` if another process is the owner.
-    pub(super) fn claim(home: &Path) -> Result<Option<Self>, Error> {
+    pub(crate) fn claim(home: &Path) -> Result<Option<Self>, Error> {
         Ok(try_lock(&home.join(LOCK_FILE))?.map(|lock| Self { folder: None, lock }))
     }
 

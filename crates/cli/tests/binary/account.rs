@@ -161,7 +161,32 @@ fn a_home_at_rest_gives_up_nothing_and_status_says_when_it_would() -> Result<()>
         true
     );
     with(&alice, "LANTERNPOST_PASSPHRASE", "horse", &["protect", "none"])?.done()?;
-    assert_eq!(alice.run(&["status"])?.last()?["encrypted"], false);
+    assert!(alice.run(&["status"])?.stderr.contains("opens without it"));
+    let mut bare = alice.command();
+    let status = Running::start(bare.env_remove("LANTERNPOST_KEY").args(["--json", "status"]))?;
+    assert_eq!(status.finish()?.last()?["encrypted"], false);
+    alice.run(&["protect", "key"])?.done()?;
+    assert_eq!(alice.texts(&["history", "@bob", "--no-sync", "--last", "300"])?.len(), 300);
+    Ok(())
+}
+
+#[test]
+fn protect_names_its_home_and_sign_up_advises_it_for_the_right_one() -> Result<()> {
+    let World { stage, .. } = world()?;
+    let (home, other) = (stage.home("carol"), stage.home("other"));
+    let typed = |home: &Home, args: &[&str]| -> Result<String> {
+        let mut command = home.command();
+        command.env_remove("LANTERNPOST_KEY").arg("--home").arg(&home.dir).args(args);
+        let output = command.output()?;
+        assert!(output.status.success(), "{output:?}");
+        Ok(String::from_utf8([output.stdout, output.stderr].concat())?)
+    };
+    let said = typed(&other, &["protect", "none"])?;
+    assert!(said.contains(&format!("no device in {}", other.dir.display())), "{said}");
+    typed(&home, &["protect", "none"])?;
+    let cluster = stage.cluster.cluster_file();
+    let said = typed(&home, &["signup", "carol", "--cluster", &cluster.to_string_lossy()])?;
+    assert!(said.contains(&format!("protect passphrase --home {}", home.dir.display())), "{said}");
     Ok(())
 }
 

@@ -2,6 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 
@@ -40,5 +41,35 @@ fn only_the_holder_of_the_link_on_the_pages_own_origin_can_use_the_device() -> R
     assert!(page.contains("frame-ancestors 'none'") && !page.contains(token));
     let names_a_file = r#"{"link": {"name": "alice", "device": "x", "cluster": "cluster.json"}}"#;
     assert!(request("POST /api/run", &own, names_a_file)?.starts_with("HTTP/1.1 400"));
+    Ok(())
+}
+
+#[test]
+fn connections_without_the_token_make_room_for_newer_ones_and_the_pages_own_stay() -> Result<()> {
+    let World { stage: _stage, alice, .. } = world()?;
+    let ui = alice.spawn(&["ui"])?;
+    let ready = ui.until(|line| line["event"] == "ready")?.remove(0);
+    let link = ready["url"].as_str().and_then(|url| url.strip_prefix("http://")?.split_once("/#"));
+    let (host, token) = link.context("a link")?;
+    let connect = || -> Result<TcpStream> {
+        let socket = TcpStream::connect(host)?;
+        socket.set_read_timeout(Some(Duration::from_secs(60)))?;
+        Ok(socket)
+    };
+    let ask =
+        format!("GET /api/about HTTP/1.1\r\nhost: {host}\r\nauthorization: Bearer {token}\r\n");
+    let mut own = connect()?;
+    write!(own, "{ask}\r\n")?;
+    own.read_exact(&mut [0])?;
+
+    let idle = (0..100).map(|_| connect()).collect::<Result<Vec<_>>>()?;
+    for mut socket in &idle[..idle.len() - 64] {
+        assert_eq!(socket.read(&mut [0])?, 0);
+    }
+    let mut answers = String::new();
+    write!(own, "{ask}connection: close\r\n\r\n")?;
+    own.read_to_string(&mut answers)?;
+    assert_eq!(answers.matches("200 OK").count(), 2);
+    alice.run(&["send", "@bob", "hello"])?.done()?;
     Ok(())
 }

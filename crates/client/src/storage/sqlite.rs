@@ -6,6 +6,8 @@
 //! Damage to a key in SQLite's index would hide rows. But a search that such a key misleads ends
 //! right beside it, so the keys on both sides of every answer are compared with their rows.
 
+mod rekey;
+
 use std::fs::{DirBuilder, File, TryLockError};
 use std::io;
 use std::ops::Bound;
@@ -41,6 +43,7 @@ const SCHEMA: &str = "BEGIN;
 /// Whether the index has the same key for a row as the row itself has.
 const IS_SOUND: &str = "kv.key IS (SELECT own.key FROM kv AS own WHERE own.rowid = kv.rowid)";
 
+const VAULT: &str = "vault.db";
 const CACHE: &str = "cache/cache.db";
 const CACHE_CURE: &str =
     " (if you move the cache folder out of the closed home, it is rebuilt from the cluster)";
@@ -64,7 +67,7 @@ impl HomeStorage {
     pub fn open(dir: &Path, key: &Secret) -> Result<Self, Error> {
         let failed = |cause| Error::disk(dir.display(), cause);
         DirBuilder::new().recursive(true).mode(0o700).create(dir.join("cache")).map_err(failed)?;
-        if !dir.join("vault.db").exists() {
+        if !dir.join(VAULT).exists() {
             sync_path(dir).map_err(failed)?;
         }
         let lock = File::create(dir.join("vault.lock")).map_err(failed)?;
@@ -73,19 +76,28 @@ impl HomeStorage {
             TryLockError::Error(cause) => failed(cause),
         })?;
 
-        let mut vault = Database::open(dir.join("vault.db"), key.derive("lanternpost vault", &[]))?;
-        let stamp = vault.stamp(|| {
-            Error::invalid(format!("the key or passphrase does not open {}", dir.display()))
-        })?;
-        let cache_key = key.derive("lanternpost cache", &[&stamp]);
-        let mut cache = Database::open(dir.join(CACHE), cache_key)?;
-        cache.stamp(|| {
-            Error::invalid(format!("{}/cache belongs to another device; delete it", dir.display()))
-        })?;
-        vault.raise_format()?;
-        cache.raise_format()?;
-        Ok(Self { dir: dir.to_owned(), files: [vault, cache], _lock: lock })
+        let files = open_files(dir, [VAULT, CACHE].map(|name| dir.join(name)), key)?;
+        Ok(Self { dir: dir.to_owned(), files, _lock: lock })
     }
+}
+
+fn open_files(
+    dir: &Path,
+    [vault, cache]: [PathBuf; 2],
+    key: &Secret,
+) -> Result<[Database; 2], Error> {
+    let mut vault = Database::open(vault, key.derive("lanternpost vault", &[]))?;
+    let stamp = vault.stamp(|| {
+        Error::invalid(format!("the key or passphrase does not open {}", dir.display()))
+    })?;
+    let cache_key = key.derive("lanternpost cache", &[&stamp]);
+    let mut cache = Database::open(cache, cache_key)?;
+    cache.stamp(|| {
+        Error::invalid(format!("{}/cache belongs to another device; delete it", dir.display()))
+    })?;
+    vault.raise_format()?;
+    cache.raise_format()?;
+    Ok([vault, cache])
 }
 
 /// SQLite syncs the folder that holds its files, but not the names of the folders above, which may

@@ -134,9 +134,15 @@ pub(super) fn start(
         let shared = shared.clone();
         let sockets = Arc::new(Semaphore::new(HTTP_CONNECTIONS));
         let gates = Gates::new(HTTP_CONNECTIONS, sockets, Sources::new(HTTP_CONNECTIONS, 1));
-        tokio::spawn(accept(listen::bind(addr)?, gates, move |socket, _, _| {
-            let shared = shared.clone();
-            async move { drop(timeout(patience, http::serve_plain(&shared, socket)).await) }
+        tokio::spawn(accept(listen::bind(addr)?, gates.clone(), move |socket, _, share| {
+            let (shared, gates) = (shared.clone(), gates.clone());
+            let served = async move {
+                match first_bytes(&socket, &gates, &share).await? {
+                    true => http::serve_plain(&shared, socket).await,
+                    false => Ok(()),
+                }
+            };
+            async move { drop(timeout(patience, served).await) }
         }));
     }
     Ok(Dialler {

@@ -214,3 +214,11 @@ fn one_address_that_stalls_its_handshakes_holds_up_only_itself() {
         metric(&cluster, "lanternpost_failed_handshakes_total") >= 101.0
     });
 }
+
+#[test]
+fn silent_sockets_do_not_keep_a_health_check_waiting() {
+    let cluster = Cluster::with(1, |options| options.limits.handshake_timeout_ms = 600_000);
+    let http = &cluster.nodes()[0].http;
+    let _silent: Vec<_> = (0..100).map(|_| tcp(http)).collect();
+    assert!(get(tcp(http), "/health/alive").starts_with("HTTP/1.1 200"));
+}

@@ -1,0 +1,93 @@
+//! Putting a home under a new key: its files are copied, and the copies later take their places.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::ops::Bound;
+use std::path::{Path, PathBuf};
+
+use lanternpost_crypto::Secret;
+
+use super::{CACHE, Database, HomeStorage, VAULT, open_files};
+use crate::Error;
+use crate::storage::{Direction, Space, Storage};
+
+const COPY: &str = ".next";
+/// What SQLite keeps beside a file.
+const LOGS: [&str; 2] = ["-wal", "-journal"];
+const ROWS_AT_ONCE: usize = 1024;
+
+impl HomeStorage {
+    /// Leaves a durable copy under `key` beside each file, and closes the home. Nothing may open it
+    /// before [`HomeStorage::adopt_copies`] or [`HomeStorage::discard_copies`] has succeeded.
+    pub fn copy_under(self, key: &Secret) -> Result<(), Error> {
+        Self::discard_copies(&self.dir)?;
+        let paths = places(&self.dir).map(|place| with_suffix(&place, COPY));
+        let copies = open_files(&self.dir, paths, key)?;
+        for (space, copy) in [Space::Vault, Space::Cache].into_iter().zip(copies) {
+            self.copy(space, copy)?;
+        }
+        Ok(())
+    }
+
+    /// Puts the copies in their files' places. If that is cut short, it must be repeated.
+    pub fn adopt_copies(dir: &Path) -> Result<(), Error> {
+        places(dir).iter().try_for_each(|place| {
+            let (copy, failed) = (with_suffix(place, COPY), |it| Error::disk(place.display(), it));
+            if copy.try_exists().map_err(failed)? {
+                // SQLite would replay the old file's log into the new one.
+                remove(place, &LOGS).and_then(|()| sync_folder_of(place)).map_err(failed)?;
+                fs::rename(copy, place).map_err(failed)?;
+            }
+            sync_folder_of(place).map_err(failed)
+        })
+    }
+
+    /// Deletes the copies, whole or not.
+    pub fn discard_copies(dir: &Path) -> Result<(), Error> {
+        places(dir).map(|place| with_suffix(&place, COPY)).iter().try_for_each(|copy| {
+            let removed = remove(copy, &LOGS).and_then(|()| remove(copy, &[""]));
+            removed.map_err(|cause| Error::disk(copy.display(), cause))
+        })
+    }
+
+    fn copy(&self, space: Space, mut copy: Database) -> Result<(), Error> {
+        let mut last = None;
+        loop {
+            let start = last.as_deref().map_or(Bound::Unbounded, Bound::Excluded);
+            let rows =
+                self.scan(space, (start, Bound::Unbounded), Direction::Forward, ROWS_AT_ONCE)?;
+            let Some((key, _)) = rows.last() else { break };
+            last = Some(key.clone());
+            let batch = rows.into_iter().map(|(key, value)| (key, Some(value))).collect();
+            copy.write(batch).map_err(|cause| copy.failed(cause))?;
+        }
+        // The copy is renamed without its log.
+        let emptied = copy.connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE);");
+        emptied.map_err(|cause| copy.failed(cause))?;
+        sync_folder_of(&copy.path).map_err(|cause| Error::disk(copy.path.display(), cause))
+    }
+}
+
+/// Where the vault and the cache really are, which a link may put on another disk.
+fn places(dir: &Path) -> [PathBuf; 2] {
+    [VAULT, CACHE].map(|name| dir.join(name)).map(|path| path.canonicalize().unwrap_or(path))
+}
+
+fn with_suffix(path: &Path, suffix: &str) -> PathBuf {
+    let mut path = path.as_os_str().to_owned();
+    path.push(suffix);
+    path.into()
+}
+
+fn remove(path: &Path, suffixes: &[&str]) -> io::Result<()> {
+    let paths = suffixes.iter().map(|suffix| with_suffix(path, suffix));
+    paths.filter(|path| path.exists()).try_for_each(fs::remove_file)
+}
+
+fn sync_folder_of(path: &Path) -> io::Result<()> {
+    match File::open(path.with_file_name(".")) {
+        // The cache's folder may be deleted at any step.
+        Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(()),
+        folder => folder?.sync_all(),
+    }
+}
