@@ -15,13 +15,13 @@ earlier incarnation, and was ignored. Two old disks then passed for a power cut,
 A start that nothing vouches for stores how far the disk had come in the incarnation that it ends. The disk keeps the last 16 of
 these, and a peer's report is compared with all of them. They are dropped once the disk is known to be old, which is stored in the same write.
 
+The peer had the same fault. It remembered only the node's last run but one, so a run that ended before it had heard the report
+took that report's place. A peer now remembers the node's last four incarnations.
+
 ## Tests
 `restarts_do_not_hide_an_old_disk_from_a_peer_that_saw_more` restarts and reboots two old disks, before and after the peer's
-report. It lost commands before. `when_every_disk_goes_back_the_nodes_say_so_and_wait` covers a disk that the counter shows to be old.
+report. It lost commands before. `a_peer_that_saw_more_still_tells_after_a_run_too_short_to_hear_it` shows the peer's side.
+`when_every_disk_goes_back_the_nodes_say_so_and_wait` covers a disk that the counter shows to be old.
 
 ## Cost
-One more key in the log, of at most about 400 bytes.
-
-## What remains
-A peer remembers only a node's last run but one. Its report is lost if it hears the node, and the node is killed within the few
-milliseconds before it has stored what it learnt.
+One more key in the log, of at most about 400 bytes, and up to 50 more bytes in a heartbeat to a node that has often rebooted.

@@ -66,8 +66,8 @@ impl Item {
 pub(crate) struct Beat {
     /// The receiver's run, if the sender hears it.
     pub hears: Option<u32>,
-    /// How many writes the sender saw the receiver's run before that reach.
-    pub saw: Option<(Incarnation, u64)>,
+    /// How many writes the sender saw the receiver's earlier runs reach.
+    pub saw: Vec<(Incarnation, u64)>,
     pub map_version: u64,
     /// The sender has never been in a cluster, so it may found one.
     pub is_new: bool,

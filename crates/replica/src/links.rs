@@ -10,6 +10,8 @@ use crate::{Liveness, NodeId};
 
 /// A frame is closed once it is this long.
 const FRAME_BYTES: usize = 1 << 20;
+/// How many of a peer's incarnations are remembered. A run may end before it has heard of the last.
+const INCARNATIONS: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Links {
@@ -37,9 +39,9 @@ pub(crate) struct Peer {
     pub urgent: bool,
     /// It has been sent a frame since the last round of heartbeats, which is as good as one.
     pub spoken_to: bool,
-    /// Its latest run, and the one before.
+    /// Its latest run, and how many writes its earlier runs reached in its last few incarnations.
     pub latest: Option<(Incarnation, Mark)>,
-    pub earlier: Option<(Incarnation, Mark)>,
+    pub earlier: Vec<(Incarnation, u64)>,
     /// It has been sent all that this node knows of incarnations.
     pub has_fences: bool,
     /// The bodies of the frames to send.
@@ -63,7 +65,7 @@ impl Links {
             urgent: false,
             spoken_to: false,
             latest: None,
-            earlier: None,
+            earlier: Vec::new(),
             has_fences: false,
             outbox: Vec::new(),
             bulk_outbox: Vec::new(),
@@ -113,7 +115,11 @@ impl Peer {
         let before = self.latest.replace((incarnation, mark));
         let restarted = before.is_none_or(|(_, before)| before.run != mark.run);
         if restarted {
-            self.earlier = before;
+            if let Some((incarnation, mark)) = before {
+                self.earlier.retain(|(known, _)| *known != incarnation);
+                self.earlier.truncate(INCARNATIONS - 1);
+                self.earlier.insert(0, (incarnation, mark.writes));
+            }
             self.beat = Beat::default();
             self.beat_due = true;
         }

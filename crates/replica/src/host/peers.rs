@@ -138,13 +138,14 @@ impl<M: Machine> Host<M> {
         }
         self.must_review = true;
         self.must_ask |= peer.beat.map_version == 0;
-        let sighting = beat.saw.filter(|_| beat.hears == Some(self.mark.run));
+        let sightings =
+            if beat.hears == Some(self.mark.run) { beat.saw.clone() } else { Vec::new() };
         if peer.beat.disk_hung != beat.disk_hung {
             peer.since_ms = self.cx.now_ms;
         }
         peer.beat = beat;
         self.judge_peers();
-        if let Some((incarnation, writes)) = sighting {
+        for (incarnation, writes) in sightings {
             self.weigh_sighting(incarnation, writes);
         }
     }
@@ -177,7 +178,7 @@ impl<M: Machine> Host<M> {
         let waiting = self.groups.iter().filter(|(_, group)| group.doubt.is_waiting());
         self.beat = Beat {
             hears: None,
-            saw: None,
+            saw: Vec::new(),
             map_version: self.cx.map().map_or(0, |map| map.version),
             is_new: !self.has_past(),
             restored: self.restored.filter(|_| self.cx.cluster.is_none()),
@@ -243,7 +244,7 @@ impl<M: Machine> Host<M> {
             // A heartbeat's content is repeated now and then, since it is what asks for a newer map.
             if has_news || is_quiet || is_tick && self.ticks.is_multiple_of(16) {
                 let hears = peer.heard_ms.and(peer.latest).map(|(_, mark)| mark.run);
-                let saw = peer.earlier.map(|(incarnation, mark)| (incarnation, mark.writes));
+                let saw = peer.earlier.clone();
                 peer.push(&Item::Beat(Beat { hears, saw, ..self.beat.clone() }));
             }
             let live = if urgent { Priority::Urgent } else { Priority::Lazy };

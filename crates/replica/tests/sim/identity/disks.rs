@@ -106,6 +106,23 @@ fn restarts_do_not_hide_an_old_disk_from_a_peer_that_saw_more() {
 }
 
 #[test]
+fn a_peer_that_saw_more_still_tells_after_a_run_too_short_to_hear_it() {
+    let mut world = World::serving(1, 3, 4, 3);
+    let old = world.node(1).disk.copy();
+    world.run(500);
+    world.kill(3);
+    reboot_on(&mut world, 1, old);
+    world.run_until(500, |world| world.host(1).liveness(2) != Liveness::Down);
+    world.cuts.insert((2, 1));
+    world.run(200);
+    world.kill(1);
+    world.cuts.clear();
+    world.start(1);
+    world.run(500);
+    assert!(world.host(1).status().waiting[0].contains("its disk is an old one"));
+}
+
+#[test]
 fn when_every_disk_goes_back_the_nodes_say_so_and_wait() {
     for nodes in [1, 3] {
         let mut world = World::serving(1, nodes, 4, 3);
