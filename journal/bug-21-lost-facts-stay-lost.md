@@ -42,3 +42,4 @@ A lost fact is still refused if it comes after the three days and its author has
 was fetched from version 0.2.0, has no receipt, and misses today's threshold. A device that holds one says that it is
 not current, and can't change the account until another device has made the same change. Making the change afresh on the
 cluster's heads, from that device itself, was not built.
+`known_issue_a_device_carries_on_with_a_late_lost_removal_whose_author_is_out` shows it.

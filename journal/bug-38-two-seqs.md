@@ -56,3 +56,4 @@ look-up for each message.
 - A reply that quoted the old place shows no excerpt.
 - After disks are put back with no restore, devices that saw it give later messages a `seq` that is higher by 2^40 than
   other devices do. They may also show as new some messages from before they were linked.
+  `known_issue_a_message_has_one_seq_on_devices_from_before_and_after_a_rollback` shows the first of these.

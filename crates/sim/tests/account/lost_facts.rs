@@ -202,3 +202,25 @@ fn new_shares_open_all_that_the_old_ones_did_whatever_their_device_could_open() 
     world.run_for(15_000);
     assert_eq!(world.texts(heir, "@ada"), ["note"]);
 }
+
+#[test]
+#[should_panic(expected = "the sleeper can't change its account")]
+fn known_issue_a_device_carries_on_with_a_late_lost_removal_whose_author_is_out() {
+    let (mut world, [phone, sleeper, old, tablet], _) = ada_with(10);
+    let (backup, remove) = (world.back_up(), removal(&mut world, old));
+    [old, tablet].into_iter().for_each(|who| world.crash(who));
+    world.change(&[phone], remove);
+    world.sync(sleeper);
+    let remove = removal(&mut world, phone);
+    [phone, sleeper].into_iter().for_each(|who| world.crash(who));
+    restore(&mut world, &backup);
+    world.skip(2 * REMOVAL_WAIT_MS);
+    world.run_for(2_000);
+    world.restart(tablet);
+    assert_eq!(world.change(&[tablet], remove), ChangeStatus::Confirmed);
+
+    world.restart(sleeper);
+    world.run_for(30_000);
+    let rotated = change_status(world.call(sleeper, Command::Rotate));
+    assert_eq!(rotated, Ok(ChangeStatus::Done), "the sleeper can't change its account");
+}

@@ -690,3 +690,17 @@ fn a_lost_removal_is_not_confirmed_once_the_admins_other_device_has_left_the_gro
     assert!(status.clone().is_ok_and(is_removing), "{status:?}");
     assert_eq!(members(&mut world, ada, chat), "bob cyd");
 }
+
+#[test]
+#[should_panic(expected = "two seqs after a rollback")]
+fn known_issue_a_message_has_one_seq_on_devices_from_before_and_after_a_rollback() {
+    let (mut world, [ada, bob], _) = club(38);
+    let disks = world.copy_disks();
+    world.say(ada, "club", "lost");
+    world.sync(bob);
+    world.roll_back(disks);
+    world.say(ada, "club", "after");
+    let laptop = world.link(&[bob]);
+    let [old, new] = [bob, laptop].map(|who| world.history(who, "club").pop().map(|it| it.seq));
+    assert_eq!(old, new, "two seqs after a rollback");
+}
