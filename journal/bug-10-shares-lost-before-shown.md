@@ -57,4 +57,5 @@ A refused sign-up takes one more call.
 
 The library's one-step `replace_shares`, which 0.2.0 released, still retires the old shares before it returns. It keeps
 the new ones in the vault, and a repeat returns them, but they are lost with that device. `install_shares` has no such
-window, and nothing in the product uses the one-step call.
+window, and nothing in the product uses the one-step call. No call that returns only once can show first and install
+last. The test is `known_issue_the_one_step_replacement_retires_the_old_shares_before_it_returns`.

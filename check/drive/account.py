@@ -124,7 +124,8 @@ class Account:
             ran = self.live[0].run("shares", "replace", stdin=self._quorum())
             if ran.code != 0:
                 return False
-            name, backed_up = f"shares replace ({self.name})", "backup has stopped" not in ran.stderr
+            name = f"shares replace ({self.name})"
+            backed_up = "backup has stopped" not in ran.stderr
             self.setting.record.add(Confirmed(ran.t, began, name, backed_up))
             self.shares = ran.lines[0]["shares"]
             return True

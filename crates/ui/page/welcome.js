@@ -122,6 +122,8 @@ export async function welcome(root, joined) {
   };
 
   const link = () => {
+    // A link can finish an earlier sign-up, whose error is then out of date.
+    working = Promise.resolve();
     const act = async () => awaitApproval({ ...(await joining()), name: name.value });
     step("Link this device", act, field("Your name", name));
   };

@@ -325,3 +325,20 @@ fn a_device_removes_a_thief_before_it_has_fetched_its_long_notes() {
     let new = world.link(&[ada]);
     assert_eq!(world.texts(new, "@bob"), ["hello"]);
 }
+
+#[test]
+#[should_panic(expected = "the owner has no shares")]
+fn known_issue_the_one_step_replacement_retires_the_old_shares_before_it_returns() {
+    let (mut world, [ada], old) = ada_with(12);
+    world.filter(|_, frame| match frame {
+        Frame::Down(_, Some(Request::Submit(_))) => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    let replace = Command::ReplaceShares { shares: old.clone(), quorum: Quorum::default() };
+    let known = match crate::dies_after(&mut world, ada, 500, replace) {
+        Ok(Reply::Shares(new)) => new,
+        _ => old,
+    };
+    let heir = world.add_device();
+    assert!(world.call(heir, recover(&known)).is_ok(), "the owner has no shares");
+}
