@@ -72,9 +72,7 @@ impl Wal {
         let (spares, rewritten) = (Arc::new(Spares::new(dir)), Arc::<Rewritten>::default());
         strays::move_out(dir, |entry| {
             let name = entry.file_name();
-            // It panics on a name that it can't slice, and takes a file's copy for that file.
-            let is_copy =
-                |name| FileId::parse_file_name(name).is_some_and(|id| id.build_file_name() != name);
+            let is_copy = |name| FileId::parse_file_name(name) != file_named(name);
             name.to_str().is_none_or(|name| !name.is_ascii() || is_copy(name))
         })?;
         let spans = [span(dir, LogQueue::Append)?, span(dir, LogQueue::Rewrite)?];
@@ -148,6 +146,12 @@ pub(super) fn has_files(dir: &Path) -> std::io::Result<bool> {
     Ok(span(dir, LogQueue::Append)?.is_some())
 }
 
+/// `raft-engine` panics on a name that it can't slice, and takes a file's copy for that file.
+fn file_named(name: &str) -> Option<FileId> {
+    let id = name.is_ascii().then(|| FileId::parse_file_name(name))?;
+    id.filter(|id| id.build_file_name() == name)
+}
+
 /// The first and last of a queue's newest files that follow each other without a gap.
 fn span(dir: &Path, queue: LogQueue) -> std::io::Result<Option<(u64, u64)>> {
     if !dir.try_exists()? {
@@ -155,7 +159,7 @@ fn span(dir: &Path, queue: LogQueue) -> std::io::Result<Option<(u64, u64)>> {
     }
     let mut numbers = BTreeSet::new();
     for entry in fs::read_dir(dir)? {
-        let id = entry?.file_name().to_str().and_then(FileId::parse_file_name);
+        let id = entry?.file_name().to_str().and_then(file_named);
         numbers.extend(id.filter(|id| id.queue == queue).map(|id| id.seq));
     }
     let first = |last| (0..=last).rev().take_while(|number| numbers.contains(number)).last();
