@@ -22,6 +22,7 @@ use std::process::Command;
 
 use anyhow::{Result, ensure};
 use lanternpost::stage::{Home, Running, Stage};
+use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_lanternpost");
 
@@ -57,7 +58,13 @@ fn watch(home: &Home) -> Result<Running> {
 }
 
 fn signal(running: &Running, name: &str) -> Result<()> {
-    shell(Command::new("sh").args(["-c", &format!("kill -{name} {}", running.child.id())]))
+    shell(Command::new("sh").args(["-c", &format!("kill -{name} {}", running.child.id())]))?;
+    if name == "STOP" {
+        // On a busy machine its threads may run on for a while after the signal is sent.
+        let stopped = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        waitid(WaitId::Pid(Pid::from_child(&running.child)), stopped)?;
+    }
+    Ok(())
 }
 
 fn copy(from: &Path, to: &Path) -> Result<()> {
