@@ -228,6 +228,7 @@ impl Chats {
         // A send may be waiting for a read, and would be denied like that read.
         if let Err(Lost::Failed(Failure::Denied(Denial::Limit(limit @ Limit::Suspended)))) = &answer
         {
+            self.own_chat.give_up();
             self.scheduler.update_active(cx, |_, conversation, _| {
                 conversation.outbox.iter_mut().for_each(|it| it.deny_all(&Error::refused(limit)));
             });

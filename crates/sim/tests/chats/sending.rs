@@ -690,6 +690,7 @@ fn a_send_is_refused_at_once_if_a_suspension_stops_the_reads_that_it_waits_for()
         });
         world.restart(ada);
         let began_ms = world.now_ms();
+        world.chat(ada, ChatCommand::ReadOwnChat { anew: false });
         let status = world.send(ada, "@bob", "hi").status;
         assert!(
             matches!(&status, SendStatus::Refused(why) if why.contains("suspended")),

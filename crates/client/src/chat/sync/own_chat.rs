@@ -49,6 +49,13 @@ impl OwnChat {
         self.callers.push(Caller { id, anew, too_early, inbox, silent_ms, deadline_ms, backlog });
     }
 
+    /// The store will let nothing be read, so the callers are answered with what the device has.
+    pub fn give_up(&mut self) {
+        for caller in &mut self.callers {
+            (caller.silent_ms, caller.deadline_ms, caller.backlog) = (0, 0, None);
+        }
+    }
+
     /// Answers the callers whose wait is over, and asks for the head if any still lacks it.
     pub fn step(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler, alarm: &mut Alarm) {
         if self.callers.is_empty() {
