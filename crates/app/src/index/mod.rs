@@ -146,7 +146,8 @@ impl Index {
     }
 
     /// Where this device holds what its message at `from_seq` refers to. The sender may have counted
-    /// the cluster's relapses differently. A target that has yet to come will be counted as now.
+    /// the cluster's relapses differently. One that has yet to come is awaited at its place at the
+    /// store, since there is no telling how it will be counted.
     pub(crate) async fn locate(
         &mut self,
         chat: ChatId,
@@ -156,12 +157,12 @@ impl Index {
         let (shift, now) = (Message::RELAPSE_SHIFT, from_seq >> Message::RELAPSE_SHIFT);
         let after =
             |relapses| Target { seq: (relapses << shift) | (target.seq % (1 << shift)), ..target };
-        for earlier in (0..now).map(after) {
-            if self.page(chat, earlier.seq).await?.post(earlier).is_some() {
-                return Ok(earlier);
+        for held in (0..=now).map(after).filter(|_| now > 0) {
+            if self.page(chat, held.seq).await?.post(held).is_some() {
+                return Ok(held);
             }
         }
-        Ok(after(now))
+        Ok(after(if place(target.seq) < place(from_seq) { 0 } else { now }))
     }
 
     /// A message's line, with what it replies to.
@@ -169,7 +170,9 @@ impl Index {
         let mut shown = post.show(chat, |account| self.blocks(account));
         shown.from = self.name_of(post.author().account, &shown.from);
         if let Some(quote) = &mut shown.reply_to {
-            *quote = self.quote(chat, Target { seq: quote.seq, id: quote.id }).await?;
+            let to = Target { seq: quote.seq, id: quote.id };
+            let to = self.locate(chat, post.at().seq, to).await?;
+            *quote = self.quote(chat, to).await?;
         }
         Ok(shown)
     }
@@ -182,7 +185,9 @@ impl Index {
 
     async fn fold(&mut self, mut message: Message) -> Result<(), Error> {
         let (chat, at) = (message.chat, Target { seq: message.seq, id: message.id });
-        for &seq in &message.former_seqs {
+        let awaited = Target { seq: place(at.seq), ..at };
+        let has_marks = awaited != at && self.page(chat, awaited.seq).await?.awaits(awaited);
+        for &seq in message.former_seqs.iter().chain(has_marks.then_some(&awaited.seq)) {
             let marks = self.edit(chat, seq).await?.take_moved(Target { seq, ..at });
             self.edit(chat, at.seq).await?.put_moved(at, marks);
         }
@@ -355,3 +360,6 @@ impl Walk {
 fn page_key(chat: ChatId, number: u64) -> Bytes {
     [PREFIX, b"/", chat.as_ref(), &number.to_be_bytes()].concat().into()
 }
+
+#[cfg(test)]
+mod tests;

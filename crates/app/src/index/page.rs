@@ -97,6 +97,12 @@ impl Page {
         self.posts.retain(|post| post.at != at);
     }
 
+    /// Whether it has marks on a message that has yet to come.
+    pub(crate) fn awaits(&self, at: Target) -> bool {
+        let first = self.marks.range((at, MarkKind::Edit, AccountId::default())..).next();
+        first.is_some_and(|((on, ..), _)| *on == at) && self.post(at).is_none()
+    }
+
     /// Takes out a message that has moved to another place, and returns its marks.
     pub(crate) fn take_moved(&mut self, at: Target) -> Marks {
         self.remove_post(at);

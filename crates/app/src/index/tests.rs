@@ -1,0 +1,49 @@
+use std::time::Duration;
+
+use lanternpost_client::{DeviceId, MessageId};
+use lanternpost_crypto::Secret;
+
+use super::*;
+use crate::Placeholder;
+use crate::note::MarkKind;
+
+fn message(seq: u64, content: Content) -> Message {
+    Message {
+        id: MessageId([seq as u8; 16]),
+        chat: ChatId::default(),
+        seq,
+        account: AccountId::default(),
+        from: "ada".into(),
+        device: DeviceId::default(),
+        n: 1,
+        at_ms: 0,
+        content,
+        position: 0,
+        former_seqs: Vec::new(),
+    }
+}
+
+#[tokio::test]
+async fn a_deletion_and_a_reply_that_come_first_find_their_target_however_rollbacks_number_it() {
+    let home = tempfile::tempdir().unwrap();
+    let key = async || Ok(Secret::from_bytes([1; 32]));
+    let device = Device::open(home.path(), key, Duration::from_secs(600)).await.unwrap();
+    let after = |rollbacks: u64, place: u64| rollbacks << Message::RELAPSE_SHIFT | place;
+    for (early, late) in [(1, 0), (0, 1), (2, 1), (1, 1), (0, 0)] {
+        let mut index = Index::load(device.clone(), AccountId::default()).await.unwrap();
+        let text = message(after(late, 5), Content::Text("oops".into()));
+        let (chat, to) = (text.chat, Target { seq: 5, id: text.id });
+        let delete = Note::Mark { on: to, kind: MarkKind::Delete, value: String::new() };
+        let reply = message(after(early, 8), Note::Reply { to, text: "what?".into() }.into());
+        let [target, answer] = [&text, &reply].map(|it| Target { seq: it.seq, id: it.id });
+        for message in [reply, message(after(early, 9), delete.into()), text] {
+            index.fold(message).await.unwrap();
+        }
+
+        let page = index.page(chat, target.seq).await.unwrap();
+        assert_eq!(page.post(target).unwrap().text(), Err(Placeholder::Deleted), "{early} {late}");
+        let page = index.page(chat, answer.seq).await.unwrap();
+        let quote = index.show(chat, page.post(answer).unwrap()).await.unwrap().reply_to.unwrap();
+        assert!(early < late || quote.seq == target.seq, "{early} {late}");
+    }
+}
