@@ -1,12 +1,13 @@
 //! Lost facts that meet what the account has done since the restore.
 
 use lanternpost_client::{ChangeStatus, Command, Event, Reply, SendStatus, Warning};
-use lanternpost_sim::{Frame, Verdict, Who, World};
+use lanternpost_identity::FactId;
+use lanternpost_sim::{Backup, Frame, Verdict, Who, World};
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
-use lanternpost_wire::{FromNode, Notice, Request};
+use lanternpost_wire::{Answer, FromNode, Notice, Request};
 
 use crate::restores::{assert_removal_holds, restore, wait_out};
-use crate::{ada_with, assert_agree, change_status, count_events, removal};
+use crate::{ada_with, assert_agree, change_status, count_events, id, removal};
 
 /// A restore loses the phone's link of a laptop, and its removal of the stolen device. Returns the
 /// phone and the laptop, which are switched off, the stolen device, and a contact that knows neither fact.
@@ -223,4 +224,96 @@ fn known_issue_a_device_carries_on_with_a_late_lost_removal_whose_author_is_out(
     world.run_for(30_000);
     let rotated = change_status(world.call(sleeper, Command::Rotate));
     assert_eq!(rotated, Ok(ChangeStatus::Done), "the sleeper can't change its account");
+}
+
+fn restore_and_wait(world: &mut World, backup: &Backup) {
+    restore(world, backup);
+    world.skip(2 * REMOVAL_WAIT_MS);
+    world.run_for(2_000);
+}
+
+/// While one signature is enough, a thief makes a change that the owner never sees and a restore
+/// loses. It keeps that until the account has three devices. Returns those, the thief's last.
+fn keep_a_lost_change<T>(seed: u64, change: fn(&mut World, Who) -> T) -> (World, [Who; 3], T) {
+    let (mut world, [phone, stolen], _) = ada_with(seed);
+    let backup = world.back_up();
+    world.crash(phone);
+    let made = change(&mut world, stolen);
+    world.crash(stolen);
+    restore_and_wait(&mut world, &backup);
+    world.restart(phone);
+    let tablet = world.link(&[phone]);
+    world.restart(stolen);
+    world.run_for(30_000);
+    (world, [phone, tablet, stolen], made)
+}
+
+#[test]
+fn a_link_that_a_thief_has_kept_for_later_is_no_second_signature() {
+    let (mut world, [phone, tablet, stolen], accomplice) =
+        keep_a_lost_change(12, |world, thief| {
+            let accomplice = world.link(&[thief]);
+            world.crash(accomplice);
+            accomplice
+        });
+    world.restart(accomplice);
+    world.run_for(10_000);
+    for owner in [phone, tablet] {
+        let remove = removal(&mut world, owner);
+        world.change(&[stolen], remove.clone());
+        world.change(&[accomplice], remove);
+    }
+    assert!(!world.status(phone).removed && !world.status(tablet).removed);
+    let remove = Command::Remove(vec![id(&mut world, stolen), id(&mut world, accomplice)]);
+    assert_eq!(world.change(&[phone, tablet], remove), ChangeStatus::Confirmed);
+    assert_agree(&mut world, &[phone, tablet]);
+}
+
+#[test]
+fn a_policy_that_a_thief_has_kept_for_later_does_not_let_it_evict_the_owner() {
+    let (mut world, [phone, tablet, stolen], ()) = keep_a_lost_change(13, |world, thief| {
+        world.change(&[thief], Command::SetPolicy { grant: Some(1), revoke: None });
+    });
+    let remove = Command::Remove(vec![id(&mut world, phone), id(&mut world, tablet)]);
+    assert!(matches!(world.change(&[stolen], remove), ChangeStatus::Pending(_)));
+    let remove = removal(&mut world, stolen);
+    assert_eq!(world.change(&[phone, tablet], remove), ChangeStatus::Confirmed);
+    assert_agree(&mut world, &[phone, tablet]);
+}
+
+#[test]
+fn only_a_member_gets_another_holders_seals_and_only_of_its_own_account() {
+    let (mut world, [phone, tablet, stolen], _) = ada_with(14);
+    let (bob, _) = world.sign_up("bob");
+    let remove = removal(&mut world, stolen);
+    world.change(&[phone, tablet], Command::SetPolicy { grant: None, revoke: Some(2) });
+    let ChangeStatus::Pending(proposal) = world.change(&[phone], remove) else { panic!() };
+    let void = world.link(&[stolen, tablet]);
+    let [phone_keys, stolen_keys, void_keys, bob_keys] =
+        [phone, stolen, void, bob].map(|who| world.keys(who));
+    assert_eq!(world.change(&[tablet], Command::Sign(proposal)), ChangeStatus::Confirmed);
+    assert_agree(&mut world, &[phone, tablet]);
+    let (ada, own) = (phone_keys.0, phone_keys.1.id());
+    let mut ask = |(account, keys): &(_, _), holder| {
+        let epochs = vec![FactId(ada.0)];
+        world.ask(1, *account, keys, Request::SecretsFor { holder, epochs })
+    };
+    assert!(matches!(ask(&phone_keys, own), Ok(Answer::Secrets(it)) if it.len() == 1));
+    assert!(ask(&phone_keys, stolen_keys.1.id()).is_err());
+    for asker in [&stolen_keys, &void_keys, &bob_keys, &(ada, bob_keys.1.clone())] {
+        assert!(ask(asker, own).is_err());
+    }
+    assert_eq!(ask(&bob_keys, bob_keys.1.id()), Ok(Answer::Secrets(Vec::new())));
+}
+
+#[test]
+fn a_sync_that_crosses_changes_blames_no_restore() {
+    let (mut world, [phone, tablet], _) = ada_with(15);
+    for ms in 0..60 {
+        let changes = [phone, tablet].map(|who| world.start(who, Command::Rotate));
+        world.run_for(ms);
+        assert_eq!(world.call(phone, Command::Sync).err(), None, "after {ms} ms");
+        changes.into_iter().for_each(|ticket| _ = world.finish(ticket));
+    }
+    assert_eq!(count_events(&world, phone, |event| matches!(event, Event::Warning(_))), 0);
 }

@@ -107,8 +107,8 @@ impl Ruling {
     }
 
     /// S8. A receipt that could be kept for years would be a weapon, so later than three days
-    /// after the restore it is by itself good only for a fact that changes no one. It never costs the account
-    /// its recovery key.
+    /// after the restore it is by itself good only for a fact that changes no one. It never costs
+    /// the account its recovery key.
     fn takes_back(&self, effect: &Effect<'_>) -> bool {
         let is_soon = self.dispute.awaits_lost_facts() || self.times.is_soon_after_restore();
         self.origin != Origin::New
@@ -137,10 +137,14 @@ impl Ruling {
             && effect.before.recovery == effect.after.recovery
     }
 
-    /// It met the threshold of its own time. But it gives no one a vote, and it puts others out
-    /// only as a new removal would.
+    /// It met the threshold of its own time, but a thief may have kept it since. So the account
+    /// keeps its voters and its `grant` for a while, and S7 judges a removal as a new one.
     fn take_back_late(&mut self, effect: &Effect<'_>) -> Result<(), Refusal> {
-        if named(effect.fact).is_empty() { Ok(()) } else { self.judge(effect) }
+        if !named(effect.fact).is_empty() {
+            return self.judge(effect);
+        }
+        self.dispute.open(&effect.before, self.times.now_ms + REMOVAL_WAIT_MS);
+        Ok(())
     }
 
     fn judge(&mut self, effect: &Effect<'_>) -> Result<(), Refusal> {
