@@ -125,7 +125,7 @@ class Account:
             if ran.code != 0:
                 return False
             name = f"shares replace ({self.name})"
-            backed_up = "backup has stopped" not in ran.stderr
+            backed_up = ran.lines[-1].get("backed_up", True)
             self.setting.record.add(Confirmed(ran.t, began, name, backed_up))
             self.shares = ran.lines[0]["shares"]
             return True

@@ -25,6 +25,9 @@ pub enum Line {
         /// Whether they are yet to take the place of older ones.
         #[serde(skip)]
         replace: bool,
+        /// Only when the line is repeated, to say that the backup lacks the replacement.
+        #[serde(flatten)]
+        status: Option<Progress>,
     },
     /// New shares that the user has not yet said are saved.
     Unconfirmed {

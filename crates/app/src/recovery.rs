@@ -17,16 +17,19 @@ use crate::account::progress;
 use crate::device::ask;
 use crate::index::Row;
 use crate::{
-    App, Event, Line, NewShares, Out, Outcome, Recover, ShareState, SharesCommand, disk_error,
-    invalid,
+    App, Event, Line, NewShares, Out, Outcome, Progress, Recover, ShareState, SharesCommand,
+    disk_error, invalid,
 };
 
 const PREPARED: &[u8] = b"vault/prepared1";
-/// The salt of a replacement on the command line, until that is confirmed.
 const REPLACING: &[u8] = b"vault/replacing1";
 
 const OLD_SHARES_GOING: &str =
     "The old shares no longer work, but that is not yet confirmed; `sync` finishes it.";
+const REPEAT_REPLACEMENT: &str = "The old shares no longer work, but that is not yet confirmed. Repeat the command: until it has ended well, the old shares can get the new ones from this device.";
+
+/// The salt and the quorum of a replacement on the command line, until that is confirmed.
+type Replacing = Option<([u8; 32], Quorum)>;
 
 /// New shares that the user is still putting away.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -123,7 +126,7 @@ impl App {
                 "the account was made, but not its kit; repeat the sign-up to get the shares ({cause})"
             ))
         })?;
-        self.print_shares(&shares, false, out).await?;
+        self.print_shares(&shares, false, None, out).await?;
         // The warning that these very shares were still to be shown is now out of date.
         let warning = self.device.pulse().borrow().warning.clone();
         if let Some((id, _)) = warning.filter(|(_, it)| *it == Warning::SharesNotShown.to_string())
@@ -136,10 +139,16 @@ impl App {
         Ok(Outcome::Done)
     }
 
-    async fn print_shares(&self, shares: &[String], replace: bool, out: &Out) -> Result<(), Error> {
+    async fn print_shares(
+        &self,
+        shares: &[String],
+        replace: bool,
+        status: Option<Progress>,
+        out: &Out,
+    ) -> Result<(), Error> {
         let (me, need, shares) = (self.me().await?.clone(), need(shares)?, shares.to_vec());
         let (account, device, name) = (me.account, me.device, me.name);
-        let line = Line::Shares { account, device, name, shares, need, replace };
+        let line = Line::Shares { account, device, name, shares, need, replace, status };
         out.deliver(vec![(line, None)]).await
     }
 
@@ -152,16 +161,27 @@ impl App {
             Err(replaced @ Error::Refused(_)) => Err(replaced),
             Err(error) => return Err(error),
         };
-        let Quorum { need, of } = self.next_quorum(new.recovery, &old).await?;
-        let draw = |salt: &mut Option<[u8; 32]>| Ok(*salt.get_or_insert_with(rand::random));
+        let quorum @ Quorum { need, of } = self.next_quorum(new.recovery, &old).await?;
+        // Shares that were printed for another quorum must not come into force with these.
+        let draw = |begun: &mut Replacing| {
+            begun.take_if(|(_, asked)| checked.is_ok() && *asked != quorum);
+            Ok(begun.get_or_insert_with(|| (rand::random(), quorum)).0)
+        };
         let salt = Row::update(&self.device, REPLACING, draw).await?;
         let seed = old_secret.seed().derive("lanternpost 1 next shares", &[&salt]);
         let mut rng = StdRng::from_seed(*seed.as_bytes());
-        let secret = RecoverySecret::generate(&mut rng);
-        let shares = secret.split(need, of, &mut rng).map_err(invalid)?;
-        // An earlier attempt may have put these in force.
+        let mut shares = quorum.draw_shares(&mut rng)?;
+        // An earlier attempt may have put these in force, or in version 0.2.0 a set that it stored.
         if let Err(replaced) = checked {
-            let in_force = self.device.call(Ask::CheckShare(shares.join("\n"))).await;
+            let unshown = self.shares_info().await?.unshown;
+            let in_force = match RecoverySecret::from_shares(&unshown.join("\n")) {
+                Ok(stored) => {
+                    shares = stored.split(need, of, &mut rng).map_err(invalid)?;
+                    Ask::InstallShares { old: vec![old.clone()], new: shares.clone() }
+                }
+                Err(_) => Ask::CheckShare(shares.join("\n")),
+            };
+            let in_force = self.device.call(in_force).await;
             in_force.map_err(|it| if matches!(it, Error::Refused(_)) { replaced } else { it })?;
         }
         if let Some(path) = &new.kit {
@@ -172,16 +192,22 @@ impl App {
                 false => KitFile::reserve(Some(path))?.map_or(Ok(()), |file| file.write(&kit))?,
             }
         }
-        self.print_shares(&shares, true, out).await?;
-        let install = Ask::InstallShares { old: vec![old], new: shares };
+        self.print_shares(&shares, true, None, out).await?;
+        let install = Ask::InstallShares { old: vec![old], new: shares.clone() };
         if let Err(error) = self.device.call(install).await {
             let message = "the new shares may not work yet; keep both sets, and repeat the command";
             out.emit(Event::Warning { message: message.into() }).await.ok();
             return Err(error);
         }
-        let outcome = self.see_old_shares_out(out).await?;
+        let (status, _, outcome) =
+            progress(self.see_old_shares_out(REPEAT_REPLACEMENT, out).await?);
+        // A script may read only the last line, or only the first.
+        if matches!(status, Progress::ConfirmedWithoutBackup { .. }) {
+            self.print_shares(&shares, true, Some(status), out).await?;
+        }
         if outcome == Outcome::Done {
-            let (row, _) = Row::read::<Option<[u8; 32]>>(&self.device, REPLACING).await?;
+            self.device.call(Ask::SharesShown(shares)).await?;
+            let (row, _) = Row::read::<Replacing>(&self.device, REPLACING).await?;
             row.delete(&self.device).await?;
         }
         Ok(outcome)
@@ -257,22 +283,21 @@ impl App {
         if prepared.shares == new {
             row.delete(&self.device).await?;
         }
-        self.see_old_shares_out(out).await.map(|_| Outcome::Done)
+        self.see_old_shares_out(OLD_SHARES_GOING, out).await.map(|_| Outcome::Done)
     }
 
     /// Waits for the old shares' removal to be confirmed. The new ones are in force in any case.
-    async fn see_old_shares_out(&self, out: &Out) -> Result<Outcome, Error> {
+    async fn see_old_shares_out(&self, if_late: &str, out: &Out) -> Result<ChangeStatus, Error> {
         let status = ask!(self.device, Ask::ConfirmRemovals, Reply::Change(status) => status);
         let status = status.await.unwrap_or(ChangeStatus::Removing);
-        let (said, _, outcome) = progress(status);
         match status {
             ChangeStatus::Confirmed => {}
             ChangeStatus::ConfirmedWithoutBackup => {
-                out.emit(Event::Warning { message: said.to_string() }).await?;
+                out.emit(Event::Warning { message: progress(status).0.to_string() }).await?;
             }
-            _ => out.emit(Event::Warning { message: OLD_SHARES_GOING.into() }).await?,
+            _ => out.emit(Event::Warning { message: if_late.into() }).await?,
         }
-        self.tell_of_dead_shares(out).await.map(|_| outcome)
+        self.tell_of_dead_shares(out).await.map(|_| status)
     }
 
     async fn abandon(&self) -> Result<Outcome, Error> {

@@ -72,6 +72,7 @@ impl Display for Time {
 impl Display for Line {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         match self {
+            Self::Shares { status: Some(_), .. } => f.write_str("The new shares are in force."),
             Self::Shares { name, shares, need, device, replace, .. } => {
                 writeln!(f, "You are @{}, on device {device:.8}.\n", Safe(name))?;
                 writeln!(f, "Your recovery shares follow. They are shown only once.")?;

@@ -10,7 +10,7 @@ pub use lanternpost_wire::Stance;
 use lanternpost_wire::{ChatId, ClusterFile};
 use serde::{Deserialize, Serialize};
 
-use crate::{ChatCommand, ChatEvent, ChatReply};
+use crate::{ChatCommand, ChatEvent, ChatReply, Error};
 
 /// Pairs a [`Command`] with its [`Reply`]. The caller chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -49,10 +49,6 @@ pub enum Command {
     SetPolicy {
         grant: Option<u8>,
         revoke: Option<u8>,
-    },
-    ReplaceShares {
-        shares: Vec<String>,
-        quorum: Quorum,
     },
     SharesShown(Vec<String>),
     Proposals,
@@ -106,7 +102,6 @@ pub enum Reply {
     Recovered(Recovered),
     Change(ChangeStatus),
     RemovalPreview(RemovalPreview),
-    Shares(Vec<String>),
     Proposals(Vec<ProposalInfo>),
     Devices(Vec<DeviceInfo>),
     Notices(Vec<Notice>),
@@ -243,6 +238,14 @@ pub struct Quorum {
 impl Default for Quorum {
     fn default() -> Self {
         Self { need: 2, of: 3 }
+    }
+}
+
+impl Quorum {
+    /// Makes a set of shares, which belongs to no account until it is installed.
+    pub fn draw_shares(self, rng: &mut impl rand::CryptoRng) -> Result<Vec<String>, Error> {
+        let secret = lanternpost_crypto::RecoverySecret::generate(rng);
+        secret.split(self.need, self.of, rng).map_err(Error::invalid)
     }
 }
 

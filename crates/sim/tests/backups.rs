@@ -1,6 +1,6 @@
 //! A backup that follows, at the moments that its guards are for.
 
-use lanternpost_client::{ChangeStatus, ChatCommand, Command, Error, Person, Quorum, Reply};
+use lanternpost_client::{ChangeStatus, ChatCommand, Command, Error, Person};
 use lanternpost_identity::AccountId;
 use lanternpost_node::backup::{Lag, STOPPED_MS};
 use lanternpost_replica::ShardId;
@@ -382,13 +382,18 @@ fn a_removal_that_a_restore_has_lost_is_not_confirmed_until_it_is_saved_again() 
 }
 
 #[test]
-fn new_shares_are_handed_out_only_once_the_backup_has_them() {
+fn a_replacement_of_the_shares_ends_only_once_the_backup_has_it() {
     let mut world = world(13, 3);
     let (ada, shares) = world.sign_up("ada");
     world.follow();
-    let replace = Command::ReplaceShares { shares, quorum: Quorum { need: 2, of: 3 } };
-    let Ok(Reply::Shares(new)) = world.call(ada, replace) else { panic!("it gave no shares") };
+    let new = world.replace_shares(ada, &shares).unwrap();
     lose(&mut world, &[ada]);
+    let thief = world.add_device();
+    let retired = world.call(thief, Command::Recover { shares, label: String::new() });
+    assert!(
+        matches!(&retired, Err(Error::Refused(why)) if why.contains("replaced")),
+        "{retired:?}"
+    );
     world.recover(&new);
 }
 

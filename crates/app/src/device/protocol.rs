@@ -134,7 +134,6 @@ impl Repeat {
             | Command::Recover { .. }
             | Command::Approve { .. }
             | Command::Sign(_)
-            | Command::ReplaceShares { .. }
             | Command::Chat(Chat::CreateGroup { .. } | Chat::Send { key: None, .. }) => Self::Never,
             Command::Remove(_)
             | Command::Decline(_)

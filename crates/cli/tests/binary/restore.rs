@@ -153,13 +153,15 @@ fn each_kind_of_removal_says_when_the_backup_has_stopped() -> Result<()> {
             alice.run_with(&["shares", "replace"], &shares.join("\n"))?.done()?,
         ];
         let mut backed_up = Vec::new();
-        for line in ran[..2].iter().map(|ran| ran.last()) {
-            let line = line?;
-            assert_eq!(line["status"], "confirmed", "{line}");
+        for ran in &ran {
+            let line = ran.last()?;
+            // Shares are printed before the change, so only their exit code says that all is well.
+            if ran.lines.len() > 1 || line["shares"].is_null() {
+                assert_eq!(line["status"], "confirmed", "{line}");
+            }
             backed_up.push(line["backed_up"].as_bool());
         }
-        // The shares' line comes before the change, so a warning says what `backed_up` would.
-        backed_up.push(ran[2].stderr.contains("backup has stopped").then_some(false));
+        assert_eq!(ran[2].lines[0]["shares"], ran[2].last()?["shares"]);
         let shares: Vec<String> = serde_json::from_value(ran[2].last()?["shares"].clone())?;
         Ok((backed_up, shares))
     };

@@ -128,3 +128,23 @@ async fn nothing_that_a_thief_sends_takes_a_share_from_a_friend() -> Result<()> 
     }
     stage.join("heir", &["recover"], &revealed.join("\n"))?.1.done().map(drop)
 }
+
+#[test]
+fn a_repeated_replacement_prints_the_same_shares_only_for_the_same_quorum() -> Result<()> {
+    let World { stage, alice, shares, .. } = world()?;
+    let old = stage.home("old.txt").dir;
+    fs::write(&old, shares.join("\n"))?;
+    // It writes its kit, and stops when it can't print.
+    let give_up = |name: &str| -> Result<String> {
+        let (kit, full) = (stage.home(name).dir, File::options().write(true).open("/dev/full")?);
+        let mut replace = alice.command();
+        replace.args(["shares", "replace", "--recovery", "1/1", "--kit"]).arg(&kit);
+        assert!(!replace.stdin(File::open(&old)?).stdout(full).output()?.status.success());
+        Ok(fs::read_to_string(kit)?)
+    };
+    let discarded = give_up("first")?;
+    assert_eq!(give_up("second")?, discarded);
+    alice.run_with(&["shares", "replace", "--recovery", "3/5"], &shares.join("\n"))?.done()?;
+    assert_ne!(stage.join("finder", &["recover"], &discarded)?.1.code, 0);
+    Ok(())
+}

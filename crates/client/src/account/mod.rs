@@ -310,8 +310,7 @@ impl Account {
     fn run(&mut self, cx: &mut Ctx, id: u64, chats: ChatsState, wake: Wake) {
         let Some(flow) = self.flows.get_mut(&id) else { return };
         let Some(result) = flow.run(id, (cx, &mut self.own, chats), wake) else { return };
-        self.shares_shown |=
-            !cx.config.hold_shares && matches!(result, Ok(Reply::SignedUp(_) | Reply::Shares(_)));
+        self.shares_shown |= !cx.config.hold_shares && matches!(result, Ok(Reply::SignedUp(_)));
         match flow.purpose {
             Purpose::Command(command) => cx.reply(command, result),
             Purpose::Recovery(command) => {
@@ -362,7 +361,6 @@ fn begin(env: &mut Env<'_>, command: Command) -> Flow {
         Command::ConfirmRemovals => change::conclude(env, true),
         Command::Rotate => change::rotate(),
         Command::SetPolicy { grant, revoke } => change::set_policy(grant, revoke),
-        Command::ReplaceShares { shares, quorum } => shares::replace(&shares, quorum),
         Command::InstallShares { old, new } => shares::install(&old, &new),
         Command::CheckShare(share) => shares::check(&share),
         Command::Sync => syncing::sync(env),

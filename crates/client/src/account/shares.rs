@@ -13,42 +13,17 @@ use super::submit::{Verdict, confirm_removals, submit};
 use crate::storage::Table;
 use crate::{Error, Quorum, Reply, SharesInfo};
 
-/// The new shares stay in the vault from before they can be in force until they have been handed
-/// out. Otherwise a lost answer could leave the account with shares that no one has seen.
-pub(super) fn replace(shares: &[String], quorum: Quorum) -> Flow {
-    let old = recovery_keys(shares)?;
-    reopen::synced_with(old.clone(), move |env| {
-        check_not_out(env)?;
-        let secret = match unshown(env) {
-            Some(shares) => secret_of(&shares)?,
-            None => RecoverySecret::generate(&mut env.cx.rng),
-        };
-        let (journal, reused) = (env.journal()?, HolderKeys::recovery(&secret).id());
-        let in_force = journal.recovery_key() == Some(reused) && journal.is_out(old.id());
-        let spent = !in_force && (journal.is_holder(reused) || journal.is_out(reused));
-        let secret = if spent { RecoverySecret::generate(&mut env.cx.rng) } else { secret };
-        let shares =
-            secret.split(quorum.need, quorum.of, &mut env.cx.rng).map_err(Error::invalid)?;
-        if in_force {
-            return confirm(env, Reply::Shares(shares));
-        }
-        let old = Keyring::new(env.cx.me().account, old);
-        check_holder(env, &old)?;
-        env.cx.db.put(Table::Unshown.key(), &shares);
-        hand_over(env, old, secret, quorum, Reply::Shares(shares), 0)
-    })
-}
-
 /// Puts in force a whole set of shares that the user already has.
 pub(super) fn install(old: &[String], new: &[String]) -> Flow {
     let (old, secret, quorum) = (recovery_keys(old)?, secret_of(new)?, quorum_of(new)?);
     reopen::synced_with(old.clone(), move |env| {
-        if env.journal()?.recovery_key() == Some(HolderKeys::recovery(&secret).id()) {
-            return confirm(env, Reply::Done);
+        let (journal, new) = (env.journal()?, HolderKeys::recovery(&secret).id());
+        if journal.recovery_key() == Some(new) && journal.is_out(old.id()) {
+            return confirm(env);
         }
         let old = Keyring::new(env.cx.me().account, old);
         check_holder(env, &old)?;
-        hand_over(env, old, secret, quorum, Reply::Done, 0)
+        hand_over(env, old, secret, quorum, 0)
     })
 }
 
@@ -57,49 +32,48 @@ fn hand_over(
     old: Keyring,
     secret: RecoverySecret,
     quorum: Quorum,
-    reply: Reply,
     remakes: u32,
 ) -> Flow {
     let new = HolderKeys::recovery(&secret);
     let (policy, recovery) = (env.journal()?.policy(), Some(new.enrol(old.account())));
     let note = Note::default().encode_with_shares(env.cx.now_ms, &secret, quorum);
     let full = author(env, &old, Change::PolicyChanged { policy, recovery }, &note)?;
-    submit(env, full, Ok(reply.clone()), move |env, verdict| match verdict {
+    submit(env, full, Ok(Reply::Done), move |env, verdict| match verdict {
         // The fact of an earlier attempt may have arrived first, with the same new key.
         Verdict::Denied(denial) if env.journal()?.recovery_key() != Some(new.id()) => {
             if env.journal()?.policy() == policy || remakes >= MAX_REMAKES {
                 return Err(env.denied(denial));
             }
             check_holder(env, &old)?;
-            hand_over(env, old, secret, quorum, reply, remakes + 1)
+            hand_over(env, old, secret, quorum, remakes + 1)
         }
         // Contacts hear of the new key only once the account is settled.
         _ => {
-            *env.at_deadline = Ok(reply.clone());
+            *env.at_deadline = Ok(Reply::Done);
             let is_settled = |env: &Env<'_>| {
                 env.cx.standing.out || env.journal().is_ok_and(|it| it.sending_epoch().is_some())
             };
-            when(is_settled, |env| confirm(env, reply))
+            when(is_settled, confirm)
         }
     })
 }
 
 /// Waits until no restore can bring the old shares back. The new ones are in force in any case.
-fn confirm(env: &mut Env<'_>, reply: Reply) -> Flow {
-    *env.at_deadline = Ok(reply.clone());
-    confirm_removals(|_, _| done(reply))
+fn confirm(env: &mut Env<'_>) -> Flow {
+    if unshown(env).is_some_and(|held| !is_in_force(env, &held)) {
+        env.cx.db.erase(Table::Unshown.key());
+    }
+    *env.at_deadline = Ok(Reply::Done);
+    confirm_removals(|_, _| done(Reply::Done))
 }
 
 pub(super) fn describe(env: &Env<'_>) -> Flow {
-    let in_force = env.journal()?.recovery_key();
-    let is_in_force =
-        |shares: &Vec<_>| recovery_keys(shares).is_ok_and(|it| Some(it.id()) == in_force);
-    let unshown = unshown(env).filter(|it| !env.cx.standing.out && is_in_force(it));
+    let unshown = unshown(env).filter(|it| !env.cx.standing.out && is_in_force(env, it));
     let unshown = unshown.unwrap_or_default();
     done(Reply::SharesInfo(SharesInfo { quorum: noted(env)?.quorum, unshown }))
 }
 
-/// Erases the vault's shares if they are these, and not those of a replacement begun since.
+/// Erases the vault's shares if they are these.
 pub(super) fn forget(env: &mut Env<'_>, shown: &[String]) -> Flow {
     if let Some(held) = unshown(env)
         && recovery_keys(&held)?.id() == recovery_keys(shown)?.id()
@@ -140,6 +114,11 @@ pub(super) fn quorum_of(shares: &[String]) -> Result<Quorum, Error> {
 
 fn secret_of(shares: &[String]) -> Result<RecoverySecret, Error> {
     RecoverySecret::from_shares(&shares.join("\n")).map_err(Error::invalid)
+}
+
+fn is_in_force(env: &Env<'_>, shares: &[String]) -> bool {
+    let in_force = env.journal().ok().and_then(|journal| journal.recovery_key());
+    recovery_keys(shares).is_ok_and(|keys| Some(keys.id()) == in_force)
 }
 
 fn unshown(env: &Env<'_>) -> Option<Vec<String>> {

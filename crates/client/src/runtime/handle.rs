@@ -158,13 +158,13 @@ impl Client {
         ask!(self, Command::SetPolicy { grant, revoke } => Change)
     }
 
-    /// Retires the recovery `shares` and returns new ones.
-    pub fn replace_shares(&self, shares: Vec<String>, quorum: Quorum) -> Pending<Vec<String>> {
-        ask!(self, Command::ReplaceShares { shares, quorum } => Shares)
+    /// Makes a set of recovery shares for [`install_shares`](Self::install_shares). It changes nothing.
+    pub fn new_shares(&self, quorum: Quorum) -> Result<Vec<String>, Error> {
+        quorum.draw_shares(&mut rand::rng())
     }
 
-    /// As [`replace_shares`](Self::replace_shares), with a whole `new` set that the caller made. The
-    /// user can then put the new ones away while the old ones still work.
+    /// Retires the `old` shares, and puts a whole `new` set in force. Have the user save that set
+    /// first, since the device does not keep it. After an error, keep both and repeat the call.
     pub fn install_shares(&self, old: Vec<String>, new: Vec<String>) -> Pending<()> {
         self.ask(Command::InstallShares { old, new }, |_| Some(()))
     }

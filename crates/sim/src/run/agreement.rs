@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use lanternpost_client::{
-    ChangeStatus, ChatCommand, ChatEvent, ChatRef, ChatReply, Command, Error, Event, Quorum, Reply,
+    ChangeStatus, ChatCommand, ChatEvent, ChatRef, ChatReply, Command, Error, Event, Reply,
 };
 use lanternpost_identity::Journal;
 use lanternpost_wire::{Answer, Body, Request, Stored};
@@ -124,12 +124,8 @@ impl Run {
     fn replace_shares(&mut self, who: Who) -> Checked {
         self.mark("the shares were replaced");
         let person = &mut self.people[self.actors[&who].person];
-        let replace =
-            Command::ReplaceShares { shares: person.shares.clone(), quorum: Quorum::default() };
-        match self.world.call(who, replace) {
-            Ok(Reply::Shares(shares)) => {
-                (person.recovery, person.shares) = (recovery_key(&shares), shares)
-            }
+        match self.world.replace_shares(who, &person.shares) {
+            Ok(shares) => (person.recovery, person.shares) = (recovery_key(&shares), shares),
             other => return Err(format!("P10: replacing the shares ended as {other:?}")),
         }
         Ok(())

@@ -1,11 +1,14 @@
 //! What people do, a step at a time, for scripted tests. Each runs the world until the step has
 //! ended, and panics if it failed.
 
-use lanternpost_client::{ChangeStatus, Command, Error, Event, Reply, SignUp, Status};
+use lanternpost_client::{ChangeStatus, Command, Error, Event, Quorum, Reply, SignUp, Status};
 use lanternpost_client::{
     ChatCommand, ChatEvent, ChatId, ChatRef, ChatReply, Message, Person, SendStatus, Sent,
 };
+use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, HolderKeys};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 
 use super::{Ticket, Who, World};
 
@@ -74,6 +77,19 @@ impl World {
         assert_eq!(status, ChangeStatus::Confirmed);
         self.sync(who);
         who
+    }
+
+    /// The command that replaces the `old` shares, and the set that it puts in force.
+    pub fn replacement(&self, old: &[String], quorum: Quorum) -> (Command, Vec<String>) {
+        let seed = Hash::of("new shares", &[old.concat().as_bytes(), &self.now_ms().to_le_bytes()]);
+        let new = expect!(quorum.draw_shares(&mut ChaCha8Rng::from_seed(seed.0)), new => new);
+        (Command::InstallShares { old: old.to_vec(), new: new.clone() }, new)
+    }
+
+    /// Replaces the `old` shares, and returns the new ones.
+    pub fn replace_shares(&mut self, who: Who, old: &[String]) -> Result<Vec<String>, Error> {
+        let (replace, new) = self.replacement(old, Quorum::default());
+        self.call(who, replace).map(|_| new)
     }
 
     /// Deletes a device's cache and starts it again.

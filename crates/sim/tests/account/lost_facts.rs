@@ -1,6 +1,6 @@
 //! Lost facts that meet what the account has done since the restore.
 
-use lanternpost_client::{ChangeStatus, Command, Event, Reply, SendStatus, Warning};
+use lanternpost_client::{ChangeStatus, Command, Event, SendStatus, Warning};
 use lanternpost_identity::FactId;
 use lanternpost_sim::{Backup, Frame, Verdict, Who, World};
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
@@ -197,8 +197,7 @@ fn a_device_that_rejoins_reads_what_was_saved_meanwhile_once_a_holder_of_its_key
 #[test]
 fn new_shares_open_all_that_the_old_ones_did_whatever_their_device_could_open() {
     let (mut world, [_, laptop], shares) = rejoin_past_a_note(9);
-    let replace = Command::ReplaceShares { shares, quorum: Default::default() };
-    let Ok(Reply::Shares(shares)) = world.call(laptop, replace) else { panic!("no shares") };
+    let shares = world.replace_shares(laptop, &shares).unwrap();
     let heir = world.recover(&shares);
     world.run_for(15_000);
     assert_eq!(world.texts(heir, "@ada"), ["note"]);

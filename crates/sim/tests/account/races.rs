@@ -222,12 +222,9 @@ fn members_that_settle_at_once_stop_after_one_round() {
 fn new_shares_stand_against_a_policy_change_that_crosses_them() {
     for seed in 20..24 {
         let (mut world, [a, b], old) = ada_with(seed);
-        let replace =
-            Command::ReplaceShares { shares: old.clone(), quorum: Quorum { need: 3, of: 5 } };
+        let (replace, new) = world.replacement(&old, Quorum { need: 3, of: 5 });
         let policy = Command::SetPolicy { grant: Some(3), revoke: None };
-        let [Ok(Reply::Shares(new)), _] = cross(&mut world, [(a, replace), (b, policy)]) else {
-            panic!()
-        };
+        let [Ok(Reply::Done), _] = cross(&mut world, [(a, replace), (b, policy)]) else { panic!() };
         let loser = world.add_device();
         let stale = world.call(loser, Command::Recover { shares: old, label: String::new() });
         assert!(
@@ -319,13 +316,13 @@ fn a_policy_that_is_called_done_outlasts_new_shares_that_cross_it() {
             }
             _ => Verdict::Pass,
         });
-        let replacing =
-            world.start(a, Command::ReplaceShares { shares, quorum: Quorum::default() });
+        let (replace, new) = world.replacement(&shares, Quorum::default());
+        let replacing = world.start(a, replace);
         world.run_for(200);
         let stricter = Command::SetPolicy { grant: None, revoke: Some(2) };
         assert_eq!(world.change(&[b], stricter), ChangeStatus::Done);
         world.release();
-        let Ok(Reply::Shares(new)) = world.finish(replacing) else { panic!("not replaced") };
+        world.finish(replacing).expect("they are replaced");
         assert_eq!(assert_agree(&mut world, &[a, b]).revoke, 2, "seed {seed}");
         world.recover(&new);
     }
@@ -360,7 +357,21 @@ fn a_thief_cannot_plant_a_removal_of_itself_that_undoes_the_policy() {
 
 #[test]
 fn a_removal_in_flight_does_not_undo_a_policy_that_is_called_done() {
-    let (mut world, [a, b, c, old], _) = ada_with(45);
+    let (world, devices, _) = ada_with(45);
+    assert_a_removal_in_flight_keeps_the_policy(world, devices);
+}
+
+#[test]
+#[should_panic(expected = "the policy was undone")]
+fn known_issue_a_removal_in_flight_undoes_a_policy_soon_after_a_restore() {
+    let (mut world, devices, _) = ada_with(46);
+    let backup = world.back_up();
+    world.restore(&backup);
+    world.run_for(20_000);
+    assert_a_removal_in_flight_keeps_the_policy(world, devices);
+}
+
+fn assert_a_removal_in_flight_keeps_the_policy(mut world: World, [a, b, c, old]: [Who; 4]) {
     world.change(&[a, b], Command::SetPolicy { grant: None, revoke: Some(2) });
     let remove = removal(&mut world, old);
     let sign = pending(&mut world, a, remove);
@@ -374,7 +385,7 @@ fn a_removal_in_flight_does_not_undo_a_policy_that_is_called_done() {
     assert_eq!(world.change(&[old, c], stricter), ChangeStatus::Done);
     world.release();
     let outcome = world.finish(removing);
-    assert_eq!(world.status(a).grant, 3);
+    assert_eq!(world.status(a).grant, 3, "the policy was undone");
     assert!(matches!(outcome, Err(Error::Refused(why)) if why.contains("try again")));
     world.remove(&[b, a], old);
     assert_eq!(assert_agree(&mut world, &[a, b, c]).grant, 3);

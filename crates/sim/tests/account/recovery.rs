@@ -3,13 +3,14 @@
 use std::ops::Bound;
 
 use lanternpost_client::{
-    ChangeStatus, Command, Direction, Error, Quorum, Reply, Signer, Space, Storage,
+    ChangeStatus, Command, Direction, Error, Event, Quorum, Reply, SignUp, Signer, Space, Storage,
+    Warning,
 };
 use lanternpost_identity::{Change, Journal, Keyring, MAX_NOTE_BYTES, MemoryKv};
 use lanternpost_sim::{Frame, Verdict, Who, World};
 use lanternpost_wire::{Answer, Request, encode};
 
-use crate::{ada_with, assert_agree, at_every_step, hold_submissions};
+use crate::{ada_with, assert_agree, at_every_step, count_events, hold_submissions};
 
 fn recover(shares: &[String]) -> Command {
     Command::Recover { shares: shares.to_vec(), label: "new".into() }
@@ -85,13 +86,12 @@ fn a_replacement_that_dies_at_any_step_never_loses_the_shares() {
     at_every_step(|die| {
         let (mut world, [ada], old) = ada_with(4);
         world.sync(ada);
-        let replace = Command::ReplaceShares { shares: old, quorum: Quorum::default() };
-        let first = die(&mut world, ada, replace.clone());
-        let finished = first.is_ok();
+        let (replace, new) = world.replacement(&old, Quorum::default());
+        let finished = die(&mut world, ada, replace.clone()).is_ok();
         world.restart(ada);
-        let Ok(Reply::Shares(new)) = first.or_else(|_| world.call(ada, replace)) else {
-            panic!("no shares")
-        };
+        if !finished {
+            world.call(ada, replace).expect("a repeat finishes it");
+        }
         let heir = world.recover(&new);
         assert_agree(&mut world, &[heir]);
         finished
@@ -103,8 +103,7 @@ fn another_accounts_shares_change_nothing() {
     let (mut world, [ada], _) = ada_with(5);
     let (_, shares) = world.sign_up("bob");
     assert_eq!(world.call(ada, recover(&shares)).unwrap_err(), Error::HasAccount);
-    let replace = Command::ReplaceShares { shares, quorum: Quorum::default() };
-    assert!(matches!(world.call(ada, replace), Err(Error::Refused(_))));
+    assert!(matches!(world.replace_shares(ada, &shares), Err(Error::Refused(_))));
     assert_eq!(world.status(ada).epoch, 0);
 }
 
@@ -164,7 +163,7 @@ fn once_the_shares_are_replaced_contacts_have_a_new_key_whenever_the_device_dies
         let (bob, _) = world.sign_up("bob");
         world.say(bob, "@ada", "before");
         let ((account, keys), (other, bobs)) = (world.keys(ada), world.keys(bob));
-        let replace = Command::ReplaceShares { shares: old, quorum: Quorum::default() };
+        let (replace, _) = world.replacement(&old, Quorum::default());
         let finished = die(&mut world, ada, replace).is_ok();
         world.run_for(2_000);
         let [own, contacts] = [(account, keys), (other, bobs)].map(|(asker, keys)| {
@@ -175,12 +174,6 @@ fn once_the_shares_are_replaced_contacts_have_a_new_key_whenever_the_device_dies
         assert_eq!(own, contacts, "contacts still send under a key that the old shares open");
         finished
     });
-}
-
-fn replace(world: &mut World, who: Who, shares: &[String]) -> Result<Vec<String>, Error> {
-    let replace = Command::ReplaceShares { shares: shares.to_vec(), quorum: Quorum::default() };
-    let Reply::Shares(new) = world.call(who, replace)? else { panic!("not shares") };
-    Ok(new)
 }
 
 /// A restore has lost ada's replacement of her shares, and no one has connected since.
@@ -201,7 +194,7 @@ impl Revived {
         let removal = crate::removal(&mut world, stolen);
         world.crash(stolen);
         world.change(&[ada], removal);
-        let current = replace(&mut world, ada, &retired).expect("they are in force");
+        let current = world.replace_shares(ada, &retired).expect("they are in force");
         world.say(bob, "@ada", "lost by the store");
         [ada, bob].into_iter().for_each(|who| world.crash(who));
         world.restore(&backup);
@@ -245,7 +238,7 @@ fn retired_shares_that_act_first_after_a_restore_lose_to_the_current_ones() {
 fn known_issue_retired_shares_replace_themselves_before_their_lost_replacement_is_back() {
     let mut it = Revived::new();
     let thief = it.world.recover(&it.retired);
-    replace(&mut it.world, thief, &it.retired).ok();
+    it.world.replace_shares(thief, &it.retired).ok();
     it.assert_owner_wins(thief);
 }
 
@@ -327,18 +320,95 @@ fn a_device_removes_a_thief_before_it_has_fetched_its_long_notes() {
 }
 
 #[test]
-#[should_panic(expected = "the owner has no shares")]
-fn known_issue_the_one_step_replacement_retires_the_old_shares_before_it_returns() {
-    let (mut world, [ada], old) = ada_with(12);
-    world.filter(|_, frame| match frame {
-        Frame::Down(_, Some(Request::Submit(_))) => Verdict::Drop,
-        _ => Verdict::Pass,
+fn a_replacement_whose_device_is_lost_at_any_step_leaves_the_owner_shares_that_work() {
+    at_every_step(|die| {
+        let (mut world, [ada], old) = ada_with(12);
+        world.sign_up("bob");
+        world.say(ada, "@bob", "hello");
+        let (replace, new) = world.replacement(&old, Quorum::default());
+        let finished = die(&mut world, ada, replace).is_ok();
+        world.run_for(2_000);
+        let heir = world.add_device();
+        if world.call(heir, recover(&new)).is_err() {
+            assert!(!finished, "the new shares were called installed");
+            world.call(heir, recover(&old)).expect("the old shares still work");
+        }
+        world.sync(heir);
+        assert_eq!(world.texts(heir, "@bob"), ["hello"]);
+        finished
     });
-    let replace = Command::ReplaceShares { shares: old.clone(), quorum: Quorum::default() };
-    let known = match crate::dies_after(&mut world, ada, 500, replace) {
-        Ok(Reply::Shares(new)) => new,
-        _ => old,
-    };
-    let heir = world.add_device();
-    assert!(world.call(heir, recover(&known)).is_ok(), "the owner has no shares");
+}
+
+#[test]
+fn shares_are_not_called_replaced_by_themselves_or_from_another_accounts() {
+    let (mut world, [ada], shares) = ada_with(13);
+    let (_, bobs) = world.sign_up("bob");
+    for old in [shares.clone(), bobs] {
+        let outcome = world.call(ada, Command::InstallShares { old, new: shares.clone() });
+        assert!(matches!(outcome, Err(Error::Refused(_))), "{outcome:?}");
+    }
+}
+
+#[test]
+fn a_replacement_erases_the_shares_that_were_waiting_to_be_shown() {
+    let mut world = World::new(14, 3);
+    let ada = world.add_device();
+    world.config(ada).hold_shares = true;
+    world.restart(ada);
+    let sign_up = Command::SignUp(SignUp::new("ada", ""));
+    let Ok(Reply::SignedUp(made)) = world.call(ada, sign_up) else { panic!("no account") };
+    world.replace_shares(ada, &made.shares).unwrap();
+    world.restart(ada);
+    world.sync(ada);
+    let is_warning = |event: &_| matches!(event, Event::Warning(Warning::SharesNotShown));
+    assert_eq!(count_events(&world, ada, is_warning), 0);
+}
+
+#[test]
+fn retired_shares_lose_however_late_the_owner_comes_and_whatever_else_they_have_changed() {
+    let mut it = Revived::new();
+    let thief = it.world.recover(&it.retired);
+    let accomplice = it.world.link(&[thief]);
+    it.world.change(&[thief], Command::SetPolicy { grant: Some(3), revoke: Some(3) });
+    for _ in 0..70 {
+        it.world.change(&[thief], Command::Rotate);
+    }
+    it.world.crash(accomplice);
+    it.world.skip(4 * 24 * 3_600_000);
+    it.assert_owner_wins(thief);
+}
+
+#[test]
+fn retired_shares_lose_to_a_lost_recovery_and_two_lost_replacements() {
+    let (mut world, [lost], retired) = ada_with(15);
+    let (bob, _) = world.sign_up("bob");
+    world.say(bob, "@ada", "private");
+    world.crash(lost);
+    let backup = world.back_up();
+    let ada = world.recover(&retired);
+    let second = world.replace_shares(ada, &retired).unwrap();
+    let current = world.replace_shares(ada, &second).unwrap();
+    [ada, bob].into_iter().for_each(|who| world.crash(who));
+    world.restore(&backup);
+    world.run_for(20_000);
+    let thief = world.recover(&retired);
+    Revived { world, ada, bob, retired, current }.assert_owner_wins(thief);
+}
+
+#[test]
+fn a_recovery_that_stopped_after_its_removal_is_finished_elsewhere_with_all_history() {
+    let (mut world, [stolen], shares) = ada_with(16);
+    let (bob, _) = world.sign_up("bob");
+    world.say(stolen, "@bob", "hello");
+    write_long_notes(&mut world, stolen);
+    world.say(bob, "@ada", "under the thief's key");
+    let first = world.add_device();
+    assert!(on_a_slow_line(&mut world, first, recover(&shares)).is_err());
+    world.say(bob, "@ada", "with no device");
+    let second = world.recover(&shares);
+    let new = world.replace_shares(second, &shares).unwrap();
+    world.crash(second);
+    world.crash(bob);
+    let heir = world.recover(&new);
+    assert_eq!(world.texts(heir, "@bob"), ["hello", "under the thief's key", "with no device"]);
 }

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use lanternpost_client::{
-    ChangeStatus, Command, Error, Event, ProposalInfo, Quorum, Reply, SendStatus, SignUp,
+    ChangeStatus, Command, Error, Event, ProposalInfo, Reply, SendStatus, SignUp,
 };
 use lanternpost_identity::{Change, FullFact, ProposalId};
 use lanternpost_sim::{Frame, Setup, Verdict, Who, World};
@@ -539,11 +539,7 @@ fn a_thief_who_signed_in_on_a_stale_answer_is_found_out_by_its_first_send() {
 #[test]
 fn a_lost_replacement_of_the_shares_never_voids_a_later_one() {
     let (mut world, [a, b], first) = ada_with(19);
-    let replace = |world: &mut World, who| {
-        let replace = Command::ReplaceShares { shares: first.clone(), quorum: Quorum::default() };
-        let Ok(Reply::Shares(new)) = world.call(who, replace) else { panic!("not replaced") };
-        new
-    };
+    let replace = |world: &mut World, who| world.replace_shares(who, &first).unwrap();
     let backup = world.back_up();
     world.crash(b);
     replace(&mut world, a);
