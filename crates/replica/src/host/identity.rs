@@ -19,9 +19,6 @@ use crate::{Machine, NodeId, OpenError, Outside, ShardId};
 /// How long an operator's word waits for the answers of the nodes that are there.
 const TRUST_MS: u64 = 5_000;
 
-/// For how many incarnations a disk remembers where they ended.
-const ENDS: usize = 16;
-
 pub(super) struct Identity {
     pub outside: Outside,
     /// The counter shows that this node has been in a cluster since the machine booted.
@@ -33,7 +30,8 @@ pub(super) struct Identity {
     questions: BTreeMap<(NodeId, ShardId), (u32, Position)>,
     /// How far the disk had come at the start, until it is known to have been an old one.
     found: Option<(Incarnation, u64)>,
-    /// The same for earlier starts that nothing vouched for. A peer that saw more may come late.
+    /// The same for earlier starts that nothing vouched for. A peer that saw more may come
+    /// after any number of them.
     ends: Vec<(Incarnation, u64)>,
 }
 
@@ -130,8 +128,7 @@ impl<M: Machine> Host<M> {
                 self.supersede(count.incarnation);
             }
             _ => {
-                self.identity.ends.truncate(ENDS - 1);
-                self.identity.ends.insert(0, (own, self.found.writes));
+                self.identity.ends.push((own, self.found.writes));
                 self.save_ends();
                 self.begin_incarnation(own);
             }

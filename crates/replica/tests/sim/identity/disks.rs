@@ -105,6 +105,26 @@ fn restarts_do_not_hide_an_old_disk_from_a_peer_that_saw_more() {
     }
 }
 
+/// In a container that has no `/dev/shm` of its host, each turn of a crash loop is a reboot.
+#[test]
+fn no_number_of_reboots_hides_an_old_disk_from_a_peer_that_saw_more() {
+    let mut world = World::serving(1, 3, 4, 3);
+    let old = [1, 2].map(|id| world.node(id).disk.copy());
+    world.run(500);
+    partition(&mut world, &[3]);
+    assert!(saves(&mut world));
+    [1, 2].into_iter().for_each(|id| world.kill(id));
+    (1..).zip(old).for_each(|(id, disk)| reboot_on(&mut world, id, disk));
+    for _ in 0..200 {
+        world.run(50);
+        [1, 2].into_iter().for_each(|id| world.reboot(id));
+        [1, 2].into_iter().for_each(|id| world.start(id));
+    }
+    world.cuts.clear();
+    assert!(!saves(&mut world));
+    assert!(world.host(1).status().waiting[0].contains("its disk is an old one"));
+}
+
 #[test]
 fn a_peer_that_saw_more_still_tells_after_a_run_too_short_to_hear_it() {
     let mut world = World::serving(1, 3, 4, 3);
