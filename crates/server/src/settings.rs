@@ -174,7 +174,7 @@ impl Settings {
             "`limits.handshakes_per_address` must be from 1 to {}",
             u32::MAX
         );
-        Ok(())
+        check_tuning(&self.tuning)
     }
 
     /// Writes the settings to a node's folder. Bounds and timings that have their default value are
@@ -197,5 +197,43 @@ impl Settings {
 
     pub(crate) fn exist_in(dir: &Path) -> bool {
         dir.join(FILE).exists()
+    }
+}
+
+/// Refuses values with which no shard could serve or be rebuilt. Most come from a mistaken unit.
+fn check_tuning(tuning: &Tuning) -> Result<()> {
+    for (name, value, least, unit) in [
+        ("silence_ms", tuning.silence_ms, 10, "milliseconds"),
+        ("copy_bytes_per_s", tuning.copy_bytes_per_s, 10_000, "bytes a second"),
+        ("max_command_bytes", tuning.max_command_bytes as u64, 1 << 10, "bytes"),
+    ] {
+        ensure!(value >= least, "`tuning.{name}` is in {unit}, and must be at least {least}");
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tuning_that_would_stop_shards_or_rebuilds_is_refused_by_name() {
+        let dir = tempfile::tempdir().unwrap();
+        let load = |line: &str| {
+            let text = format!(
+                "version = {VERSION}\nlisten = '127.0.0.1:7400'\nhttp = '127.0.0.1:7401'\n\
+                 data = 'data'\nseeds = []\n\
+                 node = {{ id = 1, name = 'a', addr = '127.0.0.1:7400', zone = '' }}\n\
+                 cluster = {{ shards = 4, replicas = 3, invitations = false }}\n[tuning]\n{line}"
+            );
+            std::fs::write(dir.path().join(FILE), text).unwrap();
+            Settings::load(dir.path())
+        };
+        load("silence_ms = 10\ncopy_bytes_per_s = 10000").unwrap();
+        for (name, value) in [("silence_ms", 3), ("copy_bytes_per_s", 64), ("max_command_bytes", 0)]
+        {
+            let error = format!("{:#}", load(&format!("{name} = {value}")).unwrap_err());
+            assert!(error.contains(&format!("`tuning.{name}` is in")), "{error}");
+        }
     }
 }

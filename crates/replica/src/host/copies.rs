@@ -68,7 +68,8 @@ impl<M: Machine> Host<M> {
         });
         let (cx, copies) = (&mut self.cx, &mut self.copies);
         copies.sending = sending;
-        let refill_bytes = (cx.config.tuning.copy_bytes_per_s * cx.tick_ms() / 1_000).max(1) as i64;
+        let refill_bytes = cx.config.tuning.copy_bytes_per_s.saturating_mul(cx.tick_ms()) / 1_000;
+        let refill_bytes = refill_bytes.max(1) as i64;
         copies.allowance_bytes =
             (copies.allowance_bytes + refill_bytes).min(refill_bytes.max(CHUNK_BYTES as i64));
         for (&shard, group) in &mut self.groups {

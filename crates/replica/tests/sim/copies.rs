@@ -270,3 +270,15 @@ fn a_scrub_that_restarts_often_still_reaches_the_end() {
     };
     assert_eq!([0, 1].iter().map(&mut notices).collect::<Vec<_>>(), [false, true]);
 }
+
+#[test]
+fn a_copy_ends_at_the_highest_rate_that_settings_can_hold() {
+    let mut world = World::new(1, 3, 2, 3);
+    world.config.tuning.copy_bytes_per_s = i64::MAX as u64;
+    (1..=3).for_each(|id| world.start(id));
+    world.settle();
+    world.kill(3);
+    world.node(3).disk = MemoryDisk::new();
+    world.start(3);
+    world.settle();
+}
