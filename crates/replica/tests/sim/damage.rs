@@ -149,3 +149,26 @@ fn a_damaged_replica_is_not_removed_while_the_third_cannot_store_that() {
         assert!(world.checker.saved > saved, "seed {seed}: the shard has stopped");
     }
 }
+
+#[test]
+#[should_panic(expected = "the shard has stopped")]
+fn known_issue_a_shard_goes_on_although_its_third_voter_dies_while_a_damaged_one_is_removed() {
+    for seed in 0..10 {
+        let mut world = scrubbing(seed);
+        let leader = world.host(1).leader(0).unwrap();
+        let (third, damaged) = (leader % 3 + 1, (leader + 1) % 3 + 1);
+        world.load = 0.0;
+        world.run(200);
+        world.node(damaged).disk.damage_deep();
+        world.run_until(5_000, |world| replica(world, damaged).is_none());
+        // The leader still counts on it, and it never gets the removal.
+        world.node(third).paused = true;
+        world.run(100);
+        world.kill(third);
+        world.load = 0.2;
+        world.run(5_000);
+        let saved = world.checker.saved;
+        world.run(500);
+        assert!(world.checker.saved > saved, "seed {seed}: the shard has stopped");
+    }
+}

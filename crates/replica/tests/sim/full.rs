@@ -101,3 +101,14 @@ fn a_full_node_that_is_far_behind_keeps_most_of_its_reserve() {
     let taken = world.host(3).applied(0).unwrap() - had;
     assert!(taken > 0 && taken * 20_000 < 5 << 20, "it took {taken} commands");
 }
+
+#[test]
+#[should_panic(expected = "the shard serves no reads")]
+fn known_issue_a_shard_serves_reads_with_one_node_dead_and_one_full_and_far_behind() {
+    let mut world = filled(0, 1, &[3]);
+    world.run(3_000);
+    let leader = world.host(1).leader(0).unwrap();
+    world.kill(leader);
+    world.run(5_000);
+    assert!(world.host(3 - leader).leader(0).is_some(), "the shard serves no reads");
+}

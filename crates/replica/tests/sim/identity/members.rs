@@ -317,3 +317,32 @@ fn a_removed_replica_is_kept_whole_until_its_shard_has_all_its_copies() {
     world.trust_disks(&[3]);
     world.run_until(2_000, |world| world.host(2).applied(0) >= Some(world.checker.length(0)));
 }
+
+/// Of five voters, one is removed for its empty disk and then dies. The node that is returned has
+/// lost its disk since.
+fn four_voters_and_an_empty_disk() -> (World, NodeId) {
+    let mut world = World::serving(1, 5, 1, 5);
+    let leader = world.host(1).leader(0).unwrap();
+    let others: Vec<_> = (1..=5).filter(|id| *id != leader).collect();
+    restart_on(&mut world, others[0], MemoryDisk::new());
+    world.run_until(1_000, |world| voters(world, leader).len() == 4);
+    world.kill(others[0]);
+    restart_on(&mut world, others[1], MemoryDisk::new());
+    assert!(saves(&mut world));
+    world.run(10_000);
+    (world, others[1])
+}
+
+#[test]
+#[should_panic(expected = "is not rebuilt")]
+fn known_issue_of_five_replicas_a_second_is_rebuilt_while_the_first_ones_node_is_dead() {
+    let (mut world, emptied) = four_voters_and_an_empty_disk();
+    assert!(voters(&mut world, emptied).contains(&emptied), "it is not rebuilt");
+}
+
+#[test]
+fn of_five_replicas_both_are_rebuilt_once_a_new_node_stands_in_for_the_dead_one() {
+    let (mut world, _) = four_voters_and_an_empty_disk();
+    world.start(6);
+    world.settle();
+}
