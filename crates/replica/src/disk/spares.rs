@@ -75,7 +75,11 @@ impl Spares {
         let free_bytes = stats.f_bavail * stats.f_frsize;
         for spare in self.paths() {
             if is_blank(&spare).is_ok_and(|is_blank| !is_blank) {
-                fs::remove_file(spare)?;
+                match fs::remove_file(spare) {
+                    // The log has just taken it, and those bytes were its new header.
+                    Err(error) if error.kind() == ErrorKind::NotFound => {}
+                    outcome => outcome?,
+                }
             }
         }
         if free_bytes > 4 * FILE_BYTES && !self.paths().any(|spare| spare.exists()) {

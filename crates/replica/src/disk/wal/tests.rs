@@ -229,3 +229,23 @@ fn a_spare_that_an_earlier_version_left_unwiped_is_not_used() {
     let log = fs::read(file(dir.path(), LogQueue::Append, 1)).unwrap();
     assert!(log.iter().skip(64).all(|byte| *byte == 0));
 }
+
+#[test]
+fn a_spare_that_is_taken_during_a_survey_is_no_failure() {
+    use std::io::Write;
+
+    use rustix::fs::{CWD, FileType, Mode, mknodat};
+
+    let dir = tempfile::tempdir().unwrap();
+    let (wal, spare) = (Wal::open(dir.path()).unwrap(), dir.path().join("spare-0"));
+    // A pipe holds the survey between opening the spare and reading it.
+    mknodat(CWD, &spare, FileType::Fifo, Mode::RWXU, 0).unwrap();
+    std::thread::scope(|scope| {
+        let survey = scope.spawn(|| wal.space().map(drop));
+        let mut taken = File::options().write(true).open(&spare).unwrap();
+        fs::rename(&spare, dir.path().join("taken")).unwrap();
+        taken.write_all(b"a header").unwrap();
+        drop(taken);
+        assert_eq!(survey.join().unwrap(), Ok(()));
+    });
+}
