@@ -12,7 +12,7 @@ that report with what its disk held at the *latest* start. If it was restarted b
 earlier incarnation, and was ignored. Two old disks then passed for a power cut, and saved commands were lost.
 
 ## The fix
-A start that nothing vouches for stores how far the disk had come in the incarnation that it ends. The disk keeps the last 16 of
+A start that nothing vouches for stores how far the disk had come in the incarnation that it ends. The disk keeps all of
 these, and a peer's report is compared with all of them. They are dropped once the disk is known to be old, which is stored in the same write.
 
 The peer had the same fault. It remembered only the node's last run but one, so a run that ended before it had heard the report
@@ -24,4 +24,9 @@ report. It lost commands before. `a_peer_that_saw_more_still_tells_after_a_run_t
 `when_every_disk_goes_back_the_nodes_say_so_and_wait` covers a disk that the counter shows to be old.
 
 ## Cost
-One more key in the log, of at most about 400 bytes, and up to 50 more bytes in a heartbeat to a node that has often rebooted.
+One more key in the log, of about 15 bytes for each reboot, and up to 50 more bytes in a heartbeat to a node that has often rebooted.
+
+## Attempts to break it
+A model review broke the first version, which kept only the last 16 ends. In a container without its host's `/dev/shm`, each turn of a
+crash loop is a reboot. The seventeenth made a node forget the end that the peer's report was about, and two old disks then lost saved
+commands. `no_number_of_reboots_hides_an_old_disk_from_a_peer_that_saw_more` reboots them 200 times.

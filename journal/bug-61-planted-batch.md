@@ -33,3 +33,8 @@ a log file's name. Spares that 0.2.0 left are recognised by their header, and ar
 
 Each byte of the log is now written twice. The zeros are written 8 MiB at a time between flushes, off the path of a send.
 The effect on latency was not measured. The one file that 0.2.0 was writing when it stopped is still read as it is.
+
+## Attempts to break it
+A model review found that the fix had brought a race. A survey could open a spare just as the log took it, read the new header, take the
+file for an unwiped spare, and stop the node when it failed to delete it. `a_spare_that_is_taken_during_a_survey_is_no_failure` holds
+a survey at that point. A second review read every way in which a file becomes a spare or is taken, and found none that keeps old bytes.
