@@ -75,6 +75,18 @@ A term and an index name an entry only while no shard's disks are all put back. 
 A leader's note carries the hash at its committed index, for which it hashes the few entries that it has yet to apply. The check of terms is deleted, so one rule is left.
 A follower that finds a fork would within seconds replace the only copy of the lost messages. So it first sets the last cut aside, by hard links.
 
+**A fork in a log that was trimmed too** went unreported, since no replica could give the entries that lead to its hash. The fresh copy now tells: an increment
+finds out whether the shard lacks a record of the last copy, and that is reported as a fork (`a_backup_reports_a_fork_in_a_trimmed_log_if_its_copy_has_a_lost_message`).
+It costs nothing, since the increment made that comparison already.
+
+That attempt closes only half. If the lost message is in the backup's log and not yet in a copy, the shard lacks nothing that the follower can compare, since the follower applies no commands
+(`known_issue_a_backup_reports_a_fork_in_a_trimmed_log_if_only_its_log_has_a_lost_message`). Two ways to close the rest were not built.
+
+| Way | Why not |
+|---|---|
+| Keep the last cut whenever the log is out of reach | That is the ordinary case for a backup that runs nightly, so each run would keep a folder and raise a false alarm. |
+| Have each shard keep its running hash at every leader's change | It changes the replicated state, and the list grows with every election. |
+
 ## Keeping the log short
 At first the log was never folded into the copies. Copying a shard again stopped all cuts meanwhile, and with them all removals. Now a shard may have two copies, each with its own
 log, and a cut takes the newest that has reached it. Sharing one log would save a few seconds' entries, but a copy can begin in the middle of a stretch, and would need a check of its own for forks.

@@ -88,6 +88,8 @@ pub struct Follower {
     lacking: BTreeSet<(u64, NodeId)>,
     /// Copies whose shards have a leader but no other replica to ask, and since when.
     stranded: BTreeMap<u64, u64>,
+    /// Copies whose shards have been reported to have forked.
+    forked: BTreeSet<u64>,
     round: Round,
     saved: Option<(u64, Vec<ShardId>)>,
     /// When the last round began that found a leader for every shard.
@@ -150,6 +152,7 @@ impl Follower {
             copying: BTreeMap::new(),
             lacking: BTreeSet::new(),
             stranded: BTreeMap::new(),
+            forked: BTreeSet::new(),
             round: Round::default(),
             saved: None,
             whole_ms: None,
@@ -238,6 +241,21 @@ impl Follower {
         let Some(&(shard, copy)) = self.copying.get(&node) else { return };
         self.catalog.begin(shard, copy, pin);
         self.round.pinned.insert(copy);
+    }
+
+    /// The node's shard lacks records that its last copy has. If the log since that copy was out of
+    /// reach, nothing else shows the fork.
+    pub fn lacks_records(&mut self, node: NodeId) {
+        let Some(&(shard, copy)) = self.copying.get(&node) else { return };
+        let Some(cut) = &self.catalog.cut else { return };
+        let old = cut.points[usize::from(shard)];
+        // A replica that is behind that copy lacks them too.
+        if self.catalog.head(shard, copy).is_some_and(|new| new.from.index >= old.from.index)
+            && self.catalog.head(shard, old.copy).is_none()
+            && self.forked.insert(old.copy)
+        {
+            self.actions.push_back(Action::Forked(shard));
+        }
     }
 
     /// The node's copy is on disk, with this size, or has failed.
@@ -404,6 +422,7 @@ impl Follower {
         }
         for copy in forked {
             self.give_up(shard, copy);
+            self.forked.insert(copy);
             self.actions.push_back(Action::Forked(shard));
         }
     }

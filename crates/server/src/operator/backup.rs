@@ -51,6 +51,7 @@ pub enum BackupEvent {
 enum Input {
     Answered(NodeId, Result<Answer>),
     Pinned(NodeId, Pin),
+    LacksRecords(NodeId),
     Copied { node: NodeId, copy: u64, files: Result<CopyFiles, CopyError> },
 }
 
@@ -208,6 +209,7 @@ impl Driver<'_> {
                 self.last_error = Some(error.context(format!("node {node}")));
             }
             Input::Pinned(node, at) => self.follower.pinned(node, at),
+            Input::LacksRecords(node) => self.follower.lacks_records(node),
             Input::Copied { files: Err(CopyError::Folder(error)), .. } => return Err(error),
             Input::Copied { node, copy, files } => {
                 self.copying -= 1;
@@ -236,7 +238,7 @@ impl Driver<'_> {
             let files = export(tls, &addr, shard, reader).map_err(CopyError::Node).and_then(
                 |(at, line)| {
                     inputs.send(Input::Pinned(node, at)).ok();
-                    take_copy(new, line)
+                    take_copy(new, line, &|| drop(inputs.send(Input::LacksRecords(node))))
                 },
             );
             inputs.send(Input::Copied { node, copy, files }).ok();
@@ -269,13 +271,18 @@ fn export(
     }
 }
 
-fn take_copy(new: NewCopy, Line { mut stream }: Line) -> Result<CopyFiles, CopyError> {
+fn take_copy(
+    new: NewCopy,
+    Line { mut stream }: Line,
+    on_lack: &dyn Fn(),
+) -> Result<CopyFiles, CopyError> {
     let header = read_chunk(&mut stream).map_err(|error| CopyError::Node(error.into()))?;
-    new.take(&header.unwrap_or_default(), &mut |question| {
+    let mut ask = |question: &[u8]| {
         write_chunk(stream.get_mut(), question)?;
         stream.get_mut().flush()?;
         Ok(read_chunk(&mut stream)?.unwrap_or_default())
-    })
+    };
+    new.take(&header.unwrap_or_default(), &mut ask, on_lack)
 }
 
 /// The thread ends with the sender.

@@ -62,9 +62,19 @@ impl Backup {
     }
 
     /// Stores a copy as an increment on the shard's newest if it can, and gives its size in all.
-    fn add(&mut self, shard: ShardId, copy: u64, export: &Export) -> Option<u64> {
+    fn add(
+        &mut self,
+        shard: ShardId,
+        copy: u64,
+        export: &Export,
+        on_lack: impl FnOnce(),
+    ) -> Option<u64> {
         let on_top = self.newest.get(&shard).and_then(|(base, inventory)| {
-            Some((&self.copies[base][1..], export.increment(inventory.clone()).ok()??))
+            let increment = export.increment(inventory.clone()).ok()?;
+            if increment.is_none() {
+                on_lack();
+            }
+            Some((&self.copies[base][1..], increment?))
         });
         let (earlier, [increment, inventory]) =
             on_top.or_else(|| Some((&[][..], export.increment(Vec::new()).ok()??)))?;
@@ -297,7 +307,9 @@ impl World {
                     let is_alive = world.process(node).map(|it| it.run) == pinned_by;
                     world.feed_backup(run, |process| {
                         let export = export.filter(|_| is_alive);
-                        let bytes = export.and_then(|(_, it)| process.folder.add(shard, copy, &it));
+                        let on_lack = || process.follower.lacks_records(node);
+                        let bytes = export
+                            .and_then(|(_, it)| process.folder.add(shard, copy, &it, on_lack));
                         process.follower.copy_ended(node, bytes);
                     });
                 });

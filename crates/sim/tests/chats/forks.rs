@@ -607,3 +607,52 @@ fn a_held_message_that_the_store_has_lost_since_is_not_shown_after_a_later_one()
         assert_eq!(world.shown(bob), kept, "with a hint: {has_hint}");
     }
 }
+
+/// A message is lost in a rollback while no backup runs, and the nodes then trim their logs. The
+/// backup has it in a copy or only in a log. Asserts that the backup's last cut is kept.
+fn assert_a_fork_in_a_trimmed_log_is_reported(is_in_a_copy: bool) {
+    let mut setup = lanternpost_sim::Setup::default();
+    (setup.tuning.flush_every_ms, setup.tuning.retain_log_bytes) = (200, 0);
+    let mut world = World::with(11, setup);
+    let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+    world.say(ada, "@bob", "kept");
+    let disks = world.copy_disks();
+    if !is_in_a_copy {
+        world.follow();
+    }
+    world.say(ada, "@bob", "lost");
+    if is_in_a_copy {
+        world.follow();
+    }
+    world.run_for(1_000);
+    let folder = world.stop_following();
+    world.crash(ada);
+    world.roll_back(disks);
+    world.rebuild(bob);
+    for node in [1, 2, 3] {
+        (0..4).for_each(|_| _ = world.say(bob, "@ada", "new"));
+        world.run_for(1_000);
+        world.kill_node(node);
+        world.start_node(node);
+        world.run_for(3_000);
+    }
+    world.start_following(folder);
+    assert!(world.run_until(10_000, |world| world.is_followed()));
+    let backup = world.stop_following().expect("a backup follows");
+    world.crash(bob);
+    world.restore(backup.before_fork().expect("the last cut is kept"));
+    world.run_for(3_000);
+    world.rebuild(bob);
+    assert_eq!(world.texts(bob, "@ada"), ["kept", "lost"]);
+}
+
+#[test]
+fn a_backup_reports_a_fork_in_a_trimmed_log_if_its_copy_has_a_lost_message() {
+    assert_a_fork_in_a_trimmed_log_is_reported(true);
+}
+
+#[test]
+#[should_panic(expected = "the last cut is kept")]
+fn known_issue_a_backup_reports_a_fork_in_a_trimmed_log_if_only_its_log_has_a_lost_message() {
+    assert_a_fork_in_a_trimmed_log_is_reported(false);
+}
