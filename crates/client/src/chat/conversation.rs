@@ -300,8 +300,9 @@ impl Conversation {
     /// Takes the head that `Moved` has listed. The log was known to reach `seen` when that was asked.
     pub fn on_listed(&mut self, cx: &mut Ctx, shared: &mut Shared, head: &Head, seen: u64) {
         // The device that linked this one said where history ends, and the store has lost that.
-        let is_first = self.log.checkpoints.reach() == 0 && self.log.rewinds == 0;
-        if is_first && self.log.boundary > Some(head.seq) {
+        // No checkpoint would show it, unless this device has seen the log reach that far.
+        let reach = self.log.checkpoints.reach().max(head.seq);
+        if self.log.rewinds == 0 && self.log.boundary > Some(reach) {
             self.rewind(cx, shared, 0, self.log.boundary);
         }
         if self.log.boundary.is_some() && self.log.boundary_ms == 0 {

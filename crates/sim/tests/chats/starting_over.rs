@@ -251,3 +251,59 @@ fn a_device_that_starts_over_as_a_restored_log_grows_reads_it() {
     world.release();
     assert_eq!(world.texts(bob, "club"), numbered(3));
 }
+
+/// The key records of a long history are asked for at once, so their page may come before the heads.
+#[test]
+fn a_new_device_that_reads_before_it_hears_that_its_history_is_lost_becomes_current() {
+    for is_restore in [false, true] {
+        let (mut world, [ada, bob], _) = club(41);
+        world.say(ada, "club", "kept");
+        let (backup, disks) = (world.back_up(), world.copy_disks());
+        say_all(&mut world, ada, "club", &numbered(2_200));
+        let laptop = link_without_history(&mut world, bob, 2_150);
+        world.crash(laptop);
+        if is_restore {
+            world.restore(&backup)
+        } else {
+            world.roll_back(disks)
+        }
+        world.filter(move |who, frame| match frame {
+            Frame::Down(_, Some(Request::Moved { .. })) if who == laptop => Verdict::Hold,
+            _ => Verdict::Pass,
+        });
+        world.run_for(8_000);
+        world.restart(laptop);
+        world.run_for(1_000);
+        world.release();
+        assert_eq!(world.texts(laptop, "club"), ["kept"]);
+        world.say(ada, "club", "after");
+        world.sync(laptop);
+        assert_eq!(world.shown(laptop).last().map(String::as_str), Some("after"));
+    }
+}
+
+/// The sender's home, the store and the store's clocks all go back together, while a new device has
+/// yet to load the history that is lost.
+#[test]
+#[should_panic(expected = "a new message is filed as history")]
+fn known_issue_a_message_is_news_although_its_sender_and_the_clocks_went_back_with_the_store() {
+    let (mut world, [ada, bob], _) = club(7);
+    world.say(ada, "club", "skipped");
+    world.stop(ada);
+    let (disks, home) = (world.copy_disks(), world.storage(ada).snapshot());
+    world.restart(ada);
+    say_all(&mut world, ada, "club", &numbered(2_200));
+    let laptop = link_without_history(&mut world, bob, 2_150);
+    world.say(ada, "club", "news");
+    world.run_for(200);
+    [ada, bob, laptop].into_iter().for_each(|who| world.stop(who));
+    world.filter(|_, _| Verdict::Pass);
+    *world.storage(ada) = home;
+    world.node_ids().into_iter().for_each(|node| world.skew_clock(node, -3_600_000));
+    world.roll_back(disks);
+    world.restart(ada);
+    world.say(ada, "club", "after");
+    world.restart(laptop);
+    assert!(world.texts(laptop, "club").contains(&"after".to_owned()));
+    assert_eq!(world.shown(laptop), ["news", "after"], "a new message is filed as history");
+}
