@@ -1,6 +1,7 @@
 //! One seeded story: people chat and change their devices while things go wrong; then all is
 //! mended, and every promise is checked against what the store really holds.
 
+mod aftermath;
 mod agreement;
 mod audit;
 mod burglar;
@@ -53,6 +54,8 @@ pub enum Mode {
     Returns,
     /// The same as `devices`, on three to nine nodes that turn slow, in zones that are lost whole.
     Slow,
+    /// An account changes its devices and shares between restores, while caches and nodes fail.
+    Aftermath,
 }
 
 /// How often each notable thing happened, to show that the stories reach them.
@@ -76,6 +79,7 @@ type Checked<T = ()> = Result<T, String>;
 pub fn run(mode: Mode, seed: u64) -> Result<Passed, String> {
     let play = || match mode {
         Mode::Restores => restores::play(seed),
+        Mode::Aftermath => aftermath::play(seed),
         Mode::Rollbacks => rollbacks::play(seed),
         Mode::Thieves => thieves::play(seed),
         Mode::Returns => returns::play(seed),

@@ -57,6 +57,19 @@ fn changes_of_members_outlast_restores() {
 }
 
 #[test]
+fn an_accounts_links_removals_and_shares_outlast_restores_from_one_off_backups() {
+    let reached = [
+        "a device was linked",
+        "a removal was confirmed",
+        "the shares were replaced",
+        "a device lost its cache",
+        "a node failed",
+        "a stolen device changed the account",
+    ];
+    all_pass(Mode::Aftermath, 50, &reached);
+}
+
+#[test]
 fn a_restore_from_a_following_backup_loses_no_confirmed_removal() {
     let reached = [
         "a device's removal was backed up",
@@ -116,6 +129,7 @@ fn a_seed_replays_exactly() {
         Mode::Follows,
         Mode::Returns,
         Mode::Slow,
+        Mode::Aftermath,
     ] {
         for seed in 0..10 {
             assert_eq!(run(mode, seed), run(mode, seed), "{mode:?} seed {seed}");
@@ -180,6 +194,7 @@ fn a_store_that_lets_one_device_remove_all_others_is_noticed() {
 #[test]
 fn a_store_that_takes_a_lost_fact_for_a_new_one_is_noticed() {
     is_noticed(Rule::S8, Mode::Thieves, &["S8"]);
+    is_noticed(Rule::S8, Mode::Aftermath, &["S8"]);
 }
 
 #[test]
