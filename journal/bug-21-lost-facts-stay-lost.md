@@ -36,10 +36,21 @@ once, and go out three days later.
 64 bytes on the wire and a row in the cache for each fact past the last 64 of a page. Commands in the Raft log have a new
 kind of origin.
 
+## A late removal whose author is out
+
+This form was first left open. A device that held such a removal was not current, and could not change its account. The store now takes
+the removal as that of the member who gives it back, and judges it by S7 as if that member had asked for it today. So a thief gains nothing
+by keeping one, and the command in the Raft log names the device that gave the fact. If it is the second removal by a lone device within three
+days, it bars its target at once and then takes a second device or the wait, as a new one would.
+
+The old expected-failure test asked for the account to be changed at once in just that case, which S7 rightly forbids. Two tests replace it:
+`a_late_lost_removal_whose_author_is_out_comes_back_as_that_of_the_device_that_holds_it` asks for that when no other removal is recent, and
+`as_a_second_lone_removal_it_bars_at_once_and_then_takes_a_second_device_or_the_wait` covers the old case.
+
 ## What is left
 
-A lost fact is still refused if it comes after the three days and its author has been removed or barred since, or if it
-was fetched from version 0.2.0, has no receipt, and misses today's threshold. A device that holds one says that it is
-not current, and can't change the account until another device has made the same change. Making the change afresh on the
-cluster's heads, from that device itself, was not built.
-`known_issue_a_device_carries_on_with_a_late_lost_removal_whose_author_is_out` shows it.
+That attempt does not reach a late removal whose author is out if the account's `revoke` is 2 or more, or if the removal would void another
+device. One member's word is then less than the policy asks for, and taking it would let a thief spend a kept receipt. A fact that was
+fetched from version 0.2.0 has no receipt, and is refused if it misses today's threshold. A device that holds any of these says that it is not
+current, and can't change the account until other devices have made the same change.
+`known_issue_a_late_lost_removal_whose_author_is_out_comes_back_where_removals_take_two` shows it.

@@ -183,8 +183,8 @@ pub enum Origin {
     New,
     /// The gateway has checked a receipt for each.
     Lost,
-    /// As `Lost`, and they come from a member of the account that is not barred.
-    Vouched,
+    /// As `Lost`, and they come from this device of the account.
+    Vouched(DeviceId),
 }
 
 impl Times {

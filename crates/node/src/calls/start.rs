@@ -115,22 +115,25 @@ impl Node {
             Request::PutOffer { id, ciphertext } => {
                 Start::Step(Step::Do(Command::PutOffer { id, ciphertext }))
             }
-            Request::GetOffer(id) => Start::Plan(plan::get_offer(id, self.member_of(caller))),
+            Request::GetOffer(id) => {
+                Start::Plan(plan::get_offer(id, self.member(caller).map(|it| it.account)))
+            }
             Request::Submit(facts) if self.sessions.user(caller.conn).is_none() => {
                 Start::Plan(plan::submit_as_guest(facts, self.times()))
             }
             Request::GiveBack(lost) => {
-                let member = self.member_of(caller);
+                let member = self.member(caller);
                 Start::Plan(plan::give_back(*lost, member, self.times(), &self.config.receipt_key))
             }
             request => return self.signed_in_work(caller, request, hash, shards),
         })
     }
 
-    /// The account of which the caller is a member, and not barred.
-    fn member_of(&mut self, caller: Caller) -> Option<AccountId> {
+    /// The caller, if it is a member of its account and not barred.
+    fn member(&mut self, caller: Caller) -> Option<store::Caller> {
         let user = self.sessions.user(caller.conn)?;
-        (user.role == Some(Role::Member)).then_some(user.account)
+        let who = store::Caller { account: user.account, device: DeviceId(user.key.0) };
+        (user.role == Some(Role::Member)).then_some(who)
     }
 
     fn signed_in_work(

@@ -73,7 +73,7 @@ fn create(name: Claim, fact: Fact, secrets: FactSecrets, receipt: Receipt) -> Pl
 /// gets its name back from anyone who has taken it since, because the name was never really free.
 pub(crate) fn give_back(
     lost: LostFact,
-    member: Option<AccountId>,
+    member: Option<Caller>,
     times: Times,
     receipt_key: &Secret,
 ) -> Planned {
@@ -81,7 +81,8 @@ pub(crate) fn give_back(
     receipt::check(receipt_key, &fact, &receipt)?;
     let account = fact.account();
     let Some(name) = fact.name().map(|name| Claim::Name(name.to_owned())) else {
-        let origin = if member == Some(account) { Origin::Vouched } else { Origin::Lost };
+        let own = member.filter(|member| member.account == account);
+        let origin = own.map_or(Origin::Lost, |member| Origin::Vouched(member.device));
         return submit(account, vec![(fact, secrets)], times, origin);
     };
     Step::current(Query::Find(name.clone())).with_result(move |owner| {

@@ -5,7 +5,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternpost_client::{ChangeStatus, Command, Reply, SendStatus, Status};
-use lanternpost_crypto::RecoverySecret;
 use lanternpost_identity::{AccountId, DeviceId, Journal, MemoryKv};
 use lanternpost_wire::{Answer, Request};
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -188,10 +187,9 @@ impl Story {
     }
 
     fn replace_shares(&mut self, who: Who) {
-        let rng = &mut self.world.rng;
-        let new = RecoverySecret::generate(rng).split(2, 3, rng).expect("2 of 3 is a quorum");
-        let old = self.shares[self.shares.len() - 1].clone();
-        let outcome = self.world.call(who, Command::InstallShares { old, new: new.clone() });
+        let old = &self.shares[self.shares.len() - 1];
+        let (replace, new) = self.world.replacement(old, Default::default());
+        let outcome = self.world.call(who, replace);
         self.world.note(format_args!("* d{} replaces the shares: {outcome:?}", who.0));
         if outcome.is_ok() {
             self.mark("the shares were replaced");

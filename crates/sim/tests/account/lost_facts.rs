@@ -203,22 +203,59 @@ fn new_shares_open_all_that_the_old_ones_did_whatever_their_device_could_open() 
     assert_eq!(world.texts(heir, "@ada"), ["note"]);
 }
 
-#[test]
-#[should_panic(expected = "the sleeper can't change its account")]
-fn known_issue_a_device_carries_on_with_a_late_lost_removal_whose_author_is_out() {
-    let (mut world, [phone, sleeper, old, tablet], _) = ada_with(10);
+/// A restore loses the phone's removal of an old device, which only a sleeper has seen. Days later
+/// the phone is removed too. Returns the sleeper, which is still off, the old device and two others.
+fn remove_the_author_of_a_lost_removal(seed: u64) -> (World, [Who; 4]) {
+    let (mut world, [phone, sleeper, old, tablet, laptop], _) = ada_with(seed);
     let (backup, remove) = (world.back_up(), removal(&mut world, old));
-    [old, tablet].into_iter().for_each(|who| world.crash(who));
+    [tablet, laptop].into_iter().for_each(|who| world.crash(who));
+    world.set_online(old, false);
     world.change(&[phone], remove);
     world.sync(sleeper);
     let remove = removal(&mut world, phone);
     [phone, sleeper].into_iter().for_each(|who| world.crash(who));
-    restore(&mut world, &backup);
+    restore_and_wait(&mut world, &backup);
+    [old, tablet, laptop].into_iter().for_each(|who| world.restart(who));
+    assert_eq!(world.change(&[tablet], remove), ChangeStatus::Confirmed);
+    (world, [sleeper, old, tablet, laptop])
+}
+
+#[test]
+fn a_late_lost_removal_whose_author_is_out_comes_back_as_that_of_the_device_that_holds_it() {
+    let (mut world, [sleeper, old, tablet, laptop]) = remove_the_author_of_a_lost_removal(10);
     world.skip(2 * REMOVAL_WAIT_MS);
     world.run_for(2_000);
-    world.restart(tablet);
-    assert_eq!(world.change(&[tablet], remove), ChangeStatus::Confirmed);
+    world.restart(sleeper);
+    world.run_for(30_000);
+    assert!(world.status(old).removed);
+    assert_eq!(change_status(world.call(sleeper, Command::Rotate)), Ok(ChangeStatus::Done));
+    assert_agree(&mut world, &[sleeper, tablet, laptop]);
+}
 
+#[test]
+fn as_a_second_lone_removal_it_bars_at_once_and_then_takes_a_second_device_or_the_wait() {
+    for waits in [false, true] {
+        let (mut world, [sleeper, old, tablet, laptop]) = remove_the_author_of_a_lost_removal(20);
+        world.restart(sleeper);
+        world.run_for(5_000);
+        assert_eq!(world.status(old).barred_by, Some(id(&mut world, sleeper)));
+        if waits {
+            world.skip(REMOVAL_WAIT_MS);
+        } else {
+            world.remove(&[tablet], old);
+        }
+        world.run_for(30_000);
+        assert_eq!(change_status(world.call(sleeper, Command::Rotate)), Ok(ChangeStatus::Done));
+        assert_agree(&mut world, &[sleeper, tablet, laptop]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the sleeper can't change its account")]
+fn known_issue_a_late_lost_removal_whose_author_is_out_comes_back_where_removals_take_two() {
+    let (mut world, [sleeper, _, tablet, laptop]) = remove_the_author_of_a_lost_removal(21);
+    let stricter = Command::SetPolicy { grant: None, revoke: Some(2) };
+    assert_eq!(world.change(&[tablet, laptop], stricter), ChangeStatus::Done);
     world.restart(sleeper);
     world.run_for(30_000);
     let rotated = change_status(world.call(sleeper, Command::Rotate));

@@ -72,13 +72,16 @@ impl Referee for Ruling {
         &mut self,
         Candidate { fact, before, after, today }: Candidate<'_>,
     ) -> Result<(), Refusal> {
-        let effect = Effect::new(fact, before, after);
+        let mut effect = Effect::new(fact, before, after);
         if effect.is_by_recovery_key() && today.is_ok() {
             self.obey(&effect);
         } else if self.takes_back(&effect) {
             self.take_back(&effect);
         } else if self.is_vouched_for(&effect) {
             self.take_back_late(&effect)?;
+        } else if let Some(member) = self.adopter(&effect) {
+            effect.signers = vec![member];
+            self.judge(&effect)?;
         } else {
             today?;
             self.judge(&effect)?;
@@ -129,12 +132,27 @@ impl Ruling {
     /// S8. A member can't change its account while the cluster lacks one of its facts, so it may
     /// bring one back at any time, as long as the author is still trusted.
     fn is_vouched_for(&self, effect: &Effect<'_>) -> bool {
-        let author = effect.fact.author();
-        self.origin == Origin::Vouched
-            && !broken(Rule::S8)
-            && effect.before.members.contains(&author)
-            && self.dispute.barred_by(author).is_none()
-            && effect.before.recovery == effect.after.recovery
+        self.voucher(effect).is_some() && self.is_trusted(effect.fact.author(), effect)
+    }
+
+    /// S8. A late removal whose author is out counts as that of the member who brings it, if that
+    /// member could ask for the same alone.
+    fn adopter(&self, effect: &Effect<'_>) -> Option<DeviceId> {
+        let is_plain =
+            !effect.targets.is_empty() && !effect.voids() && effect.joined().count() == 0;
+        let is_out = !effect.before.members.contains(&effect.fact.author());
+        self.voucher(effect).filter(|_| is_plain && is_out && effect.before.policy.revoke == 1)
+    }
+
+    /// The member who has brought the fact, if its word counts. It never does for a new recovery key.
+    fn voucher(&self, effect: &Effect<'_>) -> Option<DeviceId> {
+        let Origin::Vouched(member) = self.origin else { return None };
+        let keeps_shares = effect.before.recovery == effect.after.recovery;
+        (keeps_shares && self.is_trusted(member, effect) && !broken(Rule::S8)).then_some(member)
+    }
+
+    fn is_trusted(&self, device: DeviceId, effect: &Effect<'_>) -> bool {
+        effect.before.members.contains(&device) && self.dispute.barred_by(device).is_none()
     }
 
     /// It met the threshold of its own time, but a thief may have kept it since. So the account
