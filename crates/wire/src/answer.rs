@@ -238,7 +238,7 @@ pub struct Stale {
     pub attempt: u32,
     /// The current generation, or 0 if there is none.
     pub generation: u64,
-    /// The place of the current key record.
+    /// The place of the current key record, or 0 if the author is no member.
     pub generation_seq: u64,
     /// The first check that failed.
     pub reason: StaleReason,

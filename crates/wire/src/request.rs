@@ -89,7 +89,7 @@ pub enum Request {
         attempt: u32,
     },
     /// What the device needs in order to send. Answered `Chat`, or `NoSuchChat` if the
-    /// conversation has no entry yet.
+    /// conversation has no entry yet, or the account has never been in it.
     Open(ChatId),
     /// Answered `Page`.
     Read(Read),

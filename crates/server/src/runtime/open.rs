@@ -1,8 +1,9 @@
 //! Opening a node's data within its memory budget, and filling it from a backup.
 
-use std::fs::File;
+use std::fs::{self, File, Permissions};
 use std::io::ErrorKind;
 use std::net::TcpListener;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -94,7 +95,16 @@ pub(crate) fn restore(
 }
 
 fn disk(data: &Path, settings: &Settings) -> Result<Disk, DiskError> {
-    Disk::open_with_cache(data, settings.limits.memory_share(8) as u64)
+    private_disk(data, settings.limits.memory_share(8) as u64)
+}
+
+/// The data shows who talks to whom. A folder that another user owns can't be changed.
+fn private_disk(data: &Path, cache_bytes: u64) -> Result<Disk, DiskError> {
+    let disk = Disk::open_with_cache(data, cache_bytes)?;
+    if let Err(error) = fs::set_permissions(data, Permissions::from_mode(0o700)) {
+        tracing::warn!(%error, "can't close {} to other users", data.display());
+    }
+    Ok(disk)
 }
 
 /// A host divides the cache among the replicas that it holds. A restore has no host, so it asks for
@@ -116,5 +126,18 @@ fn host_config(settings: &Settings) -> Config {
         replicas: settings.cluster.replicas,
         seed: rand::random(),
         tuning,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_data_is_closed_to_other_users() {
+        let dir = tempfile::tempdir().unwrap();
+        fs::set_permissions(&dir, Permissions::from_mode(0o755)).unwrap();
+        private_disk(dir.path(), 1 << 20).unwrap();
+        assert_eq!(fs::metadata(&dir).unwrap().permissions().mode() & 0o777, 0o700);
     }
 }

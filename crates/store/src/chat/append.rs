@@ -64,6 +64,10 @@ impl Chats {
         let mut log = self.logs.load(&chat, kv);
         let before = log.as_ref().map_or_else(Log::default, |log| ***log);
         let circle = self.circles.load(&chat, kv).map(|circle| &**circle);
+        // Anyone can work out a one-to-one conversation's id. To others it looks as if it had no entry.
+        let is_hidden =
+            circle.is_some_and(|it| it.members.origin == Origin::Direct && !it.holds(&who.account));
+        let (before, circle) = if is_hidden { (Log::default(), None) } else { (before, circle) };
         let known = self.writers.load(&(chat, who.device), kv);
         let fresh =
             if known.is_none() { newcomer(&who, proposed.voucher, kv) } else { Writer::default() };
@@ -82,6 +86,7 @@ impl Chats {
 
         let scene = Scene { log: &before, circle, writer, target: target.as_ref(), kv };
         let reason = match scene.admit(&mut proposed.append) {
+            Ok(_) if is_hidden => return Err(Denial::NotInChat),
             Ok(members) => Ok(members),
             Err(Objection::Denied(denial)) => return Err(denial),
             Err(Objection::Stale(reason)) => Err(reason),
@@ -100,6 +105,9 @@ impl Chats {
             Ok(members) => members,
             Err(reason) => {
                 let Log { generation, generation_seq, .. } = before;
+                // It would tell someone who has left how much has been written since.
+                let is_member = circle.is_some_and(|circle| circle.holds(&who.account));
+                let generation_seq = if is_member { generation_seq } else { 0 };
                 let (tip, attempt) = (writer.tip, writer.attempt);
                 let stale = Stale { tip, attempt, generation, generation_seq, reason };
                 return Ok((Answer::Stale(stale), None));

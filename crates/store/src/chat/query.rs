@@ -147,8 +147,9 @@ impl Chats {
         chat: &ChatId,
         kv: &Kv,
     ) -> Result<(Log, Access), Denial> {
-        let log = self.logs.peek(chat, kv).ok_or(Denial::NoSuchChat)?;
-        Ok((*log, Access::key(account, chat).get(kv).ok_or(Denial::NotInChat)?))
+        // Anyone can work out a one-to-one conversation's id, so a stranger is told nothing more.
+        let access = Access::key(account, chat).get(kv).ok_or(Denial::NoSuchChat)?;
+        Ok((*self.logs.peek(chat, kv).ok_or(Denial::NoSuchChat)?, access))
     }
 
     fn own_writer(&self, chat: &ChatId, who: &Caller, kv: &Kv) -> Cow<'_, Writer> {

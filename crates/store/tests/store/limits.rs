@@ -161,7 +161,7 @@ fn a_block_mutes_only_unanswered_groups_and_a_wish_opens_none() {
 
     w.apply(wish(written.chat, outsider.id, Consent::Accept)).unwrap();
     let read = w.read(outsider.id, crate::world::everything(written.chat));
-    assert_eq!(read, Err(Denial::NotInChat));
+    assert_eq!(read, Err(Denial::NoSuchChat));
 }
 
 #[test]

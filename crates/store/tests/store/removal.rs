@@ -162,7 +162,7 @@ fn a_proof_leads_from_what_a_leaver_holds_to_the_cut() {
         last.hash
     );
     assert_eq!(proof.cut.unwrap().entry.body, Body::Cut { device, tip: last });
-    assert_eq!(prove(w, eve.id), Err(Denial::NotInChat));
+    assert_eq!(prove(w, eve.id), Err(Denial::NoSuchChat));
 }
 
 #[test]

@@ -31,8 +31,9 @@ fn when_both_sides_open_a_conversation_the_first_key_record_wins() {
 
     let Some(store::Change::Entry { audience, .. }) = w.change.clone() else { panic!("no entry") };
     assert_eq!(*audience, [ann.id.min(bob.id), ann.id.max(bob.id)]);
-    assert_eq!(e.say(w), Err(Denial::NotInChat));
-    assert_eq!(w.read(eve.id, everything(chat)), Err(Denial::NotInChat));
+    assert_eq!(stale(e.say(w)), StaleReason::Generation);
+    assert_eq!((e.generation, a.open(w).unwrap().head), (0, 2));
+    assert_eq!(w.read(eve.id, everything(chat)), Err(Denial::NoSuchChat));
     assert_eq!(b.write(w, Body::Leave), Err(Denial::NotAGroup));
 }
 
