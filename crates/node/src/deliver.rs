@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_store::{AccountChange, Bar, Placed, SavedEntry};
-use lanternpost_wire::{FromNode, Notice, Role, Stored, encode, to_bytes};
+use lanternpost_wire::{Checkpoint, FromNode, Notice, Role, Stored, encode, to_bytes};
 
 use crate::{
     ConnId, Node, Output,
@@ -66,8 +66,10 @@ impl Node {
     }
 
     fn push_entry(&mut self, saved: &SavedEntry, readers: &[AccountId], answered: bool) {
-        // The answer came just before. Any other connection of the author still needs the push.
-        let told = self.just_saved.take().filter(|_| answered);
+        // The answer came just before, unless it was lost with its link. Any other connection of the
+        // author still needs the push.
+        let place = Checkpoint { seq: saved.seq, hash: saved.hash };
+        let told = self.just_saved.take().filter(|it| answered && it.1 == place).map(|it| it.0);
         saved.bars.iter().for_each(|bar| self.heed(bar));
         let mut pushes = Pushes::default();
         for reader in readers {

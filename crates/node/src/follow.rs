@@ -14,6 +14,10 @@ use crate::{
     summary::Summary,
 };
 
+/// After this many sweeps without progress, a stand-in gives way to the next. It may have lost its
+/// leader too. That is well within what the next one keeps of the shard's changes.
+const STAND_IN_SWEEPS: u32 = 10;
+
 #[derive(Debug, Default)]
 struct Following {
     source: Option<NodeId>,
@@ -21,6 +25,10 @@ struct Following {
     /// Every change up to here has been passed on.
     cursor: Option<u64>,
     summary: Summary,
+    /// Sweeps since the source was chosen, or last brought something new.
+    quiet_sweeps: u32,
+    /// The source that was last found to be of no use. The next stand-in is the replica after it.
+    passed_over: Option<NodeId>,
 }
 
 impl Following {
@@ -28,7 +36,11 @@ impl Following {
     fn stand_in(&self, shard: ShardId, host: &Host, links: &Links) -> Option<NodeId> {
         let replicas = self.cursor.and(host.map())?.placement.get(usize::from(shard))?;
         let is_up = |node: &NodeId| links.reaches(*node) && host.liveness(*node) == Liveness::Up;
-        self.source.iter().chain(replicas).copied().filter(|&node| node != links.me).find(is_up)
+        let kept = self.source.filter(|_| self.source != self.passed_over);
+        let next =
+            replicas.iter().position(|&it| Some(it) == self.passed_over).map_or(0, |at| at + 1);
+        let in_turn = replicas[next..].iter().chain(&replicas[..next]);
+        kept.iter().chain(in_turn).copied().filter(|&node| node != links.me).find(is_up)
     }
 }
 
@@ -59,6 +71,18 @@ impl Follower {
         (*source == Some(confirmed.leader) && is_current).then_some(summary)
     }
 
+    pub fn sweep(&mut self, host: &Host, links: &mut Links) {
+        for (shard, following) in (0..).zip(&mut self.shards) {
+            let is_led = following.source.is_some() && following.source == host.leader(shard);
+            following.quiet_sweeps =
+                if is_led { 0 } else { following.quiet_sweeps.saturating_add(1) };
+            if following.quiet_sweeps >= STAND_IN_SWEEPS {
+                following.passed_over = following.source.or(following.passed_over);
+            }
+        }
+        self.align_all(host, links);
+    }
+
     /// Follows each shard's leader, where that is not yet so.
     pub fn align_all(&mut self, host: &Host, links: &mut Links) {
         for shard in 0..host.map().map_or(0, |map| map.placement.len()) {
@@ -78,6 +102,7 @@ impl Follower {
             Some(source) => links.send(source, PeerMessage::Unfollow { shard }),
             None => {}
         }
+        (following.passed_over, following.quiet_sweeps) = (None, 0);
         following.id = following.id.wrapping_add(1);
         let (id, since, heard) = (following.id, following.cursor, following.summary.interrupt());
         links.send(best, PeerMessage::Follow { shard, id, since, heard });
@@ -105,11 +130,14 @@ impl Follower {
                 return Heard::Nothing;
             }
             News::Ended => {
-                following.source = None;
+                following.passed_over = following.source.take();
                 return Heard::Nothing;
             }
         };
-        following.cursor = following.cursor.max(Some(index));
+        if Some(index) > following.cursor {
+            following.cursor = Some(index);
+            (following.passed_over, following.quiet_sweeps) = (None, 0);
+        }
         heard
     }
 }

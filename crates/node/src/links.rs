@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Channel, Output, feed::Delivery, summary::Update};
 
-/// The first byte of a gateway's frame. Messages follow it back to back.
+/// The first byte of a gateway's frame. Messages follow it, each after four bytes of length.
 const PEER_VERSION: u8 = 2;
 /// A frame is closed once it is this long.
 const FRAME_BYTES: usize = 1 << 20;
@@ -277,26 +277,36 @@ impl Link {
 }
 
 fn append(frames: &mut Vec<Vec<u8>>, message: &PeerMessage) {
-    let frame = frames.pop_if(|frame| frame.len() < FRAME_BYTES).unwrap_or_else(|| {
+    let mut frame = frames.pop_if(|frame| frame.len() < FRAME_BYTES).unwrap_or_else(|| {
         let mut frame = Vec::with_capacity(2048);
         frame.push(PEER_VERSION);
         frame
     });
-    frames.push(postcard::to_io(message, frame).expect("messages serialise to memory"));
+    frame.extend([0; 4]);
+    let start = frame.len();
+    let mut frame = postcard::to_io(message, frame).expect("messages serialise to memory");
+    let length = (frame.len() - start) as u32;
+    frame[start - 4..start].copy_from_slice(&length.to_le_bytes());
+    frames.push(frame);
 }
 
 pub(crate) fn is_of_another_version(frame: &[u8]) -> bool {
     frame.first().is_some_and(|version| *version != PEER_VERSION)
 }
 
-/// The messages in a frame, or `None` if it is of another version or does not parse.
+/// The messages in a frame, or `None` if it is of another version or is cut short. One that does not
+/// parse, such as a later release's, is left out.
 pub(crate) fn parse(frame: &[u8]) -> Option<Vec<PeerMessage>> {
     let mut rest = frame.strip_prefix(&[PEER_VERSION])?;
     let mut messages = Vec::new();
     while !rest.is_empty() {
+        let (length, after) = rest.split_first_chunk()?;
         let message;
-        (message, rest) = postcard::take_from_bytes(rest).ok()?;
-        messages.push(message);
+        (message, rest) = after.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+        match postcard::from_bytes(message) {
+            Ok(message) => messages.push(message),
+            Err(_) => tracing::error!("a peer's message is of an unknown format"),
+        }
     }
     Some(messages)
 }
@@ -304,6 +314,20 @@ pub(crate) fn parse(frame: &[u8]) -> Option<Vec<PeerMessage>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_message_that_does_not_parse_takes_no_other_with_it() {
+        let mut frames = Vec::new();
+        (1..=3).for_each(|it| append(&mut frames, &PeerMessage::Clock(it)));
+        // The second one's kind, which its time follows, becomes one that does not exist.
+        let at = frames[0].len() - (frames[0].len() - 1) / 3 - 2;
+        frames[0][at] = 100;
+        let messages = parse(&frames[0]);
+        assert!(matches!(
+            messages.as_deref(),
+            Some([PeerMessage::Clock(1), PeerMessage::Clock(3)])
+        ));
+    }
 
     #[test]
     fn only_long_pages_that_no_message_waits_for_go_as_bulk() {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 use lanternpost_replica::{Done, Event, Liveness};
 use lanternpost_store::{Applied, Change};
-use lanternpost_wire::{NodeId, Notice, Request};
+use lanternpost_wire::{Checkpoint, NodeId, Notice, Request};
 
 use crate::{
     Channel, Config, ConnId, Host, Output, ReadDone, Stats, Time,
@@ -56,8 +56,12 @@ pub struct Node {
     pub(crate) resyncs: BTreeSet<ConnId>,
     pub(crate) outputs: VecDeque<Output>,
     pub(crate) stats: Stats,
-    /// The connection that a shard's latest answer told of a saved entry.
-    pub(crate) just_saved: Option<ConnId>,
+    /// The connection that a shard's latest answer told of a saved entry, and that entry's place.
+    pub(crate) just_saved: Option<(ConnId, Checkpoint)>,
+    /// Connections with a costly call that may now have its turn.
+    pub(crate) turns: BTreeSet<ConnId>,
+    /// Connections whose keys' roles are to be asked again, since no current answer has come.
+    pub(crate) doubted: BTreeSet<ConnId>,
     /// Calls and peers' messages, which wait for the time that `advance` brings.
     inputs: VecDeque<Input>,
     server: Server,
@@ -101,6 +105,8 @@ impl Node {
             outputs: VecDeque::new(),
             stats: Stats::default(),
             just_saved: None,
+            turns: BTreeSet::new(),
+            doubted: BTreeSet::new(),
             inputs: VecDeque::new(),
             server: Server::new(config.limits.open_reads),
             feed: Feed::default(),
@@ -132,6 +138,7 @@ impl Node {
     pub fn disconnected(&mut self, conn: ConnId) {
         self.sessions.set_user(conn, None, &mut self.links);
         self.sessions.by_conn.remove(&conn);
+        self.doubted.remove(&conn);
         self.router.scheduler.forget(conn);
     }
 
@@ -421,7 +428,7 @@ impl Node {
         self.feed.sweep(self.now.steady_ms, self.config.limits.ring_bytes, &mut self.links);
         let period_ms = self.config.limits.summary_period_ms;
         self.feed.summarise(self.now.steady_ms, period_ms, &mut self.host, &mut self.links);
-        self.follower.align_all(&self.host, &mut self.links);
+        self.follower.sweep(&self.host, &mut self.links);
         self.outbox.retry_failed();
         self.allowances.sweep(self.now.steady_ms);
         self.sweep_meter();
@@ -429,6 +436,7 @@ impl Node {
         self.clocks.sweep(self.now, self.addresses.nodes.addresses.len());
         self.links.broadcast(PeerMessage::Clock(self.now.unix_ms));
         self.send_resyncs();
+        self.check_doubted();
         self.tell_addresses();
         self.close_idle_guests();
         self.sweep_shunned();

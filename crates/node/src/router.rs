@@ -135,7 +135,15 @@ impl<W> Router<W> {
         }
     }
 
-    pub fn answered(&mut self, from: NodeId, ticket: u64, ended: Ended, now_ms: u64) {
+    /// Takes a node's answer to the ask with this [number](Task::number).
+    pub fn answered(&mut self, from: NodeId, number: u64, ended: Ended, now_ms: u64) {
+        let ticket = number / 2;
+        if self.pending.get(&ticket).is_some_and(|it| it.task.number(ticket) == number) {
+            self.end_attempt(from, ticket, ended, now_ms);
+        }
+    }
+
+    fn end_attempt(&mut self, from: NodeId, ticket: u64, ended: Ended, now_ms: u64) {
         let Some(pending) = self.pending.get_mut(&ticket).filter(|p| p.sent_to == Some(from))
         else {
             return;
@@ -190,7 +198,7 @@ impl<W> Router<W> {
             there.map(|(&ticket, pending)| (ticket, pending.task.is_command())).collect();
         for (ticket, is_command) in tickets {
             let fate = if is_command { Fate::Unknown } else { Fate::Never };
-            self.answered(node, ticket, Ended::Failed(fate), now_ms);
+            self.end_attempt(node, ticket, Ended::Failed(fate), now_ms);
         }
     }
 
@@ -257,7 +265,8 @@ impl<W> Router<W> {
             Some(to) => {
                 pending.task.set_barrier(barrier);
                 pending.sent_to = Some(to);
-                links.send(to, PeerMessage::Ask { ticket, shard, work: pending.task.work.clone() });
+                let (ticket, work) = (pending.task.number(ticket), pending.task.work.clone());
+                links.send(to, PeerMessage::Ask { ticket, shard, work });
             }
             None if overdue || pending.task.is_command() && !may_elect(host, shard) => {
                 self.finish(ticket, now_ms, Err(unavailable(Outage::NoMajority)))
@@ -308,6 +317,12 @@ impl Task {
             Work::Query(Query::Shards { .. }, _) => Class::Shards,
             _ => Class::Live,
         }
+    }
+
+    /// What an ask is called on a link. A node may be asked first without a barrier and then with
+    /// one, and a late answer to the first must not pass for current.
+    fn number(&self, ticket: u64) -> u64 {
+        2 * ticket + u64::from(self.barrier() == Barrier::Without)
     }
 
     fn is_command(&self) -> bool {

@@ -50,3 +50,89 @@ fn a_narrow_link_that_is_mended_leaves_no_queue_behind() {
     world.restart(ada);
     world.say(ada, "@ada", "back");
 }
+
+#[test]
+fn a_stand_in_that_has_lost_its_leader_too_gives_way_to_another() {
+    use lanternpost_sim::{Frame, Setup, Verdict};
+    use lanternpost_wire::{Answer, FromNode, Notice};
+    for nth in 0..2 {
+        let mut world = World::with(1, Setup { nodes: 4, shards: 1, ..Setup::default() });
+        world.run_for(15_000);
+        let host = world.node(1).unwrap().host();
+        let (leader, replicas) =
+            (host.leader(0).unwrap(), host.map().unwrap().placement[0].clone());
+        let cut_off = *replicas.iter().filter(|it| **it != leader).nth(nth).unwrap();
+        let gateway = world.node_ids().into_iter().find(|it| !replicas.contains(it)).unwrap();
+        let [ada, bo] = ["ada", "bo"].map(|name| world.sign_up(name).0);
+        world.say(ada, "@bo", "before");
+
+        // Ada can sign in only at the leader, and bo only at the node without a replica.
+        world.filter(move |who, frame| match frame {
+            Frame::Down(FromNode::Notice(Notice::Shun(_) | Notice::GoAway), _) => Verdict::Drop,
+            Frame::Down(FromNode::Answer { result, .. }, _) => {
+                if let Ok(Answer::Welcome(welcome)) = result {
+                    welcome.home = None;
+                    if welcome.node != if who == bo { gateway } else { leader } {
+                        return Verdict::Drop;
+                    }
+                }
+                Verdict::Pass
+            }
+            _ => Verdict::Pass,
+        });
+        for (who, node) in [(bo, gateway), (ada, leader)] {
+            world
+                .node_ids()
+                .into_iter()
+                .for_each(|it| world.set_reachable(it, [gateway, node].contains(&it)));
+            world.restart(who);
+            world.run_for(30_000);
+            world.sync(who);
+            assert_eq!(world.nodes_of(who)[0], node);
+        }
+        for node in [gateway, cut_off] {
+            world.set_blocked(leader, node, true);
+            world.set_blocked(node, leader, true);
+        }
+        world.run_for(10_000);
+
+        world.say(ada, "@bo", "during");
+        world.run_for(2_500);
+        assert_eq!(world.nodes_of(bo)[0], gateway);
+        assert_eq!(world.shown(bo), ["before", "during"]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a dead link was kept")]
+fn known_issue_a_link_that_dies_under_a_large_upload_is_soon_given_up() {
+    use lanternpost_client::{ChatCommand, Command, Person};
+    use lanternpost_sim::{Frame, Verdict};
+    use lanternpost_wire::Request;
+    use std::{cell::Cell, rc::Rc};
+    let mut world = World::new(1, 3);
+    let (ada, _) = world.sign_up("ada");
+    let names: Vec<_> = (0..200).map(|number| format!("person{number}")).collect();
+    for name in &names {
+        let (who, _) = world.sign_up(name);
+        world.stop(who);
+    }
+    // Each link dies as soon as the group's key record is on it.
+    let is_dead = Rc::new(Cell::new(false));
+    let state = is_dead.clone();
+    world.filter(move |_, frame| {
+        match frame {
+            Frame::Up(call) if matches!(call.request, Request::Append(_)) => state.set(true),
+            Frame::Up(call) if matches!(call.request, Request::SignIn(_)) => state.set(false),
+            _ => {}
+        }
+        if state.get() { Verdict::Drop } else { Verdict::Pass }
+    });
+    for _ in 0..8 {
+        let people = names.iter().cloned().map(Person::Name).collect();
+        let create = ChatCommand::CreateGroup { title: "club".into(), people };
+        world.start(ada, Command::Chat(create));
+        assert!(world.run_until(60_000, |_| is_dead.get()), "nothing was sent");
+        assert!(world.run_until(30_000, |_| !is_dead.get()), "a dead link was kept for 30 s");
+    }
+}

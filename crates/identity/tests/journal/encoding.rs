@@ -147,3 +147,16 @@ fn a_name_that_could_pass_for_another_is_invalid() {
     }
     assert_eq!([create("7ada.l_b-c"), create(&"a".repeat(64))], [None, None]);
 }
+
+#[test]
+#[should_panic(expected = "a removed device has stopped all sending")]
+fn known_issue_a_later_version_from_a_removed_device_stops_nothing() {
+    let (mut store, [mut a, thief], _) = Store::with_members(2, Policy::default());
+    let epoch = a.journal.sending_epoch().unwrap();
+    store.commit(&[&a], Change::remove([thief.id()]));
+    a.sync(&store);
+    let later = (2u8, a.ring.account(), vec![epoch], thief.id(), "anything");
+    let fact = Fact::sign_bytes(postcard::to_stdvec(&later).unwrap(), thief.ring.keys()).unwrap();
+    a.journal.insert(&mut a.kv, [fact]);
+    assert!(!a.journal.needs_upgrade(), "a removed device has stopped all sending");
+}

@@ -33,6 +33,14 @@ pub(crate) enum AfterRound {
 
 impl Node {
     pub(crate) fn finish_done(&mut self) {
+        self.finish_routed();
+        while let Some(conn) = self.turns.pop_first() {
+            self.give_turns(conn);
+            self.finish_routed();
+        }
+    }
+
+    fn finish_routed(&mut self) {
         while let Some((waiter, got)) = self.router.next_done() {
             let (result, current) = match (got, &waiter) {
                 (Ok(Got::Frame(frame)), Waiter::Call(caller)) => {

@@ -29,8 +29,7 @@ const FETCHES_PER_CONNECTION: usize = 8;
 pub(crate) struct Journals {
     /// Who waits for each fetch that is under way.
     waiting: BTreeMap<AccountId, Vec<Caller>>,
-    /// Each page, and whether it was current.
-    kept: BTreeMap<AccountId, (EncodedFacts, bool)>,
+    kept: BTreeMap<AccountId, EncodedFacts>,
     /// When each was fetched, oldest first.
     ages: VecDeque<(u64, AccountId)>,
     kept_facts: usize,
@@ -50,7 +49,7 @@ impl Journals {
             && (fetched_ms + KEEP_MS <= now_ms || self.kept_facts > MAX_KEPT_FACTS)
         {
             self.ages.pop_front();
-            self.kept_facts -= self.kept.remove(&account).map_or(0, |(page, _)| page.facts.len());
+            self.kept_facts -= self.kept.remove(&account).map_or(0, |page| page.facts.len());
         }
     }
 }
@@ -59,8 +58,8 @@ impl Node {
     /// Answers with the first page of another account's facts.
     pub(super) fn share_journal(&mut self, caller: Caller, account: AccountId, shards: u16) {
         self.journals.trim(self.now.steady_ms);
-        if let Some((page, current)) = self.journals.kept.get(&account).cloned() {
-            return self.answer_with_facts(caller, &page, current);
+        if let Some(page) = self.journals.kept.get(&account).cloned() {
+            return self.answer_with_facts(caller, &page, false);
         }
         if let Some(waiting) = self.journals.waiting.get_mut(&account) {
             return waiting.push(caller);
@@ -104,13 +103,14 @@ impl Node {
             && !page.facts.is_empty()
         {
             let journals = &mut self.journals;
-            journals.kept.insert(account, (page.clone(), current));
+            journals.kept.insert(account, page.clone());
             journals.ages.push_back((self.now.steady_ms, account));
             journals.kept_facts += page.facts.len();
             journals.trim(self.now.steady_ms);
         }
-        for &caller in &callers {
-            self.call_done(caller, result.clone(), current);
+        // The others may have asked after the barrier.
+        for (nth, &caller) in callers.iter().enumerate() {
+            self.call_done(caller, result.clone(), current && nth == 0);
         }
         if let Some(first) = callers.first() {
             self.fetch_next_for(first.conn);

@@ -2,16 +2,21 @@
 
 mod finish;
 mod journals;
+mod lanes;
 mod meter;
 mod sign_in;
 mod start;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use finish::{AfterRound, Paused, Running};
 pub(crate) use journals::Journals;
+pub(crate) use lanes::Lanes;
 use lanternpost_crypto::PublicKey;
 use lanternpost_identity::{AccountId, EpochId};
 use lanternpost_wire::{
-    Answer, Denial, Failure, FromNode, Outage, Request, Role, encode, limits::MAX_CALLS_IN_FLIGHT,
+    Answer, Checkpoint, Denial, Failure, FromNode, Outage, Request, Role, encode,
+    limits::MAX_CALLS_IN_FLIGHT,
 };
 pub(crate) use meter::{Known, Meter};
 
@@ -23,17 +28,21 @@ use crate::{
     sessions::{Session, Trust},
 };
 
+/// How much of one connection's calls may wait for a check on its session.
+const WAITING_BYTES: u64 = 16 << 20;
+
 /// A call that is owed an answer.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Caller {
     conn: ConnId,
     id: u64,
     bill: Option<meter::Bill>,
+    cost: Option<lanes::Cost>,
 }
 
 impl Caller {
     fn of(conn: ConnId, call: &Checked) -> Self {
-        Self { conn, id: call.id, bill: None }
+        Self { conn, id: call.id, bill: None, cost: None }
     }
 }
 
@@ -123,7 +132,7 @@ impl Node {
         let ready = kind == Kind::Open
             || (!session.waiting.iter().any(goes_first) && self.session_allows(conn, kind, &call));
         if ready {
-            self.start(Caller::of(conn, &call), call);
+            self.start_in_turn(conn, call);
         } else if let Some(session) = self.sessions.by_conn.get_mut(&conn) {
             session.waiting.push_back(call);
         }
@@ -173,6 +182,22 @@ impl Node {
         }
     }
 
+    /// Holds the calls behind a sign-in to a guest's rate, if it has given the session no better one.
+    fn charge_waiting_guest(&mut self, conn: ConnId) {
+        let (limits, now_ms) = (self.config.limits, self.now.steady_ms);
+        let Some(Session { user, waiting, guest_rate, .. }) = self.sessions.by_conn.get_mut(&conn)
+        else {
+            return;
+        };
+        if user.as_ref().is_none_or(|user| user.is_shut_out()) {
+            let fits = |_: &_| guest_rate.take(now_ms, limits.guest_calls_per_s, limits.burst_s);
+            let taken = (0..waiting.len()).take_while(fits).count();
+            for call in waiting.split_off(taken) {
+                self.answer(Caller::of(conn, &call), Err(unavailable(Outage::RateLimited)));
+            }
+        }
+    }
+
     /// Whether a message would be refused for load, so that its signature need not be checked.
     pub fn is_full(&self) -> bool {
         self.router.scheduler.is_full()
@@ -180,12 +205,16 @@ impl Node {
 
     fn within_limits(&mut self, conn: ConnId, call: &Checked) -> Result<(), Outage> {
         let (limits, scheduler) = (self.config.limits, &self.router.scheduler);
-        let Some(Session { user, open_calls, guest_rate, .. }) =
+        let Some(Session { user, open_calls, guest_rate, waiting, .. }) =
             self.sessions.by_conn.get_mut(&conn)
         else {
             return Ok(());
         };
         if *open_calls > MAX_CALLS_IN_FLIGHT {
+            return Err(Outage::RateLimited);
+        }
+        let waiting_bytes = waiting.iter().map(|call| call.bytes).sum::<u64>();
+        if waiting_bytes >= WAITING_BYTES && kind(call) != Kind::Open {
             return Err(Outage::RateLimited);
         }
         let now_ms = self.now.steady_ms;
@@ -238,9 +267,10 @@ impl Node {
             self.settle_bill(bill, &result);
         }
         match &result {
-            Ok(Answer::Saved(_)) => {
+            Ok(Answer::Saved(saved)) => {
                 self.stats.saved += 1;
-                self.just_saved = Some(caller.conn);
+                self.just_saved =
+                    Some((caller.conn, Checkpoint { seq: saved.seq, hash: saved.hash }));
             }
             Ok(Answer::Stale(_)) => self.stats.stale += 1,
             Ok(_) => {}
@@ -251,9 +281,12 @@ impl Node {
         self.answer_with_frame(caller, encode(&FromNode::Answer { id: caller.id, result }));
     }
 
-    fn answer_with_frame(&mut self, Caller { conn, .. }: Caller, frame: bytes::Bytes) {
+    fn answer_with_frame(&mut self, Caller { conn, cost, .. }: Caller, frame: bytes::Bytes) {
         if let Some(session) = self.sessions.by_conn.get_mut(&conn) {
             session.open_calls -= 1;
+            if cost.is_some_and(|cost| session.lanes.end(cost)) {
+                self.turns.insert(conn);
+            }
             self.outputs.push_back(Output::ToDevice { conn, frame });
         }
     }

@@ -1,6 +1,7 @@
 //! Learns from an account's shard what a session's key may do, and keeps that true.
 
 use lanternpost_identity::{DeviceId, EpochId};
+use lanternpost_replica::Liveness;
 use lanternpost_store::{self as store, Outcome, Placed, Query};
 use lanternpost_wire::{Answer, Denial, Failure, Notice, Outage, Request, Role, SignIn, Welcome};
 
@@ -15,6 +16,8 @@ use crate::{
 
 /// How many epochs a session remembers being a member at.
 const EPOCHS_KEPT: usize = 4;
+/// How many doubted roles are asked for on one sweep, so that the questions are spread out.
+const CHECKS_PER_SWEEP: usize = 500;
 
 fn session(result: StepResult) -> Result<store::Session, Failure> {
     match result? {
@@ -70,6 +73,7 @@ impl Node {
                 self.answer(caller, Ok(Answer::Welcome(welcome)));
                 self.tell_if_overtaken(conn);
                 self.close_surplus(conn);
+                self.charge_waiting_guest(conn);
                 self.resume_as_checked(conn, current);
             }
             Err(failure) => {
@@ -78,6 +82,7 @@ impl Node {
                 if !matches!(failure, Failure::Denied(_)) {
                     self.fail_waiting(conn, &failure, |call| kind(call) != Kind::Session);
                 }
+                self.charge_waiting_guest(conn);
                 self.resume(conn);
             }
         }
@@ -159,6 +164,26 @@ impl Node {
             self.sessions.user(conn).filter(|user| !lasts && user.trust == Trust::Watched)
         {
             user.trust = Trust::Lapsed;
+            self.doubted.insert(conn);
+        }
+    }
+
+    /// Asks again for the roles that no current answer has vouched for, once their shards have
+    /// leaders. A removed device that makes no calls would otherwise keep its pushes.
+    pub(crate) fn check_doubted(&mut self) {
+        let Ok(shards) = self.shards() else { return };
+        let (host, sessions) = (&self.host, &mut self.sessions);
+        let is_due = |conn: &ConnId| {
+            sessions.user(*conn).is_none_or(|user| {
+                let leader = host.leader(user.account.shard(shards));
+                leader.is_some_and(|it| it == self.config.me || host.liveness(it) == Liveness::Up)
+            })
+        };
+        let due: Vec<_> = self.doubted.extract_if(.., is_due).take(CHECKS_PER_SWEEP).collect();
+        for conn in due {
+            if self.sessions.user(conn).is_some_and(|user| user.trust == Trust::Lapsed) {
+                self.check_role(conn);
+            }
         }
     }
 
@@ -206,6 +231,9 @@ impl Node {
             }
             Err(failure) => {
                 user.trust = Trust::Lapsed;
+                if !matches!(failure, Failure::Denied(_)) {
+                    self.doubted.insert(conn);
+                }
                 self.fail_waiting(conn, &failure, |call| kind(call) == Kind::Other);
                 self.resume(conn);
             }

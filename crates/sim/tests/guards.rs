@@ -1,0 +1,189 @@
+//! What a node tells those who have no right to know, and how much work one connection can cause.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use lanternpost_identity::{AccountId, DeviceId, FactId, HolderKeys, Policy, create_account};
+use lanternpost_sim::{Frame, Setup, Verdict, Who, World};
+use lanternpost_wire::{
+    Answer, Append, Body, ChatId, ENTRY_VERSION, End, Entry, Failure, Filter, FromNode, Notice,
+    OfferId, Read, Request,
+};
+
+#[test]
+fn a_stranger_gets_the_same_answers_whether_or_not_two_people_have_talked() {
+    let mut world = World::new(1, 3);
+    let people = ["ada", "bo", "cy", "dee"].map(|name| world.sign_up(name).0);
+    world.say(people[0], "@bo", "hello");
+    let [ada, bo, cy, _] = people.map(|who| world.keys(who).0);
+    let (account, keys) = world.keys(people[3]);
+    let mut answers = |chat| {
+        let append = |body| {
+            let mut entry = Entry {
+                version: ENTRY_VERSION,
+                chat,
+                account,
+                device: keys.id(),
+                epoch: FactId(account.0),
+                n: 1,
+                prev: Default::default(),
+                id: Default::default(),
+                body,
+                signature: Default::default(),
+            };
+            entry.sign(keys.signing());
+            let (key_record, seals, hints) = Default::default();
+            Request::Append(Append { attempt: 0, key_record, entry: entry.into(), seals, hints })
+        };
+        let (from, filter) = (End::Oldest, Filter::All);
+        [
+            Request::Open(chat),
+            Request::Read(Read { chat, after: 0, until: u64::MAX, from, filter, limit: 1 }),
+            Request::Proof { chat, device: DeviceId::default(), after_n: 0, until: None },
+            Request::Check { chat, checkpoints: Vec::new() },
+            append(Body::Leave),
+            append(Body::Message { generation: 1, ciphertext: vec![0; 60].into() }),
+            Request::Fence { chat, attempt: 1 },
+            Request::Accept(chat),
+            Request::Open(chat),
+        ]
+        .map(|request| world.ask(1, account, &keys, request))
+    };
+    assert_eq!(answers(ChatId::direct(&ada, &bo)), answers(ChatId::direct(&ada, &cy)));
+}
+
+/// How many entries a removed phone is pushed, if its node was cut off during the removal.
+fn pushed_after_removal(seed: u64) -> usize {
+    let mut world = World::new(seed, 3);
+    let [laptop, bo] = ["ada", "bo"].map(|name| world.sign_up(name).0);
+    let phone = world.link(&[laptop]);
+    world.run_for(5_000);
+
+    // The thief stays where it is, and says nothing but pings.
+    let pushed = Rc::new(Cell::new(0));
+    let count = pushed.clone();
+    world.filter(move |who, frame| match frame {
+        Frame::Up(call) if who == phone => {
+            call.request = Request::Ping;
+            Verdict::Pass
+        }
+        Frame::Down(FromNode::Notice(notice), _) if who == phone => {
+            count.set(count.get() + usize::from(matches!(notice, Notice::Entry(_))));
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    world.say(bo, "@ada", "before");
+    world.run_for(200);
+    assert!(pushed.get() > 0, "the phone takes pushes");
+
+    world.partition(&world.nodes_of(phone)[..1]);
+    world.remove(&[laptop], phone);
+    world.run_for(5_000);
+    world.heal();
+    world.run_for(5_000);
+    pushed.set(0);
+    world.say(bo, "@ada", "after");
+    world.run_for(1_000);
+    pushed.get()
+}
+
+#[test]
+fn a_removed_device_that_stays_quiet_is_pushed_nothing() {
+    assert_eq!([1, 2, 3, 4, 5].map(pushed_after_removal), [0; 5]);
+}
+
+#[test]
+fn the_calls_behind_a_sign_in_that_gives_no_rights_are_a_guests() {
+    let mut world = World::new(1, 3);
+    let (laptop, _) = world.sign_up("ada");
+    let phone = world.link(&[laptop]);
+    let removed = world.keys(phone);
+    world.remove(&[laptop], phone);
+    let nobody = (AccountId([7; 32]), HolderKeys::generate(&mut world.rng));
+    for (account, keys) in [nobody, removed] {
+        let offer = |number: u128| Request::PutOffer {
+            id: OfferId(number.to_le_bytes()),
+            ciphertext: account.0.to_vec().into(),
+        };
+        let answers = world.ask_all(1, (account, &keys), (0..1_000).map(offer).collect(), 1_000);
+        let refused = answers.iter().filter(|it| matches!(it, Err(Failure::Unavailable { .. })));
+        // A guest has 20 calls a second, and a burst of 5 s.
+        let refused = refused.count();
+        assert!((880..=910).contains(&refused), "{refused} of 1,000 were refused");
+    }
+}
+
+fn watch_open_calls(world: &mut World, most: Rc<Cell<u64>>) {
+    most.set(most.get().max(world.node(1).unwrap().stats().open_calls));
+    if Rc::strong_count(&most) > 1 {
+        world.after(1, |world| watch_open_calls(world, most));
+    }
+}
+
+/// The most work that node 1 has open while it answers `count` copies of `request`, sent at once.
+fn most_open(world: &mut World, who: Who, request: Request, count: usize) -> u64 {
+    let ((account, keys), most) = (world.keys(who), Rc::new(Cell::new(0)));
+    watch_open_calls(world, most.clone());
+    let answers = world.ask_all(1, (account, &keys), vec![request; count], 60_000);
+    let is_served = |it: &&_| !matches!(it, Err(Failure::Unavailable { .. } | Failure::Unknown));
+    assert_eq!(answers.iter().filter(is_served).count(), count + 1, "none is refused");
+    most.get()
+}
+
+fn ada_alone() -> (World, Who, AccountId, ChatId) {
+    let mut world = World::new(1, 3);
+    let (ada, _) = world.sign_up("ada");
+    world.say(ada, "@ada", "hello");
+    world.run_for(5_000);
+    let account = world.keys(ada).0;
+    (world, ada, account, ChatId::direct(&account, &account))
+}
+
+#[test]
+fn one_connection_has_few_costly_calls_running() {
+    let (mut world, ada, account, chat) = ada_alone();
+    let strangers =
+        (0..1_000_u16).map(|it| AccountId(std::array::from_fn(|i| it.to_le_bytes()[i % 2])));
+    let bursts = [
+        (Request::Secrets(vec![FactId(account.0)]), 1_000, 4),
+        (Request::Proposals, 1_000, 4),
+        (Request::Facts { account, after: 0 }, 1_000, 4),
+        (Request::Removal, 1_000, 4),
+        (Request::Open(chat), 1_000, 64),
+        (Request::Proof { chat, device: DeviceId::default(), after_n: 0, until: None }, 1_000, 16),
+        (Request::Register { chat, accounts: strangers.collect() }, 8, 1_000),
+    ];
+    let found =
+        bursts.clone().map(|(request, count, _)| most_open(&mut world, ada, request, count));
+    assert!(found.iter().zip(bursts).all(|(open, it)| (1..=it.2).contains(open)), "{found:?}");
+}
+
+#[test]
+#[should_panic(expected = "were open at once")]
+fn known_issue_one_connection_has_few_fences_running() {
+    let (mut world, ada, _, chat) = ada_alone();
+    let open = most_open(&mut world, ada, Request::Fence { chat, attempt: 1 }, 1_000);
+    assert!(open <= 256, "{open} were open at once");
+}
+
+#[test]
+#[should_panic(expected = "a stranger's facts reached the log")]
+fn known_issue_a_guest_that_repeats_a_public_fact_gets_nothing_into_the_log() {
+    let mut world = World::with(1, Setup { shards: 1, ..Setup::default() });
+    let (ada, _) = world.sign_up("ada");
+    let (account, keys) = world.keys(ada);
+    let Ok(Answer::Facts(page)) =
+        world.ask(1, account, &keys, Request::Facts { account, after: 0 })
+    else {
+        panic!("no facts")
+    };
+    world.stop(ada);
+    world.run_for(10_000);
+    let applied = |world: &World| world.node(1).unwrap().host().applied(0);
+    let (before, stranger) = (applied(&world), HolderKeys::generate(&mut world.rng));
+    let other = create_account("eve", Policy::default(), &stranger, &keys, &[], &mut world.rng);
+    let submit = Request::Submit(vec![(page.facts[0].clone(), other.unwrap().secrets)]);
+    world.ask_all(1, (AccountId([7; 32]), &stranger), vec![submit], 1_000);
+    assert_eq!(applied(&world), before, "a stranger's facts reached the log");
+}

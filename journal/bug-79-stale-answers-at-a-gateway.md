@@ -1,0 +1,33 @@
+# Bug 79: a gateway took an old answer for a new one
+
+A model review suspected these from the code. Each now has a test in `crates/node/src/calls/tests.rs`, which fails
+without its fix. The tests write the peers' answers themselves, so none of the four has been seen in a whole cluster.
+
+**A late answer passed for current.** A question goes to a replica without a barrier. That replica falls silent, another
+denies it, and so it is asked again with a barrier, perhaps of the first replica. Both asks had one ticket, and whether an
+answer was current was read from the latest ask. So an old "no such account" could be final. The ticket on the link now
+says whether the ask had a barrier, and an answer of the other kind is ignored. A new ticket for every ask would also
+work, but would throw away late answers that are as good as new ones. Test:
+`a_late_answer_without_a_barrier_is_not_taken_for_the_one_with`.
+
+**A shared page of facts was called current.** This was found beside the first. A contact's first page is kept for half
+a second, and kept its flag for those who asked after the barrier. Only the call that fetched it now gets the flag. Test:
+`a_shared_page_of_facts_is_current_only_for_the_call_that_fetched_it`.
+
+**One connection could miss a push.** An author's connection is not pushed the entry that it has just been told is
+saved. The gateway remembered only which connection it had last answered. If the answer was lost with its link, that was
+some other entry's connection. It now remembers the entry's place and running hash too. Test:
+`an_answer_stands_in_for_the_push_of_its_own_entry_only`.
+
+**Calls behind a sign-in were counted by number only,** so one connection could hold 1,024 frames of 4 MiB. Past 16 MiB
+they are now refused, with a time to retry. Test: `the_calls_that_wait_for_a_sign_in_are_bounded_in_bytes`.
+
+The same review had three notes on the client. The repaired placeholder is part of bug 29. The manual's bot already skips
+what it can't read. The manual now says that `cache/` may be deleted only while the home is closed.
+
+**Cost.** None in speed or format: only the gateway reads its tickets.
+
+**Still open.** A guest can put one of an account's public facts first in a `Submit`, and so get a batch into that
+shard's log, where it is refused. Checking every author would not stop a batch of public facts, and charging the account
+would let a stranger use up what a device needs after a restore. Test:
+`known_issue_a_guest_that_repeats_a_public_fact_gets_nothing_into_the_log` in `crates/sim/tests/guards.rs`.
