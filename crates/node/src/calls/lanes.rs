@@ -50,6 +50,8 @@ impl Cost {
             }
             Request::Facts { account, .. } if account == own => Self(Kind::Own, 1),
             Request::Removal => Self(Kind::Removal, 1),
+            // This asks for a cut alone, and a device asks for many of those at once.
+            Request::Proof { after_n: u64::MAX, .. } => Self(Kind::Open, 1),
             Request::Proof { .. } => Self(Kind::Proof, 1),
             Request::Open(_) | Request::Check { .. } => Self(Kind::Open, 1),
             Request::Register { accounts, .. } => Self(Kind::Register, accounts.len()),
