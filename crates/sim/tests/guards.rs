@@ -115,7 +115,7 @@ fn the_calls_behind_a_sign_in_that_gives_no_rights_are_a_guests() {
 }
 
 fn watch_open_calls(world: &mut World, most: Rc<Cell<u64>>) {
-    most.set(most.get().max(world.node(1).unwrap().stats().open_calls));
+    most.set(most.get().max(world.node(1).expect("it runs").stats().open_calls));
     if Rc::strong_count(&most) > 1 {
         world.after(1, |world| watch_open_calls(world, most));
     }
