@@ -3,8 +3,8 @@
 //! Every value is encrypted and bound to its key. Keys are in the clear; they hold the ids and
 //! positions that the cluster sees anyway.
 //!
-//! Damage to a key in SQLite's index would hide rows. But a search that such a key misleads ends
-//! right beside it, so the keys on both sides of every answer are compared with their rows.
+//! Damage to SQLite's index would hide rows, and nothing authenticates that. So each file has two
+//! indexes of its keys, and a row counts as absent only if both say so.
 
 mod rekey;
 
@@ -37,11 +37,14 @@ const SETUP: &str = "PRAGMA locking_mode = EXCLUSIVE;
 
 const SCHEMA: &str = "BEGIN;
     CREATE TABLE kv (key BLOB NOT NULL UNIQUE, value BLOB NOT NULL);
+    CREATE UNIQUE INDEX twin ON kv (key);
     PRAGMA user_version = 2;
     COMMIT;";
 
-/// Whether the index has the same key for a row as the row itself has.
-const IS_SOUND: &str = "kv.key IS (SELECT own.key FROM kv AS own WHERE own.rowid = kv.rowid)";
+/// The index that SQLite makes for `UNIQUE`. Reads and deletions go by it.
+const INDEX: &str = "sqlite_autoindex_kv_1";
+/// The second one, which a file of version 0.2.0 gets when it is first opened.
+const TWIN: &str = "twin";
 
 const VAULT: &str = "vault.db";
 const CACHE: &str = "cache/cache.db";
@@ -151,13 +154,17 @@ impl Database {
         let prepare = || {
             // SQLite reads a path that starts with `file:` as a URI.
             let connection = Connection::open(Path::new(".").join(&path))?;
-            connection.set_prepared_statement_cache_capacity(32);
+            connection.set_prepared_statement_cache_capacity(48);
             connection.execute_batch(SETUP)?;
             let format: i64 =
                 connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
             if format == 0 {
                 connection.execute_batch(SCHEMA)?;
                 return Ok((connection, FORMAT));
+            }
+            if format <= FORMAT {
+                let twin = format!("CREATE UNIQUE INDEX IF NOT EXISTS {TWIN} ON kv (key)");
+                connection.execute_batch(&twin)?;
             }
             Ok::<_, rusqlite::Error>((connection, format))
         };
@@ -190,68 +197,47 @@ impl Database {
     }
 
     fn read(&self, key: &[u8]) -> Result<Option<Vec<u8>>, Error> {
-        let found = self
-            .connection
-            .prepare_cached("SELECT value FROM kv WHERE key = ?1")
-            .and_then(|mut select| select.query_row([key], |row| row.get(0)).optional())
-            .map_err(|cause| self.failed(cause))?;
-        if found.is_none() {
-            self.check_nearest("<", key)?;
-            self.check_nearest(">=", key)?;
+        let find = |index| {
+            let sql = format!("SELECT value FROM kv INDEXED BY {index} WHERE key = ?1");
+            (self.connection.prepare_cached(&sql))
+                .and_then(|mut select| select.query_row([key], |row| row.get(0)).optional())
+                .map_err(|cause| self.failed(cause))
+        };
+        match find(INDEX)? {
+            None if find(TWIN)?.is_some() => Err(self.damaged()),
+            found => Ok(found),
         }
-        Ok(found)
     }
 
     fn select(&self, range: Range<'_>, direction: Direction, limit: usize) -> Result<Rows, Error> {
-        // Each end of the range: the tests for a key within it and beyond it, and where it is.
-        let low = match range.0 {
-            Bound::Included(start) => (">=", "<", Some(start)),
-            Bound::Excluded(start) => (">", "<=", Some(start)),
-            Bound::Unbounded => (">", "<=", Some(STAMP)),
+        let (from, start) = match range.0 {
+            Bound::Included(start) => (">=", start),
+            Bound::Excluded(start) => (">", start),
+            Bound::Unbounded => (">", STAMP),
         };
-        let high = match range.1 {
-            Bound::Included(end) => ("<=", ">", Some(end)),
-            Bound::Excluded(end) => ("<", ">=", Some(end)),
-            Bound::Unbounded => ("IS NOT", "IS", None),
+        let (until, end) = match range.1 {
+            Bound::Included(end) => ("<=", Some(end)),
+            Bound::Excluded(end) => ("<", Some(end)),
+            Bound::Unbounded => ("IS NOT", None),
         };
-        let ((from, behind, start), (until, _, end), order) = match direction {
-            Direction::Forward => (low, high, "ASC"),
-            Direction::Backward => (high, low, "DESC"),
+        let order = match direction {
+            Direction::Forward => "ASC",
+            Direction::Backward => "DESC",
         };
-        if let Some(start) = start {
-            self.check_nearest(behind, start)?;
-        }
-        // It runs on to the first key beyond the range, and has no value for that.
-        let sql = format!(
-            "SELECT key, iif(key {until} ?2, value), iif(key {until} ?2, true, {IS_SOUND})
-             FROM kv WHERE key {from} ?1 ORDER BY key {order}"
-        );
-        let scan = || {
+        let scan = |index, value| {
             // With a bound `LIMIT`, SQLite would compile the statement again on every use.
+            let sql = format!(
+                "SELECT key, {value} FROM kv INDEXED BY {index}
+                 WHERE key {from} ?1 AND key {until} ?2 ORDER BY key {order}"
+            );
             let mut select = self.connection.prepare_cached(&sql)?;
-            let (mut rows, mut found) = (select.query(params![start, end])?, Rows::new());
-            while found.len() < limit
-                && let Some(row) = rows.next()?
-            {
-                let Some(value) = row.get(1)? else { return Ok((found, row.get(2)?)) };
-                found.push((row.get(0)?, value));
-            }
-            Ok((found, true))
+            let rows = select.query_map(params![start, end], |row| row.try_into())?;
+            rows.take(limit).collect::<rusqlite::Result<Rows>>()
         };
-        let (found, is_sound) = scan().map_err(|cause| self.failed(cause))?;
-        if is_sound { Ok(found) } else { Err(self.damaged()) }
-    }
-
-    /// Checks the first key of the index that is on this `side` of `key`.
-    fn check_nearest(&self, side: &str, key: &[u8]) -> Result<(), Error> {
-        let order = if side.starts_with('<') { "DESC" } else { "ASC" };
-        let sql = format!("SELECT {IS_SOUND} FROM kv WHERE key {side} ?1 ORDER BY key {order}");
-        let is_sound = self
-            .connection
-            .prepare_cached(&sql)
-            .and_then(|mut select| select.query_row([key], |row| row.get(0)).optional())
-            .map_err(|cause| self.failed(cause))?;
-        if is_sound == Some(false) { Err(self.damaged()) } else { Ok(()) }
+        let found = scan(INDEX, "value").map_err(|cause| self.failed(cause))?;
+        let listed = scan(TWIN, "x''").map_err(|cause| self.failed(cause))?;
+        let agree = found.iter().map(|(key, _)| key).eq(listed.iter().map(|(key, _)| key));
+        if agree { Ok(found) } else { Err(self.damaged()) }
     }
 
     fn write(&mut self, batch: Batch) -> rusqlite::Result<()> {
@@ -260,7 +246,8 @@ impl Database {
             let mut put = transaction.prepare_cached(
                 "INSERT INTO kv VALUES (?1, ?2) ON CONFLICT (key) DO UPDATE SET value = ?2",
             )?;
-            let mut delete = transaction.prepare_cached("DELETE FROM kv WHERE key = ?1")?;
+            let mut delete = transaction
+                .prepare_cached(&format!("DELETE FROM kv INDEXED BY {INDEX} WHERE key = ?1"))?;
             let mut rng = rand::rng();
             for (key, value) in batch {
                 match value {
@@ -285,7 +272,8 @@ impl Database {
 
     fn failed(&self, cause: rusqlite::Error) -> Error {
         match cause.sqlite_error_code() {
-            Some(ErrorCode::DatabaseCorrupt) => self.damaged(),
+            // A write can break a constraint only if the two indexes differ.
+            Some(ErrorCode::DatabaseCorrupt | ErrorCode::ConstraintViolation) => self.damaged(),
             _ => Error::disk(self.path.display(), cause),
         }
     }

@@ -147,23 +147,38 @@ fn a_flipped_bit_in_a_key_never_hides_a_row() {
 }
 
 #[test]
-#[should_panic(expected = "a row has vanished")]
-fn known_issue_a_flipped_bit_in_a_pages_count_of_cells_hides_a_row() {
-    /// In SQLite's format: the first byte of an index's leaf, and the low byte of its count of cells.
-    const INDEX_LEAF: u8 = 10;
-    const COUNT_AT: usize = 4;
+fn a_flipped_bit_in_the_structure_of_a_page_never_hides_a_row_or_brings_one_back() {
+    /// SQLite's page, and the part of it that has its header and its first pointers to cells.
+    const PAGE: usize = 4096;
+    const HEAD: usize = 16;
     let dir = tempfile::tempdir().unwrap();
     let open = || HomeStorage::open(dir.path(), &Secret::from_bytes([1; 32]));
-    // With the file's stamp, that makes three.
-    let batch = Batch::from([(vec![1], Some(vec![1])), (vec![2], Some(vec![2]))]);
-    open().unwrap().commit(Space::Cache, batch).unwrap();
+    // Long keys give the indexes inner pages.
+    let key = |number: u8| vec![number; 150];
+    let mut home = open().unwrap();
+    home.commit(Space::Cache, (0..40).map(|at| (key(at), Some(vec![at]))).collect()).unwrap();
+    home.commit(Space::Cache, (0..40).step_by(3).map(|at| (key(at), None)).collect()).unwrap();
+    drop(home);
+    let value = |at: u8| (!at.is_multiple_of(3)).then(|| vec![at]);
+    let rows: Rows = (0..40).filter_map(|at| Some((key(at), value(at)?))).collect();
+
     let path = dir.path().join("cache/cache.db");
-    let mut bytes = std::fs::read(&path).unwrap();
-    bytes.chunks_mut(4096).find(|page| page[0] == INDEX_LEAF).unwrap()[COUNT_AT] ^= 1;
-    std::fs::write(&path, bytes).unwrap();
-    assert_ne!(
-        open().and_then(|home| home.get(Space::Cache, &[2])),
-        Ok(None),
-        "a row has vanished"
-    );
+    let (sound, mut noticed) = (std::fs::read(&path).unwrap(), 0);
+    for at in (PAGE..sound.len()).filter(|at| at % PAGE < HEAD) {
+        for bit in 0..8 {
+            let mut damaged = sound.clone();
+            damaged[at] ^= 1 << bit;
+            std::fs::write(&path, damaged).unwrap();
+            let Ok(home) = open() else { continue };
+            let all = (Bound::Unbounded, Bound::Unbounded);
+            let found = home.scan(Space::Cache, all, Direction::Forward, usize::MAX);
+            noticed += usize::from(found.is_err());
+            assert!(found.is_err() || found == Ok(rows.clone()), "bit {bit} of byte {at}");
+            for number in 0..40 {
+                let found = home.get(Space::Cache, &key(number));
+                assert!(found.is_err() || found == Ok(value(number)), "bit {bit} of byte {at}");
+            }
+        }
+    }
+    assert!(noticed >= 100, "only {noticed} flips were met");
 }
