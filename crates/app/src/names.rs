@@ -60,7 +60,9 @@ impl<'a> Circle<'a> {
         };
         match host.map_or(Welcome::Known, of_host) {
             Welcome::Blocked if !info.group => Welcome::Blocked,
-            _ if info.answered || self.settings.accepted.contains(&info.chat) => Welcome::Chosen,
+            _ if info.answered || self.settings.accepted.contains_key(&info.chat) => {
+                Welcome::Chosen
+            }
             welcome => welcome,
         }
     }

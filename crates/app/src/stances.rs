@@ -28,7 +28,11 @@ impl Told {
     fn all(era: u64, me: AccountId, settings: &Settings) -> Self {
         let others = settings.people.iter().filter(|(account, _)| **account != me);
         let stances = others.map(|(account, it)| (*account, (stance(it.standing), it.seq)));
-        Self { era, stances: stances.collect(), accepted: settings.accepted.clone() }
+        Self {
+            era,
+            stances: stances.collect(),
+            accepted: settings.accepted.keys().copied().collect(),
+        }
     }
 
     fn news_since(&self, told: &Self) -> Vec<Command> {

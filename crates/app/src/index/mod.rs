@@ -28,7 +28,7 @@ use crate::note::{Kept, Note, Origin, Target, place};
 use crate::{Quote, Shown};
 
 /// Begins every key. A release that folds differently changes it, and so folds everything anew.
-const PREFIX: &[u8] = b"index3";
+const PREFIX: &[u8] = b"index4";
 const FORMER_PREFIX: &[u8] = b"index1";
 const BATCH: usize = 1024;
 /// How many messages may be folded in memory only: at rest, and while more are coming.
@@ -88,7 +88,7 @@ impl Index {
                 self.fold(message).await?;
             }
             if cursor != self.cursor() {
-                Arc::make_mut(&mut self.head).cursor = cursor;
+                self.advance(cursor);
             }
             let most = if next.is_some() { UNSAVED_AT_WORK } else { UNSAVED_AT_REST };
             if self.unsaved_weight >= most && !self.save().await? {
@@ -99,6 +99,13 @@ impl Index {
             let Some(next) = next else { return Ok(()) };
             reading = next;
         }
+    }
+
+    /// Ends the folding of a batch.
+    fn advance(&mut self, cursor: u64) {
+        let head = Arc::make_mut(&mut self.head);
+        head.cursor = cursor;
+        head.settings.trim();
     }
 
     /// How many messages have been folded.

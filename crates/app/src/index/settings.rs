@@ -1,7 +1,7 @@
 //! What an account's devices have told each other. Like a page, it is the same in any order.
 
 use std::cmp::max_by_key;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use lanternpost_client::{ChatId, ChatInfo};
 use lanternpost_identity::{AccountId, DeviceId};
@@ -12,12 +12,15 @@ use crate::note::{Kept, Setting, place};
 
 /// No true label or name is longer, and all of them are kept in one row.
 const MAX_TEXT_BYTES: usize = 256;
+/// Nor does anyone but a thief make more settings of one kind. Only the latest are kept.
+const MAX_OF_A_KIND: usize = 100_000;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Settings {
     /// The highest mark and the latest. The latest matters if a thief has set the other.
     read: BTreeMap<ChatId, [ReadMark; 2]>,
-    pub accepted: BTreeSet<ChatId>,
+    /// With the place of the setting.
+    pub accepted: BTreeMap<ChatId, u64>,
     pub people: BTreeMap<AccountId, Person>,
     labels: BTreeMap<DeviceId, (u64, String)>,
 }
@@ -47,7 +50,10 @@ impl Settings {
                 *highest = max_by_key(*highest, mark, |it| (it.up_to, it.at_ms));
                 *latest = max_by_key(*latest, mark, |it| (it.seq, it.up_to, it.at_ms));
             }
-            Setting::Accept(chat) => drop(self.accepted.insert(chat)),
+            Setting::Accept(chat) => {
+                let latest = self.accepted.entry(chat).or_default();
+                *latest = seq.max(*latest);
+            }
             Setting::Label { label: text, .. } | Setting::Person { name: text, .. }
                 if text.len() > MAX_TEXT_BYTES => {}
             Setting::Label { device, label } => {
@@ -63,12 +69,21 @@ impl Settings {
         }
     }
 
+    /// Drops the oldest settings of any kind that has too many, so that they always fit their row.
+    pub(crate) fn trim(&mut self) {
+        keep_latest(&mut self.read, |[_, latest]| latest.seq);
+        keep_latest(&mut self.accepted, |seq| *seq);
+        keep_latest(&mut self.people, |person| person.seq);
+        keep_latest(&mut self.labels, |(seq, _)| *seq);
+    }
+
     /// Everything, in a form that [`Settings::apply`] takes again.
     pub(crate) fn kept(&self) -> impl Iterator<Item = Kept> {
         let people = self.people.iter().map(|(&account, Person { name, standing, seq })| {
             (place(*seq), Setting::Person { account, name: name.clone(), standing: *standing })
         });
-        let accepted = self.accepted.iter().map(|&chat| (0, Setting::Accept(chat)));
+        let accepted =
+            self.accepted.iter().map(|(&chat, seq)| (place(*seq), Setting::Accept(chat)));
         let read = self.read.iter().flat_map(|(&chat, [highest, latest])| {
             let marks = [Some(highest), Some(latest).filter(|it| it.up_to != highest.up_to)];
             let kept = move |it: &ReadMark| (place(it.seq), Setting::Read { chat, seq: it.up_to });
@@ -114,5 +129,13 @@ impl Settings {
 
     pub(crate) fn blocks(&self, account: &AccountId) -> bool {
         self.standing(account) == Standing::Blocked
+    }
+}
+
+fn keep_latest<K: Copy + Ord, V>(settings: &mut BTreeMap<K, V>, seq: impl Fn(&V) -> u64) {
+    let surplus = settings.len().saturating_sub(MAX_OF_A_KIND);
+    if surplus > 0 {
+        let mut ages: Vec<_> = settings.iter().map(|(key, it)| (seq(it), *key)).collect();
+        ages.select_nth_unstable(surplus).0.iter().for_each(|(_, key)| drop(settings.remove(key)));
     }
 }

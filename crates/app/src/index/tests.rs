@@ -4,8 +4,8 @@ use lanternpost_client::{DeviceId, MessageId};
 use lanternpost_crypto::Secret;
 
 use super::*;
-use crate::Placeholder;
-use crate::note::MarkKind;
+use crate::note::{MarkKind, Setting};
+use crate::{Placeholder, Standing};
 
 fn message(seq: u64, content: Content) -> Message {
     Message {
@@ -46,4 +46,35 @@ async fn a_deletion_and_a_reply_that_come_first_find_their_target_however_rollba
         let quote = index.show(chat, page.post(answer).unwrap()).await.unwrap().reply_to.unwrap();
         assert!(early < late || quote.seq == target.seq, "{early} {late}");
     }
+}
+
+#[tokio::test]
+async fn a_flood_of_settings_stops_growing_the_index_and_later_ones_still_count() {
+    const FLOOD: u64 = 110_000;
+    let home = tempfile::tempdir().unwrap();
+    let key = async || Ok(Secret::from_bytes([1; 32]));
+    let device = Device::open(home.path(), key, Duration::from_secs(600)).await.unwrap();
+    let me = AccountId::default();
+    let ids = |seq: u64| {
+        let bytes = (u64::MAX - seq).to_be_bytes();
+        (
+            AccountId(std::array::from_fn(|at| bytes[at % 8])),
+            ChatId(std::array::from_fn(|at| bytes[at % 8])),
+        )
+    };
+    let (mut index, mut counts) = (Index::load(device, me).await.unwrap(), Vec::new());
+    for seq in 1..=2 * FLOOD {
+        let ((account, chat), standing) = (ids(seq), Standing::Blocked);
+        let person = Setting::Person { account, name: "x".into(), standing };
+        for setting in [person, Setting::Accept(chat), Setting::Read { chat, seq: 1 }] {
+            let note = message(seq, Note::Setting(setting).into());
+            index.fold(Message { chat: ChatId::direct(&me, &me), ..note }).await.unwrap();
+        }
+        if seq % FLOOD == 0 {
+            index.advance(seq);
+            counts.push(index.settings().kept().count());
+            assert!(index.blocks(&account) && index.settings().accepted.contains_key(&chat));
+        }
+    }
+    assert_eq!(counts, [300_000; 2]);
 }
