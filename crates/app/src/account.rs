@@ -39,9 +39,15 @@ impl App {
             return Ok(Outcome::Done);
         }
         let patient = self.device.with_timeout(APPROVAL_WAIT);
-        let me = tokio::select! {
-            me = ask!(patient, Ask::Joined, Reply::Joined(me) => me) => me?,
-            () = out.stopped() => return Ok(Outcome::Pending),
+        let mut joined = std::pin::pin!(ask!(patient, Ask::Joined, Reply::Joined(me) => me));
+        let mut pulse = self.device.pulse();
+        let me = loop {
+            self.warn(out).await?;
+            tokio::select! {
+                me = &mut joined => break me?,
+                Ok(()) = pulse.changed() => {}
+                () = out.stopped() => return Ok(Outcome::Pending),
+            }
         };
         out.finish([Event::Linked { account: me.account, name: me.name }.into()]).await
     }
@@ -85,6 +91,7 @@ impl App {
                 self.change(Ask::Approve { code: code.join(" ") }, out).await
             }
             DeviceCommand::Remove { devices, dry_run } => self.remove(&devices, dry_run, out).await,
+            DeviceCommand::Confirm => self.change(Ask::ConfirmRemovals, out).await,
             DeviceCommand::Rename { label } => self.rename(&label, out).await,
             DeviceCommand::UseCluster { file } => {
                 self.device.call(Ask::RenewCluster(read_cluster_file(&file)?)).await?;

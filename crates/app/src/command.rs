@@ -369,6 +369,9 @@ pub enum DeviceCommand {
     List,
     /// List the latest changes to the account
     Log,
+    /// Waits until the removals that are stored are confirmed.
+    #[command(skip)]
+    Confirm,
     /// Give this device a current cluster.json, if all the nodes that it knows have gone
     #[serde(skip)]
     UseCluster {

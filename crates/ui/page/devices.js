@@ -71,6 +71,12 @@ export function devicesPane() {
     if (action === latest) fill(progress, h("bdi", "", action.what), `: ${words}`);
   };
   /**
+   * @param {Action} action
+   * @param {Change} answer
+   */
+  const reportAnswer = (action, { status, backed_up }) =>
+    report(action, status, PROGRESS[status] + (backed_up === false ? NOT_BACKED_UP : ""));
+  /**
    * @param {string} what
    * @param {unknown} command
    * @param {Device} [removes]
@@ -82,10 +88,9 @@ export function devicesPane() {
     latest = action;
     report(action, "asked");
     try {
-      const { status, backed_up } = /** @type {Change} */ (await one(command));
-      const caveat = backed_up === false ? NOT_BACKED_UP : "";
+      const answer = /** @type {Change} */ (await one(command));
       if (isAnswer) report(action, "done", ANSWERED);
-      else report(action, status, PROGRESS[status] + caveat);
+      else reportAnswer(action, answer);
     } catch (error) {
       report(action, "failed", PROGRESS.failed + describe(error));
       throw error;
@@ -227,12 +232,17 @@ export function devicesPane() {
     fill(unfinished, me.removing && !me.removed && latest?.status !== "removing" && OTHER_REMOVAL);
     // A device that is out, or behind, can't tell whether a removal has been confirmed.
     if (me.removed) return awaited && report(awaited, "done", OUT);
-    if (me.removing || (awaited && !me.account_current)) {
+    const isUnfinished = me.removing || (awaited && !me.account_current);
+    if (awaited && !isUnfinished) {
+      const isUndone = devices.some((it) => it.device === awaited.removes?.device);
+      if (isUndone) report(awaited, "failed", PROGRESS.failed + UNDONE);
+      // A status does not say whether the backup has it.
+      else reportAnswer(awaited, await one({ device: "confirm" }));
+    }
+    if (isUnfinished || awaited?.status === "removing") {
       clearTimeout(recheck);
       recheck = window.setTimeout(() => node.isConnected && refresh(), RECHECK_MS);
-    } else if (awaited && devices.some((it) => it.device === awaited.removes?.device)) {
-      report(awaited, "failed", PROGRESS.failed + UNDONE);
-    } else if (awaited) report(awaited, "confirmed");
+    }
     refreshProposals();
   });
   let recheck = 0;

@@ -97,8 +97,10 @@ export async function welcome(root, joined) {
   const awaitApproval = async (link) => {
     const cancel = new AbortController();
     linking = cancel;
-    /** @param {{code?: string}} line */
-    const onLine = ({ code }) => {
+    const problem = h("p", { className: "problem", role: "alert" });
+    /** @param {{code?: string, message?: string}} line */
+    const onLine = ({ code, message }) => {
+      if (message !== undefined) fill(problem, describe(message));
       if (code === undefined) return;
       sessionStorage.setItem(LINKING, JSON.stringify(link));
       show(
@@ -107,6 +109,7 @@ export async function welcome(root, joined) {
         h("code", "secret", code),
         button("Copy", () => navigator.clipboard.writeText(code)),
         h("p", { className: "waiting", role: "status" }, "Waiting for approval…"),
+        problem,
         h("small", "", "An account holds twelve devices. If yours is full, remove one first."),
         button("Back", choose, "quiet"),
       );

@@ -152,6 +152,7 @@ test("a full account refuses a link only while it is full", async () => {
   await page.getByLabel("Link code").fill(await fresh.locator("code").innerText());
   await press(page, "Approve");
   await page.locator(".problem", { hasText: "12 devices" }).waitFor();
+  await fresh.locator(".problem", { hasText: "already has 12 devices" }).waitFor();
   stage.run("gia", ["device", "remove", "gia-12"]);
   await until(async () => (await page.getByText("12 devices").count()) === 0);
   await press(page, "Approve");

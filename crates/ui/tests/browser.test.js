@@ -214,6 +214,28 @@ test("a device that is behind does not call a removal confirmed", async () => {
   await page.getByText("Removal confirmed").waitFor();
 });
 
+test("a removal that is confirmed after a wait says that the backup has stopped", async () => {
+  stage.signUp("hana");
+  stage.link("hana", "hana-old");
+  const page = await stage.open("hana");
+  // The page is told of a slow removal, and of a cluster whose backup has stopped.
+  await page.route("**/api/run", async (route) => {
+    const { device } = route.request().postDataJSON();
+    const removes = device?.remove && !device.remove.dry_run;
+    if (!removes && device !== "confirm") return route.fallback();
+    const real = await (await route.fetch()).text();
+    const body = removes
+      ? '{"status":"removing"}\n{"exit":4}\n'
+      : real.replace('"status":"confirmed"', '"status":"confirmed","backed_up":false');
+    await route.fulfill({ body });
+  });
+  await page.getByRole("link", { name: "Devices" }).click();
+  await press(page, "Remove hana-old");
+  await press(page.getByRole("dialog"), "Remove");
+  const line = page.getByText(/^Remove hana-old: Removal confirmed/);
+  assert.match(await line.innerText(), /backup has stopped/);
+});
+
 test("a device that removes itself does not call that confirmed", async () => {
   stage.run("gus", ["signup", "gus", "--cluster", stage.clusterFile]);
   const link = ["link", "gus", "--cluster", stage.clusterFile, "--device", "old", "--no-wait"];

@@ -46,7 +46,13 @@ fn fetch_offer(code: LinkCode, retries: u32) -> Flow {
                 "that device asked to join another account; link it again with this account's name",
             ));
         }
-        synced(move |env| make(env, Change::DeviceAdded(offer.enrolment), offer.label, 0))
+        synced(move |env| {
+            let (journal, new) = (env.journal()?, offer.enrolment.id);
+            let is_full = journal.members().len() >= MAX_MEMBERS && !journal.is_member(new);
+            let add =
+                |env: &mut Env<'_>| make(env, Change::DeviceAdded(offer.enrolment), offer.label, 0);
+            if is_full { super::declined::tell_full(env, new, add) } else { add(env) }
+        })
     })
 }
 

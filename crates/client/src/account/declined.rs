@@ -1,20 +1,23 @@
-//! Telling a device that waits to be linked that it has been declined.
+//! Telling a device that waits to be linked that it has been declined, or that the account is full.
 //!
 //! That device can read nothing of the account, and the one that declines may never have seen its
 //! code. So the word is left where offers are, under an id that both can work out. A mark can't be
 //! taken back, so each decline takes the next number. It only ends a wait: the code stays good.
+//! A mark for a full account does not even do that.
 
 use bytes::Bytes;
 use lanternpost_crypto::Hash;
-use lanternpost_identity::{AccountId, DeviceId};
-use lanternpost_wire::{OfferId, Request};
+use lanternpost_identity::{AccountId, DeviceId, Invalid};
+use lanternpost_wire::{Answer, OfferId, Request};
 
 use super::flow::{Env, Flow, call, done, try_call};
-use crate::Reply;
 use crate::storage::Table;
+use crate::{Error, Event, Reply, Warning};
 
 /// Bounds the calls that one look takes. A device that is declined more often is no longer told.
 const MAX_MARKS: u8 = 16;
+/// What a mark holds if the account is full. That of a decline is empty.
+const FULL: Bytes = Bytes::from_static(b"full");
 
 fn mark(account: AccountId, device: DeviceId, number: u8) -> OfferId {
     let hash = Hash::of("lanternpost 1 declined link", &[&account.0, &device.0, &[number]]);
@@ -46,6 +49,19 @@ pub(super) fn tell(
     })
 }
 
+/// Goes on whether or not the cluster takes the mark. Half of the numbers are left for declines.
+pub(super) fn tell_full(
+    env: &Env<'_>,
+    device: DeviceId,
+    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
+) -> Flow {
+    let account = env.cx.me().account;
+    count((account, device), 0, move |_, number| {
+        let id = mark(account, device, number.min(MAX_MARKS / 2));
+        try_call(Request::PutOffer { id, ciphertext: FULL }, |env, _| then(env))
+    })
+}
+
 /// This device asks to be linked, perhaps not for the first time.
 pub(super) fn forget_earlier(
     env: &Env<'_>,
@@ -65,7 +81,14 @@ pub(super) fn check(env: &Env<'_>, account: AccountId) -> Flow {
     let number = env.cx.db.get(&earlier()).unwrap_or(0);
     let id = mark(account, env.own.profile.keys.id(), number);
     try_call(Request::GetOffer(id), move |env, found| {
-        env.own.declined = found.is_ok() && env.cx.db.get(&earlier()).unwrap_or(0) == number;
+        let is_new = found.is_ok() && env.cx.db.get(&earlier()).unwrap_or(0) == number;
+        let is_full = matches!(found, Ok(Answer::Offer(mark)) if mark == FULL);
+        if is_new && is_full {
+            env.cx.db.put(earlier(), &number.saturating_add(1));
+            let why = format!("this device was not added: {}, and approve it again", Invalid::Full);
+            env.cx.emit(Event::Warning(Warning::Failed(Error::refused(why))));
+        }
+        env.own.declined = is_new && !is_full;
         done(Reply::Done)
     })
 }
