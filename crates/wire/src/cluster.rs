@@ -48,6 +48,14 @@ pub struct NodeList {
     pub retired: Retired,
 }
 
+/// Sorts eras from the earliest to the latest.
+///
+/// Their time decides, and their count only within a second. A restore from an old backup, with an
+/// old copy of the operator's folder, counts from those.
+pub fn era_rank(era: u64) -> u64 {
+    era.rotate_right(crate::ERA_SHIFT)
+}
+
 /// The node that a certificate is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Certified {
@@ -89,7 +97,7 @@ pub struct Retired {
 impl Retired {
     /// Adds what a node says. One that is behind, or from before a restore, takes nothing back.
     pub fn add(&mut self, heard: Self) {
-        if heard.era > self.era {
+        if era_rank(heard.era) > era_rank(self.era) {
             *self = heard;
         } else if heard.era == self.era {
             self.below = self.below.max(heard.below);
@@ -100,7 +108,7 @@ impl Retired {
     /// Whether `node` is among them. One of a later era is not, whatever its number.
     pub fn contains(&self, node: Certified) -> bool {
         match node.era {
-            Some(era) if era != self.era => era < self.era,
+            Some(era) if era != self.era => era_rank(era) < era_rank(self.era),
             _ => node.id < self.below || self.nodes.contains(&node.id),
         }
     }
@@ -179,6 +187,16 @@ mod tests {
             let read = Certified::from_names(names).unwrap();
             assert_eq!((read, retired.contains(read)), (Certified { id, era }, is_retired));
         }
+    }
+
+    #[test]
+    fn a_later_restore_retires_an_earlier_one_that_counted_more() {
+        let (earlier, later) = (2 << crate::ERA_SHIFT | 100, 1 << crate::ERA_SHIFT | 200);
+        let node = |era| Certified { id: 4, era: Some(era) };
+        let mut retired = Retired { era: earlier, below: 7, ..Retired::default() };
+        assert!(!retired.contains(node(later)));
+        retired.add(Retired { era: later, below: 4, ..Retired::default() });
+        assert!(retired.contains(node(earlier)) && !retired.contains(node(later)));
     }
 
     #[test]

@@ -268,7 +268,7 @@ impl Driver {
                 Output::Close(link) => drop(self.links.remove(&link)),
                 Output::Reply(id, reply) => {
                     if let Some(answer) = self.answers.remove(&id) {
-                        drop(answer.send(reply.map_err(|error| self.obstacle.explain(error))));
+                        drop(answer.send(self.obstacle.explain(reply)));
                     }
                 }
                 Output::Event(event) => (self.on_event)(event),

@@ -26,7 +26,7 @@ use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
 use tokio_util::io::InspectReader;
 
-use crate::{Error, Input, LinkId};
+use crate::{ChatReply, Error, Input, LinkId, Reply, Sent};
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
 type Socket = WebSocketStream<TlsStream<InspectReader<TcpStream, OnRead>>>;
@@ -54,10 +54,18 @@ struct Findings {
 
 impl Obstacle {
     /// Puts the real cause in place of an error that only says that the cluster was out of reach.
-    pub(super) fn explain(&self, error: Error) -> Error {
-        match error {
-            Error::Unreachable | Error::NotCurrent => self.findings().cause().unwrap_or(error),
-            _ => error,
+    pub(super) fn explain(&self, reply: Result<Reply, Error>) -> Result<Reply, Error> {
+        match reply {
+            Err(error @ (Error::Unreachable | Error::NotCurrent)) => {
+                Err(self.findings().cause().unwrap_or(error))
+            }
+            Ok(Reply::Chat(ChatReply::Sent(sent))) if sent.cause == Some(Error::Unreachable) => {
+                // It stays worth repeating, since the nodes may be in the middle of an upgrade.
+                let why = self.findings().cause().map(|why| Error::Unavailable(why.to_string()));
+                let why = why.unwrap_or(Error::Unreachable);
+                Ok(Reply::Chat(ChatReply::Sent(Sent::refused(sent.id, sent.chat, why))))
+            }
+            reply => reply,
         }
     }
 
@@ -96,6 +104,11 @@ impl Findings {
         }
         let faults: Option<Vec<_>> = self.certificates.values().map(Option::as_ref).collect();
         let why = faults?.pop()?;
+        if *why == CertificateError::Revoked {
+            return Some(Error::refused(
+                "the nodes that answer were removed, or are from before a restore; ask the operator for a new cluster.json, and run `device use-cluster` with it",
+            ));
+        }
         Some(Error::refused(format!(
             "no node's certificate fits the cluster file ({why}); check that the file is this cluster's, and this device's clock"
         )))
@@ -233,5 +246,28 @@ async fn exchange(
         biased;
         ended = write => ended,
         ended = read => ended,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternpost_wire::{ChatId, MessageId};
+
+    use super::*;
+
+    #[test]
+    fn a_refused_send_says_why_no_node_would_do() {
+        let retired = io::Error::other(rustls::Error::from(CertificateError::Revoked));
+        let failures: [(Failure, _); 2] =
+            [(Denial::Version(1).into(), "upgrade"), (retired.into(), "before a restore")];
+        for (failure, advice) in failures {
+            let obstacle = Obstacle::default();
+            obstacle.note("node", &failure);
+            let sent = Sent::refused(MessageId([1; 16]), ChatId::default(), Error::Unreachable);
+            let reply = obstacle.explain(Ok(Reply::Chat(ChatReply::Sent(sent))));
+            let Ok(Reply::Chat(ChatReply::Sent(sent))) = reply else { panic!("it is no send") };
+            assert!(sent.is_worth_repeating());
+            assert!(sent.cause.unwrap().to_string().contains(advice), "{advice}");
+        }
     }
 }

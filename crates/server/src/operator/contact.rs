@@ -6,7 +6,9 @@ use std::io::ErrorKind;
 
 use anyhow::{Result, bail, ensure};
 use lanternpost_replica::{ClusterMap, NodeInfo, NodeState};
+use lanternpost_wire::era_rank;
 
+use super::line::OtherVersion;
 use super::status::unasked_node;
 use super::{ClusterStatus, Operator, Roster, Site};
 use crate::control::Report;
@@ -27,7 +29,7 @@ impl Contact {
     fn of(answers: Answers, roster: &Roster) -> Self {
         let maps = answers.values().flatten().filter_map(|it| Some((it.map.as_ref()?, it.cluster)));
         let maps = maps.filter(|(map, _)| !roster.has_replaced(map.era));
-        let newest = maps.max_by_key(|(map, _)| (map.era, map.version));
+        let newest = maps.max_by_key(|(map, _)| (era_rank(map.era), map.version));
         let (map, cluster) = newest.map(|(map, cluster)| (map.clone(), cluster)).unzip();
         Self { answers, map, cluster: cluster.flatten() }
     }
@@ -45,12 +47,14 @@ impl Contact {
         let report = report.as_ref().map_err(|error| format!("{error:#}"))?;
         let era = self.map.as_ref().map(|map| map.era);
         match &report.map {
-            Some(map) if era != Some(map.era) => {
-                Err("a node from before a restore is at its address; stop that one".into())
-            }
+            Some(map) if era != Some(map.era) => Err(
+                "a node from before a restore is at its address; stop that one, or to give the \
+                     restore up, use a copy of the operator's folder from before it"
+                    .into(),
+            ),
             _ if report.status.node != node.id => Err("another node is at its address".into()),
             Some(_) if report.cluster.zip(self.cluster).is_some_and(|(its, ours)| its != ours) => {
-                Err("it has founded a cluster of its own; stop it, and empty its data folder"
+                Err("it has founded a cluster of its own; stop it, and move its data folder aside"
                     .into())
             }
             _ => Ok(report),
@@ -133,8 +137,14 @@ impl Operator {
         let known = roster.listed().map(|node| &node.addr);
         let answers = self.ask_all(known.chain(sites.iter().map(|site| &site.addr)));
         let mut running = BTreeSet::new();
-        for (addr, report) in answers.iter().filter_map(|(at, it)| Some((at, it.as_ref().ok()?))) {
-            let member = report.map.as_ref().and_then(|map| map.nodes.get(&report.status.node));
+        for (addr, answer) in &answers {
+            let member = match answer {
+                Ok(report) => {
+                    report.map.as_ref().and_then(|map| map.nodes.get(&report.status.node))
+                }
+                Err(error) if error.is::<OtherVersion>() => None,
+                Err(_) => continue,
+            };
             running.insert(member.map_or(format!("the node at {addr}"), |it| it.info.name.clone()));
         }
         let running = Vec::from_iter(running).join(", ");
@@ -157,5 +167,37 @@ impl Operator {
             let asking: Vec<_> = BTreeSet::from_iter(addrs).into_iter().map(ask).collect();
             asking.into_iter().map(|it| it.join().expect("asking does not panic")).collect()
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
+    use super::*;
+    use crate::Plan;
+
+    #[test]
+    fn a_node_of_another_version_is_named_as_such_and_counts_as_running() -> Result<()> {
+        let (dir, listener) = (tempfile::tempdir()?, TcpListener::bind("127.0.0.1:0")?);
+        let sites = [format!("a={}", listener.local_addr()?).parse()?];
+        let plan = Plan { shards: 2, replicas: 1, invitations: false };
+        let (operator, tokens) = Operator::init(dir.path(), plan, &sites)?;
+        let config = tokens[0].credentials.server_config()?;
+        std::thread::spawn(move || -> Result<()> {
+            loop {
+                let tls = rustls::ServerConnection::new(config.clone())?;
+                let mut line = BufReader::new(rustls::StreamOwned::new(tls, listener.accept()?.0));
+                line.read_line(&mut String::new())?;
+                line.get_mut().write_all(b"{\"Report\": {}}\n")?;
+                line.get_mut().flush()?;
+            }
+        });
+        let status = operator.status().map(drop).unwrap_err().to_string();
+        assert!(status.contains("upgrade"), "{status}");
+        let restore = operator.ensure_stopped(&operator.roster()?, &[]).unwrap_err().to_string();
+        assert!(restore.contains("first stop"), "{restore}");
+        Ok(())
     }
 }

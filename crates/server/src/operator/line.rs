@@ -17,6 +17,16 @@ use crate::pki::Holder;
 /// Long enough to get past a proxy or an address that accepts and then says nothing.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// A node has answered, in a form that this program does not know.
+#[derive(Debug)]
+pub(super) struct OtherVersion;
+
+impl std::fmt::Display for OtherVersion {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        out.write_str("it runs another version; upgrade the node, or this program if that is older")
+    }
+}
+
 pub(super) struct Line {
     pub stream: BufReader<StreamOwned<ClientConnection, TcpStream>>,
 }
@@ -47,7 +57,11 @@ impl Line {
     pub fn receive(&mut self) -> Result<Reply> {
         let mut line = String::new();
         self.stream.by_ref().take(MAX_LINE_BYTES).read_line(&mut line).map_err(explain)?;
-        match serde_json::from_str(&line).context("the node's answer makes no sense")? {
+        let reply = match serde_json::from_str(&line) {
+            Err(error) if error.is_data() => Err(error).context(OtherVersion),
+            reply => reply.context("the node's answer makes no sense"),
+        };
+        match reply? {
             Reply::Failed(why) => bail!(why),
             reply => Ok(reply),
         }

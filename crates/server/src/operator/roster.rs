@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use lanternpost_replica::{ClusterMap, NodeId, NodeInfo, NodeState};
-use lanternpost_wire::ERA_SHIFT;
+use lanternpost_wire::{ERA_SHIFT, era_rank};
 use serde::{Deserialize, Serialize};
 
 use super::{Plan, Site};
@@ -133,15 +133,16 @@ impl Roster {
             restores <= MAX_RESTORES,
             "this cluster has been restored {MAX_RESTORES} times, which is the most that devices can count"
         );
-        // The time keeps it new even if this folder has come from a backup too.
-        let era = restores << ERA_SHIFT | now_s;
+        // The time makes it the latest even if this folder has come from a backup too.
+        let known_s = [self.era, backup_era, spent].map(|era| era % (1 << ERA_SHIFT));
+        let era = restores << ERA_SHIFT | known_s.into_iter().fold(now_s, u64::max);
         self.restore = Some(PendingRestore { era, founders: founders.clone() });
         Ok((era, founders))
     }
 
     /// Whether a cluster of this era is known to have been replaced.
     pub fn has_replaced(&self, era: u64) -> bool {
-        self.is_met && era < self.era
+        self.is_met && era_rank(era) < era_rank(self.era)
     }
 
     /// Takes the cluster's own word for its era and its nodes.
@@ -150,7 +151,7 @@ impl Roster {
             self.removed = self.nodes.iter().map(|node| node.id).collect();
             self.removed.retain(|id| !map.nodes.contains_key(id));
         }
-        self.restore.take_if(|restore| restore.era <= map.era);
+        self.restore.take_if(|restore| era_rank(restore.era) <= era_rank(map.era));
         (self.era, self.is_met) = (map.era, true);
         self.nodes.retain(|node| !map.nodes.contains_key(&node.id));
         self.nodes.extend(map.nodes.values().map(|member| member.info.clone()));
@@ -171,4 +172,22 @@ fn number(site: &Site, last: NodeId, others: &[NodeInfo]) -> Result<NodeInfo> {
     let mut zones = others.iter().map(|node| &node.zone);
     let zone = zones.find(|zone| zone.eq_ignore_ascii_case(&site.zone)).unwrap_or(&site.zone);
     Ok(NodeInfo { id, name: site.name.clone(), addr: site.addr.clone(), zone: zone.clone() })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_restore_follows_those_that_it_knows_of_whatever_the_clock_says() {
+        let sites = ["a=127.0.0.1:1".parse().unwrap()];
+        let plan = Plan { shards: 2, replicas: 1, invitations: false };
+        let mut roster = Roster::new(plan, &sites).unwrap();
+        let backup = 1 << ERA_SHIFT | 900;
+        let first = roster.begin_restore(&sites, backup, 500).unwrap().0;
+        let second = roster.begin_restore(&sites, 0, 100).unwrap().0;
+        (roster.era, roster.is_met) = (second, true);
+        assert!([0, backup, first].into_iter().all(|era| roster.has_replaced(era)));
+        assert!(!roster.has_replaced(1 << ERA_SHIFT | 901));
+    }
 }

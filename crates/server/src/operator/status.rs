@@ -226,7 +226,8 @@ impl ClusterStatus {
 
     fn map_shortage(&self) -> Option<String> {
         let maps = self.nodes.iter().filter_map(|node| node.report.as_ref()?.map.as_ref());
-        let keepers = &maps.max_by_key(|map| (map.era, map.version))?.keepers;
+        let keepers =
+            &maps.max_by_key(|map| (lanternpost_wire::era_rank(map.era), map.version))?.keepers;
         let node =
             self.nodes.iter().find(|node| keepers.contains(&node.info.id) && !node.can_vote())?;
         Some(format!("the map is short of its replica on {}", node.info.name))

@@ -10,7 +10,7 @@ use std::sync::OnceLock;
 use anyhow::{Result, bail};
 use lanternpost_node::Node;
 use lanternpost_replica::NodeId;
-use lanternpost_wire::Certified;
+use lanternpost_wire::{Certified, era_rank};
 
 use super::{Input, Shared, orders};
 use crate::files;
@@ -89,10 +89,11 @@ impl Own {
         callee: Option<Certified>,
     ) -> io::Result<()> {
         let eras = callee.and_then(|callee| callee.era).zip(self.era);
-        if eras.is_some_and(|(theirs, ours)| theirs > ours) {
+        if eras.is_some_and(|(theirs, ours)| era_rank(theirs) > era_rank(ours)) {
             let why = format!(
                 "a restore has replaced this node's cluster, and one of the new nodes is at {addr}. \
-                 What this node saved would be lost, so it has stopped for good"
+                 What this node saved would be lost, so it has stopped. If that restore was given \
+                 up, remove its nodes before you start this one"
             );
             stop_outdated(shared, why);
         }
@@ -134,8 +135,9 @@ impl Verdict {
             // Without an era, a caller may be from before a restore that gave its number out again.
             _ if is_second && (caller.era.is_some() || era == Some(0)) => {
                 let why = format!(
-                    "this node has founded a second cluster with a token that had been used before, \
-                     while node {} is in the first. To have it join that one, empty its data folder",
+                    "a token that was used twice has founded a second cluster, and node {} is not in \
+                     this node's. Keep the cluster that has your users' data, and move the data \
+                     folders of the other aside",
                     caller.id
                 );
                 stop_outdated(shared, why);

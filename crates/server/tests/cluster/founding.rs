@@ -89,6 +89,28 @@ fn old_nodes_that_reach_the_restored_cluster_stop_for_good() {
 }
 
 #[test]
+fn a_restore_that_knows_of_no_earlier_one_is_not_stopped_by_their_nodes() {
+    let (mut cluster, shell) = (Cluster::new(1), Shell::new());
+    let backup = shell.path("kept");
+    back_up(&cluster, &backup);
+    let [current, old] = ["current", "old"].map(|name| copy_operator(&cluster, &shell.path(name)));
+    let addr = cluster.nodes()[0].addr.clone();
+    cluster.kill(0).unwrap();
+    let sites = [site("a", &addr), site("b", &free_addr())];
+    current.restore(&backup, &sites).unwrap();
+    let stale = current.restore(&backup, &sites).unwrap().tokens.remove(1);
+    let now_s = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let then_s = now_s();
+    wait_until("the next second", || now_s() > then_s);
+
+    let live = old.restore(&backup, &sites[..1]).unwrap().tokens.remove(0);
+    let _live = join(&shell, &live, "live", "--backup kept");
+    old.wait_settled(PATIENCE).unwrap();
+    assert_eq!(join(&shell, &stale, "stale", "--backup kept").exit_code(), Some(1));
+    assert!(log(&shell, "stale").contains("a restore has replaced this node's cluster"));
+}
+
+#[test]
 fn a_restore_is_founded_only_from_its_backup() {
     let (mut cluster, shell) = (Cluster::new(1), Shell::new());
     let people = People::sign_up(&cluster.cluster_file(), 2);
