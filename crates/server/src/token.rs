@@ -34,6 +34,9 @@ pub struct Token {
     pub(crate) credentials: Credentials,
     pub(crate) invitation_key: InvitationKey,
     pub(crate) restore: Option<Restore>,
+    /// When it was made, in Unix seconds. It follows the rest, and is 0 in a token from 0.2.0.
+    #[serde(skip)]
+    pub(crate) made_s: u64,
 }
 
 /// What the founders of a restored cluster start from.
@@ -99,7 +102,7 @@ fn check(body: &[u8]) -> [u8; CHECK_BYTES] {
 
 impl fmt::Display for Token {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut bytes = lanternpost_wire::to_bytes(self);
+        let mut bytes = lanternpost_wire::to_bytes(&(self, self.made_s));
         bytes.extend(check(&bytes));
         write!(f, "{PREFIX}{}", URL_SAFE_NO_PAD.encode(bytes))
     }
@@ -120,7 +123,8 @@ impl FromStr for Token {
         let bytes = URL_SAFE_NO_PAD.decode(text).ok().context(DAMAGED)?;
         let (body, sum) = bytes.split_last_chunk::<CHECK_BYTES>().context(DAMAGED)?;
         ensure!(check(body) == *sum, DAMAGED);
-        postcard::from_bytes(body).context(DAMAGED)
+        let (token, made_s) = postcard::take_from_bytes(body).context(DAMAGED)?;
+        Ok(Self { made_s: postcard::from_bytes(made_s).unwrap_or(0), ..token })
     }
 }
 

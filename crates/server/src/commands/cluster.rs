@@ -126,7 +126,7 @@ impl ClusterArgs {
         let done = |text: String| say(json, json!({"status": "done"}), text);
         let mut last = String::new();
         let mut progress = |status: &ClusterStatus| {
-            let summary = status.summary();
+            let summary = status.progress();
             if !json && summary != last {
                 remark(&summary);
             }

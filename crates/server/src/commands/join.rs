@@ -9,12 +9,16 @@ use super::remark;
 use crate::pki::{Credentials, ensure_no_keys};
 use crate::{Settings, Token, counter, runtime};
 
+/// How long the first founder's token is taken to be unused.
+const FRESH_S: u64 = 24 * 60 * 60;
+
 /// The options of `node join`.
 #[derive(Default)]
 pub(super) struct Joining {
     pub data: Option<PathBuf>,
     pub memory_mib: Option<u64>,
     pub backup: Option<PathBuf>,
+    pub found: bool,
 }
 
 pub(super) fn join(dir: &Path, token: &Token, options: &Joining) -> Result<()> {
@@ -35,6 +39,16 @@ pub(super) fn join(dir: &Path, token: &Token, options: &Joining) -> Result<()> {
 fn begin(dir: &Path, token: &Token, options: &Joining, is_free: bool) -> Result<()> {
     ensure!(is_free, "another command is using {}; choose another folder", dir.display());
     ensure_no_keys(dir, Some(&token.credentials))?;
+    // A new machine can't tell whether the cluster exists, unless one of its nodes can reach it.
+    let age_s = std::time::UNIX_EPOCH.elapsed()?.as_secs().abs_diff(token.made_s);
+    ensure!(
+        !token.founds() || age_s <= FRESH_S || options.found,
+        "this token founds a cluster, and may have done so before: it is over a day old by this \
+         machine's clock, or from 0.2.0. If the cluster has run, make the token again with \
+         `lanternpost cluster token {}={}`. If it never has, add --found",
+        token.node.name,
+        token.node.addr
+    );
     let mut settings = token.settings(options.data.clone().unwrap_or("data".into()));
     settings.limits.memory_mib = options.memory_mib.unwrap_or(settings.limits.memory_mib);
     load_backup(dir, token, &settings, options)?;

@@ -38,6 +38,9 @@ enum Command {
         /// The backup to load, with a token from `cluster restore`
         #[arg(long, value_name = "DIR")]
         backup: Option<PathBuf>,
+        /// Use the first founder's token although it is over a day old. Only if its cluster has never run
+        #[arg(long)]
+        found: bool,
         /// Only write the node's folder
         #[arg(long)]
         no_run: bool,
@@ -58,10 +61,10 @@ impl NodeArgs {
         let dir = std::path::absolute(&self.dir)?;
         match self.command {
             Command::Run => runtime::run(&dir)?,
-            Command::Join { token, data, memory_mib, backup, no_run } => {
+            Command::Join { token, data, memory_mib, backup, found, no_run } => {
                 let token = read_token(&token)?;
                 let data = data.map(std::path::absolute).transpose()?;
-                join(&dir, &token, &Joining { data, memory_mib, backup })?;
+                join(&dir, &token, &Joining { data, memory_mib, backup, found })?;
                 let name = &token.node.name;
                 say(
                     json,

@@ -273,6 +273,7 @@ impl Operator {
             credentials: Authority::load(&self.dir)?.issue_node(certified)?,
             invitation_key: InvitationKey::load(&self.dir)?,
             restore: None,
+            made_s: std::time::UNIX_EPOCH.elapsed()?.as_secs(),
         })
     }
 

@@ -284,8 +284,16 @@ impl ClusterStatus {
             return Some("the newest map has not reached every node".into());
         }
         (busy > 0)
-            .then(|| self.summary())
+            .then(|| self.progress())
             .or_else(|| self.map_shortage().filter(|_| leaving.is_empty()))
+    }
+
+    /// The summary, and why each node that should have answered has not.
+    pub(crate) fn progress(&self) -> String {
+        let nodes = self.nodes.iter().filter(|node| node.is_in_cluster());
+        let silent =
+            nodes.filter_map(|node| Some(format!("{}: {}", node.info.name, node.error.as_ref()?)));
+        Vec::from_iter([self.summary()].into_iter().chain(silent)).join("; ")
     }
 
     pub(crate) fn summary(&self) -> String {

@@ -17,6 +17,7 @@ use super::link::Link;
 use super::links::Links;
 use super::mailbox::MAIL;
 use super::pace::Pace;
+use super::standing::Presence;
 use super::workers::Workers;
 use super::{Shared, devices};
 use crate::faults::Faults;
@@ -52,6 +53,7 @@ pub(super) struct Driver {
     changes: BTreeMap<Token, oneshot::Sender<Result<(), AdminError>>>,
     faults: Faults,
     bad_link: BadLink,
+    presence: Presence,
     stop_at: Option<Instant>,
 }
 
@@ -70,6 +72,7 @@ impl Driver {
             changes: BTreeMap::new(),
             faults: Faults::default(),
             bad_link: BadLink::default(),
+            presence: Presence::default(),
             stop_at: None,
             shared,
             node,
@@ -82,6 +85,9 @@ impl Driver {
         let (mut events, mut mail) = (Events::with_capacity(256), Vec::new());
         self.take(Input::Faults);
         self.links.refresh(&mut self.node);
+        if self.is_outdated() {
+            return Ok(());
+        }
         let mut tend_at = Instant::now();
         let mut timeout = Duration::ZERO;
         let (mut pace, mut round) = (Pace::new(tend_at), Duration::ZERO);
@@ -116,6 +122,9 @@ impl Driver {
                 }
             }
             self.node.advance(self.time(now));
+            if self.is_outdated() {
+                return Ok(());
+            }
             let again = self.carry_out(now)? || self.links.has_unread();
             let done = Instant::now();
             if self.shared.is_full.load(Relaxed) != self.node.is_full() {
@@ -135,6 +144,15 @@ impl Driver {
             std::thread::sleep(rest);
             timeout -= rest;
         }
+    }
+
+    /// Asked before any output, so that an old node that returns after a restore saves nothing.
+    fn is_outdated(&mut self) -> bool {
+        // Looking takes less than an absence, unless the node is frozen meanwhile.
+        while self.presence.was_away() {
+            self.links.look_for_a_restore(&self.node);
+        }
+        self.shared.standing.is_outdated()
     }
 
     fn steady_ms(&self, now: Instant) -> u64 {

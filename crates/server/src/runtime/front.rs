@@ -16,6 +16,7 @@ use rustix::net::sockopt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::server::TlsStream;
@@ -30,6 +31,8 @@ use super::{Input, Shared, health, http, listen, orders, pace};
 use crate::pki::{CONTROL_PROTOCOL, Credentials, Holder, PEER_PROTOCOL, node_behind};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a node that has been away waits for an address that says nothing.
+const LOOK_TIMEOUT: Duration = Duration::from_secs(2);
 /// The kernel probes a connection that has been idle for this long, to find devices that vanished.
 const KEEP_ALIVE: Duration = Duration::from_secs(300);
 /// How long a connection may stay silent while others wait for its place.
@@ -148,6 +151,7 @@ pub(super) fn start(
     Ok(Dialler {
         shared: shared.clone(),
         connector: credentials.client_config(PEER_PROTOCOL)?.into(),
+        looker: credentials.client_config(CONTROL_PROTOCOL)?.into(),
         front: tokio::runtime::Handle::current(),
     })
 }
@@ -323,6 +327,8 @@ fn keep_alive(socket: &TcpStream) -> io::Result<()> {
 pub(super) struct Dialler {
     shared: Arc<Shared>,
     connector: TlsConnector,
+    /// Its protocol neither queues behind devices nor opens a link.
+    looker: TlsConnector,
     front: tokio::runtime::Handle,
 }
 
@@ -361,6 +367,26 @@ impl Dialler {
             }
             core.send(Input::DialEnded(peer));
         });
+    }
+
+    /// Looks at the certificate at each of these addresses, in case a restore has put a new node there.
+    /// Blocks until it has, and needs no node's core meanwhile.
+    pub fn look_at(&self, own: Own, peers: impl Iterator<Item = (NodeId, String)>) {
+        let mut looks = JoinSet::new();
+        for (peer, addr) in peers {
+            let Self { shared, looker, .. } = self.clone();
+            let look = async move {
+                let greet = |socket| looker.connect(Holder::AnyNode.name(), socket);
+                let mut tls = lanternpost_dial::direct(&addr, greet).await?;
+                own.check_callee(&shared, peer, &addr, node_behind(tls.get_ref().1))?;
+                // Hanging up sooner would count there as a failed handshake.
+                tls.write_all(b"\n").await?;
+                tls.flush().await?;
+                tls.read_to_end(&mut Vec::new()).await
+            };
+            looks.spawn_on(async { drop(timeout(LOOK_TIMEOUT, look).await) }, &self.front);
+        }
+        self.front.block_on(looks.join_all());
     }
 
     /// `None` if the peer says that this node has been removed.

@@ -14,6 +14,7 @@ use mio::event::Event;
 
 use super::front::Dialler;
 use super::link::Link;
+use super::standing::Own;
 use super::stream::Scratch;
 
 /// What one link may read before the node acts on it.
@@ -94,6 +95,16 @@ impl Links {
         for (&id, _) in members.filter(|(_, member)| member.state == NodeState::Removed) {
             self.banned.entry(id).or_insert_with(Instant::now);
             self.wanted.remove(&id);
+        }
+    }
+
+    /// Finds out whether a restore has replaced the node's cluster. It may block for seconds.
+    pub fn look_for_a_restore(&self, node: &Node) {
+        let own = Own::by_map(node);
+        let peers = self.wanted.iter().filter(|(peer, _)| !self.deaf_to.contains(peer));
+        let addrs = peers.flat_map(|(peer, it)| it.addrs.iter().map(|addr| (*peer, addr.clone())));
+        if own.cluster.is_some() {
+            self.dialler.look_at(own, addrs);
         }
     }
 

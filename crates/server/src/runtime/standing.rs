@@ -6,18 +6,22 @@
 use std::io;
 use std::path::Path;
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use lanternpost_node::Node;
 use lanternpost_replica::NodeId;
 use lanternpost_wire::{Certified, era_rank};
+use rustix::time::{ClockId, clock_gettime};
 
-use super::{Input, Shared, orders};
+use super::{Shared, orders};
 use crate::files;
 use crate::pki::Credentials;
 
 /// A file in the node's folder, which says why the node must not start.
 const BARRED: &str = "barred";
+/// `cluster restore` waits this long, in all, for a node that is frozen.
+const ABSENCE: Duration = Duration::from_secs(4);
 
 pub(super) struct Standing {
     /// The era that this node's certificate names.
@@ -29,6 +33,10 @@ pub(super) struct Standing {
 impl Standing {
     pub fn new(credentials: &Credentials) -> Self {
         Self { era: credentials.era(), outdated: OnceLock::new() }
+    }
+
+    pub fn is_outdated(&self) -> bool {
+        self.outdated.get().is_some()
     }
 
     /// If the node has stopped for being outdated, keeps it from starting again, and fails.
@@ -53,10 +61,20 @@ pub(super) fn ensure_not_barred(dir: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Stops the node with no hand-over, in which it would go on saving.
+/// Stops the node before its next output, with no hand-over, in which it would go on saving.
 fn stop_outdated(shared: &Shared, why: String) {
-    if shared.standing.outdated.set(why).is_ok() {
-        (0..2).for_each(|_| shared.core.send(Input::Stop));
+    shared.standing.outdated.set(why).ok();
+}
+
+/// When the core last ran, by a clock that goes on while the machine sleeps.
+#[derive(Default)]
+pub(super) struct Presence(Option<Duration>);
+
+impl Presence {
+    /// Whether the node has just started, or has been frozen for long enough to have missed a restore.
+    pub fn was_away(&mut self) -> bool {
+        let now = Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap_or_default();
+        self.0.replace(now).is_none_or(|last| now.saturating_sub(last) >= ABSENCE)
     }
 }
 
@@ -69,12 +87,12 @@ pub(super) struct Own {
 
 impl Own {
     pub async fn of(shared: &Shared) -> Result<Self> {
-        let certified = shared.standing.era;
-        let look = move |node: &mut Node| Self {
-            era: node.host().map().map(|map| map.era).or(certified),
-            cluster: node.host().cluster_id(),
-        };
-        orders::visit(shared, look).await
+        let own = orders::visit(shared, |node| Self::by_map(node)).await?;
+        Ok(Self { era: own.era.or(shared.standing.era), ..own })
+    }
+
+    pub fn by_map(node: &Node) -> Self {
+        Self { era: node.host().map().map(|map| map.era), cluster: node.host().cluster_id() }
     }
 
     /// Checks who has answered a dial to `peer`.

@@ -7,8 +7,9 @@ use std::net::TcpListener;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::time::Duration;
 
-use lanternpost_client::{Client, Options, SignUp};
+use lanternpost_client::{Client, Options, SendStatus, SignUp};
 use lanternpost_server::{Operator, Settings, Site, Token};
 use rustix::process::{Pid, Signal, kill_process};
 use rustls::pki_types::pem::PemObject;
@@ -49,6 +50,15 @@ fn join(shell: &Shell, token: &Token, dir: &str, options: &str) -> Lone {
     Lone::start(&shell.path(dir))
 }
 
+fn join_on_machine(shell: &Shell, token: &Token, dir: &str, machine: u32) -> Lone {
+    fs::write(shell.path("token"), token.to_string()).unwrap();
+    shell.run(&format!("node join token --dir {dir} --no-run"));
+    let (dir, faults) = (shell.path(dir), Some("faults.json".into()));
+    fs::write(dir.join("faults.json"), format!("{{\"machine\": {machine}}}")).unwrap();
+    Settings { faults, ..Settings::load(&dir).unwrap() }.save(&dir).unwrap();
+    Lone::start(&dir)
+}
+
 fn log(shell: &Shell, dir: &str) -> String {
     fs::read_to_string(shell.path(dir).join("log")).unwrap()
 }
@@ -86,6 +96,126 @@ fn old_nodes_that_reach_the_restored_cluster_stop_for_good() {
         assert!(cluster.log_tail(node).contains("a restore has replaced this node's cluster"));
         shell.fails(&format!("node run --dir {}/n{}", cluster.dir().display(), node + 1), "barred");
     }
+}
+
+/// Restores onto the last node's address and a spare one, and starts the first of the two. The restored
+/// cluster then serves no one, so whatever is saved was saved by the old nodes.
+fn begin_restore(cluster: &Cluster, shell: &Shell) -> Lone {
+    let sites = [site("new", &cluster.nodes()[2].addr), site("spare", &free_addr())];
+    let restoring = cluster.operator().restore(&shell.path("kept"), &sites).unwrap();
+    let new = join(shell, &restoring.tokens[0], "new", "--backup kept");
+    wait_until("it listens", || cluster.operator().report(&sites[0].addr).is_ok());
+    new
+}
+
+#[test]
+fn old_nodes_that_wake_after_a_restore_save_nothing_before_they_stop() {
+    let (mut cluster, shell) = (Cluster::new(3), Shell::new());
+    let people = People::sign_up(&cluster.cluster_file(), 3);
+    back_up(&cluster, &shell.path("kept"));
+    cluster.kill(2).unwrap();
+    people.all_send();
+    [0, 1].into_iter().for_each(|node| cluster.pause(node).unwrap());
+    let _new = begin_restore(&cluster, &shell);
+    std::thread::scope(|scope| {
+        let people = &people;
+        let sends =
+            [0, 1, 2].map(|who| scope.spawn(move || people.send(who, Duration::from_secs(4))));
+        [0, 1].into_iter().for_each(|node| cluster.resume(node).unwrap());
+        for send in sends {
+            assert_ne!(send.join().unwrap(), SendStatus::Saved);
+        }
+    });
+    wait_until("they stop", || !cluster.is_running(0) && !cluster.is_running(1));
+}
+
+#[test]
+fn old_nodes_that_start_after_a_restore_stop_before_they_link() {
+    let (mut cluster, shell) = (Cluster::new(3), Shell::new());
+    back_up(&cluster, &shell.path("kept"));
+    (0..3).for_each(|node| cluster.kill(node).unwrap());
+    let _new = begin_restore(&cluster, &shell);
+    let dirs = ["n1", "n2"].map(|name| cluster.dir().join(name));
+    for (mut old, dir) in dirs.each_ref().map(|dir| (Lone::start(dir), dir)) {
+        assert_eq!(old.exit_code(), Some(1));
+        let log = fs::read_to_string(dir.join("log")).unwrap();
+        assert!(log.contains("a restore has replaced") && !log.contains("linked to"), "{log}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "an old node saved a message after the restore")]
+fn known_issue_old_nodes_that_reach_no_restored_node_save_nothing() {
+    let (mut cluster, shell) = (Cluster::new(1), Shell::new());
+    let people = People::sign_up(&cluster.cluster_file(), 2);
+    back_up(&cluster, &shell.path("kept"));
+    cluster.kill(0).unwrap();
+    let operator = cluster.operator();
+    let restoring = operator.restore(&shell.path("kept"), &[site("new", &free_addr())]).unwrap();
+    let _new = join(&shell, &restoring.tokens[0], "new", "--backup kept");
+    operator.wait_settled(PATIENCE).unwrap();
+    cluster.restart(0).unwrap();
+    let mut has_saved = false;
+    wait_until("it saves or stops", || {
+        has_saved = people.send(0, PATIENCE) == SendStatus::Saved;
+        has_saved || !cluster.is_running(0)
+    });
+    assert!(!has_saved, "an old node saved a message after the restore");
+}
+
+#[test]
+#[should_panic(expected = "the token founded a second cluster")]
+fn known_issue_a_first_token_that_is_used_twice_in_its_first_day_founds_once() {
+    let (shell, addr) = (Shell::new(), free_addr());
+    shell.run(&format!("cluster init --shards 2 --replicas 1 a={addr}"));
+    let first = fs::read_to_string(shell.path("operator/a.token")).unwrap().parse().unwrap();
+    let operator = Operator::open(&shell.path("operator")).unwrap();
+    let found = |dir: &str, machine: u32| {
+        let _node = join_on_machine(&shell, &first, dir, machine);
+        operator.wait_settled(PATIENCE).is_ok()
+    };
+    assert!(found("a", 1));
+    assert!(!found("a2", 2), "the token founded a second cluster");
+}
+
+#[test]
+#[should_panic(expected = "two restores have one count")]
+fn known_issue_a_restore_from_an_old_folder_and_an_old_backup_counts_the_restore_before_it() {
+    let (mut cluster, shell) = (Cluster::new(1), Shell::new());
+    back_up(&cluster, &shell.path("kept"));
+    let sites = [site("a", &cluster.nodes()[0].addr)];
+    let folders = ["current", "old"].map(|name| (name, copy_operator(&cluster, &shell.path(name))));
+    cluster.kill(0).unwrap();
+    let [first, second] = folders.map(|(name, operator)| {
+        let token = operator.restore(&shell.path("kept"), &sites).unwrap().tokens.remove(0);
+        let _node = join(&shell, &token, &format!("{name}-node"), "--backup kept");
+        let mut era = 0;
+        wait_until("it has founded", || {
+            era = operator.status().map_or(0, |status| status.era);
+            era > 0
+        });
+        era >> lanternpost_wire::ERA_SHIFT
+    });
+    assert!(second > first, "two restores have one count");
+}
+
+#[test]
+#[should_panic(expected = "a removed node's key made an invitation")]
+fn known_issue_a_removed_node_can_make_no_invitation() {
+    let (cluster, shell) = (Cluster::with(1, |options| options.invitations = true), Shell::new());
+    let token = cluster.operator().token(&site("leaked", &free_addr())).unwrap();
+    fs::write(shell.path("token"), token.to_string()).unwrap();
+    shell.run("node join token --dir leaked --no-run");
+    cluster.operator().remove(&["leaked".into()], PATIENCE, &mut |_| ()).unwrap();
+    let key = fs::read_to_string(shell.path("leaked/invitation.key")).unwrap();
+    let key = lanternpost_crypto::Secret::from_bytes(hex::FromHex::from_hex(key.trim()).unwrap());
+    let invitation = Some(lanternpost_node::Invitation::mint(&key, None, None, &mut rand::rng()));
+    let signed_up = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let options = Options::memory(read_cluster_file(&cluster.cluster_file()));
+        let client = Client::open(options, drop).unwrap().with_timeout(PATIENCE);
+        client.sign_up(SignUp { invitation, ..SignUp::new("ada", "phone") }).await
+    });
+    assert!(signed_up.is_err(), "a removed node's key made an invitation");
 }
 
 #[test]
@@ -159,15 +289,7 @@ fn a_founder_on_a_new_machine_never_keeps_a_cluster_of_its_own() {
 
     // While no one can tell it better, the token from the operator's folder waits.
     kill_process(Pid::from_child(&second.0), Signal::STOP).unwrap();
-    let on_new_machine = |token: &Token, dir: &str, machine: u32| {
-        fs::write(shell.path("token"), token.to_string()).unwrap();
-        shell.run(&format!("node join token --dir {dir} --no-run"));
-        let (dir, faults) = (shell.path(dir), Some("faults.json".into()));
-        fs::write(dir.join("faults.json"), format!("{{\"machine\": {machine}}}")).unwrap();
-        Settings { faults, ..Settings::load(&dir).unwrap() }.save(&dir).unwrap();
-        Lone::start(&dir)
-    };
-    let waiting = on_new_machine(&read_token(), "a2", 1);
+    let waiting = join_on_machine(&shell, &read_token(), "a2", 1);
     wait_until("it has had the time to found", || {
         operator.report(&a.addr).is_ok_and(|report| report.uptime_s >= 2)
     });
@@ -175,7 +297,7 @@ fn a_founder_on_a_new_machine_never_keeps_a_cluster_of_its_own() {
     drop(waiting);
 
     // A copy of the first token does found, and stops once the real cluster calls.
-    let mut founding = on_new_machine(&first, "a3", 2);
+    let mut founding = join_on_machine(&shell, &first, "a3", 2);
     wait_until("it has founded", || cluster_of(&a).is_some());
     assert_ne!(cluster_of(&a), cluster);
     kill_process(Pid::from_child(&second.0), Signal::CONT).unwrap();

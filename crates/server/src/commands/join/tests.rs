@@ -69,7 +69,7 @@ fn of_several_inits_at_once_one_makes_the_cluster() {
 fn a_repeat_with_other_options_is_refused() {
     let (root, operator, token) = init();
     let (node, data) = (root.path().join("node"), Some(root.path().join("disk")));
-    let first = Joining { data: data.clone(), memory_mib: Some(100), backup: None };
+    let first = Joining { data: data.clone(), memory_mib: Some(100), ..Default::default() };
     (0..2).for_each(|_| join(&node, &token, &first).unwrap());
     let repeat = |options| join(&node, &token, &options);
     assert_fails(
@@ -86,6 +86,21 @@ fn a_token_that_is_made_again_founds_nothing() {
     let (_root, operator, first) = init();
     let again = operator.token(&site()).unwrap();
     assert!(first.founds() && !again.founds() && again.node == first.node);
+}
+
+#[test]
+fn a_first_token_that_was_kept_founds_only_on_the_operators_word() {
+    let (root, operator, first) = init();
+    let aged = |token: &Token| -> Token {
+        Token { made_s: token.made_s - FRESH_S - 1, ..token.clone() }.to_string().parse().unwrap()
+    };
+    let [new, other, late] = ["new", "other", "late"].map(|name| root.path().join(name));
+    assert_fails(join(&new, &aged(&first), &Joining::default()), "cluster token a=127.0.0.1:1");
+    assert!(files_in(&new).is_empty());
+    join(&other, &aged(&operator.token(&site()).unwrap()), &Joining::default()).unwrap();
+    join(&late, &aged(&first), &Joining { found: true, ..Default::default() }).unwrap();
+    // A machine that repeats its command at each start goes on working.
+    join(&late, &aged(&first), &Joining::default()).unwrap();
 }
 
 #[test]
