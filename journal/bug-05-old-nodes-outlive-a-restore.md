@@ -28,8 +28,30 @@ the connection.
 A further name in each certificate, and a changed greeting between nodes. Certificates from 0.2.0 name no era and still
 work: such a node goes by its map's era.
 
+## The moment after waking
+Old nodes that woke or started saved messages until their next dial, which was up to 2 s away, and for up to 50 ms
+after they had decided to stop. Now the core asks before each round of outputs whether it has just started or has missed
+4 s, which is how long `restore` waits for a frozen node. If so, it first looks at the certificate at every peer's
+address. The look opens no link, and needs only the other side's front threads, so nodes that start together don't wait
+for each other. Dialling sooner would only have made the race shorter.
+
+`old_nodes_that_wake_after_a_restore_save_nothing_before_they_stop` and
+`old_nodes_that_start_after_a_restore_stop_before_they_link` both fail without the look.
+
+It costs one handshake with each peer at a start and after a freeze. If a peer's address is silent, as with a machine
+that is off or frozen, the node serves 2 s later. An address that refuses the connection costs nothing.
+
 ## Still open
-An old majority that reaches no new node can't know of the restore, and still saves for devices that have not yet met the
-restored cluster. So does one that has just woken, until its next dial, which is 0.1 to 2 s away. No message can reach
-it, so only leases that a restore waits out could close this, and they would stop a sound cluster whenever the
-operator is away. A device that has signed in to the restored cluster refuses the old nodes.
+An old majority that reaches no new node, or none within those 2 s, still saves for devices that have not yet met the
+restored cluster. No fix can close that and keep a sound cluster serving: those nodes see exactly what they would see if
+a minority had died and the operator were away. Leases that a restore waits out would stop the cluster whenever the
+operator is away. Refusing `restore` while nodes are silent would refuse the usual case, since a lost machine is silent.
+`known_issue_old_nodes_that_reach_no_restored_node_save_nothing` shows it.
+
+## Attempts to break it
+- A restore from an old folder and an old backup counted fewer restores than one before it, so a left-over node of the
+  *earlier* restore stopped the later cluster, and devices refused it. Eras are now ordered by their time, and a restore
+  never takes a time before one that it knows of. `a_restore_that_knows_of_no_earlier_one_is_not_stopped_by_their_nodes`
+  shows it.
+- `restore` went ahead beside running nodes of 0.2.0: see [bug 35](bug-35-operator-loses-its-cluster.md).
+- A send that was refused because every node in reach was retired blamed the network. It now names the cause.

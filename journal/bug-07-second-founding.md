@@ -30,6 +30,27 @@ Founding takes 500 ms longer. If the first founder's token is lost before the fo
 The wait showed a small fault: a node without a map tells devices to shun it, and went on doing so until its next sweep.
 It now takes that back as soon as it has a map.
 
+## A kept copy of the first token
+On a new machine that no other node could reach, it still founded a cluster that served. That machine knows all that it
+would know on the first day, except for the date. So a token now says when it was made, and `node join` refuses to set
+up a new folder from a founding token that is over a day old, unless given `--found`. That covers a machine that is
+rebuilt months later from stored secrets, all founders rebuilt at once, and the kept token of a restore.
+`a_first_token_that_was_kept_founds_only_on_the_operators_word` fails without it.
+
+| Option | Why not |
+|---|---|
+| Found only on an order from the operator's folder | Every set-up would need a further step, and a copy of the folder from just after `init` would give the order again. |
+| Set an old token up to join only, without a word | A founder that is merely late would wait for ever, and a restore places its shards by the same list of founders. |
+| Have devices remember their cluster's number | Strangers could still take names there, and a device that saw the false cluster first would refuse the real one. |
+
+The time follows the token's other fields, so tokens from 0.2.0 still read, and count as old. The cost is that a first
+founder which is set up over a day after `init` or `restore`, or whose clock is a day off, needs `--found`.
+
 ## Still open
-A kept copy of the first token, used on a new machine while no other node can reach it, founds a cluster that serves
-until one does. That machine knows exactly what it would know on the first day.
+In its first day, or with `--found`, a copy of the first token founds a second cluster on a new machine, which serves
+until a node of the real one reaches it. Nothing on that machine can tell the second use from the first.
+`known_issue_a_first_token_that_is_used_twice_in_its_first_day_founds_once` shows it.
+
+## Attempts to break it
+The kept token above was the one way that we found. The message of a node that stops for a second founding told the
+operator to empty its data folder, which may be the one with the users' data. It now says to move a folder aside.
