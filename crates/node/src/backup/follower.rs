@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use lanternpost_replica::{NodeId, ShardId};
+use lanternpost_wire::era_rank;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -293,7 +294,7 @@ impl Follower {
 
     fn take_note(&mut self, node: NodeId, note: Note) {
         let Some(cluster) = note.cluster else { return };
-        if cluster.era > self.catalog.era {
+        if era_rank(cluster.era) > era_rank(self.catalog.era) {
             self.actions.push_back(Action::Outdated);
         } else if (note.node, note.round, cluster.era)
             == (node, self.round.number, self.catalog.era)
