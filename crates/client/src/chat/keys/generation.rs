@@ -240,3 +240,32 @@ fn open_by_links(cx: &mut Ctx, wanted: Channel, row: &mut Generation) -> Option<
     }
     row.adopt(&mut cx.db, wanted, linked)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_opens_only_a_record_that_commits_to_it_with_that_records_own_roster() {
+        let (key, roster_digest) = (Secret::from_bytes([1; 32]), Hash([2; 32]));
+        let record = |commitment| Generation {
+            seq: 1,
+            author: Author {
+                account: Default::default(),
+                device: Default::default(),
+                epoch: Default::default(),
+            },
+            n: 1,
+            hash: Hash::default(),
+            chained: true,
+            info: Bytes::new(),
+            commitment,
+            previous: None,
+            way_in: WayIn::Given { seal: None, roster_digest },
+        };
+        assert!(record(cipher::commitment(&key, &roster_digest)).commits_to(&key));
+        assert!(!record(cipher::commitment(&key, &Hash([3; 32]))).commits_to(&key));
+        let of_version_0_1 = key.commitment("lanternpost 1 channel key commitment");
+        assert!(!record(of_version_0_1).commits_to(&key));
+    }
+}
