@@ -362,8 +362,7 @@ fn a_removal_in_flight_does_not_undo_a_policy_that_is_called_done() {
 }
 
 #[test]
-#[should_panic(expected = "the policy was undone")]
-fn known_issue_a_removal_in_flight_undoes_a_policy_soon_after_a_restore() {
+fn a_removal_in_flight_does_not_undo_a_policy_soon_after_a_restore_either() {
     let (mut world, devices, _) = ada_with(46);
     let backup = world.back_up();
     world.restore(&backup);

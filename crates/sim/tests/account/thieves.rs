@@ -227,6 +227,17 @@ fn a_thief_who_ignores_its_bar_is_pushed_nothing_and_can_change_nothing() {
 }
 
 #[test]
+fn a_barred_device_cannot_open_an_epoch_with_a_removal_that_puts_no_one_out() {
+    let (mut world, [a, b, former, stolen], _) = ada_with(21);
+    let mut loot = Loot::take(&mut world, stolen);
+    let again = Change::remove([id(&mut world, former)]);
+    world.remove(&[a], former);
+    pending(&mut world, a, &[b, stolen]);
+    let again = loot.sign(&mut world, &loot.keyring.clone(), again);
+    assert_eq!(submit(&mut world, stolen, again), Err(Denial::Barred.into()));
+}
+
+#[test]
 fn a_removal_that_is_dated_back_undoes_no_approval_and_no_policy() {
     let (mut world, [stolen, a], _) = ada_with(8);
     let mut before_b = Loot::take(&mut world, stolen);

@@ -170,7 +170,8 @@ impl Ruling {
         if effect.after.members.is_empty() {
             return Err(Refusal::LastDevice);
         }
-        if !is_removal && self.dispute.barred_by(effect.fact.author()).is_some() {
+        let is_vote = is_removal && effect.before.members != effect.after.members;
+        if !is_vote && self.dispute.barred_by(effect.fact.author()).is_some() {
             return Err(Refusal::Barred);
         }
         match effect.fact.change() {
@@ -178,17 +179,12 @@ impl Ruling {
             _ if broken(Rule::S7) => Ok(()),
             _ if !is_removal => self.judge_grant(effect),
             // Whoever can change the policy can remove too, so this gives a thief nothing.
-            _ if effect.before.policy != effect.after.policy && !self.may_be_lost() => {
+            _ if effect.before.policy != effect.after.policy && !self.is_restoring() => {
                 Err(Refusal::Voids)
             }
             _ if self.dispute.is_open() => self.judge_further_removal(effect),
             _ => self.judge_first_removal(effect),
         }
-    }
-
-    /// A lost fact from version 0.2.0 has no receipt, and so comes as a new one.
-    fn may_be_lost(&self) -> bool {
-        self.is_restoring() || self.dispute.awaits_lost_facts()
     }
 
     /// A device that one voter adds alone gets no vote.
