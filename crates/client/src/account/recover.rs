@@ -37,11 +37,7 @@ fn find_account(keys: HolderKeys, label: String) -> Flow {
         let account = match answer {
             Ok(Answer::Account(account)) => account,
             Ok(_) => return Err(unexpected()),
-            Err(Denial::NoSuchAccount) => {
-                return Err(Error::NotFound(
-                    "no account of this cluster has these shares; check the cluster file, and that the shares are the latest. If the cluster was restored since they were made, first run `sync` on any of the account's devices, even a removed one".to_owned(),
-                ));
-            }
+            Err(Denial::NoSuchAccount) => return Err(unknown_shares()),
             Err(denial) => return Err(env.denied(denial)),
         };
         env.own.profile.check_not_signing_up()?;
@@ -59,8 +55,36 @@ fn find_account(keys: HolderKeys, label: String) -> Flow {
                 env.own.recovery = Some(Acting::new(env.cx, keyring.clone()));
             }
         }
-        synced_facts(|env| resubmit(env, |_| synced_facts(|env| take_over(env, keyring, label, 0))))
+        signed_in(env, |env| {
+            resubmit(env, |_| synced_facts(|env| take_over(env, keyring, label, 0)))
+        })
     })
+}
+
+fn unknown_shares() -> Error {
+    Error::NotFound(
+        "no account of this cluster has these shares; check the cluster file, and that the shares are the latest whose replacement ended well. If the cluster was restored since they were made, first run `sync` on any of the account's devices, even a removed one".to_owned(),
+    )
+}
+
+/// A replacement claims its key before it is admitted, so the account may not have a key that leads
+/// to it. A replica that is behind says the same, so the sign-in is repeated until the deadline.
+fn signed_in(env: &mut Env<'_>, then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static) -> Flow {
+    let (denied, is_member) = (env.own.unapproved_round, env.cx.member().is_some());
+    let is_in = move |env: &Env<'_>| is_member || env.own.can_ask(env.cx, &Request::Pending);
+    when(
+        move |env| is_in(env) || env.own.unapproved_round > denied,
+        move |env| {
+            if is_in(env) {
+                return synced_facts(then);
+            }
+            let before = std::mem::replace(env.at_deadline, Err(unknown_shares()));
+            when(is_in, |env| {
+                *env.at_deadline = before;
+                synced_facts(then)
+            })
+        },
+    )
 }
 
 /// Writes the next fact that a recovery needs: first the removal, so that no one else can write.
