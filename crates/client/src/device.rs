@@ -347,7 +347,11 @@ impl Device {
             cx.chats_are_current = chats.is_current();
             account.step(
                 cx,
-                ChatsState { caught_up: chats.is_caught_up(), bounded: chats.has_boundary() },
+                ChatsState {
+                    caught_up: chats.is_caught_up(),
+                    bounded: chats.has_boundary(),
+                    renewed: chats.has_renewed(),
+                },
             );
             cx.send_lookups();
             cx.session.hurried = !cx.open_commands.is_empty();

@@ -50,6 +50,8 @@ pub(crate) struct ChatsState {
     pub(crate) caught_up: bool,
     /// They know where history ends.
     pub(crate) bounded: bool,
+    /// They have replaced the keys that they meant to after this device's last change.
+    pub(crate) renewed: bool,
 }
 
 /// A command that waits to hear whether the device has been approved.

@@ -64,7 +64,10 @@ fn confirm(env: &mut Env<'_>) -> Flow {
         env.cx.db.erase(Table::Unshown.key());
     }
     *env.at_deadline = Ok(Reply::Done);
-    confirm_removals(|_, _| done(Reply::Done))
+    // A contact that finds a new key offers the store nothing under the one that the old shares open.
+    confirm_removals(|_, _| {
+        when(|env| env.chats.renewed || env.cx.standing.out, |_| done(Reply::Done))
+    })
 }
 
 pub(super) fn describe(env: &Env<'_>) -> Flow {

@@ -115,6 +115,10 @@ impl Chats {
         self.heads.knows_boundary
     }
 
+    pub(crate) fn has_renewed(&self) -> bool {
+        self.renewal.is_done(&self.scheduler)
+    }
+
     pub(crate) fn next_wake_ms(&self) -> Option<u64> {
         self.alarm.0
     }

@@ -1,7 +1,7 @@
 //! After its account has removed a device or rotated, a device replaces the keys of the busier
 //! conversations at once. Their next senders would otherwise do so while a person waits.
 //!
-//! Nothing depends on this: the store refuses every message under a stale key in any case.
+//! The store refuses every message under a stale key in any case, but by then it has seen it.
 
 use lanternpost_identity::{Change, EpochId};
 use lanternpost_wire::ChatId;
@@ -55,6 +55,12 @@ impl Renewal {
         self.chats =
             logs[logs.len().saturating_sub(MAX_CHATS)..].iter().map(|log| log.chat).collect();
         self.postpone(cx.now_ms);
+    }
+
+    pub fn is_done(&self, scheduler: &Scheduler) -> bool {
+        let outboxes = scheduler.active().filter_map(|(it, _)| it.outbox.as_ref());
+        let mut jobs = outboxes.flat_map(|outbox| &outbox.jobs);
+        self.chats.is_empty() && !jobs.any(|job| matches!(job.task, Task::Renew { .. }))
     }
 
     pub fn step(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler, alarm: &mut Alarm) {
