@@ -104,7 +104,26 @@ pub(super) fn resubmit_replacement(
     let past = journal.ids().skip(1).rev().skip_while(|id| *id != replacement).enumerate();
     let likely = past.filter(|(age, id)| *age < NEWER_FACTS || !env.cx.is_seen_in_era(*id));
     let due = likely.map(|(_, id)| id).filter(|id| !env.own.returned.contains(id));
-    resubmit_each(env, due.filter_map(|id| held(env, id)).collect(), |env| {
+    resubmit_in_passes(env, due.filter_map(|id| held(env, id)).collect(), true, Box::new(then))
+}
+
+type Then = Box<dyn FnOnce(&mut Env<'_>) -> Flow + Send>;
+
+/// After the three days, the cluster takes the facts before a replacement only once it has seen
+/// that. So a pass that brings nothing back is followed by one more, if that `is_worth_it`.
+fn resubmit_in_passes(
+    env: &Env<'_>,
+    mut due: Vec<FullFact>,
+    is_worth_it: bool,
+    then: Then,
+) -> Flow {
+    resubmit_each(env, due.clone(), move |env| {
+        let offered = due.len();
+        due.retain(|full| !env.own.returned.contains(&full.fact.id()));
+        let has_gained = due.len() < offered;
+        if !due.is_empty() && (has_gained || is_worth_it) {
+            return resubmit_in_passes(env, due, has_gained, then);
+        }
         env.cx.db.delete(Table::Refill.key());
         then(env)
     })

@@ -1,14 +1,21 @@
 //! Recovery from shares, and replacing them.
 
+use std::cell::RefCell;
 use std::ops::Bound;
+use std::rc::Rc;
 
 use lanternpost_client::{
-    ChangeStatus, Command, Direction, Error, Event, Quorum, Reply, SignUp, Signer, Space, Storage,
-    Warning,
+    ChangeStatus, Command, Direction, Error, Event, Quorum, Reply, Secrets, SignUp, Signer, Space,
+    Storage, Warning,
 };
-use lanternpost_identity::{Change, Journal, Keyring, MAX_NOTE_BYTES, MemoryKv};
-use lanternpost_sim::{Frame, Verdict, Who, World};
-use lanternpost_wire::{Answer, Request, encode};
+use lanternpost_crypto::RecoverySecret;
+use lanternpost_identity::{
+    Change, FullFact, HolderKeys, Journal, Keyring, MAX_NOTE_BYTES, MemoryKv,
+};
+use lanternpost_sim::{Frame, Verdict, Who, World, thief};
+use lanternpost_store::SavedEntry;
+use lanternpost_wire::limits::REMOVAL_WAIT_MS;
+use lanternpost_wire::{Answer, Append, Request, encode};
 
 use crate::{ada_with, assert_agree, at_every_step, count_events, hold_submissions};
 
@@ -176,11 +183,60 @@ fn once_the_shares_are_replaced_contacts_have_a_new_key_whenever_the_device_dies
     });
 }
 
+#[test]
+fn replaced_shares_and_a_copy_of_the_store_open_nothing_that_is_sent_later() {
+    let mut world = World::new(17, 3);
+    let (facts, entries) = (Rc::new(RefCell::new(Vec::new())), Rc::new(RefCell::new(Vec::new())));
+    let copies = (facts.clone(), entries.clone());
+    world.filter(move |_, frame| {
+        let Frame::Up(call) = frame else { return Verdict::Pass };
+        let (mut facts, mut entries) = (copies.0.borrow_mut(), copies.1.borrow_mut());
+        match call.request.clone() {
+            Request::SignUp(it) => facts.push(FullFact { fact: it.fact, secrets: it.secrets }),
+            Request::Submit(batch) => {
+                facts.extend(batch.into_iter().map(|(fact, secrets)| FullFact { fact, secrets }));
+            }
+            Request::Append(Append { entry, seals, hints, .. }) => {
+                let (bars, hash) = Default::default();
+                entries.push(SavedEntry {
+                    seq: 0,
+                    prev_seq: 0,
+                    at_ms: 0,
+                    entry,
+                    hints,
+                    seals,
+                    bars,
+                    hash,
+                });
+            }
+            _ => {}
+        }
+        Verdict::Pass
+    });
+    let ((ada, old), (bob, _)) = (world.sign_up("ada"), world.sign_up("bob"));
+    let (before, account) = (world.say(bob, "@ada", "before").id, world.keys(ada).0);
+    world.sync(ada);
+    world.restart(ada);
+    world.replace_shares(ada, &old).unwrap();
+    world.crash(ada);
+    world.run_for(60_000);
+    let after = world.say(bob, "@ada", "after").id;
+
+    let keys = HolderKeys::recovery(&RecoverySecret::from_shares(&old.join("\n")).unwrap());
+    let (device, keyring) = (keys.id(), Keyring::new(account, keys));
+    let (epochs, channel_keys, known) = Default::default();
+    let loot = Secrets { account, device, keyring, epochs, channel_keys, facts: known };
+    let read = thief::opens(&loot, &facts.borrow(), &entries.borrow());
+    assert_eq!((read.contains(&before), read.contains(&after)), (true, false));
+}
+
 /// A restore has lost ada's replacement of her shares, and no one has connected since.
 struct Revived {
     world: World,
     ada: Who,
     bob: Who,
+    /// It was removed after the backup.
+    stolen: Who,
     retired: Vec<String>,
     current: Vec<String>,
 }
@@ -199,7 +255,7 @@ impl Revived {
         [ada, bob].into_iter().for_each(|who| world.crash(who));
         world.restore(&backup);
         world.run_for(20_000);
-        Self { world, ada, bob, retired, current }
+        Self { world, ada, bob, stolen, retired, current }
     }
 
     /// Ada's device runs one `sync`, after which her current shares must win against `thief`.
@@ -240,6 +296,45 @@ fn known_issue_retired_shares_replace_themselves_before_their_lost_replacement_i
     let thief = it.world.recover(&it.retired);
     it.world.replace_shares(thief, &it.retired).ok();
     it.assert_owner_wins(thief);
+}
+
+/// To the cluster, this is the story above with the parts exchanged.
+#[test]
+fn an_owner_who_recovers_soon_after_a_restore_shuts_out_leaked_shares_and_can_recover_again() {
+    let (mut world, [lost], leaked) = ada_with(18);
+    world.crash(lost);
+    let backup = world.back_up();
+    world.restore(&backup);
+    world.run_for(20_000);
+    let ada = world.recover(&leaked);
+    let (replace, new) = world.replacement(&leaked, Quorum::default());
+    let outcome = world.call(ada, replace);
+    let [thief, heir] = [(); 2].map(|()| world.add_device());
+    assert!(world.call(thief, recover(&leaked)).is_err(), "the leaked shares still work");
+    assert!(world.call(heir, recover(&new)).is_ok(), "no shares work");
+    assert!(outcome.is_ok());
+}
+
+#[test]
+fn a_removed_device_that_waits_out_a_restore_does_not_keep_the_current_shares_out() {
+    for is_contact_first in [false, true] {
+        let mut it = Revived::new();
+        it.world.skip(REMOVAL_WAIT_MS + 3_600_000);
+        it.world.restart(it.stolen);
+        it.world.run_for(5_000);
+        let (mut others, me) =
+            (it.world.status(it.stolen).members, crate::id(&mut it.world, it.stolen));
+        others.retain(|device| *device != me);
+        let evict = Command::Remove(others);
+        assert_eq!(it.world.change(&[it.stolen], evict), ChangeStatus::Confirmed);
+        if is_contact_first {
+            it.world.restart(it.bob);
+            it.world.send(it.bob, "@ada", "this gives the facts back, without their secrets");
+            it.world.crash(it.bob);
+        }
+        let thief = it.stolen;
+        it.assert_owner_wins(thief);
+    }
 }
 
 #[test]
@@ -329,7 +424,8 @@ fn a_replacement_whose_device_is_lost_at_any_step_leaves_the_owner_shares_that_w
         let finished = die(&mut world, ada, replace).is_ok();
         world.run_for(2_000);
         let heir = world.add_device();
-        if world.call(heir, recover(&new)).is_err() {
+        if let Err(error) = world.call(heir, recover(&new)) {
+            assert!(matches!(error, Error::NotFound(_)), "{error}");
             assert!(!finished, "the new shares were called installed");
             world.call(heir, recover(&old)).expect("the old shares still work");
         }
@@ -337,6 +433,26 @@ fn a_replacement_whose_device_is_lost_at_any_step_leaves_the_owner_shares_that_w
         assert_eq!(world.texts(heir, "@bob"), ["hello"]);
         finished
     });
+}
+
+#[test]
+fn shares_whose_replacement_the_cluster_refused_are_called_unknown() {
+    let (mut world, [ada, other], old) = ada_with(19);
+    let (late, never_in_force) = world.replacement(&old, Quorum::default());
+    world.filter(move |who, frame| match frame {
+        Frame::Up(call) if who == ada && matches!(call.request, Request::Submit(_)) => {
+            Verdict::Hold
+        }
+        _ => Verdict::Pass,
+    });
+    let late = world.start(ada, late);
+    world.run_for(200);
+    world.replace_shares(other, &old).unwrap();
+    world.release();
+    assert!(world.finish(late).is_err());
+    let heir = world.add_device();
+    let outcome = world.call(heir, recover(&never_in_force));
+    assert!(matches!(outcome, Err(Error::NotFound(_))), "{:?}", outcome.err());
 }
 
 #[test]
@@ -392,7 +508,7 @@ fn retired_shares_lose_to_a_lost_recovery_and_two_lost_replacements() {
     world.restore(&backup);
     world.run_for(20_000);
     let thief = world.recover(&retired);
-    Revived { world, ada, bob, retired, current }.assert_owner_wins(thief);
+    Revived { world, ada, bob, stolen: lost, retired, current }.assert_owner_wins(thief);
 }
 
 #[test]

@@ -66,8 +66,7 @@ impl Dispute {
             dispute.restored_ms = times.restored_ms;
             // An answer may be among what was lost, so every wait starts again.
             dispute.bars().for_each(|bar| bar.since_ms = bar.since_ms.max(times.restored_ms));
-            dispute.open(&journal.holders_today(), times.restored_ms + REMOVAL_WAIT_MS);
-            dispute.awaits_lost_facts = true;
+            dispute.await_lost_facts(&journal.holders_today(), times.restored_ms);
             dispute.close_if_over(times.now_ms);
         }
         // A clock that was once far ahead must not make anyone wait for years.
@@ -138,6 +137,12 @@ impl Dispute {
             (self.voters, self.grant) = (holders.members.clone(), holders.policy.grant);
         }
         self.until_ms = self.until_ms.max(until_ms);
+    }
+
+    /// Lets lost facts come back for three days from `since_ms`.
+    pub fn await_lost_facts(&mut self, holders: &Holders, since_ms: u64) {
+        self.open(holders, since_ms + REMOVAL_WAIT_MS);
+        self.awaits_lost_facts = true;
     }
 
     /// Signs the removal of `devices`. A signer that is neither out nor barred bars them.

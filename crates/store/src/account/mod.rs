@@ -163,6 +163,16 @@ impl Accounts {
                     Ok(())
                 });
             }
+            Err(Refusal::Invalid(Invalid::MissingParent))
+                if let Some((times, origin)) = terms
+                    && origin != Origin::New
+                    && batch.iter().any(|full| replaces_shares(&full.fact, journal)) =>
+            {
+                return self.edit_dispute(id, (times, index), kv, |dispute, holders| {
+                    dispute.await_lost_facts(holders, times.now_ms);
+                    Ok(())
+                });
+            }
             Err(Refusal::Barred) => return Err(Denial::Barred),
             Err(refusal) => return Err(Denial::Fact(refusal.to_string())),
         };
@@ -306,6 +316,13 @@ impl Accounts {
     fn load(&mut self, id: &AccountId, kv: &Kv) -> Result<(Account, &Journal), Denial> {
         Ok((Account::load(id, kv)?, self.journals.open(id, kv)))
     }
+}
+
+/// Whether `fact` replaces the recovery key in force. If a restore has lost it, the owner's shares
+/// work only once the facts before it are back, so those are taken however late they come (S8).
+fn replaces_shares(fact: &Fact, journal: &Journal) -> bool {
+    journal.recovery_key() == Some(fact.author())
+        && fact.change().is_some_and(|change| change.recovery().is_some())
 }
 
 /// The bars that go with the account's latest standing. Any change to them makes a later one.
