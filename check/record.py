@@ -76,6 +76,8 @@ class Printed:
     t: float
     home: str
     line: Line
+    owner: str = ""
+    """For `ready`: names the process that ran the device when the line was read."""
 
 
 @dataclass(slots=True)
@@ -89,6 +91,8 @@ class Ran:
     code: int | None
     lines: list[Line]
     stderr: str
+    owner: str = ""
+    """Names the process that ran the device from before the command to after it, if one did."""
 
 
 @dataclass(slots=True)

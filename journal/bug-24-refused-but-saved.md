@@ -27,8 +27,9 @@ narrower check for a send that is repeated after a kill.
 Without a key, `--keep-trying` now repeats an id only while it is in doubt, and draws a new one after a refusal.
 
 The black-box check no longer excuses a keyed refusal of a message that was already stored. It did demand that a new key be refused in an outage, and
-failed on a process that had started after the nodes died. That process can't know, so keyed sends are now left out of that one judgement. The record doesn't say which
-process ran the device, so the simulator checks the rest: a process that has caught up refuses a new key.
+failed on a process that had started after the nodes died. That process can't know. Leaving all keyed sends out of that judgement was too wide, and hid two needless doubts: a process
+that had caught up called a new key unconfirmed if another send of its own was yet to be read back, or if it could not read its own cut in a group that it had left.
+The record now names the process that ran the device, and a keyed send is excused only if that process had not been seen to catch up.
 
 ## Options
 Trusting the home unless something shows it to be a copy would have kept "refused" for a new key during an outage. But offline nothing

@@ -187,7 +187,8 @@ class Device:
 
     def _show(self, command: Command) -> None:
         for line in command.lines():
-            self.setting.record.add(Printed(now(), self.home, line))
+            owner = command.owner() if line.get("event") == "ready" else ""
+            self.setting.record.add(Printed(now(), self.home, line, owner))
         self._finish(command)
 
     def _start(self, *args: str) -> Command:

@@ -44,6 +44,8 @@ class Command:
     def __init__(self, setting: Setting, home: str, args: Sequence[str]) -> None:
         self._record, self._home, self._args = setting.record, home, list(args)
         self._began = now()
+        self._lock_file = setting.path_of(home) / "owner"
+        self._first_owner = self.owner()
         self._stderr = tempfile.TemporaryFile()  # noqa: SIM115 (closed by `finish`)
         self._hung = False
         self._watchdog = threading.Timer(HANG_S, self._give_up)
@@ -81,9 +83,17 @@ class Command:
             file.seek(0)
             stderr = file.read().decode(errors="replace")[-2000:]
         outcome = None if self._hung else code
-        ran = Ran(now(), self._began, self._home, self._args, outcome, lines, stderr)
+        owner = self._first_owner if self.owner() == self._first_owner else ""
+        ran = Ran(now(), self._began, self._home, self._args, outcome, lines, stderr, owner)
         self._record.add(ran)
         return ran
+
+    def owner(self) -> str:
+        """Each process that comes to run the device writes a new name into this file."""
+        try:
+            return self._lock_file.read_text()
+        except OSError:
+            return ""
 
     def _give_up(self) -> None:
         self._hung = True

@@ -67,14 +67,31 @@ def refused_on_a_new_connection(story: Story) -> Iterator[str]:
 
 
 def _left_unconfirmed(story: Story, began: float, ended: float) -> Iterator[Message]:
-    """A send under a key is left out. A process that has yet to catch up can't tell its home from
-    an old copy that has forgotten the key, and the record doesn't say which process answered.
-    """
     for message in story.messages.values():
-        for answer in (first for first in message.answers[:1] if not first.keyed):
+        for answer in message.answers[:1]:
             within = began + NOTICE_S < message.sent.t and answer.t < ended
-            if within and answer.line["status"] == "unconfirmed":
+            is_left = within and answer.line["status"] == "unconfirmed"
+            if is_left and (not answer.keyed or _had_caught_up(story, message, began)):
                 yield message
+
+
+def _had_caught_up(story: Story, message: Message, fault_t: float) -> bool:
+    """Whether the process that first answered a send had been seen to catch up before that send.
+
+    Until then it can't tell its home from an old copy, which has forgotten that a key was used.
+    """
+    sent, answer = message.sent, message.answers[0]
+    runs = [ran for ran in story.runs[sent.home] if ran.owner]
+    owners = {ran.owner for ran in runs if ran.t == answer.t and sent.text in ran.args}
+    earlier = (ran for ran in runs if ran.owner in owners and ran.t < sent.t)
+    # The device may have changed hands between such a line and the reading of it.
+    lines = (it for it in story.homes[sent.home].printed if it.t + NOTICE_S < fault_t)
+    was_ready = any(it.owner in owners and it.line.get("event") == "ready" for it in lines)
+    return was_ready or any(_was_current(ran) for ran in earlier)
+
+
+def _was_current(ran: Ran) -> bool:
+    return (ran.args == ["sync"] and ran.code == 0) or any(it.get("current") for it in ran.lines)
 
 
 def refusals_have_the_right_code(story: Story) -> Iterator[str]:

@@ -68,6 +68,20 @@ def ran(home: str, code: int | None, *args: str) -> Step:
     return add(Ran(41, 40, home, list(args), code, [], ""))
 
 
+def status_from(owner: str, current: bool = True, t: float = 41) -> Step:
+    return add(Ran(t, t - 1, "ann.0", ["status"], 0, [{"current": current}], "", owner))
+
+
+def ready_from(owner: str, t: float) -> Step:
+    return add(Printed(t, "ann.0", {"event": "ready"}, owner))
+
+
+def unconfirmed_key(owner: str) -> Step:
+    line = {"id": "new", "status": "unconfirmed"}
+    command = Ran(51, 50, "ann.0", ["send", "y", "new", "--key", "new"], 4, [line], "", owner)
+    return add(Sent(50, "ann.0", "y", "new", 2), command, Answered(51, "new", line, keyed=True))
+
+
 REFUSAL = {"id": "new", "status": "refused", "code": "unavailable"}
 OUTAGE = add(Mark(45, "majority-dead", "outage"), Mark(55, "healed"))
 SILENCE = add(Mark(45, "no-majority"), Mark(55, "healed"))
@@ -140,6 +154,8 @@ FAULTS: list[tuple[str, list[Step]]] = [
     ("refused_never_appears", [send("saved"), add(Answered(52, "new", REFUSAL, keyed=True))]),
     ("nothing_saved_without_majority", [add(Mark(29, "no-majority"), Mark(35, "healed"))]),
     ("refused_without_majority", [OUTAGE, send("unconfirmed")]),
+    ("refused_without_majority", [OUTAGE, status_from("a"), unconfirmed_key("a")]),
+    ("refused_without_majority", [OUTAGE, ready_from("a", 42), unconfirmed_key("a")]),
     ("refused_on_a_new_connection", [SILENCE, ran("ann.0", 0, "sync"), send("unconfirmed")]),
     ("one_id_for_a_key", [add(Answered(12, "one", {"id": "other", "status": "saved"}, True))]),
     ("no_plaintext_on_disks", [add(Searched(999, "n1", ["n1/data/log"]))]),
@@ -252,6 +268,15 @@ FAULTS: list[tuple[str, list[Step]]] = [
 ALLOWED: dict[str, list[Step]] = {
     "nothing amiss": [lambda sample: sample.poll()],
     "refused in an outage": [OUTAGE, send("refused")],
+    "a key is unconfirmed under a new owner": [OUTAGE, status_from("a"), unconfirmed_key("b")],
+    "a key is unconfirmed after ready": [OUTAGE, ready_from("a", 42), unconfirmed_key("b")],
+    "a key is unconfirmed as owners change": [OUTAGE, status_from(""), unconfirmed_key("")],
+    "a key is unconfirmed before its owner catches up": [
+        OUTAGE,
+        status_from("a", current=False),
+        unconfirmed_key("a"),
+        status_from("a", t=60),
+    ],
     "unconfirmed on a silent node": [
         SILENCE,
         add(Ran(51, 40, "ann.0", ["send"], 4, [], "")),

@@ -699,3 +699,83 @@ fn a_send_is_refused_at_once_if_a_suspension_stops_the_reads_that_it_waits_for()
         assert!(world.now_ms() - began_ms < 500, "it took {} ms", world.now_ms() - began_ms);
     }
 }
+
+#[test]
+fn a_save_that_is_yet_to_be_read_back_puts_only_its_own_key_in_doubt() {
+    let (mut world, [ada, _]) = people(18);
+    world.say(ada, "@bob", "before");
+    world.sync(ada);
+    world.admit_lost_pushes();
+    world.filter(move |who, frame| match frame {
+        _ if who != ada => Verdict::Pass,
+        Frame::Down(FromNode::Notice(_), _)
+        | Frame::Down(_, Some(Request::Read(_) | Request::Append(_))) => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    world.timeout_ms = 500;
+    assert_eq!(send_under_key(&mut world, ada, "ship it").status, SendStatus::Unconfirmed);
+    world.run_for(1_000);
+    (1..=3).for_each(|node| world.kill_node(node));
+    world.run_for(2_000);
+    let (chat, key) = (ChatRef::Name("bob".into()), Some("unused".to_owned()));
+    let new = ChatCommand::Send { chat, content: "new".into(), key };
+    let ticket = world.start(ada, Command::Chat(new));
+    let status = world.finish_send(ticket).status;
+    assert!(matches!(status, SendStatus::Refused(_)), "{status:?}");
+    assert_eq!(send_under_key(&mut world, ada, "ship it").status, SendStatus::Unconfirmed);
+}
+
+#[test]
+fn a_new_key_is_refused_in_an_outage_where_the_device_cannot_read_its_own_cut() {
+    for restarts in [false, true] {
+        let (mut world, [_, bob], chat) = club(21);
+        let phone = world.link(&[bob]);
+        world.say(phone, "club", "from the phone");
+        world.chat(bob, ChatCommand::LeaveGroup(ChatRef::Id(chat)));
+        world.remove(&[bob], phone);
+        if restarts {
+            world.restart(bob);
+        }
+        world.sync(bob);
+        (1..=3).for_each(|node| world.kill_node(node));
+        world.run_for(2_000);
+        let (chat, key) = (ChatRef::Id(chat), Some("key".to_owned()));
+        let send = ChatCommand::Send { chat, content: "new".into(), key };
+        let ticket = world.start(bob, Command::Chat(send));
+        let status = world.finish_send(ticket).status;
+        assert!(matches!(status, SendStatus::Refused(_)), "{status:?}, restarts: {restarts}");
+    }
+}
+
+#[test]
+fn a_saved_send_that_is_abandoned_is_settled_as_saved_without_the_cache() {
+    for to in ["name", "id", "group"] {
+        let (mut world, [ada, _]) = people(19);
+        let chat = match to {
+            "name" => ChatRef::Name("bob".into()),
+            "id" => ChatRef::Id(world.say(ada, "@bob", "before").chat),
+            _ => ChatRef::Id(world.create_group(ada, "club", &["bob"])),
+        };
+        let id = MessageId([7; 16]);
+        world.chat(ada, ChatCommand::SendNew { chat: chat.clone(), id, content: "hi".into() });
+        world.stop(ada);
+        world.storage(ada).clear_cache();
+        (1..=3).for_each(|node| world.kill_node(node));
+        world.restart(ada);
+        world.chat(ada, ChatCommand::Abandon(Abandoned { chat, id, keyed: None }));
+        (1..=3).for_each(|node| world.start_node(node));
+        world.run_for(30_000);
+        assert_eq!(take_settled(&mut world, ada), [(id, true)], "by {to}");
+    }
+}
+
+#[test]
+fn a_later_try_takes_back_the_refusal_of_a_send_whose_conversation_was_not_found() {
+    let (mut world, [ada, _]) = people(20);
+    let (chat, id) = (ChatRef::Name("bob".into()), MessageId([7; 16]));
+    world.chat(ada, ChatCommand::Abandon(Abandoned { chat: chat.clone(), id, keyed: None }));
+    let again = ChatCommand::SendWithId { chat, id, content: "hi".into() };
+    let ticket = world.start(ada, Command::Chat(again));
+    assert_eq!(world.finish_send(ticket).status, SendStatus::Saved);
+    assert_eq!(take_settled(&mut world, ada), []);
+}

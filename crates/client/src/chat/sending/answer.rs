@@ -13,6 +13,7 @@ use crate::chat::calls::{self, SentCopy};
 use crate::chat::chains::signed::Signed;
 use crate::chat::common::timing::Retry;
 use crate::chat::history::last_sent::Coverage;
+use crate::chat::history::own_texts::OwnText;
 use crate::{Ctx, Error, Lost};
 
 /// A new leader takes tens of milliseconds, so retries stay close together at first.
@@ -104,6 +105,10 @@ impl Sender<'_> {
             calls::open(cx, self.log, false);
             return Some(SavedJob { job, entry: None });
         };
+        if let Some(text) = job.task.keyed_text() {
+            // The entry may have to wait for an earlier one of this device's that is yet to be read.
+            OwnText::save(&mut cx.db, self.log, job.id, Some(text));
+        }
         if !job.is_message() && matches!(entry.body, Body::Message { .. }) {
             // The store has taken a bid, so the job behind it may write the record.
             self.outbox.store.turn = RekeyTurn::Ours;

@@ -81,11 +81,14 @@ impl Sender<'_> {
             self.shared.has_caught_up && !self.holds.contains_device(self.chat, cx.me().device);
         let may_be_a_copy =
             cx.runs.has_found_a_copy() || former.is_some() && why.is_passing() && !has_read_all;
+        // All that is unread was then sent by this process, which knows the keys that it has used.
+        let knows_its_keys = former.is_some() && has_read_all && !may_be_a_copy;
         *why != other_text()
             && ([job.id].into_iter().chain(former).any(|id| self.is_known(cx, id))
+                || job.id_taken_at.is_some()
                 || may_be_a_copy && !cx.runs.allow_sending()
                 || settle::was_saved(&cx.db, self.chat, job.id)
-                || self.has_unread_entries(cx))
+                || !knows_its_keys && self.has_unread_entries(cx))
     }
 
     /// Whether the vault or the store has named an entry of this device's that is yet to be read.

@@ -160,9 +160,11 @@ pub fn reopen(db: &mut Db, chat: ChatId, id: MessageId) {
     if told_refused(db, id).is_some() {
         db.delete(Table::ToldRefused.key().bytes(&id.0));
     }
-    let key = Table::Settled.of(chat).bytes(&id.0);
-    if db.get(&key).map(as_sent).is_some_and(|sent| sent.status != SendStatus::Saved) {
-        db.delete(key);
+    // One that never left has no conversation.
+    for key in [chat, ChatId::default()].map(|chat| Table::Settled.of(chat).bytes(&id.0)) {
+        if db.get(&key).map(as_sent).is_some_and(|sent| sent.status != SendStatus::Saved) {
+            db.delete(key);
+        }
     }
 }
 
