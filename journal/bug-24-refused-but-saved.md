@@ -26,6 +26,11 @@ narrower check for a send that is repeated after a kill.
 
 Without a key, `--keep-trying` now repeats an id only while it is in doubt, and draws a new one after a refusal.
 
+With a key the id can't change, and neither can that of a message that the page keeps. So `sync` and `watch` hold such a refusal back while the page's list has the message,
+or a command holds a lock on a file in `trying/`. The next try takes the refusal back. If the command is killed or the message is discarded, it is printed.
+
+`send_with_id` first trusted the home, and so called an id refused that a rewound home had forgotten. It now follows the rule for keys.
+
 The black-box check no longer excuses a keyed refusal of a message that was already stored. It did demand that a new key be refused in an outage, and
 failed on a process that had started after the nodes died. That process can't know. Leaving all keyed sends out of that judgement was too wide, and hid two needless doubts: a process
 that had caught up called a new key unconfirmed if another send of its own was yet to be read back, or if it could not read its own cut in a group that it had left.
@@ -33,18 +38,26 @@ The record now names the process that ran the device, and a keyed send is excuse
 
 ## Options
 Trusting the home unless something shows it to be a copy would have kept "refused" for a new key during an outage. But offline nothing
-can show that, and "unconfirmed" is never false. `send_with_id` does trust the home: its ids are drawn by a program for one message, and each
-doubt costs the store a fence.
+can show that, and "unconfirmed" is never false. The page does trust the home, through `SendKept`: its ids are kept nowhere else, it never calls a message
+refused for an outage, and otherwise all that is typed after an offline start would show as unconfirmed.
+
+For the refusals that a later try undoes, one option was never to tell of them. But a command can be killed, and then its send must still be settled.
 
 ## Tests
 `a_refusal_that_was_told_binds_every_later_owner`, `a_refusal_that_was_told_ends_a_resumed_send_under_a_key_but_not_a_new_one`,
 `a_resumed_send_that_a_fence_found_saved_is_not_refused_while_it_cannot_be_read_back`,
 `a_key_that_the_home_has_forgotten_is_not_refused_while_the_cluster_is_down`, and
-for the other side `a_key_that_is_known_to_be_unused_is_refused_while_the_cluster_is_down`. The change to `--keep-trying` has no test that fails without it.
+for the other side `a_key_that_is_known_to_be_unused_is_refused_while_the_cluster_is_down`. The change to `--keep-trying` without a key has no test that fails without it.
+
+Later came `a_key_is_not_printed_as_refused_while_a_command_keeps_trying_it`, `a_message_is_not_printed_as_refused_while_the_page_will_try_it_again`,
+`an_id_that_a_rewound_home_has_forgotten_is_not_refused_while_the_cluster_is_down`, `a_later_try_takes_back_the_refusal_of_a_send_whose_conversation_was_not_found`,
+`a_save_that_is_yet_to_be_read_back_puts_only_its_own_key_in_doubt` and `a_new_key_is_refused_in_an_outage_where_the_device_cannot_read_its_own_cut`.
+`a_send_that_was_turned_down_is_still_refused_after_a_hand_over` used `SendWithId`, which can't be refused after a crash any more. It now makes the same demand of
+both pairs of calls that a hand-over really repeats.
 
 ## What it cost
-A keyed send from a process that has not reached the cluster exits 4 where it exited 3, even if its key is new. There is a new table in the vault.
+A keyed send from a process that has not reached the cluster exits 4 where it exited 3, even if its key is new. So does `send_with_id`. There is a new table in the vault, and a new folder in the home.
 
-## What is left
-A key, like the id of a message that the page keeps, is meant to be tried again. So a `settled` event that says refused speaks for the tries
-so far, and a later try, also one that `--keep-trying` or the page makes by itself, may save that id.
+## What a refusal means under a key
+A key is meant to be tried again. So a refusal speaks for the tries so far, and the caller's own later call may save that id. And a home can't know what
+a second running copy of it has saved just before an outage. The only way to be right about that would be never to refuse a key, which P2 forbids.

@@ -48,6 +48,7 @@ mod shown;
 mod stances;
 mod stream;
 pub mod text;
+mod trying;
 mod unicode;
 mod unsent;
 

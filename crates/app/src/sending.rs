@@ -17,6 +17,7 @@ use crate::device::{ask, ask_chat};
 use crate::index::Walk;
 use crate::names::Purpose;
 use crate::note::{MAX_EMOJI_BYTES, MarkKind, Note};
+use crate::trying::Trying;
 use crate::{App, Line, MessageRef, Out, Outcome, Refusal, Send, SendStatus, Sent, by_part};
 
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -165,7 +166,7 @@ impl App {
     ) -> Result<Sent, Error> {
         let command = match is_new {
             true => ChatCommand::SendNew { chat, id, content },
-            false => ChatCommand::SendWithId { chat, id, content },
+            false => ChatCommand::SendKept { chat, id, content },
         };
         self.start(id, command).await
     }
@@ -179,12 +180,12 @@ impl App {
         keep_trying: bool,
     ) -> impl Future<Output = Result<Sent, Error>> {
         // Without a key, an id is used again only while it is in doubt, so that a refusal stands.
+        let keyed_id = to.keys.as_ref().zip(key.as_ref()).map(|(keys, key)| keys.id(key));
+        let trying = keyed_id.filter(|_| keep_trying).map(|id| Trying::begin(&self.home, id));
         let start = move |in_doubt: Option<MessageId>| {
             let (chat, content) = (to.chat.clone(), Content::Text(text.clone()));
-            let (id, command) = match (to.keys.as_ref().zip(key.as_ref()), in_doubt) {
-                (Some((keys, it)), _) => {
-                    (keys.id(it), ChatCommand::Send { chat, content, key: key.clone() })
-                }
+            let (id, command) = match (keyed_id, in_doubt) {
+                (Some(id), _) => (id, ChatCommand::Send { chat, content, key: key.clone() }),
                 (None, Some(id)) => (id, ChatCommand::SendAgain { chat, id, content }),
                 (None, None) => {
                     let id = next_id();
@@ -193,8 +194,9 @@ impl App {
             };
             (id, self.start(id, command))
         };
-        let (mut id, mut sending) = start(None);
+        let begun = trying.transpose().map(|trying| (trying, start(None)));
         async move {
+            let (_trying, (mut id, mut sending)) = begun?;
             loop {
                 let sent = sending.await;
                 let may_pass =

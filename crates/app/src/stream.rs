@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use lanternpost_client::{
-    ChatCommand, ChatId, Command as Ask, Content, Error, Message, Reply, Warning,
+    ChatCommand, ChatId, Command as Ask, Content, Error, Message, Reply, SendStatus, Sent, Warning,
 };
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -17,6 +17,7 @@ use crate::index::Index;
 use crate::news::News;
 use crate::note::{MarkKind, Note, Target};
 use crate::shown::{self, Shown};
+use crate::trying::Trying;
 use crate::{Amended, App, Body, Event, Line, Missed, Out, Outcome, Placeholder, Resume, signers};
 
 /// How many messages are read from the inbox at once.
@@ -47,6 +48,8 @@ struct Reader<'a> {
     is_stuck: bool,
     /// Whether the settings were out of reach at the last try.
     has_warned: bool,
+    /// Whether a refusal waits for the end of a command that may yet save that message.
+    withholds: bool,
 }
 
 impl App {
@@ -124,7 +127,7 @@ impl App {
                     out.emit(Event::Offline).await?;
                 }
                 changed = pulse.changed() => changed.map_err(|_| Error::Closed)?,
-                () = sleep(RETRY_GAP), if reader.is_stuck => {}
+                () = sleep(RETRY_GAP), if reader.is_stuck || reader.withholds => {}
             }
             let now = pulse.borrow_and_update().clone();
             match reader.drain().await {
@@ -253,7 +256,9 @@ async fn tell_missed(app: &App, doubted: RangeInclusive<u64>, out: &Out) -> Resu
 impl<'a> Reader<'a> {
     async fn new(app: &'a App, from: Resume, out: &'a Out) -> Result<Self, Error> {
         let (own, titles, awaited, confirmed, is_stuck, has_warned) = Default::default();
-        let mut reader = Self { app, out, own, titles, awaited, confirmed, is_stuck, has_warned };
+        let withholds = false;
+        let mut reader =
+            Self { app, out, own, titles, awaited, confirmed, is_stuck, has_warned, withholds };
         let Some(typed) = from.after else { return Ok(reader) };
         reader.own = Some(0);
         if typed.trim() != "start" {
@@ -384,14 +389,13 @@ impl<'a> Reader<'a> {
     }
 
     /// The device forgets how a send ended only once that is printed. A repeat does no harm.
-    async fn tell_settled(&self) -> Result<(), Error> {
+    async fn tell_settled(&mut self) -> Result<(), Error> {
         let device = &self.app.device;
-        let settled = || ask_chat!(device, ChatCommand::Settled => Unsettled);
         // Whoever has the turn looks again after it, for what came while others were kept out.
-        while !self.out.is_stopped() && !settled().await?.is_empty() {
+        while !self.out.is_stopped() && !self.settled().await?.is_empty() {
             let Some(_turn) = shown::turn_to_tell_settled(&self.app.home)? else { break };
             let (mut told, mut printed) = (Vec::new(), Ok(()));
-            for sent in settled().await? {
+            for sent in self.settled().await? {
                 let line = Event::Settled(sent.clone().into()).into();
                 printed = self.out.deliver(vec![(line, None)]).await;
                 if printed.is_err() {
@@ -403,6 +407,28 @@ impl<'a> Reader<'a> {
             printed?;
         }
         Ok(())
+    }
+
+    /// How sends have ended, except for refusals that a later try may undo unasked.
+    async fn settled(&mut self) -> Result<Vec<Sent>, Error> {
+        let app = self.app;
+        let all = || ask_chat!(app.device, ChatCommand::Settled => Unsettled);
+        let mut settled = all().await?;
+        self.withholds = false;
+        if settled.iter().any(|sent| sent.status != SendStatus::Saved) {
+            let mut tried = Trying::ids(&app.home);
+            tried.extend(app.unsent_ids().await?);
+            // A try that has ended meanwhile has taken its refusal back.
+            let still = all().await?.into_iter().map(|sent| ((sent.chat, sent.id), sent.status));
+            let still = BTreeMap::from_iter(still);
+            let is_final =
+                |sent: &Sent| sent.status == SendStatus::Saved || !tried.contains(&sent.id);
+            self.withholds = !settled.iter().all(is_final);
+            settled.retain(|sent| {
+                is_final(sent) && still.get(&(sent.chat, sent.id)) == Some(&sent.status)
+            });
+        }
+        Ok(settled)
     }
 
     async fn inbox(&self, after: u64, limit: usize) -> Result<Vec<Message>, Error> {

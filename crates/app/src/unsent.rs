@@ -189,6 +189,12 @@ impl App {
         Ok((chat, Note::Reply { to, text }.into()))
     }
 
+    /// The messages that the page will try again.
+    pub(crate) async fn unsent_ids(&self) -> Result<Vec<MessageId>, Error> {
+        let all = self.unsent().await?.into_iter();
+        Ok(all.filter(|item| !item.stopped).map(|item| item.id).collect())
+    }
+
     async fn unsent(&self) -> Result<Vec<Item>, Error> {
         Ok(Row::read(&self.device, ROW).await?.1)
     }

@@ -79,6 +79,7 @@ impl Call {
             ChatCommand::SendKeyAgain { chat, content, key } => (chat, content, Some(key)),
             ChatCommand::SendNew { chat, content, .. }
             | ChatCommand::SendAgain { chat, content, .. }
+            | ChatCommand::SendKept { chat, content, .. }
             | ChatCommand::SendWithId { chat, content, .. } => (chat, content, None),
             _ => return None,
         };

@@ -144,6 +144,7 @@ impl Repeat {
             | Command::Chat(
                 Chat::Send { .. }
                 | Chat::SendWithId { .. }
+                | Chat::SendKept { .. }
                 | Chat::SendNew { .. }
                 | Chat::SendAgain { .. }
                 | Chat::SendKeyAgain { .. }

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use lanternpost::stage::Home;
 use lanternpost_app::{App, Credentials, Out};
 use serde_json::{Value, json};
 
-use crate::{World, numbered, world};
+use crate::{World, numbered, signal, world};
 
 const READY: Duration = Duration::from_secs(30);
 
@@ -36,6 +37,60 @@ fn an_outage_has_its_own_code_and_keep_trying_outlasts_it_in_order() -> Result<(
     Ok(())
 }
 
+#[test]
+fn a_key_is_not_printed_as_refused_while_a_command_keeps_trying_it() -> Result<()> {
+    let World { mut stage, alice, bob, .. } = world()?;
+    alice.send("@bob", "before")?;
+    stage.cluster.kill_together(&[0, 1, 2])?;
+    let owner = alice.spawn(&["watch", "--after", "start"])?;
+    owner.until(|line| line["event"] == "offline")?;
+    let send = ["send", "@bob", "pay", "--key", "k", "--keep-trying", "--timeout", "4"];
+    let sending = alice.spawn(&send)?;
+    while alice.run(&["unsettled", "--no-sync"])?.done()?.lines.is_empty() {}
+    signal(&sending, "STOP")?;
+    stage.cluster.restart_all()?;
+    stage.cluster.wait_ready(READY)?;
+    owner.until(|line| line["event"] == "ready")?;
+    while !alice.run(&["unsettled", "--no-sync"])?.done()?.lines.is_empty() {}
+    let mut told = alice.run(&["sync"])?.done()?.lines;
+    signal(&sending, "CONT")?;
+    assert_eq!(sending.finish()?.done()?.field("status")?, "saved");
+    told.extend(alice.run(&["sync"])?.done()?.lines);
+    assert!(told.iter().all(|line| line["status"] != "refused"), "{told:?}");
+    assert_eq!(bob.texts(&["sync"])?, ["before", "pay"]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_message_is_not_printed_as_refused_while_the_page_will_try_it_again() -> Result<()> {
+    let World { mut stage, alice, .. } = world()?;
+    alice.send("@bob", "before")?;
+    stage.cluster.kill_together(&[0, 1, 2])?;
+    // This stands for a try of the page's that has ended unconfirmed.
+    let doubtful = alice.run(&["send", "@bob", "pay", "--key", "k", "--timeout", "2"])?;
+    assert_eq!(doubtful.field("status")?, "unconfirmed");
+    let (id, app) = (doubtful.field("id")?, open(&alice).await?);
+    run(&app, json!({"queue": {"id": id, "chat": "@bob", "text": "pay"}})).await?;
+    stage.cluster.restart_all()?;
+    stage.cluster.wait_ready(READY)?;
+    let settled = || {
+        let lines = alice.run(&["sync", "--timeout", "30"])?.done()?.lines.into_iter();
+        let ends = lines.filter(|line| line["event"] == "settled" && line["id"] == id);
+        anyhow::Ok(Vec::from_iter(ends.map(|line| line["status"].clone())))
+    };
+    assert!(settled()?.is_empty());
+    run(&app, json!({"discard": {"id": id}})).await?;
+    assert_eq!(settled()?, ["refused"]);
+    Ok(())
+}
+
+async fn open(home: &Home) -> Result<App> {
+    let command = home.command();
+    let key = command.get_envs().find_map(|(name, key)| key.filter(|_| name == "LANTERNPOST_KEY"));
+    let key = key.map(|key| key.to_string_lossy().into_owned().into());
+    Ok(App::open(&home.dir, Credentials { key, ..Credentials::default() }, App::TIMEOUT).await?)
+}
+
 /// Runs a command as the page does.
 async fn run(app: &App, command: Value) -> Result<Vec<Value>> {
     let (out, mut lines) = Out::channel();
@@ -52,15 +107,10 @@ async fn what_the_page_has_queued_outlasts_the_cache_and_is_saved_once() -> Resu
     let World { stage, alice, bob, .. } = world()?;
     stage.sign_up("pest", "pest")?;
     alice.run(&["block", "pest"])?.done()?;
-    let command = alice.command();
-    let key = command.get_envs().find_map(|(name, key)| key.filter(|_| name == "LANTERNPOST_KEY"));
-    let key = key.map(|key| key.to_string_lossy().into_owned().into());
-    let keys = Credentials { key, ..Credentials::default() };
-    let open = || App::open(&alice.dir, keys.clone(), App::TIMEOUT);
     let queue =
         |id: &str, chat, text| json!({"queue": {"id": id.repeat(32), "chat": chat, "text": text}});
 
-    let app = open().await?;
+    let app = open(&alice).await?;
     for command in [queue("1", "@pest", "no"), queue("2", "@bob", "hi"), queue("2", "@bob", "hi")] {
         run(&app, command).await?;
     }
@@ -70,7 +120,7 @@ async fn what_the_page_has_queued_outlasts_the_cache_and_is_saved_once() -> Resu
     alice.run(&["sync"])?.done()?;
     assert_eq!(alice.texts(&["unsent"])?, ["no", "hi"]);
 
-    let app = open().await?;
+    let app = open(&alice).await?;
     assert_eq!(run(&app, json!("drafts")).await?[0]["text"], "so far");
     let emptied = async {
         // The second time, the page has missed the answer to its first.

@@ -130,6 +130,12 @@ pub enum ChatCommand {
         content: Content,
         key: String,
     },
+    /// As `SendWithId`, for an id that is kept only in this home, which therefore knows of every try.
+    SendKept {
+        chat: ChatRef,
+        id: MessageId,
+        content: Content,
+    },
     /// Waits until the account's conversation with itself has been read to its end. With `anew`
     /// the store is asked for that end, even if pushes should have told of it. It fails with
     /// `NotCurrent` only if the time ran out while reading was making progress.

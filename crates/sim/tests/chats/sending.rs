@@ -1,6 +1,6 @@
 //! A send is saved once, refused for good, or settled later (D6).
 
-use lanternpost_client::{Abandoned, ChatReply, Command, Content, Error};
+use lanternpost_client::{Abandoned, ChatReply, Command, Content, Error, Reply};
 
 use super::*;
 
@@ -264,20 +264,24 @@ fn sends_begun_with_no_majority_are_refused_and_never_left_unconfirmed() {
 #[test]
 fn a_send_that_was_turned_down_is_still_refused_after_a_hand_over() {
     // The first copies wait at the node, and later ones are turned down at once.
-    for after_ms in (100..2_000).step_by(190) {
+    for (after_ms, is_kept) in (100..2_000).step_by(190).flat_map(|ms| [(ms, true), (ms, false)]) {
         let (mut world, [ada, _]) = people(after_ms);
         let chat = ChatRef::Id(world.say(ada, "@bob", "before").chat);
         let others: Vec<_> = (1..=3).filter(|node| *node != world.nodes_of(ada)[0]).collect();
         others.iter().for_each(|&node| world.kill_node(node));
         world.run_for(100);
-        let send = ChatCommand::SendWithId { chat, id: MessageId([7; 16]), content: "hi".into() };
-        world.start(ada, Command::Chat(send.clone()));
+        let (id, hi) = (MessageId([7; 16]), || Content::from("hi"));
+        let kept = ChatCommand::SendKept { chat: chat.clone(), id, content: hi() };
+        let new = ChatCommand::SendNew { chat: chat.clone(), id, content: hi() };
+        let again = ChatCommand::SendAgain { chat, id, content: hi() };
+        let (first, repeat) = if is_kept { (kept.clone(), kept) } else { (new, again) };
+        world.start(ada, Command::Chat(first));
         world.run_for(after_ms);
         world.chat(ada, ChatCommand::HoldSends);
         world.run_for(after_ms % 400);
         world.crash(ada);
         world.restart(ada);
-        let ticket = world.start(ada, Command::Chat(send));
+        let ticket = world.start(ada, Command::Chat(repeat));
         let status = world.finish_send(ticket).status;
         assert!(matches!(status, SendStatus::Refused(_)), "{status:?} after {after_ms} ms");
     }
@@ -778,4 +782,61 @@ fn a_later_try_takes_back_the_refusal_of_a_send_whose_conversation_was_not_found
     let ticket = world.start(ada, Command::Chat(again));
     assert_eq!(world.finish_send(ticket).status, SendStatus::Saved);
     assert_eq!(take_settled(&mut world, ada), []);
+}
+
+#[test]
+fn an_id_that_a_rewound_home_has_forgotten_is_not_refused_while_the_cluster_is_down() {
+    for (knows_bob, was_saved) in [(true, true), (true, false), (false, true)] {
+        let (mut world, [ada, bob]) = people(22);
+        if knows_bob {
+            world.say(ada, "@bob", "before");
+        }
+        world.stop(ada);
+        let copy = world.storage(ada).snapshot();
+        world.restart(ada);
+        let (chat, id) = (ChatRef::Name("bob".into()), MessageId([7; 16]));
+        let send = ChatCommand::SendWithId { chat, id, content: "ship it".into() };
+        if was_saved {
+            world.chat(ada, send.clone());
+        }
+        world.stop(ada);
+        *world.storage(ada) = copy;
+        (1..=3).for_each(|node| world.kill_node(node));
+        world.restart(ada);
+        match world.call(ada, Command::Chat(send)) {
+            Ok(Reply::Chat(ChatReply::Sent(sent))) => {
+                assert_eq!(sent.status, SendStatus::Unconfirmed)
+            }
+            other => assert!(!knows_bob && other.is_err(), "{other:?}"),
+        }
+        (1..=3).for_each(|node| world.start_node(node));
+        world.run_for(30_000);
+        assert_eq!(
+            take_settled(&mut world, ada),
+            Vec::from_iter(knows_bob.then_some((id, was_saved)))
+        );
+        let texts = world.texts(bob, "@ada");
+        assert_eq!(texts.len(), usize::from(knows_bob) + usize::from(was_saved));
+    }
+}
+
+#[test]
+fn a_key_that_was_called_saved_is_not_refused_while_its_entry_waits_for_an_earlier_one() {
+    let (mut world, [ada, bob]) = people(23);
+    world.say(ada, "@bob", "before");
+    world.sync(ada);
+    world.admit_lost_pushes();
+    world.filter(move |who, frame| match frame {
+        Frame::Down(FromNode::Notice(_), _) | Frame::Down(_, Some(Request::Read(_)))
+            if who == ada =>
+        {
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    world.say(bob, "@ada", "unheard");
+    assert_eq!(send_under_key(&mut world, ada, "ship it").status, SendStatus::Saved);
+    (1..=3).for_each(|node| world.kill_node(node));
+    world.run_for(2_000);
+    assert_eq!(send_under_key(&mut world, ada, "ship it").status, SendStatus::Unconfirmed);
 }

@@ -33,8 +33,7 @@ impl Client {
     }
 
     /// As [`send_once`](Self::send_once), with the id itself as the key. Rising ids are cheapest
-    /// for recipients to index. It takes the home's word for which ids have been used, unless the
-    /// home is known to be a copy.
+    /// for recipients to index.
     pub fn send_with_id(&self, chat: ChatRef, id: MessageId, content: Content) -> Pending<Sent> {
         ask!(self, ChatCommand::SendWithId { chat, id, content }, ChatReply::Sent(sent) => sent)
     }

@@ -80,6 +80,7 @@ fn chat_of(command: &ChatCommand) -> Option<&ChatRef> {
     match command {
         ChatCommand::Send { chat, .. }
         | ChatCommand::SendWithId { chat, .. }
+        | ChatCommand::SendKept { chat, .. }
         | ChatCommand::SendNew { chat, .. }
         | ChatCommand::SendAgain { chat, .. }
         | ChatCommand::AddToGroup { chat, .. }

@@ -45,10 +45,11 @@ impl Runner<'_> {
             // Without its conversation, the device can't tell whether an earlier call has saved it.
             ChatCommand::Send { key: Some(_), .. }
             | ChatCommand::SendKeyAgain { .. }
-            | ChatCommand::SendWithId { chat: ChatRef::Title(_), .. } => {
+            | ChatCommand::SendWithId { .. }
+            | ChatCommand::SendKept { chat: ChatRef::Title(_), .. } => {
                 return Err(if why.is_passing() { Error::Unconfirmed } else { why });
             }
-            ChatCommand::SendWithId { id, .. }
+            ChatCommand::SendKept { id, .. }
             | ChatCommand::SendNew { id, .. }
             | ChatCommand::SendAgain { id, .. } => *id,
             ChatCommand::Send { .. } => self.names.scheduler.shared.next_id(cx),
@@ -66,6 +67,7 @@ impl Runner<'_> {
                 return self.send(cx, open, chat, None, content);
             }
             ChatCommand::SendWithId { chat, id, content }
+            | ChatCommand::SendKept { chat, id, content }
             | ChatCommand::SendNew { chat, id, content } => {
                 return self.send(cx, open, chat, Some(*id), content);
             }
@@ -266,13 +268,10 @@ impl Runner<'_> {
             _ => (id, None),
         };
         let keyed = id.is_some() && !matches!(open.command, ChatCommand::SendNew { .. });
-        self.queue(
-            cx,
-            open,
-            &target,
-            id,
-            Task::Message { envelope: envelope.into(), keyed, former },
-        )
+        let outlives_home =
+            former.is_some() || matches!(open.command, ChatCommand::SendWithId { .. });
+        let task = Task::Message { envelope: envelope.into(), keyed, outlives_home, former };
+        self.queue(cx, open, &target, id, task)
     }
 
     fn abandon(&mut self, cx: &mut Ctx, Abandoned { chat, id, keyed }: &Abandoned) {
@@ -282,7 +281,8 @@ impl Runner<'_> {
         };
         let envelope = keyed.as_ref().and_then(|(_, content)| content.encode()).unwrap_or_default();
         let former = keyed.as_ref().map(|(key, _)| former_id(cx, key));
-        let task = Task::Message { envelope: envelope.into(), keyed: keyed.is_some(), former };
+        let keyed = keyed.is_some();
+        let task = Task::Message { envelope: envelope.into(), keyed, outlives_home: keyed, former };
         self.names
             .scheduler
             .update(cx, chat, |cx, it, around| it.sender(around).doubt(cx, *id, &task));

@@ -21,6 +21,8 @@ pub enum Task {
     Message {
         envelope: Bytes,
         keyed: bool,
+        /// Whether the caller keeps its key or id elsewhere, so that an old copy of the home may not know of it.
+        outlives_home: bool,
         /// If it is sent under a caller's key: the id that version 0.2.0 gave that key.
         former: Option<MessageId>,
     },

@@ -75,12 +75,14 @@ impl Sender<'_> {
 
     /// Whether an earlier call may have saved the message of `job`, whose own copies never will be.
     pub(super) fn may_be_saved(&mut self, cx: &Ctx, job: &Job, why: &Error) -> bool {
-        let Task::Message { keyed: true, former, .. } = job.task else { return false };
-        // A caller's key outlives a copy of the home, and only the store can say that this is none.
+        let Task::Message { keyed: true, outlives_home, former, .. } = job.task else {
+            return false;
+        };
+        // Only the store can say that this home is not an old copy.
         let has_read_all =
             self.shared.has_caught_up && !self.holds.contains_device(self.chat, cx.me().device);
         let may_be_a_copy =
-            cx.runs.has_found_a_copy() || former.is_some() && why.is_passing() && !has_read_all;
+            cx.runs.has_found_a_copy() || outlives_home && why.is_passing() && !has_read_all;
         // All that is unread was then sent by this process, which knows the keys that it has used.
         let knows_its_keys = former.is_some() && has_read_all && !may_be_a_copy;
         *why != other_text()
