@@ -3,12 +3,14 @@
 use std::io::{self, IsTerminal, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use lanternpost_app::{
     App, Command, Credentials, DeviceCommand, Error, Line, Out, Outcome, Protection, Send,
 };
 use lanternpost_ui::Server;
+use rustix::process::{Signal, getpid, kill_process};
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -141,7 +143,9 @@ fn with_app(
     let app =
         runtime.block_on(App::open(&options.home()?, credentials(options)?, options.timeout))?;
     let app = if options.no_sync { app.without_sync() } else { app };
-    let outcome = work(&runtime, &app);
+    let outcome = step_aside_on_ctrl_z(&runtime, app.clone())
+        .map_err(Into::into)
+        .and_then(|()| work(&runtime, &app));
     runtime.block_on(app.close());
     runtime.shutdown_background();
     outcome
@@ -211,4 +215,31 @@ fn stop_signal(runtime: &Runtime) -> io::Result<impl Future<Output = ()> + use<>
             std::process::exit(Outcome::Failed as i32);
         });
     })
+}
+
+/// A suspended process can't serve the home's other commands, so it hands the device on first.
+fn step_aside_on_ctrl_z(runtime: &Runtime, app: App) -> io::Result<()> {
+    let _inside = runtime.enter();
+    let listen = |to: Signal| signal(SignalKind::from_raw(to.as_raw()));
+    let (mut suspended, mut continued) = (listen(Signal::TSTP)?, listen(Signal::CONT)?);
+    runtime.spawn(async move {
+        loop {
+            tokio::select! {
+                biased;
+                _ = suspended.recv() => {}
+                _ = continued.recv() => continue,
+            }
+            let _aside = tokio::select! {
+                biased;
+                _ = continued.recv() => continue,
+                aside = app.step_aside() => aside,
+            };
+            // Pressing it again meanwhile was no second request.
+            tokio::time::timeout(Duration::ZERO, suspended.recv()).await.ok();
+            // This thread may run on for a moment, in which the device must not be taken back.
+            kill_process(getpid(), Signal::STOP).ok();
+            continued.recv().await;
+        }
+    });
+    Ok(())
 }

@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use lanternpost_client::{Command, Error, MessageId, Reply};
 use lanternpost_crypto::Secret;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
 
@@ -36,11 +36,15 @@ const ATTACH_RETRY: Duration = Duration::from_millis(3);
 #[derive(Clone)]
 pub(crate) struct Device {
     calls: mpsc::UnboundedSender<Call>,
+    pauses: mpsc::UnboundedSender<Pause>,
     pulse: watch::Receiver<Pulse>,
     closing: CancellationToken,
     overdue: Overdue,
     timeout: Duration,
 }
+
+/// A request to leave the device to other processes. It lasts until what is sent back is dropped.
+type Pause = oneshot::Sender<oneshot::Sender<()>>;
 
 enum Role {
     Owner(Owner),
@@ -82,8 +86,9 @@ impl Device {
             closing: closing.clone(),
             overdue: overdue.clone(),
         };
-        tokio::spawn(link.run(role, home.to_owned(), key, timeout));
-        Ok(Self { calls, pulse, closing, overdue, timeout })
+        let (pauses, asked) = mpsc::unbounded_channel();
+        tokio::spawn(link.run(role, asked, (home.to_owned(), key), timeout));
+        Ok(Self { calls, pauses, pulse, closing, overdue, timeout })
     }
 
     /// The same device, with another limit on how long a command may take.
@@ -143,12 +148,39 @@ impl Device {
     }
 }
 
+impl crate::App {
+    /// Ends once the home's other processes no longer depend on this one, which may then be
+    /// suspended. Its own commands go on when the result is dropped.
+    pub async fn step_aside(&self) -> impl Send + use<> {
+        let (pause, granted) = oneshot::channel();
+        self.device.pauses.send(pause).ok();
+        granted.await
+    }
+}
+
 impl Link {
-    async fn run(mut self, mut role: Role, home: PathBuf, key: Secret, timeout: Duration) {
+    async fn run(
+        mut self,
+        mut role: Role,
+        mut pauses: mpsc::UnboundedReceiver<Pause>,
+        (home, key): (PathBuf, Secret),
+        timeout: Duration,
+    ) {
         loop {
             match role {
-                Role::Owner(owner) => return owner.run(&mut self).await,
-                Role::Follower(follower) => follower.run(&mut self).await,
+                Role::Owner(owner) => match owner.run(&mut self, &mut pauses).await {
+                    Some(pause) => grant(pause).await,
+                    None => return,
+                },
+                Role::Follower(follower) => {
+                    let mut following = pin!(follower.run(&mut self));
+                    loop {
+                        tokio::select! {
+                            () = &mut following => break,
+                            Some(pause) = pauses.recv() => grant(pause).await,
+                        }
+                    }
+                }
             }
             self.pulse.send_modify(Pulse::renew);
             role = loop {
@@ -157,8 +189,13 @@ impl Link {
                     None => return,
                     Some(Ok(role)) => break role,
                     Some(Err(error)) => {
-                        let Some(call) = self.next().await else { return };
-                        give_up(vec![call], &error, &self.overdue);
+                        tokio::select! {
+                            call = self.next() => match call {
+                                Some(call) => give_up(vec![call], &error, &self.overdue),
+                                None => return,
+                            },
+                            Some(pause) = pauses.recv() => grant(pause).await,
+                        }
                     }
                 }
             };
@@ -195,6 +232,13 @@ impl Link {
         }
         self.closing.run_until_cancelled(self.calls.recv()).await?
     }
+}
+
+/// Ends when the pause does.
+async fn grant(pause: Pause) {
+    let (held, over) = oneshot::channel();
+    pause.send(held).ok();
+    over.await.ok();
 }
 
 fn overdue_check() -> Interval {

@@ -1,22 +1,23 @@
 //! The process that runs the device, for itself and for the others.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
-use futures_util::future::OptionFuture;
+use futures_util::future::{OptionFuture, join};
 use futures_util::stream::FuturesUnordered;
 use lanternpost_client::{ChatCommand, Client, Command, Error, Options, Reply};
 use lanternpost_crypto::Secret;
 use tokio::net::{UnixListener, UnixStream};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{interval, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::Link;
 use super::protocol::{self, Hello, Pulse, Repeat, Request, Response, VERSION};
 use super::rendezvous::Rendezvous;
+use super::{Call, Link, Pause};
 
 /// How long a leaving owner lets others' sends finish. Longer ones resume under the next owner.
 const GRACE: Duration = Duration::from_millis(300);
@@ -66,18 +67,29 @@ impl Owner {
         Ok(Self { home: home.to_owned(), client, key: key.clone(), listener, rendezvous })
     }
 
-    pub(super) async fn run(mut self, link: &mut Link) {
+    /// Runs the device until it is to close, or until the pause that is returned.
+    pub(super) async fn run(
+        mut self,
+        link: &mut Link,
+        pauses: &mut mpsc::UnboundedReceiver<Pause>,
+    ) -> Option<Pause> {
+        let (mut own, mut replies, mut id) = (BTreeMap::new(), FuturesUnordered::new(), 0);
         let exit = Exit::default();
         let mut followers = JoinSet::new();
         let mut socket_check = interval(SOCKET_CHECK);
         link.overdue.hand_in(&self.client).await;
-        loop {
+        let pause = loop {
             tokio::select! {
                 call = link.next() => {
-                    let Some(call) = call else { break };
-                    let reply = submit(&self.client, call.command, call.deadline.into_std());
-                    tokio::spawn(async move { call.caller.answer(reply.await) });
+                    let Some(call) = call else { break None };
+                    id += 1;
+                    let deadline = call.deadline.into_std().into();
+                    let request = Request { id, deadline, command: call.command.clone() };
+                    replies.push(answer(&self.client, request, exit.clone()));
+                    own.insert(id, call);
                 }
+                Some(response) = replies.next() => pass_on(response, &mut own),
+                Some(pause) = pauses.recv() => break Some(pause),
                 Some(stream) = accept(self.listener.as_ref()) => {
                     link.overdue.hand_in(&self.client).await;
                     let (client, key) = (self.client.clone(), self.key.clone());
@@ -91,7 +103,7 @@ impl Owner {
                     }
                 }
             }
-        }
+        };
         drop(self.listener);
         exit.leaving.cancel();
         let hand_on = async {
@@ -101,12 +113,32 @@ impl Owner {
             exit.handing_on.cancel();
             std::future::pending().await
         };
+        let finish_own = async {
+            while pause.is_some()
+                && let Some(response) = replies.next().await
+            {
+                pass_on(response, &mut own);
+            }
+        };
         tokio::select! {
-            _ = timeout(FAREWELL, followers.join_all()) => {}
+            _ = join(timeout(FAREWELL, followers.join_all()), finish_own) => {}
             () = hand_on => {}
         }
         self.client.close().await;
         drop(self.rendezvous);
+        for call in own.into_values().rev().filter(|call| !call.caller.has_gone()) {
+            link.orphans.push_front(call.left().resumed());
+        }
+        pause
+    }
+}
+
+/// Answers one of the owner's own calls, unless that is left to the next owner.
+fn pass_on(response: Option<Response>, own: &mut BTreeMap<u64, Call>) {
+    if let Some(Response::Reply(id, reply)) = response
+        && let Some(call) = own.remove(&id)
+    {
+        call.caller.answer(*reply);
     }
 }
 

@@ -59,7 +59,7 @@ fn watch(home: &Home) -> Result<Running> {
 
 fn signal(running: &Running, name: &str) -> Result<()> {
     shell(Command::new("sh").args(["-c", &format!("kill -{name} {}", running.child.id())]))?;
-    if name == "STOP" {
+    if ["STOP", "TSTP"].contains(&name) {
         // On a busy machine its threads may run on for a while after the signal is sent.
         let stopped = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
         waitid(WaitId::Pid(Pid::from_child(&running.child)), stopped)?;

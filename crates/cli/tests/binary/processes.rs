@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::Result;
 use lanternpost::stage::{Home, Running};
+use serde_json::Value;
 
 use crate::{World, numbered, send_all, signal, watch, world};
 
@@ -95,6 +96,27 @@ fn a_suspended_owner_costs_a_timeout_not_a_hang() -> Result<()> {
     signal(&owner, "CONT")?;
     alice.send("@bob", "again")?;
     assert_eq!(alice.texts(&["history", "@bob"])?, ["again"]);
+    Ok(())
+}
+
+#[test]
+fn ctrl_z_on_the_owner_holds_up_no_other_command_and_costs_it_nothing() -> Result<()> {
+    let World { stage: _stage, alice, bob, .. } = world()?;
+    let (texts, is_answer) = (numbered("line", 300), |line: &Value| line.get("status").is_some());
+    let mut owner = alice.spawn(&["send", "@bob", "--lines", "--timeout", "600"])?;
+    for (round, part) in texts.chunks(100).enumerate() {
+        // The signal comes with sends under way.
+        owner.write(&format!("{}\n", part.join("\n")))?;
+        owner.until(is_answer)?;
+        signal(&owner, "TSTP")?;
+        alice.send("@alice", &format!("meanwhile {round}"))?;
+        signal(&owner, "CONT")?;
+        for _ in 1..part.len() {
+            owner.until(is_answer)?;
+        }
+    }
+    owner.finish()?.done()?;
+    assert_eq!(bob.texts(&["sync"])?, texts);
     Ok(())
 }
 
