@@ -37,7 +37,6 @@ const LOOK_TIMEOUT: Duration = Duration::from_secs(2);
 const KEEP_ALIVE: Duration = Duration::from_secs(300);
 /// How long a connection may stay silent while others wait for its place.
 const SILENT_IN_A_CROWD: Duration = Duration::from_secs(1);
-const HTTP_CONNECTIONS: usize = 64;
 /// The most connections of one address that wait for a place: as many as the kernel would hold.
 const WAITING_PER_ADDRESS: usize = 16_384;
 /// What a node says to a removed one, in place of its own number. No node has this one.
@@ -134,19 +133,7 @@ pub(super) fn start(
         tokio::spawn(accept(listener, gates.clone(), serve.clone()));
     })?;
     if let Some(addr) = shared.settings.http {
-        let shared = shared.clone();
-        let sockets = Arc::new(Semaphore::new(HTTP_CONNECTIONS));
-        let gates = Gates::new(HTTP_CONNECTIONS, sockets, Sources::new(HTTP_CONNECTIONS, 1));
-        tokio::spawn(accept(listen::bind(addr)?, gates.clone(), move |socket, _, share| {
-            let (shared, gates) = (shared.clone(), gates.clone());
-            let served = async move {
-                match first_bytes(&socket, &gates, &share).await? {
-                    true => http::serve_plain(&shared, socket).await,
-                    false => Ok(()),
-                }
-            };
-            async move { drop(timeout(patience, served).await) }
-        }));
+        tokio::spawn(http::serve_plain(shared.clone(), listen::bind(addr)?, patience));
     }
     Ok(Dialler {
         shared: shared.clone(),

@@ -222,3 +222,13 @@ fn silent_sockets_do_not_keep_a_health_check_waiting() {
     let _silent: Vec<_> = (0..100).map(|_| tcp(http)).collect();
     assert!(get(tcp(http), "/health/alive").starts_with("HTTP/1.1 200"));
 }
+
+#[test]
+fn half_sent_requests_do_not_keep_a_health_check_waiting() {
+    let cluster = Cluster::with(1, |options| options.limits.handshake_timeout_ms = 600_000);
+    let http = &cluster.nodes()[0].http;
+    let begun: Vec<_> = (0..100).map(|_| tcp(http)).collect();
+    // Those that the node has already closed may refuse the bytes.
+    begun.iter().for_each(|mut socket| drop(socket.write_all(b"GET /health")));
+    assert!(get(tcp(http), "/health/alive").starts_with("HTTP/1.1 200"));
+}
