@@ -13,7 +13,7 @@ pub(crate) fn claim(claim: &Claim, account: &AccountId, kv: &mut Kv) -> Result<(
         (None, _) => key.put(kv, account),
         (Some(owner), _) if owner == *account => {}
         (_, Claim::Name(_)) => return Err(Denial::NameTaken),
-        (_, Claim::Invitation(_)) => return Err(Denial::Invitation),
+        (_, Claim::Invitation(_)) => return Err(Denial::InvitationTerms("has been used".into())),
         (_, Claim::Recovery(_)) => {
             return Err(Denial::Fact("another account has this recovery key".into()));
         }

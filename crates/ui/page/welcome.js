@@ -9,7 +9,7 @@ import { sharesView, unconfirmedShares } from "./shares.js";
 const LINKING = "linking";
 const NO_INVITATION = "This cluster needs an invitation. Ask its operator for one.";
 const BAD_INVITATION =
-  "This invitation is mistyped, used up or for another cluster. Check it, or ask for a new one.";
+  "This invitation is mistyped, or is for another cluster. Check it, or ask for a new one.";
 
 /**
  * @param {string} title

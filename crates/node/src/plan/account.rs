@@ -34,7 +34,8 @@ pub(crate) fn sign_up(sign_up: SignUp, config: &Config, now_ms: u64) -> Planned 
 
     // Looking first spares the invitation of someone whose name is taken.
     let begin = move || {
-        vacate(invitation.clone(), account, Denial::Invitation, move || {
+        let used = Denial::InvitationTerms("has been used".into());
+        vacate(invitation.clone(), account, used, move || {
             vacate(Some(name.clone()), account, Denial::NameTaken, move || {
                 all(invitation.map(claim).into_iter().collect(), move |_| {
                     create(name, fact, secrets, receipt)

@@ -310,7 +310,7 @@ fn invitations_are_listed_revoked_tied_to_a_name_and_expire() {
     let invite = |terms: &str| {
         town.operate(&format!("invite {terms}"))[0]["invitation"].as_str().unwrap().to_owned()
     };
-    let [brief, named, revoked, _open] =
+    let [brief, named, revoked, open] =
         ["--expires 0s", "--name @Dana --expires 7d", "", ""].map(invite);
     let sign_up = |name: &str, code: &str| {
         let request = SignUp { invitation: Some(code.into()), ..SignUp::new(name, "phone") };
@@ -338,4 +338,6 @@ fn invitations_are_listed_revoked_tied_to_a_name_and_expire() {
     Shell::new().fails(&town.command("invitation revoke 12ab"), "not an invitation");
     let expiry = town.operate("invite --expires 0s")[0]["expires_at_s"].as_u64().unwrap();
     assert!(expiry <= std::time::UNIX_EPOCH.elapsed().unwrap().as_secs());
+    assert_eq!(sign_up("eve", &open), Ok(()));
+    assert_says(sign_up("fay", &open), &["has been used"]);
 }
