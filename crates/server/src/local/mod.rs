@@ -136,6 +136,10 @@ impl LocalCluster {
     }
 
     fn found(options: LocalOptions) -> Result<Self> {
+        let node_dirs = (0..options.nodes).map(|index| options.dir.join(name(index)));
+        for dir in node_dirs.chain([options.dir.clone()]) {
+            crate::pki::ensure_no_keys(&dir, None)?;
+        }
         let mut ports = Ports::default();
         let sites = (0..options.nodes)
             .map(|index| site(&options, index, &mut ports))

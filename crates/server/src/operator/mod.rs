@@ -136,13 +136,18 @@ impl Operator {
         plan.check()?;
         let roster = Roster::new(plan, sites)?;
         std::fs::create_dir_all(dir).with_context(|| format!("can't create {}", dir.display()))?;
+        let ensure_unused = || {
+            ensure!(
+                !dir.join(ROSTER).exists(),
+                "{} already holds a cluster; choose another folder",
+                dir.display()
+            );
+            ensure_no_keys(dir, None)
+        };
+        // A running node never lets go of its folder's lock.
+        ensure_unused()?;
         let _lock = lock(dir)?;
-        ensure!(
-            !dir.join(ROSTER).exists(),
-            "{} already holds a cluster; choose another folder",
-            dir.display()
-        );
-        ensure_no_keys(dir, None)?;
+        ensure_unused()?;
         Authority::create(dir)?.issue_operator()?.save(dir)?;
         InvitationKey(rand::random()).save(dir)?;
         roster.save(dir)?;

@@ -145,7 +145,7 @@ impl Roster {
         self.is_met && era_rank(era) < era_rank(self.era)
     }
 
-    /// Takes the cluster's own word for its era and its nodes.
+    /// Takes the cluster's own word for its era, its nodes and its number of shards.
     pub fn follow(&mut self, map: &ClusterMap) {
         if map.era != self.era {
             self.removed = self.nodes.iter().map(|node| node.id).collect();
@@ -153,6 +153,7 @@ impl Roster {
         }
         self.restore.take_if(|restore| era_rank(restore.era) <= era_rank(map.era));
         (self.era, self.is_met) = (map.era, true);
+        self.plan.shards = map.placement.len() as u16;
         self.nodes.retain(|node| !map.nodes.contains_key(&node.id));
         self.nodes.extend(map.nodes.values().map(|member| member.info.clone()));
         self.nodes.sort_by_key(|node| node.id);
@@ -177,6 +178,15 @@ fn number(site: &Site, last: NodeId, others: &[NodeInfo]) -> Result<NodeInfo> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_map_corrects_the_number_of_shards_which_a_backup_goes_by() {
+        let plan = Plan { shards: 1, replicas: 1, invitations: false };
+        let mut roster = Roster::new(plan, &["a=127.0.0.1:1".parse().unwrap()]).unwrap();
+        let (nodes, keepers, placement) = (Default::default(), Vec::new(), vec![Vec::new(); 4]);
+        roster.follow(&ClusterMap { version: 1, era: 0, replicas: 1, nodes, placement, keepers });
+        assert_eq!(roster.plan.shards, 4);
+    }
 
     #[test]
     fn a_restore_follows_those_that_it_knows_of_whatever_the_clock_says() {

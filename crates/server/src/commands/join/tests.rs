@@ -52,6 +52,22 @@ fn no_command_overwrites_the_keys_in_a_folder() {
 }
 
 #[test]
+fn init_and_dev_refuse_the_folders_of_nodes_and_operators_at_once() {
+    let (root, _, token) = init();
+    let (operator, node) = (root.path().join("operator"), root.path().join("nodes/n1"));
+    join(&node, &token, &Joining::default()).unwrap();
+    let before = [&operator, &node].map(|dir| files_in(dir));
+    for dir in [&operator, &root.path().join("nodes")] {
+        let options = crate::LocalOptions::new("no-such-program", dir, 1);
+        assert_fails(crate::LocalCluster::start(options), "another's keys");
+    }
+    let held_by_its_node = File::open(&node).unwrap();
+    held_by_its_node.lock().unwrap();
+    assert_fails(Operator::init(&node, PLAN, &[site()]), "another's keys");
+    assert!(before == [&operator, &node].map(|dir| files_in(dir)));
+}
+
+#[test]
 fn of_several_inits_at_once_one_makes_the_cluster() {
     let root = tempfile::tempdir().unwrap();
     let made: Vec<_> = std::thread::scope(|scope| {
