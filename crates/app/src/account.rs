@@ -5,7 +5,6 @@ use lanternpost_identity::ProposalId;
 use lanternpost_wire::ClusterFile;
 
 use crate::device::ask;
-use crate::recovery::KitFile;
 use crate::{
     App, DeviceCommand, Event, Joining, Line, Link, Out, Outcome, Progress, ProposalCommand,
     Protection, Signup, Status, by_part, signers,
@@ -18,7 +17,7 @@ const LABELS_WAIT: std::time::Duration = std::time::Duration::from_secs(1);
 impl App {
     pub(crate) async fn sign_up(&self, signup: Signup, out: &Out) -> Result<Outcome, Error> {
         let Signup { name, joining, shares, invitation } = signup;
-        let kit = KitFile::reserve(shares.kit.as_deref())?;
+        self.check_kit(&shares).await?;
         let label = self.use_cluster(joining).await?;
         let request = SignUp {
             name: bare(&name),
@@ -27,7 +26,7 @@ impl App {
             invitation,
         };
         let made = ask!(self.device, Ask::SignUp(request), Reply::SignedUp(made) => made).await?;
-        self.show_shares(made.shares, &shares, kit, out).await
+        self.show_shares(made.shares, &shares, out).await
     }
 
     pub(crate) async fn link(&self, link: Link, out: &Out) -> Result<Outcome, Error> {

@@ -3,7 +3,7 @@
 use std::fmt::Write as _;
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::atomic::Ordering;
 
 use lanternpost_client::{ChangeStatus, Command as Ask, Error, Quorum, Reply, SharesInfo, Warning};
@@ -39,36 +39,45 @@ struct Prepared {
     may_be_in_force: bool,
 }
 
-/// A kit's file, opened before the shares exist, so that a bad path is found while nothing is lost.
-pub(crate) struct KitFile(NamedTempFile, PathBuf);
-
-impl KitFile {
-    pub(crate) fn reserve(path: Option<&Path>) -> Result<Option<Self>, Error> {
-        let Some(path) = path else { return Ok(None) };
-        let unusable = |cause| Error::Invalid(format!("cannot write {}: {cause}", path.display()));
-        if path.exists() {
-            return Err(unusable("it exists; name a new file".to_owned()));
-        }
-        let draft = NamedTempFile::new_in(path.parent().unwrap_or(path));
-        let draft = draft.map_err(|cause| match cause.kind() {
-            ErrorKind::NotFound => unusable("its folder does not exist".to_owned()),
-            kind => unusable(kind.to_string()),
-        })?;
-        Ok(Some(Self(draft, path.to_owned())))
+/// An empty file beside `path`, which is to take that name.
+fn draft_for(path: &Path) -> Result<NamedTempFile, Error> {
+    let unusable = |cause| Error::Invalid(format!("cannot write {}: {cause}", path.display()));
+    if path.exists() {
+        return Err(unusable("it exists; name a new file".to_owned()));
     }
-
-    fn write(mut self, kit: &str) -> Result<(), Error> {
-        let written = self.0.write_all(kit.as_bytes()).and_then(|()| self.0.as_file().sync_all());
-        written.map_err(disk_error(&self.1))?;
-        self.0.persist_noclobber(&self.1).map_err(disk_error(&self.1))?;
-        sync_folder_of(&self.1)
-    }
+    NamedTempFile::new_in(folder_of(path)).map_err(|cause| match cause.kind() {
+        ErrorKind::NotFound => unusable("its folder does not exist".to_owned()),
+        kind => unusable(kind.to_string()),
+    })
 }
 
-/// A new file's name outlasts a power cut only once its folder is synced.
-fn sync_folder_of(file: &Path) -> Result<(), Error> {
-    let folder = file.parent().filter(|it| *it != Path::new("")).unwrap_or(Path::new("."));
+/// An attempt that was killed may have written the same `kit` already, or left it in a hidden draft.
+fn save_kit(path: &Path, kit: &str) -> Result<(), Error> {
+    let holds_kit = |path: &Path| {
+        fs::metadata(path).is_ok_and(|it| it.len() == kit.len() as u64)
+            && fs::read_to_string(path).is_ok_and(|held| held == kit)
+    };
+    if !holds_kit(path) {
+        let mut draft = draft_for(path)?;
+        let written = draft.write_all(kit.as_bytes()).and_then(|()| draft.as_file().sync_all());
+        written.map_err(disk_error(path))?;
+        draft.persist_noclobber(path).map_err(disk_error(path))?;
+    }
+    for entry in fs::read_dir(folder_of(path)).into_iter().flatten().flatten() {
+        let name = entry.file_name();
+        let is_draft =
+            name.as_encoded_bytes().starts_with(b".tmp") && Some(&*name) != path.file_name();
+        if is_draft && holds_kit(&entry.path()) {
+            fs::remove_file(entry.path()).ok();
+        }
+    }
+    // A new file's name outlasts a power cut only once its folder is synced.
+    let folder = folder_of(path);
     File::open(folder).and_then(|folder| folder.sync_all()).map_err(disk_error(folder))
+}
+
+fn folder_of(file: &Path) -> &Path {
+    file.parent().filter(|it| *it != Path::new("")).unwrap_or(Path::new("."))
 }
 
 impl App {
@@ -112,16 +121,24 @@ impl App {
         }
     }
 
+    /// Finds a bad path for a sign-up's kit before there is an account.
+    pub(crate) async fn check_kit(&self, new: &NewShares) -> Result<(), Error> {
+        let Some(path) = &new.kit else { return Ok(()) };
+        match path.exists() && self.shares_info().await.is_ok_and(|it| !it.unshown.is_empty()) {
+            true => Ok(()),
+            false => draft_for(path).map(drop),
+        }
+    }
+
     /// The device keeps new shares until they have been shown, so a kill before that loses nothing.
     pub(crate) async fn show_shares(
         &self,
         shares: Vec<String>,
         new: &NewShares,
-        file: Option<KitFile>,
         out: &Out,
     ) -> Result<Outcome, Error> {
         let kit = kit(&self.me().await?.name, &shares, need(&shares)?);
-        file.map_or(Ok(()), |file| file.write(&kit)).map_err(|cause| {
+        new.kit.as_ref().map_or(Ok(()), |path| save_kit(path, &kit)).map_err(|cause| {
             invalid(format!(
                 "the account was made, but not its kit; repeat the sign-up to get the shares ({cause})"
             ))
@@ -185,12 +202,7 @@ impl App {
             in_force.map_err(|it| if matches!(it, Error::Refused(_)) { replaced } else { it })?;
         }
         if let Some(path) = &new.kit {
-            let kit = kit(&self.me().await?.name, &shares, need);
-            let is_as_long = fs::metadata(path).is_ok_and(|it| it.len() == kit.len() as u64);
-            match is_as_long && fs::read_to_string(path).is_ok_and(|held| held == kit) {
-                true => sync_folder_of(path)?,
-                false => KitFile::reserve(Some(path))?.map_or(Ok(()), |file| file.write(&kit))?,
-            }
+            save_kit(path, &kit(&self.me().await?.name, &shares, need))?;
         }
         self.print_shares(&shares, true, None, out).await?;
         let install = Ask::InstallShares { old: vec![old], new: shares.clone() };

@@ -84,6 +84,24 @@ fn a_sign_up_whose_kit_was_not_written_fails_and_keeps_the_shares() -> Result<()
     stage.join("heir", &["recover"], &fs::read_to_string(kit)?)?.1.done().map(drop)
 }
 
+#[test]
+fn a_sign_up_that_stopped_after_its_kit_ends_when_it_is_repeated_and_leaves_no_draft() -> Result<()>
+{
+    let World { stage, .. } = world()?;
+    let (carol, cluster) = (stage.home("carol"), stage.cluster.cluster_file());
+    let (kit, draft) = (stage.home("kit").dir, stage.home(".tmpAbC123").dir);
+    let (cluster, path) = (cluster.to_string_lossy(), kit.to_string_lossy());
+    let sign_up = |name| ["signup", name, "--cluster", &cluster, "--kit", &path];
+    let full = File::options().write(true).open("/dev/full")?;
+    assert!(!carol.command().args(sign_up("carol")).stdout(full).output()?.status.success());
+    fs::copy(&kit, &draft)?;
+    carol.run(&sign_up("carol"))?.done()?;
+    assert!(!draft.exists());
+    let other = stage.home("dana").run(&sign_up("dana"))?;
+    assert!(other.stderr.contains("it exists") && !other.stderr.contains("was made"), "{other:?}");
+    stage.join("heir", &["recover"], &fs::read_to_string(&kit)?)?.1.done().map(drop)
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn nothing_that_a_thief_sends_takes_a_share_from_a_friend() -> Result<()> {
     let World { stage, alice, bob, shares } = world()?;
