@@ -185,6 +185,17 @@ fn once_the_shares_are_replaced_contacts_have_a_new_key_whenever_the_device_dies
 
 #[test]
 fn replaced_shares_and_a_copy_of_the_store_open_nothing_that_is_sent_later() {
+    assert_replaced_shares_open_nothing_later(0);
+}
+
+#[test]
+#[should_panic(expected = "the old shares open a later message")]
+fn known_issue_replaced_shares_open_a_refused_attempt_in_a_conversation_that_had_been_quiet() {
+    assert_replaced_shares_open_nothing_later(15 * 24 * 3_600_000);
+}
+
+/// The copy has every entry that reached the store, also those that it refused.
+fn assert_replaced_shares_open_nothing_later(quiet_ms: u64) {
     let mut world = World::new(17, 3);
     let (facts, entries) = (Rc::new(RefCell::new(Vec::new())), Rc::new(RefCell::new(Vec::new())));
     let copies = (facts.clone(), entries.clone());
@@ -216,6 +227,7 @@ fn replaced_shares_and_a_copy_of_the_store_open_nothing_that_is_sent_later() {
     let ((ada, old), (bob, _)) = (world.sign_up("ada"), world.sign_up("bob"));
     let (before, account) = (world.say(bob, "@ada", "before").id, world.keys(ada).0);
     world.sync(ada);
+    world.skip(quiet_ms);
     world.restart(ada);
     world.replace_shares(ada, &old).unwrap();
     world.crash(ada);
@@ -227,7 +239,8 @@ fn replaced_shares_and_a_copy_of_the_store_open_nothing_that_is_sent_later() {
     let (epochs, channel_keys, known) = Default::default();
     let loot = Secrets { account, device, keyring, epochs, channel_keys, facts: known };
     let read = thief::opens(&loot, &facts.borrow(), &entries.borrow());
-    assert_eq!((read.contains(&before), read.contains(&after)), (true, false));
+    assert!(read.contains(&before));
+    assert!(!read.contains(&after), "the old shares open a later message");
 }
 
 /// A restore has lost ada's replacement of her shares, and no one has connected since.
