@@ -37,3 +37,9 @@ to tell what came after a theft.
 
 `shares reveal` can print several lines, of which the last is the latest, as the only one was before. The index is
 folded anew once, which also brings back shares that 0.2.0 had hidden.
+
+## Attempts to break it
+
+Shares were entrusted with 0.2.0 to a plain home, one under a key and one under a passphrase. After the upgrade each friend revealed
+its share, also after `protect` and on a recovered device, and two of them recovered the account. The search for a quorum was only read.
+A thief can still bury a share under so many others that the owner must pick by date, but it can't take one away.

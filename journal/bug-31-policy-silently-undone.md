@@ -33,5 +33,12 @@ In the simulator: `a_policy_that_is_called_done_outlasts_new_shares_that_cross_i
 
 ## Cost
 
-Such a removal needs its signatures again. A removal that a restore lost still voids what its target has signed since,
+Such a removal needs its signatures again. So does one that was fetched from 0.2.0 and then lost in a restore, if it would void a
+policy, since it has no receipt and looks new. A removal that a restore lost still voids what its target has signed since,
 as it should.
+
+## Attempts to break it
+
+The store's check was off for three days after a restore, for the sake of lost facts with no receipt. A removal in flight then
+undid a policy that had been called done. The exception is gone, since a refusal can be mended and a silent loss can't. The test is
+`a_removal_in_flight_does_not_undo_a_policy_soon_after_a_restore_either`.

@@ -27,3 +27,8 @@ read and still leave a race. It is harmless now, since the live one starts again
 ## Cost
 
 The protocol has one more denial.
+
+## Attempts to break it
+
+The case was run again, and 54 sign-ups were killed at different steps and repeated. Each got its name. The handling of the denials was
+otherwise only read, and no fault was found.

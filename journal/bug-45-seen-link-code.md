@@ -30,3 +30,8 @@ Having the waiting device compare the stored offer with its own was not enough: 
 
 The offer's format changed. A code that 0.2.0 printed is not accepted, so such a device runs `link` again. A repeated
 `link` takes one more call.
+
+## Attempts to break it
+
+This fix was only read, with its test. A repeated `link` opens the stored offer with its own code, as the approver does, so junk under
+that code leads to a new one. No fault was found.

@@ -53,3 +53,9 @@ time exactly one of the two keys opened the home, with every message. Power loss
 sets a key for a home which has none now fails until `protect key` has been run. No format changed.
 
 Copies of the home's files from before the change still open with the old key. Nothing on the device can undo that.
+
+## Attempts to break it
+
+`protect key` was killed 59 times by `strace`, at its successive syncs, renames and unlinks and at a sample of its writes. Each time exactly
+one key opened the home, with its history, and no copy was left after that. Homes that 0.2.0 had made with no protection, a key and a passphrase
+opened whole, before and after `protect`, also when that was the first command of the new version. No fault was found.

@@ -23,3 +23,7 @@ enough either, since a last line with no end can't be read.
 
 A prompt for shares takes 300 ms longer, and drops what is typed ahead in that time. A paste that stalls for longer
 than that, as on a bad remote connection, can still leave its tail to the shell.
+
+## Attempts to break it
+
+The cases were run again, and passed. No other paste was tried.

@@ -40,3 +40,10 @@ still has to fetch all that it wrote before the recovery ends or the removal is 
 
 A removal still needs the public facts, of 1 to 3 KB each. A thief who adds those faster than the owner's line brings
 them was not tested.
+
+## Attempts to break it
+
+A recovery was stopped on a slow line just after its removal, and finished on another device. The shares were then replaced, and a third device
+recovered. It read all the history, including what had come under the thief's key:
+`a_recovery_that_stopped_after_its_removal_is_finished_elsewhere_with_all_history`. A thief who is only barred could still add facts, which is
+[a bug of its own](bug-new-barred-device-writes-facts.md).

@@ -29,3 +29,7 @@ never against a real keyring.
 ## What it cost
 
 Someone who takes over 45 seconds at the keyring's prompt must run the command again.
+
+## Attempts to break it
+
+The cases were run again, and passed. The code for a missing key was read, and no fault was found. No real keyring was tried.
