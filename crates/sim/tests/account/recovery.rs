@@ -229,12 +229,12 @@ fn assert_replaced_shares_open_nothing_later(quiet_ms: u64) {
     world.sync(ada);
     world.skip(quiet_ms);
     world.restart(ada);
-    world.replace_shares(ada, &old).unwrap();
+    world.replace_shares(ada, &old).expect("they are in force");
     world.crash(ada);
     world.run_for(60_000);
     let after = world.say(bob, "@ada", "after").id;
 
-    let keys = HolderKeys::recovery(&RecoverySecret::from_shares(&old.join("\n")).unwrap());
+    let keys = HolderKeys::recovery(&RecoverySecret::from_shares(&old.join("\n")).expect("a set"));
     let (device, keyring) = (keys.id(), Keyring::new(account, keys));
     let (epochs, channel_keys, known) = Default::default();
     let loot = Secrets { account, device, keyring, epochs, channel_keys, facts: known };
