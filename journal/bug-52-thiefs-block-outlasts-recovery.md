@@ -20,3 +20,6 @@ when a true mark can name a message that is lost. Dating all marks would have ma
 `a_thiefs_read_mark_does_not_cover_later_messages` in `crates/cli/tests/binary/changed_client.rs`.
 
 **Cost.** A name that was a contact's and has been removed is no longer guarded on new devices.
+
+**Attempts to break it.** The fix was only read, against each form that had been found, and its tests cover them all. A thief who writes 100,000
+settings of one kind pushes out the owner's older ones, but it could as well overwrite them, and the owner can set them again. No fault was found.
