@@ -26,3 +26,7 @@ so its trigger has gone, for a reason that was not traced, while the fault in th
 
 **Left as it is.** The comparison during the phases looks only once if it falls due before they end, so a late rotation in that very instant would
 count. That errs on the strict side, and has never been seen.
+
+**Attempts to break it** (a model review). The replacement was looser in one way. The old drain let a device go offline after its sync, so a
+sync that returned without a saved message counted as `missing`. Staying connected gave that message time to arrive. What such a device shows
+after its sync is now left out of the record. `a_message_that_a_device_shows_only_after_its_sync_is_missing` failed before that.

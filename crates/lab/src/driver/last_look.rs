@@ -40,9 +40,12 @@ impl Crowd {
         let (mut holds, mut amiss) = (Vec::new(), Vec::new());
         for &(device, puppet) in &members {
             let stored = self.stored_facts(witness).await?;
-            holds.push(puppet.hold());
+            let hold = puppet.hold();
             catch_up(puppet).await;
             let held: HashSet<FactId> = puppet.client.secrets().await?.facts.into_iter().collect();
+            // Staying connected must not make up for a sync that left a message out.
+            hold.end_shows();
+            holds.push(hold);
             let lacking = stored.iter().filter(|fact| !held.contains(&fact.id())).count();
             if lacking > 0 {
                 amiss

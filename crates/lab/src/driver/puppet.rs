@@ -1,5 +1,6 @@
 //! One real device, with a log of all that it does.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result};
@@ -29,6 +30,8 @@ pub struct Puppet {
     pub(super) progress: watch::Sender<Progress>,
     jobs: mpsc::UnboundedSender<Job>,
     holds: Mutex<Holds>,
+    /// What it shows no longer counts.
+    is_too_late: Arc<AtomicBool>,
 }
 
 /// How far a device has come.
@@ -49,6 +52,14 @@ struct Holds {
 /// Keeps a device connected for as long as it lives.
 pub struct Hold(Arc<Puppet>);
 
+impl Hold {
+    /// Ends the record of what the device shows, if nothing else keeps it connected.
+    pub(super) fn end_shows(&self) {
+        let holds = self.0.holds.lock();
+        self.0.is_too_late.store(!holds.scheduled && holds.count == 1, Ordering::Relaxed);
+    }
+}
+
 impl Drop for Hold {
     fn drop(&mut self) {
         self.0.change_holds(|holds| holds.count -= 1);
@@ -66,10 +77,13 @@ impl Puppet {
         let log = Arc::new(Mutex::new(record::Device { device, user, ..Default::default() }));
         let (jobs, inbox) = mpsc::unbounded_channel();
         let history_seqs = Arc::<Mutex<Vec<u64>>>::default();
+        let is_too_late = Arc::<AtomicBool>::default();
         let on_event = {
-            let history_seqs = history_seqs.clone();
+            let (history_seqs, is_too_late) = (history_seqs.clone(), is_too_late.clone());
             let (stage, log, jobs) = (stage.clone(), log.clone(), jobs.clone());
             move |event| match event {
+                Event::Chat(ChatEvent::Message(_) | ChatEvent::History(_))
+                    if is_too_late.load(Ordering::Relaxed) => {}
                 Event::Chat(ChatEvent::Message(message)) => {
                     log.lock().shows.push(stage.witness(&message, false));
                 }
@@ -95,6 +109,7 @@ impl Puppet {
             progress: watch::Sender::default(),
             jobs,
             holds: Mutex::default(),
+            is_too_late,
         });
         tokio::spawn(Outbox::new(stage.clone(), puppet.clone()).run(inbox));
         Ok(puppet)
