@@ -22,3 +22,8 @@ again with `cluster token` refused `--backup`. Either way the nodes founded an e
 
 ## What it cost
 A script that repeats `node join` with changed options now fails, where it used to be ignored.
+
+## Attempts to break it
+We read the fix, reran the case, and restored four upgraded clusters from backups of both versions, up to three times
+in a row. None came up empty. A kept token of a restore could still found a second cluster from the same backup, which
+[bug 7](bug-07-second-founding.md) now limits to the token's first day.

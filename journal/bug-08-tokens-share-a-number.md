@@ -21,3 +21,8 @@ Reserving as `Dead` needed no new state, but would have shown a new node as dead
 ## What it cost
 A token for a new node needs a majority of the map's replicas, where any one node used to do. The stored map has one
 more state, and maps from 0.2.0 read as before.
+
+## Attempts to break it
+We reran the case, made a token again after removing its unused forerunner, and joined an upgraded cluster with a token
+that 0.2.0 had made and never reserved. Each got a number of its own. A kill between the reservation and the saving of
+the folder was only read: the repeat finds the reservation in the map.

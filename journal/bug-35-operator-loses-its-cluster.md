@@ -23,7 +23,22 @@ The guard no longer goes through `status`. It refuses if anything of this author
 ## What it cost
 `roster.json` has two optional fields more. A pending restore's addresses stay in `cluster.json` until the next restore.
 
+## Attempts to break it
+- The new `restore` went ahead beside running nodes of 0.2.0, since it took an answer that it could not read for no
+  answer. Such a node now counts as running, and `status` and `wait` say to upgrade it.
+  `a_node_of_another_version_is_named_as_such_and_counts_as_running` and `a_wait_says_why_a_node_has_not_answered` show it.
+- With a wrong number of shards in `roster.json`, `cluster backup` went by that number and exited 0. The map now corrects
+  it: `the_map_corrects_the_number_of_shards_which_a_backup_goes_by`.
+- A restore that counted fewer restores than an earlier one ranked below it: see [bug 5](bug-05-old-nodes-outlive-a-restore.md).
+  After that fix we restored a real cluster twice, and then from a folder and a backup from before both. Devices that
+  had seen the second restore sent and read again, and no message of the backup or from after it was missing or doubled.
+
 ## Still open
 If the folder *and* the backup are both from before an earlier restore, and no node answers, nothing can say that this
-restore is the second. It gets a later era, by the clock, but the same count. A device that saw the lost restore can then
-give a message another `seq` than a new device does.
+restore is the second. It gets a later era, by the clock, but not a higher count. A device that saw the lost restore can
+then give a message another `seq` than a new device does.
+`known_issue_a_restore_from_an_old_folder_and_an_old_backup_counts_the_restore_before_it` shows the repeated count.
+
+No choice of the count can close this. The two restores differ only in their time, and the count has 255 values, since
+stored read marks hold it in one byte. Whatever maps times to counts, most pairs of nearby times get the same one.
+Noting each restore in the backup's folder would miss every copy of that backup, and a backup that can't be written.

@@ -30,9 +30,23 @@ clears it. Repeating `signup` with an old file does not.
 A field in the list of nodes and one in the vault, and one more parse of a certificate in each handshake. An unused token
 that was removed under 0.2.0 has to be removed again.
 
+## Attempts to break it
+We reran the three cases, removed an unused token twice and made a new one under its name, and removed a live and a lost
+node with certificates from 0.2.0 after an upgrade. The one fault was in the order of eras, by which devices could take
+the current nodes for retired ones: see [bug 5](bug-05-old-nodes-outlive-a-restore.md).
+
 ## Still open
-- **A node that is in the cluster can change its list of nodes.** Refusing `Drain` and `Remove` from peers would be easy,
-  and would change nothing: a node can also send a forged map, or lead the map's group. It takes maps that the operator
-  signs. That was not tried. `known_issue_a_node_cannot_remove_another_without_the_operator` shows it.
-- **A removed node still has the invitation key,** and the authority and the operator's credentials can't be replaced.
-- A device that has not connected since a removal can't know of it.
+**A node that is in the cluster can change its list of nodes.** We tried having the map's leader refuse every request
+from a peer but its own `Join`. In the simulator, three nodes of four could then remove no one, and the fourth, which led
+the map, still could. Any node that keeps the map can come to lead it, and any node can pass on a forged map, so we took
+the change out again. Maps signed by the operator would not do either: nodes must give up a dead node's replicas with no
+operator there, and a node's key can also lead a shard and write what it likes. That takes a consensus that tolerates
+liars, which Raft is not. `known_issue_a_node_cannot_remove_another_without_the_operator` shows it.
+
+**A removed node still has the invitation key,** and the authority and the operator's credentials can't be replaced.
+`known_issue_a_removed_node_can_make_no_invitation` shows it. We weighed two fixes and built neither. Invitations signed
+by the authority would leave the way open, since the same key makes receipts, a receipt stands in for an invitation, and
+nodes must be able to issue those. A new key at each removal would void every open invitation, and the receipts by which
+devices bring back what a restore lost. `cluster account suspend` stops an account that was made in this way.
+
+A device that has not connected since a removal can't know of it.

@@ -17,3 +17,7 @@ one that fails exits 2 s later even if printing the error blocks.
 
 ## What it cost
 A node that is killed can lose the lines of its last moment.
+
+## Attempts to break it
+We reran the case, and otherwise only read. Nothing in a running node writes to standard error except through the queue,
+and the queue's counts hold when lines are dropped. We found no fault.

@@ -20,3 +20,7 @@ a program that passes its file at each start has no command to judge.
 
 ## What it cost
 Until that sign-in, a device also dials the file's dead addresses.
+
+## Attempts to break it
+We reran the case, and gave `device use-cluster` the file of another cluster, another JSON file, a file with no nodes and
+one with only a dead address. The first three were refused with their cause, and after the last the device still sent.

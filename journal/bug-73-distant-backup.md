@@ -19,3 +19,8 @@ node cost that long.
 
 ## What it cost
 If a late node freezes, one round takes 5 s. A node that takes over 5 s to answer still can't be backed up from.
+
+## Attempts to break it
+In the simulator we tried six more patterns of delay, from just around 300 ms to 4.8 s, each on three seeds, with and
+without a dead node. All 36 backups ended and restored whole. The slowest took 41 s, with 4.5 s to both living nodes. The
+simulator lacks the command's limit of 30 s without progress, so at such distances a single backup may need repeating.

@@ -20,3 +20,8 @@ does. `dev` asks the operator's folder which nodes have been removed.
 
 ## What it cost
 Nothing.
+
+## Attempts to break it
+We reran both cases, and gave the operator's commands the largest and smallest numbers, repeated and unknown names,
+nodes that never joined, the wrong folders, and a `roster.json` with no nodes, no shards or the highest era. None
+panicked. The hang of `cluster init` and the backup with too few shards that this showed are under bugs 16 and 35.

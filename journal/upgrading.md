@@ -52,3 +52,35 @@ a new device that met an old cluster was told to upgrade itself. The new node no
 We restored a backup from before an account's recovery. In two of three runs, a contact who had seen that recovery could
 not send to their common group: "a removed device changed this group, and its removal has not finished". Once the
 recovered device had synced, it could.
+
+## After the round of fixes
+
+The fixes since then changed certificates, the map, commands and homes, so we ran the upgrade again on real processes,
+at `1fb54d4`, on one machine. The 0.2.0 cluster had three nodes, 8 shards, invitations and five accounts. It also had homes
+with a passphrase, a key and no protection, a removed device, a group with a removal and a leaving, replaced and entrusted
+shares, a block, a send under a key, an unused invitation, an unused token, a waiting link and a backup. Three homes sent
+50 messages a second each while its nodes were stopped. The new program was killed three times in its first moments on
+each node and each home.
+
+| How the nodes were upgraded | Saved in two runs | Missing, doubled, out of order, or refused and shown |
+|---|---|---|
+| SIGTERM, and certificates renewed | 2,050 and 2,030 | 0 |
+| SIGKILL | 1,829 and 1,818 | 0 |
+| One at a time, as 0.2.0's manual says | 3,239 and 3,396 | 0 |
+| SIGKILL, with one node gone for good and `trust-disk` | 1,822 and 1,833 | 0 |
+| A cluster that 0.2.0 had restored, with one certificate renewed | 1,929 and 1,934 | 0 |
+
+Each run then joined a node with the old token and removed an old node. It read the history in the old homes, in a home
+with no cache while each node was down in turn, on a newly linked device, and after a recovery from the old shares. Four
+of the five also restored a new backup, the old one or both, some with the operator's folder from before the upgrade.
+`sync` neither repeated nor passed over a message, and every `seq` that 0.2.0 had shown stayed. An old device was told to
+upgrade, and saved nothing. In the upgrade of one node at a time, 768 and 489 sends were refused once most nodes were new.
+
+The first runs found three things.
+
+- **The new `restore` went ahead beside running 0.2.0 nodes, and `status` and `wait` did not say to upgrade them.** Both are
+  fixed: see [bug 35](bug-35-operator-loses-its-cluster.md).
+- **A link code from 0.2.0 is refused,** since a code is now a hash of its offer. The error says to run `link` again, which
+  works in the same home. Taking old codes would undo that fix, so it is a step of the upgrade.
+- **A contact who had seen a recovery that a restore lost could not send to their group** until the recovered device had
+  synced. It is what we saw and left above, and needs no upgrade to show. The script lets that device sync first.

@@ -387,3 +387,17 @@ impl fmt::Display for ClusterStatus {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wait_says_why_a_node_has_not_answered() {
+        let info = NodeInfo { id: 1, name: "a".into(), addr: "a:1".into(), zone: String::new() };
+        let (state, error) = (Some(NodeState::Active), Some("upgrade it".into()));
+        let node = NodeStatus { state, error, ..unasked_node(&info) };
+        let why = ClusterStatus::of(1, None, [(1, node)].into()).unsettled(&[]).unwrap();
+        assert!(why.ends_with("a: upgrade it"), "{why}");
+    }
+}
