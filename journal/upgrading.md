@@ -83,4 +83,6 @@ The first runs found three things.
 - **A link code from 0.2.0 is refused,** since a code is now a hash of its offer. The error says to run `link` again, which
   works in the same home. Taking old codes would undo that fix, so it is a step of the upgrade.
 - **A contact who had seen a recovery that a restore lost could not send to their group** until the recovered device had
-  synced. It is what we saw and left above, and needs no upgrade to show. The script lets that device sync first.
+  synced. It is what we saw and left above, and needs no upgrade to show. The contact does bring the recovery back, but has
+  none of its secrets, and the store publishes no key whose secrets it lacks. So it is a refusal by design, which ends when
+  that device connects, and the script lets it sync first.
