@@ -381,7 +381,10 @@ fn write_long_notes(world: &mut World, stolen: Who) {
 /// Runs `command` in a new process that gets 12 MB, which is its 10 s at 10 Mbit/s.
 fn on_a_slow_line(world: &mut World, who: Who, command: Command) -> Result<Reply, Error> {
     let mut received = 0;
-    world.filter(move |_, frame| {
+    world.filter(move |whose, frame| {
+        if whose != who {
+            return Verdict::Pass;
+        }
         if let Frame::Down(frame, _) = frame {
             received += encode(&*frame).len();
         }
