@@ -28,6 +28,12 @@ it was damaged. And the survivor of two voters, which [goes on alone](incarnatio
 Two faults turned up on the way, and are fixed. A leader offered a copy only to its first learner, so one whose node was full or
 down held up the other. And flushes that followed each other closely starved the other work on the state, copies included.
 
+With five replicas, the first version left a wait. If the node of the first lost voter died before its rebuild had ended, four voters
+were left, and the second could never be removed. But that voter stays only to keep the majority at three, and any absent voter does
+that as well. So the leader now promotes the first one's unfinished replica, which leaves the shard as if that node had simply died.
+`of_five_replicas_a_second_is_rebuilt_while_the_first_ones_node_is_dead` and `of_five_replicas_a_second_is_rebuilt_whenever_the_first_ones_node_fails`
+failed before. The promoted replica is removed and added again when its node returns.
+
 ## Options that were dropped
 - *Refuse commands whenever the voters are fewer than a majority of `replicas`.* It needs no stored state, but it stops a cluster
   that grows from one node for the whole first copy, and undoes `trust-disk`.

@@ -32,7 +32,40 @@ In `crates/replica/tests/sim/copies.rs`: `damage_that_only_a_backup_meets_is_rep
 `a_command_that_needs_damaged_history_waits_for_its_repair` shows the further form. The salvage's tests are in
 `crates/replica/src/disk/salvage.rs`.
 
+## Keys that are damaged on two nodes
+
+If the *keys* of one shard were damaged on two nodes while the third had lost its disk, or had been away for long, no replica could
+be copied, though every key still existed. Each leader in turn met its damage and was set aside, for ever.
+
+Two replicas that have applied the same number of commands have the same keys. So a copy can be pieced together:
+
+- A part that meets damage ends at the last sound key, or log, and is sent.
+- A replica that has failed a copy, and has come back for its vote, lets its fellows stand first. If it leads all the same, it refuses
+  commands while a copy is needed, and its offer names its count of commands.
+- A receiver that has a beginning of just that state asks from where it stopped. Any other offer starts the comparison anew.
+
+The first version worked for an empty disk and not for a node that had been away. A damaged follower gave up its vote as soon as the
+third voter was in reach, however far behind that was. It now goes by the leader's word. And a sender now waits until its fellow knows
+what is committed, since that one may be unable to commit anything once it leads.
+
+The tests are in `crates/replica/tests/sim/splice.rs`, on memory disks and on real trees. Those that expect a copy failed before. With
+the comparison of counts taken out, 37 of the 40 random stories end with replicas that differ. The cost is one more message between
+nodes, and refused sends during such a copy. If the same key is damaged on both nodes, those last until a backup is restored.
+
 ## What is left
 
-Only history is repaired piece by piece. If the *keys* of one shard are damaged on two nodes while the third has lost its
-disk, no replica can be copied, and the shard needs a backup. That is three faults in three replicas.
+A compaction or a start that meets a bad block [salvages the tree](salvaging-the-tree.md), which gives up all of that replica's keys. If
+that has happened on both nodes, there is no sender, and the shard needs a backup. Both old trees stay in `damaged/`.
+`known_issue_a_copy_is_pieced_together_from_two_trees_that_were_salvaged` shows it. Small trees are compacted and checked whole, so there
+this is the likely course. The shard also stays down if a command that is already committed needs a damaged key.
+
+The piecing together was the attempt at all of this, and it does not reach those two forms. For the first, a salvage would have to keep
+the keys on both sides of the bad block, and every read of the tree would have to fail within the gap. One read that missed the gap would
+take a lost key for an absent one, which is worse than the wait. That was designed and not built. For the second, the two replicas stop at
+different commands, and each has the other's missing keys only as of its own.
+
+## Attempts to break it
+
+A model review damaged keys on all three nodes, under random faults. No story lost anything, but 22 of 300 never healed, which was
+[a bug of its own](bug-new-damaged-replicas-wait-for-each-other.md). It also read the repair of runs that 0.2.0 wrote, which are half as
+long as today's, and found that the same records still make the same bytes.

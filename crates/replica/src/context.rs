@@ -88,9 +88,9 @@ impl<M: Machine> Context<M> {
         node == self.me() || self.links.up(node).is_some()
     }
 
-    /// Whether a peer is up, and its disk is not full.
-    pub(crate) fn has_room(&self, peer: NodeId) -> bool {
-        self.links.up(peer).is_some_and(|peer| !peer.beat.disk_full)
+    /// Whether a peer is up, and its disk is neither full nor hung.
+    pub(crate) fn takes_copies(&self, peer: NodeId) -> bool {
+        self.links.up(peer).is_some_and(|peer| !peer.beat.disk_full && !peer.beat.disk_hung)
     }
 
     /// Whether entries may be stored. A full disk takes them only where the shard can't commit

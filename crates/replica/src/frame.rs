@@ -53,7 +53,7 @@ impl Item {
     /// Whether it can be large, and may come late.
     pub(crate) fn is_bulk(&self) -> bool {
         match self {
-            Self::Chunk(chunk) => !matches!(chunk.body, ChunkBody::Offer),
+            Self::Chunk(chunk) => !matches!(chunk.body, ChunkBody::Offer | ChunkBody::OfferOf(_)),
             Self::ChunkAnswer(_, answer) => matches!(**answer, ChunkAnswer::Wants(_)),
             Self::Records(..) => true,
             _ => false,
@@ -95,6 +95,8 @@ pub(crate) struct Beat {
     pub waiting: Vec<ShardId>,
     /// The shards of which the sender should have a replica and has none that works, in order.
     pub lacking: Vec<ShardId>,
+    /// The shards whose replicas on the sender are damaged, and kept for their votes, in order.
+    pub limping: Vec<ShardId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -164,6 +166,8 @@ pub(crate) enum ChunkBody {
     Diverged,
     /// The next bytes of the pieces of a part that takes several frames.
     Front(Bytes),
+    /// An offer of the state after just so many commands, which other senders may have begun on.
+    OfferOf(u64),
 }
 
 #[derive(Serialize, Deserialize)]

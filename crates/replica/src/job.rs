@@ -56,6 +56,7 @@ pub(crate) enum Work {
     Begin {
         copy: u64,
         slot: Slot,
+        from: Cursor,
     },
     /// Turns a part of a copy into a write, and sums up what is to be asked for next.
     Receive {
@@ -179,7 +180,7 @@ impl Job {
                 let received = receive(&*state.snapshot(slot), slot, *part);
                 Outcome::Receive(copy, judge(received))
             }
-            Work::Begin { copy, slot } => Outcome::Begin(copy, begin(&*state, slot)),
+            Work::Begin { copy, slot, from } => Outcome::Begin(copy, begin(&*state, slot, from)),
             Work::Store(writes) => Outcome::Store(state.load(&writes)),
             Work::Repair { shard, slot, damage, records } => {
                 // An old snapshot may have come upon damage that has been dealt with since.
@@ -190,7 +191,9 @@ impl Job {
                 };
                 Outcome::Repair(shard, damage, result)
             }
-            Work::Answer { copy, state, summary } => Outcome::Answer(copy, summary.answer(&state)),
+            Work::Answer { copy, state, summary } => {
+                Outcome::Answer(copy, summary.answer_up_to_damage(&state))
+            }
             Work::Supply { to, shard, asked, history } => {
                 let records = history.records(asked.log, asked.positions.clone(), RUN_BYTES);
                 Outcome::Supply(to, shard, asked, records.unwrap_or_default())
@@ -208,10 +211,10 @@ fn judge(received: Result<Received, DiskError>) -> Option<Received> {
     }
 }
 
-fn begin(state: &dyn StateStore, slot: Slot) -> Result<Option<Received>, DiskError> {
+fn begin(state: &dyn StateStore, slot: Slot, from: Cursor) -> Result<Option<Received>, DiskError> {
     // Should the log lose its end and name this slot as a replica's again, that must not open.
     state.load(&[StateWrite::of_checkpoint(slot, NO_CHECKPOINT.into())])?;
-    let summary = Summary::of(&*state.snapshot(slot), Cursor::START);
+    let summary = Summary::of(&*state.snapshot(slot), from);
     Ok(judge(summary.map(|it| Received::Sound { write: None, wants: Some(it) })))
 }
 
@@ -250,7 +253,7 @@ mod tests {
         let disk = MemoryDisk::new();
         let old = Checkpoint { at: ORIGIN, commands: 5, members: Default::default() };
         disk.load(&[StateWrite::of_checkpoint(1, stored::encode(&old).into())]).unwrap();
-        begin(&disk, 1).unwrap();
+        begin(&disk, 1, Cursor::START).unwrap();
         let found = stored::decode::<Checkpoint>(&disk.checkpoint(1).unwrap().unwrap());
         assert!(matches!(found, Err(DiskError::Damaged(_))));
     }

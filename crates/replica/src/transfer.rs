@@ -9,6 +9,7 @@
 mod inventory;
 
 use std::collections::HashMap;
+use std::mem::take;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -39,7 +40,7 @@ pub(crate) enum Cursor {
 /// What a receiver has from one place on.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Summary {
-    from: Cursor,
+    pub from: Cursor,
     /// The first place that it says nothing of.
     until: Option<Cursor>,
     /// Each key with its value, in order.
@@ -58,6 +59,16 @@ pub(crate) struct Part {
     kept: Vec<bool>,
     /// [`Piece`]s, one after another.
     pub pieces: Bytes,
+}
+
+/// A part that is being read.
+#[derive(Default)]
+struct Draft {
+    kept: Vec<bool>,
+    pieces: Vec<u8>,
+    /// The last place at which it could end, and how many bytes of the pieces come before that.
+    until: Option<Cursor>,
+    bytes: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -131,13 +142,35 @@ impl Summary {
         self.until.is_none()
     }
 
+    /// As [`Summary::answer`], but damage only ends the part, unless it comes first.
+    pub(crate) fn answer_up_to_damage(
+        &self,
+        state: &dyn Snapshot,
+    ) -> Result<Option<Part>, DiskError> {
+        let mut draft = Draft::default();
+        match self.read(state, &mut draft) {
+            Err(DiskError::Damaged(_)) if draft.until.is_some() => {
+                draft.pieces.truncate(draft.bytes);
+                Ok(Some(self.part(draft.until.take(), &mut draft)))
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn part(&self, next: Option<Cursor>, draft: &mut Draft) -> Part {
+        let (kept, pieces) = (take(&mut draft.kept), take(&mut draft.pieces).into());
+        Part { from: self.from.clone(), next, kept, pieces }
+    }
+
     /// About a chunk of what the receiver lacks of `state`. `None` if it has records that `state`
     /// has not, so that nothing can be built on it.
     pub(crate) fn answer(&self, state: &dyn Snapshot) -> Result<Option<Part>, DiskError> {
-        let (mut pieces, mut kept) = (Vec::new(), vec![false; self.keys.len()]);
-        let part = |next, kept, pieces: Vec<u8>| {
-            Ok(Some(Part { from: self.from.clone(), next, kept, pieces: pieces.into() }))
-        };
+        self.read(state, &mut Draft::default())
+    }
+
+    fn read(&self, state: &dyn Snapshot, draft: &mut Draft) -> Result<Option<Part>, DiskError> {
+        draft.kept = vec![false; self.keys.len()];
+        let part = |next, draft: &mut Draft| Ok(Some(self.part(next, draft)));
         let is_covered = |at: &Cursor| self.until.as_ref().is_none_or(|until| at < until);
         let mut next = match &self.from {
             Cursor::Record(log, pos) => Some((*log, *pos)),
@@ -147,14 +180,18 @@ impl Summary {
                     let (name, value) = pair?;
                     let at = Cursor::Key(name.clone());
                     if !is_covered(&at) {
-                        return part(self.until.clone(), kept, pieces);
-                    } else if pieces.len() >= CHUNK_BYTES {
-                        return part(Some(at), kept, pieces);
+                        return part(self.until.clone(), draft);
+                    } else if draft.pieces.len() >= CHUNK_BYTES {
+                        return part(Some(at), draft);
                     }
                     match (!held.is_empty()).then(|| held.get(&digest(&name, &value))).flatten() {
-                        Some(&nth) => kept[nth] = true,
-                        None => Piece::Key(name, value).write(&mut pieces),
+                        Some(&nth) => draft.kept[nth] = true,
+                        None => Piece::Key(name.clone(), value).write(&mut draft.pieces),
                     }
+                    draft.reach(Cursor::Key([&name[..], &[0]].concat().into()));
+                }
+                if is_covered(&Cursor::Record(0, 0)) {
+                    draft.reach(Cursor::Record(0, 0));
                 }
                 Some((0, 0))
             }
@@ -171,17 +208,26 @@ impl Summary {
                 if end.is_some() {
                     return end.take_if(|end| **end == (log, pos, digest(&[], &record))).is_some();
                 }
-                stop = (pieces.len() >= CHUNK_BYTES).then_some(Cursor::Record(log, pos));
-                stop.is_none().then(|| Piece::Record(log, pos, record).write(&mut pieces)).is_some()
+                stop = (draft.pieces.len() >= CHUNK_BYTES).then_some(Cursor::Record(log, pos));
+                stop.is_none()
+                    .then(|| Piece::Record(log, pos, record).write(&mut draft.pieces))
+                    .is_some()
             })?;
             if end.is_some() {
                 return Ok(None);
             } else if stop.is_some() {
-                return part(stop, kept, pieces);
+                return part(stop, draft);
             }
             next = log.checked_add(1).map(|log| (log, 0));
+            next.into_iter().for_each(|(log, pos)| draft.reach(Cursor::Record(log, pos)));
         }
-        if ends.next().is_some() { Ok(None) } else { part(self.until.clone(), kept, pieces) }
+        if ends.next().is_some() { Ok(None) } else { part(self.until.clone(), draft) }
+    }
+}
+
+impl Draft {
+    fn reach(&mut self, until: Cursor) {
+        (self.until, self.bytes) = (Some(until), self.pieces.len());
     }
 }
 

@@ -56,6 +56,8 @@ struct State {
     damaged: bool,
     /// Only a scrub or a copy comes upon the damage.
     damaged_deep: bool,
+    /// The same for the one key at or after this one.
+    damaged_key: Option<Bytes>,
     /// How the reads of a snapshot fail.
     error: Option<DiskError>,
 }
@@ -149,6 +151,14 @@ impl MemoryDisk {
     /// Damages every replica where only a scrub or a copy reads, so each can still open and vote.
     pub fn damage_deep(&self) {
         self.lock().contents.states.values_mut().for_each(|state| state.damaged_deep = true);
+    }
+
+    /// As [`MemoryDisk::damage_deep`], but only for the first key from `key` on.
+    pub fn damage_key(&self, key: &[u8]) {
+        for state in self.lock().contents.states.values_mut() {
+            let mut keys = state.keys.range::<[u8], _>((Bound::Included(key), Bound::Unbounded));
+            state.damaged_key = keys.next().map(|(key, _)| key.clone());
+        }
     }
 
     fn lock(&self) -> MutexGuard<'_, Inner> {
@@ -391,7 +401,11 @@ impl State {
 impl Snapshot for State {
     fn keys(&self, from: &[u8]) -> Pairs {
         let pairs = self.keys.range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
-        let pairs: Vec<_> = pairs.map(|(key, value)| Ok((key.clone(), value.clone()))).collect();
+        let read = |(key, value): (&Bytes, &Bytes)| match self.damaged_key.as_ref() == Some(key) {
+            true => Err(bit_flip()),
+            false => Ok((key.clone(), value.clone())),
+        };
+        let pairs: Vec<_> = pairs.map(read).collect();
         Box::new(self.check().err().map(Err).into_iter().chain(pairs))
     }
 

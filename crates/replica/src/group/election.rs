@@ -23,6 +23,8 @@ pub(crate) struct Election {
     /// As [`Group::awaits_fellow`] at the last review.
     awaited_fellow: bool,
     campaign_at_ms: Option<u64>,
+    /// Until then it leaves elections to its fellows.
+    stands_from_ms: u64,
     /// When it first stood since there was a leader or a new term.
     stood_ms: Option<u64>,
     /// A pre-vote that came while the leader was still heard here, and when it goes stale.
@@ -54,6 +56,14 @@ impl<M: Machine> Group<M> {
             && self.election.claim.is_some_and(|claim| claim.serving && claim.term == self.term())
     }
 
+    /// Comes back for its vote. If it has failed to send a copy, a fellow should have the next try.
+    pub(crate) fn start_limping(&mut self, cx: &Context<M>) {
+        self.limping = true;
+        if self.has_failed_a_copy {
+            self.election.stands_from_ms = cx.now_ms + SETTLE_MS;
+        }
+    }
+
     /// Whether it leads, has applied all earlier terms, and is not handing over.
     pub(super) fn is_in_charge(&self) -> bool {
         self.is_leader()
@@ -73,7 +83,7 @@ impl<M: Machine> Group<M> {
         }
         let is_overloaded =
             cx.is_backed_up(4) || cx.proposed_bytes > 32 << 20 || self.backlog.is_full();
-        (is_overloaded || self.must_pause()).then_some(Refusal::Busy)
+        (is_overloaded || self.must_pause() || self.holds_still(cx)).then_some(Refusal::Busy)
     }
 
     fn are_disks_full(&self) -> bool {
@@ -202,7 +212,7 @@ impl<M: Machine> Group<M> {
             cx.now_ms + turn_ms * (ahead as u64 + if cx.should_not_lead() { 3 } else { 0 })
         });
         self.election.campaign_at_ms = Some(due_ms);
-        if due_ms <= cx.now_ms
+        if due_ms.max(self.election.stands_from_ms) <= cx.now_ms
             && self.is_synced()
             && self.raft.raft.raft_log.persisted == self.last().index
         {

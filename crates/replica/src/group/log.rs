@@ -1,7 +1,7 @@
 //! One group's part of the shared log, as Raft reads it.
 
-use std::cell::Cell;
-use std::collections::VecDeque;
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -35,8 +35,8 @@ pub(super) struct Log {
     pub wanted: Cell<Option<u64>>,
     /// Set only while they are being sent.
     pub old: Option<OldEntries>,
-    /// A follower that needs entries which are gone.
-    pub stranded: Cell<Option<ReplicaId>>,
+    /// Followers that need entries which are gone.
+    pub stranded: RefCell<BTreeSet<ReplicaId>>,
 }
 
 /// Entries that are no longer cached. None are there until they are read, or if that fails.
@@ -187,7 +187,7 @@ impl Storage for Log {
 
     /// Shards are streamed outside Raft, so this only notes who needs one.
     fn snapshot(&self, _: u64, to: u64) -> raft::Result<Snapshot> {
-        self.stranded.set(Some(to));
+        self.stranded.borrow_mut().insert(to);
         Err(StorageError::SnapshotTemporarilyUnavailable.into())
     }
 }

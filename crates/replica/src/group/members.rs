@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use protobuf::Message as _;
-use raft::ProgressState;
 use raft::eraftpb::{ConfChange, ConfChangeType, Entry, EntryType};
+use raft::{Progress, ProgressState};
 
 use super::Group;
 use crate::context::Context;
@@ -27,16 +27,23 @@ impl<M: Machine> Group<M> {
     /// Gives up a damaged replica, once all the others are there to rebuild it from.
     pub(crate) fn stop_limping(&self, cx: &Context<M>) {
         let voters = self.applied.members.voters.len();
-        let is_led = cx
-            .directory
-            .get(&self.shard())
-            .is_some_and(|(node, claim)| *node != cx.me() && claim.serving);
-        // If several are damaged, they go one at a time, in the order of their nodes.
+        let leader = cx.directory.get(&self.shard()).filter(|(_, claim)| claim.serving);
+        let Some(&(leader, _)) = leader.filter(|_| self.limping) else { return };
+        // If several are damaged, they go one at a time, in the order of their nodes. A leader goes
+        // last, and only if it has no one to hand over to.
+        let turn = |node| (node == leader, node);
         let is_ahead = |id: &ReplicaId| {
-            node_of(*id) < cx.me() && self.fellow(cx, *id).is_some_and(|peer| peer.beat.unfit)
+            let limps = |peer: &Peer| peer.beat.limping.binary_search(&self.shard()).is_ok();
+            turn(node_of(*id)) < turn(cx.me()) && self.fellow(cx, *id).is_some_and(limps)
         };
-        let is_next = || !self.applied.members.voters.iter().any(is_ahead);
-        if self.limping && is_led && voters > 2 && self.healthy_voters(cx) == voters && is_next() {
+        let is_next = !self.applied.members.voters.iter().any(is_ahead)
+            && (leader != cx.me() || self.voters_heard(cx, |peer| !peer.beat.unfit) == 1);
+        // Only the leader can tell that a voter lacks much.
+        let is_behind = |id: &ReplicaId| {
+            cx.links.up(leader).is_some_and(|peer| peer.beat.behind.contains(&node_of(*id)))
+        };
+        let mut others = self.applied.members.voters.iter().filter(|id| **id != self.record.id);
+        if is_next && !others.any(is_behind) && voters > 2 && self.healthy_voters(cx) == voters {
             self.kv.mark_lost();
         }
     }
@@ -118,7 +125,27 @@ impl<M: Machine> Group<M> {
     pub(crate) fn needs_copy(&self, cx: &Context<M>) -> Option<ReplicaId> {
         let new = self.applied.members.learners.iter().filter(|id| self.missing.contains(id));
         let mut needy = new.copied().chain(self.raft.store().stranded.take());
-        needy.find(|id| self.election.claim.is_some() && cx.has_room(node_of(*id)))
+        let to = needy.find(|id| self.election.claim.is_some() && cx.takes_copies(node_of(*id)))?;
+        // The next sender may be unable to commit anything, so it must learn of this state first.
+        let has_it = |id: &ReplicaId| {
+            let progress = self.raft.raft.prs().get(*id);
+            progress.is_some_and(|it| it.committed_index >= self.last().index)
+        };
+        let voters = self.applied.members.voters.iter();
+        let mut others = voters.filter(|id| **id != to && self.fellow(cx, **id).is_some());
+        (!self.holds_still(cx) || others.all(has_it)).then_some(to)
+    }
+
+    /// Whether it leads with damage that has already cut a copy short. It can then send only a part
+    /// of the next, so the state must stay as it is until a fellow has sent the rest.
+    pub(crate) fn holds_still(&self, cx: &Context<M>) -> bool {
+        let needs_copy = |(id, progress): (&ReplicaId, &Progress)| {
+            progress.matched < self.record.trimmed.index && cx.takes_copies(node_of(*id))
+        };
+        self.limping
+            && self.has_failed_a_copy
+            && self.applied.members.voters.len() > 1
+            && self.raft.raft.prs().iter().any(needs_copy)
     }
 
     /// A member now has the state up to `index`.
@@ -165,6 +192,15 @@ impl<M: Machine> Group<M> {
     /// then help to commit its own removal, so the others must be able to go on without it.
     fn can_do_without(&self, cx: &Context<M>, lost: ReplicaId) -> bool {
         let members = &self.applied.members;
+        // Of five replicas, three voters would save a command on two disks.
+        let least = cx.homes(self.shard()).len().div_ceil(2).min(members.majority());
+        let majority_after = (members.voters.len() - 1) / 2 + 1;
+        self.has_stand_ins(cx) && (majority_after >= least || self.overruled.contains(&lost))
+    }
+
+    /// Whether a majority has all that is committed, and can store more.
+    fn has_stand_ins(&self, cx: &Context<M>) -> bool {
+        let members = &self.applied.members;
         let committed = self.raft.raft.raft_log.committed;
         let stands_in = |id: &&ReplicaId| {
             let can_store = |peer: &Peer| !peer.beat.reserve_spent && !peer.beat.disk_hung;
@@ -172,11 +208,7 @@ impl<M: Machine> Group<M> {
                 || self.fellow(cx, **id).is_some_and(can_store)
                     && self.raft.raft.prs().get(**id).is_some_and(|it| it.matched >= committed)
         };
-        // Of five replicas, three voters would save a command on two disks.
-        let least = cx.homes(self.shard()).len().div_ceil(2).min(members.majority());
-        let majority_after = (members.voters.len() - 1) / 2 + 1;
         members.voters.iter().filter(stands_in).count() >= members.majority()
-            && (majority_after >= least || self.overruled.contains(&lost))
     }
 
     fn next_change(&self, cx: &Context<M>) -> Option<(ConfChangeType, ReplicaId)> {
@@ -213,10 +245,25 @@ impl<M: Machine> Group<M> {
                 return Some((ConfChangeType::RemoveNode, *id));
             }
         }
-        let node = homes
-            .iter()
-            .find(|node| cx.has_room(**node) && !members.all().any(|id| node_of(id) == **node))?;
-        Some((ConfChangeType::AddLearnerNode, replica_id(*node, self.last().index + 1)))
+        let mut new = homes.iter().filter(|node| !members.all().any(|id| node_of(id) == **node));
+        let add = |node: &NodeId| {
+            (ConfChangeType::AddLearnerNode, replica_id(*node, self.last().index + 1))
+        };
+        if let Some(node) = new.clone().find(|node| cx.takes_copies(**node)) {
+            return Some(add(node));
+        }
+        // A lost voter that could be rebuilt stays only to keep the majority as large as it is. A
+        // replica that can't be built for now does that just as well, so it takes its place.
+        let is_held_up = |id: &ReplicaId| {
+            self.missing.contains(id) && is_home(id) && cx.takes_copies(node_of(*id))
+        };
+        if !members.voters.iter().any(is_held_up) || !self.has_stand_ins(cx) {
+            return None;
+        }
+        match members.learners.first() {
+            Some(id) => (!cx.takes_copies(node_of(*id))).then_some((ConfChangeType::AddNode, *id)),
+            None => new.next().map(add),
+        }
     }
 
     pub(super) fn change_members(&mut self, entry: &Entry) {

@@ -71,6 +71,8 @@ pub(crate) struct Group<M> {
     went_alone: bool,
     /// It is known to be damaged somewhere, and is kept only for its vote.
     pub limping: bool,
+    /// It was set aside for damage that it met while it sent a copy.
+    pub has_failed_a_copy: bool,
     /// It is no longer a member.
     pub removed: bool,
     /// It is on the host's list of groups to advance.
@@ -134,7 +136,7 @@ impl<M: Machine> Group<M> {
             term_ends: VecDeque::new(),
             wanted: Cell::new(None),
             old: None,
-            stranded: Cell::new(None),
+            stranded: Default::default(),
         };
         log.find_terms();
         log.append(&entries);
@@ -188,6 +190,7 @@ impl<M: Machine> Group<M> {
             overruled: BTreeSet::new(),
             went_alone: false,
             limping: false,
+            has_failed_a_copy: false,
             removed: false,
             queued: false,
         };

@@ -4,9 +4,12 @@
 //! lacks. One is in flight at a time, so memory is bounded whatever the shard's size. A copy that is
 //! broken off is simply offered again, since the receiver keeps what it has.
 //!
+//! A sender that meets damage sends what comes before it. If its fellows are damaged too, the shard
+//! holds still, and each sender goes on from where the last one stopped.
+//!
 //! A part never ends within a value. One that is long for that reason travels in several frames.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::RngExt;
 
@@ -30,12 +33,16 @@ pub(super) struct Copies {
     /// What may still be sent under the rate limit.
     allowance_bytes: i64,
     pub sent_bytes: u64,
+    /// The shards whose replicas here met damage while they were being sent.
+    pub failed: BTreeSet<ShardId>,
 }
 
 struct Sending {
     shard: ShardId,
     to: ReplicaId,
     term: u64,
+    /// The count of commands that the offer named, if it named one.
+    offered: Option<u64>,
     /// What is being sent, once the receiver is ready for it.
     state: Option<(Checkpoint, Pinned)>,
     /// The summary that is to be answered next.
@@ -80,9 +87,11 @@ impl<M: Machine> Host<M> {
             {
                 let (copy, term, active_ms) = (cx.rng.random(), group.term(), cx.now_ms);
                 let (state, asked, unsent) = (None, None, None);
-                let sending = Sending { shard, to, term, state, asked, unsent, active_ms };
+                let offered = group.holds_still(cx).then_some(group.applied.commands);
+                let sending = Sending { shard, to, term, offered, state, asked, unsent, active_ms };
                 copies.sending.insert(copy, sending);
-                let offer = Chunk { shard, to, copy, body: ChunkBody::Offer };
+                let body = offered.map_or(ChunkBody::Offer, ChunkBody::OfferOf);
+                let offer = Chunk { shard, to, copy, body };
                 cx.links.send(node_of(to), &Item::Chunk(Box::new(offer)));
             }
         }
@@ -110,7 +119,11 @@ impl<M: Machine> Host<M> {
 
     /// The replica has noted any damage itself.
     pub(super) fn part_read(&mut self, copy: u64, result: Result<Option<Part>, DiskError>) {
-        let (Some(sending), Ok(part)) = (self.copies.sending.remove(&copy), result) else { return };
+        let Some(sending) = self.copies.sending.remove(&copy) else { return };
+        if self.groups.get(&sending.shard).is_none_or(|group| group.kv.is_lost()) {
+            self.copies.failed.insert(sending.shard);
+        }
+        let Ok(part) = result else { return };
         self.copies.allowance_bytes -= part.as_ref().map_or(0, |part| part.pieces.len() as i64);
         self.send_part(copy, sending, part);
     }
@@ -138,6 +151,8 @@ impl<M: Machine> Host<M> {
         let group = self.groups.get_mut(&sending.shard);
         let Some(group) = group.filter(|group| group.term() == sending.term) else { return };
         match (answer, &sending.state) {
+            // The receiver may have left out what it has of the state that was offered.
+            (_, None) if sending.offered.is_some_and(|it| it != group.applied.commands) => {}
             (ChunkAnswer::Wants(summary), _) => {
                 self.copies.sent_bytes += summary.bytes();
                 sending.state.get_or_insert_with(|| group.pin());

@@ -10,7 +10,7 @@ use crate::disk::{LogOp, Slot, StateWrite, Steps};
 use crate::frame::{Chunk, ChunkAnswer, ChunkBody, Item};
 use crate::job::{Received, Work};
 use crate::stored::{self, Checkpoint, PARTIAL_KEY, ReplicaId, ReplicaRecord, added_at};
-use crate::transfer::Part;
+use crate::transfer::{Cursor, Part};
 use crate::{DiskError, Machine, NodeId, NodeState, ShardId};
 
 const MAX_RECEIVING: usize = 8;
@@ -33,7 +33,16 @@ struct Partial {
     copy: Option<Receiving>,
     /// Parts that have been answered, with their sizes.
     unstored: Vec<(StateWrite, u64)>,
+    reached: Option<Reached>,
     active_ms: u64,
+}
+
+/// All before `next` is as it was after so many commands.
+struct Reached {
+    commands: u64,
+    next: Cursor,
+    /// The round of questions. Only a new one can follow a loss, and give the count another meaning.
+    round: u32,
 }
 
 struct Receiving {
@@ -101,19 +110,26 @@ impl<M: Machine> Host<M> {
     }
 
     pub(super) fn take_chunk(&mut self, from: NodeId, Chunk { shard, to, copy, body }: Chunk) {
-        if matches!(body, ChunkBody::Offer) {
+        if matches!(body, ChunkBody::Offer | ChunkBody::OfferOf(_)) {
             let (checkpoint, front, part) = Default::default();
             self.take_offer(shard, Receiving { from, id: to, copy, checkpoint, front, part });
         }
         let refuse = Item::ChunkAnswer(copy, Box::new(ChunkAnswer::Refused));
-        let Some(Partial { slot, copy: Some(current), active_ms, .. }) =
+        let Some(Partial { slot, copy: Some(current), reached, active_ms, .. }) =
             self.partials.held.get_mut(&shard).filter(|it| it.is_receiving(copy))
         else {
             return self.cx.links.send(from, &refuse);
         };
         *active_ms = self.cx.now_ms;
         match body {
-            ChunkBody::Offer => self.storage.chores.push_back(Work::Begin { copy, slot: *slot }),
+            ChunkBody::Offer | ChunkBody::OfferOf(_) => {
+                reached.take_if(|it| {
+                    it.round != self.cx.round
+                        || !matches!(body, ChunkBody::OfferOf(commands) if commands == it.commands)
+                });
+                let from = reached.as_ref().map_or(Cursor::START, |it| it.next.clone());
+                self.storage.chores.push_back(Work::Begin { copy, slot: *slot, from });
+            }
             ChunkBody::Part(_, checkpoint) if !checkpoint.is_sound() => {
                 self.cx.links.send(from, &refuse)
             }
@@ -204,9 +220,13 @@ impl<M: Machine> Host<M> {
         let Some((&shard, partial)) = partials.find(|(_, it)| it.is_receiving(copy)) else {
             return;
         };
-        let Some(Receiving { from, .. }) = partial.copy else { return };
+        let Some(Receiving { from, ref checkpoint, .. }) = partial.copy else { return };
         let answer = match received {
             Some(Received::Sound { write, wants }) => {
+                if let Some(Checkpoint { commands, .. }) = *checkpoint {
+                    let (next, round) = (wants.as_ref().map(|it| it.from.clone()), self.cx.round);
+                    partial.reached = next.map(|next| Reached { commands, next, round });
+                }
                 partial.unstored.extend(write);
                 partial.active_ms = self.cx.now_ms;
                 wants.map(ChunkAnswer::Wants)
@@ -249,6 +269,7 @@ impl<M: Machine> Host<M> {
             };
             // Later parts would leave a gap behind those that were not stored.
             partial.unstored.clear();
+            partial.reached = None;
             let Some(Receiving { from, id, copy, checkpoint, .. }) = partial.copy.take() else {
                 continue;
             };
@@ -300,7 +321,7 @@ impl Partials {
 
 impl Partial {
     fn new(slot: Slot, ready_after: Option<u64>, active_ms: u64) -> Self {
-        Self { slot, ready_after, copy: None, unstored: Vec::new(), active_ms }
+        Self { slot, ready_after, copy: None, unstored: Vec::new(), reached: None, active_ms }
     }
 
     fn is_receiving(&self, copy: u64) -> bool {

@@ -194,6 +194,7 @@ impl<M: Machine> Host<M> {
             claims: self.groups.values().filter_map(|group| group.election.claim).collect(),
             waiting: waiting.map(|(shard, _)| *shard).collect(),
             lacking: self.lacking().collect(),
+            limping: self.groups.values().filter(|it| it.limping).map(|it| it.shard()).collect(),
         };
         self.cx.links.beat_soon();
         self.rebuild_directory();

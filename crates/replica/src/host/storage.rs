@@ -208,7 +208,8 @@ impl<M: Machine> Host<M> {
         self.retired.remove(&shard).into_iter().for_each(|old| self.discard(old.slot));
         let opened = Group::open(&mut self.cx, slot, record);
         match opened.and_then(|group| group.kv.failure().map_or(Ok(group), Err)) {
-            Ok(group) => {
+            Ok(mut group) => {
+                group.has_failed_a_copy = self.copies.failed.remove(&shard);
                 self.groups.insert(shard, Box::new(group));
                 self.share_memory();
                 self.enqueue(shard);
@@ -336,7 +337,7 @@ impl<M: Machine> Host<M> {
             {
                 // The shard needs its vote. It serves until the others can do without it.
                 self.open_group(retired.slot, record);
-                self.with_group(shard, |group, _| group.limping = true);
+                self.with_group(shard, |group, cx| group.start_limping(cx));
                 continue;
             }
             self.retired.insert(shard, retired);

@@ -43,7 +43,32 @@ fn disturb(world: &mut World, reboots: bool) {
     }
 }
 
+/// Some faults in a row, of those that need no operator afterwards.
+pub fn shake(world: &mut World, faults: usize) {
+    for _ in 0..faults {
+        disturb(world, false);
+        let longest_ms = *[10, 200, 1_500, 4_000].choose(&mut world.rng).expect("a choice");
+        let ms = world.rng.random_range(0..longest_ms);
+        world.run(ms);
+    }
+}
+
+/// A fault of a disk that changes no stored byte.
+fn trouble_disk(world: &mut World) {
+    let (id, seed) = (any_node(world), world.rng.random());
+    match world.rng.random_range(0..8) {
+        0 => world.node(id).disk.set_read_errors(0.02, seed),
+        1 => world.node(id).disk.set_read_errors(1.0, seed),
+        2 => world.nodes.values().for_each(|node| node.disk.set_read_errors(0.3, seed)),
+        3 => world.node(id).disk.set_free_bytes(Some(15 << 20)),
+        4 => world.nodes.values().for_each(|node| node.disk.set_free_bytes(Some(15 << 20))),
+        _ => {}
+    }
+}
+
 fn revive(world: &mut World, id: NodeId) {
+    world.node(id).disk.set_read_errors(0.0, 0);
+    world.node(id).disk.set_free_bytes(None);
     world.node(id).paused = false;
     world.node(id).drag = Drag::default();
     world.node(id).disk.set_fault(None);
@@ -53,7 +78,7 @@ fn revive(world: &mut World, id: NodeId) {
     }
 }
 
-fn heal(world: &mut World) {
+pub fn heal(world: &mut World) {
     world.cuts.clear();
     world.disk_ms = 3;
     world.nodes.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| revive(world, id));
@@ -121,7 +146,7 @@ fn lose_data(world: &mut World, victim: NodeId) -> impl FnOnce(&mut World) + use
     }
 }
 
-fn run(seed: u64) -> World {
+fn run(seed: u64, also: fn(&mut World)) -> World {
     let (nodes, replicas) = [(3, 3), (3, 3), (4, 3), (5, 3), (5, 5)][seed as usize % 5];
     // The first round's faults strike while the cluster is being founded.
     let mut world = World::new(seed, nodes, 4, replicas);
@@ -147,6 +172,7 @@ fn run(seed: u64) -> World {
         for step in 0..12 {
             losses.extract_if(.., |(at, _)| *at == step).for_each(|(_, strike)| strike(&mut world));
             disturb(&mut world, reboots);
+            also(&mut world);
             let longest_ms = *[10, 200, if round == 0 { 50 } else { 1_500 }]
                 .choose(&mut world.rng)
                 .expect("a choice");
@@ -173,20 +199,53 @@ fn run(seed: u64) -> World {
 
 #[test]
 fn random_faults_lose_nothing_and_heal() {
+    for_each_seed(|seed| assert!(run(seed, |_| ()).checker.saved > 500));
+}
+
+#[test]
+fn random_faults_beside_failing_reads_and_low_space_lose_nothing_and_heal() {
+    for_each_seed(|seed| assert!(run(seed, trouble_disk).checker.saved > 500));
+}
+
+#[test]
+fn random_faults_beside_disks_that_are_mounted_late_lose_nothing_and_heal() {
+    for_each_seed(|seed| {
+        let (nodes, replicas) = [(3, 3), (3, 3), (4, 3), (5, 5), (5, 5)][seed as usize % 5];
+        let mut world = World::serving(seed, nodes, 3, replicas);
+        let mut unmounted = Vec::new();
+        for id in (1..=nodes).sample(&mut world.rng, (replicas / 2).into()) {
+            shake(&mut world, 2);
+            world.kill(id);
+            unmounted.push((id, std::mem::take(&mut world.node(id).disk)));
+            world.start(id);
+        }
+        shake(&mut world, 4);
+        for (id, disk) in unmounted {
+            if world.rng.random_bool(0.7) {
+                world.kill(id);
+                world.node(id).disk = disk;
+                world.start(id);
+            }
+            shake(&mut world, 3);
+        }
+        heal(&mut world);
+        world.run(11_000);
+        world.compare_states();
+    });
+}
+
+pub fn for_each_seed(story: fn(u64)) {
     let seeds = std::env::var("SEEDS").unwrap_or_else(|_| "0..40".into());
     let (first, end) = seeds.split_once("..").expect("SEEDS is FIRST..END");
     let seeds = first.parse().expect("a number")..end.parse().expect("a number");
-    let failed: Vec<u64> = seeds
-        .filter(|seed| {
-            std::panic::catch_unwind(|| assert!(run(*seed).checker.saved > 500)).is_err()
-        })
-        .collect();
+    let failed: Vec<u64> =
+        seeds.filter(|seed| std::panic::catch_unwind(|| story(*seed)).is_err()).collect();
     assert!(failed.is_empty(), "these seeds failed: {failed:?}");
 }
 
 #[test]
 fn a_seed_repeats_exactly() {
-    assert_eq!(run(3).trace.finalize(), run(3).trace.finalize());
+    assert_eq!(run(3, |_| ()).trace.finalize(), run(3, |_| ()).trace.finalize());
 }
 
 #[test]

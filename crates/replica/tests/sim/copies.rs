@@ -282,3 +282,46 @@ fn a_copy_ends_at_the_highest_rate_that_settings_can_hold() {
     world.start(3);
     world.settle();
 }
+
+#[test]
+fn a_follower_that_can_take_no_copy_does_not_hold_up_another() {
+    for seed in 0..25 {
+        let mut world = World::new(seed, 5, 1, 5);
+        world.config.tuning.replace_after_ms = 600_000;
+        (1..=5).for_each(|id| world.start(id));
+        world.settle();
+        world.run(1_500);
+        let leader = world.host(1).leader(0).unwrap();
+        let (full, away) = (leader % 5 + 1, (leader + 1) % 5 + 1);
+        world.node(full).disk.set_free_bytes(Some(0));
+        // Its answer to each heartbeat may be the last to arrive within a tick.
+        world.node(full).drag.delay_ms = seed % 5 * 4;
+        world.kill(away);
+        write(&mut world, 500_000);
+        world.run(seed * 2);
+        world.start(away);
+        let length = world.checker.length(0);
+        world.run_until(2_000, |world| world.host(away).applied(0) >= Some(length));
+    }
+}
+
+#[test]
+fn copies_to_a_hung_disk_do_not_hold_up_those_to_a_sound_one() {
+    let mut world = World::new(1, 3, 60, 3);
+    world.config.tuning.replace_after_ms = 600_000;
+    (1..=3).for_each(|id| world.start(id));
+    world.settle();
+    world.start(4);
+    world.run_until(2_000, |world| {
+        world.host(4).map().is_some_and(|map| map.nodes.contains_key(&4))
+    });
+    world.node(4).disk.set_hung(true);
+    world.run(2_000);
+    let placement = &world.host(1).map().unwrap().placement;
+    let due = placement.iter().filter(|homes| homes.contains(&3)).count();
+    world.kill(3);
+    world.node(3).disk = MemoryDisk::new();
+    world.start(3);
+    // The copies that were begun before the disk was known to hang first have to time out.
+    world.run_until(45_000, |world| shards(world, 3).len() == due);
+}

@@ -13,5 +13,6 @@ mod health;
 mod identity;
 mod real_disk;
 mod slow;
+mod splice;
 mod toy;
 mod world;

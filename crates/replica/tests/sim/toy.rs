@@ -6,6 +6,8 @@ use lanternpost_replica::{Kv, Machine, ShardId};
 pub const LOGS: u64 = 4;
 /// A command of this length also stores one value of 40 MB.
 pub const HUGE_COMMAND_BYTES: usize = 11;
+/// One of this length also stores a key that no command reads.
+pub const COLD_COMMAND_BYTES: usize = 999;
 
 /// Keeps a hash of all commands in memory, and writes it back only on a flush.
 pub struct Toy {
@@ -15,6 +17,10 @@ pub struct Toy {
 
 pub fn number(bytes: &[u8]) -> u64 {
     u64::from_be_bytes(*bytes.first_chunk().expect("a number"))
+}
+
+pub fn cold_key(index: u64) -> Vec<u8> {
+    format!("w{index:08}").into()
 }
 
 impl Machine for Toy {
@@ -43,6 +49,9 @@ impl Machine for Toy {
         }
         if command.len() == HUGE_COMMAND_BYTES {
             kv.put(b"huge", (0..5_000_000).flat_map(|n| (n ^ id).to_be_bytes()).collect::<Bytes>());
+        }
+        if command.len() == COLD_COMMAND_BYTES {
+            kv.put(&cold_key(index), command.clone());
         }
         kv.append(index % LOGS, index, command.clone());
         (id, self.chain)

@@ -334,10 +334,44 @@ fn four_voters_and_an_empty_disk() -> (World, NodeId) {
 }
 
 #[test]
-#[should_panic(expected = "is not rebuilt")]
-fn known_issue_of_five_replicas_a_second_is_rebuilt_while_the_first_ones_node_is_dead() {
+fn of_five_replicas_a_second_is_rebuilt_while_the_first_ones_node_is_dead() {
     let (mut world, emptied) = four_voters_and_an_empty_disk();
     assert!(voters(&mut world, emptied).contains(&emptied), "it is not rebuilt");
+    // It has its vote, so the shard can do without one more.
+    let leader = world.host(emptied).leader(0).unwrap();
+    let other = world.running().into_iter().find(|id| ![leader, emptied].contains(id)).unwrap();
+    world.kill(other);
+    assert!(saves(&mut world));
+    for id in 1..=5 {
+        if world.node(id).host.is_none() {
+            world.start(id);
+        }
+    }
+    world.compare_states();
+}
+
+#[test]
+fn of_five_replicas_a_second_is_rebuilt_whenever_the_first_ones_node_fails() {
+    for seed in 0..40 {
+        let mut world = World::serving(seed, 5, 1, 5);
+        [1, 2].into_iter().for_each(|id| restart_on(&mut world, id, MemoryDisk::new()));
+        let removed = |world: &mut World| (1..=2).find(|id| !voters(world, 3).contains(id));
+        world.run_until(2_000, |world| removed(world).is_some());
+        let first = removed(&mut world).unwrap();
+        world.run(seed / 2 * 10);
+        match seed % 2 {
+            0 => world.kill(first),
+            _ => world.node(first).disk.set_free_bytes(Some(0)),
+        }
+        world.run_until(5_000, |world| {
+            assert!(voters(world, 3).len() >= 4, "seed {seed}");
+            voters(world, 3 - first).contains(&(3 - first))
+        });
+        world.kill(first);
+        world.node(first).disk.set_free_bytes(None);
+        world.start(first);
+        world.compare_states();
+    }
 }
 
 #[test]

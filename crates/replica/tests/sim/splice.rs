@@ -1,0 +1,151 @@
+//! Keys that are damaged on two nodes, in different places, while the third has lost its disk.
+
+use std::fs;
+
+use lanternpost_replica::{MemoryDisk, NodeId};
+use rand::seq::IteratorRandom;
+use tempfile::TempDir;
+
+use crate::chaos;
+use crate::real_disk::{self, files, folder};
+use crate::toy::{COLD_COMMAND_BYTES, cold_key};
+use crate::world::World;
+
+/// Stores some megabytes of keys that only a copy or the scrub reads, and comes to rest.
+fn fill(world: &mut World) {
+    (world.command_bytes, world.load) = (COLD_COMMAND_BYTES, 1.0);
+    world.run_until(60_000, |world| world.checker.length(0) > 4_000);
+    world.load = 0.0;
+    world.run(1_500);
+}
+
+fn damaged_at(seed: u64, places: [u64; 2]) -> World {
+    let mut world = World::serving(seed, 3, 1, 3);
+    fill(&mut world);
+    (1..).zip(places).for_each(|(id, at)| world.node(id).disk.damage_key(&cold_key(at)));
+    world.kill(3);
+    world.node(3).disk = MemoryDisk::new();
+    world.start(3);
+    world.load = 0.2;
+    world
+}
+
+/// The damaged replicas are rebuilt last, and only then can all be compared.
+fn heal(world: &mut World) {
+    world.run_until(60_000, World::is_whole);
+    world.compare_states();
+}
+
+#[test]
+fn a_copy_is_pieced_together_from_two_replicas_with_damaged_keys() {
+    let places = [[1_000, 3_500], [3_500, 1_000], [2_000, 2_001], [2_001, 2_000]];
+    for (seed, places) in (0..12).zip(places.into_iter().cycle()) {
+        heal(&mut damaged_at(seed, places));
+    }
+}
+
+#[test]
+fn no_copy_passes_over_a_key_that_is_damaged_on_both() {
+    let mut world = damaged_at(1, [2_000, 2_000]);
+    for _ in 0..300 {
+        world.run(100);
+        assert_eq!(world.host(3).applied(0), None);
+    }
+}
+
+#[test]
+fn a_copy_for_a_node_that_was_away_is_pieced_together_too() {
+    for (seed, places) in (0..6).zip([[1_000, 3_000], [3_000, 1_000]].into_iter().cycle()) {
+        let mut world = World::serving(seed, 3, 1, 3);
+        world.kill(3);
+        fill(&mut world);
+        (1..).zip(places).for_each(|(id, at)| world.node(id).disk.damage_key(&cold_key(at)));
+        world.start(3);
+        world.load = 0.2;
+        heal(&mut world);
+    }
+}
+
+#[test]
+fn random_faults_beside_keys_that_are_damaged_on_every_node_lose_nothing_and_heal() {
+    chaos::for_each_seed(|seed| {
+        let mut world = World::new(seed, 3, 1 + (seed % 2) as u16, 3);
+        world.config.tuning.scrub_every_ms = 4_000;
+        (1..=3).for_each(|id| world.start(id));
+        world.settle();
+        world.command_bytes = COLD_COMMAND_BYTES;
+        world.run_until(30_000, |world| {
+            (0..world.config.shards).all(|shard| world.checker.length(shard) > 100)
+        });
+        world.command_bytes = 8;
+        world.run(1_500);
+        for (id, at) in (1..).zip((60..100).sample(&mut world.rng, 3)) {
+            world.node(id).disk.damage_key(&cold_key(at));
+        }
+        if !seed.is_multiple_of(3) {
+            world.kill(3);
+            world.node(3).disk = MemoryDisk::new();
+            world.start(3);
+        }
+        chaos::shake(&mut world, 12);
+        chaos::heal(&mut world);
+        world.run(40_000);
+        heal(&mut world);
+    });
+}
+
+/// Flips a bit in the value of a cold key, in the table that has it.
+fn flip(root: &TempDir, id: NodeId, command: u64) {
+    let mut flips = 0;
+    for path in files(&folder(root, id).join("state/tree/tables")) {
+        let (mut bytes, value) = (fs::read(&path).unwrap(), [&command.to_be_bytes()[..], &[7; 99]]);
+        let value = value.concat();
+        if let Some(at) = bytes.windows(value.len()).position(|window| window == value) {
+            bytes[at + 50] ^= 1;
+            fs::write(path, bytes).unwrap();
+            flips += 1;
+        }
+    }
+    assert!(flips > 0, "no table has the value");
+}
+
+fn damaged_tables(root: &TempDir) -> World {
+    let mut world = World::new(1, 3, 1, 3);
+    // No compaction comes upon the damage, as none does among the old keys of a large tree.
+    (world.config.tuning.flush_every_ms, world.config.tuning.flush_after_bytes) =
+        (600_000, 3 << 20);
+    (1..=3).for_each(|id| real_disk::start(&mut world, root, id));
+    fill(&mut world);
+    (1..)
+        .zip([1_000, 2_000])
+        .for_each(|(id, nth)| flip(root, id, world.checker.outputs[&0][nth].0));
+    world.kill(3);
+    fs::remove_dir_all(folder(root, 3)).unwrap();
+    world
+}
+
+#[test]
+fn a_copy_is_pieced_together_from_two_real_trees() {
+    let root = TempDir::new().unwrap();
+    let mut world = damaged_tables(&root);
+    real_disk::start(&mut world, &root, 3);
+    world.run_until(60_000, |world| world.host(3).applied(0).is_some());
+    let has_all = world.host(3).read(0, |_, kv| {
+        (1..=4_000).all(|index| kv.get(&cold_key(index)).is_some_and(|it| it[8..] == [7; 991]))
+    });
+    assert_eq!(has_all, Some(true));
+}
+
+#[test]
+#[should_panic(expected = "the shard has stopped")]
+fn known_issue_a_copy_is_pieced_together_from_two_trees_that_were_salvaged() {
+    let root = TempDir::new().unwrap();
+    let mut world = damaged_tables(&root);
+    (1..=2).for_each(|id| world.kill(id));
+    (1..=3).for_each(|id| real_disk::start(&mut world, &root, id));
+    world.run(30_000);
+    for id in 1..=2 {
+        assert!(folder(&root, id).join("damaged/0/tree").exists(), "the old tree is gone");
+    }
+    assert!(world.host(3).leader(0).is_some(), "the shard has stopped");
+}
