@@ -182,7 +182,7 @@ fn an_idle_connection_takes_under_20_kib() {
 #[cfg(target_os = "linux")]
 #[test]
 fn one_address_that_stalls_its_handshakes_holds_up_only_itself() {
-    use rustix::net::{AddressFamily, SocketType, bind, connect, socket};
+    use rustix::net::{AddressFamily, SocketFlags, SocketType, bind, connect, socket_with};
 
     let cluster = Cluster::with(1, |options| {
         options.limits.handshakes = 8;
@@ -191,7 +191,10 @@ fn one_address_that_stalls_its_handshakes_holds_up_only_itself() {
     });
     let node: std::net::SocketAddr = cluster.nodes()[0].addr.parse().unwrap();
     let from_elsewhere = |first_bytes: &[u8]| {
-        let socket = socket(AddressFamily::INET, SocketType::STREAM, None).unwrap();
+        // The nodes that other tests start meanwhile must not inherit it.
+        let socket =
+            socket_with(AddressFamily::INET, SocketType::STREAM, SocketFlags::CLOEXEC, None)
+                .unwrap();
         bind(&socket, &std::net::SocketAddr::from(([127, 0, 0, 2], 0))).unwrap();
         connect(&socket, &node).unwrap();
         let mut stream = std::net::TcpStream::from(socket);
