@@ -55,3 +55,9 @@ simulator's random faults now end with the same comparison.
 
 None in speed or format. A replica whose disk keeps failing a read now stays behind, with its node reported as hung,
 until the disk is mended or the node is replaced. Running nodes still don't compare their states.
+
+## Attempts to break it
+
+A model review added failing reads to the simulator's random faults, on one node and on all at once, beside low space, old disks and
+twins: `random_faults_beside_failing_reads_and_low_space_lose_nothing_and_heal`. In over 2,000 seeds no replicas' states differed. Reads of
+the log's keys can't fail there, since the real log answers them from memory.

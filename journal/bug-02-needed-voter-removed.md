@@ -49,10 +49,23 @@ In the replica simulator, all failing before: `a_disk_that_is_mounted_late_besid
 and `a_removed_replica_is_kept_whole_until_its_shard_has_all_its_copies`.
 
 ## Cost
-A shard with one copy left is down, for reads and backups too, until the first rebuild ends. With five replicas, a second lost
-voter is not rebuilt until the first is. A removed replica takes its space for longer. There is one more key beside each
+A shard with one copy left is down, for reads and backups too, until the first rebuild ends. With five replicas, two lost
+voters are rebuilt one after the other. A removed replica takes its space for longer. There is one more key beside each
 replica's record, and one more byte in a leader's claim.
 
 ## What remains
 If the third voter dies within the round trip of a removal, the lost voter can still come back and commit it. The shard then
 waits for the third or for an operator, but no data is erased.
+`known_issue_a_shard_goes_on_although_its_third_voter_dies_while_a_damaged_one_is_removed` shows it.
+
+Closing only that round trip would gain nothing, since the shard waits in the same way if the third voter dies at any later moment of
+the rebuild. So the attempt was not to remove a damaged voter at all. It kept its id, its vote and its term, and got its copy in place.
+That made the test pass. But a copy can replace a voter only if its log has nothing newer, which is untrue once it has come back for its vote.
+Five tests with two damaged replicas no longer healed, and not all of their failures were traced. It also can't help a voter whose disk is empty.
+It was dropped, since it traded a wait for a dead node against shards that stay damaged.
+
+## Attempts to break it
+A model review started nodes without their disks under random faults, and mounted the disks again at random moments, with three and
+with five replicas. Nothing was lost, and no story needed an operator. That is now
+`random_faults_beside_disks_that_are_mounted_late_lose_nothing_and_heal`. It found [two more ways](bug-new-copy-held-up-by-another.md) in which one
+node held up another's copy.

@@ -36,3 +36,9 @@ in `crates/replica/tests/sim/real_disk.rs`.
 
 Two new files of 13 bytes, which a first start adds. A node that has lost only its log needs an operator to empty its
 data folder, where it used to rebuild itself. So does one whose only log file is damaged in its very first write.
+
+## Attempts to break it
+
+A model review read each path that erases a slot, and found none that goes by a missing name before every shard has a leader. It also
+upgraded three real nodes from 0.2.0, whose folders have no `pair`, and killed them twelve times during their first starts. In a second
+run one node was in the middle of a rebuild. All of over 2,000 messages were read back each time, after two of the nodes had been wiped in turn.

@@ -54,3 +54,8 @@ or compaction that meets it, with the error, until an operator gives it a new di
 tree on a disk with no room to salvage it needs an operator too. The second reading may come from the operating system's
 cache. The scrub and a copy read the tree only once, and give that replica up at a failed checksum; its data stays until
 a copy has replaced it.
+
+## Attempts to break it
+
+A model review only read the paths from an I/O error to `damaged/`, and reran the sweep and the first case. It found no new one. An outage
+of over 10 s that fails reads of history on all nodes at once does still cost rebuilds, since no fellow supplies the run. The data is kept meanwhile.

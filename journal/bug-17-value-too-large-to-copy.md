@@ -37,3 +37,7 @@ one of 70 MiB.
 Two new messages between nodes. No stored format has changed. A copy or backup holds a few copies of its largest value in
 memory, outside the node's budget, and a copy that is broken off within a value sends that value again. The time that a
 wide journal costs in `apply` is another bug, 55.
+
+## Attempts to break it
+
+A model review only read how the frames of a long value are joined. A copy that is broken off drops those that it has, so none is joined to another copy's.

@@ -28,3 +28,7 @@ are synced. The commands' use of `sync_path` was checked under `strace`, and has
 ## Cost
 
 One `fsync` of a clean folder for each level of the path, at each start and each such write.
+
+## Attempts to break it
+
+A model review only read `sync_path` and its use at a start, and reran the first case.

@@ -21,3 +21,7 @@ the first. `a_slow_node_is_named_with_its_cause_and_leads_nothing_within_two_sec
 
 ## Cost
 A few bytes in a heartbeat. A restarted node that needs a copy is not ready until it has it.
+
+## Attempts to break it
+A model review reran the first case, and looked for other places where a follower judges a voter that is far behind. It found one: a
+damaged follower [gave up its vote](bug-new-damaged-replicas-wait-for-each-other.md) as soon as such a voter was in reach.

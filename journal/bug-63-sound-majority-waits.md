@@ -24,3 +24,6 @@ left-over entries of an older term beyond the state. If the record is behind the
 
 ## Cost
 None.
+
+## Attempts to break it
+A model review read the opening of a log whose trimmed entries have come back, and reran both cases on real processes. It found nothing.

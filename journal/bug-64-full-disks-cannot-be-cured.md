@@ -34,3 +34,15 @@ Up to 4 MiB of a full disk's 16 MiB reserve goes to the log. Heartbeats and clai
 ## What remains
 The first node to fill falls behind, and can't take a copy. If one of the other two then dies, the shard serves no reads until
 that node is back or there is room.
+`known_issue_a_shard_serves_reads_with_one_node_dead_and_one_full_and_far_behind` shows it. Nothing is lost. Three cures were worked
+through on paper, and none was built.
+
+| Cure | Why not |
+|---|---|
+| Let the new leader read without committing | It can't tell whether the last entries of its log were saved. If they were, leaving them out is stale. If not, the dead node can return and replace them, with the full one's vote. |
+| Let the full node take a copy out of its reserve | A copy first duplicates the replica's keys, and the gap is at least the log that was trimmed. Neither is bounded by 4 MiB. |
+| Let the full node store only the end of the log, with no state | It would then refuse its vote to the returning node, and could not lead itself. A later loss of the leader would stop a shard that two nodes could have served. |
+
+## Attempts to break it
+A model review added low space, on one node and on all at once, to the simulator's random faults, and reran the three cases on real
+processes. Nothing was lost in over 2,000 seeds. With five replicas, a full node [held up the copy to another](bug-new-copy-held-up-by-another.md).

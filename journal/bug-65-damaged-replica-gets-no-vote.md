@@ -18,3 +18,7 @@ But the shard still stopped in some seeds, because the replica came back only to
 
 ## Cost
 None.
+
+## Attempts to break it
+A model review damaged replicas on all three nodes under random faults. They got their votes back, but could then
+[wait for each other for ever](bug-new-damaged-replicas-wait-for-each-other.md).

@@ -28,3 +28,6 @@ In the replica simulator: `idle_shards_are_handed_over_after_a_link_has_healed`,
 
 ## Cost
 A node whose peers are all frozen or cut off takes the full 3 s to stop, where it took 0.4 s. A heartbeat is two bytes longer.
+
+## Attempts to break it
+A model review only read the fix, and reran the cases of the healed link and of the drain on real processes.

@@ -28,3 +28,8 @@ shows the form that was left.
 
 A copy that resumes first compares what the receiver has, at 4,096 keys or 128 logs a round trip. A link that breaks more
 often than that comparison takes would still keep a copy from ending.
+
+## Attempts to break it
+
+A model review found [tuning in the wrong unit](bug-new-tuning-in-the-wrong-unit.md), and
+[copies that others held up](bug-new-copy-held-up-by-another.md). Both kept a rebuild from ending, and both are fixed.

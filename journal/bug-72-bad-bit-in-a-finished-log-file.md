@@ -24,3 +24,7 @@ Since [bug 4](bug-04-passing-write-error.md), a file that could not be *read* is
 ## Cost
 
 None. The bit still costs that node all its replicas, which stay in `damaged/` while they are rebuilt.
+
+## Attempts to break it
+
+A model review only read the fix, and reran the first case on real processes.

@@ -16,3 +16,6 @@ the host offers. The dialling was checked on real processes, before and after, a
 
 ## Cost
 None.
+
+## Attempts to break it
+A model review only read the fix.

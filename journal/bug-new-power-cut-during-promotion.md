@@ -28,3 +28,7 @@ nothing shows whether the other never had it or forgot it.
 
 ## Cost
 At the end of a rebuild the shard answers "busy" for one round trip, and the device tries again. Ordinary moves don't pause.
+
+## Attempts to break it
+A model review ran the simulator's random faults, which reboot all nodes at random moments of rebuilds, for thousands of seeds. It also
+read the pause against a promotion of an unfinished fifth replica, which has been added since, and which goes through the same pause.

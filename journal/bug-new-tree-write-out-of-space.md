@@ -38,3 +38,7 @@ Before the fix, 75 of its runs failed, two of them with data set aside.
 
 None in format or speed. A flush and a compaction can still meet in the moment between the failed sync and the exit, if
 both fail to write the manifest just then.
+
+## Attempts to break it
+
+A model review only read the fix, and reran its sweep.
