@@ -1,7 +1,7 @@
 //! Giving a restored cluster the facts that it has lost (S8).
 
 use lanternpost_identity::{FactId, FactSecrets, FullFact, Journal};
-use lanternpost_wire::limits::MAX_SUBMITTED_FACTS;
+use lanternpost_wire::limits::{MAX_SECRETS_ASKED, MAX_SUBMITTED_FACTS};
 use lanternpost_wire::{Answer, Denial, Facts, LostFact, Request, SignUp};
 
 use super::acting::View;
@@ -52,21 +52,36 @@ pub(super) fn must_refill(cx: &Ctx) -> bool {
     cx.db.get(&Table::Refill.key()) == Some(true)
 }
 
-/// Supplies the secrets of facts that others gave back without them. One look after each loss is
-/// enough, since a fact that is not back by then goes back whole from here.
+/// Supplies the secrets of facts that others gave back without them. The last look must begin when
+/// the cluster has every fact, since a contact may yet be the one to bring any that it lacks.
 fn refill(env: &mut Env<'_>, then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static) -> Flow {
     if !must_refill(env.cx) {
         return then(env);
     }
-    let latest = env.journal()?.ids().rev().take(NEWER_FACTS).collect();
-    call(Request::Secrets(latest), |env, answer| {
+    let (era, is_last) = (env.cx.era(), !env.own.holds_lost_facts(env.cx));
+    let finish = move |env: &mut Env<'_>| {
+        if is_last && env.cx.era() == era {
+            env.cx.db.delete(Table::Refill.key());
+        }
+        then(env)
+    };
+    let count = if is_last { usize::MAX } else { NEWER_FACTS };
+    refill_each(env, env.journal()?.ids().rev().take(count).collect(), Box::new(finish))
+}
+
+fn refill_each(env: &mut Env<'_>, mut facts: Vec<FactId>, then: Then) -> Flow {
+    if facts.is_empty() {
+        return then(env);
+    }
+    let asked: Vec<_> = facts.iter().take(MAX_SECRETS_ASKED).copied().collect();
+    call(Request::Secrets(asked.clone()), move |env, answer| {
         let Answer::Secrets(mut stored) = answer else { return Err(unexpected()) };
+        // A long answer is cut short.
+        let last = stored.last().and_then(|(last, _)| asked.iter().position(|id| id == last));
+        facts.drain(..last.map_or(asked.len(), |at| at + 1));
         stored.retain(|(_, own)| own.seals_hash == FactSecrets::default().seals_hash());
         let due = stored.iter().filter_map(|(id, _)| env.cx.db.get(&whole_key(*id))).collect();
-        resubmit_each(env, due, |env| {
-            env.cx.db.delete(Table::Refill.key());
-            then(env)
-        })
+        resubmit_each(env, due, |env| refill_each(env, facts, then))
     })
 }
 

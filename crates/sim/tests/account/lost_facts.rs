@@ -353,3 +353,54 @@ fn a_sync_that_crosses_changes_blames_no_restore() {
     }
     assert_eq!(count_events(&world, phone, |event| matches!(event, Event::Warning(_))), 0);
 }
+
+/// A restore loses a removal and as many rotations after it. A contact holds them all, but not their
+/// secrets. Returns the phone and the contact, which are switched off.
+fn lose_facts_that_a_contact_holds(seed: u64, rotations: usize) -> (World, [Who; 2]) {
+    let (mut world, [phone, stolen], _) = ada_with(seed);
+    let (bob, _) = world.sign_up("bob");
+    world.say(phone, "@bob", "kept");
+    let backup = world.back_up();
+    world.remove(&[phone], stolen);
+    (0..rotations).for_each(|_| _ = world.change(&[phone], Command::Rotate));
+    world.say(bob, "@ada", "lost");
+    [phone, stolen, bob].into_iter().for_each(|who| world.crash(who));
+    restore(&mut world, &backup);
+    (world, [phone, bob])
+}
+
+#[test]
+fn every_fact_that_a_contact_gave_back_gets_its_secrets_however_many_follow_it() {
+    let (mut world, [phone, bob]) = lose_facts_that_a_contact_holds(22, 70);
+    world.restart(bob);
+    world.send(bob, "@ada", "this gives the facts back");
+    world.run_for(20_000);
+    world.restart(phone);
+    assert_agree(&mut world, &[phone]);
+    world.crash(bob);
+    let laptop = world.link(&[phone]);
+    assert_eq!(world.texts(laptop, "@bob")[0], "kept");
+}
+
+#[test]
+fn a_fact_that_a_contact_gives_back_after_a_member_has_failed_to_gets_its_secrets() {
+    let (mut world, [phone, bob]) = lose_facts_that_a_contact_holds(23, 0);
+    world.filter(move |who, frame| {
+        if let Frame::Up(call) = frame
+            && who == phone
+            && let Request::GiveBack(lost) = &mut call.request
+        {
+            lost.receipt.0[0] ^= 1;
+        }
+        Verdict::Pass
+    });
+    world.restart(phone);
+    world.run_for(1_000);
+    world.crash(phone);
+    world.release();
+    world.restart(bob);
+    world.send(bob, "@ada", "this gives the fact back");
+    world.restart(phone);
+    world.run_for(5_000);
+    world.say(bob, "@ada", "after");
+}

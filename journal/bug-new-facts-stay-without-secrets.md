@@ -1,0 +1,30 @@
+# Facts that a contact gave back stay without their secrets
+
+## How it showed
+
+The simulator's mode `aftermath` found it in one story of 5,000 (seed 4016, before that story was last changed). After a restore, an account's key was never
+published again, so neither it nor its contacts could send. Reading then showed a second form, in which a device that was linked later could not read the history.
+
+## The cause
+
+A contact gives lost facts back without their secrets, and a member supplies those. The member looked for such facts once after each restore, and only among the latest 64.
+
+1. If its own attempt to give a fact back had just been refused, it looked while the fact was still missing. A contact then brought the fact, and no one looked again.
+2. Since every fact has a receipt, a contact can give back more than 64. The older ones never got their secrets, and so led to no earlier epoch.
+
+## The fix
+
+A member keeps looking until one look has begun with every fact back at the cluster, and no restore has come during it. That last look covers all the facts.
+
+## The tests
+
+`a_fact_that_a_contact_gives_back_after_a_member_has_failed_to_gets_its_secrets` and `every_fact_that_a_contact_gave_back_gets_its_secrets_however_many_follow_it`,
+in the simulator. Both fail without the fix.
+
+## What it cost
+
+After a restore, each device fetches its secrets of every fact once, at 512 facts a call.
+
+## What is left
+
+A member can supply only the facts that it holds whole: those that it wrote, or fetched while they were among the latest 64.
