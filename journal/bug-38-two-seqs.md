@@ -54,6 +54,28 @@ look-up for each message.
 - The old place is looked for among the last 16,384 messages of earlier eras. A keyed send that is repeated from further
   back keeps its old `seq` there.
 - A reply that quoted the old place shows no excerpt.
-- After disks are put back with no restore, devices that saw it give later messages a `seq` that is higher by 2^40 than
-  other devices do. They may also show as new some messages from before they were linked.
-  `known_issue_a_message_has_one_seq_on_devices_from_before_and_after_a_rollback` shows the first of these.
+- After disks are put back with no restore, a device may show as new some messages from before it was linked, and the form below stays.
+
+## After a rollback
+
+Devices that saw the rollback give later messages a `seq` that is higher by 2^40 than other devices do, also after further restores.
+`known_issue_a_message_has_one_seq_on_devices_from_before_and_after_a_rollback` shows it. In a check from outside, 14,097 messages had two `seq`s.
+
+**The attempt.** Devices were made to give each message its place at the store, and to add 2^40 only if a lost message held that very place. The test above then passed, and two others
+failed: new messages sorted before lost ones, and after later ones. A bot that reads on from the last `seq` that it saw would have missed them silently, which is worse. It was undone.
+
+**Why no change to devices can fix it.** A device that saw the lost messages has printed one of them as, say, number 10. A device that did not see them, and the store, are in just the state that they would
+have with no rollback, so they call the next message number 5. The first device can agree with that only by giving up its order, or by giving two messages one number.
+
+| Change to the store | Verdict |
+|---|---|
+| A device that finds the fork has the store skip past the lost places. | The messages that are saved before any such device connects still have two numbers. Any member could also make a log skip. Not built. |
+| A shard skips ahead by the clock whenever all its replicas have restarted. | This would close it while the clocks don't go back too. But every power cut would then leave a gap, which devices today expect only at a restore, and 32 bits hold only 16 places a second for 8 years. Not built. |
+
+If the clocks go back too, nothing differs between the two runs, and no fix is possible. An operator avoids all of it by restoring a backup in place of putting disks back.
+
+## Attempts to break it
+
+A message was in flight while a second backup was taken. The older backup was restored, the message was saved again and moved, and then the newer backup was restored. Devices kept it at its second place,
+and a new device had it at its first, because a held message was looked for only in earlier eras. It now moves back, unless the device keeps only its last messages.
+`a_message_that_was_saved_again_moves_back_when_a_backup_with_its_first_save_is_restored` fails without that. The simulator's mode `aftermath` also compares each message's `seq` between devices, with restores in the middle of sends.

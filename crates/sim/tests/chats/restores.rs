@@ -704,3 +704,48 @@ fn known_issue_a_message_has_one_seq_on_devices_from_before_and_after_a_rollback
     let [old, new] = [bob, laptop].map(|who| world.history(who, "club").pop().map(|it| it.seq));
     assert_eq!(old, new, "two seqs after a rollback");
 }
+
+#[test]
+fn a_message_that_was_saved_again_moves_back_when_a_backup_with_its_first_save_is_restored() {
+    let (mut world, [ada, bob], _) = club(39);
+    world.say(ada, "club", "before");
+    let older = world.back_up();
+    world.filter(move |who, frame| match frame {
+        Frame::Down(..) if who == ada => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    let ticket = world.start_send(ada, "club", "in flight");
+    world.run_for(100);
+    let newer = world.back_up();
+    world.restore(&older);
+    world.release();
+    assert_eq!(world.finish_send(ticket).status, SendStatus::Saved);
+    restore(&mut world, &newer, &[]);
+    world.say(ada, "club", "after");
+
+    let laptop = world.link(&[bob]);
+    let mut places = |who| Vec::from_iter(world.history(who, "club").iter().map(|it| it.seq));
+    let all = places(laptop);
+    assert_eq!([places(ada), places(bob)], [all.clone(), all]);
+    assert_eq!(world.shown(bob), ["before", "in flight", "after"]);
+}
+
+#[test]
+fn someone_whose_joining_a_rollback_has_lost_is_told_what_would_bring_it_back() {
+    let (mut world, [ada, _], chat) = club(40);
+    let (cyd, _) = world.sign_up("cyd");
+    let disks = world.copy_disks();
+    world.chat(ada, add(chat, "cyd"));
+    world.sync(cyd);
+    world.roll_back(disks);
+    [ada, cyd].into_iter().for_each(|who| world.sync(who));
+    let is_true = |why: &str| why.contains("you are not in it; ask its admin to add you again");
+    let status = world.send(cyd, "club", "hello").status;
+    assert!(matches!(&status, SendStatus::Refused(why) if is_true(why)), "{status:?}");
+    let left = world.call(cyd, lanternpost_client::Command::Chat(leave(chat)));
+    assert!(left.clone().is_err_and(|why| is_true(&why.to_string())), "{left:?}");
+
+    world.chat(ada, add(chat, "cyd"));
+    world.say(cyd, "club", "back");
+    assert!(reads(&mut world, ada, "back"));
+}

@@ -30,7 +30,10 @@ pub(super) fn follow(db: &Db, mut at: Position) -> Option<(Position, Row)> {
 
 /// The last messages held below `at`, newest first, each with its `seq`.
 fn below(db: &Db, at: Position, limit: usize) -> Vec<(u64, Row)> {
-    let rows = db.scan_back(&Table::Messages.of(at.chat), Some(&at.seq.to_be_bytes()), limit);
+    numbered(db.scan_back(&Table::Messages.of(at.chat), Some(&at.seq.to_be_bytes()), limit))
+}
+
+fn numbered(rows: Vec<(Vec<u8>, Row)>) -> Vec<(u64, Row)> {
     let numbered = |(key, row): (Vec<u8>, _)| Some((u64::from_be_bytes(key.try_into().ok()?), row));
     rows.into_iter().filter_map(numbered).collect()
 }
@@ -44,6 +47,21 @@ fn find_lost(db: &Db, at: Position, stored: &Stored) -> Option<(Position, Row)> 
         end.seq = page.last()?.0;
         if let Some((seq, row)) = page.into_iter().find(|(_, row)| row.is_of(stored)) {
             return ((seq % (1 << SHIFT)) >> ERA_SHIFT < era)
+                .then_some((Position { seq, ..at }, row));
+        }
+    }
+    None
+}
+
+/// This entry's message, if it is held from a later era than that of `at`: it was saved again, and
+/// then a backup was restored that has its first save.
+fn find_repeat(db: &Db, at: Position, stored: &Stored) -> Option<(Position, Row)> {
+    let mut from = ((at.seq >> ERA_SHIFT) + 1) << ERA_SHIFT;
+    for _ in 0..SEARCHED_PAGES {
+        let page = numbered(db.scan(&Table::Messages.of(at.chat), &from.to_be_bytes(), PAGE_ROWS));
+        from = page.last()?.0.checked_add(1)?;
+        if let Some((seq, row)) = page.into_iter().find(|(_, row)| row.is_of(stored)) {
+            return ((seq % (1 << SHIFT)) >> ERA_SHIFT > stored.seq >> ERA_SHIFT)
                 .then_some((Position { seq, ..at }, row));
         }
     }
@@ -89,12 +107,16 @@ impl History {
         let at = self.place(cx, log, stored);
         let held = cx.db.get::<Row>(&Row::key(at)).filter(|row| row.is_of(stored));
         let held = held.map(|row| (at, row)).or_else(|| find_lost(&cx.db, at, stored));
+        let keeps_all = cx.config.keep_messages.is_none();
+        let held = held.or_else(|| keeps_all.then(|| find_repeat(&cx.db, at, stored))?);
         let Some((was, mut row)) = held else { return };
         let is_locked = matches!(row.text, Text::Locked { .. });
         let opens = is_locked && matches!(text, Text::Envelope(_));
         if was != at {
             cx.db.delete(Row::key(was));
             cx.db.put(move_key(was), &at.seq);
+            cx.db.delete(move_key(at));
+            row.former_seqs.retain(|seq| *seq != at.seq);
             row.former_seqs.push(was.seq);
             log.note_message(at.seq, stored);
             cx.emit(Event::Chat(ChatEvent::Changed(at.chat)));

@@ -22,6 +22,8 @@ const FIRST_REST_MS: u64 = 1_000;
 const MAX_REST_MS: u64 = 10 * 60 * 1000;
 /// The most accounts that a refusal names.
 const MAX_NAMES: usize = 5;
+/// No one repeats a joining that a rollback has lost.
+const PLACE_GONE: &str = "the cluster has lost your joining of this group, so you are not in it; ask its admin to add you again, or start a new group";
 
 /// One entry, which repeats changes of one date, or asks or answers about one.
 #[derive(Clone, PartialEq, Eq)]
@@ -183,7 +185,12 @@ impl Replay {
             let rest_ms = (FIRST_REST_MS << progress.rests.min(20)).min(MAX_REST_MS);
             (progress.rests, progress.again_ms) = (progress.rests + 1, Some(cx.now_ms + rest_ms));
         }
-        let obstacle = obstacle(cx, &lost, progress.is_place_lost);
+        let (ledger, now) = (members.ledger(), cx.restores() << ERA_SHIFT);
+        let own = lost.iter().find(|it| it.account == me && !it.is_out);
+        let obstacle = match own {
+            Some(joining) if ledger.may_be_reused(joining, now) => Some(PLACE_GONE.to_owned()),
+            _ => obstacle(cx, &lost, progress.is_place_lost),
+        };
         if obstacle != progress.obstacle {
             if let Some(why) = obstacle.clone() {
                 let title = members.roster.title.clone().unwrap_or_default();
