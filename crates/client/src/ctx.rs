@@ -25,6 +25,14 @@ pub(crate) enum Tag {
     Run,
 }
 
+/// Where a conversation stood when this device was linked.
+#[derive(Clone, Copy)]
+pub struct NotedHead {
+    pub chat: ChatId,
+    pub seq: u64,
+    pub hash: Option<lanternpost_wire::LogHash>,
+}
+
 /// A word from one part of the device to another, delivered once the speaker has returned.
 pub(crate) enum Signal {
     /// Signed in as a member, with the account's facts fetched.
@@ -39,7 +47,7 @@ pub(crate) enum Signal {
     /// A removal waits for these cuts.
     Cuts(Vec<MissingCut>),
     /// Where history ends in each conversation. `None`: wherever they stand at the next catch-up.
-    Boundary(Option<Vec<(ChatId, u64)>>),
+    Boundary(Option<Vec<NotedHead>>),
     WantOwnFacts,
     /// A command, with its deadline, that had to wait until the device had joined.
     Resume(CommandId, u64, Box<Command>),

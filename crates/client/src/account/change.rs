@@ -6,7 +6,7 @@ use bytes::Bytes;
 use lanternpost_identity::{
     Change, DeviceId, Invalid, MAX_MEMBERS, MAX_NOTE_BYTES, Policy, Proposal, ProposalId,
 };
-use lanternpost_wire::{Answer, ChatId, Denial, Pending, Request};
+use lanternpost_wire::{Answer, ChatId, Denial, LogHash, Pending, Request};
 
 use super::code::{LinkCode, Note};
 use super::flow::{Env, Flow, call, done, sleep, synced, synced_facts, try_call, unexpected, when};
@@ -319,27 +319,36 @@ fn complete(env: &mut Env<'_>, proposal: Proposal, remakes: Option<u32>) -> Flow
     }
     let label = Note::decode(env.cx.keyring().proposal_note(&env.cx.db, &proposal)).label;
     if proposal.change.device().is_none() {
-        return author(proposal, Note::default(), remakes);
+        return author(proposal, Note::default(), Hashes::new(), remakes);
     }
-    find_heads(Heads::default(), Bytes::new(), 0, move |_, heads| {
-        author(proposal, Note { label, heads: Some(heads) }, remakes)
+    find_heads(Heads::default(), Bytes::new(), 0, move |heads, hashes| {
+        author(proposal, Note { label, heads: Some(heads) }, hashes, remakes)
     })
 }
 
-fn author(proposal: Proposal, note: Note, remakes: Option<u32>) -> Flow {
+fn author(proposal: Proposal, note: Note, hashes: Hashes, remakes: Option<u32>) -> Flow {
     let removes = !proposal.change.removed().is_empty();
     let is_ready = move |env: &Env<'_>| {
         env.own.has_all_secrets(env.cx) || (removes && env.own.is_backlogged_since(0))
     };
-    when(is_ready, move |env| author_now(env, proposal, note, remakes))
+    when(is_ready, move |env| author_now(env, proposal, note, hashes, remakes))
 }
 
-fn author_now(env: &mut Env<'_>, proposal: Proposal, mut note: Note, remakes: Option<u32>) -> Flow {
-    fit_heads(&mut note, MAX_NOTE_BYTES - NOTE_MARGIN_BYTES);
+fn author_now(
+    env: &mut Env<'_>,
+    proposal: Proposal,
+    mut note: Note,
+    hashes: Hashes,
+    remakes: Option<u32>,
+) -> Flow {
+    let room_bytes = MAX_NOTE_BYTES - NOTE_MARGIN_BYTES;
+    fit_heads(&mut note, room_bytes);
+    let room = room_bytes.saturating_sub(note.encode().len()) / size_of::<Option<LogHash>>();
+    let hashes = note.heads.iter().flatten().take(room).map(|head| hashes.get(head).copied());
     let cx = &mut *env.cx;
     let me = cx.standing.me.as_ref().ok_or(Error::NoAccount)?;
     let journal = cx.contacts.journal(&me.account).ok_or(Error::NotCurrent)?;
-    let bytes = note.encode_at(cx.now_ms);
+    let bytes = note.encode_with_hashes(cx.now_ms, hashes.collect());
     let full = me.keyring.author(&cx.db, journal, &proposal, &bytes, &mut cx.rng)?;
     let (signers, leaves) =
         (full.fact.signers().count(), proposal.change.removed().contains(&me.device));
@@ -375,6 +384,9 @@ fn author_now(env: &mut Env<'_>, proposal: Proposal, mut note: Note, remakes: Op
     })
 }
 
+/// A conversation's running hash at a `seq`.
+type Hashes = BTreeMap<(ChatId, u64), LogHash>;
+
 /// Where conversations stand. It is asked twice over, for the reason that `chat::boundary` gives.
 #[derive(Default)]
 struct Heads {
@@ -383,6 +395,7 @@ struct Heads {
     latest: BTreeMap<ChatId, u64>,
     /// These get no first head, which would have the new device fetch their history.
     muted: BTreeMap<ChatId, u64>,
+    hashes: Hashes,
 }
 
 /// Lists heads that may leave some history to be shown as news. Any message may then follow news
@@ -411,12 +424,13 @@ fn find_heads(
     mut heads: Heads,
     cursor: Bytes,
     calls: u32,
-    then: impl FnOnce(&mut Env<'_>, Vec<(ChatId, u64)>) -> Flow + Send + 'static,
+    then: impl FnOnce(Vec<(ChatId, u64)>, Hashes) -> Flow + Send + 'static,
 ) -> Flow {
     call(Request::Moved { cursor, backlog_after_ms: None }, move |env, answer| {
         let Answer::Moved(moved) = answer else { return Err(unexpected()) };
         let pause_ms = if moved.heads.is_empty() && !moved.complete { 100 } else { 0 };
         heads.latest.extend(moved.heads.iter().map(|head| (head.chat, head.seq)));
+        heads.hashes.extend(moved.heads.iter().map(|head| ((head.chat, head.seq), head.hash)));
         heads.muted.extend(moved.muted);
         match &heads.first {
             Some(first) if moved.complete => {
@@ -425,12 +439,12 @@ fn find_heads(
                 let all: BTreeMap<_, _> = heads.muted.into_iter().chain(heads.latest).collect();
                 let mut listed: Vec<_> = all.into_iter().flat_map(both).collect();
                 listed.dedup();
-                return then(env, listed);
+                return then(listed, heads.hashes);
             }
             _ if calls >= MAX_HEAD_CALLS => {
                 let mut known = env.cx.known_heads();
                 known.extend(heads.muted.into_iter().chain(heads.latest));
-                return then(env, without_first_heads(known));
+                return then(without_first_heads(known), heads.hashes);
             }
             None if moved.complete => heads.first = Some(heads.latest.clone()),
             _ => {}

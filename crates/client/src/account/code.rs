@@ -10,10 +10,11 @@ use bytes::Bytes;
 use data_encoding::{Encoding, Specification};
 use lanternpost_crypto::{CryptoRng, Hash, RecoverySecret, Secret};
 use lanternpost_identity::{AccountId, Enrolment};
-use lanternpost_wire::{ChatId, OfferId};
+use lanternpost_wire::{ChatId, LogHash, OfferId};
 use serde::{Deserialize, Serialize};
 
 use super::payload;
+use crate::ctx::NotedHead;
 use crate::{Error, Quorum};
 
 const MAX_LABEL_BYTES: usize = 256;
@@ -59,6 +60,10 @@ pub(super) struct Details {
     pub(super) set: Option<[u8; 3]>,
     pub(super) quorum: Option<Quorum>,
 }
+
+/// What follows the [`Details`] of a link: the running hash at each of the note's heads, as far as
+/// it is known and there was room.
+pub(super) type HeadHashes = Vec<Option<LogHash>>;
 
 impl LinkCode {
     /// A new code for `offer`, and what to leave at the cluster.
@@ -116,6 +121,14 @@ impl Note {
         payload::encode(&(self, Details { at_ms: Some(now_ms), ..Details::default() }))
     }
 
+    /// For a fact that links a device.
+    pub(super) fn encode_with_hashes(&self, now_ms: u64, hashes: HeadHashes) -> Bytes {
+        if hashes.is_empty() {
+            return self.encode_at(now_ms);
+        }
+        payload::encode(&(self, Details { at_ms: Some(now_ms), ..Details::default() }, hashes))
+    }
+
     /// For a fact that brings in a recovery key.
     pub(super) fn encode_with_shares(
         &self,
@@ -132,14 +145,29 @@ impl Note {
         Self::decode_with_details(bytes).0
     }
 
-    /// Version 0.2 wrote the set alone, or nothing. Details are always longer than a set.
+    /// The heads of a fact's note, with their hashes.
+    pub(super) fn decode_heads(bytes: Option<Vec<u8>>) -> Option<Vec<NotedHead>> {
+        let (note, _, hashes) = Self::decode_whole(bytes);
+        let hashes = hashes.into_iter().chain(std::iter::repeat(None));
+        let heads = note.heads?.into_iter().zip(hashes);
+        Some(heads.map(|((chat, seq), hash)| NotedHead { chat, seq, hash }).collect())
+    }
+
     pub(super) fn decode_with_details(bytes: Option<Vec<u8>>) -> (Self, Details) {
+        let (note, details, _) = Self::decode_whole(bytes);
+        (note, details)
+    }
+
+    /// Version 0.2 wrote the set alone, or nothing. Details are always longer than a set.
+    fn decode_whole(bytes: Option<Vec<u8>>) -> (Self, Details, HeadHashes) {
         let bytes = bytes.unwrap_or_default();
         let with_set = |(note, set)| (note, Details { set: Some(set), ..Details::default() });
-        payload::decode(&bytes)
+        let unhashed = payload::decode(&bytes)
             .map(with_set)
             .or_else(|| payload::decode(&bytes))
-            .unwrap_or_else(|| (payload::decode(&bytes).unwrap_or_default(), Details::default()))
+            .or_else(|| Some((payload::decode(&bytes)?, Details::default())));
+        let whole = unhashed.map(|(note, details)| (note, details, Vec::new()));
+        whole.or_else(|| payload::decode(&bytes)).unwrap_or_default()
     }
 }
 
@@ -167,6 +195,7 @@ mod tests {
         assert_eq!(read(note.encode()), (None, None));
         assert_eq!(read(payload::encode(&(&note, [0u8; 3]))), (None, Some([0; 3])));
         assert_eq!(read(note.encode_at(0)), (Some(0), None));
+        assert_eq!(read(note.encode_with_hashes(0, vec![None])), (Some(0), None));
     }
 
     #[test]

@@ -19,6 +19,7 @@ use super::flow::Purpose;
 use super::profile::{Profile, Stage};
 use super::submit::whole_key;
 use super::{Tag, describe};
+use crate::ctx::NotedHead;
 use crate::ctx::{self, Me, Signal, backoff_ms};
 use crate::storage::Table;
 use crate::{Ctx, Error, Event, Lost, Membership, Signer, Warning};
@@ -360,12 +361,7 @@ impl Own {
     }
 
     /// Becomes a member of the account whose journal now holds this device.
-    pub(super) fn join(
-        &mut self,
-        cx: &mut Ctx,
-        account: AccountId,
-        heads: Option<Vec<(crate::ChatId, u64)>>,
-    ) {
+    pub(super) fn join(&mut self, cx: &mut Ctx, account: AccountId, heads: Option<Vec<NotedHead>>) {
         let name = cx.journal(&account).map(Journal::name).unwrap_or_default().to_owned();
         self.profile.set_stage(cx, Stage::Member { account, name });
         cx.db.delete(Table::Offer.key());
@@ -385,7 +381,7 @@ impl Own {
         Some(Membership { account, device, name: name.clone() })
     }
 
-    fn bound_history(&mut self, cx: &mut Ctx, heads: Option<Vec<(crate::ChatId, u64)>>) {
+    fn bound_history(&mut self, cx: &mut Ctx, heads: Option<Vec<NotedHead>>) {
         cx.signals.push_back(Signal::Boundary(heads));
         self.save_progress(cx);
     }
@@ -560,8 +556,8 @@ impl Own {
             && (member || out)
         {
             let grant = journal.device(device).filter(|_| code.is_some());
-            let note = Note::decode(grant.and_then(|grant| keyring.note(&cx.db, grant.added_in)));
-            self.join(cx, account, note.heads);
+            let note = grant.and_then(|grant| keyring.note(&cx.db, grant.added_in));
+            self.join(cx, account, Note::decode_heads(note));
             was_out = false;
         }
         self.current = self.vouched;

@@ -64,6 +64,7 @@ use self::sync::moved::Heads;
 use self::sync::own_chat::OwnChat;
 use self::sync::own_sends::FindOwnSends;
 use self::sync::renewal::Renewal;
+use crate::ctx::NotedHead;
 use crate::{CommandId, Ctx, Error, Lost};
 
 /// How long after connecting no long read starts, for the sake of a send that was waiting.
@@ -207,7 +208,7 @@ impl Chats {
     }
 
     /// Entries up to `heads` are history. With `None`, the device takes the heads itself.
-    pub(crate) fn set_history_boundary(&mut self, cx: &mut Ctx, heads: Option<Vec<(ChatId, u64)>>) {
+    pub(crate) fn set_history_boundary(&mut self, cx: &mut Ctx, heads: Option<Vec<NotedHead>>) {
         self.heads.set_boundary(cx, &mut self.scheduler, heads);
     }
 

@@ -307,3 +307,35 @@ fn known_issue_a_message_is_news_although_its_sender_and_the_clocks_went_back_wi
     assert!(world.texts(laptop, "club").contains(&"after".to_owned()));
     assert_eq!(world.shown(laptop), ["news", "after"], "a new message is filed as history");
 }
+
+/// The device that approved the link said where history ends, and the new one has yet to look.
+#[test]
+fn messages_in_the_places_of_history_that_a_new_device_never_saw_are_news() {
+    for (is_whole_chat, written) in [(false, 2), (false, 8), (true, 2), (true, 8)] {
+        let mut world = World::new(42, 3);
+        let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+        if !is_whole_chat {
+            world.say(ada, "@bob", "kept");
+        }
+        let disks = world.copy_disks();
+        (0..5).for_each(|_| _ = world.say(ada, "@bob", "lost"));
+        let (laptop, code) = world.offer("bob");
+        world.crash(laptop);
+        world.change(&[bob], Command::Approve { code });
+        world.roll_back(disks);
+        let texts = numbered(written);
+        if written > 5 {
+            say_all(&mut world, ada, "@bob", &texts);
+        }
+        world.restart(laptop);
+        world.call(laptop, Command::Joined).expect("it joins");
+        world.sync(laptop);
+        if written < 5 {
+            say_all(&mut world, ada, "@bob", &texts);
+        }
+        world.sync(laptop);
+        let mut shown = world.shown(laptop);
+        shown.retain(|text| text != "kept");
+        assert_eq!(shown, texts, "the whole chat was lost: {is_whole_chat}");
+    }
+}

@@ -7,13 +7,14 @@
 
 use std::collections::BTreeMap;
 
-use lanternpost_wire::{ChatId, Head};
+use lanternpost_wire::{ChatId, Checkpoint, Head};
 
 use crate::Ctx;
 use crate::chat::common::tables::Table;
 use crate::chat::common::watchers::Topic;
 use crate::chat::log::Log;
 use crate::chat::schedule::Scheduler;
+use crate::ctx::NotedHead;
 
 /// How long the first heads wait for a shard that is out of reach. After that, the others go ahead,
 /// and all the history on that shard is overlap.
@@ -53,18 +54,23 @@ impl FirstHeads {
     }
 
     /// Takes both heads from the device that linked this one. A conversation that moved between
-    /// the first and the second is listed with both.
+    /// the first and the second is listed with both. The second is its first checkpoint, so the device
+    /// notices if the store has other entries in those places by now (D10).
     pub fn take_both(
         &mut self,
         cx: &mut Ctx,
         scheduler: &mut Scheduler,
-        mut heads: Vec<(ChatId, u64)>,
+        mut heads: Vec<NotedHead>,
     ) {
-        heads.sort_unstable();
-        for listed in heads.chunk_by(|a, b| a.0 == b.0) {
-            let ((chat, first), (_, second)) = (listed[0], listed[listed.len() - 1]);
-            self.heads.insert(chat, first);
-            self.bound(cx, scheduler, chat, second);
+        heads.sort_unstable_by_key(|head| (head.chat, head.seq));
+        for listed in heads.chunk_by(|a, b| a.chat == b.chat) {
+            let NotedHead { chat, seq, hash } = listed[listed.len() - 1];
+            self.heads.insert(chat, listed[0].seq);
+            self.bound(cx, scheduler, chat, seq);
+            if let Some(hash) = hash {
+                let end = Checkpoint { seq, hash };
+                scheduler.update(cx, chat, |_, it, _| it.log.checkpoints.see_head(end));
+            }
         }
     }
 

@@ -17,6 +17,7 @@ use crate::chat::conversation::Baseline;
 use crate::chat::log::Log;
 use crate::chat::membership::ledger::Losses;
 use crate::chat::schedule::Scheduler;
+use crate::ctx::NotedHead;
 use crate::storage::Db;
 use crate::{Ctx, Event, Lost, Warning};
 
@@ -106,7 +107,7 @@ impl Heads {
         &mut self,
         cx: &mut Ctx,
         scheduler: &mut Scheduler,
-        heads: Option<Vec<(ChatId, u64)>>,
+        heads: Option<Vec<NotedHead>>,
     ) {
         if let Some(heads) = heads.filter(|_| !self.knows_boundary) {
             self.first_heads.take_both(cx, scheduler, heads);
