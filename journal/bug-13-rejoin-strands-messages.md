@@ -42,3 +42,8 @@ One more rotation when a change that was proposed before a link is completed aft
 
 The laptop shows placeholders until a device that was a holder then connects, or the shares are used. No one else has
 that epoch's secret.
+
+## Attempts to break it
+
+The simulator's mode `aftermath` links devices, replaces shares and restores in any order, and then has every member and a recovered device read all that the store has kept.
+None of its stories stranded a message in this way. One found [facts that stay without their secrets](bug-new-facts-stay-without-secrets.md), which is fixed.

@@ -20,3 +20,8 @@ a hint is reported as held, so the device is not current meanwhile.
 
 `a_sender_whose_cache_is_deleted_after_a_restore_is_still_shown` deletes the cache before the restore, and after it. It was
 added afterwards, so it has never been seen to fail. `forks.rs` covers the same hint after a rollback.
+
+## Attempts to break it
+
+That test still passes if the reader's rule about a restore's gap is taken out, so it does not guard that rule. The simulator's mode `aftermath` deletes senders' caches before and after restores.
+In each of its stories, the contact then reads what those devices send, and is current.

@@ -31,3 +31,8 @@ the cluster, so it does not depend on why they are missing. Without the fix it g
 ## What it cost
 
 32 bytes in the answer, which changes the protocol between devices and nodes, and between nodes.
+
+## Attempts to break it
+
+In the simulator's mode `aftermath`, restores fall in the middle of removals, and stolen devices rotate and link on the restored cluster. No removal that was confirmed
+was undone, so long as its device kept its cache. Reading found no other verdict that rests on a count.

@@ -54,3 +54,9 @@ device. One member's word is then less than the policy asks for, and taking it w
 fetched from version 0.2.0 has no receipt, and is refused if it misses today's threshold. A device that holds any of these says that it is not
 current, and can't change the account until other devices have made the same change.
 `known_issue_a_late_lost_removal_whose_author_is_out_comes_back_where_removals_take_two` shows it.
+
+## Attempts to break it
+
+The simulator's mode `aftermath` was written for this: links, removals, policies and new shares, with one-off backups, lost caches, node faults and stolen devices that come first.
+No lost link or removal stayed lost in its stories. It found that [facts could come back without their secrets for good](bug-new-facts-stay-without-secrets.md), and the receipt for every fact had
+made a second form of that. Its stories all end within the three days, so later returns have only their scripted tests.

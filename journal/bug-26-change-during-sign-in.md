@@ -40,3 +40,8 @@ have no test of their own.
 ## What it cost
 
 One more notice, and the calls that follow it, for a device whose sign-in meets a change or a gap. No format changed.
+
+## Attempts to break it
+
+The sign-in and the check of a role were read for a push or a gap at each step, and nothing was found. No new script was written. The stories of the mode `aftermath` change the account while devices
+sign in and nodes freeze, and each claim to be current held in them.

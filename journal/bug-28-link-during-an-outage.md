@@ -28,3 +28,7 @@ Waiting for the shard would also be right, but then one shard's outage would sto
 ## What it cost
 
 After such a link, long histories load oldest first, and new messages wait for them. No format changed.
+
+## Attempts to break it
+
+Reading found no outage in which the approver's heads are too high. But they can become so: if the store then loses those places, [later messages were hidden again](bug-new-history-ends-in-a-lost-log.md). That is fixed.

@@ -20,3 +20,7 @@ The tablet still rotates, but warns only if it was a member at that epoch, and s
 since one by an older device would open that epoch for the tablet. Without that it passed with no fix, and now it fails.
 
 It cost nothing.
+
+## Attempts to break it
+
+It was only read. A device that rejoins after a restore meets epochs that were made without it, and the same condition keeps it from blaming anyone for those.

@@ -40,11 +40,21 @@ A device that slept through the admin's return now waits for a device of the suc
 **The third form is open,** and `known_issue_a_group_carries_on_although_its_departed_admin_never_connects_after_a_restore`
 shows it. Only the admin can take itself out at the store. A fix would let any member give the signed leaving back, but
 devices keep only its digest, it names a generation that may since have been used again, and the store could not tell it from
-an old leaving of someone who has returned. Membership would have to become signed facts with receipts, as accounts are.
-That was not attempted.
+an old leaving of someone who has returned. Two more ways were worked through on paper, and neither was built.
+
+| Way | Verdict |
+|---|---|
+| Members who saw the admin go send under a key whose seal for the admin is junk. | Unsafe. The admin asks for a repair, and any member who never saw it go gives it the key. |
+| A member keeps the whole signed leaving, and the store takes it if its `n` is beyond its author's chain there, which shows it to be lost. | This looks sound, and needs no receipt. But it is a new kind of entry, which the roster's check, the line of admins and the proofs for removed devices would all have to know. |
+
+So a fix is possible, and is not done. Meanwhile the members' sends are refused with the reason, and they can leave and start another group.
 
 The departed admin can also remove the other members, and add them again to a list of its choosing, which they then take as
 any joiner does. A device that never saw it go can't know any of this.
 
 A member who dates its leaving back is still added again in a group that has been through a restore. It looks just
 like a sleeping device that repeats a leaving from before its account's return.
+
+## Attempts to break it
+
+The fix for the first two forms was only read, beside the random stories of the mode `restores`. Nothing new was found.

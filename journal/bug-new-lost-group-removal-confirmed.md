@@ -18,3 +18,7 @@ change stays unconfirmed. The removal itself comes back only if the new admin sa
 ## The test
 
 `a_lost_removal_is_not_confirmed_once_the_admins_other_device_has_left_the_group` fails without the fix. It cost nothing.
+
+## Attempts to break it
+
+A script put the restore and the leaving later, while the confirmation waited for the backup. The change ended as unconfirmed, which is right.

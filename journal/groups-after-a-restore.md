@@ -80,7 +80,7 @@ The stories have no device changes, and each of their changes is over before the
 - Only the admin at the restored store can repeat a change. If the admin changed after the backup and its
   devices are gone, members who saw a going stay silent in that group.
 - Lost messages, edits and deletions are not sent again.
-- The stories have no device changes, thieves or node faults between their restores.
+- These stories have no device changes, thieves or node faults between their restores. The mode `aftermath` has, but its group's members don't change.
 - Read marks are compared in 40 bits, which leaves room for 255 restores.
 
 ## History that came back as news

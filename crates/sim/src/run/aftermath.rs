@@ -43,6 +43,9 @@ struct Story {
     secrets: Vec<(Who, String)>,
     /// The messages that the store must have, each with its place in [`CHATS`].
     saved: Vec<(usize, String)>,
+    /// The messages that no restore has ever lost.
+    always_kept: BTreeSet<String>,
+    rebuilt: BTreeSet<Who>,
     backups: Vec<(Backup, Vec<(usize, String)>)>,
     marks: Marks,
 }
@@ -50,7 +53,7 @@ struct Story {
 pub(super) fn play(seed: u64) -> Checked<Passed> {
     let mut story = Story::new(seed);
     story.world.check_current(true);
-    for number in 0..story.world.rng.random_range(15..50) {
+    for number in 0..story.world.rng.random_range(20..70) {
         story.act(number);
         let most_ms = *[5, 50, 3_000].choose(&mut story.world.rng).unwrap_or(&0);
         let pause_ms = story.world.rng.random_range(0..most_ms);
@@ -86,7 +89,22 @@ impl Story {
             [0.1, 0.2, 0.1].map(|most| if rng.random() { most } else { 0.0 });
         world.weather = Weather { late, late_ms: 50, overtaken, repeated, ..Weather::default() };
         let (shares, (stolen, deeds, secrets, marks)) = (vec![shares], Default::default());
-        Self { world, account, bob, owned, stolen, shares, deeds, secrets, saved, backups, marks }
+        let (always_kept, rebuilt) = Default::default();
+        Self {
+            world,
+            account,
+            bob,
+            owned,
+            stolen,
+            shares,
+            deeds,
+            secrets,
+            saved,
+            always_kept,
+            rebuilt,
+            backups,
+            marks,
+        }
     }
 
     fn act(&mut self, number: usize) {
@@ -96,18 +114,35 @@ impl Story {
         if !self.world.is_up(who) {
             return self.world.restart(who);
         }
-        // The device that acts, and then those that would sign for it.
         all.retain(|it| *it != self.bob && self.world.is_up(*it));
-        match self.world.rng.random_range(0..26) {
-            0..=4 => self.send(who, format!("m{number}")),
-            5..=7 => self.world.crash(who),
-            8 => self.backups.push((self.world.back_up(), self.saved.clone())),
-            9..=11 => self.restore(),
-            12..=13 => self.fail_a_node(),
+        match self.world.rng.random_range(0..12) {
+            0 => self.backups.push((self.world.back_up(), self.saved.clone())),
+            1 => self.restore(),
+            2 => {
+                // It falls in the middle of what comes next.
+                let (at_ms, (backup, saved)) =
+                    (self.world.rng.random_range(0..80), self.any_backup());
+                self.mark("a restore fell in the middle of a command");
+                self.world.after(at_ms, move |world| world.restore(&backup));
+                self.step(who, all, number);
+                self.world.run_for(at_ms);
+                self.go_back_to(saved);
+            }
+            _ => self.step(who, all, number),
+        }
+    }
+
+    /// `all` are the account's devices that are awake, and begin with `who` if that is one.
+    fn step(&mut self, who: Who, all: Vec<Who>, number: usize) {
+        match self.world.rng.random_range(0..27) {
+            0..=6 => self.send(who, format!("m{number}")),
+            7..=10 => self.world.crash(who),
+            11..=13 => self.fail_a_node(),
             14..=15 => self.thief_acts(number),
             16 => {
                 self.mark("a device lost its cache");
                 self.deeds.retain(|(doer, _)| *doer != who);
+                self.rebuilt.insert(who);
                 self.world.rebuild(who);
             }
             _ if who == self.bob => self.send(who, format!("m{number}")),
@@ -120,6 +155,10 @@ impl Story {
             }
             20..=22 => self.remove(all),
             23 => self.replace_shares(who),
+            24 => {
+                let grant = Some(self.world.rng.random_range(1..=2));
+                self.change(&all, Command::SetPolicy { grant, revoke: None });
+            }
             _ => _ = self.change(&all, Command::Rotate),
         }
     }
@@ -131,6 +170,7 @@ impl Story {
                 self.secrets.push((*stolen, text.clone()));
             }
         }
+        self.always_kept.insert(text.clone());
         let ticket = self.world.start_send(who, CHATS[chat][usize::from(who == self.bob)], &text);
         if let Ok(Reply::Chat(lanternpost_client::ChatReply::Sent(sent))) =
             self.world.finish(ticket)
@@ -207,13 +247,22 @@ impl Story {
                 self.world.crash(who);
             }
         }
-        let (backup, saved) = &self.backups[self.world.rng.random_range(0..self.backups.len())];
-        self.world.restore(backup);
-        self.saved.clone_from(saved);
+        let (backup, saved) = self.any_backup();
+        self.world.restore(&backup);
+        self.go_back_to(saved);
         if self.world.chance(0.5) {
             self.world.run_for(3_000);
             self.thief_acts(0);
         }
+    }
+
+    fn go_back_to(&mut self, saved: Vec<(usize, String)>) {
+        self.always_kept.retain(|text| saved.iter().any(|(_, it)| it == text));
+        self.saved = saved;
+    }
+
+    fn any_backup(&mut self) -> (Backup, Vec<(usize, String)>) {
+        self.backups[self.world.rng.random_range(0..self.backups.len())].clone()
     }
 
     /// A stolen device does what the program lets it, and may first forget that it was removed.
@@ -264,6 +313,9 @@ impl Story {
                 self.world.restart(who);
             }
         }
+        self.world.run_for(AGREE_MS);
+        // A contact gives back the facts that it holds only when it has something to send.
+        CHATS.iter().for_each(|[_, chat]| _ = self.world.start_send(self.bob, chat, "anyone?"));
         self.world.run_for(AGREE_MS);
     }
 
@@ -351,6 +403,8 @@ impl Story {
         for who in self.owned.keys().chain([&self.bob]) {
             let mut texts = BTreeSet::new();
             let mut shown = self.world.shown(*who);
+            // With no cache, only the store says what is old, and a later restore may bring more back.
+            shown.retain(|text| self.always_kept.contains(text) || !self.rebuilt.contains(who));
             shown.retain(|text| text.starts_with('m') && !texts.insert(text.clone()));
             if let Some(text) = shown.first() {
                 return Err(format!("P8: d{} showed {text} twice", who.0));
