@@ -57,5 +57,7 @@ a copy has replaced it.
 
 ## Attempts to break it
 
-A model review only read the paths from an I/O error to `damaged/`, and reran the sweep and the first case. It found no new one. An outage
-of over 10 s that fails reads of history on all nodes at once does still cost rebuilds, since no fellow supplies the run. The data is kept meanwhile.
+A model review read the paths from an I/O error to `damaged/`, and reran the sweep and the first case. It found no new such path, but the
+remedy for history did harm after all. A replica gave up if no fellow supplied a run within 10 s, so an outage that met all nodes for that long
+set every replica aside. A fellow that can't read the run now says nothing, and only useless answers count. A replica that is kept for its
+vote now supplies runs too. `history_that_no_node_can_read_for_a_while_costs_no_replica` failed before, and there is no cost.

@@ -118,7 +118,7 @@ pub(crate) enum Outcome {
     Store(Result<(), DiskError>),
     Repair(ShardId, Damage, Result<bool, DiskError>),
     Answer(u64, Result<Option<Part>, DiskError>),
-    Supply(NodeId, ShardId, Damage, Vec<(u64, Bytes)>),
+    Supply(NodeId, ShardId, Damage, Option<Vec<(u64, Bytes)>>),
     /// Where the scrub goes on in this replica, if anywhere.
     Scrub(Result<Option<Cursor>, DiskError>),
     Load(ShardId, Loaded),
@@ -196,7 +196,7 @@ impl Job {
             }
             Work::Supply { to, shard, asked, history } => {
                 let records = history.records(asked.log, asked.positions.clone(), RUN_BYTES);
-                Outcome::Supply(to, shard, asked, records.unwrap_or_default())
+                Outcome::Supply(to, shard, asked, records.ok())
             }
             Work::Scrub(state, from) => Outcome::Scrub(Part::whole(&state, from).map(|it| it.next)),
         })

@@ -13,8 +13,9 @@ use crate::{Machine, NodeId, ShardId};
 
 /// How long a fellow has before the next is asked.
 const ASK_EVERY_MS: u64 = 250;
-/// After this many questions, with every fellow in reach, the whole replica is rebuilt instead.
-const MOST_QUESTIONS: usize = 40;
+/// After this many answers that were of no use, with every fellow in reach, the whole replica is
+/// rebuilt instead. A fellow that can't read the records gives none, and could send no copy either.
+const MOST_ANSWERS: usize = 40;
 /// The most questions from others that wait for the disk. They are asked again.
 const MOST_WAITING: usize = 64;
 
@@ -30,7 +31,7 @@ struct Repair {
     damage: Damage,
     ask_at_ms: u64,
     questions: usize,
-    unanswered: usize,
+    answers: usize,
 }
 
 impl<M: Machine> Host<M> {
@@ -40,7 +41,7 @@ impl<M: Machine> Host<M> {
             let Some(damage) = group.kv.damage() else { continue };
             let known = before.remove(&shard).filter(|repair| repair.damage == damage);
             let mut repair =
-                known.unwrap_or(Repair { damage, ask_at_ms: 0, questions: 0, unanswered: 0 });
+                known.unwrap_or(Repair { damage, ask_at_ms: 0, questions: 0, answers: 0 });
             if cx.now_ms >= repair.ask_at_ms {
                 let nodes = group.applied.members.all().map(node_of);
                 let (up, down): (Vec<_>, Vec<_>) =
@@ -56,8 +57,9 @@ impl<M: Machine> Host<M> {
                 }
                 repair.ask_at_ms = cx.now_ms + ASK_EVERY_MS;
                 repair.questions += 1;
-                repair.unanswered += usize::from(down.is_empty() && !up.is_empty());
-                if repair.unanswered > MOST_QUESTIONS {
+                if !down.is_empty() {
+                    repair.answers = 0;
+                } else if repair.answers > MOST_ANSWERS {
                     tracing::error!(shard, "no other replica has supplied the damaged records");
                     group.kv.mark_lost();
                 }
@@ -67,7 +69,8 @@ impl<M: Machine> Host<M> {
     }
 
     pub(super) fn take_records_question(&mut self, from: NodeId, shard: ShardId, asked: Damage) {
-        if let Some(group) = self.groups.get(&shard).filter(|group| group.may_answer())
+        // Each run has its checksum, so a replica that is damaged elsewhere can help too.
+        if let Some(group) = self.groups.get(&shard).filter(|group| group.doubt.is_cleared())
             && self.repairs.reads.len() < MOST_WAITING
         {
             let history = group.kv.history();
@@ -81,6 +84,9 @@ impl<M: Machine> Host<M> {
         asked: Damage,
         records: Vec<(u64, Bytes)>,
     ) {
+        if let Some(repair) = self.repairs.own.get_mut(&shard).filter(|it| it.damage == asked) {
+            repair.answers += 1;
+        }
         let is_whole = records.iter().all(|(pos, _)| asked.positions.contains(pos))
             && records.last().is_some_and(|(pos, _)| pos + 1 == asked.positions.end);
         if let Some(group) = self.groups.get(&shard)

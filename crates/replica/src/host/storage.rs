@@ -532,7 +532,9 @@ impl<M: Machine> Host<M> {
                 Ok(())
             }
             Outcome::Supply(to, shard, asked, records) => {
-                self.cx.links.send(to, &Item::Records(shard, asked, records));
+                if let Some(records) = records {
+                    self.cx.links.send(to, &Item::Records(shard, asked, records));
+                }
                 Ok(())
             }
             Outcome::OldLog(shard, old) => {

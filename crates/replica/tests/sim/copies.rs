@@ -325,3 +325,26 @@ fn copies_to_a_hung_disk_do_not_hold_up_those_to_a_sound_one() {
     // The copies that were begun before the disk was known to hang first have to time out.
     world.run_until(45_000, |world| shards(world, 3).len() == due);
 }
+
+#[test]
+fn history_that_no_node_can_read_for_a_while_costs_no_replica() {
+    let root = TempDir::new().unwrap();
+    let (mut world, _) = filled(&root, 3_000_000);
+    // This stands for an outage of shared storage, whose errors are treated like damaged history.
+    let history = (1..=3).flat_map(|id| files(&folder(&root, id).join("state/history")));
+    let history: Vec<_> = history.map(|path| (fs::read(&path).unwrap(), path)).collect();
+    history.iter().for_each(|(bytes, path)| fs::write(path, vec![0; bytes.len()]).unwrap());
+    for id in 1..=3 {
+        world.kill(id);
+        real_disk::start(&mut world, &root, id);
+    }
+    for _ in 0..300 {
+        world.run(100);
+        assert!((1..=3).all(|id| shards(&mut world, id) == [0]), "a replica was given up");
+    }
+    assert!((1..=3).all(|id| world.host(id).status().awaits_repair == 1));
+    history.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    world.run(2_000);
+    world.compare_states();
+    assert_eq!(copied(&mut world), 0);
+}
