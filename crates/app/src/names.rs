@@ -117,16 +117,28 @@ impl App {
         Ok(self.find_chat(typed, purpose).await?.chat.into())
     }
 
-    /// As [`App::check_names`]. Only a name's first use waits for the settings, so that sending does
-    /// not depend on their shard. Later ones go by those that the device has.
+    /// As [`App::check_names`], for a name that may not have been used before.
     async fn check_recipient(&self, name: &str) -> Result<(), Error> {
-        let hash = Hash::of("lanternpost used name", &[plain(name).as_bytes()]);
+        self.prepare_name(name).await?;
+        self.check_names(&[name.to_owned()]).await
+    }
+
+    /// Looks a name up, and then reads the settings, unless that has been done on this device. So
+    /// only a name's first use depends on their shard. Later ones go by those that the device has.
+    pub(crate) async fn prepare_name(&self, typed: &str) -> Result<(), Error> {
+        let name = plain(typed);
+        if name == self.me().await?.name {
+            return Ok(());
+        }
+        let hash = Hash::of("lanternpost used name", &[name.as_bytes()]);
         let (mut row, is_used) =
             Row::read::<bool>(&self.device, &[&b"named/"[..], &hash.0].concat()).await?;
-        if !is_used && self.read_settings(false).await?.is_current {
+        if !is_used {
+            self.device.call(Ask::Chat(ChatCommand::Info(ChatRef::Name(name)))).await?;
+            self.await_settings().await?;
             row.replace(&self.device, &true, Vec::new()).await?;
         }
-        self.check_names(&[name.to_owned()]).await
+        Ok(())
     }
 
     /// Refuses a name that leads this device to another account than the user has saved under it.

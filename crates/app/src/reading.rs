@@ -17,6 +17,7 @@ pub(crate) const MAX_UNREAD: usize = 1000;
 const PROGRESS_EVERY: Duration = Duration::from_millis(500);
 /// How long to wait for another member's name. A restore can lose an account, whose name never comes.
 const NAME_PATIENCE: Duration = Duration::from_secs(2);
+const SETTINGS_POLL: Duration = Duration::from_millis(100);
 const NAME_POLL: Duration = Duration::from_millis(10);
 
 /// The least that each conversation has had left to read, since it was first seen to have any.
@@ -70,6 +71,41 @@ impl App {
                 read => return read,
             }
         }
+    }
+
+    /// Has the cluster confirm the settings, or says why it does not.
+    pub(crate) async fn await_settings(&self) -> Result<(), Error> {
+        let started = Instant::now();
+        if self.read_settings(true).await?.is_current {
+            return Ok(());
+        }
+        let reading = async {
+            while started.elapsed() < self.device.timeout() {
+                tokio::time::sleep(SETTINGS_POLL).await;
+                if self.read_settings(true).await?.is_current {
+                    return Ok(());
+                }
+            }
+            Err(match self.are_settings_held().await? {
+                true => Error::Unavailable(
+                    "a new name can't be checked against your contacts while your chat with yourself holds messages back; `sync` says what they wait for".into(),
+                ),
+                false => Error::Unreachable,
+            })
+        };
+        // A device that may read nothing learns the cause from a sync.
+        let is_final = |error: &Error| !error.is_passing() && *error != Error::Held;
+        let shut_out = async { self.device.call(Ask::Sync).await.err().filter(is_final) };
+        tokio::select! {
+            read = reading => read,
+            Some(error) = shut_out => Err(error),
+        }
+    }
+
+    /// Whether the account's chat with itself holds messages back.
+    pub(crate) async fn are_settings_held(&self) -> Result<bool, Error> {
+        let me = self.me().await?.account;
+        Ok(self.held().await?.iter().any(|held| held.chat == ChatId::direct(&me, &me)))
     }
 
     /// Waits for the names of members who have not written. Listing them starts their lookups.

@@ -5,7 +5,7 @@ use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, UNIX_EPOCH};
 
 use futures_util::StreamExt;
-use futures_util::stream::FuturesOrdered;
+use futures_util::stream::{self, FuturesOrdered};
 use lanternpost_client::{
     ChatCommand, ChatRef, ChatReply, Command, Content, Error, MessageId, Reply, SendKeys,
 };
@@ -43,19 +43,33 @@ impl App {
     /// repeating the same inputs saves each at most once.
     pub async fn send_lines(
         &self,
-        Send { chat, key, keep_trying, .. }: Send,
+        send: Send,
         mut inputs: mpsc::Receiver<Input>,
         out: Out,
     ) -> Result<Outcome, Error> {
+        let (mut worst, mut first) = (Outcome::Done, None);
+        while let Some(why) = self.obstacle(&send).await? {
+            let waiting = (0..inputs.len()).map_while(|_| inputs.try_recv().ok());
+            for input in Vec::from_iter(first.into_iter().chain(waiting)) {
+                let why = input.map_or_else(Error::Invalid, |_| why.clone());
+                worst = report(Sent::refused(next_id(), &why), &out).await?;
+            }
+            first = inputs.recv().await;
+            if first.is_none() {
+                return Ok(worst);
+            }
+        }
+        let mut inputs = stream::iter(first).chain(stream::poll_fn(|cx| inputs.poll_recv(cx)));
+        let Send { chat, key, keep_trying, .. } = send;
         let to = self.await_destination(&chat, key.is_some(), keep_trying).await?;
         // A line that is tried again must not be overtaken by the next.
         let window = if keep_trying { 1 } else { PIPELINE_WINDOW };
         let mut sends = FuturesOrdered::new();
-        let (mut number, mut worst, mut reading) = (0u64, Ok(Outcome::Done), true);
+        let (mut number, mut worst, mut reading) = (0u64, Ok(worst), true);
         while reading || !sends.is_empty() {
             tokio::select! {
                 biased;
-                input = inputs.recv(), if reading && sends.len() < window => {
+                input = inputs.next(), if reading && sends.len() < window => {
                     reading = input.is_some();
                     number += 1;
                     let key = key.as_ref().map(|key| format!("{key}\n{number}"));
@@ -82,7 +96,11 @@ impl App {
     }
 
     pub(crate) async fn send(&self, send: Send, out: &Out) -> Result<Outcome, Error> {
-        let text = send.text.ok_or_else(|| Error::Invalid("there is no text to send".into()))?;
+        let text = send.text.clone();
+        let text = text.ok_or_else(|| Error::Invalid("there is no text to send".into()))?;
+        if let Some(why) = self.obstacle(&send).await? {
+            return report(Sent::refused(next_id(), &why), out).await;
+        }
         let to = self.await_destination(&send.chat, send.key.is_some(), send.keep_trying).await?;
         report(self.submit_text(&to, text, send.key, send.keep_trying).await?, out).await
     }
@@ -222,16 +240,23 @@ impl App {
                 Ok(Reply::Chat(ChatReply::Sent(sent))) => Ok(sent.into()),
                 Ok(_) => unreachable!("each command has one kind of reply"),
                 Err(Error::Unconfirmed) => Ok(unconfirmed(id)),
-                Err(
-                    error @ (Error::Removed { .. }
-                    | Error::Barred { .. }
-                    | Error::AccountLost(_)
-                    | Error::Refused(_)
-                    | Error::HomeInUse(_)
-                    | Error::Unreachable),
-                ) => Ok(Sent::refused(id, &error)),
+                Err(error) if refuses_a_send(&error) => Ok(Sent::refused(id, &error)),
                 Err(error) => Err(error),
             }
+        }
+    }
+
+    /// Why texts must be refused for now, if they are for a name that can't be checked yet. Those
+    /// with a key never are, since an earlier try may have saved them.
+    async fn obstacle(&self, send: &Send) -> Result<Option<Error>, Error> {
+        let (Ok(ChatRef::Name(name)), None) = (send.chat.parse(), &send.key) else {
+            return Ok(None);
+        };
+        match self.prepare_name(&name).await {
+            Err(why) if send.keep_trying && why.is_passing() => Ok(None),
+            Err(why @ Error::Unavailable(_)) => Ok(Some(why)),
+            Err(why) if refuses_a_send(&why) => Ok(Some(why)),
+            prepared => prepared.map(|()| None),
         }
     }
 
@@ -263,10 +288,19 @@ impl App {
     }
 
     /// A removed device can't find out how its unconfirmed sends ended.
-    async fn is_removed(&self) -> bool {
+    pub(crate) async fn is_removed(&self) -> bool {
         let removed = ask!(self.device, Command::LocalStatus, Reply::Status(it) => it.removed);
         removed.await == Ok(true)
     }
+}
+
+/// Whether it is an answer about one send, and not the end of the command.
+fn refuses_a_send(error: &Error) -> bool {
+    use Error::*;
+    matches!(
+        error,
+        Removed { .. } | Barred { .. } | AccountLost(_) | Refused(_) | HomeInUse(_) | Unreachable
+    )
 }
 
 /// The time, then random bits. Rising ids are the cheapest for recipients to index.

@@ -40,11 +40,9 @@ struct Reader<'a> {
     /// The caller's own place in the inbox. `None` shares the home's.
     own: Option<u64>,
     titles: BTreeMap<ChatId, String>,
-    /// The settings have been waited for since the inbox reached this position.
-    awaited: u64,
-    /// The cluster has confirmed them since it reached this one.
+    /// The cluster has confirmed the settings since the inbox reached this position.
     confirmed: u64,
-    /// Whether the next message is a blocked account's, and the block can't be confirmed.
+    /// Whether the next message waits for that.
     is_stuck: bool,
     /// Whether the settings were out of reach at the last try.
     has_warned: bool,
@@ -255,10 +253,9 @@ async fn tell_missed(app: &App, doubted: RangeInclusive<u64>, out: &Out) -> Resu
 
 impl<'a> Reader<'a> {
     async fn new(app: &'a App, from: Resume, out: &'a Out) -> Result<Self, Error> {
-        let (own, titles, awaited, confirmed, is_stuck, has_warned) = Default::default();
+        let (own, titles, confirmed, is_stuck, has_warned) = Default::default();
         let withholds = false;
-        let mut reader =
-            Self { app, out, own, titles, awaited, confirmed, is_stuck, has_warned, withholds };
+        let mut reader = Self { app, out, own, titles, confirmed, is_stuck, has_warned, withholds };
         let Some(typed) = from.after else { return Ok(reader) };
         reader.own = Some(0);
         if typed.trim() != "start" {
@@ -294,7 +291,13 @@ impl<'a> Reader<'a> {
             }
             self.drain().await
         };
-        let (ended, shown) = tokio::join!(syncing, showing);
+        let deadline = Instant::now() + app.device.timeout();
+        let (ended, mut shown) = tokio::join!(syncing, showing);
+        let may_wait = || ended.is_ok() && Instant::now() < deadline && !out.is_stopped();
+        while self.is_stuck && shown.is_ok() && may_wait() {
+            sleep(FOLLOW_GAP).await;
+            shown = self.drain().await;
+        }
         let is_behind = self.is_stuck && ended.is_ok();
         shown.map(|()| if is_behind { Err(Error::NotCurrent) } else { ended })
     }
@@ -343,26 +346,29 @@ impl<'a> Reader<'a> {
         Ok(())
     }
 
-    /// What is passed over is never looked at again, so the batch ends before a message that only
-    /// an unconfirmed block hides. Other messages don't wait long for settings that are out of reach.
+    /// Neither printing a message nor passing it over can be undone, and the push that tells of a
+    /// block or its end can come after the next message. So the batch ends before another account's
+    /// message, unless the cluster has confirmed the settings since that came.
     async fn batch(&mut self, after: u64) -> Result<Batch, Error> {
         let (messages, mut batch) = (self.inbox(after, BATCH).await?, Vec::new());
         self.is_stuck = false;
-        let Some(last) = messages.last() else { return Ok(batch) };
-        if last.position > self.awaited && !self.read_settings(false).await? {
+        if messages.is_empty() {
             return Ok(batch);
         }
-        let mut index = self.app.index().await?;
-        let is_in_doubt = |index: &Index, confirmed, message: &Message| {
-            message.position > confirmed && index.blocks(&message.account)
-        };
-        // The push that tells of an unblocking can come after the next message.
-        if messages.iter().any(|message| is_in_doubt(&index, self.confirmed, message)) {
-            self.read_settings(true).await?;
-            index = self.app.index().await?;
+        let me = self.app.me().await?.account;
+        let is_in_doubt = |confirmed, it: &Message| it.position > confirmed && it.account != me;
+        let mut is_futile = false;
+        if messages.iter().any(|message| is_in_doubt(self.confirmed, message)) {
+            let out = self.out;
+            tokio::select! {
+                futile = self.confirm_settings() => is_futile = futile?,
+                () = out.stopped() => return Ok(batch),
+            }
         }
+        let mut index = self.app.index().await?;
         for message in &messages {
-            self.is_stuck = is_in_doubt(&index, self.confirmed, message);
+            self.is_stuck = is_in_doubt(self.confirmed, message)
+                && (!is_futile || index.blocks(&message.account));
             if self.is_stuck {
                 break;
             }
@@ -371,21 +377,26 @@ impl<'a> Reader<'a> {
         Ok(batch)
     }
 
-    /// False if the command was stopped meanwhile.
-    async fn read_settings(&mut self, anew: bool) -> Result<bool, Error> {
-        let read = tokio::select! {
-            read = self.app.read_settings(anew) => read?,
-            () = self.out.stopped() => return Ok(false),
-        };
-        self.awaited = read.inbox;
-        if anew && read.is_current {
+    /// True if they can't be confirmed though the cluster may answer. Then only the messages that
+    /// would be hidden wait, since a gap in one sender's messages must delay no one else's.
+    async fn confirm_settings(&mut self) -> Result<bool, Error> {
+        let read = self.app.read_settings(true).await?;
+        let has_warned = std::mem::replace(&mut self.has_warned, !read.is_current);
+        if read.is_current {
             self.confirmed = read.inbox;
+            return Ok(false);
         }
-        if !std::mem::replace(&mut self.has_warned, !read.is_current) && !read.is_current {
-            let message = "changes that your other devices have made to blocks are out of reach; a message that would be hidden waits, and so do those after it";
+        let is_futile = self.app.are_settings_held().await? || self.app.is_removed().await;
+        let message = match is_futile {
+            true => {
+                "this device can't read the latest changes to your blocks, and goes by those that it has"
+            }
+            false => "the latest changes to your blocks are out of reach, so new messages wait",
+        };
+        if !has_warned {
             self.out.emit(Event::Warning { message: message.into() }).await?;
         }
-        Ok(true)
+        Ok(is_futile)
     }
 
     /// The device forgets how a send ended only once that is printed. A repeat does no harm.

@@ -85,6 +85,27 @@ async fn nothing_goes_to_a_name_that_is_saved_for_another_account() -> Result<()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn nothing_goes_to_a_new_name_while_the_contacts_are_out_of_reach() -> Result<()> {
+    let World { mut stage, alice, bob, .. } = world()?;
+    let laptop = stage.link("alice", "laptop", &[&alice])?;
+    // The laptop learns whom the cluster calls bob, and then sleeps through the saving of another.
+    laptop.run(&["history", "@bob"])?.done()?;
+    let other = stolen_device(&stage, &alice).await?;
+    set(&other, "@alice", (AccountId([2; 32]), "bob", VERIFIED)).await?;
+    stage.cluster.kill_together(&[0, 1, 2])?;
+    let mut sending = laptop.spawn(&["send", "@bob", "--lines", "--timeout", "2"])?;
+    sending.write("during\n")?;
+    let lines = sending.until(|line| line.get("status").is_some())?;
+    assert!(lines.iter().any(|line| line["code"] == "unavailable"), "{lines:?}");
+    stage.cluster.restart_all()?;
+    laptop.run(&["sync", "--timeout", "60"])?.done()?;
+    sending.write("after\n")?;
+    assert_eq!(sending.finish()?.code, 3);
+    assert!(bob.texts(&["sync", "--timeout", "60"])?.is_empty());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_thiefs_read_mark_does_not_cover_later_messages() -> Result<()> {
     let World { stage, alice, bob, .. } = world()?;
     bob.send("@alice", "before")?;

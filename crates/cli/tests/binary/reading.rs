@@ -84,6 +84,23 @@ fn a_message_is_not_passed_over_for_a_block_that_cannot_be_confirmed() -> Result
 }
 
 #[test]
+fn a_message_is_not_printed_while_a_new_block_may_be_out_of_reach() -> Result<()> {
+    let World { mut stage, alice, bob, .. } = world()?;
+    let laptop = stage.link("alice", "laptop", &[&alice])?;
+    let (cy, _) = stage.sign_up("cy", "cy")?;
+    bob.send("@alice", "unwanted")?;
+    cy.send("@alice", "wanted")?;
+    laptop.run(&["chats"])?.done()?;
+    alice.run(&["block", "bob"])?.done()?;
+    stage.cluster.kill_together(&[0, 1, 2])?;
+    let offline = laptop.run(&["sync", "--timeout", "1"])?;
+    assert_eq!((offline.code, offline.texts()), (4, Vec::new()));
+    stage.cluster.restart_all()?;
+    assert_eq!(laptop.texts(&["sync", "--timeout", "60"])?, ["wanted"]);
+    Ok(())
+}
+
+#[test]
 fn nothing_is_called_done_from_a_view_that_may_be_old() -> Result<()> {
     let World { mut stage, alice, bob, .. } = world()?;
     let laptop = stage.link("alice", "laptop", &[&alice])?;
