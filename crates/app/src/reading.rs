@@ -239,7 +239,7 @@ async fn summarise(
     while let Some(page) = walk.next(index).await? {
         for post in page.posts().rev().filter(|post| !index.hides(*post)) {
             if summary.last.is_none() {
-                (summary.last, summary.last_at_ms) = (Some(post.quote()), post.at_ms());
+                (summary.last, summary.last_at_ms) = (Some(index.start_of(post)), post.at_ms());
             }
             if index.settings().has_read(&info, (post.at().seq, post.at_ms()))
                 || post.author().account == me

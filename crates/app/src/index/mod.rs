@@ -174,7 +174,8 @@ impl Index {
 
     /// A message's line, with what it replies to.
     pub(crate) async fn show(&mut self, chat: ChatId, post: View<'_>) -> Result<Shown, Error> {
-        let mut shown = post.show(chat, |account| self.blocks(account));
+        let called = |who, name: &str| (!self.blocks(&who)).then(|| self.name_of(who, name));
+        let mut shown = post.show(chat, called);
         shown.from = self.name_of(post.author().account, &shown.from);
         if let Some(quote) = &mut shown.reply_to {
             let to = Target { seq: quote.seq, id: quote.id };
@@ -187,7 +188,15 @@ impl Index {
     /// The start of a message as it now stands. It is blank if the message is not to be seen here.
     pub(crate) async fn quote(&mut self, chat: ChatId, at: Target) -> Result<Quote, Error> {
         let page = self.page(chat, at.seq).await?;
-        Ok(page.post(at).filter(|post| !self.hides(*post)).map_or(at.into(), View::quote))
+        Ok(page
+            .post(at)
+            .filter(|post| !self.hides(*post))
+            .map_or(at.into(), |post| self.start_of(post)))
+    }
+
+    pub(crate) fn start_of(&self, post: View<'_>) -> Quote {
+        let quote = post.quote();
+        Quote { from: self.name_of(post.author().account, &quote.from), ..quote }
     }
 
     async fn fold(&mut self, mut message: Message) -> Result<(), Error> {

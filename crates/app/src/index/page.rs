@@ -195,8 +195,13 @@ impl<'a> View<'a> {
         Quote { id: self.at().id, seq: self.at().seq, from: self.author().name.clone(), excerpt }
     }
 
-    /// The message's line, without reactions from `hidden` accounts. Its quote is still blank.
-    pub(crate) fn show(self, chat: ChatId, hidden: impl Fn(&AccountId) -> bool) -> Shown {
+    /// The message's line, with the reactions of the accounts that `called` gives a name. Its quote
+    /// is still blank.
+    pub(crate) fn show(
+        self,
+        chat: ChatId,
+        called: impl Fn(AccountId, &str) -> Option<String>,
+    ) -> Shown {
         let (at, text) = (self.at(), self.text());
         let reply_to = match self.post.said {
             Said::Text { reply_to, .. } if text.is_ok() => reply_to,
@@ -205,10 +210,10 @@ impl<'a> View<'a> {
         let marks = self.page.marks.range((at, MarkKind::Reaction, AccountId::default())..);
         let reactions = marks
             .take_while(|((on, kind, _), _)| (*on, *kind) == (at, MarkKind::Reaction))
-            .filter(|((.., account), mark)| {
-                text.is_ok() && !mark.value.is_empty() && !hidden(account)
-            })
-            .map(|(_, mark)| Reaction { from: mark.from.clone(), emoji: mark.value.clone() });
+            .filter(|(_, mark)| text.is_ok() && !mark.value.is_empty())
+            .filter_map(|((.., account), mark)| {
+                Some(Reaction { from: called(*account, &mark.from)?, emoji: mark.value.clone() })
+            });
         Shown {
             id: at.id,
             chat,
@@ -290,7 +295,7 @@ mod tests {
                 }
             }
         }
-        page.post(ORIGINAL).unwrap().show(ChatId::default(), |_| false)
+        page.post(ORIGINAL).unwrap().show(ChatId::default(), |_, name| Some(name.into()))
     }
 
     #[test]

@@ -81,6 +81,18 @@ async fn nothing_goes_to_a_name_that_is_saved_for_another_account() -> Result<()
     assert_eq!(bob.run(&["chats"])?.done()?.column("title"), ["@alice"]);
     assert!(bob.texts(&["sync"])?.is_empty());
     assert!(laptop.run(&["sync"])?.done()?.field("from")?.starts_with("bob#"));
+    let again = bob.run(&["reply", "@alice", &id, "really"])?.done()?;
+    bob.run(&["react", "@alice", again.field("id")?, "👍"])?.done()?;
+    let (reply, chats) =
+        (laptop.run(&["history", "@bob"])?.done()?, laptop.run(&["chats"])?.done()?);
+    let (reply, chat) = (reply.last()?, chats.lines.iter().find(|it| it["last"].is_object()));
+    let last = chat.map(|chat| &chat["last"]);
+    for it in [Some(&reply["reply_to"]), Some(&reply["reactions"][0]), last] {
+        assert!(
+            it.and_then(|it| it["from"].as_str()).is_some_and(|it| it.starts_with("bob#")),
+            "{it:?}"
+        );
+    }
     Ok(())
 }
 

@@ -100,6 +100,16 @@ fn a_suspended_owner_costs_a_timeout_not_a_hang() -> Result<()> {
 }
 
 #[test]
+#[should_panic(expected = "the send was held up")]
+fn known_issue_sigstop_on_the_owner_holds_up_the_other_commands() {
+    let World { stage: _stage, alice, .. } = world().unwrap();
+    let owner = watch(&alice).unwrap();
+    signal(&owner, "STOP").unwrap();
+    let sent = alice.run(&["send", "@bob", "hi", "--timeout", "2"]).unwrap();
+    assert_eq!(sent.code, 0, "the send was held up");
+}
+
+#[test]
 fn ctrl_z_on_the_owner_holds_up_no_other_command_and_costs_it_nothing() -> Result<()> {
     let World { stage: _stage, alice, bob, .. } = world()?;
     let (texts, is_answer) = (numbered("line", 300), |line: &Value| line.get("status").is_some());
