@@ -126,7 +126,7 @@ impl App {
     /// Looks a name up, and then reads the settings, unless that has been done on this device. So
     /// only a name's first use depends on their shard. Later ones go by those that the device has.
     pub(crate) async fn prepare_name(&self, typed: &str) -> Result<(), Error> {
-        let name = plain(typed);
+        let (name, deadline) = (plain(typed), self.deadline());
         if name == self.me().await?.name {
             return Ok(());
         }
@@ -135,7 +135,7 @@ impl App {
             Row::read::<bool>(&self.device, &[&b"named/"[..], &hash.0].concat()).await?;
         if !is_used {
             self.device.call(Ask::Chat(ChatCommand::Info(ChatRef::Name(name)))).await?;
-            self.await_settings().await?;
+            self.await_settings(deadline).await?;
             row.replace(&self.device, &true, Vec::new()).await?;
         }
         Ok(())

@@ -25,7 +25,7 @@ impl App {
         if let GroupCommand::Create { people, .. } | GroupCommand::Add(Members { people, .. }) =
             &command
         {
-            self.await_settings().await?;
+            self.await_settings(self.deadline()).await?;
             self.check_names(people).await?;
         }
         let command = match command {

@@ -73,16 +73,16 @@ impl App {
         }
     }
 
-    /// Has the cluster confirm the settings, or says why it does not.
-    pub(crate) async fn await_settings(&self) -> Result<(), Error> {
-        let started = Instant::now();
-        if self.read_settings(true).await?.is_current {
+    /// Has the cluster confirm the settings, or says why it does not. Only reading a backlog of them
+    /// goes on past the `deadline`.
+    pub(crate) async fn await_settings(&self, deadline: Instant) -> Result<(), Error> {
+        if self.until(deadline).read_settings(true).await?.is_current {
             return Ok(());
         }
         let reading = async {
-            while started.elapsed() < self.device.timeout() {
+            while Instant::now() < deadline {
                 tokio::time::sleep(SETTINGS_POLL).await;
-                if self.read_settings(true).await?.is_current {
+                if self.until(deadline).read_settings(true).await?.is_current {
                     return Ok(());
                 }
             }
@@ -97,9 +97,21 @@ impl App {
         let is_final = |error: &Error| !error.is_passing() && *error != Error::Held;
         let shut_out = async { self.device.call(Ask::Sync).await.err().filter(is_final) };
         tokio::select! {
-            read = reading => read,
+            biased;
             Some(error) = shut_out => Err(error),
+            read = reading => read,
         }
+    }
+
+    /// When a command that begins now is to end.
+    pub(crate) fn deadline(&self) -> Instant {
+        Instant::now() + self.device.timeout()
+    }
+
+    /// The same home, with what is left until `deadline` as its commands' time.
+    pub(crate) fn until(&self, deadline: Instant) -> Self {
+        let left = deadline.saturating_duration_since(Instant::now());
+        Self { device: self.device.with_timeout(left), ..self.clone() }
     }
 
     /// Whether the account's chat with itself holds messages back.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::{Mutex, PoisonError};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use futures_util::StreamExt;
 use futures_util::stream::{self, FuturesOrdered};
@@ -47,19 +47,27 @@ impl App {
         mut inputs: mpsc::Receiver<Input>,
         out: Out,
     ) -> Result<Outcome, Error> {
-        let (mut worst, mut first) = (Outcome::Done, None);
-        while let Some(why) = self.obstacle(&send).await? {
-            let waiting = (0..inputs.len()).map_while(|_| inputs.try_recv().ok());
-            for input in Vec::from_iter(first.into_iter().chain(waiting)) {
-                let why = input.map_or_else(Error::Invalid, |_| why.clone());
-                worst = report(Sent::refused(next_id(), &why), &out).await?;
-            }
-            first = inputs.recv().await;
-            if first.is_none() {
-                return Ok(worst);
+        let (mut worst, mut early, mut hurried) = (Outcome::Done, Vec::new(), self.clone());
+        while let Some(name) = name_to_prepare(&send) {
+            let Some(first) = inputs.recv().await else { return Ok(worst) };
+            let prepared = self.ready_name(&name, send.keep_trying).await?;
+            early.push(first);
+            early.extend((0..inputs.len()).map_while(|_| inputs.try_recv().ok()));
+            match prepared {
+                Ok(app) => {
+                    hurried = app;
+                    break;
+                }
+                Err(why) => {
+                    for input in early.drain(..) {
+                        let why = input.map_or_else(Error::Invalid, |_| why.clone());
+                        worst = report(Sent::refused(next_id(), &why), &out).await?;
+                    }
+                }
             }
         }
-        let mut inputs = stream::iter(first).chain(stream::poll_fn(|cx| inputs.poll_recv(cx)));
+        let have_waited = early.len() as u64;
+        let mut inputs = stream::iter(early).chain(stream::poll_fn(|cx| inputs.poll_recv(cx)));
         let Send { chat, key, keep_trying, .. } = send;
         let to = self.await_destination(&chat, key.is_some(), keep_trying).await?;
         // A line that is tried again must not be overtaken by the next.
@@ -73,7 +81,8 @@ impl App {
                     reading = input.is_some();
                     number += 1;
                     let key = key.as_ref().map(|key| format!("{key}\n{number}"));
-                    let send = |text| self.submit_text(&to, text, key, keep_trying);
+                    let app = if number <= have_waited { &hurried } else { self };
+                    let send = |text| app.submit_text(&to, text, key, keep_trying);
                     sends.extend(input.map(|input| input.map(send)).map(|send| async move {
                         match send {
                             Ok(send) => send.await,
@@ -98,11 +107,16 @@ impl App {
     pub(crate) async fn send(&self, send: Send, out: &Out) -> Result<Outcome, Error> {
         let text = send.text.clone();
         let text = text.ok_or_else(|| Error::Invalid("there is no text to send".into()))?;
-        if let Some(why) = self.obstacle(&send).await? {
-            return report(Sent::refused(next_id(), &why), out).await;
-        }
+        let prepared = match name_to_prepare(&send) {
+            Some(name) => self.ready_name(&name, send.keep_trying).await?,
+            None => Ok(self.clone()),
+        };
+        let app = match prepared {
+            Ok(app) => app,
+            Err(why) => return report(Sent::refused(next_id(), &why), out).await,
+        };
         let to = self.await_destination(&send.chat, send.key.is_some(), send.keep_trying).await?;
-        report(self.submit_text(&to, text, send.key, send.keep_trying).await?, out).await
+        report(app.submit_text(&to, text, send.key, send.keep_trying).await?, out).await
     }
 
     pub(crate) async fn send_note(
@@ -246,17 +260,23 @@ impl App {
         }
     }
 
-    /// Why texts must be refused for now, if they are for a name that can't be checked yet. Those
-    /// with a key never are, since an earlier try may have saved them.
-    async fn obstacle(&self, send: &Send) -> Result<Option<Error>, Error> {
-        let (Ok(ChatRef::Name(name)), None) = (send.chat.parse(), &send.key) else {
-            return Ok(None);
-        };
-        match self.prepare_name(&name).await {
-            Err(why) if send.keep_trying && why.is_passing() => Ok(None),
-            Err(why @ Error::Unavailable(_)) => Ok(Some(why)),
-            Err(why) if refuses_a_send(&why) => Ok(Some(why)),
-            prepared => prepared.map(|()| None),
+    /// Readies a name within a send's time, and gives the same home with what is left of that. The
+    /// inner error is why the send is refused.
+    async fn ready_name(
+        &self,
+        name: &str,
+        keep_trying: bool,
+    ) -> Result<Result<Self, Error>, Error> {
+        let deadline = self.deadline();
+        match self.prepare_name(name).await {
+            Err(why) if keep_trying && why.is_passing() => Ok(Ok(self.clone())),
+            Err(why) if refuses_a_send(&why) || matches!(why, Error::Unavailable(_)) => {
+                Ok(Err(why))
+            }
+            Err(error) => Err(error),
+            // Catching up with a long backlog is no part of that time.
+            Ok(()) if keep_trying || deadline <= Instant::now() => Ok(Ok(self.clone())),
+            Ok(()) => Ok(Ok(self.until(deadline))),
         }
     }
 
@@ -291,6 +311,15 @@ impl App {
     pub(crate) async fn is_removed(&self) -> bool {
         let removed = ask!(self.device, Command::LocalStatus, Reply::Status(it) => it.removed);
         removed.await == Ok(true)
+    }
+}
+
+/// The name that texts are for, if they are refused while it can't be checked. Those with a key
+/// never are, since an earlier try may have saved them.
+fn name_to_prepare(send: &Send) -> Option<String> {
+    match (send.chat.parse(), &send.key) {
+        (Ok(ChatRef::Name(name)), None) => Some(name),
+        _ => None,
     }
 }
 
