@@ -46,7 +46,20 @@ In `crates/ui/tests/outage.test.js`, in Chromium. Each failed before the fix.
 The fourth cause has no test of its own. The older test "a device that is behind does not call a removal confirmed" faked
 a removal that never happened, which the page now notices. It removes the device for real, and fakes only the answer.
 
-## What it cost, and what is left
+## A removal that was confirmed after a wait
 
-Nothing in speed or format. A removal that is confirmed only later, by status, does not repeat the remark that the
-cluster's backup has stopped, since status does not say so.
+The page took "confirmed" from the status, which does not say whether the backup has the removal, so it left out that
+the backup had stopped. Once the status shows the removal finished, the page now asks the device to confirm it, and
+reports that answer. The test is "a removal that is confirmed after a wait says that the backup has stopped", in
+`crates/ui/tests/browser.test.js`. It failed before the fix. It fakes the slow removal and the stopped backup, and the
+rest is real.
+
+## What it cost
+
+Such a removal takes one more call. No format changed.
+
+## Attempts to break it
+
+The tests that stop two real nodes passed in 22 runs, 12 of them starved of CPU. They also passed with the page's
+requests delayed at random and its closed dialogs left in place ([the browser suite](bug-00-browser-locator.md)).
+Reading the pane's code showed no other form.

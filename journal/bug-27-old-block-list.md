@@ -8,28 +8,42 @@ enough, since read marks give the account's chat with itself a backlog.
 chat is read first, so the message overtook the setting. What was passed over was never looked at again.
 
 **Fix.** The client has a command, `ReadOwnChat`, that ends once the account's own chat has been read to its end. It asks
-that chat's shard alone, and the scheduler reads that chat first. The reader uses it twice.
-- Before any batch is judged, the chat must be read as far as this connection knows it to reach. A device that is
-  current answers that without a call.
-- Before a message is passed over, the shard is asked anew, since the push that tells of an unblocking comes from another
-  leader and can be late. If it does not answer, the reader stops before that message, and `sync` exits 4.
+that chat's shard alone, and the scheduler reads that chat first.
+Before the reader prints or passes over another account's message, that shard must have answered since the message came.
+The push that tells of a block, or of its end, comes from another leader and can be late. If the shard does not answer,
+the reader stops before that message, and `sync` exits 4.
 
 **Options.**
 - Printing nothing until the whole sync has ended would let any shard that is down hold back every chat.
-- Printing nothing while the own chat is out of reach does the same for one shard. So after 3 s the reader warns and goes
-  on with the accounts that it does not know to be blocked.
+- The first fix asked anew only before it passed a message over, and after 3 s without an answer it warned and went on.
+  That kept messages flowing with one shard down, but it printed those of an account that had just been blocked. A line
+  can't be taken back, and a wait can.
 - Setting doubtful messages aside, and printing later ones, does not fit `--after`, whose position is one number.
-- A first design remembered that the shard was out of reach, to spare later batches the wait. That would have brought the
-  bug back at the end of every outage. Instead one wait covers all that was in the inbox when it began.
 
 **Tests.** `a_returning_device_judges_messages_by_the_latest_blocks` and
 `a_message_is_not_passed_over_for_a_block_that_cannot_be_confirmed` in `crates/cli/tests/binary/reading.rs` failed before
 the fix. Two tests at the end of `crates/sim/tests/chats/catching_up.rs` check the client's command.
 
-**Cost.** A returning device prints nothing until its own chat is read. A batch with a blocked account's message costs a
-round trip. While the own chat's shard is down, new messages can be 3 s late, and a blocked account's message in a shared
-group holds back those after it.
+`a_message_is_not_printed_while_a_new_block_may_be_out_of_reach` failed with the first fix.
 
-**Still open.** A message from an account that another device has just blocked is printed if the block's push is still on
-its way, or, with a warning, if the block is out of reach. Nothing is lost by that. The page's notifications don't wait
-for the settings.
+**Cost.** A returning device prints nothing until its own chat is read. Each batch of messages costs a round trip. On a
+busy machine, in a debug build, the median from a send to the line of `watch` went from 20 to 23 ms, and 20,000 messages
+took 6.8 s before and 6.3 s after. While the own chat's shard is down, `sync` and `watch` print no message of another
+account. That includes a `sync` with no network, which used to print what the device already held. `history` still shows
+it.
+
+**Still open.** A device that has been removed, or whose own chat holds messages back, warns and goes by the blocks that
+it has. So it can print a message of an account that was blocked in what it can't read. No fix is possible for the
+first, which may never read the block (P6). For the second, waiting would let a gap in one device's messages delay
+everyone's, which P9 forbids. `known_issue_a_device_that_cannot_read_a_block_goes_by_those_that_it_has` shows the first,
+and both take the same branch.
+
+The page, like `history`, shows what the device holds. It hides a message, and closes its notification, when the block
+arrives.
+
+## Attempts to break it
+
+The first fix fell to an outage, as above. With the second, one device blocked and unblocked an account 25 times while
+that account wrote at once in a shared group. Another device's `watch` printed all 25 wanted messages and no other. On
+five nodes with only the own chat's shard down, `watch` said `offline`, and printed the waiting message once the shard
+was back. A suspended account's `sync` names that cause at once.

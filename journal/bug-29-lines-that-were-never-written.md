@@ -34,3 +34,9 @@ the id that its placeholder had.
 
 **What remains.** A kill between the claim and the write loses that one line, and says nothing. Showing at most once
 allows no other outcome than some loss there.
+
+## Attempts to break it
+
+Sixty messages of up to 41 KB were read by five runs of `sync` to a full disk, and then by fourteen whose reader took
+nothing until SIGTERM had come. Each message was printed whole exactly once, in order. Both first cases pass. The
+restart of the computer and the repaired key were only read.

@@ -20,3 +20,8 @@ was down.
 
 **Cost.** A kill between printing and recording prints the event twice. The two questions now follow each other, which
 adds a round trip to `sync`. A home has one more lock file, `news.lock`.
+
+## Attempts to break it
+
+Another device rotated the keys. Five runs of `sync` to a full disk followed, and fourteen that were stopped behind a
+full pipe. The event was printed exactly once. Both first cases pass.

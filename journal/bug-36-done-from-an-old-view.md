@@ -17,3 +17,8 @@ so from an old view they could end a block or a verification unasked.
 
 **Cost.** One round trip for each such change. A script that exports while offline must pass `--no-sync` to get exit 0.
 `history`, `chats` and `search` still exit 0 with a warning.
+
+## Attempts to break it
+
+With two nodes of three killed, `block`, `unblock`, `contact add`, `contact remove`, `safety --verify`, `accept` of a
+person and of a group, and `export` were run. Each exited 3 or 4, and none claimed a change. The first case passes.

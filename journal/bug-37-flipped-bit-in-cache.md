@@ -7,22 +7,30 @@ missing. Of 250 random flips, 6 did that.
 copy of each key. A flip there misleads the search, and "no such row" was believed. `Feed::read` skipped a message that
 it listed and could not find, and a lost page of the app's index read as an empty one.
 
-**Fix.** A binary search that a damaged key has misled ends right beside that key. So after a miss, and at both ends of
-a scan, the storage compares the neighbouring keys of the index with the keys in their rows. That covers every table of
-both files. Besides, a listed message that is missing now counts as damage, unless `keep_messages` is set. The error says
-that moving the cache folder away mends it.
+**Fix.** Each file has a second index of its keys. A row counts as absent only if both indexes say so, and a scan must
+find the same keys in both. One flipped bit damages only one of them. Besides, a listed message that is missing counts
+as damage, unless `keep_messages` is set. The error says that moving the cache folder away mends it.
 
 **Options.**
-- `PRAGMA integrity_check` at each start reads the whole cache, for every command.
-- Checksums on pages would catch every flip. They need a SQLite VFS, which means unsafe code, and a migration of each file.
+- The first fix compared the keys beside each answer with their rows, since a misled search ends right beside the
+  damaged key. That caught every flip in a key. But a flip in a page's structure, such as its count of cells, takes a
+  key out whole and leaves sound neighbours. Of 5,000 random flips in a file of 300 rows, 2 hid a row.
+- `PRAGMA integrity_check` at each start reads the whole cache, for every command. So would a stored digest of the keys.
+- Checksums on pages would catch every flip. They need a SQLite VFS, which means unsafe code, and a migration of each
+  file.
 - The check in `Feed::read` alone would have left the app's index, the senders' chains and the shown ids unguarded.
 
-**Test.** `a_flipped_bit_in_a_key_never_hides_a_row` in `crates/client/src/storage/tests.rs` flips a bit in every copy of
-each of 400 keys. It failed before the fix.
+**Tests.** In `crates/client/src/storage/tests.rs`, `a_flipped_bit_in_a_key_never_hides_a_row` flips a bit in every copy
+of each of 400 keys. `a_flipped_bit_in_the_structure_of_a_page_never_hides_a_row_or_brings_one_back` flips each bit of
+the first 16 bytes of every page but the schema's. It replaces the test that was expected to fail.
 
-**Cost.** Two more look-ups for each miss and each scan. No format changed.
+**Cost.** Each new row is entered in two indexes, and each miss and each scan reads both. A cache of 20,000 short
+messages grew from 6.7 to 7.6 MB. A home of version 0.2.0 gets the index when it is first opened, which reads it once
+and needs that much room.
 
-**Still open.** A flip in the structure of an index page, such as its count of cells, can take a key out whole, and its
-neighbours are then sound. In 5,000 flips at random non-zero bytes of a file of 300 rows, 2 hid a row from the storage's
-reads. If that row is a message, `Feed::read` notices. If it is any other, nothing does.
-`known_issue_a_flipped_bit_in_a_pages_count_of_cells_hides_a_row` shows that.
+## Attempts to break it
+
+The first fix fell to flips in a page's structure, as above. A home that version 0.2.0 wrote, with 3,000 messages, an
+edit, a deletion, a reaction, a block and a verified contact, gave the same `export`, `chats`, `contact list` and
+`search` afterwards, with the cluster stopped. One whose process had been killed exported the same texts. The first case
+passes.

@@ -29,3 +29,8 @@ and the end of "a message elsewhere is notified, …". Both failed before the fi
 
 The stored form of a draft's edit changed, which no release has written. While a quote is on the screen, each change of
 the chats costs two more local reads.
+
+## Attempts to break it
+
+Its tests passed in 22 runs, 12 of them starved of CPU, and with the page's requests delayed at random. No other steps
+were tried.

@@ -12,3 +12,9 @@ each edit would have hidden the secret too, but with repeated lines that say not
 before the fix.
 
 **Cost.** A reader no longer sees how many edits it has slept through. The page's form of this bug is a separate matter.
+
+## Attempts to break it
+
+One secret was edited in, replied to and deleted. Another was sent, reacted to and edited away. A device that had slept,
+one that already held it all and a new one each ran `sync`, `sync --after start`, `export`, `search` and `chats`. None
+printed either secret. The first case passes.

@@ -12,3 +12,9 @@ may say, so a file with no mark is still taken for the UTF-8 that it also is.
 **Test.** `every_line_of_a_utf_16_file_is_refused` in `crates/cli/src/input.rs`.
 
 **Cost.** None.
+
+## Attempts to break it
+
+Files of Cyrillic and Latin lines in UTF-16 of both byte orders, and in UTF-32, had every line refused. UTF-8 with its
+mark was saved. Taking a NUL at the start for a sign of UTF-16 was considered and dropped: a stranger could then make a
+bot that forwards texts refuse all its lines.

@@ -19,5 +19,14 @@ group could still reach SQLite's limit.
 **Cost.** One more read for each message that loads after its edit. If an account names one place with two ids before the
 message has come, devices can differ on its own mark.
 
-**Still open.** The number of an account's own settings has no bound, so a thief with one of its devices who writes some ten
-million could make the head row too large. No stranger can.
+**A thief's settings.** The number of an account's own settings had no bound, so a thief with one of its devices could
+make the head row too large in the same way. The index now keeps the latest 100,000 of each kind, which is under 80 MB.
+Keeping the first ones instead would have let the thief stop the owner from ever blocking anyone again. A flood can push
+out the owner's older settings, but a thief could already overwrite those. The index is folded anew once, since an
+accepted chat now has its setting's place. The test is
+`a_flood_of_settings_stops_growing_the_index_and_later_ones_still_count` in `crates/app/src/index/tests.rs`.
+
+## Attempts to break it
+
+The page's code was read for other things that grow: reactions, deletions, marks on later places and authors. Each is
+bounded for a place and an account. The first case's gigabyte of edits was not sent again.

@@ -13,3 +13,10 @@ a request only if the user left it herself.
 **Test.** `nothing_that_a_stranger_does_makes_his_group_an_ordinary_chat` in `crates/cli/tests/binary/names.rs`.
 
 **Cost.** `ChatInfo` has two more fields. A stranger's group stays a request even if a contact comes to run it.
+
+## Attempts to break it
+
+Strangers made eight groups with ada. They removed her with and without a message, left her alone or with her contact as
+the admin, added her again, added her late, had an accomplice add her, and changed keys in between. All eight were
+requests on her old device and on a new one. After blocks, none was listed there or on a rebuilt one. The first case
+passes.

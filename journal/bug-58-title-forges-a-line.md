@@ -12,3 +12,9 @@ message with a date. Refusing such titles would not have bound a changed client.
 **Test.** `a_title_follows_its_true_sender_and_never_starts_a_line` in `crates/app/src/text.rs`.
 
 **Cost.** The text form of those lines has changed. JSON has not.
+
+## Attempts to break it
+
+Titles had straight and curly quotes, a backslash before a quote, a change of direction, Unicode's line separators, wide
+and blank characters, and a whole forged line. Each line of `sync` began with its true sender, and no title left its
+quotes. The first case passes.

@@ -18,15 +18,23 @@ The page's server keeps at most 64 connections that have not shown the token, an
 that has shown it is never shut down. Refusing new ones instead would have let a stranger keep the page's own user out, and
 a time limit alone would not have bounded the files.
 
-The node's plain port now uses the TLS port's rule: in a crowd, a connection that has been silent for a second is closed.
+The node's plain port does the same: of the connections that still owe their request it keeps 48, and closes the oldest
+for a new one. The first fix used the TLS port's rule, which closes a connection that has been silent for a second in a
+crowd. Each 64 of those still cost a health check a second, and one that sent part of a request kept its place.
 
 ## The tests
 
-`connections_without_the_token_make_room_for_newer_ones_and_the_pages_own_stay` and
-`silent_sockets_do_not_keep_a_health_check_waiting`, both on real processes.
+`connections_without_the_token_make_room_for_newer_ones_and_the_pages_own_stay`,
+`silent_sockets_do_not_keep_a_health_check_waiting` and `half_sent_requests_do_not_keep_a_health_check_waiting`, all on
+real processes.
 
-## What it cost, and what is left
+## What it cost
 
-Each connection to the page takes two files. On a node, each 64 silent connections ahead of a health check still delay
-it by a second, and one that sends part of a request keeps its place until the handshake's time limit. That port is on
-loopback unless the operator opens it.
+Each connection to the page takes two files. On a node's plain port, a client is cut off if 48 others connect and stay
+silent before it has sent its request.
+
+## Attempts to break it
+
+Behind 600 half-sent requests, a health check got no answer in 15 s with the first fix, and gets one within a
+millisecond now. The page's first case passes. Health checks on the TLS port were not tried. They share that port's
+limits for each address.

@@ -21,3 +21,8 @@ rule. No test in the project takes one shard down under the command line.
 
 **Cost.** A conversation that grows faster than it is read now ends a `sync` with exit 4. A command about one chat still
 waits out its time limit for the others.
+
+## Attempts to break it
+
+The first case passes, also now that readers wait for the blocks. On five nodes with only the own chat's shard down and
+`--timeout 3`, `history` ended after 3.0 s, and `sync` after 6.3 s with exit 4.

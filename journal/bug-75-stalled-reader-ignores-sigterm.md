@@ -14,6 +14,20 @@ each. After the signal, a reader gets 0.2 s between lines and 5 s within one. A 
 
 **Cost.** One `poll` for each piece.
 
-**Still open.** Ctrl-Z on the command that runs the device still makes the home's other commands fail at their timeout.
-The cure is to hand the home over on SIGTSTP, and it was not tried. `a_suspended_owner_costs_a_timeout_not_a_hang` shows
-what happens now.
+**Ctrl-Z.** Suspending the command that runs the device made the home's other commands fail at their timeout. It now
+catches SIGTSTP, leaves as an owner that exits does, and then stops itself. When it goes on, it joins the home again,
+and its own unanswered commands resume as a follower's do. The first try took the device back as soon as it had
+signalled itself, and was then stopped holding it, because the signal reaches other threads later. It now waits for
+SIGCONT. The test is `ctrl_z_on_the_owner_holds_up_no_other_command_and_costs_it_nothing` in
+`crates/cli/tests/binary/processes.rs`. The stop can take 2 s with sends under way, and 10 s with a change that can't be
+repeated.
+
+**Still open.** SIGSTOP and a debugger can't be caught, and the stopped process keeps its locks. Taking the device from
+it would let two processes write one home, so no safe fix exists.
+`known_issue_sigstop_on_the_owner_holds_up_the_other_commands` shows it.
+
+## Attempts to break it
+
+Fourteen runs of `sync` got SIGTERM behind a reader that had stalled in lines of up to 41 KB, and no line was lost. A
+`watch` got Ctrl-Z five times while messages came. Each time another command's send was saved, and `watch` missed
+nothing. The first case passes.

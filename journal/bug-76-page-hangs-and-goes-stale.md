@@ -36,8 +36,18 @@ The tests are "an edit that is saved late …" and "a text that is sent while th
 
 The last three have tests at the end of `crates/ui/tests/account.test.js`, which failed before their fixes.
 
-## What is left
+## A thirteenth device, and a used invitation
 
-- A thirteenth device can't learn that the account is full, since it is no member. Its page states the limit and goes on
-  waiting, and its code works once a place is free.
-- A mistyped invitation and a used one still share a sentence, because the cluster gives one refusal for both.
+A device that waits to be linked is no member, so it could not learn that the account was full. The approver now leaves
+word where a decline is left, and the new device shows it as a warning. It goes on waiting, since its code works once a
+place is free. Ending the wait would have made the user link it again. The test is "a full account refuses a link only
+while it is full", which failed before the fix.
+
+The cluster gave one refusal for a mistyped invitation and a used one. It now says that a genuine one has been used, as
+it already did of one that is revoked or has expired. The test is the end of
+`invitations_are_listed_revoked_tied_to_a_name_and_expire`. No format changed.
+
+## Attempts to break it
+
+The first case passes. The page's tests passed in 22 runs, 12 of them starved of CPU, and with the page's requests
+delayed at random. The sharing of the stream was also read, and nothing was found.

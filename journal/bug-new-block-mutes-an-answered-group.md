@@ -13,3 +13,7 @@ as each message is saved would have put a read on the path of every send.
 form passed without the fix. It fails once the reader has synced between the block and the message, as the first case did.
 
 **Cost.** A seek for each of the account's devices, when the question is asked. No format changed.
+
+## Attempts to break it
+
+Only the description and its test were read. No new steps were tried.

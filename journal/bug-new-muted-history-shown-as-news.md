@@ -15,3 +15,8 @@ Judging by the time of each entry would let a node's wrong clock hide new messag
 **Test.** `what_was_muted_at_a_link_or_a_rebuild_is_history_and_is_not_fetched` in `crates/sim/tests/requests.rs`.
 
 **Cost.** The answer `Moved` has one more field, of at most 16,384 entries.
+
+## Attempts to break it
+
+Eight groups of two blocked strangers were muted, and a device was rebuilt meanwhile. After the founder of those with
+messages was unblocked, its `sync` printed none of them.
