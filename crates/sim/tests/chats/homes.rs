@@ -232,3 +232,26 @@ fn a_key_is_compared_in_a_cache_that_holds_only_its_id() {
     assert!(is_saved(&send_keyed(&mut world, ada, "text")));
     assert_eq!(world.texts(bob, "club").len(), 301);
 }
+
+#[test]
+#[should_panic(expected = "the first was saved before the second was begun")]
+fn known_issue_two_copies_of_a_home_keep_one_order_before_either_hears_of_the_other() {
+    let (mut world, [ada, bob], club) = club(3);
+    world.stop(bob);
+    world.say(ada, "@bob", "before");
+    let copy = world.storage(ada).snapshot();
+    let twin = world.add_device_on(copy, Default::default());
+    world.filter(move |who, frame| match frame {
+        Frame::Down(FromNode::Notice(_), _) if who == ada => Verdict::Hold,
+        _ => Verdict::Pass,
+    });
+    world.say(twin, "club", "first");
+    world.say(ada, "@bob", "second");
+    lose_shard(&mut world, vec![bob], club);
+    world.restart(bob);
+    world.run_for(1_000);
+    world.release();
+    world.sync(bob);
+    let why = "the first was saved before the second was begun";
+    assert_eq!(world.shown(bob), ["before", "first", "second"], "{why}");
+}
