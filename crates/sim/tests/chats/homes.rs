@@ -16,6 +16,7 @@ fn lose_shard(world: &mut World, cut_off: Vec<Who>, chat: ChatId) {
         Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(moved)), .. }, Some(request)) => {
             let Request::Moved { cursor, .. } = request else { return Verdict::Pass };
             moved.heads.retain(|head| head.chat != chat);
+            moved.backlog.retain(|stored| stored.entry.chat != chat);
             (moved.cursor, moved.complete) = (cursor.clone(), false);
             Verdict::Pass
         }
@@ -254,4 +255,34 @@ fn known_issue_two_copies_of_a_home_keep_one_order_before_either_hears_of_the_ot
     world.sync(bob);
     let why = "the first was saved before the second was begun";
     assert_eq!(world.shown(bob), ["before", "first", "second"], "{why}");
+}
+
+#[test]
+#[should_panic(expected = "the first was saved before the second was begun")]
+fn known_issue_two_copies_of_a_home_keep_one_order_when_a_run_ends_with_a_message_on_its_way() {
+    let (mut world, [ada, bob], club) = club(3);
+    world.stop(ada);
+    let copy = world.storage(ada).snapshot();
+    let twin = world.add_device_on(copy, Default::default());
+    world.say(twin, "@bob", "before");
+    world.stop(bob);
+    on_appends(&mut world, twin, Verdict::Hold, |_| true);
+    let ticket = world.start_send(twin, "club", "first");
+    world.run_for(200);
+    world.restart(ada);
+    world.say(ada, "@bob", "meanwhile");
+    world.release();
+    world.filter(move |who, frame| match frame {
+        Frame::Down(FromNode::Notice(_), _) if who == ada => Verdict::Hold,
+        _ => Verdict::Pass,
+    });
+    assert_eq!(world.finish_send(ticket).status, SendStatus::Saved);
+    world.say(ada, "@bob", "second");
+    lose_shard(&mut world, vec![bob], club);
+    world.restart(bob);
+    world.run_for(1_000);
+    world.release();
+    world.sync(bob);
+    let place = |text| world.shown(bob).iter().position(|it| it == text).expect("it is shown");
+    assert!(place("first") < place("second"), "the first was saved before the second was begun");
 }
