@@ -822,19 +822,28 @@ fn an_id_that_a_rewound_home_has_forgotten_is_not_refused_while_the_cluster_is_d
 
 #[test]
 fn a_key_that_was_called_saved_is_not_refused_while_its_entry_waits_for_an_earlier_one() {
-    let (mut world, [ada, bob]) = people(23);
+    let (mut world, [ada, _]) = people(23);
     world.say(ada, "@bob", "before");
     world.sync(ada);
-    world.admit_lost_pushes();
-    world.filter(move |who, frame| match frame {
-        Frame::Down(FromNode::Notice(_), _) | Frame::Down(_, Some(Request::Read(_)))
-            if who == ada =>
-        {
-            Verdict::Drop
-        }
-        _ => Verdict::Pass,
-    });
-    world.say(bob, "@ada", "unheard");
+    let deafen = |world: &mut World, to_appends: bool| {
+        world.filter(move |who, frame| match frame {
+            _ if who != ada => Verdict::Pass,
+            Frame::Down(FromNode::Notice(_), _) => Verdict::Drop,
+            // The search for an id goes backwards, and takes nothing into history.
+            Frame::Down(_, Some(Request::Read(read)))
+                if read.until < u64::MAX || read.after > 0 =>
+            {
+                Verdict::Drop
+            }
+            Frame::Down(_, Some(Request::Append(_))) if to_appends => Verdict::Drop,
+            _ => Verdict::Pass,
+        })
+    };
+    deafen(&mut world, true);
+    world.timeout_ms = 500;
+    assert_eq!(world.send(ada, "@bob", "unread").status, SendStatus::Unconfirmed);
+    world.run_for(1_000);
+    deafen(&mut world, false);
     assert_eq!(send_under_key(&mut world, ada, "ship it").status, SendStatus::Saved);
     (1..=3).for_each(|node| world.kill_node(node));
     world.run_for(2_000);
