@@ -22,3 +22,7 @@ Pages from the reader forwards would have needed an index from a chain's numbers
 
 ## What it cost
 A new field in the call and in its answer, and a table in the cache. A long proof takes a round trip for each page. A past member learns the place in the log of every 1,024th entry of the removed device.
+
+## Attempts to break it
+The case with 120,100 messages passes on real processes. The rest was only read: a page that makes no headway, a page of another chain, kept progress that names
+another cut, and progress that a failed page leaves behind. Each is rejected or dropped.

@@ -29,3 +29,8 @@ The first version wrote the needless record without asking the store who is in. 
 ## What it cost
 A change of members takes two more vault writes, and one that changes nothing replaces the group's key. After an unconfirmed change, a device needs
 a fence before it writes there or is current. A `group leave` whose answer is lost in a hand-over exits 4, although it has worked.
+
+## Attempts to break it
+Both cases pass. In [the four runs for bug 25](bug-25-stalled-owner.md#attempts-to-break-it), one command after another added or removed the same person at random, with a time
+limit of 1 or 2 s. After each change whose result was certain, a message went to the group. Of 222 such messages, that person could read exactly those that were sent while they should be in.
+A second device of the admin's was not tried on real processes.

@@ -61,3 +61,10 @@ A keyed send from a process that has not reached the cluster exits 4 where it ex
 ## What a refusal means under a key
 A key is meant to be tried again. So a refusal speaks for the tries so far, and the caller's own later call may save that id. And a home can't know what
 a second running copy of it has saved just before an outage. The only way to be right about that would be never to refuse a key, which P2 forbids.
+
+## Attempts to break it
+Both cases pass, and so did [the four runs for bug 25](bug-25-stalled-owner.md#attempts-to-break-it). Reading and the simulator found the two needless doubts above, and one wrong answer:
+a send that was given up before its conversation was found stayed settled as refused after a later try had saved it.
+
+Refusing more keys needed two guards, for a job whose id the store has called taken, and for a saved entry that a doubted log can't take in yet. Neither has a test that fails without it.
+`a_key_that_was_called_saved_is_not_refused_while_its_entry_waits_for_an_earlier_one` covers only the neighbouring case.

@@ -40,3 +40,12 @@ and the hand-over to the device, and another follower's task can pass it.
 ## What it cost
 A new folder in the home, with a versioned format. A send whose time is up before the device sees it no longer gets a last 175 ms. A
 keyed send makes one more local call, and if its recipient's name can't be looked up it exits 4 with no line.
+
+## Attempts to break it
+Four runs of 70 to 100 s used one home on real processes. It had `watch`, `sync`, changes of members, and four senders that mixed `--lines`, `--key` and `--keep-trying`, with limits of 1 to 3 s.
+About twice a second one of those processes was killed, stopped or suspended for up to 6 s. Every few seconds one, two or three nodes were killed or frozen.
+
+Of 7,940 answers, 7,710 were saved, 108 refused and 122 unconfirmed. No saved text was missing or doubled, and no refused one appeared. Each send whose last answer was unconfirmed got a true `settled` event,
+and none overtook a send to the same chat that had ended before it began. 42 commands exited 1 with "open in another process", which is what one does that starts behind a suspended owner.
+
+The test on real processes had failed once, because a process can run on after its signal to stop is sent. Since it waits for the stop, it has passed 72 times of 72, with six copies on two cores.

@@ -15,3 +15,6 @@ for all its hints, the last one stands for every earlier message.
 
 ## What it cost
 A process loads all those rows at its first send, so that grows with the number of conversations that the device has written in.
+
+## Attempts to break it
+The case passes on real processes, once the other member has made the sender a contact: a stranger may now add someone to only 100 groups. The rest was only read.

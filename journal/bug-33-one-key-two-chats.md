@@ -21,3 +21,10 @@ Keeping the former ids on devices that 0.2.0 made would have been simpler, but w
 
 ## What it cost
 A keyed send on a device that is rebuilding its cache waits for that search. Messages that 0.2.0 saved keep the ids that they have.
+
+## Attempts to break it
+Homes of version 0.2.0 used keys for an old message, for `--lines`, for a recent message and for one that was left unconfirmed, either saved or not. The homes and the cluster were then upgraded.
+The keys were repeated as they were, without the cache, with the cluster down, with both, and from nine commands at once. Each text was saved once, the old and the recent one answered with their former ids,
+and no repeat was refused. Another text under an old key was refused, and the same key worked in another chat.
+
+The case passes if a message is sent before the nodes freeze. Without that, its two sends are no longer both unconfirmed, and it is not judged.

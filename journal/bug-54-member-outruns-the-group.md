@@ -28,5 +28,22 @@ Pacing every record, stale key or not, would be one rule in place of two. But an
 A new reason in `Stale`, and two times in an account's row for a conversation. A new table in the cache. If an admin's device dies just after it was overtaken, others can't replace the key for 2 s.
 
 ## What is left
-A member who rotates its own account without pause still holds back messages until the admin removes it. No limit may refuse a rotation, so the fix is to publish an account's epochs at a bounded rate, unless they follow a removal.
-`known_issue_a_member_that_rotates_without_pause_holds_back_no_message` shows it.
+A member who rotates its own account without pause, or links and removes devices without pause, still holds back messages until the admin removes it. Nothing is lost, and no answer is wrong.
+`known_issue_a_member_that_rotates_without_pause_holds_back_no_message` and `known_issue_a_member_that_replaces_devices_without_pause_holds_back_no_message` show it.
+
+### An attempt that failed
+No limit may refuse a rotation, so the attempt slowed their publishing. After eight standings with no gap, the node that leads the account's shard held the next back until a second had passed, unless a device was out or barred.
+That needed no new format. The first test above then passed, and so did every other test of conversations. It was dropped for two reasons:
+
+- The `sleeper` scenario failed. `rotate` does not wait until its epoch is published, so honest rotations in quick succession were merged, and messages went on under the older key.
+- It stops no hostile member, who can remove devices instead.
+
+### Why the second form has no fix within the promises
+A message may not be saved under a key from before a confirmed removal (P6). So if a member's removals are confirmed faster than a sender's round trip, no message of that sender's can be both safe and saved.
+The only ways out are to delay removals, which a thief could then bring about on purpose, or to put the member out, which is what the admin can do.
+
+For rotations alone, a better design is for the store to accept the seats that it has just offered to a sender, for a moment, unless a member has removed a device since. A standing does not say whether a device
+has come and gone, so that changes two stored formats. It was not built.
+
+## Attempts to break it
+The store's two rules were only read. The form with removals was found while looking for a way round the attempt above.

@@ -16,3 +16,6 @@ When any call about conversations is denied for a suspension, the wait for the s
 
 ## What it cost
 A send no longer outlasts a suspension that is lifted within its timeout.
+
+## Attempts to break it
+It was only read. A job with a copy on its way still ends as unconfirmed when it is given up, and a keyed one is still refused only under [the rule for keys](bug-24-refused-but-saved.md).

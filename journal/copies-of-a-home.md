@@ -37,3 +37,15 @@ device said no. A cache from 0.2.0 has ids but no digests, so the first repeat o
 The same text is called saved only after a `Check`, which repeats that are queued together share. Offline, it is unconfirmed.
 
 A device that keeps no bodies kept no ids either, and showed messages again after a restore. It now keeps the ids, at 16 bytes a message.
+
+## Two copies that run at once
+
+One form is still open. A copy that is running goes on sending until it is pushed the other's message. So a message that it begins just after the other's was saved, in another conversation, has no hint to it, and a reader can show them crossed.
+
+I tried asking the account's shard for the run before every message, at the price of a second shard and a commit for each send. That mended
+`known_issue_two_copies_of_a_home_keep_one_order_before_either_hears_of_the_other`. But a copy can pass that check, lose its run, and have its message saved afterwards, when the other has already looked.
+`known_issue_two_copies_of_a_home_keep_one_order_when_a_run_ends_with_a_message_on_its_way` failed just as before, so the attempt was dropped. The table above is wrong to call the counter exact, for the same reason.
+
+An exact fix has each append name its run, and has a home that may be a copy end the earlier run at every shard before it sends. That changes the wire format and the store's state, and was not built.
+
+The second test also showed that the tests' stand-in for a lost shard let that conversation's entries through in the answer to `Moved`. It no longer does, and the other tests still pass.
