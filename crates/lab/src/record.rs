@@ -234,6 +234,9 @@ pub struct Comparison {
     pub at_us: Micros,
     /// Each device's root commitment and key check; none if it has no sending key.
     pub states: Vec<(DeviceNo, Option<String>)>,
+    /// The devices that called their view of the account current. It tells a wrong answer from a delay.
+    #[serde(default)]
+    pub current: Vec<DeviceNo>,
     /// What was wrong between the devices and the store.
     #[serde(default)]
     pub amiss: Vec<String>,

@@ -1,6 +1,7 @@
 //! What the drain makes of what arrives after some of an account's devices have caught up.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -16,11 +17,11 @@ const PATIENCE: Duration = Duration::from_secs(60);
 const ASLEEP: &str = "seed = 1\nscale = 1\nusers = 2\nonline_share = 0\ndevices = [[4, 4, 1]]\n\
     contacts = [[1, 1, 1]]\nmessage_bytes = [[1, 9, 1]]\n[[phase]]\nsecs = 1\nrate = 0\n";
 
-/// Drains, and runs `meanwhile` once device 0 has had its turn and before device 3 ends its own.
-async fn drain_around(meanwhile: impl AsyncFnOnce(&Crowd) -> Result<()>) -> Result<Record> {
+/// A node, and a crowd whose phases are over.
+async fn played(fleet: &mut Fleet) -> Result<(Local, Arc<Crowd>)> {
     let program = Path::new(env!("CARGO_BIN_EXE_lanternpost-lab"));
     let nodes = tokio::task::block_in_place(|| Local::start(program, None, 1, |_| {}))?;
-    let (workload, fleet) = (Workload::parse(ASLEEP, None)?, &mut Fleet::solo());
+    let workload = Workload::parse(ASLEEP, None)?;
     let options = |_| device_options(&nodes.file, Default::default());
     let mut schedule = Schedule::of(&workload);
     schedule.messages.push(Message { device: 1, chat: 0, bytes: 9, hot: false });
@@ -28,6 +29,13 @@ async fn drain_around(meanwhile: impl AsyncFnOnce(&Crowd) -> Result<()>) -> Resu
     crowd.set_up(fleet).await?;
     crowd.start(fleet, None).await?;
     crowd.play().await?;
+    Ok((nodes, crowd))
+}
+
+/// Drains, and runs `meanwhile` once device 0 has had its turn and before device 3 ends its own.
+async fn drain_around(meanwhile: impl AsyncFnOnce(&Crowd) -> Result<()>) -> Result<Record> {
+    let fleet = &mut Fleet::solo();
+    let (_nodes, crowd) = played(fleet).await?;
 
     // The drain takes the devices in order, and can't get past the last while that is cut off.
     let [rotating, third, last] = [1, 2, 3].map(|device| crowd.puppet(device));
@@ -73,5 +81,17 @@ async fn a_message_that_a_device_shows_only_after_its_sync_is_missing() -> Resul
     let verdict = format!("{:?}", check(&record));
     assert!(verdict.contains("Missing"), "{verdict}");
     assert!(record.devices.iter().any(|log| log.device == 0 && log.shows.is_empty()), "{verdict}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_device_that_never_catches_up_fails_the_run() -> Result<()> {
+    let fleet = &mut Fleet::solo();
+    let (_nodes, crowd) = played(fleet).await?;
+    crowd.puppet(3).client.cut_off(true);
+    crowd.drain_within(fleet, lanternpost_lab::SECOND_US).await?;
+    let verdict = check(&crowd.finish(fleet).await?).to_string();
+    let is_named = |line: &str| line.contains("user: 0,") && line.contains("the drain ended");
+    assert!(verdict.lines().any(is_named), "{verdict}");
     Ok(())
 }

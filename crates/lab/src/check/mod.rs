@@ -5,6 +5,7 @@ pub mod index;
 pub(crate) mod tests;
 
 use std::collections::{BTreeMap, HashSet};
+use std::fmt;
 
 use lanternpost_sim::SendOrder;
 use rayon::prelude::*;
@@ -42,7 +43,7 @@ pub enum Violation {
 }
 
 /// The cases of one kind of violation.
-#[derive(Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct Cases {
     /// How many there were.
     pub count: u64,
@@ -51,7 +52,7 @@ pub struct Cases {
 }
 
 /// All violations in a record, by kind.
-#[derive(Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct Verdict(pub BTreeMap<Violation, Cases>);
 
 impl Verdict {
@@ -76,6 +77,17 @@ impl Verdict {
             cases.examples.truncate(EXAMPLES);
         }
         self
+    }
+}
+
+/// Each kind with its count and its examples, as whole lines.
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (violation, cases) in &self.0 {
+            writeln!(f, "{violation:?}: {}", cases.count)?;
+            cases.examples.iter().try_for_each(|example| writeln!(f, "  {example}"))?;
+        }
+        Ok(())
     }
 }
 

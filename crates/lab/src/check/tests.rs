@@ -1,5 +1,6 @@
 use super::*;
 use crate::record::{Arrival, Comparison, Membership, Run, Span, Stay};
+use crate::versus::{Case, Outcome};
 use crate::{MessageNo, NEVER, SECOND_US};
 
 const MS: Micros = 1_000;
@@ -67,7 +68,7 @@ pub(crate) fn clean() -> Record {
             user: 1,
             at_us: 0,
             states: vec![(1, Some("a".into())), (2, Some("a".into()))],
-            amiss: Vec::new(),
+            ..Comparison::default()
         }],
         ..Record::default()
     }
@@ -231,4 +232,21 @@ fn a_change_that_is_tried_again_may_undo_one_that_fell_due_after_it() {
     let early = [(true, false, span(3, 4)), (false, false, span(5, 5)), (true, true, span(3, 4))];
     assert_eq!(after_changes(&early, false), []);
     assert_eq!(after_changes(&early, true), [Violation::Outsider]);
+}
+
+#[test]
+fn every_report_gives_a_violations_kind_and_evidence() {
+    let mut record = clean();
+    record.run.phase_ends_us = vec![SECOND_US, 100 * SECOND_US];
+    record.comparisons[0].amiss.push("a fact is lacking".into());
+    let outcome = Outcome::of("Lanternpost", Case::FlatOut, &record);
+    for printed in [
+        outcome.to_string(),
+        outcome.report.to_string(),
+        serde_json::to_string(&outcome).unwrap(),
+        serde_json::to_string(&outcome.report).unwrap(),
+    ] {
+        let has_kind = printed.to_lowercase().contains("diverged");
+        assert!(has_kind && printed.contains("a fact is lacking"), "{printed}");
+    }
 }

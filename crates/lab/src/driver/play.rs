@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
@@ -163,6 +163,9 @@ impl Crowd {
         for &device in &self.person(user).devices {
             if self.puppet(device).is_member() && include(device) {
                 let status = self.puppet(device).client.local_status().await.ok();
+                if status.as_ref().is_some_and(|status| status.account_current) {
+                    comparison.current.push(device);
+                }
                 let state = status
                     .and_then(|status| Some(format!("{} {}", status.root, status.key_check?)));
                 comparison.states.push((device, state));
@@ -174,9 +177,14 @@ impl Crowd {
     /// Lets every send and operation end, then has every member device catch up. What is not done in 300 s is left
     /// for the checker to find.
     pub async fn drain(self: &Arc<Self>, fleet: &mut Fleet) -> Result<()> {
+        self.drain_within(fleet, DRAIN_US).await
+    }
+
+    /// As [`Self::drain`], with another limit.
+    pub async fn drain_within(self: &Arc<Self>, fleet: &mut Fleet, limit_us: Micros) -> Result<()> {
         let clock = &self.stage.clock;
         let begun_us = clock.now_us();
-        let left = || clock.until(begun_us + DRAIN_US);
+        let until_us = begun_us + limit_us;
         self.chores.close();
         let finish = async {
             self.chores.wait().await;
@@ -185,24 +193,21 @@ impl Crowd {
             }
         };
         // A third of the time is kept for catching up, so that one stuck send does not count as everything missing.
-        if timeout(left() * 2 / 3, finish).await.is_err() {
+        if timeout(clock.until(until_us) * 2 / 3, finish).await.is_err() {
             tracing::warn!("some sends or operations have not ended");
         }
         fleet.barrier().await?;
         let visit = |crowd: Arc<Self>, user| async move {
-            let comparison = crowd.last_look(user).await.unwrap_or_else(|error| Comparison {
+            let look = timeout(crowd.stage.clock.until(until_us), crowd.last_look(user)).await;
+            let look = look.context("the drain ended before they had caught up").flatten();
+            let comparison = look.unwrap_or_else(|error| Comparison {
                 user,
-                amiss: vec![format!("a device can't be asked: {error:#}")],
+                amiss: vec![format!("the devices can't be compared: {error:#}")],
                 ..Comparison::default()
             });
             crowd.record.lock().comparisons.push(comparison);
         };
-        if !matches!(
-            timeout(left(), self.each(self.people.keys().copied().collect(), visit)).await,
-            Ok(Ok(_))
-        ) {
-            tracing::warn!("some devices have not caught up");
-        }
+        self.each(self.people.keys().copied().collect(), visit).await?;
         self.record.lock().run.drain_us = clock.now_us() - begun_us;
         Ok(())
     }

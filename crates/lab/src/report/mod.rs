@@ -335,14 +335,10 @@ impl fmt::Display for Report {
                 "VOID: the generator lagged by over {MAX_LAG_MS} ms; lower the scale or add generators"
             )?;
         }
-        for (violation, cases) in &self.violation_kinds.0 {
-            writeln!(f, "{violation:?}: {}", cases.count)?;
-            cases.examples.iter().try_for_each(|example| writeln!(f, "  {example}"))?;
-        }
         write!(
             f,
-            "{} violations in {} shows; {} unfinished",
-            self.violations, self.shows, self.unfinished
+            "{}{} violations in {} shows; {} unfinished",
+            self.violation_kinds, self.violations, self.shows, self.unfinished
         )
     }
 }

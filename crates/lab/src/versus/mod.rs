@@ -12,6 +12,7 @@ use lanternpost_client::Failover;
 use rand::SeedableRng;
 use serde::Serialize;
 
+use crate::check::Verdict;
 use crate::clock::Clock;
 use crate::driver::{self, Crowd};
 use crate::fleet::Fleet;
@@ -211,6 +212,8 @@ pub struct Outcome {
     pub server_cores: f64,
     /// What the checker found. NATS does not promise to deliver republished messages across a reconnection.
     pub violations: u64,
+    /// The violations by kind, with examples.
+    pub violation_kinds: Verdict,
     /// Sends that were never saved.
     pub unfinished: usize,
     /// Whether the generator lagged too much for the times to count. Flat out, times are not the point.
@@ -251,6 +254,7 @@ impl Outcome {
             messages_per_core_s: done_per_s / server_cores,
             server_cores,
             violations: report.violations,
+            violation_kinds: report.violation_kinds.clone(),
             unfinished: report.unfinished,
             void: report.void && case != Case::FlatOut,
             savings,
@@ -275,12 +279,10 @@ impl std::fmt::Display for Outcome {
             f,
             "{messages_per_core_s:.0} messages a core-second, {server_cores:.1} cores busy"
         )?;
-        let kinds: Vec<_> =
-            self.report.violation_kinds.0.iter().map(|(kind, cases)| (kind, cases.count)).collect();
+        let Self { violation_kinds, violations, unfinished, .. } = self;
         write!(
             f,
-            "  checker      {} violations {kinds:?}, {} unfinished",
-            self.violations, self.unfinished
+            "{violation_kinds}  checker      {violations} violations, {unfinished} unfinished"
         )
     }
 }
