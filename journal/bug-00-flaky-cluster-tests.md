@@ -1,0 +1,40 @@
+# Tests that failed only now and then
+
+## How it showed
+
+CI refused two submissions of 0.3.0, each time for a test that usually passed. Repeating the suites on starved cores, and with processes stopped
+for 0.4 s at a time, found eight causes in the tests of 0.2.0. Three were bugs of the product, and five were faults of the tests.
+
+| Test | Cause | What was done |
+|---|---|---|
+| `without_a_majority_a_send_is_refused_and_never_appears`, at its end | Product: a stall of 300 ms left two sound nodes without a majority. It failed 1 run in 8. | [Fixed](bug-63-sound-majority-waits.md) |
+| `a_rolling_restart_fails_no_send` | Product: a hand-over never ended after a brief silence. | [Fixed](bug-69-hand-over-never-ends.md) |
+| `check local` | Product: a rewound home overtook its own messages. | [Fixed](copies-of-a-home.md) |
+| The first test, at its first send | A node holds a call for 800 ms in hope of a leader, and the send had 1 s. | `1fb12b7` |
+| Tests that took one `status` as final | A node has 2 s to report. | `1fb12b7` |
+| The browser test of a removal | A locator matched both a button and its closing dialog. | `610c0ac` |
+| Two chaos tests | All their faults had to fit into 50 s. | `cb265f9` |
+| `check local` and `check restore` | One send among thousands may take over 2 s on a busy machine. They failed 5 of 11 times there, and 0 of 5 alone. | **Nothing.** A longer limit would be a looser test, so they need cores of their own. |
+
+## Are the replaced tests as strict?
+
+A model that wrote none of these changes compared each with the test that it replaced. It read them, and did not plant faults in the product.
+
+| Commit | Verdict |
+|---|---|
+| `1fb12b7`, the send without a majority | As strict. It keeps the 1 s and demands `Refused`. It now also demands that the node gives `NoMajority` as its reason, and that every device reaches the survivor. |
+| `1fb12b7`, `wait_for_status` and `status_from` | As strict about what a status says. They wait for a status in which the nodes have answered, and then assert the same of the first such status. |
+| `1fb12b7`, `healthy_status` | **A little looser.** Three calls used to need exit 0 at once after `cluster wait` or `cluster remove`, and now take the first status that exits 0. The old demand was wrong, since a node may stall in between. A `wait` that ends before the drain still fails, unless some shard is short of a replica until the drain is over. `a_cluster_is_not_called_healthy_until_a_wiped_node_holds_its_replicas_again` asks without a pause, and covers health that is claimed too early. |
+| `1fb12b7` and `4a02767`, waiting for a stop | As strict. No assertion changed, and the fault is now in force before the test goes on. |
+| `4ca6cea` | Stricter. The pipe must be quiet as before, and have no room as well. |
+| `cb265f9`, chaos | As strict. Every named fault must still come, every round must pass with the same 30 s for each heal, and a round that brings no missing fault fails. Only the demand that the machine be fast enough is gone. |
+| `cb265f9`, the drain | **It was looser.** Devices stayed connected, so a message that their `sync` had left out could still arrive. [Its demands on facts](bug-43-lab-calls-offline-devices-diverged.md) are stricter. |
+| `baa8c1a` | It closes that gap. A device that the old drain would have let go offline now has nothing recorded after its `sync`, and one that is online anyway is treated as before. |
+
+Every other test or checker that lost a line between `7edce37` and `1980582` was read too, and every lost assertion up to `baa8c1a`. Two had been loosened:
+
+- `30ef086` stopped the black-box check from judging any send under a key while there is no majority, though its reason held only for a process that has not caught up.
+  `f4edeb7` judges them again, and excuses only that case.
+- `fb3ea0b` made a test and the check take a warning's wording in place of the `status` and `backed_up` of `shares replace`. Since `ef8c5c2` they read those fields again.
+
+The lab's drain had a gap that was older than these changes. It is described under [bug 44](bug-44-violation-under-overload.md).
