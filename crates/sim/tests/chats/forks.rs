@@ -610,10 +610,10 @@ fn a_held_message_that_the_store_has_lost_since_is_not_shown_after_a_later_one()
 
 /// A message is lost in a rollback while no backup runs, and the nodes then trim their logs. The
 /// backup has it in a copy or only in a log. Asserts that the backup's last cut is kept.
-fn assert_a_fork_in_a_trimmed_log_is_reported(is_in_a_copy: bool) {
+fn assert_a_fork_in_a_trimmed_log_is_reported(seed: u64, is_in_a_copy: bool) {
     let mut setup = lanternpost_sim::Setup::default();
     (setup.tuning.flush_every_ms, setup.tuning.retain_log_bytes) = (200, 0);
-    let mut world = World::with(11, setup);
+    let mut world = World::with(seed, setup);
     let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
     world.say(ada, "@bob", "kept");
     let disks = world.copy_disks();
@@ -622,6 +622,8 @@ fn assert_a_fork_in_a_trimmed_log_is_reported(is_in_a_copy: bool) {
     }
     world.say(ada, "@bob", "lost");
     if is_in_a_copy {
+        // Any replica may give the copy, so all must have the message.
+        world.run_for(1_000);
         world.follow();
     }
     world.run_for(1_000);
@@ -648,11 +650,11 @@ fn assert_a_fork_in_a_trimmed_log_is_reported(is_in_a_copy: bool) {
 
 #[test]
 fn a_backup_reports_a_fork_in_a_trimmed_log_if_its_copy_has_a_lost_message() {
-    assert_a_fork_in_a_trimmed_log_is_reported(true);
+    (0..8).for_each(|seed| assert_a_fork_in_a_trimmed_log_is_reported(seed, true));
 }
 
 #[test]
 #[should_panic(expected = "the last cut is kept")]
 fn known_issue_a_backup_reports_a_fork_in_a_trimmed_log_if_only_its_log_has_a_lost_message() {
-    assert_a_fork_in_a_trimmed_log_is_reported(false);
+    assert_a_fork_in_a_trimmed_log_is_reported(11, false);
 }
