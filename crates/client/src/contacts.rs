@@ -167,6 +167,8 @@ impl Ctx {
         let (era, fetched) = (self.era(), self.fact_cursor(account));
         let known = self.contacts.known.get_mut(&account).expect("just loaded");
         let held = known.journal.len();
+        let shows_none_later =
+            page.current && !page.more && page.facts.iter().all(|fact| fact.change().is_some());
         match &pool {
             _ if page.facts.is_empty() => {}
             Some(pool) => known.journal = pool.insert(&known.journal, page.facts),
@@ -178,6 +180,9 @@ impl Ctx {
         }
         let grew = known.journal.len() > held;
         let whole = known.journal.len() as u64 >= page.next && !known.journal.is_waiting();
+        if whole && shows_none_later && known.journal.needs_upgrade() && pool.is_none() {
+            Arc::make_mut(&mut known.journal).forget_later_facts(&mut self.db);
+        }
         if whole && page.next > fetched {
             known.cursor = (era, page.next);
             if pool.is_none() {

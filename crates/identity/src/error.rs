@@ -61,6 +61,9 @@ pub enum Refusal {
     /// More of the batch's facts fork or merge than a journal of this length allows at once.
     #[error("too many of these facts fork or merge; submit them a few at a time")]
     TooTangled,
+    /// Too many changes would stand side by side (S2). One on today's heads never does this.
+    #[error("too many of the account's changes were made side by side; sync and try again")]
+    TooWide,
     /// It would leave the account with no device, and the recovery key did not sign it.
     #[error("this is the account's only device; link another before you remove it")]
     LastDevice,

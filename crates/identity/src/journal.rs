@@ -11,7 +11,7 @@ mod query;
 mod view;
 mod volume;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
@@ -19,7 +19,7 @@ use hashbrown::{DefaultHashBuilder, HashTable};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-pub use admit::{Admitted, Audience, Candidate, Holders, MAX_HEADS, Referee};
+pub use admit::{Admitted, Audience, Candidate, Holders, MAX_HEADS, MAX_TIPS, Referee};
 pub use query::{DeviceInfo, DeviceState};
 use view::{Effect, Seat, View};
 
@@ -135,6 +135,10 @@ impl Journal {
                 }
                 Err(error) => {
                     if error == Invalid::UnknownVersion {
+                        let mut signers = self.later_signers(kv);
+                        if signers.insert(fact.author()) {
+                            Table::LaterSigners.put(kv, self.account, &[], &signers);
+                        }
                         self.summary.newest_version =
                             self.summary.newest_version.max(fact.version());
                     }
@@ -161,6 +165,20 @@ impl Journal {
     /// the account until the device is upgraded (J2).
     pub fn needs_upgrade(&self) -> bool {
         self.summary.newest_version > FACT_VERSION
+    }
+
+    /// The store has said that it holds no fact of a later version. If only keys that are out have
+    /// signed one, they no longer stop the account. Another key's may be a removal that was lost.
+    pub fn forget_later_facts(&mut self, kv: &mut (impl Kv + ?Sized)) {
+        let signers = self.later_signers(kv);
+        if !signers.is_empty() && signers.iter().all(|signer| self.is_out(*signer)) {
+            self.summary.newest_version = FACT_VERSION;
+            self.save(kv, self.len());
+        }
+    }
+
+    fn later_signers(&self, kv: &(impl Kv + ?Sized)) -> BTreeSet<DeviceId> {
+        Table::LaterSigners.get(kv, self.account, &[]).unwrap_or_default()
     }
 
     /// Adds a judged fact. `summary.today` is stale until [`refresh`](Self::refresh).

@@ -54,6 +54,8 @@ pub(crate) enum Table {
     Secrets = 3,
     Epoch = 4,
     Volume = 5,
+    /// Who has signed facts of a later version.
+    LaterSigners = 6,
 }
 
 impl Table {

@@ -31,7 +31,7 @@ pub use fact::{AccountId, EpochId, FACT_VERSION, Fact, FactId};
 pub use holder::{DeviceId, Enrolment, HolderKeys};
 pub use journal::{
     Admitted, Audience, Candidate, DeviceInfo, DeviceState, Holders, Inserted, Journal, MAX_HEADS,
-    Referee,
+    MAX_TIPS, Referee,
 };
 pub use keyring::{Keyring, epoch_kem};
 pub use kv::{Kv, MemoryKv};

@@ -18,6 +18,9 @@ use crate::{
 /// Past this many heads, a batch that adds another must put a holder out. So a thief can't grow
 /// the next merge without bound, and a removal is never blocked.
 pub const MAX_HEADS: usize = 64;
+/// How many changes other than rotations may stand side by side. Each later change keeps a list of
+/// them, and every replay walks those lists.
+pub const MAX_TIPS: usize = 128;
 /// A fact that forks or merges may replay the whole journal, on every replica. A batch may always
 /// hold this many such, and more only while they add up to [`MAX_REPLAYED_FACTS`].
 const FREE_CROSSINGS: usize = 4;
@@ -75,12 +78,21 @@ pub trait Referee {
     fn is_restoring(&self) -> bool {
         false
     }
+
+    /// Whether [`MAX_TIPS`] applies.
+    fn bounds_tips(&self) -> bool {
+        !self.is_restoring()
+    }
 }
 
-/// Adds nothing to S1 and S2.
+/// S1 and S2 as version 0.2.0 had them, under which a command that is still in a log was applied.
 struct Plain;
 
-impl Referee for Plain {}
+impl Referee for Plain {
+    fn bounds_tips(&self) -> bool {
+        false
+    }
+}
 
 /// Who is asking for an account's facts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -224,6 +236,7 @@ impl Journal {
         batch: &'a [FullFact],
     ) -> Result<Vec<&'a FullFact>, Refusal> {
         let (holders, heads) = (self.holders(), self.summary.heads.len());
+        let (tips, recovery) = (self.summary.today.tips.len(), self.recovery_key());
         let mut new = Vec::new();
         let mut crossings_left = FREE_CROSSINGS + MAX_REPLAYED_FACTS / self.len().max(1);
         for full in batch {
@@ -231,15 +244,30 @@ impl Journal {
                 if full.fact.parents().len() > 1 || full.fact.parents() != self.heads() {
                     crossings_left = crossings_left.checked_sub(1).ok_or(Refusal::TooTangled)?;
                 }
+                let widest = self.summary.today.tips.len().max(2 * MAX_TIPS);
                 self.admit_one(referee, full)?;
+                let record = self.record(self.end() - 1);
+                let past = record.effect.as_ref().map_or(&record.view.tips, |it| &it.after);
+                if past.len() > widest && referee.bounds_tips() {
+                    return Err(Refusal::TooWide);
+                }
                 new.push(full);
             }
         }
         let changes = || new.iter().filter_map(|full| full.fact.change());
         let brings_in =
             changes().any(|change| change.enrolments().next().is_some()) && !broken(Rule::S2);
-        let puts_out = holders.iter().any(|id| !self.is_holder(*id));
-        let most_heads = match (brings_in, puts_out) {
+        let put_out = holders.iter().filter(|id| !self.is_holder(**id)).count();
+        // A thief that has reached the bound must leave room for its removal, and for a recovery.
+        let most_tips = match new.iter().any(|full| Some(full.fact.author()) == recovery) {
+            true => tips.max(2 * MAX_TIPS),
+            false if brings_in => MAX_TIPS,
+            false => tips.max(MAX_TIPS) + put_out,
+        };
+        if self.summary.today.tips.len() > most_tips && referee.bounds_tips() {
+            return Err(Refusal::TooWide);
+        }
+        let most_heads = match (brings_in, put_out > 0) {
             _ if referee.is_restoring() => usize::MAX,
             (true, _) => 1,
             (false, true) => usize::MAX,

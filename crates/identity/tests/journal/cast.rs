@@ -22,6 +22,10 @@ pub struct Store {
     pub used: Vec<EpochId>,
 }
 
+struct NoDisputes;
+
+impl Referee for NoDisputes {}
+
 impl Actor {
     pub fn new(account: AccountId, keys: HolderKeys) -> Self {
         Self {
@@ -115,7 +119,7 @@ impl Store {
 
     pub fn admit(&mut self, batch: &[FullFact]) -> Result<Admitted, Refusal> {
         let before = (self.journal.root(), self.journal.devices(), self.kv.len());
-        let outcome = self.journal.admit(&mut self.kv, batch);
+        let outcome = self.journal.admit_under(&mut NoDisputes, &mut self.kv, batch);
         match &outcome {
             Ok(admitted) => self.log.extend(
                 batch.iter().filter(|full| admitted.added.contains(&full.fact.id())).cloned(),

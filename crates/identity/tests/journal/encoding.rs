@@ -149,14 +149,17 @@ fn a_name_that_could_pass_for_another_is_invalid() {
 }
 
 #[test]
-#[should_panic(expected = "a removed device has stopped all sending")]
-fn known_issue_a_later_version_from_a_removed_device_stops_nothing() {
+fn a_later_version_that_the_store_lacks_stops_an_account_only_while_its_signer_is_in() {
     let (mut store, [mut a, thief], _) = Store::with_members(2, Policy::default());
-    let epoch = a.journal.sending_epoch().unwrap();
-    store.commit(&[&a], Change::remove([thief.id()]));
-    a.sync(&store);
-    let later = (2u8, a.ring.account(), vec![epoch], thief.id(), "anything");
+    let (account, epoch) = (a.ring.account(), a.journal.sending_epoch().unwrap());
+    let later = (2u8, account, vec![epoch], thief.id(), "anything");
     let fact = Fact::sign_bytes(postcard::to_stdvec(&later).unwrap(), thief.ring.keys()).unwrap();
     a.journal.insert(&mut a.kv, [fact]);
-    assert!(!a.journal.needs_upgrade(), "a removed device has stopped all sending");
+    a.journal.forget_later_facts(&mut a.kv);
+    assert!(a.journal.needs_upgrade());
+
+    store.commit(&[&thief], Change::remove([thief.id()]));
+    assert!(a.sync(&store).journal.needs_upgrade(), "the store may hold it");
+    a.journal.forget_later_facts(&mut a.kv);
+    assert!(!Journal::load(&a.kv, account).unwrap().needs_upgrade());
 }

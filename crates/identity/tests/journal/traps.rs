@@ -2,7 +2,7 @@
 
 use lanternpost_identity::*;
 
-use crate::cast::Store;
+use crate::cast::{Actor, Store};
 use crate::forge;
 
 const ONE: Policy = Policy { grant: 1, revoke: 1 };
@@ -280,4 +280,65 @@ fn there_is_no_lifetime_cap_on_devices() {
     store.commit(&[r.sync(&store)], new.joining());
     new.sync(&store);
     assert!(store.journal.ids().all(|epoch| new.opens(epoch)));
+}
+
+/// Writes policy changes side by side on what `author` holds, until the store refuses one.
+fn widen(store: &mut Store, author: &Actor, merger: &mut Actor) -> usize {
+    let policy = store.journal.policy();
+    let is_admitted = |number: &usize| {
+        if number.is_multiple_of(32) {
+            merger.sync(store);
+            store.commit(&[merger], Change::EpochRotated);
+        }
+        let fact = store.sign(&[author], Change::PolicyChanged { policy, recovery: None });
+        store.admit(&[fact]).is_ok()
+    };
+    (0..2 * MAX_TIPS).take_while(is_admitted).count()
+}
+
+#[test]
+fn a_thief_that_widens_the_journal_as_far_as_it_may_blocks_no_removal_or_recovery() {
+    let (mut store, [mut a, t], r) = Store::with_members(21, Policy::default());
+    let mut new = store.newcomer();
+    let removal = store.sign(&[&a], Change::remove([t.id()]));
+    let recovery = store.sign(&[&r], new.joining());
+    assert_eq!(widen(&mut store, &t, &mut t.clone()), MAX_TIPS);
+
+    assert_eq!(store.admit(&[removal]).unwrap().out, [t.id()]);
+    assert_eq!(store.submit(&mut r.clone(), recovery).unwrap().joined, [new.id()]);
+    let policy = Change::PolicyChanged { policy: Policy::default(), recovery: None };
+    store.commit(&[a.sync(&store)], policy);
+    new.sync(&store);
+    assert!(new.journal.is_member(new.id()));
+}
+
+#[test]
+fn a_fact_cannot_gather_more_branches_than_the_journal_may_have() {
+    let (mut store, [mut t], _) = Store::with_members(22, Policy::default());
+    let (old, mut gatherer) = (t.clone(), t.clone());
+    let policy = || Change::PolicyChanged { policy: Policy::default(), recovery: None };
+    // The journal itself stays narrow, since each branch is closed at once.
+    for _ in 0..2 * MAX_TIPS + 1 {
+        let branch = [store.sign(&[&old], policy())];
+        store.admit(&branch).unwrap();
+        gatherer.take(&branch);
+        store.commit(&[t.sync(&store)], policy());
+    }
+    let wide = store.sign(&[&gatherer], policy());
+    assert_eq!(store.admit(&[wide]), Err(Refusal::TooWide));
+}
+
+#[test]
+#[should_panic(expected = "the new shares are void")]
+fn known_issue_replaced_shares_and_a_store_that_lies_cannot_void_the_new_shares() {
+    let (mut store, [mut a], old) = Store::with_members(23, Policy::default());
+    let [(new, replacement), (_, rival)] = [(); 2].map(|()| {
+        let key = store.newcomer();
+        let recovery = Some(key.ring.keys().enrol(key.ring.account()));
+        (key, store.sign(&[&old], Change::PolicyChanged { policy: Policy::default(), recovery }))
+    });
+    store.admit(&[replacement]).unwrap();
+    assert!(store.admit(std::slice::from_ref(&rival)).is_err(), "an honest store refuses it");
+    a.sync(&store).take(&[rival]);
+    assert_eq!(a.journal.recovery_key(), Some(new.id()), "the new shares are void");
 }
