@@ -7,6 +7,7 @@ use lanternpost_identity::{
 };
 use lanternpost_wire::{Denial, Failure, SignUp};
 
+use super::receiving::{save, seal};
 use super::*;
 
 /// Writes facts with `keys` on the heads that the store gives `who` now.
@@ -203,4 +204,116 @@ fn known_issue_a_member_that_rotates_without_pause_holds_back_no_message() {
         world.run_for(50);
     }
     assert_eq!(world.finish_send(ticket).status, SendStatus::Saved, "the send is saved");
+}
+
+#[test]
+fn a_member_that_asks_for_a_key_without_pause_gets_few_answers() {
+    let (mut world, [ada, bob], chat) = club(9);
+    world.say(bob, "club", "hello");
+    for _ in 0..60 {
+        let before = log(&mut world, ada, chat);
+        let ask = |entry: &Entry| Body::KeyRequest { generation: 1, epoch: entry.epoch };
+        let request = forge(&mut world, bob, &before, ask);
+        save(&mut world, bob, request);
+        world.run_for(1_000);
+    }
+    let is_answer = |it: &&Stored| matches!(it.entry.body, Body::KeyRepair { .. });
+    let answers = log(&mut world, ada, chat).iter().filter(is_answer).count();
+    assert!((2..=5).contains(&answers), "{answers} answers, each at its author's cost");
+}
+
+#[test]
+fn a_strangers_requests_for_keys_that_do_not_exist_are_not_kept() {
+    use lanternpost_client::{Direction, Space, Storage};
+    use std::ops::Bound::Unbounded;
+
+    let (mut world, [ada, bob]) = people(10);
+    let chat = world.say(bob, "@ada", "hello").chat;
+    world.sync(ada);
+    world.set_online(ada, false);
+    let mut entries = log(&mut world, bob, chat);
+    for number in 0..200 {
+        let request = forge(&mut world, bob, &entries, |entry| Body::GroupKeyRequest {
+            group: ChatId([number; 16]),
+            generation: 1,
+            epoch: entry.epoch,
+        });
+        entries.push(request.clone());
+        save(&mut world, bob, request);
+    }
+    // Requests wait until the backlog is read, and this one never ends.
+    world.filter(move |who, frame| match frame {
+        Frame::Down(FromNode::Answer { result: Ok(Answer::Page(page)), .. }, _) if who == ada => {
+            page.entries.retain(|it| it.seq <= 150);
+            page.until = page.until.min(150);
+            if page.entries.is_empty() { Verdict::Drop } else { Verdict::Pass }
+        }
+        _ => Verdict::Pass,
+    });
+    let rows = |world: &mut World| {
+        let all = (Unbounded, Unbounded);
+        world.storage(ada).scan(Space::Cache, all, Direction::Forward, 10_000).unwrap().len()
+    };
+    let before = rows(&mut world);
+    world.set_online(ada, true);
+    world.run_for(3_000);
+    let kept = rows(&mut world).saturating_sub(before);
+    assert!(kept < 20, "{kept} rows were kept");
+}
+
+#[test]
+#[should_panic(expected = "a past member has posted")]
+fn known_issue_a_store_that_lies_cannot_let_a_removed_member_post() {
+    let (mut world, [ada, bob], chat) = club(11);
+    world.say(bob, "club", "hello");
+    let before = log(&mut world, ada, chat);
+    world.chat(ada, remove(chat, "bob"));
+    world.set_online(bob, false);
+    let late = seal(&mut world, bob, &before, Some(b"late"));
+    let late = Stored { seq: late.seq + 1, ..late };
+    world.sync(ada);
+    let shown = world.shown(ada).len();
+    push(&mut world, ada, &late);
+    assert_eq!(world.shown(ada).len(), shown, "a past member has posted");
+}
+
+#[test]
+fn a_removed_devices_later_version_stops_an_account_no_longer_than_the_store_lies() {
+    let (mut world, [ada, bob], _) = club(12);
+    let phone = world.link(&[ada]);
+    let ((account, keys), epoch) = (world.keys(phone), journal(&mut world, ada).heads());
+    world.remove(&[ada], phone);
+    let bytes = lanternpost_wire::to_bytes(&(2u8, account, epoch, keys.id(), "anything"));
+    let later = lanternpost_identity::Fact::sign_bytes(bytes, &keys).expect("it parses");
+    let own_keys = world.keys(ada).1;
+    let rotation = pen(&mut world, ada, own_keys)(&mut world, Change::EpochRotated);
+    world.filter(move |_, frame| {
+        if let Frame::Down(FromNode::Answer { result: Ok(Answer::Facts(page)), .. }, _) = frame {
+            page.facts.push(later.clone());
+            page.next += 1;
+        }
+        Verdict::Pass
+    });
+    ask_as(&mut world, ada, submission(rotation));
+    world.run_for(1_000);
+    let is_saved = |world: &mut World, who| {
+        let ticket = world.start_send(who, "club", "hello");
+        let reply = world.finish(ticket);
+        world.run_for(10_000);
+        let lanternpost_client::Reply::Chat(lanternpost_client::ChatReply::Sent(sent)) =
+            reply.ok()?
+        else {
+            return None;
+        };
+        (sent.status == SendStatus::Saved).then_some(())
+    };
+    assert_eq!([bob, ada].map(|who| is_saved(&mut world, who)), [None; 2]);
+
+    world.filter(|_, _| Verdict::Pass);
+    for who in [bob, ada] {
+        world.disconnect(who);
+        world.run_for(10_000);
+        is_saved(&mut world, who);
+        world.say(who, "club", "the store is honest again");
+    }
 }

@@ -181,20 +181,24 @@ impl KeyRepair {
         match news {
             KeyNews::Asked(request @ KeyRequest { channel, account, epoch }) => {
                 let others = roster.seats.len().saturating_sub(PROMPT_ACCOUNTS) as u64;
-                let due_ms = cx.now_ms + cx.rng.random_range(0..=others * WAIT_MS_PER_ACCOUNT);
+                let spread_ms = cx.rng.random_range(0..=others * WAIT_MS_PER_ACCOUNT);
+                // An answer costs its author more than the request cost the asker.
+                let answers: u32 = cx.db.get(&answerer_key(&request, me)).unwrap_or(0);
+                let rest_ms =
+                    answers.checked_sub(2).map_or(0, |it| REPEAT_MS << it.min(MAX_DOUBLINGS));
+                let earlier = self.requests.get(&(channel.generation, account));
+                let due_ms =
+                    earlier.map_or(u64::MAX, |it| it.1).min(cx.now_ms + spread_ms + rest_ms);
                 self.requests.insert((channel.generation, account), (epoch, due_ms));
                 cx.db.put(key(&request), &(channel.chat, channel.generation, account, epoch));
             }
             KeyNews::Answered { request, by, seq, seal } => {
                 // Whoever sealed junk could answer with more, so others don't stand down for it. That
                 // is the record's author, or anyone whose earlier answer has left the asker asking.
-                let answerer = Table::Answerers
-                    .of(self.chat)
-                    .u64(request.channel.generation)
-                    .bytes(&request.account.0)
-                    .bytes(&by.0);
-                let is_first = cx.db.get::<()>(&answerer).is_none();
-                cx.db.put(answerer, &());
+                let answerer = answerer_key(&request, by);
+                let answers: u32 = cx.db.get(&answerer).unwrap_or(0);
+                let is_first = answers == 0;
+                cx.db.put(answerer, &answers.saturating_add(1));
                 let record = Generation::load(&cx.db, request.channel);
                 if by == me || is_first && record.is_none_or(|record| record.author.account != by) {
                     self.close(&mut cx.db, &request);
@@ -312,6 +316,11 @@ impl KeyRepair {
             db.delete(key(request));
         }
     }
+}
+
+/// Where `by`'s answers to `request` are counted.
+fn answerer_key(KeyRequest { channel, account, .. }: &KeyRequest, by: AccountId) -> Key {
+    Table::Answerers.of(channel.chat).u64(channel.generation).bytes(&account.0).bytes(&by.0)
 }
 
 fn key(KeyRequest { channel, account, .. }: &KeyRequest) -> Key {

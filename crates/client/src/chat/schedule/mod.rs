@@ -18,6 +18,7 @@ use crate::chat::common::tables::Table;
 use crate::chat::common::watchers::Topic;
 use crate::chat::conversation::{Baseline, Conversation, Surroundings, UNFINISHED_WORK};
 use crate::chat::log::{Lane, Log};
+use crate::chat::repair::keys::{KeyNews, KeyRequest};
 use crate::chat::sending::job::Task;
 use crate::chat::sending::outbox::Founding;
 use crate::chat::shared::{Mail, Shared};
@@ -270,6 +271,10 @@ impl Scheduler {
     fn deliver_mail(&mut self, cx: &mut Ctx) {
         for mail in std::mem::take(&mut self.shared.mail) {
             match mail {
+                // Anyone can ask for any key. A log has no more keys than entries.
+                Mail::KeyNews(KeyNews::Asked(KeyRequest { channel, .. }))
+                    if !(1..=self.get(&cx.db, channel.chat).log.head)
+                        .contains(&channel.generation) => {}
                 Mail::KeyNews(news) => self.update(cx, news.chat(), |cx, conversation, around| {
                     conversation.receiver(around).on_key_news(cx, news)
                 }),
