@@ -236,7 +236,7 @@ pub struct Stale {
     pub tip: Tip,
     /// The device's attempt number.
     pub attempt: u32,
-    /// The current generation, or 0 if there is none.
+    /// The current generation, or 0 if there is none. Someone who has left gets the one of that time.
     pub generation: u64,
     /// The place of the current key record, or 0 if the author is no member.
     pub generation_seq: u64,

@@ -104,10 +104,13 @@ impl Chats {
         let members = match reason {
             Ok(members) => members,
             Err(reason) => {
-                let Log { generation, generation_seq, .. } = before;
-                // It would tell someone who has left how much has been written since.
-                let is_member = circle.is_some_and(|circle| circle.holds(&who.account));
-                let generation_seq = if is_member { generation_seq } else { 0 };
+                let Log { mut generation, mut generation_seq, .. } = before;
+                // They would tell someone who has left how much has happened since.
+                if circle.is_some_and(|circle| !circle.holds(&who.account)) {
+                    let access = Access::key(&who.account, &chat).get::<Access>(kv);
+                    let left = access.map(|it| it.later.left_generation).filter(|it| *it > 0);
+                    (generation, generation_seq) = (left.unwrap_or(generation), 0);
+                }
                 let (tip, attempt) = (writer.tip, writer.attempt);
                 let stale = Stale { tip, attempt, generation, generation_seq, reason };
                 return Ok((Answer::Stale(stale), None));

@@ -201,6 +201,9 @@ pub(super) struct LaterAccess {
     pub wishes: Wishes,
     #[serde(deserialize_with = "or_default")]
     pub pace: Pace,
+    /// The generation at the end of the last stay, or 0 if that was not recorded.
+    #[serde(deserialize_with = "or_default")]
+    pub left_generation: u64,
 }
 
 /// A membership that has ended.
@@ -241,7 +244,7 @@ impl Access {
         let stay =
             |joined| Stay { joined, left: log.seq, left_index: log.index, left_at_ms: log.at_ms };
         self.past.extend(self.joined.take().map(stay));
-        self.later.left_hash = log.hash;
+        (self.later.left_hash, self.later.left_generation) = (log.hash, log.generation);
     }
 
     /// The last place that may be read, and the shard's index there.

@@ -182,7 +182,6 @@ fn someone_who_has_left_is_not_told_how_far_the_log_has_grown() {
 }
 
 #[test]
-#[should_panic(expected = "later keys were counted")]
-fn known_issue_someone_who_has_left_is_not_told_how_often_the_key_has_changed() {
-    assert!(told_after_leaving().generation <= 1, "later keys were counted");
+fn someone_who_has_left_is_not_told_how_often_the_key_has_changed() {
+    assert_eq!(told_after_leaving().generation, 1, "later keys were counted");
 }
