@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use lanternpost_crypto::PublicKey;
-use lanternpost_identity::AccountId;
+use lanternpost_identity::{AccountId, Fact, FactSecrets};
 use lanternpost_wire::Request;
 
 use crate::{rate::Bucket, sessions::Session};
@@ -31,16 +31,27 @@ pub(crate) struct Change {
 impl Change {
     pub fn of(request: &Request) -> Option<Self> {
         let (signatures, facts) = match request {
-            Request::Submit(facts) => {
-                (facts.iter().map(|(fact, _)| fact.signers().count()).sum(), facts.len())
-            }
+            Request::Submit(facts) => return Some(Self::of_batch(facts)),
             Request::Propose(proposal) => (proposal.signers().count(), 1),
             Request::GiveBack(lost) => (lost.fact.signers().count(), 1),
             Request::Vote { .. } => (1, 1),
             _ => return None,
         };
-        Some(Self { signatures: signatures.max(1) as u64, facts: facts as u64 })
+        Some(Self { signatures: signatures.max(1) as u64, facts })
     }
+
+    pub fn of_batch(facts: &[(Fact, FactSecrets)]) -> Self {
+        let signatures: usize = facts.iter().map(|(fact, _)| fact.signers().count()).sum();
+        Self { signatures: signatures.max(1) as u64, facts: facts.len() as u64 }
+    }
+}
+
+/// A holder, and the length of its account's journal.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Payer {
+    pub account: AccountId,
+    pub key: PublicKey,
+    pub facts: u64,
 }
 
 /// The accounts and keys that have spent something lately. A debt outlasts their connections.
@@ -66,16 +77,23 @@ impl Allowances {
                 OWN_SLACK_MS,
             );
         };
-        let replayed = change.facts.min(MOST_REPLAYS) * user.facts;
+        let payer = Payer { account: user.account, key: user.key, facts: user.facts };
+        self.charge(payer, change, now_ms, per_s)
+    }
+
+    /// As [`spend`](Self::spend), for a holder that has signed in, or has signed a fact that is new.
+    pub fn charge(&mut self, payer: Payer, change: Change, now_ms: u64, per_s: u32) -> bool {
+        let own_per_s = per_s.div_ceil(OWN_SHARE);
+        let replayed = change.facts.min(MOST_REPLAYS) * payer.facts;
         let cost = change.signatures + replayed / FACTS_PER_SIGNATURE;
         // A thief can drain the account's rate and lengthen its journal, but the remover's own
         // rate still pays for a fact and its merge every second.
         let own_cost = if change.facts <= 2 { cost.min(own_per_s.into()) } else { cost };
         let mut charge = |key, cost, per_s, slack_ms| {
-            self.0.entry((user.account, key)).or_default().charge(now_ms, cost, per_s, slack_ms)
+            self.0.entry((payer.account, key)).or_default().charge(now_ms, cost, per_s, slack_ms)
         };
         charge(None, cost, per_s, ACCOUNT_SLACK_MS)
-            || charge(Some(user.key), own_cost, own_per_s, OWN_SLACK_MS)
+            || charge(Some(payer.key), own_cost, own_per_s, OWN_SLACK_MS)
     }
 
     pub fn sweep(&mut self, now_ms: u64) {

@@ -57,7 +57,7 @@ fn finally(planned: Planned, reply: Box<dyn FnOnce(Result<Answer, Failure>) + Se
         Ok(Plan::Steps(steps, then)) => {
             return Ok(Plan::Steps(steps, Box::new(|results| finally(then(results), reply))));
         }
-        Ok(Plan::AwaitBackup(..) | Plan::AwaitRound(_) | Plan::Consult(_)) => {
+        Ok(Plan::AwaitBackup(..) | Plan::AwaitRound(_) | Plan::Consult(_) | Plan::Charge(..)) => {
             unreachable!("only devices' calls need these")
         }
         Ok(Plan::Answer(answer)) => reply(Ok(answer)),

@@ -3,8 +3,12 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use lanternpost_identity::{AccountId, DeviceId, FactId, HolderKeys, Policy, create_account};
+use lanternpost_identity::{
+    AccountId, Change, DeviceId, FactId, FullFact, HolderKeys, Journal, Keyring, MemoryKv, Policy,
+    create_account,
+};
 use lanternpost_sim::{Frame, Setup, Verdict, Who, World};
+use lanternpost_store::Placed;
 use lanternpost_wire::{
     Answer, Append, Body, ChatId, ENTRY_VERSION, End, Entry, Failure, Filter, FromNode, Notice,
     OfferId, Read, Request,
@@ -160,16 +164,61 @@ fn one_connection_has_few_costly_calls_running() {
 }
 
 #[test]
-#[should_panic(expected = "were open at once")]
-fn known_issue_one_connection_has_few_fences_running() {
+fn one_connection_has_few_fences_running() {
     let (mut world, ada, _, chat) = ada_alone();
     let open = most_open(&mut world, ada, Request::Fence { chat, attempt: 1 }, 1_000);
-    assert!(open <= 256, "{open} were open at once");
+    assert!(open <= 64, "{open} were open at once");
 }
 
 #[test]
-#[should_panic(expected = "a stranger's facts reached the log")]
-fn known_issue_a_guest_that_repeats_a_public_fact_gets_nothing_into_the_log() {
+fn calls_to_a_shard_that_is_down_do_not_keep_others_in_line() {
+    const SHARDS: u16 = 16;
+    let mut world = World::with(1, Setup { nodes: 7, shards: SHARDS, ..Setup::default() });
+    let (ada, _) = world.sign_up("ada");
+    let chat = world.say(ada, "@ada", "hello").chat;
+    world.run_for(10_000);
+    let (account, keys) = world.keys(ada);
+    let placement = world.node(1).unwrap().host().map().unwrap().placement.clone();
+    let nodes_of = |shard: u16| &placement[usize::from(shard)];
+    let needed = [account.shard(SHARDS), chat.shard(SHARDS)];
+    let spares_needed =
+        |two: &[u16]| needed.iter().all(|it| two.iter().any(|node| !nodes_of(*it).contains(node)));
+    let majority = |shard| {
+        let leader = world.leader(shard).unwrap();
+        vec![leader, *nodes_of(shard).iter().find(|it| **it != leader).unwrap()]
+    };
+    let (lost, two) = (0..=u8::MAX)
+        .map(|byte| ChatId([byte; 16]))
+        .map(|chat| (chat, majority(chat.shard(SHARDS))))
+        .find(|(_, two)| spares_needed(two))
+        .expect("a shard whose loss spares the others");
+    two.iter().for_each(|node| world.set_frozen(*node, true));
+    world.run_for(3_000);
+
+    let calls = [vec![Request::Open(lost); 900], vec![Request::Open(chat)]].concat();
+    for gateway in world.node_ids().into_iter().filter(|node| !two.contains(node)) {
+        let answers = world.ask_all(gateway, (account, &keys), calls.clone(), 500);
+        let is_served = answers.iter().any(|it| matches!(it, Ok(Answer::Chat(_))));
+        assert!(is_served, "it waited behind them at node {gateway}");
+    }
+}
+
+#[test]
+fn a_bot_that_sends_more_than_may_wait_for_its_sign_in_loses_nothing() {
+    let mut world = World::new(1, 3);
+    let [bot, bo] = ["bot", "bo"].map(|name| world.sign_up(name).0);
+    world.say(bot, "@bo", "hello");
+    world.disconnect(bot);
+    let texts: Vec<_> = (0..400).map(|number| format!("{number:60000}")).collect();
+    let tickets: Vec<_> = texts.iter().map(|text| world.start_send(bot, "@bo", text)).collect();
+    for ticket in tickets {
+        assert_eq!(world.finish_send(ticket).status, lanternpost_client::SendStatus::Saved);
+    }
+    assert!(world.texts(bo, "@bot")[1..] == texts);
+}
+
+#[test]
+fn a_guest_that_repeats_a_public_fact_gets_nothing_into_the_log() {
     let mut world = World::with(1, Setup { shards: 1, ..Setup::default() });
     let (ada, _) = world.sign_up("ada");
     let (account, keys) = world.keys(ada);
@@ -183,7 +232,40 @@ fn known_issue_a_guest_that_repeats_a_public_fact_gets_nothing_into_the_log() {
     let applied = |world: &World| world.node(1).unwrap().host().applied(0);
     let (before, stranger) = (applied(&world), HolderKeys::generate(&mut world.rng));
     let other = create_account("eve", Policy::default(), &stranger, &keys, &[], &mut world.rng);
-    let submit = Request::Submit(vec![(page.facts[0].clone(), other.unwrap().secrets)]);
-    world.ask_all(1, (AccountId([7; 32]), &stranger), vec![submit], 1_000);
+    let FullFact { fact, secrets } = other.unwrap();
+    let public = (page.facts[0].clone(), secrets.clone());
+    let submit = [vec![public.clone()], vec![public, (fact, secrets)]].map(Request::Submit);
+    world.ask_all(1, (AccountId([7; 32]), &stranger), submit.into(), 1_000);
     assert_eq!(applied(&world), before, "a stranger's facts reached the log");
+}
+
+#[test]
+fn an_accounts_changes_have_one_rate_however_many_guests_bring_them() {
+    let mut world = World::with(1, Setup { shards: 1, ..Setup::default() });
+    let (ada, _) = world.sign_up("ada");
+    let (account, keys) = world.keys(ada);
+    let Ok(Answer::Facts(page)) =
+        world.ask(1, account, &keys, Request::Facts { account, after: 0 })
+    else {
+        panic!("no facts")
+    };
+    world.stop(ada);
+    let (mut journal, mut kv) = (Journal::new(account), MemoryKv::new());
+    journal.insert(&mut kv, page.facts);
+    let ring = Keyring::new(account, keys);
+    let rotation = ring.author_alone(&kv, &journal, Change::EpochRotated, &[], &mut world.rng);
+    // The shard refuses it every time, so it stays new.
+    let FullFact { fact, mut secrets } = rotation.unwrap();
+    secrets.seals.clear();
+    let submit = Request::Submit(vec![(fact, secrets); 100]);
+
+    let (began_ms, guest) = (world.now_ms(), HolderKeys::generate(&mut world.rng));
+    let is_judged = |_: &u32| {
+        let answers = world.ask_all(1, (AccountId([7; 32]), &guest), vec![submit.clone()], 1_000);
+        matches!(answers[1], Err(Failure::Denied(_)))
+    };
+    let judged = (0..40).filter(is_judged).count() as u64;
+    let per_s = u64::from(lanternpost_node::Limits::default().account_signatures_per_s);
+    let most = 2 + 2 * per_s * (world.now_ms() - began_ms + 1_000) / 1_000 / 100;
+    assert!((1..=most).contains(&judged), "{judged} batches were judged, of at most {most}");
 }

@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use lanternpost_crypto::{Hash, PublicKey};
-use lanternpost_identity::{AccountId, DeviceId, EpochId, Fact, FactSecrets, Proposal, ProposalId};
+use lanternpost_identity::{
+    AccountId, DeviceId, EpochId, Fact, FactId, FactSecrets, Proposal, ProposalId,
+};
 use lanternpost_replica::ShardId;
 use lanternpost_wire::Stance;
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
@@ -103,6 +105,8 @@ pub enum Query {
     /// Answered `Done` if the device is a member at that epoch and contacts can fetch it, and else
     /// denied `WrongEpoch`.
     MemberAt { account: AccountId, device: DeviceId, epoch: EpochId },
+    /// Answered [`Outcome::HeldFacts`](crate::Outcome::HeldFacts).
+    HeldFacts { account: AccountId, ids: Vec<FactId> },
     /// Answered `Account`.
     Find(Claim),
     /// Answered `Offer`.
@@ -286,6 +290,7 @@ impl Placed for Query {
             Self::Read { read, .. } => read.chat.shard(shards),
             Self::SignIn { account, .. }
             | Self::MemberAt { account, .. }
+            | Self::HeldFacts { account, .. }
             | Self::Facts { account, .. }
             | Self::Secrets { account, .. }
             | Self::Pending { caller: Caller { account, .. }, .. }

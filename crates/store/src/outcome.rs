@@ -23,6 +23,8 @@ pub enum Outcome {
     Answer(Answer),
     /// A page of an account's facts.
     Facts(EncodedFacts),
+    /// How many of the facts that were named come before the first that the account lacks.
+    HeldFacts(usize),
     /// What a key may do.
     Session(Session),
     /// An account's standing and bars, to be set at the shard that it has just registered.

@@ -244,6 +244,9 @@ impl Shard {
             Query::MemberAt { account, device, epoch } => {
                 Outcome::Answer(accounts.member_at(account, device, epoch, kv)?)
             }
+            Query::HeldFacts { account, ids } => {
+                Outcome::HeldFacts(accounts.held_facts(account, ids, kv)?)
+            }
             Query::Find(claim) => Outcome::Answer(Answer::Account(directory::find(claim, kv)?)),
             Query::Quotas { after, .. } => Outcome::Quotas(quota::page(after.as_ref(), kv)),
             Query::Profile { account } => accounts.profile(account, kv)?,

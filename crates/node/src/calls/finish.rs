@@ -1,13 +1,13 @@
 //! Takes the results of shards' work to whoever waits for them.
 
 use lanternpost_store::{Outcome, Query};
-use lanternpost_wire::{BackedUp, Denial, EncodedFacts, Failure};
+use lanternpost_wire::{BackedUp, Denial, EncodedFacts, Failure, Outage};
 
 use super::{Caller, Owner, Waiter};
 use crate::{
     Node,
     plan::{Plan, Planned, Step, StepResult, Then, ThenBackedUp, ThenConfirmed, unexpected},
-    router::{Freshness, Got},
+    router::{Freshness, Got, unavailable},
 };
 
 /// A plan whose steps are being taken.
@@ -114,6 +114,13 @@ impl Node {
             (Ok(Plan::Consult(then)), _) => {
                 let planned = then(&self.follower, &mut self.stats);
                 return self.run_plan(owner, planned);
+            }
+            (Ok(Plan::Charge(payer, change, then)), _) => {
+                let per_s = self.config.limits.account_signatures_per_s;
+                if self.allowances.charge(payer, change, self.now.steady_ms, per_s) {
+                    return self.run_plan(owner, then());
+                }
+                Err(unavailable(Outage::RateLimited))
             }
             (Ok(Plan::Answer(answer)), _) => Ok(answer),
             (Err(failure), _) | (_, Err(failure)) => Err(failure),

@@ -1,15 +1,18 @@
 //! Small calls that cause much work, of which each connection has only a few running.
 //!
-//! The rest wait in their session, and go with it. None is refused, so a removal or a recovery is
-//! only ever behind calls of its own connection.
+//! The rest wait in their session, and go with it. So a removal or a recovery is only ever behind
+//! calls of its own connection.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use lanternpost_identity::AccountId;
-use lanternpost_wire::{Request, limits::MAX_GROUP_ACCOUNTS};
+use lanternpost_wire::{Outage, Request, limits::MAX_GROUP_ACCOUNTS};
 
 use super::Caller;
-use crate::{Checked, ConnId, Node};
+use crate::{Checked, ConnId, Node, router::unavailable};
+
+/// A call that has been in line for this long is refused. A device gives its link up after 30 s.
+const LONGEST_WAIT_MS: u64 = 10_000;
 
 /// Calls in one lane never wait for those in another, which may be asking a shard that is down.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,7 +56,7 @@ impl Cost {
             // This asks for a cut alone, and a device asks for many of those at once.
             Request::Proof { after_n: u64::MAX, .. } => Self(Kind::Open, 1),
             Request::Proof { .. } => Self(Kind::Proof, 1),
-            Request::Open(_) | Request::Check { .. } => Self(Kind::Open, 1),
+            Request::Open(_) | Request::Check { .. } | Request::Fence { .. } => Self(Kind::Open, 1),
             Request::Register { accounts, .. } => Self(Kind::Register, accounts.len()),
             _ => return None,
         })
@@ -63,7 +66,8 @@ impl Cost {
 #[derive(Debug, Default)]
 struct Lane {
     running: usize,
-    line: VecDeque<Checked>,
+    /// Each with when it came.
+    line: VecDeque<(u64, Checked)>,
 }
 
 /// One connection's lanes that are in use.
@@ -86,7 +90,7 @@ impl Lanes {
         has_line
     }
 
-    fn next(&mut self) -> Option<Checked> {
+    fn next(&mut self) -> Option<(u64, Checked)> {
         let mut with_room = self.0.iter_mut().filter(|(kind, lane)| lane.running < kind.width());
         with_room.find_map(|(_, lane)| lane.line.pop_front())
     }
@@ -101,7 +105,7 @@ impl Node {
         if let Some(Cost(kind, size)) = cost {
             let lane = session.lanes.0.entry(kind).or_default();
             if lane.running >= kind.width() {
-                return lane.line.push_back(call);
+                return lane.line.push_back((self.now.steady_ms, call));
             }
             lane.running += size;
         }
@@ -110,8 +114,14 @@ impl Node {
 
     /// Offers the calls that there is room for. The session may have changed since they came.
     pub(super) fn give_turns(&mut self, conn: ConnId) {
-        while let Some(call) = self.sessions.by_conn.get_mut(&conn).and_then(|it| it.lanes.next()) {
-            self.offer(conn, call);
+        while let Some((since_ms, call)) =
+            self.sessions.by_conn.get_mut(&conn).and_then(|it| it.lanes.next())
+        {
+            if self.now.steady_ms < since_ms + LONGEST_WAIT_MS {
+                self.offer(conn, call);
+            } else {
+                self.answer(Caller::of(conn, &call), Err(unavailable(Outage::RateLimited)));
+            }
         }
     }
 }

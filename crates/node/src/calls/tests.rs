@@ -166,3 +166,17 @@ fn a_shared_page_of_facts_is_current_only_for_the_call_that_fetched_it() {
     let is_current = |it: &Output| matches!(it, Output::ToDevice { frame, .. } if frame.last() == current.last());
     assert_eq!(Vec::from_iter(node.outputs.iter().map(is_current)), [true, false, false]);
 }
+
+#[test]
+fn no_call_waits_in_line_for_as_long_as_a_device_waits_for_an_answer() {
+    let node = &mut serving();
+    connect(node, 1, Some(Role::Member), Trust::Watched);
+    (0..100).for_each(|_| node.admit(1, call(Request::Proposals, 0)));
+    // The shard answers nothing, so each call that starts lasts until the router gives it up.
+    for _ in 0..25 {
+        node.now.steady_ms += 1_000;
+        node.router.advance(node.now.steady_ms, &node.host, &mut node.links);
+        node.finish_done();
+    }
+    assert_eq!(node.sessions.by_conn[&1].open_calls, 0);
+}

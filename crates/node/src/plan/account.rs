@@ -8,6 +8,7 @@ use lanternpost_wire::{
 };
 
 use super::{Plan, Planned, Step, all, answer, each, unexpected};
+use crate::allowance::{Change, Payer};
 use crate::{Config, Invitation, receipt, router::Freshness};
 
 /// The most missing cuts that one answer lists, which take under half a frame. The rest come once
@@ -158,14 +159,27 @@ pub(crate) fn submit(
 
 /// A device that joined after a backup can't sign in to the restored cluster until it has given
 /// back the facts that added it. Those prove themselves, but a stranger's must not reach the log.
-pub(crate) fn submit_as_guest(facts: Vec<(Fact, FactSecrets)>, times: Times) -> Planned {
-    let (first, _) = facts.first().ok_or(Denial::NotSignedIn)?;
-    let (account, key) = (first.account(), first.author().key());
-    Step::current(Query::SignIn { account, key }).then(move |outcome| match outcome {
-        Outcome::Session(session) if session.role != Role::Out => {
-            submit(account, facts, times, Origin::New)
-        }
-        _ => Err(Denial::Removed.into()),
+/// Anyone may have a fact that the store holds, so the author of the first new one answers for all.
+pub(crate) fn submit_as_guest(mut facts: Vec<(Fact, FactSecrets)>, times: Times) -> Planned {
+    let account = facts.first().ok_or(Denial::NotSignedIn)?.0.account();
+    // Otherwise a holder's fact for one account could spend its rate in another.
+    if facts.iter().any(|(fact, _)| fact.account() != account) {
+        return Err(Denial::Fact(Invalid::WrongAccount.to_string()).into());
+    }
+    let ids = facts.iter().map(|(fact, _)| fact.id()).collect();
+    Step::current(Query::HeldFacts { account, ids }).then(move |outcome| {
+        let Outcome::HeldFacts(held) = outcome else { return unexpected() };
+        facts.drain(..held.min(facts.len()));
+        let Some((first, _)) = facts.first() else { return Ok(Plan::Answer(Answer::Done)) };
+        let key = first.author().key();
+        Step::current(Query::SignIn { account, key }).then(move |outcome| match outcome {
+            Outcome::Session(session) if session.role != Role::Out => Ok(Plan::Charge(
+                Payer { account, key, facts: session.facts },
+                Change::of_batch(&facts),
+                Box::new(move || submit(account, facts, times, Origin::New)),
+            )),
+            _ => Err(Denial::Removed.into()),
+        })
     })
 }
 

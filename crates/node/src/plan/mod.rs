@@ -16,6 +16,7 @@ pub(crate) use requests::{Adder, set_stance};
 
 use crate::{
     Stats,
+    allowance::{Change, Payer},
     follow::Follower,
     links::{Barrier, Work},
     rounds::Leaders,
@@ -45,6 +46,8 @@ pub(crate) enum Plan {
     AwaitRound(ThenConfirmed),
     /// Looks at the summaries that this gateway follows, and counts what they save.
     Consult(WithSummaries),
+    /// Goes on if the payer's rate allows the change.
+    Charge(Payer, Change, Box<dyn FnOnce() -> Planned + Send>),
 }
 
 impl Step {

@@ -40,6 +40,16 @@ impl Accounts {
         Ok(Session { quota, role, index, facts, root, epoch, proposals, removing, run, shards })
     }
 
+    pub(crate) fn held_facts(
+        &mut self,
+        id: &AccountId,
+        facts: &[FactId],
+        kv: &Kv,
+    ) -> Result<usize, Denial> {
+        let (_, journal) = self.load(id, kv)?;
+        Ok(facts.iter().take_while(|fact| journal.contains(**fact)).count())
+    }
+
     /// An epoch counts only once contacts can fetch it. They wait for the epoch of a key record or
     /// a leaving, so an account that stayed unsettled would otherwise stall the whole group.
     pub(crate) fn member_at(
