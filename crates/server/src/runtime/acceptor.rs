@@ -2,7 +2,7 @@
 //!
 //! Served all at once, thousands of handshakes each get a little CPU, and all time out after their
 //! work is spent. So devices take turns at the costly step. One whose turn is late, or who has gone,
-//! costs nothing. Peers and operators don't queue.
+//! costs nothing. Peers and operators have a line of their own, since anyone can claim to be one.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,12 +28,19 @@ pub(super) struct Acceptor {
     config: Arc<ServerConfig>,
     certificate: CertificateDer<'static>,
     turns: Semaphore,
+    /// The one turn of those who say that they are peers or operators.
+    peer_turn: Semaphore,
 }
 
 impl Acceptor {
     pub fn new(credentials: &Credentials, threads: usize) -> Result<Self> {
         let (config, certificate) = (credentials.server_config()?, credentials.certificate()?);
-        Ok(Self { config, certificate, turns: Semaphore::new(threads) })
+        Ok(Self {
+            config,
+            certificate,
+            turns: Semaphore::new(threads),
+            peer_turn: Semaphore::new(1),
+        })
     }
 
     /// The binding for a device whose TLS library has no exporter. The challenge ties it to one
@@ -57,20 +64,58 @@ impl Acceptor {
         let is_ours = offers(PEER_PROTOCOL) || offers(CONTROL_PROTOCOL);
         let skips_upgrade = !is_ours && offers(DEVICE_PROTOCOL);
         let admitted = if skips_upgrade { Some(admit.await?) } else { None };
-        let mut turn = None;
-        if !is_ours {
-            let both = async { (own_turns.acquire().await, self.turns.acquire().await) };
-            turn = Some(timeout(LONGEST_WAIT, both).await.context("too many are connecting")?);
-            // Handshakes that are further on go first, and the socket's state is brought up to date.
-            tokio::task::yield_now().await;
-            let ready =
-                timeout(Duration::ZERO, start.io.ready(Interest::READABLE | Interest::WRITABLE))
-                    .await;
-            ensure!(!ready??.is_read_closed(), "it hung up before its turn");
-        }
+        let turn = if is_ours {
+            (None, self.peer_turn.acquire().await)
+        } else {
+            let both = async { (Some(own_turns.acquire().await), self.turns.acquire().await) };
+            timeout(LONGEST_WAIT, both).await.context("too many are connecting")?
+        };
+        // Handshakes that are further on go first, and the socket's state is brought up to date.
+        tokio::task::yield_now().await;
+        let ready =
+            timeout(Duration::ZERO, start.io.ready(Interest::READABLE | Interest::WRITABLE)).await;
+        ensure!(!ready??.is_read_closed(), "it hung up before its turn");
         // The key exchange and the signature happen here, before anything is awaited.
         let finishing = start.into_stream(self.config.clone());
         drop(turn);
         Ok((finishing.await?, admitted))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternpost_wire::Certified;
+    use tokio::net::TcpListener;
+    use tokio_rustls::TlsConnector;
+
+    use super::*;
+    use crate::pki::{Authority, Holder};
+
+    #[tokio::test]
+    async fn those_who_claim_to_be_peers_or_operators_take_turns_apart_from_devices() {
+        let dir = tempfile::tempdir().unwrap();
+        let authority = Authority::create(dir.path()).unwrap();
+        let credentials = authority.issue_node(Certified { id: 1, era: Some(0) }).unwrap();
+        let acceptor = Acceptor::new(&credentials, 1).unwrap();
+        let shake = async |protocol| {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            let connector = TlsConnector::from(credentials.client_config(protocol).unwrap());
+            let (own_turns, accepted) = (Semaphore::new(1), listener.accept().await.unwrap().0);
+            let (served, _client) = tokio::join!(
+                acceptor.accept(accepted, &own_turns, async { Ok(()) }),
+                connector.connect(Holder::AnyNode.name(), socket)
+            );
+            served.unwrap();
+        };
+        for protocol in [PEER_PROTOCOL, CONTROL_PROTOCOL] {
+            let taken = acceptor.peer_turn.acquire().await;
+            let mut waiting = std::pin::pin!(shake(protocol));
+            tokio::select! {
+                () = &mut waiting => panic!("it did not wait for its turn"),
+                () = async { for _ in 0..5 { shake(DEVICE_PROTOCOL).await } } => drop(taken),
+            }
+            waiting.await;
+        }
     }
 }
