@@ -104,8 +104,7 @@ fn a_stand_in_that_has_lost_its_leader_too_gives_way_to_another() {
 }
 
 #[test]
-#[should_panic(expected = "a dead link was kept")]
-fn known_issue_a_link_that_dies_under_a_large_upload_is_soon_given_up() {
+fn a_link_that_dies_under_a_large_upload_is_soon_given_up() {
     use lanternpost_client::{ChatCommand, Command, Person};
     use lanternpost_sim::{Frame, Verdict};
     use lanternpost_wire::Request;

@@ -234,11 +234,13 @@ async fn exchange(
     };
     let read = async {
         while let Some(message) = stream.next().await {
-            if let Message::Binary(frame) = message? {
-                inbound
-                    .send(Box::new(Input::Frame(link, lanternpost_wire::decode(&frame)?)))
-                    .await?;
-            }
+            let input = match message? {
+                Message::Binary(frame) => Input::Frame(link, lanternpost_wire::decode(&frame)?),
+                // The node says that a long frame is reaching it.
+                Message::Pong(_) => Input::Progress(link),
+                _ => continue,
+            };
+            inbound.send(Box::new(input)).await?;
         }
         Ok(())
     };

@@ -37,8 +37,8 @@ impl Lost {
 
 pub(super) struct Calls<T> {
     last_id: u64,
-    /// By id: what each call was for, when it left, and its size in bytes.
-    sent: BTreeMap<u64, (T, u64, u64)>,
+    /// By id: what each call was for, and when it left.
+    sent: BTreeMap<u64, (T, u64)>,
     /// Waiting for room in the node's windows.
     queued: VecDeque<(T, Request)>,
 }
@@ -62,8 +62,7 @@ impl<T> Calls<T> {
         }
         let (tag, request) = self.queued.pop_front()?;
         let call = self.untracked(request);
-        let bytes = postcard::experimental::serialized_size(&call).unwrap_or(0);
-        self.sent.insert(call.id, (tag, now_ms, bytes as u64));
+        self.sent.insert(call.id, (tag, now_ms));
         Some(call)
     }
 
@@ -80,12 +79,7 @@ impl<T> Calls<T> {
 
     /// When the longest-waiting call left.
     pub(super) fn oldest_ms(&self) -> Option<u64> {
-        self.sent.values().next().map(|(_, sent_ms, _)| *sent_ms)
-    }
-
-    /// Its size.
-    pub(super) fn oldest_bytes(&self) -> Option<u64> {
-        self.sent.values().next().map(|(.., bytes)| *bytes)
+        self.sent.values().next().map(|(_, sent_ms)| *sent_ms)
     }
 
     /// Ends every call, oldest first.

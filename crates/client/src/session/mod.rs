@@ -44,10 +44,9 @@ const UNGUARDED_PING_MS: u64 = 1_000;
 /// A link that has lasted this long shows that the network is well again.
 const STEADY_MS: u64 = 10_000;
 const MAX_PATIENCE: u64 = 32;
-/// The most patience that a small call gets, which bounds how long a dead link can hold it up.
-const SMALL_CALL_PATIENCE: u64 = 4;
-/// A long call may be on its way up a slow link, unseen. It gets one patience for this much.
-const BYTES_PER_PATIENCE: u64 = 8 * 1024;
+/// The most patience that silence gets, which bounds how long a dead link can hold a call up. A
+/// long frame is no silence, in either direction: the driver reports its progress.
+const SILENCE_PATIENCE: u64 = 4;
 
 /// What the rest of the device hears from the session.
 pub(crate) enum Happening<T> {
@@ -326,11 +325,12 @@ impl<T> Session<T> {
 
     /// How long silence may last before a ping, and again after it before the link is doubted.
     fn doubt_ms(&self) -> u64 {
-        let most = |bytes: u64| (bytes / BYTES_PER_PATIENCE).max(SMALL_CALL_PATIENCE);
         // Until it has signed in, a device has no standby that could tell it to leave.
         match self.active.as_ref().filter(|link| link.is_signing_in && self.patience == 1) {
             Some(link) => (FIRST_DOUBT_MS + link.handshake_ms).min(DOUBT_MS),
-            None => DOUBT_MS * self.calls.oldest_bytes().map_or(1, most).min(self.patience),
+            None => {
+                DOUBT_MS * self.calls.oldest_ms().map_or(1, |_| SILENCE_PATIENCE).min(self.patience)
+            }
         }
     }
 

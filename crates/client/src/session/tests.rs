@@ -27,6 +27,8 @@ enum Behind {
     Crowd,
     /// A node that opens connections and answers no call.
     Mute,
+    /// Something that takes a connection and then says nothing at all.
+    Tarpit,
 }
 
 struct Bench {
@@ -59,6 +61,7 @@ impl Bench {
         let (delay_ms, end) = match behind {
             Behind::BlackHole => return,
             Behind::ClosedPort => return self.after(ROUND_TRIP_MS, Input::Closed(link)),
+            Behind::Tarpit => return self.after(ROUND_TRIP_MS, Input::Progress(link)),
             Behind::Node | Behind::Mute => (3 * ROUND_TRIP_MS, Input::Connected(link, [0; 32])),
             Behind::Stranger => (2 * ROUND_TRIP_MS, Input::Closed(link)),
             Behind::Crowd => (ROUND_TRIP_MS + 2_000, Input::Closed(link)),
@@ -132,6 +135,13 @@ fn after_any_outage_one_live_address_among_dozens_is_found_within_10_s() {
 #[test]
 fn addresses_that_strangers_now_hold_cost_a_handshake_each() {
     assert!(worst_return_ms(Behind::Stranger, 48) < 7_000 + 2 * 48 * 2 * ROUND_TRIP_MS);
+}
+
+#[test]
+#[should_panic(expected = "to find the live node")]
+fn known_issue_one_live_address_among_dozens_that_stay_silent_is_found_within_30_s() {
+    let worst_ms = worst_return_ms(Behind::Tarpit, 48);
+    assert!(worst_ms < 30_000, "it took {worst_ms} ms to find the live node");
 }
 
 #[test]

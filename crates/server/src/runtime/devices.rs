@@ -128,6 +128,10 @@ impl Device {
             }
         }
         self.stream.consume(at);
+        let is_partial = !self.stream.inbound.is_empty() || self.decoder.held_bytes() > 0;
+        if self.pings.shows_upload(now_ms, is_partial) {
+            self.stream.push(PONG, Bytes::new());
+        }
         Ok(false)
     }
 

@@ -105,6 +105,7 @@ impl Guest {
     }
 
     pub fn receive(&mut self) -> FromNode {
-        decode(&self.socket.read().unwrap().into_data()).unwrap()
+        let mut messages = std::iter::repeat_with(|| self.socket.read().unwrap());
+        decode(&messages.find(|it| !it.is_pong()).unwrap().into_data()).unwrap()
     }
 }

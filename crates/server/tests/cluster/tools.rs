@@ -1,5 +1,6 @@
 //! What standard tools expect of a node: HTTP clients, balancers, TLS libraries and supervisors.
 
+use std::io::Write;
 use std::path::Path;
 use std::process::Command;
 
@@ -10,7 +11,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tungstenite::Message;
 
 use crate::commands::Shell;
-use crate::raw::{exchange, get, metric, tcp, tls};
+use crate::raw::{Guest, exchange, get, metric, tcp, tls};
 use crate::world::{Cluster, People, wait_until};
 
 #[test]
@@ -124,4 +125,19 @@ fn strict_clients_accept_a_new_certificate_and_an_old_one_once_it_is_renewed() {
 #[test]
 fn an_endless_token_is_refused_by_its_length() {
     Shell::new().fails("node join /dev/zero --dir a --no-run", "over 1 MiB long");
+}
+
+#[test]
+fn a_node_shows_that_a_slow_upload_is_arriving() {
+    let cluster = Cluster::new(1);
+    let mut guest = Guest::connect(&cluster);
+    let stream = guest.socket.get_mut();
+    // The start of a masked frame of 1 MiB.
+    stream.write_all(&[0x82, 0xff, 0, 0, 0, 0, 0, 0x10, 0, 0, 0, 0, 0, 0]).unwrap();
+    stream.sock.set_read_timeout(Some(std::time::Duration::from_millis(100))).unwrap();
+    let first = (0..1_000).find_map(|_| {
+        guest.socket.get_mut().write_all(&[0]).unwrap();
+        guest.socket.read().ok()
+    });
+    assert!(first.is_some_and(|message| message.is_pong()));
 }
