@@ -257,3 +257,24 @@ fn a_duplicate_and_its_original_go_their_own_ways() {
         assert_eq!(state.erase(slot, Bytes::new()), Ok(None));
     }
 }
+
+#[test]
+#[should_panic(expected = "are still taken")]
+fn known_issue_erasing_a_replica_frees_the_space_of_its_keys() {
+    let mut rig = Rig::new(6);
+    let tables = rig.dir.path().join("tree/tables");
+    let taken = |state: &State| -> u64 {
+        while state.compact().unwrap() {}
+        fs::read_dir(&tables).unwrap().map(|it| it.unwrap().metadata().unwrap().len()).sum()
+    };
+    let pair = |number: u32| {
+        let value: Vec<u8> = (0..1_000).map(|_| rig.rng.random()).collect();
+        (number.to_be_bytes().to_vec().into(), Some(value.into()))
+    };
+    let (keys, records) = (Arc::new((0..1_000).map(pair).collect()), Arc::default());
+    rig.state.load(&[StateWrite { slot: SLOT, checkpoint: None, keys, records }]).unwrap();
+    let before = taken(&rig.state);
+    assert_eq!(rig.state.erase(SLOT, Bytes::new()), Ok(None));
+    let after = taken(&rig.state);
+    assert!(after < before / 2, "{after} of {before} bytes are still taken");
+}
