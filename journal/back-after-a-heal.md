@@ -81,5 +81,5 @@ was traced had a single node and a link that died silently.
 
 ## Outside the bound
 - Dozens of addresses that accept TCP and then say nothing. They look like a crowded cluster, and are tried three at a time.
-- An upload of over 100 KiB whose link dies silently, on a device that has just lost five links that way: up to 64 s.
+- An upload of over 100 KiB whose link dies silently, on a device that has just lost five links that way: up to 64 s. [Bug 74](bug-74-dead-stand-ins-and-bad-frames.md) has since fixed this.
 - A cluster that stays overloaded after the heal.

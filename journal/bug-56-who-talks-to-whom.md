@@ -11,11 +11,12 @@ special cases would have had to follow the order of the checks. A group's id can
 still refused with `NotInChat`, which says more to someone whose joining a restore has lost. No stored state depends on
 which refusal is given, so old logs replay as before.
 
-Someone who had left a group could offer a cut that was not due, and read the place of the latest key record from the
-answer. That place is now 0.
+Someone who had left a group could offer a cut that was not due, and read the latest key's generation and place from the
+answer. The place is now 0, and the generation is the one at its leaving. A lower one would not do, since devices take that
+for a sign that the store has lost entries. A leaving under 0.2.0 recorded no generation, so that account still gets the latest.
 
 Tests: `a_stranger_gets_the_same_answers_whether_or_not_two_people_have_talked` in `crates/sim/tests/guards.rs`, and
-`someone_who_has_left_is_not_told_how_far_the_log_has_grown` in `crates/store/tests/store/groups.rs`. Four assertions in
+the two tests named `someone_who_has_left_is_not_told_*` in `crates/store/tests/store/groups.rs`. Four assertions in
 the store's tests expected `NotInChat` for a stranger, which was the leak. They now expect the new answers.
 
 ## A removed device kept its pushes
@@ -33,10 +34,12 @@ shard is down, while their conversations are served.
 A node now sets its data folder to mode 0700 whenever it opens it, and warns if it can't. Test:
 `the_data_is_closed_to_other_users`. A tool that reads the folder must now run as the node's user.
 
-## Still open
+## Attempts to break it
 
-- Someone who has left can learn the group's present generation. Devices take a lower one for a sign that the store has
-  lost entries, so hiding it needs a change in them. Test:
-  `known_issue_someone_who_has_left_is_not_told_how_often_the_key_has_changed`.
+By reading: devices treat `NoSuchChat` and `NotInChat` alike wherever they ask whether the store has lost a conversation, and
+a hidden conversation is never written to. The simulator's restores pass. The four changed assertions are as strict as before.
+
+## What remains
+
 - A removed device can get pushes, which it can't decrypt, until its node reaches the account's shard again and has asked.
 - The time that an answer takes was not compared.

@@ -14,11 +14,17 @@ its length before it, and only that one is left out. Test: `a_message_that_does_
 
 **A node that is cut off** already tells its devices to shun it. `crates/sim/tests/zones.rs` shows that.
 
+**A link that died under a large upload** was kept for up to 64 s. A device could not see its upload move, so it waited longer
+the longer the frame was. A node now sends a pong twice a second while a frame is partly there, and the device waits as it does for a
+small call. Tests: `a_link_that_dies_under_a_large_upload_is_soon_given_up` and `a_node_shows_that_a_slow_upload_is_arriving`.
+A node sees an upload in TLS records of 16 KiB, so the slowest link that still works carries about 2 KiB a second.
+
 **Cost.** Four bytes for each message between gateways, in a version of their protocol that no release has used. While a
 leader is out of reach and its shard is idle, two small messages a second.
 
-**Still open.** No fix was tried for these.
-- A device that has lost several links under one large upload waits up to 64 s before it gives up the next. Test:
-  `known_issue_a_link_that_dies_under_a_large_upload_is_soon_given_up`.
-- Dozens of addresses that accept a connection and stay silent can keep a device away for over 30 s.
-- After overload, six nodes took 31 to 152 s to clear their backlog. That was measured at 0.2.0, and not again.
+**Attempts to break it.** The stand-in and the frame were only read, beside the whole of the simulator's tests.
+
+**Still open.**
+- Dozens of addresses that accept a connection and stay silent can keep a device away for minutes. Test:
+  `known_issue_one_live_address_among_dozens_that_stay_silent_is_found_within_30_s`. TARPIT
+- After overload, six nodes took 31 to 152 s to clear their backlog. BACKLOG

@@ -27,7 +27,25 @@ what it can't read. The manual now says that `cache/` may be deleted only while 
 
 **Cost.** None in speed or format: only the gateway reads its tickets.
 
-**Still open.** A guest can put one of an account's public facts first in a `Submit`, and so get a batch into that
-shard's log, where it is refused. Checking every author would not stop a batch of public facts, and charging the account
-would let a stranger use up what a device needs after a restore. Test:
-`known_issue_a_guest_that_repeats_a_public_fact_gets_nothing_into_the_log` in `crates/sim/tests/guards.rs`.
+**A guest could get a stranger's facts into a log** by putting one of the account's public facts first. That went with
+[bug 55](bug-55-calls-that-no-limit-counts.md).
+
+## The rest of what was suspected
+
+| Suspected | What became of it |
+|---|---|
+| Copies at a very low rate start again for ever. | They end: [bug 71](bug-71-copies-start-again.md). `[tuning]` is now checked at a start. |
+| Any node can drain or remove another. | Open, under [bug 48](bug-48-removed-nodes-get-back-in.md). |
+| A replica that is lost during a flush counts as flushed. | Fixed with [bug 1](bug-01-failed-read-in-apply.md). |
+| Nodes that all move at once never meet. | [Fixed](bug-79-all-nodes-move-at-once.md). |
+| Strict TLS clients, clients with no exporter, `HEAD` and 426, a balancer's checks, SIGHUP | Fixed, each with a test in `crates/server/tests/cluster/tools.rs`. |
+| `cargo install --git` ignores the build's settings. | The manual installs from a clone. |
+| Erasing a replica does not promptly free its keys. | Open: `known_issue_erasing_a_replica_frees_the_space_of_its_keys`. |
+
+The last costs space until compaction reaches those keys, and no answer. Its fix was not built. `lsm-tree` can drop the tables that lie wholly
+within a range, but an older value in a table that straddles the range then comes back, and a crash could leave a checkpoint with no state behind it.
+
+## Attempts to break it
+
+The four fixes at the gateway were read again, and the whole workspace's tests were run on them. A bot that reconnects with more than
+16 MiB to send has all of it saved, in order: `a_bot_that_sends_more_than_may_wait_for_its_sign_in_loses_nothing`.
