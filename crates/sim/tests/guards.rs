@@ -257,7 +257,7 @@ fn an_accounts_changes_have_one_rate_however_many_guests_bring_them() {
     // The shard refuses it every time, so it stays new.
     let FullFact { fact, mut secrets } = rotation.unwrap();
     secrets.seals.clear();
-    let submit = Request::Submit(vec![(fact, secrets); 100]);
+    let submit = Request::Submit(vec![(fact, secrets); 50]);
 
     let (began_ms, guest) = (world.now_ms(), HolderKeys::generate(&mut world.rng));
     let is_judged = |_: &u32| {
@@ -266,6 +266,6 @@ fn an_accounts_changes_have_one_rate_however_many_guests_bring_them() {
     };
     let judged = (0..40).filter(is_judged).count() as u64;
     let per_s = u64::from(lanternpost_node::Limits::default().account_signatures_per_s);
-    let most = 2 + 2 * per_s * (world.now_ms() - began_ms + 1_000) / 1_000 / 100;
+    let most = 2 + 2 * per_s * (world.now_ms() - began_ms + 1_000) / 1_000 / 50;
     assert!((1..=most).contains(&judged), "{judged} batches were judged, of at most {most}");
 }
