@@ -12,7 +12,7 @@ use crate::{
     addresses::Addresses,
     allowance::Allowances,
     backup,
-    calls::{AfterRound, Journals, Meter, Paused, Running, Waiter},
+    calls::{AfterRound, Journals, Lanes, Meter, Paused, Running, Waiter},
     clocks::Clocks,
     feed::Feed,
     follow::{Follower, Heard},
@@ -58,8 +58,7 @@ pub struct Node {
     pub(crate) stats: Stats,
     /// The connection that a shard's latest answer told of a saved entry, and that entry's place.
     pub(crate) just_saved: Option<(ConnId, Checkpoint)>,
-    /// Connections with a costly call that may now have its turn.
-    pub(crate) turns: BTreeSet<ConnId>,
+    pub(crate) lanes: Lanes,
     /// Connections whose keys' roles are to be asked again, since no current answer has come.
     pub(crate) doubted: BTreeSet<ConnId>,
     /// Calls and peers' messages, which wait for the time that `advance` brings.
@@ -105,7 +104,7 @@ impl Node {
             outputs: VecDeque::new(),
             stats: Stats::default(),
             just_saved: None,
-            turns: BTreeSet::new(),
+            lanes: Lanes::default(),
             doubted: BTreeSet::new(),
             inputs: VecDeque::new(),
             server: Server::new(config.limits.open_reads),
@@ -136,6 +135,9 @@ impl Node {
 
     /// A device's connection has closed. Its calls that were already forwarded still run.
     pub fn disconnected(&mut self, conn: ConnId) {
+        if let Some(user) = self.sessions.user(conn) {
+            self.lanes.forget(conn, user);
+        }
         self.sessions.set_user(conn, None, &mut self.links);
         self.sessions.by_conn.remove(&conn);
         self.doubted.remove(&conn);

@@ -10,7 +10,7 @@ use lanternpost_wire::{NodeId, Role, account_prefix};
 
 use crate::{
     Checked, ConnId,
-    calls::{Known, Lanes},
+    calls::Known,
     links::{Links, PeerMessage},
     rate::Bucket,
 };
@@ -21,7 +21,6 @@ pub(crate) struct Session {
     pub user: Option<User>,
     /// Calls that wait for a check on the session.
     pub waiting: VecDeque<Checked>,
-    pub lanes: Lanes,
     pub open_calls: usize,
     pub guest_rate: Bucket,
     pub guest_changes: Bucket,

@@ -34,8 +34,7 @@ pub(crate) enum AfterRound {
 impl Node {
     pub(crate) fn finish_done(&mut self) {
         self.finish_routed();
-        while let Some(conn) = self.turns.pop_first() {
-            self.give_turns(conn);
+        while self.give_turn() {
             self.finish_routed();
         }
     }

@@ -1,15 +1,14 @@
-//! Small calls that cause much work, of which each connection has only a few running.
+//! Small calls that cause much work, of which each key has only a few running at a node.
 //!
-//! The rest wait in their session, and go with it. So a removal or a recovery is only ever behind
-//! calls of its own connection.
+//! The rest wait in line, and go with their connection. So a removal or a recovery is only ever behind
+//! calls of its own device, and nothing is gained by connecting again.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use lanternpost_identity::AccountId;
 use lanternpost_wire::{Outage, Request, limits::MAX_GROUP_ACCOUNTS};
 
 use super::Caller;
-use crate::{Checked, ConnId, Node, router::unavailable};
+use crate::{Checked, ConnId, Node, router::unavailable, sessions::User};
 
 /// A call that has been in line for this long is refused. A device gives its link up after 30 s.
 const LONGEST_WAIT_MS: u64 = 10_000;
@@ -41,87 +40,97 @@ impl Kind {
     }
 }
 
+/// Whose lane it is, by the start of their key, and which.
+type LaneId = ([u8; 16], Kind);
+
 /// How much of a lane a call takes.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Cost(Kind, usize);
+pub(super) struct Cost(LaneId, u16);
 
 impl Cost {
-    fn of(request: &Request, own: &AccountId) -> Option<Self> {
-        Some(match request {
-            Request::Secrets(_) | Request::SecretsFor { .. } | Request::Proposals => {
-                Self(Kind::Own, 1)
-            }
-            Request::Facts { account, .. } if account == own => Self(Kind::Own, 1),
-            Request::Removal => Self(Kind::Removal, 1),
+    fn of(request: &Request, user: &User) -> Option<Self> {
+        let (kind, size) = match request {
+            Request::Secrets(_) | Request::SecretsFor { .. } | Request::Proposals => (Kind::Own, 1),
+            Request::Facts { account, .. } if *account == user.account => (Kind::Own, 1),
+            Request::Removal => (Kind::Removal, 1),
             // This asks for a cut alone, and a device asks for many of those at once.
-            Request::Proof { after_n: u64::MAX, .. } => Self(Kind::Open, 1),
-            Request::Proof { .. } => Self(Kind::Proof, 1),
-            Request::Open(_) | Request::Check { .. } | Request::Fence { .. } => Self(Kind::Open, 1),
-            Request::Register { accounts, .. } => Self(Kind::Register, accounts.len()),
+            Request::Proof { after_n: u64::MAX, .. } => (Kind::Open, 1),
+            Request::Proof { .. } => (Kind::Proof, 1),
+            Request::Open(_) | Request::Check { .. } | Request::Fence { .. } => (Kind::Open, 1),
+            Request::Register { accounts, .. } => (Kind::Register, accounts.len().max(1) as u16),
             _ => return None,
-        })
+        };
+        Some(Self((owner(user), kind), size))
     }
+}
+
+fn owner(user: &User) -> [u8; 16] {
+    std::array::from_fn(|at| user.key.0[at])
 }
 
 #[derive(Debug, Default)]
 struct Lane {
     running: usize,
     /// Each with when it came.
-    line: VecDeque<(u64, Checked)>,
+    line: VecDeque<(u64, ConnId, Checked)>,
 }
 
-/// One connection's lanes that are in use.
+/// The lanes that are in use.
 #[derive(Debug, Default)]
-pub(crate) struct Lanes(BTreeMap<Kind, Lane>);
+pub(crate) struct Lanes {
+    all: BTreeMap<LaneId, Lane>,
+    /// Those in which a call has ended.
+    freed: BTreeSet<LaneId>,
+}
 
 impl Lanes {
-    /// Notes that a call has ended. True if another is in line behind it.
-    pub(super) fn end(&mut self, Cost(kind, size): Cost) -> bool {
-        let Some(lane) = self.0.get_mut(&kind) else { return false };
-        lane.running -= size;
-        let has_line = !lane.line.is_empty();
-        if lane.running == 0 && !has_line {
-            self.0.remove(&kind);
-        }
-        // An empty map keeps its memory, and most connections are idle.
-        if self.0.is_empty() {
-            *self = Self::default();
-        }
-        has_line
+    pub(super) fn end(&mut self, Cost(id, size): Cost) {
+        self.all.entry(id).and_modify(|lane| lane.running -= usize::from(size));
+        self.freed.insert(id);
     }
 
-    fn next(&mut self) -> Option<(u64, Checked)> {
-        let mut with_room = self.0.iter_mut().filter(|(kind, lane)| lane.running < kind.width());
-        with_room.find_map(|(_, lane)| lane.line.pop_front())
+    /// Drops the calls that a closed connection has in line.
+    pub(crate) fn forget(&mut self, conn: ConnId, user: &User) {
+        let lanes = self.all.range_mut((owner(user), Kind::Own)..=(owner(user), Kind::Register));
+        lanes.for_each(|(_, lane)| lane.line.retain(|(_, from, _)| *from != conn));
+    }
+
+    fn next(&mut self) -> Option<(u64, ConnId, Checked)> {
+        while let Some(&id @ (_, kind)) = self.freed.first() {
+            match self.all.get_mut(&id).filter(|lane| lane.running < kind.width()) {
+                Some(lane) if !lane.line.is_empty() => return lane.line.pop_front(),
+                Some(lane) if lane.running == 0 => _ = self.all.remove(&id),
+                _ => {}
+            }
+            self.freed.remove(&id);
+        }
+        None
     }
 }
 
 impl Node {
     /// Starts a call that its session is ready for, or puts it in line.
     pub(super) fn start_in_turn(&mut self, conn: ConnId, call: Checked) {
-        let Some(session) = self.sessions.by_conn.get_mut(&conn) else { return };
-        let asked = call.request.as_ref().ok().zip(session.user.as_ref());
-        let cost = asked.and_then(|(request, user)| Cost::of(request, &user.account));
-        if let Some(Cost(kind, size)) = cost {
-            let lane = session.lanes.0.entry(kind).or_default();
+        let asked = call.request.as_ref().ok().zip(self.sessions.user(conn));
+        let cost = asked.and_then(|(request, user)| Cost::of(request, user));
+        if let Some(Cost(id @ (_, kind), size)) = cost {
+            let lane = self.lanes.all.entry(id).or_default();
             if lane.running >= kind.width() {
-                return lane.line.push_back((self.now.steady_ms, call));
+                return lane.line.push_back((self.now.steady_ms, conn, call));
             }
-            lane.running += size;
+            lane.running += usize::from(size);
         }
         self.start(Caller { cost, ..Caller::of(conn, &call) }, call);
     }
 
-    /// Offers the calls that there is room for. The session may have changed since they came.
-    pub(super) fn give_turns(&mut self, conn: ConnId) {
-        while let Some((since_ms, call)) =
-            self.sessions.by_conn.get_mut(&conn).and_then(|it| it.lanes.next())
-        {
-            if self.now.steady_ms < since_ms + LONGEST_WAIT_MS {
-                self.offer(conn, call);
-            } else {
-                self.answer(Caller::of(conn, &call), Err(unavailable(Outage::RateLimited)));
-            }
+    /// Offers a call that there is now room for, if there is one. Its session may have changed.
+    pub(super) fn give_turn(&mut self) -> bool {
+        let Some((since_ms, conn, call)) = self.lanes.next() else { return false };
+        if self.now.steady_ms < since_ms + LONGEST_WAIT_MS {
+            self.offer(conn, call);
+        } else {
+            self.answer(Caller::of(conn, &call), Err(unavailable(Outage::RateLimited)));
         }
+        true
     }
 }

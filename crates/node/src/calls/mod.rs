@@ -282,11 +282,11 @@ impl Node {
     }
 
     fn answer_with_frame(&mut self, Caller { conn, cost, .. }: Caller, frame: bytes::Bytes) {
+        if let Some(cost) = cost {
+            self.lanes.end(cost);
+        }
         if let Some(session) = self.sessions.by_conn.get_mut(&conn) {
             session.open_calls -= 1;
-            if cost.is_some_and(|cost| session.lanes.end(cost)) {
-                self.turns.insert(conn);
-            }
             self.outputs.push_back(Output::ToDevice { conn, frame });
         }
     }

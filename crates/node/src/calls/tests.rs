@@ -180,3 +180,21 @@ fn no_call_waits_in_line_for_as_long_as_a_device_waits_for_an_answer() {
     }
     assert_eq!(node.sessions.by_conn[&1].open_calls, 0);
 }
+
+#[test]
+fn a_key_has_no_more_running_by_connecting_again() {
+    let node = &mut serving();
+    for conn in 1..=20 {
+        connect(node, conn, Some(Role::Member), Trust::Watched);
+        (0..10).for_each(|_| node.admit(conn, call(Request::Proposals, 0)));
+        node.disconnected(conn);
+    }
+    assert_eq!(node.router.scheduler.open(), 4);
+
+    connect(node, 21, Some(Role::Member), Trust::Watched);
+    node.admit(21, call(Request::Proposals, 0));
+    for _ in 0..5 {
+        node.advance(Time { steady_ms: node.now.steady_ms + 100, unix_ms: 0 });
+    }
+    assert_eq!((node.sessions.by_conn[&21].open_calls, node.stats.unavailable), (0, 0));
+}
