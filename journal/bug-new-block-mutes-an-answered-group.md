@@ -16,4 +16,6 @@ form passed without the fix. It fails once the reader has synced between the blo
 
 ## Attempts to break it
 
-Only the description and its test were read. No new steps were tried.
+Seven accounts answered a group in different ways, and blocked its founder. They wrote on a linked device, or on one that
+was then removed, or before a recovery, or before being removed and added again, or only after the block. One accepted the
+group, and one only reacted. In each, `sync` then printed another member's message.

@@ -20,3 +20,6 @@ Judging by the time of each entry would let a node's wrong clock hide new messag
 
 Eight groups of two blocked strangers were muted, and a device was rebuilt meanwhile. After the founder of those with
 messages was unblocked, its `sync` printed none of them.
+
+A device was also linked, and another recovered, in the middle of a block. After the unblocking each printed just the
+messages that had been saved since it joined, also in a group that was made meanwhile.
