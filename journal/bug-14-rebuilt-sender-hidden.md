@@ -23,5 +23,5 @@ added afterwards, so it has never been seen to fail. `forks.rs` covers the same 
 
 ## Attempts to break it
 
-That test still passes if the reader's rule about a restore's gap is taken out, so it does not guard that rule. The simulator's mode `aftermath` deletes senders' caches before and after restores.
+That test still passes if the reader's rule about a restore's gap is taken out, so `a_hint_at_a_place_that_a_restore_has_skipped_holds_nothing_back` was added, which then fails. The simulator's mode `aftermath` deletes senders' caches before and after restores.
 In each of its stories, the contact then reads what those devices send, and is current.

@@ -749,3 +749,23 @@ fn someone_whose_joining_a_rollback_has_lost_is_told_what_would_bring_it_back() 
     world.say(cyd, "club", "back");
     assert!(reads(&mut world, ada, "back"));
 }
+
+#[test]
+fn a_hint_at_a_place_that_a_restore_has_skipped_holds_nothing_back() {
+    let (mut world, [ada, bob], chat) = club(41);
+    world.say(ada, "club", "before");
+    let backup = world.back_up();
+    restore(&mut world, &backup, &[]);
+    world.say(bob, "club", "someone else writes there");
+    world.crash(bob);
+    let direct = world.say(ada, "@bob", "hinting").chat;
+    let lost = lanternpost_wire::Target { chat, seq: 100, entry: Default::default(), rank: 0 };
+    world.filter(move |_, frame| {
+        let hinting = fetched(frame).into_iter().flatten().filter(|it| it.entry.chat == direct);
+        hinting.for_each(|it| it.hints = vec![lost]);
+        Verdict::Pass
+    });
+    world.restart(bob);
+    world.call(bob, lanternpost_client::Command::Sync).ok();
+    assert_eq!(world.shown(bob), ["before", "hinting"]);
+}
