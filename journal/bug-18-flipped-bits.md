@@ -46,7 +46,8 @@ Two replicas that have applied the same number of commands have the same keys. S
 
 The first version worked for an empty disk and not for a node that had been away. A damaged follower gave up its vote as soon as the
 third voter was in reach, however far behind that was. It now goes by the leader's word. And a sender now waits until its fellow knows
-what is committed, since that one may be unable to commit anything once it leads.
+what is committed, since that one may be unable to commit anything once it leads. In one story of 1,500 it waited so, for ever, for a
+voter that needed a copy too. Such a voter is now left out.
 
 The tests are in `crates/replica/tests/sim/splice.rs`, on memory disks and on real trees. Those that expect a copy failed before. With
 the comparison of counts taken out, 37 of the 40 random stories end with replicas that differ. The cost is one more message between

@@ -127,9 +127,12 @@ impl<M: Machine> Group<M> {
         let mut needy = new.copied().chain(self.raft.store().stranded.take());
         let to = needy.find(|id| self.election.claim.is_some() && cx.takes_copies(node_of(*id)))?;
         // The next sender may be unable to commit anything, so it must learn of this state first.
+        // A voter that needs a copy itself never will.
         let has_it = |id: &ReplicaId| {
             let progress = self.raft.raft.prs().get(*id);
-            progress.is_some_and(|it| it.committed_index >= self.last().index)
+            progress.is_some_and(|it| {
+                it.committed_index >= self.last().index || it.next_idx <= self.record.trimmed.index
+            })
         };
         let voters = self.applied.members.voters.iter();
         let mut others = voters.filter(|id| **id != to && self.fellow(cx, **id).is_some());

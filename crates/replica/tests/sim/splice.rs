@@ -68,30 +68,37 @@ fn a_copy_for_a_node_that_was_away_is_pieced_together_too() {
 
 #[test]
 fn random_faults_beside_keys_that_are_damaged_on_every_node_lose_nothing_and_heal() {
-    chaos::for_each_seed(|seed| {
-        let mut world = World::new(seed, 3, 1 + (seed % 2) as u16, 3);
-        world.config.tuning.scrub_every_ms = 4_000;
-        (1..=3).for_each(|id| world.start(id));
-        world.settle();
-        world.command_bytes = COLD_COMMAND_BYTES;
-        world.run_until(30_000, |world| {
-            (0..world.config.shards).all(|shard| world.checker.length(shard) > 100)
-        });
-        world.command_bytes = 8;
-        world.run(1_500);
-        for (id, at) in (1..).zip((60..100).sample(&mut world.rng, 3)) {
-            world.node(id).disk.damage_key(&cold_key(at));
-        }
-        if !seed.is_multiple_of(3) {
-            world.kill(3);
-            world.node(3).disk = MemoryDisk::new();
-            world.start(3);
-        }
-        chaos::shake(&mut world, 12);
-        chaos::heal(&mut world);
-        world.run(40_000);
-        heal(&mut world);
+    chaos::for_each_seed(damage_every_node);
+}
+
+#[test]
+fn a_damaged_sender_does_not_wait_for_a_voter_that_needs_a_copy_too() {
+    damage_every_node(5_097);
+}
+
+fn damage_every_node(seed: u64) {
+    let mut world = World::new(seed, 3, 1 + (seed % 2) as u16, 3);
+    world.config.tuning.scrub_every_ms = 4_000;
+    (1..=3).for_each(|id| world.start(id));
+    world.settle();
+    world.command_bytes = COLD_COMMAND_BYTES;
+    world.run_until(30_000, |world| {
+        (0..world.config.shards).all(|shard| world.checker.length(shard) > 100)
     });
+    world.command_bytes = 8;
+    world.run(1_500);
+    for (id, at) in (1..).zip((60..100).sample(&mut world.rng, 3)) {
+        world.node(id).disk.damage_key(&cold_key(at));
+    }
+    if !seed.is_multiple_of(3) {
+        world.kill(3);
+        world.node(3).disk = MemoryDisk::new();
+        world.start(3);
+    }
+    chaos::shake(&mut world, 12);
+    chaos::heal(&mut world);
+    world.run(40_000);
+    heal(&mut world);
 }
 
 /// Flips a bit in the value of a cold key, in the table that has it.
