@@ -55,3 +55,11 @@ operator is away. Refusing `restore` while nodes are silent would refuse the usu
   shows it.
 - `restore` went ahead beside running nodes of 0.2.0: see [bug 35](bug-35-operator-loses-its-cluster.md).
 - A send that was refused because every node in reach was retired blamed the network. It now names the cause.
+- The look itself caused a hang. Its 2 s counted towards the next absence, so beside a silent peer, a node that ran for
+  1.5 s and stalled for 3 s, over and over, looked for ever, and never read a SIGTERM. No send was saved in 25 s, where the
+  build before the look saved one at once. A stall also used the 2 s up, so a look could end before it had seen anything.
+  The wait is now eight steps of 250 ms, and only a gap of 4 s between two of them starts it again. A node that has been
+  signalled stops instead of starting again. `short_stalls_neither_repeat_a_look_nor_use_it_up` and
+  `a_node_that_freezes_in_every_look_can_be_stopped` show it.
+- One cost stays. Beside a silent peer, a node that freezes for 4 s again before it has run for 2 s serves nothing until
+  that ends. Each such freeze could hide a restore, and a shorter look after it could miss the new node.

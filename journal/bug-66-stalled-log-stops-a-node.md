@@ -19,5 +19,10 @@ one that fails exits 2 s later even if printing the error blocks.
 A node that is killed can lose the lines of its last moment.
 
 ## Attempts to break it
-We reran the case, and otherwise only read. Nothing in a running node writes to standard error except through the queue,
-and the queue's counts hold when lines are dropped. We found no fault.
+We reran the case. A node whose log was full or closed also ended with the right status when its start failed, and served
+with `LANTERNPOST_LOG=trace`.
+
+The follower of a backup had the same fault. It printed its events itself, and prints `behind` just when nodes are in
+trouble. With a full pipe it then hung for good, and with a closed one it exited, so the backup stopped although the cluster
+had recovered. It now prints on a thread of its own, goes on if that fails, and waits 2 s at most for its last lines. The cost
+is that closing its output no longer ends it. `a_backup_follows_while_its_output_is_blocked_or_closed` shows it.

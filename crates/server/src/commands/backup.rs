@@ -1,17 +1,46 @@
 //! What `cluster backup` and `cluster verify` print.
 
 use std::path::Path;
+use std::sync::mpsc;
 use std::time::UNIX_EPOCH;
 
 use anyhow::Result;
 use serde_json::json;
 
 use super::{remark, say};
+use crate::runtime::{LAST_WAIT, exit_soon};
 use crate::{BackupEvent, BackupSummary, Operator, verify_backup};
 
 pub(super) fn take(operator: &Operator, dir: &Path, follow: bool, json: bool) -> Result<()> {
-    let (place, mut tenths) = (dir.display(), 0);
-    let tell = &mut |event| match event {
+    let mut tell = printer(dir.display().to_string(), json);
+    if follow {
+        return keep_following(operator, dir, tell);
+    }
+    let BackupSummary { bytes, .. } = operator.back_up(dir, &mut tell)?;
+    let text = format!("Backed up {} MiB to {}.", bytes.div_ceil(1 << 20), dir.display());
+    say(json, json!({"status": "done", "bytes": bytes}), text)
+}
+
+/// Prints on a thread of its own, so that output which is blocked or closed does not stop the backup.
+fn keep_following(
+    operator: &Operator,
+    dir: &Path,
+    mut tell: impl FnMut(BackupEvent) -> Result<()> + Send + 'static,
+) -> Result<()> {
+    let ((events, waiting), (done, printed)) = (mpsc::channel(), mpsc::channel());
+    std::thread::Builder::new().spawn(move || {
+        waiting.into_iter().for_each(|event| drop(tell(event)));
+        done.send(())
+    })?;
+    let result = operator.follow(dir, &mut move |event| Ok(events.send(event)?));
+    printed.recv_timeout(LAST_WAIT).ok();
+    exit_soon();
+    result
+}
+
+fn printer(place: String, json: bool) -> impl FnMut(BackupEvent) -> Result<()> {
+    let mut tenths = 0;
+    move |event| match event {
         BackupEvent::Copied { shards, of } => {
             if !json && std::mem::replace(&mut tenths, shards * 10 / of) < tenths {
                 remark(format!("{shards} of {of} shards"));
@@ -39,13 +68,7 @@ pub(super) fn take(operator: &Operator, dir: &Path, follow: bool, json: bool) ->
             )
         }
         BackupEvent::CaughtUp => say(json, json!({"event": "caught_up"}), "The backup goes on."),
-    };
-    if follow {
-        return operator.follow(dir, tell);
     }
-    let BackupSummary { bytes, .. } = operator.back_up(dir, tell)?;
-    let text = format!("Backed up {} MiB to {place}.", bytes.div_ceil(1 << 20));
-    say(json, json!({"status": "done", "bytes": bytes}), text)
 }
 
 pub(super) fn verify(dir: &Path, json: bool) -> Result<()> {

@@ -85,7 +85,7 @@ impl Driver {
         let (mut events, mut mail) = (Events::with_capacity(256), Vec::new());
         self.take(Input::Faults);
         self.links.refresh(&mut self.node);
-        if self.is_outdated() {
+        if self.must_end() {
             return Ok(());
         }
         let mut tend_at = Instant::now();
@@ -122,7 +122,7 @@ impl Driver {
                 }
             }
             self.node.advance(self.time(now));
-            if self.is_outdated() {
+            if self.must_end() {
                 return Ok(());
             }
             let again = self.carry_out(now)? || self.links.has_unread();
@@ -147,12 +147,14 @@ impl Driver {
     }
 
     /// Asked before any output, so that an old node that returns after a restore saves nothing.
-    fn is_outdated(&mut self) -> bool {
-        // Looking takes less than an absence, unless the node is frozen meanwhile.
-        while self.presence.was_away() {
-            self.links.look_for_a_restore(&self.node);
-        }
-        self.shared.standing.is_outdated()
+    fn must_end(&mut self) -> bool {
+        let begin_look = || {
+            let look = self.links.look_for_a_restore(&self.node);
+            move |wait| look.ends_within(wait)
+        };
+        let is_outdated = || self.shared.standing.is_outdated();
+        let is_to_stop = || is_outdated() || self.shared.is_signalled.load(Relaxed);
+        !self.presence.catch_up(begin_look, is_to_stop) || is_outdated()
     }
 
     fn steady_ms(&self, now: Instant) -> u64 {

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -31,8 +32,6 @@ use super::{Input, Shared, health, http, listen, orders, pace};
 use crate::pki::{CONTROL_PROTOCOL, Credentials, Holder, PEER_PROTOCOL, node_behind};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a node that has been away waits for an address that says nothing.
-const LOOK_TIMEOUT: Duration = Duration::from_secs(2);
 /// The kernel probes a connection that has been idle for this long, to find devices that vanished.
 const KEEP_ALIVE: Duration = Duration::from_secs(300);
 /// How long a connection may stay silent while others wait for its place.
@@ -309,6 +308,19 @@ fn keep_alive(socket: &TcpStream) -> io::Result<()> {
     Ok(sockopt::set_tcp_keepidle(socket, KEEP_ALIVE)?)
 }
 
+/// A look for a restore. Dropping it gives up the addresses that have yet to answer.
+pub(super) struct Look {
+    _tasks: JoinSet<io::Result<usize>>,
+    /// Each task holds a sender.
+    ended: mpsc::Receiver<()>,
+}
+
+impl Look {
+    pub fn ends_within(&self, wait: Duration) -> bool {
+        self.ended.recv_timeout(wait) == Err(RecvTimeoutError::Disconnected)
+    }
+}
+
 /// Opens links to peers.
 #[derive(Clone)]
 pub(super) struct Dialler {
@@ -357,12 +369,13 @@ impl Dialler {
     }
 
     /// Looks at the certificate at each of these addresses, in case a restore has put a new node there.
-    /// Blocks until it has, and needs no node's core meanwhile.
-    pub fn look_at(&self, own: Own, peers: impl Iterator<Item = (NodeId, String)>) {
-        let mut looks = JoinSet::new();
+    /// It needs no node's core meanwhile.
+    pub fn look_at(&self, own: Own, peers: impl Iterator<Item = (NodeId, String)>) -> Look {
+        let (mut tasks, (under_way, ended)) = (JoinSet::new(), mpsc::channel());
         for (peer, addr) in peers {
-            let Self { shared, looker, .. } = self.clone();
+            let (Self { shared, looker, .. }, under_way) = (self.clone(), under_way.clone());
             let look = async move {
+                let _under_way = under_way;
                 let greet = |socket| looker.connect(Holder::AnyNode.name(), socket);
                 let mut tls = lanternpost_dial::direct(&addr, greet).await?;
                 own.check_callee(&shared, peer, &addr, node_behind(tls.get_ref().1))?;
@@ -371,9 +384,9 @@ impl Dialler {
                 tls.flush().await?;
                 tls.read_to_end(&mut Vec::new()).await
             };
-            looks.spawn_on(async { drop(timeout(LOOK_TIMEOUT, look).await) }, &self.front);
+            tasks.spawn_on(look, &self.front);
         }
-        self.front.block_on(looks.join_all());
+        Look { _tasks: tasks, ended }
     }
 
     /// `None` if the peer says that this node has been removed.

@@ -12,7 +12,7 @@ use lanternpost_replica::{NodeId, NodeInfo, NodeState};
 use mio::Registry;
 use mio::event::Event;
 
-use super::front::Dialler;
+use super::front::{Dialler, Look};
 use super::link::Link;
 use super::standing::Own;
 use super::stream::Scratch;
@@ -98,14 +98,12 @@ impl Links {
         }
     }
 
-    /// Finds out whether a restore has replaced the node's cluster. It may block for seconds.
-    pub fn look_for_a_restore(&self, node: &Node) {
+    /// Begins to find out whether a restore has replaced the node's cluster.
+    pub fn look_for_a_restore(&self, node: &Node) -> Look {
         let own = Own::by_map(node);
         let peers = self.wanted.iter().filter(|(peer, _)| !self.deaf_to.contains(peer));
         let addrs = peers.flat_map(|(peer, it)| it.addrs.iter().map(|addr| (*peer, addr.clone())));
-        if own.cluster.is_some() {
-            self.dialler.look_at(own, addrs);
-        }
+        self.dialler.look_at(own, addrs.filter(|_| own.cluster.is_some()))
     }
 
     /// Takes on a new connection, in place of any older one that has gone quiet.

@@ -13,7 +13,7 @@ const DEFAULT_FILTER: &str = "warn,lanternpost=info,raft_engine=error";
 /// How many lines may wait. Further ones are dropped.
 const WAITING_LINES: usize = 4096;
 /// How long a node that ends waits for its last lines to be written.
-const LAST_WAIT: Duration = Duration::from_secs(2);
+pub(crate) const LAST_WAIT: Duration = Duration::from_secs(2);
 
 static LOG: OnceLock<Queue> = OnceLock::new();
 
@@ -97,8 +97,8 @@ pub(super) fn flush() {
     LOG.get().map(|queue| queue.drain(LAST_WAIT));
 }
 
-/// Ends the process even if printing its last error blocks, since its sockets are still open.
-pub(super) fn exit_soon() {
+/// Ends the process even if printing its last error blocks, so that a supervisor can start it again.
+pub(crate) fn exit_soon() {
     let exit = || {
         std::thread::sleep(LAST_WAIT);
         std::process::exit(1)

@@ -50,6 +50,7 @@ use anyhow::Result;
 use tokio::sync::{Semaphore, watch};
 
 use self::driver::{Driver, Input};
+pub(crate) use self::log::{LAST_WAIT, exit_soon};
 use self::mailbox::Mailbox;
 use self::metrics::Counters;
 pub(crate) use self::open::{is_restored, restore};
@@ -80,6 +81,8 @@ struct Shared {
     peers_fd: RawFd,
     halves: front::Halves,
     standing: standing::Standing,
+    /// Whether a signal has said to stop, which a core that is looking for a restore has yet to read.
+    is_signalled: AtomicBool,
     stopping: AtomicBool,
     /// Whether a health check has seen all its replicas vote since it started.
     has_caught_up: AtomicBool,
@@ -156,6 +159,7 @@ fn serve(dir: &Path) -> Result<()> {
         peers_fd: RawFd::try_from(seats + (files - sockets) / 2).unwrap_or(0),
         halves: front::Halves::default(),
         standing: standing::Standing::new(&credentials),
+        is_signalled: AtomicBool::new(false),
         stopping: AtomicBool::new(false),
         has_caught_up: AtomicBool::new(false),
         is_full: AtomicBool::new(false),

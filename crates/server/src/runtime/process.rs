@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -86,6 +87,7 @@ pub(super) fn watch_for_stop(shared: &Arc<Shared>, mut signals: StopSignals) -> 
     tokio::spawn(async move {
         loop {
             signals.next().await;
+            signalled.is_signalled.store(true, Relaxed);
             signalled.core.send(Input::Stop);
         }
     });

@@ -22,6 +22,10 @@ use crate::pki::Credentials;
 const BARRED: &str = "barred";
 /// `cluster restore` waits this long, in all, for a node that is frozen.
 const ABSENCE: Duration = Duration::from_secs(4);
+/// The wait for an address that says nothing is counted in steps, so that a shorter stall neither uses
+/// it up nor adds up with it to an absence.
+const LOOK_STEP: Duration = Duration::from_millis(250);
+const LOOK_STEPS: u32 = 8;
 
 pub(super) struct Standing {
     /// The era that this node's certificate names.
@@ -66,15 +70,51 @@ fn stop_outdated(shared: &Shared, why: String) {
     shared.standing.outdated.set(why).ok();
 }
 
-/// When the core last ran, by a clock that goes on while the machine sleeps.
-#[derive(Default)]
-pub(super) struct Presence(Option<Duration>);
+/// When the core last ran.
+pub(super) struct Presence {
+    clock: fn() -> Duration,
+    last: Option<Duration>,
+}
+
+impl Default for Presence {
+    /// By a clock that goes on while the machine sleeps.
+    fn default() -> Self {
+        let clock = || Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap_or_default();
+        Self { clock, last: None }
+    }
+}
 
 impl Presence {
     /// Whether the node has just started, or has been frozen for long enough to have missed a restore.
-    pub fn was_away(&mut self) -> bool {
-        let now = Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap_or_default();
-        self.0.replace(now).is_none_or(|last| now.saturating_sub(last) >= ABSENCE)
+    fn was_away(&mut self) -> bool {
+        let now = (self.clock)();
+        self.last.replace(now).is_none_or(|last| now.saturating_sub(last) >= ABSENCE)
+    }
+
+    /// After an absence, begins a look and waits for it, and again after any further absence. A look
+    /// waits as long as it is told to, and says whether it has ended.
+    ///
+    /// Returns false if it gave up, since the node keeps freezing and is to stop.
+    pub fn catch_up<L: FnMut(Duration) -> bool>(
+        &mut self,
+        mut begin_look: impl FnMut() -> L,
+        is_to_stop: impl Fn() -> bool,
+    ) -> bool {
+        let mut was_away = self.was_away();
+        while was_away {
+            let mut look = begin_look();
+            for _ in 0..LOOK_STEPS {
+                let has_ended = look(LOOK_STEP);
+                was_away = self.was_away();
+                if has_ended || was_away {
+                    break;
+                }
+            }
+            if was_away && is_to_stop() {
+                return false;
+            }
+        }
+        true
     }
 }
 
@@ -163,5 +203,58 @@ impl Verdict {
             }
             _ => Self::Welcome,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    thread_local!(static NOW: Cell<Duration> = Cell::default());
+
+    /// A node starts beside a silent address, and stalls for `stall_s` after each second that it runs.
+    /// Returns whether it goes on, how many looks it began, and for how long it looked.
+    fn start_stalling(stall_s: u64, is_to_stop: bool) -> (bool, u32, Duration) {
+        let (looks, ran) = (Cell::new(0), Cell::new(Duration::ZERO));
+        let look = |step| {
+            ran.set(ran.get() + step);
+            let stall_s = if ran.get().subsec_millis() == 0 { stall_s } else { 0 };
+            NOW.set(NOW.get() + step + Duration::from_secs(stall_s));
+            false
+        };
+        let begin_look = || {
+            assert!(looks.replace(looks.get() + 1) < 100, "it looks for ever");
+            look
+        };
+        let mut presence = Presence { clock: || NOW.get(), last: None };
+        (presence.catch_up(begin_look, || is_to_stop), looks.get(), ran.get())
+    }
+
+    #[test]
+    fn short_stalls_neither_repeat_a_look_nor_use_it_up() {
+        for stall_s in 0..4 {
+            assert_eq!(start_stalling(stall_s, true), (true, 1, Duration::from_secs(2)));
+        }
+    }
+
+    #[test]
+    fn a_node_that_freezes_in_every_look_can_be_stopped() {
+        assert_eq!(start_stalling(4, true), (false, 1, Duration::from_secs(1)));
+    }
+
+    #[test]
+    fn a_look_is_repeated_if_the_node_froze_in_it() {
+        let mut stalls = [4, 60, 0].map(Duration::from_secs).into_iter();
+        let begin_look = || {
+            let stall = stalls.next().unwrap();
+            move |_| {
+                NOW.set(NOW.get() + stall);
+                true
+            }
+        };
+        assert!(Presence { clock: || NOW.get(), last: None }.catch_up(begin_look, || false));
+        assert_eq!(stalls.len(), 0);
     }
 }

@@ -4,10 +4,10 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-use lanternpost_client::{Client, MessageId, Options};
+use lanternpost_client::{Client, MessageId, Options, SignUp};
 use lanternpost_server::BackupState;
 
-use crate::commands::{Shell, free_addr};
+use crate::commands::{Shell, free_addr, full_pipe};
 use crate::raw::metric;
 use crate::world::{Cluster, PATIENCE, People, read_cluster_file, wait_until};
 
@@ -108,6 +108,42 @@ fn a_backup_follows_through_the_death_of_a_node_and_its_own() {
     for person in 0..6 {
         assert_eq!(people.stored(&cluster.cluster_file(), person), people.saved(person));
     }
+}
+
+#[test]
+fn a_backup_follows_while_its_output_is_blocked_or_closed() {
+    for is_closed in [false, true] {
+        let (cluster, shell, (unread, pipe)) = (Cluster::new(1), Shell::new(), full_pipe());
+        let _unread = (!is_closed).then_some(unread);
+        let operator = cluster.dir().join("operator");
+        let line = format!("cluster --operator {} backup live --follow", operator.display());
+        let _follower = shell.start_printing_to(&line, &pipe);
+        wait_until("the node hears of a saved cut", || {
+            cluster.status_from(1).backup.is_some_and(|backup| backup.age_ms.is_some())
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "one invitation made two accounts")]
+fn known_issue_an_invitation_that_was_used_after_the_backup_stays_used() {
+    let mut cluster = Cluster::with(1, |options| options.invitations = true);
+    cluster.operator().back_up(&cluster.backup_dir(), &mut |_| Ok(())).unwrap();
+    let invitation = Some(cluster.operator().invite(1, None, None).unwrap().remove(0).invitation);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _entered = runtime.enter();
+    let file = read_cluster_file(&cluster.cluster_file());
+    let sign_up = |name| {
+        let client = Client::open(Options::memory(file.clone()), drop).unwrap();
+        let client = client.with_timeout(PATIENCE);
+        let sign_up = SignUp { invitation: invitation.clone(), ..SignUp::new(name, "phone") };
+        runtime.block_on(client.sign_up(sign_up)).map(|_| client)
+    };
+    let _ada = sign_up("ada").unwrap();
+    cluster.kill(0).unwrap();
+    cluster.restore().unwrap();
+    wait_until("the account returns", || cluster.operator().account("ada").is_ok());
+    assert!(sign_up("bob").is_err(), "one invitation made two accounts");
 }
 
 #[test]

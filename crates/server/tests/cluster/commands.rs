@@ -1,6 +1,6 @@
 //! The commands, as an operator and a script use them.
 
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, PipeReader, PipeWriter, Write};
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
@@ -27,6 +27,16 @@ impl Drop for Running {
     fn drop(&mut self) {
         self.0.kill().and_then(|()| self.0.wait()).ok();
     }
+}
+
+/// A pipe in which every write blocks.
+pub fn full_pipe() -> (PipeReader, PipeWriter) {
+    let (unread, mut pipe) = std::io::pipe().unwrap();
+    let flags = rustix::fs::fcntl_getfl(&pipe).unwrap();
+    rustix::fs::fcntl_setfl(&pipe, flags | rustix::fs::OFlags::NONBLOCK).unwrap();
+    while pipe.write(b"x").is_ok() {}
+    rustix::fs::fcntl_setfl(&pipe, flags).unwrap();
+    (unread, pipe)
 }
 
 /// A folder in which commands are typed.
@@ -82,6 +92,11 @@ impl Shell {
                 .spawn()
                 .unwrap(),
         )
+    }
+
+    pub fn start_printing_to(&self, line: &str, pipe: &PipeWriter) -> Running {
+        let [out, errors] = [(); 2].map(|()| pipe.try_clone().unwrap());
+        Running(self.command(line).stdout(out).stderr(errors).spawn().unwrap())
     }
 
     /// Runs the node in `dir` with no port for metrics, which may be another test's.

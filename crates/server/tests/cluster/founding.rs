@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::io::{Read, Write};
+use std::io::Read;
 use std::net::TcpListener;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
@@ -15,7 +15,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
-use crate::commands::{Shell, free_addr};
+use crate::commands::{Shell, free_addr, full_pipe};
 use crate::world::{Cluster, PATIENCE, PROGRAM, People, read_cluster_file, wait_until};
 
 /// A node outside any local cluster. It logs to `log` in its folder, and ends with the test.
@@ -438,11 +438,7 @@ fn a_node_whose_log_is_not_read_serves_and_stops() {
     let shell = Shell::new();
     shell.run(&format!("cluster init --shards 2 --open-signup a={}", free_addr()));
     shell.run("node join operator/a.token --dir a --no-run");
-    let (_unread, mut pipe) = std::io::pipe().unwrap();
-    let flags = rustix::fs::fcntl_getfl(&pipe).unwrap();
-    rustix::fs::fcntl_setfl(&pipe, flags | rustix::fs::OFlags::NONBLOCK).unwrap();
-    while pipe.write(b"x").is_ok() {}
-    rustix::fs::fcntl_setfl(&pipe, flags).unwrap();
+    let (_unread, pipe) = full_pipe();
     let mut node = Lone::start_logging(&shell.path("a"), pipe.into());
     Operator::open(&shell.path("operator")).unwrap().wait_settled(PATIENCE).unwrap();
     People::sign_up(&shell.path("operator/cluster.json"), 2).all_send();
