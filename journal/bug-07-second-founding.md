@@ -54,3 +54,10 @@ until a node of the real one reaches it. Nothing on that machine can tell the se
 ## Attempts to break it
 The kept token above was the one way that we found. The message of a node that stops for a second founding told the
 operator to empty its data folder, which may be the one with the users' data. It now says to move a folder aside.
+
+We then set the clock of `init`, `restore` or `node join` wrong, by 0.9 and 1.1 days either way, by 400 days and by 57 years.
+Only the first founder was refused, only past a day, and `--found` let it in. A restore that was two days old went through
+with `--found`, and its first node was then replaced with a token that was made again. The refusal was misleading in two
+ways, and has been reworded. It called a token old when the clock was behind. And it told an operator in the middle of a
+restore to use `cluster token` "if the cluster has run", which the lost cluster had. That command refuses then, so nothing
+was harmed.

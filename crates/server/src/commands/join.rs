@@ -41,10 +41,11 @@ fn begin(dir: &Path, token: &Token, options: &Joining, is_free: bool) -> Result<
     ensure_no_keys(dir, Some(&token.credentials))?;
     // A new machine can't tell whether the cluster exists, unless one of its nodes can reach it.
     let age_s = std::time::UNIX_EPOCH.elapsed()?.as_secs().abs_diff(token.made_s);
+    let cluster = if token.restore.is_some() { "the restored cluster" } else { "the cluster" };
     ensure!(
         !token.founds() || age_s <= FRESH_S || options.found,
-        "this token founds a cluster, and may have done so before: it is over a day old by this \
-         machine's clock, or from 0.2.0. If the cluster has run, make the token again with \
+        "this token founds a cluster, and may have done so before: it is over a day old, or from \
+         0.2.0, or this machine's clock is a day off. If {cluster} has run, make the token again with \
          `lanternpost cluster token {}={}`. If it never has, add --found",
         token.node.name,
         token.node.addr
