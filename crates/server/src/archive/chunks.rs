@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, BufReader, Read, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -86,6 +86,17 @@ impl ChunkWriter {
 
 pub(super) fn unwritable(path: &Path) -> String {
     format!("can't write {}", path.display())
+}
+
+/// A file that has been deleted or replaced can still be written, but is no backup.
+pub(super) fn check_in_place(file: &File, path: &Path) -> Result<()> {
+    let (open, named) = (file.metadata()?, path.metadata().with_context(|| unwritable(path))?);
+    ensure!(
+        (open.dev(), open.ino()) == (named.dev(), named.ino()),
+        "{} was replaced while the backup was being written; start the backup again",
+        path.display()
+    );
+    Ok(())
 }
 
 pub(super) fn unreadable(error: anyhow::Error) -> DiskError {

@@ -53,7 +53,7 @@ impl CopyFiles {
     }
 
     /// Oldest first.
-    fn layers(&self, dir: &Path) -> Result<Vec<Layer>> {
+    pub(super) fn layers(&self, dir: &Path) -> Result<Vec<Layer>> {
         let mut layers = vec![self.last.clone()];
         while let Some(later) = layers.last().filter(|layer| layer.earlier_bytes > 0) {
             let path = dir.join(&later.file.name);

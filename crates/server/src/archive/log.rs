@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use lanternpost_node::backup::Stretch;
 use serde::{Deserialize, Serialize};
 
-use super::chunks::{create, read_checked, unwritable, with_checksum, write_chunk};
+use super::chunks::{check_in_place, create, read_checked, unwritable, with_checksum, write_chunk};
 
 /// A file is closed once it is this long.
 const FILE_BYTES: u64 = if cfg!(test) { 256 } else { 64 << 20 };
@@ -73,6 +73,7 @@ impl Appender {
     pub fn append(&mut self, stretch: &Stretch) -> Result<()> {
         if self.end.bytes >= FILE_BYTES {
             self.sync()?;
+            self.check_in_place()?;
             *self = Self::open(&self.dir, End { file: self.end.file + 1, bytes: 0 })?;
         }
         let chunk = with_checksum(stretch);
@@ -86,9 +87,8 @@ impl Appender {
         synced.with_context(|| self.unwritable())
     }
 
-    /// A file that has been deleted can still be written, but is no backup.
     pub fn check_in_place(&self) -> Result<()> {
-        self.path().metadata().map(drop).with_context(|| self.unwritable())
+        check_in_place(self.file.get_ref(), &self.path())
     }
 
     fn path(&self) -> PathBuf {

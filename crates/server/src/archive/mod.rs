@@ -162,11 +162,11 @@ pub struct BackupSummary {
     pub shards_behind: Vec<ShardId>,
 }
 
-/// Checks all that a restore from `dir` would read. The backup may be growing meanwhile.
+/// Checks all that a restore from `dir` would read, and the inventories. The backup may be growing meanwhile.
 pub fn verify_backup(dir: &Path) -> Result<BackupSummary> {
     loop {
         let backup = Backup::open(dir)?;
-        match backup.verify() {
+        match backup.verify().and_then(|()| backup.verify_inventories()) {
             // The files of a shard that has been copied again are deleted.
             Err(_) if Backup::open(dir)?.copies().ne(backup.copies()) => {}
             verdict => return verdict.map(|()| backup.summary()),
@@ -204,11 +204,18 @@ impl Backup {
         }
     }
 
+    /// Checks all that a restore reads.
     pub fn verify(&self) -> Result<()> {
         for copy in self.copies().flat_map(|copy| &copy.files) {
-            copy.files(&self.dir)?.iter().try_for_each(|file| file.verify(&self.dir))?;
+            copy.layers(&self.dir)?.iter().try_for_each(|layer| layer.file.verify(&self.dir))?;
         }
         Ok(self.cut.walk(self.log(), |_, _| Ok(()))?)
+    }
+
+    fn verify_inventories(&self) -> Result<()> {
+        let mut inventories = self.copies().flat_map(|it| it.files.as_ref()?.inventory.as_ref());
+        (inventories.try_for_each(|file| file.verify(&self.dir)))
+            .context("the backup can be restored, but a file that extends it is bad")
     }
 
     /// A shard's copy. Each file is verified before any of it is given out.

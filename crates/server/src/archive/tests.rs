@@ -165,6 +165,44 @@ fn a_folder_that_is_not_this_writers_alone_and_whole_is_refused() {
 }
 
 #[test]
+fn a_bad_inventory_is_reported_and_keeps_no_restore_from_going_ahead() {
+    let dir = tempfile::tempdir().unwrap();
+    drop(written(dir.path()));
+    let (inventory, whole) = (dir.path().join("shard-0-1.inventory"), restored(dir.path()));
+    let check = || {
+        Backup::open(dir.path()).unwrap().verify().unwrap();
+        assert_eq!(restored(dir.path()), whole);
+        assert!(verify_backup(dir.path()).unwrap_err().to_string().contains("can be restored"));
+    };
+    fs::write(&inventory, "damaged").unwrap();
+    check();
+    fs::remove_file(&inventory).unwrap();
+    check();
+}
+
+#[test]
+fn a_writer_saves_nothing_once_a_copy_has_taken_the_place_of_its_log_or_folder() {
+    for is_folder in [false, true] {
+        let root = tempfile::tempdir().unwrap();
+        let [dir, old] = ["live", "old"].map(|name| root.path().join(name));
+        let mut writer = written(&dir);
+        if is_folder {
+            fs::rename(&dir, &old).unwrap();
+            fs::create_dir(&dir).unwrap();
+            for file in old.read_dir().unwrap().flatten() {
+                fs::copy(file.path(), dir.join(file.file_name())).unwrap();
+            }
+        } else {
+            fs::copy(dir.join("log-3"), &old).unwrap();
+            fs::rename(&old, dir.join("log-3")).unwrap();
+        }
+        writer.append(&stretch(9)).unwrap();
+        assert!(writer.save(cut_at(9), true).unwrap_err().to_string().contains("was replaced"));
+        verify_backup(&dir).unwrap();
+    }
+}
+
+#[test]
 fn a_value_of_any_size_is_backed_up_and_read_back() {
     let dir = tempfile::tempdir().unwrap();
     let mut writer = open(dir.path()).unwrap();

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use lanternpost_node::backup::{Catalog, Stretch};
 use lanternpost_replica::ShardId;
 
+use super::chunks::check_in_place;
 use super::copy::inventory_name;
 use super::log::{self, Appender};
 use super::{Copy, CopyFiles, MANIFEST, Manifest, NewCopy, VERSION};
@@ -113,6 +114,7 @@ impl Writer {
 
     /// Commits the log and `catalog`. `is_current` says that its cut has just been made.
     pub fn save(&mut self, catalog: Catalog, is_current: bool) -> Result<()> {
+        check_in_place(&self.folder, &self.dir)?;
         self.log.check_in_place()?;
         self.manifest.log = self.log.end;
         let (before, now_s) = (self.manifest.clone(), UNIX_EPOCH.elapsed()?.as_secs());

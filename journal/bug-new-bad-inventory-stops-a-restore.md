@@ -1,0 +1,18 @@
+# One flipped bit in an inventory made a sound backup impossible to restore
+
+## How it showed
+We flipped a bit in a backup's `shard-2-3.inventory` and lost the cluster. `cluster restore` refused, although every key, record
+and log entry was whole, and with the cluster gone, the file could not be made again.
+
+## The cause
+`restore` and `verify` shared one check, which took in the inventories. Only the next increment reads those.
+
+## The fix
+`restore` checks what a restore reads. `verify` checks the inventories after that, and if one is bad, it still fails, and says
+that the backup can be restored.
+
+## The test
+`a_bad_inventory_is_reported_and_keeps_no_restore_from_going_ahead`.
+
+## What it cost
+Nothing.

@@ -1,0 +1,26 @@
+# A follower whose folder was replaced by a copy spoiled it, and said that it kept up
+
+## How it showed
+We paused a follower, copied its folder, put the copy in the folder's place, as when moving it to another disk, and let the
+follower go on. `cluster status` said that the backup kept up, so removals would have been confirmed. `cluster verify` found
+part of a log missing, and a restore from that folder would have been refused.
+
+## The cause
+The follower appended to the log file that it had open, which was the old one, and wrote the manifest by its path, into the
+copy. Before each save it checked only that some file had the log's name.
+
+## The fix
+Before each save, and before it closes a log file, it checks that the paths still lead to the folder and the file that it has
+open. If not, it exits with the cause, and goes on from the copy when it is started again.
+
+## The test
+`a_writer_saves_nothing_once_a_copy_has_taken_the_place_of_its_log_or_folder`.
+
+## What it cost
+Three more `stat` calls in each round. A folder that is replaced in the middle of one save can still get that one manifest.
+The follower then exits in its next round.
+
+## What else we tried
+On real processes, two followers were killed about 50 times at random, under load, with short logs and slow copies, while nodes
+were added and removed and a third follower ran throughout. None of over 700 runs of `verify` on the two growing folders failed
+once they had a cut, and restores from a killed follower's folder and from the third had all 110 saved messages.
