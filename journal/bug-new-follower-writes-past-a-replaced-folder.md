@@ -24,3 +24,6 @@ The follower then exits in its next round.
 On real processes, two followers were killed about 50 times at random, under load, with short logs and slow copies, while nodes
 were added and removed and a third follower ran throughout. None of over 700 runs of `verify` on the two growing folders failed
 once they had a cut, and restores from a killed follower's folder and from the third had all 110 saved messages.
+
+A follower whose disk filled up, at twelve different points, exited with the cause, and the folder was then finished and restored
+whole. `node join --backup` was killed at 24 points. A repeat either finished, or asked for the data folder to be emptied.
