@@ -4,6 +4,7 @@ import json
 import select
 import signal
 import socket
+import ssl
 import subprocess
 import threading
 from collections.abc import Iterator, Sequence
@@ -15,6 +16,24 @@ from check.drive.device import search
 from check.drive.nodes import WHOLE_S, Node
 from check.drive.program import operate
 from check.record import Mark, Phase, Recorder, Restored, Surveyed, Task, now
+
+
+def is_closing(connection: socket.socket) -> bool:
+    """Whether the node ends this connection instead of answering a greeting.
+
+    A killed process closes its sockets one at a time, the port last, so for a moment it still
+    seems to listen. One that answers, refuses in words or stays silent is not closing.
+    """
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    connection.settimeout(2)
+    try:
+        context.wrap_socket(connection).close()
+    except (ConnectionError, ssl.SSLEOFError):
+        return True
+    except (TimeoutError, ssl.SSLError):
+        pass
+    return False
 
 
 class Operator:
@@ -34,7 +53,8 @@ class Operator:
             began, ran = now(), self.operate("status")
             # A machine that loses power closes nothing, so the node must also take a new one.
             kept = {addr for addr, port in ports.items() if not select.select([port], [], [], 0)[0]}
-            listening = bool(kept & self._connect(stack).keys())
+            kept &= self._connect(stack).keys()
+            listening = any(ran.returncode != 1 or not is_closing(ports[addr]) for addr in kept)
         status = json.loads(ran.stdout or '{"nodes": [], "shards": 0}')
         said = {n["name"]: n["report"]["status"] for n in status["nodes"] if n["report"]}
         replicas = {n: sum(s["node"] in x["voters"] for x in s["shards"]) for n, s in said.items()}
