@@ -769,3 +769,30 @@ fn a_hint_at_a_place_that_a_restore_has_skipped_holds_nothing_back() {
     world.call(bob, lanternpost_client::Command::Sync).ok();
     assert_eq!(world.shown(bob), ["before", "hinting"]);
 }
+
+/// The edited answer stands for one from a log that a restore has replaced since.
+#[test]
+fn a_device_that_knows_another_end_of_its_chain_than_the_store_has_still_sends() {
+    let (mut world, [ada, bob], _) = club(42);
+    world.say(ada, "club", "one");
+    world.say(ada, "club", "two");
+    world.filter(move |who, frame| match frame {
+        Frame::Down(FromNode::Answer { result: Ok(Answer::Chat(state)), .. }, _) => {
+            state.tip.hash.0[0] ^= 1;
+            Verdict::Pass
+        }
+        Frame::Up(call)
+            if who == ada
+                && matches!(&call.request, Request::Read(it) if it.filter == Filter::All) =>
+        {
+            Verdict::Hold
+        }
+        _ => Verdict::Pass,
+    });
+    world.rebuild(ada);
+    let ticket = world.start_send(ada, "club", "after");
+    world.run_for(500);
+    world.release();
+    assert_eq!(world.finish_send(ticket).status, SendStatus::Saved);
+    assert!(reads(&mut world, bob, "after"));
+}

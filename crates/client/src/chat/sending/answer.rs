@@ -179,6 +179,11 @@ impl Sender<'_> {
         if !is_this_round {
             return;
         }
+        if stale.tip.n == self.log.tip.n && stale.tip != self.log.tip {
+            // What this device took for the end of its chain was in a log that the store has lost.
+            self.log.checkpoints.doubt();
+            self.log.tip = stale.tip;
+        }
         let (outbox, roster) = (&mut *self.outbox, &self.members.roster);
         outbox.mark_landed(stale.tip);
         outbox.store_generation = stale.generation;
