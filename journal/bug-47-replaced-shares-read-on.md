@@ -35,12 +35,19 @@ first, but the command ended before that.
 
 The command now waits for it. The test is `replaced_shares_and_a_copy_of_the_store_open_nothing_that_is_sent_later`.
 
+A second model review found that a repeated command renewed nothing. The renewal began only when a process saw the epoch change, so
+after a kill the repeat exited 0 with the old keys in place. By reading, a shard that heard of the change late was passed over too. The command now
+runs a renewal of its own once every shard has been told, and that one has no limit of age. It costs one more question for each of up to 256 conversations. The tests are
+`a_repeated_replacement_renews_the_keys_wherever_the_first_stopped` and `a_replacement_renews_the_key_of_a_conversation_that_had_been_quiet`.
+Both failed before, the second as the test of an open form. A contact whose process started only afterwards offered nothing under the old key, in 40 runs.
+
 ## Still open
 
-That renewal covers the 256 latest conversations of the last 14 days, of up to 128 accounts each, and only if the command runs to its end. Elsewhere, a
-contact who has not heard of the change offers its next messages under the old key before it is told. No device is ever given those attempts, so reading
+A contact whose process kept running while it was offline sends as soon as it has signed in, before it has fetched the new key. So the first review's
+claim, that the renewal protects every recent conversation, was too wide. Nor does the renewal reach beyond the 256 latest conversations, or those of over 128 accounts, or
+go on once the command's time is up. In all of these the contact offers its next messages under the old key before it is told. No device is ever given those attempts, so reading
 them takes the old shares and a node's log or memory as well. A removed device can do the same. The test is
-`known_issue_replaced_shares_open_a_refused_attempt_in_a_conversation_that_had_been_quiet`.
+`known_issue_replaced_shares_open_a_refused_attempt_of_a_contact_who_was_offline`.
 
-Renewing more conversations only moves the limit, since the device may die first. Closing it takes a question to the store before every send, which doubles
-the round trips, and a store that lies would still answer that the key is good. That was not built.
+Renewing more conversations only moves the limit, since the device may die first. A question to the store before every send would double
+the round trips, a message could still cross the replacement on its way, and a store that lies would still answer that the key is good. That was not built.

@@ -46,6 +46,8 @@ pub(crate) enum Signal {
     Name(String, Result<AccountId, Error>),
     /// A removal waits for these cuts.
     Cuts(Vec<MissingCut>),
+    /// Every shard knows of new shares, and the keys that the old ones open are to be replaced.
+    SharesReplaced,
     /// Where history ends in each conversation. `None`: wherever they stand at the next catch-up.
     Boundary(Option<Vec<NotedHead>>),
     WantOwnFacts,

@@ -328,6 +328,7 @@ impl Device {
             Signal::Refresh => chats.refresh(cx),
             Signal::Journal(of) => chats.on_journal(cx, of),
             Signal::Cuts(cuts) => chats.write_cuts(cx, cuts),
+            Signal::SharesReplaced => chats.renew_keys(cx),
             Signal::Boundary(heads) => chats.set_history_boundary(cx, heads),
         }
     }

@@ -10,6 +10,7 @@ use super::flow::{Env, Flow, done, synced, when};
 use super::recover::{author, check_holder, recovery_keys};
 use super::reopen;
 use super::submit::{Verdict, confirm_removals, submit};
+use crate::ctx::Signal;
 use crate::storage::Table;
 use crate::{Error, Quorum, Reply, SharesInfo};
 
@@ -64,9 +65,17 @@ fn confirm(env: &mut Env<'_>) -> Flow {
         env.cx.db.erase(Table::Unshown.key());
     }
     *env.at_deadline = Ok(Reply::Done);
-    // A contact that finds a new key offers the store nothing under the one that the old shares open.
-    confirm_removals(|_, _| {
-        when(|env| env.chats.renewed || env.cx.standing.out, |_| done(Reply::Done))
+    confirm_removals(|_, _| renew_keys())
+}
+
+/// A contact that finds a new key offers the store nothing under the one that the old shares open.
+/// The renewal that follows any rotation may have been another process's, or too early for a shard.
+fn renew_keys() -> Flow {
+    let is_idle =
+        |env: &Env<'_>| env.chats.renewed && env.cx.signals.is_empty() || env.cx.standing.out;
+    when(is_idle, move |env| {
+        env.cx.signals.push_back(Signal::SharesReplaced);
+        when(is_idle, |_| done(Reply::Done))
     })
 }
 

@@ -116,6 +116,10 @@ impl Chats {
         self.heads.knows_boundary
     }
 
+    pub(crate) fn renew_keys(&mut self, cx: &Ctx) {
+        self.renewal.plan_since(cx, 0);
+    }
+
     pub(crate) fn has_renewed(&self) -> bool {
         self.renewal.is_done(&self.scheduler)
     }

@@ -185,17 +185,51 @@ fn once_the_shares_are_replaced_contacts_have_a_new_key_whenever_the_device_dies
 
 #[test]
 fn replaced_shares_and_a_copy_of_the_store_open_nothing_that_is_sent_later() {
-    assert_replaced_shares_open_nothing_later(0);
+    for is_contact_running in [true, false] {
+        assert_replaced_shares_open_nothing_later(|world, [ada, bob], replace| {
+            if !is_contact_running {
+                world.crash(bob);
+            }
+            world.call(ada, replace).expect("they are in force");
+        });
+    }
+}
+
+#[test]
+fn a_repeated_replacement_renews_the_keys_wherever_the_first_stopped() {
+    at_every_step(|die| {
+        let mut finished = false;
+        assert_replaced_shares_open_nothing_later(|world, [ada, _], replace| {
+            finished = die(world, ada, replace.clone()).is_ok();
+            if !finished {
+                world.restart(ada);
+                world.call(ada, replace).expect("a repeat finishes it");
+            }
+        });
+        finished
+    });
+}
+
+#[test]
+fn a_replacement_renews_the_key_of_a_conversation_that_had_been_quiet() {
+    assert_replaced_shares_open_nothing_later(|world, [ada, _], replace| {
+        world.skip(15 * 24 * 3_600_000);
+        world.restart(ada);
+        world.call(ada, replace).expect("they are in force");
+    });
 }
 
 #[test]
 #[should_panic(expected = "the old shares open a later message")]
-fn known_issue_replaced_shares_open_a_refused_attempt_in_a_conversation_that_had_been_quiet() {
-    assert_replaced_shares_open_nothing_later(15 * 24 * 3_600_000);
+fn known_issue_replaced_shares_open_a_refused_attempt_of_a_contact_who_was_offline() {
+    assert_replaced_shares_open_nothing_later(|world, [ada, bob], replace| {
+        world.set_online(bob, false);
+        world.call(ada, replace).expect("they are in force");
+    });
 }
 
 /// The copy has every entry that reached the store, also those that it refused.
-fn assert_replaced_shares_open_nothing_later(quiet_ms: u64) {
+fn assert_replaced_shares_open_nothing_later(act: impl FnOnce(&mut World, [Who; 2], Command)) {
     let mut world = World::new(17, 3);
     let (facts, entries) = (Rc::new(RefCell::new(Vec::new())), Rc::new(RefCell::new(Vec::new())));
     let copies = (facts.clone(), entries.clone());
@@ -227,11 +261,15 @@ fn assert_replaced_shares_open_nothing_later(quiet_ms: u64) {
     let ((ada, old), (bob, _)) = (world.sign_up("ada"), world.sign_up("bob"));
     let (before, account) = (world.say(bob, "@ada", "before").id, world.keys(ada).0);
     world.sync(ada);
-    world.skip(quiet_ms);
     world.restart(ada);
-    world.replace_shares(ada, &old).expect("they are in force");
+    let (replace, _) = world.replacement(&old, Quorum::default());
+    act(&mut world, [ada, bob], replace);
     world.crash(ada);
     world.run_for(60_000);
+    if !world.is_up(bob) {
+        world.restart(bob);
+    }
+    world.set_online(bob, true);
     let after = world.say(bob, "@ada", "after").id;
 
     let keys = HolderKeys::recovery(&RecoverySecret::from_shares(&old.join("\n")).expect("a set"));

@@ -49,12 +49,17 @@ impl Renewal {
         {
             return;
         }
+        self.plan_since(cx, cx.now_ms.saturating_sub(ACTIVE_WITHIN_MS));
+        self.postpone(cx.now_ms);
+    }
+
+    /// Plans a renewal of the latest conversations among those that were active since `since_ms`.
+    pub fn plan_since(&mut self, cx: &Ctx, since_ms: u64) {
         let mut logs = Table::Logs.all::<Log>(&cx.db);
-        logs.retain(|log| log.at_ms.saturating_add(ACTIVE_WITHIN_MS) > cx.now_ms);
+        logs.retain(|log| log.at_ms >= since_ms);
         logs.sort_by_key(|log| log.at_ms);
         self.chats =
             logs[logs.len().saturating_sub(MAX_CHATS)..].iter().map(|log| log.chat).collect();
-        self.postpone(cx.now_ms);
     }
 
     pub fn is_done(&self, scheduler: &Scheduler) -> bool {
