@@ -11,9 +11,9 @@ Nothing emptied the terminal's input. The same prompt serves `shares replace`, `
 
 ## Fix
 
-However the prompt ends, with shares or with an error, the terminal's input is discarded until no line has come for
-300 ms. One `tcflush` is not enough, since a paste longer than the terminal's buffer arrives in parts. Reading is not
-enough either, since a last line with no end can't be read.
+However the prompt ends, with shares or with an error, the terminal's input is discarded until nothing has come for
+300 ms. One `tcflush` is not enough, since a paste longer than the terminal's buffer arrives in parts. The terminal
+hands over single bytes meanwhile, since a line with no end is not seen otherwise.
 
 ## Test
 
@@ -26,4 +26,9 @@ than that, as on a bad remote connection, can still leave its tail to the shell.
 
 ## Attempts to break it
 
-The cases were run again, and passed. No other paste was tried.
+Twelve pastes were tried on a pseudo-terminal. Nothing was left after a whole kit, Windows line ends, 450 shares at once, bytes that are not UTF-8, a mistake under
+`--json`, the marks of a bracketed paste, a Ctrl-D in the middle, one word on each line, a missing cluster file, `shares entrust`, or 2,000 bytes a second.
+
+At a steady 500 bytes a second, as from a slow line or a password manager that types, six of nine shares were left. The terminal reported only whole
+lines, and each took over 300 ms. It now reports every byte while the rest is discarded, and that paste leaves nothing. The test is
+`a_paste_that_comes_a_letter_at_a_time_is_discarded_to_its_end`.

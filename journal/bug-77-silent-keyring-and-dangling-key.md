@@ -23,8 +23,7 @@ it used to replace the link and so put the key back in the home.
 ## The tests
 
 `a_key_behind_a_link_stays_there_and_is_never_drawn_again` and `a_keyring_that_stays_silent_is_given_up`, in
-`crates/app/src/key/tests.rs`. The second tests the limit alone. The whole command was run against a silent socket, but
-never against a real keyring.
+`crates/app/src/key/tests.rs`. The second tests the limit alone. The whole command was run against a silent socket.
 
 ## What it cost
 
@@ -32,4 +31,9 @@ Someone who takes over 45 seconds at the keyring's prompt must run the command a
 
 ## Attempts to break it
 
-The cases were run again, and passed. The code for a missing key was read, and no fault was found. No real keyring was tried.
+GNOME Keyring 42 was run on a bus of its own. Sign-up and `protect`, to and from the keyring, worked. With the daemon stopped by a signal, `signup`, `status` and
+`protect keyring` each gave up after 45 s, named the keyring and changed nothing, and the homes worked once it went on. With the keyring locked and no way to prompt,
+`status` and `protect keyring` failed at once and named it. A new home then does without protection, as it does with no keyring, and says so.
+
+`status`, `link` and `protect` were also run with a `key.json` that was a link to itself, a folder, an empty file or a chain of links to nothing, and with a home that was a link to
+nothing. None hung or crashed. No fault was found.

@@ -9,14 +9,14 @@ use lanternpost_crypto::{RecoverySecret, SHARE_WORDS, ShareError};
 use lanternpost_wire::limits::{MAX_TEXT_BYTES, PIPELINE_WINDOW};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
-use rustix::termios::{QueueSelector, tcflush};
+use rustix::termios::{LocalModes, OptionalActions, QueueSelector, tcflush, tcgetattr, tcsetattr};
 use tokio::sync::mpsc;
 
 use crate::output::note;
 
 /// More than any set of shares takes, so that the parser is the one to refuse.
 const MAX_SHARES_BYTES: u64 = 1 << 20;
-/// A terminal that has brought no line for this long is taken to be at the end of a paste.
+/// A terminal that has brought nothing for this long is taken to be at the end of a paste.
 const PASTE_PAUSE: Timespec = Timespec { tv_sec: 0, tv_nsec: 300_000_000 };
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 const WIDE_MARKS: [&[u8]; 3] = [b"\xff\xfe", b"\xfe\xff", b"\0\0\xfe\xff"];
@@ -94,7 +94,8 @@ pub(crate) fn shares(wanted: SharesWanted, may_prompt: bool) -> Result<String> {
     let stdin = io::stdin();
     if stdin.is_terminal() {
         let typed = typed_shares(stdin.lock(), wanted, may_prompt);
-        discard_typed(&stdin).context("cannot clear the terminal's input")?;
+        discard_typed(&stdin, || has_input_within(&stdin, &PASTE_PAUSE))
+            .context("cannot clear the terminal's input")?;
         return typed;
     }
     let text = io::read_to_string(Patient(stdin).take(MAX_SHARES_BYTES));
@@ -102,18 +103,31 @@ pub(crate) fn shares(wanted: SharesWanted, may_prompt: bool) -> Result<String> {
 }
 
 /// Drops the rest of a paste, which the shell would otherwise run and write to its history.
-fn discard_typed(terminal: &io::Stdin) -> io::Result<()> {
-    let mut polled = [PollFd::new(terminal, PollFlags::IN)];
-    loop {
-        let is_quiet = retry_on_intr(|| poll(&mut polled, Some(&PASTE_PAUSE)))? == 0;
-        if !is_quiet && polled[0].revents() != PollFlags::IN {
-            return Ok(());
+fn discard_typed(
+    terminal: impl AsFd,
+    mut is_more_coming: impl FnMut() -> io::Result<bool>,
+) -> io::Result<()> {
+    let by_lines = tcgetattr(&terminal)?;
+    // Otherwise nothing is seen of a line until its end, and a slow paste looks like a pause.
+    let mut by_bytes = by_lines.clone();
+    by_bytes.local_modes.remove(LocalModes::ICANON);
+    tcsetattr(&terminal, OptionalActions::Now, &by_bytes)?;
+    let mut discard = || {
+        while is_more_coming()? {
+            tcflush(&terminal, QueueSelector::IFlush)?;
         }
-        tcflush(terminal, QueueSelector::IFlush)?;
-        if is_quiet {
-            return Ok(());
-        }
-    }
+        Ok(())
+    };
+    let discarded = discard();
+    tcsetattr(&terminal, OptionalActions::Now, &by_lines)?;
+    discarded
+}
+
+/// A terminal that has hung up has none.
+fn has_input_within(terminal: impl AsFd, pause: &Timespec) -> io::Result<bool> {
+    let mut polled = [PollFd::new(&terminal, PollFlags::IN)];
+    retry_on_intr(|| poll(&mut polled, Some(pause)))?;
+    Ok(polled[0].revents() == PollFlags::IN)
 }
 
 /// A share may run over several lines. A mistake costs only the share that it is in.
@@ -203,6 +217,29 @@ mod tests {
         let (reader, writer) = UnixStream::pair().unwrap();
         reader.set_nonblocking(true).unwrap();
         assert_eq!(io::read_to_string(Patient(Late(reader, Some(writer)))).unwrap(), "late");
+    }
+
+    #[test]
+    fn a_paste_that_comes_a_letter_at_a_time_is_discarded_to_its_end() {
+        use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
+        let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
+        let keyboard = openpt(flags).unwrap();
+        unlockpt(&keyboard).unwrap();
+        let terminal = ioctl_tiocgptpeer(&keyboard, flags).unwrap();
+        let mut letters = b"one share\nand another".chunks(1);
+        let type_one = || match letters.next() {
+            Some(letter) => {
+                rustix::io::write(&keyboard, letter)?;
+                has_input_within(&terminal, &Timespec { tv_sec: 20, tv_nsec: 0 })
+            }
+            None => Ok(false),
+        };
+        discard_typed(&terminal, type_one).unwrap();
+        assert_eq!(letters.len(), 0, "the rest went to the shell");
+        rustix::io::write(&keyboard, b"lx\x7fs\n").unwrap();
+        let mut line = [0; 64];
+        let length = rustix::io::read(&terminal, &mut line).unwrap();
+        assert_eq!(&line[..length], b"ls\n", "lines are edited as before");
     }
 
     #[test]
