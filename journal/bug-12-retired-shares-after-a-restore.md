@@ -40,6 +40,9 @@ that account. The device then offers the facts once more. Only a replacement tha
 until it is back. For those days a lone removal in that account is pending. The test is
 `a_removed_device_that_waits_out_a_restore_does_not_keep_the_current_shares_out`.
 
+A second model review let that device also link an accomplice, remove the owner's device or not, and wait three more days, in all eight combinations. One `sync` brought the current shares
+back each time (`a_late_owner_wins_whatever_the_removed_device_has_done_meanwhile`).
+
 ## Still open
 
 The thief still wins for good by *replacing* the revived shares before the lost replacement is back. Two replacements of
@@ -67,6 +70,11 @@ A wait of three days would still save an owner who is back in time. It has its o
 and an owner whose shares have leaked replaces them in those days. The old shares either go on working, and their thief may be
 first when the wait ends, or they stop, and then no shares work. Restores lose hours and the wait is days, so we expect
 that story to be no rarer than the first. That is a judgement, and was not measured.
+
+The second model review agreed, with one addition. The two stories do differ later: only in the first does anyone come with the shares of the lost replacement. So that replacement
+could win just when its shares are used. But a fourth story then looks like the first: it is the second, and a thief finds the set that the owner threw away because it found no account.
+That rule would narrow the bug and not close it. It also needs a new kind of fact, and it shares the fault of the first trial below, that a store which lies could hand the account to
+retired shares. It was not built.
 
 ### What was tried
 

@@ -33,5 +33,8 @@ The offer's format changed. A code that 0.2.0 printed is not accepted, so such a
 
 ## Attempts to break it
 
-This fix was only read, with its test. A repeated `link` opens the stored offer with its own code, as the approver does, so junk under
-that code leads to a new one. No fault was found.
+A repeated `link` opens the stored offer with its own code, as the approver does, so junk under that code leads to a new one.
+
+The simulator's test forged only an offer of the old form, which no longer decodes at all. It now also forges one with a salt, and one with bytes after the salt, each under the
+right key and in the real offer's place. Each is refused, and the owner's device then links with a new code. The stranger also approves the code from an account of his own, which
+is refused. No fault was found.

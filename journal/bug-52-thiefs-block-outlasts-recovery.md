@@ -21,5 +21,15 @@ when a true mark can name a message that is lost. Dating all marks would have ma
 
 **Cost.** A name that was a contact's and has been removed is no longer guarded on new devices.
 
-**Attempts to break it.** The fix was only read, against each form that had been found, and its tests cover them all. A thief who writes 100,000
-settings of one kind pushes out the owner's older ones, but it could as well overwrite them, and the owner can set them again. No fault was found.
+**Attempts to break it.** The fix was first read against each form that had been found, and its tests cover them all. A thief who writes 100,000
+settings of one kind pushes out the owner's older ones, but it could as well overwrite them, and the owner can set them again.
+
+A second model review found another form. A block is also told to the cluster, which then mutes the conversation. A thief could call `set_stance` and write no
+setting. After its removal, or a recovery, `sync` exited 0 without bob's messages, no list showed a block, and `unblock` saw nothing to undo.
+
+Now the cluster lists the accounts that it has a stance on, with the new call `Acquaintances`. Whenever more devices are out, each device goes through that list
+and tells the cluster again of everyone whom the settings don't block. It saves its place after each page, so a thief's long list is got through in the end. It never sends a block,
+so it can't mute someone whom another process has just unblocked. Making `unblock` always tell the cluster was not enough, since the owner can't know whom to unblock.
+
+The test is `a_block_that_a_thief_told_only_the_cluster_of_ends_with_its_removal`. The cost is one call for each such account, on each device, after each removal or restore and on a new
+device. A block that a program made with `set_stance` alone ends then too, if the account also has a device of the app. A program that uses only the library does not make this check.

@@ -13,7 +13,10 @@ impl App {
     /// Does so once after each restore, and tells the cluster of any new block or contact.
     /// A failure is only a warning, and the next sync tries again.
     pub(crate) async fn give_back(&self, out: &Out) -> Result<(), Error> {
-        let saved = async { self.send_kept().await.and(self.tell_stances().await) };
+        let saved = async {
+            let (kept, lifted) = (self.send_kept().await, self.lift_stray_blocks().await);
+            kept.and(lifted).and(self.tell_stances().await)
+        };
         let Err(error) = saved.await else { return Ok(()) };
         let message = format!("blocks, contacts and read marks are not yet saved again: {error}");
         out.emit(Event::Warning { message }).await

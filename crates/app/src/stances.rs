@@ -6,10 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use lanternpost_client::{AccountId, ChatCommand, ChatId, Command, Error, Stance};
+use lanternpost_client::{AccountId, ChatCommand, ChatId, Command, Error, Reply, Stance};
 use serde::{Deserialize, Serialize};
 
-use crate::device::ask_chat;
+use crate::device::{ask, ask_chat};
 use crate::index::{Row, Settings};
 use crate::{App, Standing};
 
@@ -22,6 +22,15 @@ struct Told {
     /// Each with the place of its setting: one that was changed and changed back must be told again.
     stances: BTreeMap<AccountId, (Stance, u64)>,
     accepted: BTreeSet<ChatId>,
+}
+
+/// How far this device has gone through the stances that a removed one may have taken.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct Checked {
+    /// The era, and how many devices were out.
+    since: (u64, u64),
+    after: Option<AccountId>,
+    is_done: bool,
 }
 
 impl Told {
@@ -66,15 +75,55 @@ impl App {
             if news.is_empty() {
                 return Ok(());
             }
-            let calls = stream::iter(news).map(|command| self.device.call(command));
-            calls.buffer_unordered(AT_ONCE).try_collect::<Vec<_>>().await?;
+            self.tell_all(news).await?;
             row.replace(&self.device, &all, Vec::new()).await?;
             // Another device may have changed a setting meanwhile, and been overtaken by this one.
-            match self.device.call(Command::Sync).await {
-                // The cluster has been told. That some conversation is out of reach changes nothing.
-                Ok(_) | Err(Error::Held | Error::NotCurrent) => {}
-                Err(error) => return Err(error),
+            self.sync_after_telling().await?;
+        }
+    }
+
+    /// A thief can have the cluster mute someone with no setting to show for it. So after each
+    /// removal, the cluster is told again of every account that the settings don't block.
+    pub(crate) async fn lift_stray_blocks(&self) -> Result<(), Error> {
+        let mut has_told = false;
+        loop {
+            let removed =
+                match ask!(self.device, Command::CountRemoved, Reply::Count(it) => it).await {
+                    Ok(0) | Err(Error::Removed { .. }) => return Ok(()),
+                    removed => removed?,
+                };
+            let since = (ask_chat!(self.device, ChatCommand::Era => Era).await?, removed);
+            let (mut row, checked) = Row::read::<Checked>(&self.device, b"checked1").await?;
+            if checked.since == since && checked.is_done {
+                return if has_told { self.sync_after_telling().await } else { Ok(()) };
             }
+            let after = checked.after.filter(|_| checked.since == since);
+            let list = Command::Acquaintances { after };
+            let page = ask!(self.device, list, Reply::Accounts(page) => page).await?;
+            let index = self.index().await?;
+            let welcome = page.iter().filter(|account| !index.settings().blocks(account));
+            let tell = |&account| Command::SetStance {
+                account,
+                stance: stance(index.settings().standing(&account)),
+            };
+            let news: Vec<_> = welcome.map(tell).collect();
+            has_told |= !news.is_empty();
+            self.tell_all(news).await?;
+            let checked = Checked { since, after: page.last().copied(), is_done: page.is_empty() };
+            row.replace(&self.device, &checked, Vec::new()).await?;
+        }
+    }
+
+    async fn tell_all(&self, news: Vec<Command>) -> Result<(), Error> {
+        let calls = stream::iter(news).map(|command| self.device.call(command));
+        calls.buffer_unordered(AT_ONCE).try_collect::<Vec<_>>().await.map(drop)
+    }
+
+    async fn sync_after_telling(&self) -> Result<(), Error> {
+        match self.device.call(Command::Sync).await {
+            // The cluster has been told. That some conversation is out of reach changes nothing.
+            Ok(_) | Err(Error::Held | Error::NotCurrent) => Ok(()),
+            Err(error) => Err(error),
         }
     }
 }

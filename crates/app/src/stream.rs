@@ -146,7 +146,8 @@ impl App {
                 }
                 barred_by = status.barred_by;
             }
-            if now.warning != seen.warning || now.has_synced && !seen.has_synced {
+            let has_news = !seen.has_synced || now.account != seen.account;
+            if now.warning != seen.warning || now.has_synced && has_news {
                 self.give_back(out).await?;
             }
             self.warn(out).await?;
@@ -160,7 +161,7 @@ impl App {
 
     pub(crate) async fn follow(&self, out: &Out) -> Result<Outcome, Error> {
         let mut pulse = self.device.pulse();
-        let (mut warned, mut had_synced) = (None, false);
+        let (mut warned, mut synced_account) = (None, None);
         // The lines, and the pulse that they were read at.
         let mut held = (None, Vec::new());
         loop {
@@ -186,10 +187,13 @@ impl App {
             let (current, caught_up, held) = (now.current, now.caught_up, held.1.clone());
             out.emit(Event::Changed { chats, account, vault, current, caught_up, held, member })
                 .await?;
-            if member && now.has_synced && (now.warning != warned || !had_synced) {
+            if member
+                && now.has_synced
+                && (now.warning != warned || synced_account != Some(now.account))
+            {
                 self.give_back(out).await?;
             }
-            had_synced = now.has_synced;
+            synced_account = now.has_synced.then_some(now.account);
             // The page shows such shares itself.
             let is_news =
                 |it: &String| now.warning != warned && *it != Warning::SharesNotShown.to_string();

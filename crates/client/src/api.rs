@@ -89,6 +89,10 @@ pub enum Command {
         stance: Stance,
     },
     Accept(ChatId),
+    CountRemoved,
+    Acquaintances {
+        after: Option<AccountId>,
+    },
 }
 
 /// The answer to a [`Command`].
@@ -113,6 +117,8 @@ pub enum Reply {
     Chat(ChatReply),
     ShareChecked(bool),
     SharesInfo(SharesInfo),
+    Count(u64),
+    Accounts(Vec<AccountId>),
 }
 
 /// A key in the application's own table, with its value or `None` for no value.

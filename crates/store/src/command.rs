@@ -160,6 +160,8 @@ pub enum Query {
     GroupRequest(GroupRequest),
     /// Answered [`Outcome::IsAnswered`](crate::Outcome::IsAnswered).
     IsAnswered { chat: ChatId, account: AccountId },
+    /// Answered `Accounts`.
+    Acquaintances { account: AccountId, after: Option<AccountId> },
 }
 
 /// A signed-in member device.
@@ -295,6 +297,7 @@ impl Placed for Query {
             | Self::Secrets { account, .. }
             | Self::Pending { caller: Caller { account, .. }, .. }
             | Self::Proposals { account }
+            | Self::Acquaintances { account, .. }
             | Self::Shards { account }
             | Self::Progress { account } => account.shard(shards),
         }

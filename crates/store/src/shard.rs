@@ -254,6 +254,9 @@ impl Shard {
             Query::IsAnswered { chat, account } => {
                 Outcome::IsAnswered(chats.is_answered(chat, account, kv))
             }
+            Query::Acquaintances { account, after } => {
+                Outcome::Answer(Answer::Accounts(strangers::acquaintances(account, *after, kv)))
+            }
             Query::GetOffer { id } => Outcome::Answer(Answer::Offer(offers::get(id, kv)?)),
             Query::Facts { account, after, own } => {
                 Outcome::Facts(accounts.facts(account, *after, *own, kv)?)

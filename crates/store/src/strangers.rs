@@ -12,6 +12,7 @@ use crate::debt::{Debt, Rate};
 use crate::keys::{Key, Space};
 
 const STRANGERS: Rate = Rate::per_day(STRANGERS_GROUPS_PER_DAY);
+const ACQUAINTANCES_IN_A_PAGE: usize = 128;
 
 /// One account's wish to add another to a group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,6 +113,12 @@ impl GroupRequest {
     fn debt(&self, kv: &Kv) -> Debt {
         Space::Strangers.of(self.account).get(kv).unwrap_or_default()
     }
+}
+
+pub(crate) fn acquaintances(of: &AccountId, after: Option<AccountId>, kv: &Kv) -> Vec<AccountId> {
+    let after = after.as_ref().map(|last| &last.0[..]);
+    let page = Space::Acquaintance.of(of).page(kv, after, ACQUAINTANCES_IN_A_PAGE);
+    page.into_iter().map(|(mut rest, _)| AccountId(rest.take())).collect()
 }
 
 /// Returns the groups that `other` has added `account` to.

@@ -102,6 +102,8 @@ pub enum Answer {
     Pending(Pending),
     /// The account exists, and this is for its first fact.
     Receipt(Receipt),
+    /// The next few accounts of a list, ascending.
+    Accounts(Vec<AccountId>),
 }
 
 /// What a signed-in key may do.

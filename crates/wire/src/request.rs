@@ -163,6 +163,12 @@ pub enum Request {
         /// The epochs.
         epochs: Vec<EpochId>,
     },
+    /// Lists the accounts that the caller's has a stance on, or has been added to a group by.
+    /// Answered `Accounts`, with none at the end.
+    Acquaintances {
+        /// The last one of the previous answer.
+        after: Option<AccountId>,
+    },
 }
 
 /// Proof that the caller holds a key of an account.

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use lanternpost::stage::{Home, Stage};
-use lanternpost_client::{AccountId, Client, Content, Options, SendStatus};
+use lanternpost_client::{AccountId, Client, Content, Options, SendStatus, Stance};
 use lanternpost_wire::to_bytes;
 
 use crate::{World, numbered, send_all, world};
@@ -57,6 +57,34 @@ async fn a_thiefs_blocks_and_false_names_can_be_undone_after_a_recovery() -> Res
     recovered.run(&["contact", "remove", "bob"])?.done()?;
     recovered.send("@bob", "mine")?;
     assert_eq!(recovered.texts(&["history", "@bob", "--last", "1"])?, ["mine"]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_block_that_a_thief_told_only_the_cluster_of_ends_with_its_removal() -> Result<()> {
+    for is_recovered in [false, true] {
+        let World { stage, alice, bob, shares } = world()?;
+        let thief = stolen_device(&stage, &alice).await?;
+        // These come first, and fill more than one answer.
+        for number in 0..130 {
+            let mut other = AccountId([0; 32]);
+            other.0[31] = number;
+            thief.set_stance(other, Stance::Blocked).await?;
+        }
+        thief.set_stance(thief.contact("bob").await?.account, Stance::Blocked).await?;
+        bob.send("@alice", "before")?;
+        let owner = if is_recovered {
+            let (recovered, ran) = stage.join("heir", &["recover"], &shares[..2].join("\n"))?;
+            ran.done().map(|_| recovered)?
+        } else {
+            let stolen = thief.status().await?.device.to_string();
+            alice.run(&["device", "remove", &stolen])?.done().map(|_| alice)?
+        };
+        bob.send("@alice", "after")?;
+        let shown = owner.texts(&["sync"])?;
+        assert_eq!(shown.last().map(String::as_str), Some("after"));
+        assert_eq!(owner.texts(&["history", "@bob"])?, ["before", "after"]);
+    }
     Ok(())
 }
 

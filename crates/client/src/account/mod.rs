@@ -370,6 +370,8 @@ fn begin(env: &mut Env<'_>, command: Command) -> Flow {
         Command::SetStance { account, stance } => {
             people::tell(Request::SetStance { account, stance })
         }
+        Command::CountRemoved => done(Reply::Count(env.journal()?.out_devices().len() as u64)),
+        Command::Acquaintances { after } => people::acquaintances(after),
         Command::Accept(chat) => people::accept(chat),
         Command::SealFor { name, plaintext } => people::seal_for(name, plaintext),
         Command::UseCluster(_)

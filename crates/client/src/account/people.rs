@@ -3,10 +3,10 @@
 use bytes::Bytes;
 use lanternpost_crypto::{Seal, Secret};
 use lanternpost_identity::{AccountId, EpochId};
-use lanternpost_wire::{ChatId, Request};
+use lanternpost_wire::{Answer, ChatId, Request};
 use serde::{Deserialize, Serialize};
 
-use super::flow::{Env, Flow, call, done, resolve, synced_if_possible, when};
+use super::flow::{Env, Flow, call, done, resolve, synced_if_possible, unexpected, when};
 use super::payload;
 use crate::contacts::safety_number;
 use crate::storage::Table;
@@ -38,6 +38,15 @@ pub(super) fn contact(name: String) -> Flow {
 
 pub(super) fn tell(request: Request) -> Flow {
     call(request, |_, _| done(Reply::Done))
+}
+
+pub(super) fn acquaintances(after: Option<AccountId>) -> Flow {
+    call(Request::Acquaintances { after }, move |_, answer| match answer {
+        Answer::Accounts(page) if page.last().is_none_or(|last| Some(*last) > after) => {
+            done(Reply::Accounts(page))
+        }
+        _ => Err(unexpected()),
+    })
 }
 
 pub(super) fn accept(chat: ChatId) -> Flow {

@@ -50,7 +50,10 @@ pub(super) struct Cost(LaneId, u16);
 impl Cost {
     fn of(request: &Request, user: &User) -> Option<Self> {
         let (kind, size) = match request {
-            Request::Secrets(_) | Request::SecretsFor { .. } | Request::Proposals => (Kind::Own, 1),
+            Request::Secrets(_)
+            | Request::SecretsFor { .. }
+            | Request::Proposals
+            | Request::Acquaintances { .. } => (Kind::Own, 1),
             Request::Facts { account, .. } if *account == user.account => (Kind::Own, 1),
             Request::Removal => (Kind::Removal, 1),
             // This asks for a cut alone, and a device asks for many of those at once.

@@ -205,6 +205,9 @@ impl Node {
             Request::SetStance { account: other, stance } => {
                 return Ok(Start::Plan(plan::set_stance(account, other, stance)));
             }
+            Request::Acquaintances { after } => {
+                Step::current(Query::Acquaintances { account, after })
+            }
             Request::SecretsFor { holder, epochs } => {
                 Step::current(Query::Secrets { account, key: holder.key(), epochs })
             }

@@ -121,8 +121,15 @@ fn a_link_ends_with_one_grant_whenever_a_node_dies() {
 
 #[test]
 fn someone_who_saw_a_code_cannot_put_another_device_behind_it() {
+    // The forged offer has no salt as in version 0.2.0, a salt, or a salt and more.
+    [0, 16, 32].into_iter().for_each(assert_a_forged_offer_is_refused);
+}
+
+fn assert_a_forged_offer_is_refused(salt_bytes: usize) {
     let (mut world, ada) = one_shard(20);
     let (phone, code) = world.offer("ada");
+    let (eve, _) = world.sign_up("eve");
+    assert!(approve(&mut world, eve, &code).is_err());
     world.crash(phone);
     flood(&mut world, ada);
     let digits = code.chars().filter_map(|c| "0123456789abcdefghjkmnpqrstvwxyz".find(c));
@@ -133,6 +140,7 @@ fn someone_who_saw_a_code_cannot_put_another_device_behind_it() {
     let key = Secret::from_bytes(Hash::of("lanternpost 1 offer key", &[&seen]).0);
     let ((account, keys), stranger) = (world.keys(ada), HolderKeys::generate(&mut world.rng));
     let offer = to_bytes(&(1u8, account, stranger.enrol(account), "phone"));
+    let offer = [offer, vec![7; salt_bytes]].concat();
     let ciphertext = key.encrypt(&[], &offer, &mut world.rng).into();
     world.ask(1, account, &keys, Request::PutOffer { id, ciphertext }).unwrap();
     world.restart(phone);

@@ -389,6 +389,32 @@ fn a_removed_device_that_waits_out_a_restore_does_not_keep_the_current_shares_ou
 }
 
 #[test]
+fn a_late_owner_wins_whatever_the_removed_device_has_done_meanwhile() {
+    for (waits_again, links, evicts) in
+        (0..8).map(|bits| (bits & 1 != 0, bits & 2 != 0, bits & 4 != 0))
+    {
+        let mut it = Revived::new();
+        let (world, thief) = (&mut it.world, it.stolen);
+        world.skip(REMOVAL_WAIT_MS + 3_600_000);
+        world.restart(thief);
+        let (mut owners, me) = (world.status(thief).members, crate::id(world, thief));
+        owners.retain(|device| *device != me);
+        if links {
+            let accomplice = world.link(&[thief]);
+            world.crash(accomplice);
+        }
+        if evicts {
+            world.change(&[thief], Command::Remove(owners));
+        }
+        if waits_again {
+            world.skip(REMOVAL_WAIT_MS + 3_600_000);
+            world.restart(thief);
+        }
+        it.assert_owner_wins(thief);
+    }
+}
+
+#[test]
 fn a_running_device_that_retired_shares_put_out_gives_their_replacement_back() {
     let Revived { mut world, ada, retired, current, .. } = Revived::new();
     let thief = world.recover(&retired);
