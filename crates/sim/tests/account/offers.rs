@@ -136,13 +136,14 @@ fn assert_a_forged_offer_is_refused(salt_bytes: usize) {
     let bits: Vec<_> = digits.flat_map(|it| (0..5).rev().map(move |at| it >> at & 1)).collect();
     let byte = |bits: &[usize]| bits.iter().fold(0, |sum, bit| sum << 1 | *bit as u8);
     let seen: Vec<_> = bits.chunks_exact(8).map(byte).collect();
-    let id = OfferId(Hash::of("lanternpost 1 offer id", &[&seen]).0[..16].try_into().unwrap());
+    let id =
+        OfferId(Hash::of("lanternpost 1 offer id", &[&seen]).0[..16].try_into().expect("16 bytes"));
     let key = Secret::from_bytes(Hash::of("lanternpost 1 offer key", &[&seen]).0);
     let ((account, keys), stranger) = (world.keys(ada), HolderKeys::generate(&mut world.rng));
     let offer = to_bytes(&(1u8, account, stranger.enrol(account), "phone"));
     let offer = [offer, vec![7; salt_bytes]].concat();
     let ciphertext = key.encrypt(&[], &offer, &mut world.rng).into();
-    world.ask(1, account, &keys, Request::PutOffer { id, ciphertext }).unwrap();
+    world.ask(1, account, &keys, Request::PutOffer { id, ciphertext }).expect("it is stored");
     world.restart(phone);
     assert!(matches!(approve(&mut world, ada, &code), Err(Error::NotFound(_))));
 
