@@ -63,3 +63,7 @@ operator is away. Refusing `restore` while nodes are silent would refuse the usu
   `a_node_that_freezes_in_every_look_can_be_stopped` show it.
 - One cost stays. Beside a silent peer, a node that freezes for 4 s again before it has run for 2 s serves nothing until
   that ends. Each such freeze could hide a restore, and a shorter look after it could miss the new node.
+- With the look in steps, the lab's fault tests passed, and so did `check local` and `check mishaps`, in which all devices
+  agreed within 7 s of each heal that was left to finish. `check restore` failed at a load of about 230 on 32 cores: 9 of 1,126 early
+  sends took over 2 s, and up to 3.1 s. No peer was silent then, and the five that it listed began over 20 s after any node had
+  started. The same program passed at a load of 70 to 100.
