@@ -12,3 +12,6 @@ or stays silent for 2 s. Only one that ends the connection does not, so a runnin
 
 **The test.** A script gave one node 200 idle connections, killed it, and looked as soon as the newest had ended. The old rule called it listening 39 times
 of 40, and the new rule never. The new rule called the running node listening all 40 times.
+
+**Is it as strict?** A model that did not write the change read it, and found it so. The new probe runs only after exit 1, and excuses only a node that ends the held connection.
+A live node that drops that idle connection at that very moment is excused too, as it was if it dropped it a moment earlier.

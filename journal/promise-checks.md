@@ -79,3 +79,37 @@ Of the scripts for bugs that 0.3.0 was meant to fix, one failed: while two wiped
 | Order past 1,024 conversations | A stranger may open only 100 groups. | The sender is made a contact. It held in 3 of 3 runs at `7edce37`, and failed in 2 of 3 on 0.2.0. |
 
 The scripts that measure floods and limits, and those that are Rust tests, were not run.
+
+## The runs after the fixes
+
+A model that wrote no product code ran these, with `--faults all`. The machine's load average was between 30 and 225 on 32 cores. P9 was again never exercised, nor O1 in seed 3302.
+
+| Commit | Seed | Nodes | Saved | Shown | Broken | Why |
+|---|---|---|---|---|---|---|
+| `1980582` | 3201 | 3 | 43,783 | 439,387 | P5 P10 P11 P12 C1 C6 C9 W1 W5 | C6: 4. The rest: b, and 7 |
+| `1980582` | 5201 | 5 | 35,064 | 325,807 | C6 | 4 |
+| `093528f` | 3301 | 3 | 39,104 | 363,668 | C6 | 4 |
+| `093528f` | 3302 | 5 | 39,869 | 312,806 | C1 C6 C9 | C6: 4. C1, C9: 8 |
+| `cbe7764` | 3401 | 3 | 29,315 | 275,504 | C6 C7 W1 | C6: 4 and 9. C7: 9. W1: 10 |
+| `cbe7764` | 3402 | 5 | 29,323 | 299,999 | P8 C6 C7 | C6: 4 and 9. P8, C7: 9 |
+
+The first two were judged by the unchanged check, and the rest with correction b, which was written again. With it, seed 3201 breaks only C6, and the judge caught the planted fault for every promise.
+No run lost a saved message outside a restore or a rollback, let a removed device read or write, or called a saved send refused. Findings 1, 2, 5 and 6 did not recur.
+[Finding 4](bug-38-two-seqs.md#after-a-rollback) is open, and breaks C6 in every run that puts all disks back.
+
+7. **After a rollback, a joiner was given a false remedy.** Its joining had been discarded, and no one repeats it. Yet its sends and its `group leave` were refused with
+   "that ends once a device of the group's admin connects", for over a minute in which the admin was online. The refusal now says to ask the admin to add it again.
+8. **A lost block undoes a later `unblock`.** A restore loses a block that only the phone has seen. `unblock` on the laptop finds nothing to change, so it sends nothing and exits 0.
+   The phone then sends its lost settings again, and `sync` exits 0 without that person's messages. A script of just these steps fails at `cbe7764`, and holds if the phone connects first.
+9. **A device that is linked in the seconds that a rollback discards shows history as new.** One such device in each run printed 1,966 and 3,484 old messages, and one printed 106 of them out of their senders' order.
+   In both runs some messages from before the rollback also had two `seq`s.
+10. **`watch --after` said `ready` too early,** once, with no fault in force. It had joined a running home. Five messages of a newly linked sender had been saved up to 1.3 s before it began, and came 0.8 s after `ready`.
+    The home's other `watch` printed the first of them just as late. The cause was not traced.
+
+### The scripted cases
+
+At `1980582`, 107 of 110 held, one failed, and two could not be set up. At `cbe7764`, with those two adapted, 109 held. The one that fails is [bug 68](bug-68-unfinished-removal-stops-a-group.md).
+Both adapted scripts still fail on 0.2.0.
+
+- One key in two chats: a device that has caught up now refuses the two sends while the nodes are frozen. The copy then makes them from new processes, which leave them unconfirmed.
+- Order past 1,024 conversations: the sender is made a contact, since a stranger may open only 100 groups.

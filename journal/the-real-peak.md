@@ -77,4 +77,4 @@ The goal was 100 ms. The nodes used 8.6 cores, so the likely limit is each node'
 
 **The checker found one violation, and I released the machines before reading which.** That was my mistake. The likeliest kind is `diverged`, since devices were over 30 s behind and one such
 came in [another overloaded run](reads-off-the-core.md). That is a guess. Four overloaded runs of 900 accounts on one machine, at `629d3ea` with a kill, had a worst p99 of 60 to 106 s and no
-violation in 22 million shows. Seven other tries gave no verdict: three ran out of open files, and four did not finish in time. Repeat this run first, and keep its record.
+violation in 22 million shows. Seven other tries gave no verdict: three ran out of open files, and four did not finish in time. [A smaller repeat](bug-44-violation-under-overload.md) later gave one `diverged`, which was traced.
