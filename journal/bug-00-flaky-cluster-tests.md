@@ -30,6 +30,8 @@ A model that wrote none of these changes compared each with the test that it rep
 | `cb265f9`, chaos | As strict. Every named fault must still come, every round must pass with the same 30 s for each heal, and a round that brings no missing fault fails. Only the demand that the machine be fast enough is gone. |
 | `cb265f9`, the drain | **It was looser.** Devices stayed connected, so a message that their `sync` had left out could still arrive. [Its demands on facts](bug-43-lab-calls-offline-devices-diverged.md) are stricter. |
 | `baa8c1a` | It closes that gap. A device that the old drain would have let go offline now has nothing recorded after its `sync`, and one that is online anyway is treated as before. |
+| `6f45da2` | As strict, at the same eleven timings, for the two kinds of send that it now uses. It no longer covers `SendWithId`, which that commit lets end unconfirmed after a restart, since its refusal could be false. |
+| `f4edeb7` | Stricter than the check before it. It is still looser than at `7edce37`, by the one excuse below. |
 
 Every other test or checker that lost a line between `7edce37` and `1980582` was read too, and every lost assertion up to `baa8c1a`. Two had been loosened:
 
