@@ -69,3 +69,4 @@ so was the history. A sign-up and a replacement that 0.2.0 had failed to print w
 | A replacement that 0.2.0 had made and not printed could not be finished. | Checked with the released program only. |
 | A sign-up that was killed after its kit could not be repeated as it was, since the kit existed. A kill just before that would leave the shares in a hidden draft, which the repeat now deletes. | `a_sign_up_that_stopped_after_its_kit_ends_when_it_is_repeated_and_leaves_no_draft` |
 | `recover` with shares whose replacement had been refused blamed the network, because their key is claimed before it is admitted. | `shares_whose_replacement_the_cluster_refused_are_called_unknown` |
+| A repeat with another quorum, after the first attempt's shares had come into force, printed a new split of the same secret and exited 0. The first set went on working, so one share could open an account that was said to need three. Such a repeat is now refused, and names the quorum that finishes it. | `shares_that_are_in_force_are_not_printed_again_for_another_quorum` |

@@ -182,9 +182,9 @@ impl App {
         // Shares that were printed for another quorum must not come into force with these.
         let draw = |begun: &mut Replacing| {
             begun.take_if(|(_, asked)| checked.is_ok() && *asked != quorum);
-            Ok(begun.get_or_insert_with(|| (rand::random(), quorum)).0)
+            Ok(*begun.get_or_insert_with(|| (rand::random(), quorum)))
         };
-        let salt = Row::update(&self.device, REPLACING, draw).await?;
+        let (salt, begun) = Row::update(&self.device, REPLACING, draw).await?;
         let seed = old_secret.seed().derive("lanternpost 1 next shares", &[&salt]);
         let mut rng = StdRng::from_seed(*seed.as_bytes());
         let mut shares = quorum.draw_shares(&mut rng)?;
@@ -200,6 +200,14 @@ impl App {
             };
             let in_force = self.device.call(in_force).await;
             in_force.map_err(|it| if matches!(it, Error::Refused(_)) { replaced } else { it })?;
+            // Another split of the same secret would leave the shares that were printed working.
+            if begun != quorum {
+                let Quorum { need, of } = begun;
+                return Err(invalid(format!(
+                    "an earlier attempt has put a {need}/{of} set in force; repeat the command with \
+                     `--recovery {need}/{of}` to get it, and then replace that set"
+                )));
+            }
         }
         if let Some(path) = &new.kit {
             save_kit(path, &kit(&self.me().await?.name, &shares, need))?;

@@ -166,3 +166,28 @@ fn a_repeated_replacement_prints_the_same_shares_only_for_the_same_quorum() -> R
     assert_ne!(stage.join("finder", &["recover"], &discarded)?.1.code, 0);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn shares_that_are_in_force_are_not_printed_again_for_another_quorum() -> Result<()> {
+    let World { stage, alice, shares, .. } = world()?;
+    let (old, kit) = (stage.home("old.txt").dir, stage.home("kit").dir);
+    fs::write(&old, shares.join("\n"))?;
+    let (mut first, full) = (alice.command(), File::options().write(true).open("/dev/full")?);
+    first.args(["shares", "replace", "--recovery", "1/1", "--kit"]).arg(&kit);
+    assert!(!first.stdin(File::open(&old)?).stdout(full).output()?.status.success());
+    // As if that attempt had gone on, and died once its shares were in force.
+    let cluster = lanternpost_app::read_cluster_file(&stage.cluster.cluster_file())?;
+    let other = Client::open(Options::memory(cluster), |_| {})?;
+    alice.run(&["device", "approve", &other.link("alice", "phone").await?.code])?.done()?;
+    other.joined().await?;
+    other.install_shares(shares.clone(), vec![fs::read_to_string(&kit)?]).await?;
+
+    let repeat =
+        |quorum| alice.run_with(&["shares", "replace", "--recovery", quorum], &shares.join("\n"));
+    let stricter = repeat("3/5")?;
+    assert!(stricter.code == 1 && stricter.stderr.contains("--recovery 1/1"), "{stricter:?}");
+    let (printed, saved) = (shares_of(repeat("1/1")?)?.join("\n"), fs::read_to_string(&kit)?);
+    let [printed, saved] = [printed, saved].map(|it| RecoverySecret::from_shares(&it));
+    assert_eq!(printed?.seed(), saved?.seed());
+    Ok(())
+}
