@@ -103,8 +103,9 @@ No run lost a saved message outside a restore or a rollback, let a removed devic
    The phone then sends its lost settings again, and `sync` exits 0 without that person's messages. A script of just these steps fails at `cbe7764`, and holds if the phone connects first.
 9. **A device that is linked in the seconds that a rollback discards shows history as new.** One such device in each run printed 1,966 and 3,484 old messages, and one printed 106 of them out of their senders' order.
    In both runs some messages from before the rollback also had two `seq`s.
-10. **`watch --after` said `ready` too early,** once, with no fault in force. It had joined a running home. Five messages of a newly linked sender had been saved up to 1.3 s before it began, and came 0.8 s after `ready`.
-    The home's other `watch` printed the first of them just as late. The cause was not traced.
+10. **`watch --after` said `ready` too early,** once, with no fault in force. It had joined a running home. Five messages, the first of them in a group, had been saved up to 1.3 s before it began, and came 0.8 s after `ready`.
+    The account had blocked the group's founder 0.15 s before the first was sent, and had never written there, so the group was [muted](../docs/limits.md).
+    That explains why its running devices were late while other accounts' were not. It was read from the record, and not staged. The manual describes it, but the list of promises makes no such exception.
 
 ### The scripted cases
 
