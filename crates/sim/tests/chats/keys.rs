@@ -272,3 +272,24 @@ fn placeholders_still_open_after_their_log_has_been_read_afresh() {
     world.run_for(60_000);
     assert_eq!(world.texts(cyd, "club")[..2], ["spoiler", "honest"]);
 }
+
+/// The earlier answers may have gone to an epoch that a thief had spoiled.
+#[test]
+fn a_request_for_a_new_epoch_is_answered_at_once_however_many_answers_came_before() {
+    let (mut world, [ada, bob], chat) = club(12);
+    world.say(bob, "club", "hello");
+    let is_answered = |world: &mut World| {
+        let before = log(world, ada, chat);
+        let request =
+            forge(world, bob, &before, |it| Body::KeyRequest { generation: 1, epoch: it.epoch });
+        save(world, bob, request);
+        world.run_for(1_000);
+        let is_answer = |it: &Stored| matches!(it.entry.body, Body::KeyRepair { .. });
+        log(world, ada, chat)[before.len()..].iter().any(is_answer)
+    };
+    assert_eq!([(); 3].map(|()| is_answered(&mut world)), [true, true, false]);
+    world.change(&[bob], Command::Rotate);
+    world.run_for(1_000);
+    world.say(bob, "club", "at the new epoch");
+    assert!(is_answered(&mut world), "the new epoch had to wait");
+}

@@ -183,7 +183,7 @@ impl KeyRepair {
                 let others = roster.seats.len().saturating_sub(PROMPT_ACCOUNTS) as u64;
                 let spread_ms = cx.rng.random_range(0..=others * WAIT_MS_PER_ACCOUNT);
                 // An answer costs its author more than the request cost the asker.
-                let answers: u32 = cx.db.get(&answerer_key(&request, me)).unwrap_or(0);
+                let answers: u32 = cx.db.get(&answers_key(&request, me)).unwrap_or(0);
                 let rest_ms =
                     answers.checked_sub(2).map_or(0, |it| REPEAT_MS << it.min(MAX_DOUBLINGS));
                 let earlier = self.requests.get(&(channel.generation, account));
@@ -196,9 +196,12 @@ impl KeyRepair {
                 // Whoever sealed junk could answer with more, so others don't stand down for it. That
                 // is the record's author, or anyone whose earlier answer has left the asker asking.
                 let answerer = answerer_key(&request, by);
-                let answers: u32 = cx.db.get(&answerer).unwrap_or(0);
-                let is_first = answers == 0;
-                cx.db.put(answerer, &answers.saturating_add(1));
+                let is_first = cx.db.get::<()>(&answerer).is_none();
+                cx.db.put(answerer, &());
+                if by == me {
+                    let answers: u32 = cx.db.get(&answers_key(&request, me)).unwrap_or(0);
+                    cx.db.put(answers_key(&request, me), &answers.saturating_add(1));
+                }
                 let record = Generation::load(&cx.db, request.channel);
                 if by == me || is_first && record.is_none_or(|record| record.author.account != by) {
                     self.close(&mut cx.db, &request);
@@ -318,9 +321,15 @@ impl KeyRepair {
     }
 }
 
-/// Where `by`'s answers to `request` are counted.
+/// Where it is noted that `by` has answered `request`, at any epoch.
 fn answerer_key(KeyRequest { channel, account, .. }: &KeyRequest, by: AccountId) -> Key {
     Table::Answerers.of(channel.chat).u64(channel.generation).bytes(&account.0).bytes(&by.0)
+}
+
+/// Where this account's answers are counted. Each epoch has its own count, since the answers to a
+/// spoiled one were of no use.
+fn answers_key(request: &KeyRequest, me: AccountId) -> Key {
+    answerer_key(request, me).bytes(&request.epoch.0)
 }
 
 fn key(KeyRequest { channel, account, .. }: &KeyRequest) -> Key {
