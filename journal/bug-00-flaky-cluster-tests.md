@@ -39,4 +39,15 @@ Every other test or checker that lost a line between `7edce37` and `1980582` was
   `f4edeb7` judges them again, and excuses only that case.
 - `fb3ea0b` made a test and the check take a warning's wording in place of the `status` and `backed_up` of `shares replace`. Since `ef8c5c2` they read those fields again.
 
+After that review, `healthy_status` was made to fail on any status that shows an unfinished drain, whatever its exit code.
+
 The lab's drain had a gap that was older than these changes. It is described under [bug 44](bug-44-violation-under-overload.md).
+
+## The recipes
+
+Two recipes had made `without_a_majority_a_send_is_refused_and_never_appears` fail. Both were run again on a machine whose load average was over 100.
+
+| Recipe | Failed on 0.2.0 | Fails now |
+|---|---|---|
+| The test and all its processes are stopped for 0.4 s, about every 2 s. | 39 of 40 | 0 of 50 |
+| The surviving node is frozen 650 ms into the first send, here for 0.4 s. | 4 of 30 | 0 of 51 |

@@ -69,13 +69,14 @@ impl Shell {
 
     /// The first status that exits with 0. One may not, rightly, if a node has just stalled.
     pub fn healthy_status(&self) -> String {
-        let mut printed = Vec::new();
+        let mut printed = String::new();
         wait_until("status exits with 0", || {
             let output = self.output("cluster status");
-            printed = output.stdout;
+            printed = String::from_utf8(output.stdout).unwrap();
+            assert!(!printed.contains("draining"), "no stall undoes a drain: {printed}");
             output.status.success()
         });
-        String::from_utf8(printed).unwrap()
+        printed
     }
 
     pub fn fails(&self, line: &str, cause: &str) {
