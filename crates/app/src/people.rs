@@ -212,21 +212,20 @@ impl App {
         Ok((self.index().await?, is_current))
     }
 
-    /// Gives an account a standing, unless it is known to have that `now`. Returns the one that it
-    /// ends with, since the end of a block brings back what was under it.
+    /// Gives an account a standing. Returns the one that it ends with, since the end of a block brings
+    /// back what was under it. It is saved even if the account has it `now`: a restore may have lost
+    /// an earlier setting, which another device will give back.
     async fn restand(
         &self,
         (account, name): (AccountId, &str),
         now: Option<Standing>,
         mut standing: Standing,
     ) -> Result<Standing, Error> {
-        if now == Some(standing) {
-            return Ok(standing);
-        }
         if account == self.me().await?.account {
-            return Err(Error::Invalid("that is your own name".into()));
+            let is_so = now == Some(standing);
+            return is_so.then_some(standing).ok_or(Error::Invalid("that is your own name".into()));
         }
-        if now == Some(Standing::Blocked) {
+        if now == Some(Standing::Blocked) && standing != Standing::Blocked {
             let before = self.standing_under_block(account).await?;
             if standing == Standing::Stranger || before == Standing::Verified {
                 standing = before;
@@ -270,7 +269,7 @@ impl App {
 }
 
 /// The settings that one of the account's own messages makes or gives back, each with its place.
-fn settings_in(message: &Message) -> Vec<(u64, Setting)> {
+pub(crate) fn settings_in(message: &Message) -> Vec<(u64, Setting)> {
     let given_back = |kept| match kept {
         Kept::Setting { seq, setting } => Some((seq.min(place(message.seq)), setting)),
         Kept::Share { .. } | Kept::Entrusted { .. } => None,

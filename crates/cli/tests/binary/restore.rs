@@ -62,6 +62,18 @@ fn edits_deletions_and_replies_reach_devices_from_before_and_after_a_restore() -
 }
 
 #[test]
+fn a_block_that_a_restore_lost_does_not_undo_a_later_unblock() -> Result<()> {
+    let World { mut stage, alice, bob, .. } = world()?;
+    let laptop = stage.link("alice", "laptop", &[&alice])?;
+    let _nodes = restore_after(&mut stage, || alice.run(&["block", "bob"])?.done().map(drop))?;
+    laptop.run(&["unblock", "bob", "--timeout", "60"])?.done()?;
+    alice.run(&["sync", "--timeout", "60"])?.done()?;
+    bob.send("@alice", "hello")?;
+    assert_eq!(laptop.texts(&["sync", "--timeout", "60"])?, ["hello"]);
+    Ok(())
+}
+
+#[test]
 fn a_removal_from_a_group_outlasts_a_restore() -> Result<()> {
     let World { mut stage, alice, bob, .. } = world()?;
     let (carol, _) = stage.sign_up("carol", "carol")?;
