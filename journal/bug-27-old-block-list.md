@@ -32,11 +32,34 @@ took 6.8 s before and 6.3 s after. While the own chat's shard is down, `sync` an
 account. That includes a `sync` with no network, which used to print what the device already held. `history` still shows
 it.
 
-**Still open.** A device that has been removed, or whose own chat holds messages back, warns and goes by the blocks that
-it has. So it can print a message of an account that was blocked in what it can't read. No fix is possible for the
-first, which may never read the block (P6). For the second, waiting would let a gap in one device's messages delay
-everyone's, which P9 forbids. `known_issue_a_device_that_cannot_read_a_block_goes_by_those_that_it_has` shows the first,
-and both take the same branch.
+**Blocks that wait for their turn.** The second fix caused a new bug. A device wrote in some chat and then made a setting,
+as every read mark does. If that chat's shard was down, the setting waited for its hint on the other devices. So their own
+chat never counted as read, and they printed no one's messages, which breaks P9. First sends were refused too. If the
+wait was reported as `held`, they went by the old blocks instead.
+
+Hints only order what is shown, and a setting is not shown. So `ReadOwnChat` now judges the entries that wait for a hint
+by every other rule, and hands over the app's messages among them without accepting them. The app saves their blocks and
+contacts in its index, where folding them again later changes nothing. Leaving the hints off settings would not have been
+enough, since a setting also waits behind its device's notes to self. The cost is that each batch opens those entries
+again, up to 16 MiB of them. Beyond that, the reader waits, or goes on once the wait is reported as `held`.
+
+A reader also gave up as soon as its own chat held anything, before it had asked for the head or read its other devices'
+blocks. It now reads to the end first.
+
+`the_own_chat_is_read_though_it_waits_for_a_message_on_a_shard_that_is_down` in `catching_up.rs` is the test. On five
+nodes, with one unrelated shard down, `sync` printed nothing in 20 s before the change. After it, `sync` printed the
+wanted message and not the blocked account's.
+
+**A removed device** may never read a later block (P6), so it used to warn and go by those that it had. It now prints no
+further message of another account, and `history` still has them.
+`a_removed_device_prints_no_message_that_a_later_block_may_hide` replaces the test that was expected to fail.
+
+**Still open.** The own chat can hold back an entry that can't be verified or opened yet, because it waits for the
+account's facts, a key, a removal's end or an earlier entry. Whether that is a block can't be known. Waiting would let one
+device's missing message hold back every sender, which P9 forbids, and going on may print a blocked account's message. No
+reader can avoid both. Once the entry is reported as `held`, the reader warns and goes on, and only a message that it
+would hide makes the rest wait. `known_issue_a_block_that_cannot_be_verified_yet_is_not_waited_for` in `catching_up.rs`
+shows it.
 
 The page, like `history`, shows what the device holds. It hides a message, and closes its notification, when the block
 arrives.
@@ -47,3 +70,6 @@ The first fix fell to an outage, as above. With the second, one device blocked a
 that account wrote at once in a shared group. Another device's `watch` printed all 25 wanted messages and no other. On
 five nodes with only the own chat's shard down, `watch` said `offline`, and printed the waiting message once the shard
 was back. A suspended account's `sync` names that cause at once.
+
+A second model review found the new bug above. It only read the cases of a barred, new, linked or recovered device, a
+rollback and a full quota, and found no wait there that outlasts its cause.

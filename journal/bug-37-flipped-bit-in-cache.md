@@ -34,3 +34,7 @@ The first fix fell to flips in a page's structure, as above. A home that version
 edit, a deletion, a reaction, a block and a verified contact, gave the same `export`, `chats`, `contact list` and
 `search` afterwards, with the cluster stopped. One whose process had been killed exported the same texts. The first case
 passes.
+
+Thirty copies of a home of 0.2.0 with 20,000 messages were each killed up to three times while they were first opened.
+Ten were left between the steps, with the index or the new format number in one file only. All passed SQLite's own check,
+and then gave the whole history and the block.

@@ -32,3 +32,6 @@ With the second fix, on five nodes with only the own chat's shard down, a first 
 timeout, and was saved once the shard was back. A suspended account and a removed device are told their own cause at
 once. A wrong step on the way put one timer around the look-up too, which gave a barred device `unavailable` in place of
 `denied`. An older test caught it.
+
+A second model review found that a first send also waited for any shard that the own chat's latest setting hinted at.
+[Bug 27](bug-27-old-block-list.md) has the fix, which sends share with `sync`.

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use lanternpost_client::{ChatCommand, ChatId, ChatInfo, Command as Ask, Error, OwnChatRead};
+use lanternpost_client::{
+    ChatCommand, ChatId, ChatInfo, Command as Ask, Error, Message, OwnChatRead,
+};
 use lanternpost_identity::AccountId;
 
 use crate::device::ask_chat;
@@ -68,9 +70,27 @@ impl App {
         loop {
             match ask_chat!(self.device, ChatCommand::ReadOwnChat { anew } => OwnChat).await {
                 Err(Error::NotCurrent) => {}
-                read => return read,
+                Err(error) => return Err(error),
+                Ok(read) => return self.take_early(&read.early).await.map(|()| read),
             }
         }
+    }
+
+    /// Makes the blocks and contacts of messages that wait for their turn count from now on.
+    async fn take_early(&self, early: &[Message]) -> Result<(), Error> {
+        while !early.is_empty() {
+            let mut index = self.index().await?;
+            if !index.fold_early(early) {
+                break;
+            }
+            let is_saved = index.save().await?;
+            // Whoever has saved first, the shared copy is outdated.
+            *self.index.lock().await = None;
+            if is_saved {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Has the cluster confirm the settings, or says why it does not. Only reading a backlog of them

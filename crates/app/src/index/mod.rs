@@ -24,7 +24,8 @@ pub(crate) use self::settings::Settings;
 pub(crate) use self::shares::{HeldShare, Shares};
 pub(crate) use self::table::Row;
 use crate::device::{Device, ask_chat};
-use crate::note::{Kept, Note, Origin, Target, place};
+use crate::note::{Kept, Note, Origin, Setting, Target, place};
+use crate::people::settings_in;
 use crate::{Quote, Shown};
 
 /// Begins every key. A release that folds differently changes it, and so folds everything anew.
@@ -99,6 +100,24 @@ impl Index {
             let Some(next) = next else { return Ok(()) };
             reading = next;
         }
+    }
+
+    /// Folds the blocks and contacts of the own chat's messages that are not stored yet. Folding them
+    /// again later makes no difference. False if none is news.
+    pub(crate) fn fold_early(&mut self, early: &[Message]) -> bool {
+        let mut is_news = false;
+        for message in early.iter().filter(|message| message.account == self.me) {
+            for (seq, setting) in settings_in(message) {
+                if let Setting::Person { account, .. } = setting {
+                    let settings = &mut Arc::make_mut(&mut self.head).settings;
+                    let latest = |it: &Settings| it.people.get(&account).map(|it| it.seq);
+                    let before = latest(settings);
+                    settings.apply((seq, message.at_ms), setting);
+                    is_news |= latest(settings) != before;
+                }
+            }
+        }
+        is_news
     }
 
     /// Ends the folding of a batch.
@@ -322,7 +341,7 @@ impl Index {
     }
 
     /// False if another process saved first. Then this copy must be dropped.
-    async fn save(&mut self) -> Result<bool, Error> {
+    pub(crate) async fn save(&mut self) -> Result<bool, Error> {
         let pages = std::mem::take(&mut self.unsaved).into_iter();
         let rows = pages.map(|((chat, n), page)| (page_key(chat, n), Some(table::encode(&page))));
         let rows = rows.chain(Arc::make_mut(&mut self.head).shares.take_rows());

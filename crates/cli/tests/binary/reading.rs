@@ -101,18 +101,17 @@ fn a_message_is_not_printed_while_a_new_block_may_be_out_of_reach() -> Result<()
 }
 
 #[test]
-#[should_panic(expected = "a blocked account's message was printed")]
-fn known_issue_a_device_that_cannot_read_a_block_goes_by_those_that_it_has() {
-    let printed = || -> Result<Vec<String>> {
-        let World { stage, alice, bob, .. } = world()?;
-        let laptop = stage.link("alice", "laptop", &[&alice])?;
-        bob.send("@alice", "unwanted")?;
-        laptop.run(&["chats"])?.done()?;
-        alice.run(&["device", "remove", &laptop.device()?])?.done()?;
-        alice.run(&["block", "bob"])?.done()?;
-        Ok(laptop.run(&["sync", "--timeout", "60"])?.texts())
-    };
-    assert!(printed().unwrap().is_empty(), "a blocked account's message was printed");
+fn a_removed_device_prints_no_message_that_a_later_block_may_hide() -> Result<()> {
+    let World { stage, alice, bob, .. } = world()?;
+    let laptop = stage.link("alice", "laptop", &[&alice])?;
+    bob.send("@alice", "unwanted")?;
+    laptop.run(&["chats"])?.done()?;
+    alice.run(&["device", "remove", &laptop.device()?])?.done()?;
+    alice.run(&["block", "bob"])?.done()?;
+    let sync = laptop.run(&["sync", "--timeout", "60"])?;
+    assert_eq!((sync.code, sync.texts()), (3, Vec::new()));
+    assert_eq!(laptop.texts(&["history", "@bob", "--no-sync"])?, ["unwanted"]);
+    Ok(())
 }
 
 #[test]

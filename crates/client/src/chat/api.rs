@@ -182,10 +182,15 @@ pub struct Abandoned {
 }
 
 /// How [`ChatCommand::ReadOwnChat`] ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OwnChatRead {
-    /// False if the conversation is out of reach, or holds something back.
+    /// False if the conversation is out of reach, or holds back something that is not in `early`.
     pub is_current: bool,
+    /// Whether it has been read to its end, and lacks only what has been reported as held.
+    pub is_held: bool,
+    /// Its [`Content::App`] messages that wait only for earlier ones in other conversations. They
+    /// are not in history yet.
+    pub early: Vec<Message>,
     /// The inbox's last [position](Message::position) when the command began.
     pub inbox: u64,
 }

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use lanternpost_client::{ChatReply, Command, Reply};
+use lanternpost_client::{ChatReply, Command, Content, Reply};
 
 use super::*;
 
@@ -186,6 +186,64 @@ fn reading_the_own_chat_anew_finds_what_a_late_push_would_have_brought() {
     world.say(ada, "@ada", "a setting");
     assert!(read_own_chat(&mut world, tablet, true));
     assert_eq!(world.shown(tablet), ["a setting"]);
+}
+
+#[test]
+fn the_own_chat_is_read_though_it_waits_for_a_message_on_a_shard_that_is_down() {
+    let (mut world, [ada, _bob], club) = club(42);
+    let tablet = world.link(&[ada]);
+    world.sync(tablet);
+    world.filter(move |who, frame| match frame {
+        _ if who != tablet => Verdict::Pass,
+        Frame::Down(FromNode::Notice(Notice::Entry(it)), _) if it.entry.chat == club => {
+            Verdict::Drop
+        }
+        Frame::Down(_, Some(Request::Open(chat))) if *chat == club => Verdict::Hold,
+        Frame::Down(_, Some(Request::Read(read))) if read.chat == club => Verdict::Hold,
+        Frame::Down(_, Some(Request::Moved { .. })) => Verdict::Hold,
+        _ => Verdict::Pass,
+    });
+    world.say(ada, "club", "first");
+    let setting = Content::App { kind: Content::FIRST_APP_KIND, bytes: vec![7] };
+    world.say(ada, "@ada", "second");
+    let chat = "@ada".parse().unwrap();
+    world.chat(ada, ChatCommand::Send { chat, content: setting.clone(), key: None });
+
+    let ChatReply::OwnChat(read) = world.chat(tablet, ChatCommand::ReadOwnChat { anew: true })
+    else {
+        panic!("another kind of reply")
+    };
+    assert!(read.is_current);
+    assert_eq!(Vec::from_iter(read.early.into_iter().map(|it| it.content)), [setting]);
+    assert!(world.shown(tablet).is_empty(), "nothing is shown before its turn");
+    world.release();
+    world.sync(tablet);
+    assert_eq!(world.shown(tablet)[..2], ["first", "second"]);
+}
+
+#[test]
+#[should_panic(expected = "its reader goes on without a saved setting")]
+fn known_issue_a_block_that_cannot_be_verified_yet_is_not_waited_for() {
+    let (mut world, [ada]) = people(43);
+    let tablet = world.link(&[ada]);
+    world.sync(tablet);
+    // The account's shard is down for the tablet, which so can't learn of the new epoch.
+    world.filter(move |who, frame| match frame {
+        _ if who != tablet => Verdict::Pass,
+        Frame::Down(FromNode::Notice(Notice::Entry(_)), _) => Verdict::Pass,
+        Frame::Down(_, Some(Request::Open(_) | Request::Read(_) | Request::Check { .. })) => {
+            Verdict::Pass
+        }
+        Frame::Down(FromNode::Notice(_), _) | Frame::Down(_, Some(_)) => Verdict::Hold,
+        _ => Verdict::Pass,
+    });
+    world.change(&[ada], Command::Rotate);
+    world.say(ada, "@ada", "a setting");
+    let ChatReply::OwnChat(read) = world.chat(tablet, ChatCommand::ReadOwnChat { anew: true })
+    else {
+        panic!("another kind of reply")
+    };
+    assert!(!read.is_held, "its reader goes on without a saved setting");
 }
 
 /// Bob has left, and a device of ada's has written `count` messages since and been removed.

@@ -8,7 +8,7 @@ mod places;
 use bytes::Bytes;
 use lanternpost_crypto::{Hash, Secret};
 use lanternpost_identity::{AccountId, DeviceId};
-use lanternpost_wire::{ChatId, MessageId, Position, Stored, or_default};
+use lanternpost_wire::{ChatId, Entry, MessageId, Position, Stored, or_default};
 use serde::{Deserialize, Serialize};
 
 use self::ids::Ids;
@@ -35,6 +35,15 @@ pub enum Text {
         root: Hash,
         ciphertext: Bytes,
     },
+}
+
+impl Text {
+    pub fn len(&self) -> usize {
+        match self {
+            Self::Envelope(bytes) | Self::Garbled(bytes) => bytes.len(),
+            Self::Locked { ciphertext, .. } => ciphertext.len(),
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -218,6 +227,22 @@ impl History {
         };
         let message = row.message(cx, at);
         cx.emit(Event::Chat(event(message)));
+    }
+
+    /// The message that [`History::record`] would store now, if any.
+    pub fn preview(
+        &mut self,
+        cx: &mut Ctx,
+        log: &Log,
+        stored: &Stored,
+        text: Text,
+    ) -> Option<Message> {
+        let Entry { chat, id, account, device, n, .. } = *stored.entry;
+        if self.ids.contains(&cx.db, chat, device, id) {
+            return None;
+        }
+        let (at, at_ms, former_seqs) = (self.place(cx, log, stored), stored.at_ms, Vec::new());
+        Some(Row { id, account, device, n, at_ms, position: 0, text, former_seqs }.message(cx, at))
     }
 
     fn file(&mut self, db: &mut Db, at: Position, row: &Row) {

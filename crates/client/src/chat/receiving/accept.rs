@@ -15,7 +15,7 @@ use crate::chat::repair::overtaken::Overtaken;
 use crate::chat::wait::{Wait, Waiter};
 
 /// What becomes of an entry that need not wait.
-enum Fate {
+pub(super) enum Fate {
     /// It is a repeat or does not count. The chain stays where it is.
     Drop,
     /// It uses up its `n`, and shows nothing.
@@ -87,7 +87,7 @@ impl Receiver<'_> {
         }
     }
 
-    fn judge(
+    pub(super) fn judge(
         &mut self,
         cx: &mut Ctx,
         id: ChainId,

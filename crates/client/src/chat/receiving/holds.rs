@@ -273,6 +273,21 @@ impl Holds {
         hinted.collect()
     }
 
+    /// The chains that wait for a hint, each with the `n` of its first entry that does.
+    pub fn hinted_chains(&self) -> Vec<(ChainId, u64)> {
+        let hinted = self.all.iter().filter_map(|(waiter, hold)| match (waiter, hold.wait) {
+            (Waiter::Chain(id), Wait::Hint { .. }) => Some((*id, hold.n)),
+            _ => None,
+        });
+        hinted.collect()
+    }
+
+    /// Those that hide something for another reason than a hint, as whether each has been reported.
+    pub fn unhinted(&self) -> impl Iterator<Item = bool> {
+        let hiding = self.all.values().filter(|hold| hold.hides_something);
+        hiding.filter(|hold| !matches!(hold.wait, Wait::Hint { .. })).map(|hold| hold.is_reported)
+    }
+
     /// Those for which it is time to ask the store. Facts are fetched by the account's own rules.
     pub fn due_probes(&self, cx: &Ctx, alarm: &mut Alarm) -> Vec<Waiter> {
         let due = self.all.iter().filter(|(waiter, hold)| {

@@ -63,25 +63,38 @@ impl OwnChat {
         }
         let (chat, knows_heads) = (own_chat(cx), scheduler.shared.knows_heads);
         let own = scheduler.get(&cx.db, chat);
+        let others_reported = own.holds.unhinted().reduce(|all, it| all && it);
         let is_read = own.log.is_caught_up()
             && own.log.checkpoints.are_sure()
-            && !own.holds.hide_something()
-            && own.unsettled.is_empty();
-        let is_hopeless = !own.reported.is_empty() || cx.removed() || cx.shut_out().is_some();
+            && own.unsettled.is_empty()
+            && others_reported != Some(false);
+        let (is_hiding, is_reported) = (own.holds.hide_something(), !own.reported.is_empty());
+        let is_hopeless = cx.removed() || cx.shut_out().is_some();
         let (rewinds, head, tip_n) = (own.log.rewinds, own.log.head, own.log.tip.n);
+        let has_head = |it: &Caller| self.answered > it.too_early || knows_heads && !it.anew;
+        let (early, is_all) = match is_hiding && is_read && self.callers.iter().any(has_head) {
+            true => scheduler.update(cx, chat, |cx, it, around| it.receiver(around).read_early(cx)),
+            false => (Vec::new(), true),
+        };
+        let is_whole = is_all && others_reported.is_none();
         let backlog = || scheduler.backlogs().map(|(_, it)| it).fold(0, u64::saturating_add);
         self.callers.retain_mut(|caller| {
-            let has_head = self.answered > caller.too_early || knows_heads && !caller.anew;
-            let is_current = has_head && is_read;
+            let has_head = has_head(caller);
+            let is_done = has_head && is_read;
             if has_head && !is_read {
                 caller.backlog.get_or_insert_with(backlog);
             }
             let due_ms = if has_head { caller.deadline_ms } else { caller.silent_ms };
-            if !is_current && !is_hopeless && !alarm.is_due(cx, due_ms) {
+            if !is_done && !is_hopeless && !alarm.is_due(cx, due_ms) {
                 return true;
             }
-            let is_reading = !is_current && caller.backlog.is_some_and(|then| backlog() < then);
-            let read = ChatReply::OwnChat(OwnChatRead { is_current, inbox: caller.inbox });
+            let is_reading = !is_done && caller.backlog.is_some_and(|then| backlog() < then);
+            let read = ChatReply::OwnChat(OwnChatRead {
+                is_current: is_done && is_whole,
+                is_held: is_done && !is_whole && is_reported,
+                early: early.clone(),
+                inbox: caller.inbox,
+            });
             let reply = if is_reading { Err(Error::NotCurrent) } else { Ok(Reply::Chat(read)) };
             cx.reply(caller.id, reply);
             false
