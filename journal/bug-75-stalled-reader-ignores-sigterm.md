@@ -15,16 +15,32 @@ each. After the signal, a reader gets 0.2 s between lines and 5 s within one. A 
 **Cost.** One `poll` for each piece.
 
 **Ctrl-Z.** Suspending the command that runs the device made the home's other commands fail at their timeout. It now
-catches SIGTSTP, leaves as an owner that exits does, and then stops itself. When it goes on, it joins the home again,
-and its own unanswered commands resume as a follower's do. The first try took the device back as soon as it had
-signalled itself, and was then stopped holding it, because the signal reaches other threads later. It now waits for
-SIGCONT. The test is `ctrl_z_on_the_owner_holds_up_no_other_command_and_costs_it_nothing` in
-`crates/cli/tests/binary/processes.rs`. The stop can take 2 s with sends under way, and 10 s with a change that can't be
+leaves as an owner that exits does, and then stops. When it goes on, it joins the home again, and its own unanswered
+commands resume as a follower's do. The stop can take 2 s with sends under way, and 10 s with a change that can't be
 repeated.
+
+The first fix caught SIGTSTP once the home was open, and then sent itself SIGSTOP. A model review broke it in four ways.
+
+| What happened | Before | After |
+|---|---|---|
+| Ctrl-Z while the home was being opened stopped the process with a lock held. | 16 of 60 | 0 of 60 |
+| A printing `sync` was stopped with the lock on `shown`, for which other readers wait with no limit. | 23 of 156 | 0 of 100 |
+| A suspended `ui` kept its turn to send, so a second page's messages never left. A `watch` could keep its turn to tell news. | Always, for `ui` | Never |
+| With no shell to resume it, as under `ssh -t`, the process stopped for good. The system drops a plain SIGTSTP there. | Stopped | Runs on |
+
+The signal is now blocked from the start, except at the passphrase prompt. One thread waits for it, has the process give up
+its turns, the device and that lock, and then lets the signal have its usual effect. Work that is dropped with a turn
+begins again, so an event may be printed twice, and a page's message that was under way is unconfirmed until its next try.
+
+The tests are `ctrl_z_on_the_owner_holds_up_no_other_command_and_costs_it_nothing` and
+`ctrl_z_leaves_no_lock_behind_as_a_command_starts_or_prints` in `crates/cli/tests/binary/processes.rs`, and
+`a_suspended_page_leaves_the_sending_to_another` in `unsent.rs`. They start the command in a process group of its own, as a
+shell does. The last row was checked by a script only.
 
 **Still open.** SIGSTOP and a debugger can't be caught, and the stopped process keeps its locks. Taking the device from
 it would let two processes write one home, so no safe fix exists.
-`known_issue_sigstop_on_the_owner_holds_up_the_other_commands` shows it.
+`known_issue_sigstop_on_the_owner_holds_up_the_other_commands` shows it. A job in the background that the system stops
+for reading its terminal is not handled either.
 
 ## Attempts to break it
 

@@ -49,6 +49,7 @@ mod stances;
 mod stream;
 pub mod text;
 mod trying;
+mod turn;
 mod unicode;
 mod unsent;
 
@@ -86,6 +87,8 @@ pub struct App {
     index: Arc<Mutex<Option<Index>>>,
     /// The number of the last warning that was passed on.
     warned: Arc<AtomicU64>,
+    /// Whether the process is about to be suspended. That waits until no receiver is left.
+    is_aside: tokio::sync::watch::Sender<bool>,
     syncs: bool,
 }
 
@@ -118,8 +121,8 @@ impl App {
             unlocking.await.unwrap_or(Err(Error::Closed))
         };
         let device = Device::open(home, unlock, timeout).await?;
-        let (me, index, warned) = Default::default();
-        Ok(Self { device, home: home.to_owned(), me, index, warned, syncs: true })
+        let (me, index, warned, is_aside) = Default::default();
+        Ok(Self { device, home: home.to_owned(), me, index, warned, is_aside, syncs: true })
     }
 
     /// The same home, with commands that read showing what it holds without syncing first.

@@ -13,7 +13,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::device::ask;
 use crate::index::Row;
-use crate::{App, Event, Out, try_lock};
+use crate::turn::Turn;
+use crate::{App, Event, Out};
 
 const RETRY_GAP: Duration = Duration::from_secs(1);
 /// Long enough for the device to give up on the cluster, and answer from what it holds.
@@ -36,9 +37,17 @@ pub(crate) struct News<'a> {
 impl News<'_> {
     /// Tells all there is. False if it is another reader's turn.
     pub(crate) async fn tell(&self) -> Result<bool, Error> {
-        let Some(_turn) = try_lock(&self.app.home.join("news.lock"))? else { return Ok(false) };
-        self.tell_changes().await?;
-        self.tell_proposals().await.map(|()| true)
+        loop {
+            let telling = async {
+                self.tell_changes().await?;
+                self.tell_proposals().await
+            };
+            match self.app.in_turn("news.lock", telling).await? {
+                Turn::Done(()) => return Ok(true),
+                Turn::Taken => return Ok(false),
+                Turn::GivenUp => {}
+            }
+        }
     }
 
     /// Tells again at each change of the account, and after each failure, until it is done.

@@ -10,7 +10,7 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use futures_util::future::BoxFuture;
 use lanternpost_crypto::Hash;
@@ -18,10 +18,13 @@ use lanternpost_wire::to_bytes;
 
 use crate::device::Device;
 use crate::index::Row;
-use crate::{Error, disk_error, try_lock};
+use crate::{Error, disk_error};
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const VERSION: u8 = 1;
+
+/// Held whenever this process has the file's lock.
+static LOCKING: Mutex<()> = Mutex::new(());
 
 /// The file: [`VERSION`], a position, and the boot during which it was written.
 type Note = (u8, u64, Hash);
@@ -98,9 +101,10 @@ impl Shown {
     }
 }
 
-/// Keeps other readers from printing `settled` lines while it lives. `None` if one is doing so.
-pub(crate) fn turn_to_tell_settled(home: &Path) -> Result<Option<File>, Error> {
-    try_lock(&home.join("settled.lock"))
+/// Keeps this process from locking the file during `work`. Other readers wait for that lock.
+pub(crate) fn while_unlocked<T>(work: impl FnOnce() -> T) -> T {
+    let _locking = LOCKING.lock();
+    work()
 }
 
 impl Claim {
@@ -163,6 +167,7 @@ impl Place {
         if let Some(failure) = self.failure.get() {
             return Err(disk_error(&self.path)(failure));
         }
+        let _locking = LOCKING.lock();
         let noted = self.file.lock().and_then(|()| locked());
         let noted = self.file.unlock().and(noted);
         noted.map_err(|cause| disk_error(&self.path)(self.failure.get_or_init(|| cause)))

@@ -16,8 +16,9 @@ use crate::held::ToldHeld;
 use crate::index::Index;
 use crate::news::News;
 use crate::note::{MarkKind, Note, Target};
-use crate::shown::{self, Shown};
+use crate::shown::Shown;
 use crate::trying::Trying;
+use crate::turn::Turn;
 use crate::{Amended, App, Body, Event, Line, Missed, Out, Outcome, Placeholder, Resume, signers};
 
 /// How many messages are read from the inbox at once.
@@ -390,38 +391,45 @@ impl<'a> Reader<'a> {
             self.confirmed = read.inbox;
             return Ok(false);
         }
-        let is_futile = self.app.are_settings_held().await? || self.app.is_removed().await;
-        let message = match is_futile {
+        let message = match read.is_held {
             true => {
                 "this device can't read the latest changes to your blocks, and goes by those that it has"
+            }
+            false if self.app.is_removed().await => {
+                "this device can't learn your latest blocks any more, so other accounts' new messages are only in `history`"
             }
             false => "the latest changes to your blocks are out of reach, so new messages wait",
         };
         if !has_warned {
             self.out.emit(Event::Warning { message: message.into() }).await?;
         }
-        Ok(is_futile)
+        Ok(read.is_held)
     }
 
     /// The device forgets how a send ended only once that is printed. A repeat does no harm.
     async fn tell_settled(&mut self) -> Result<(), Error> {
-        let device = &self.app.device;
+        let app = self.app;
         // Whoever has the turn looks again after it, for what came while others were kept out.
         while !self.out.is_stopped() && !self.settled().await?.is_empty() {
-            let Some(_turn) = shown::turn_to_tell_settled(&self.app.home)? else { break };
-            let (mut told, mut printed) = (Vec::new(), Ok(()));
-            for sent in self.settled().await? {
-                let line = Event::Settled(sent.clone().into()).into();
-                printed = self.out.deliver(vec![(line, None)]).await;
-                if printed.is_err() {
-                    break;
-                }
-                told.push(sent);
+            if let Turn::Taken = app.in_turn("settled.lock", self.print_settled()).await? {
+                break;
             }
-            device.call(Ask::Chat(ChatCommand::ForgetSettled(told))).await?;
-            printed?;
         }
         Ok(())
+    }
+
+    async fn print_settled(&mut self) -> Result<(), Error> {
+        let (mut told, mut printed) = (Vec::new(), Ok(()));
+        for sent in self.settled().await? {
+            let line = Event::Settled(sent.clone().into()).into();
+            printed = self.out.deliver(vec![(line, None)]).await;
+            if printed.is_err() {
+                break;
+            }
+            told.push(sent);
+        }
+        self.app.device.call(Ask::Chat(ChatCommand::ForgetSettled(told))).await?;
+        printed
     }
 
     /// How sends have ended, except for refusals that a later try may undo unasked.

@@ -18,7 +18,6 @@ use crate::note::Note;
 use crate::sending::RETRY_PAUSE;
 use crate::{
     App, Draft, Event, Line, Out, Outcome, SendStatus, Sent, Target, Unsent, UnsentStatus, invalid,
-    try_lock,
 };
 
 const ROW: &[u8] = b"vault/unsent1";
@@ -107,9 +106,7 @@ impl App {
     pub async fn send_unsent(&self) -> Infallible {
         loop {
             // One process does this for all. After a failure of the disk or the owner it starts over.
-            if let Ok(Some(_turn)) = try_lock(&self.home.join(LOCK_FILE)) {
-                self.send_unsent_alone().await.ok();
-            }
+            self.in_turn(LOCK_FILE, self.send_unsent_alone()).await.ok();
             sleep(RETRY_PAUSE).await;
         }
     }

@@ -3,19 +3,17 @@
 use std::io::{self, IsTerminal, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use lanternpost_app::{
     App, Command, Credentials, DeviceCommand, Error, Line, Out, Outcome, Protection, Send,
 };
 use lanternpost_ui::Server;
-use rustix::process::{Signal, getpid, kill_process};
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::args::{Options, Ui};
-use crate::{input, output};
+use crate::{input, output, suspend};
 
 pub(crate) fn run(options: &Options, mut command: Command) -> Result<Outcome> {
     let home = options.home()?;
@@ -138,14 +136,14 @@ fn with_app(
     options: &Options,
     work: impl FnOnce(&Runtime, &App) -> Result<Outcome>,
 ) -> Result<Outcome> {
+    suspend::defer()?;
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(3).enable_all().build()?;
     let app =
         runtime.block_on(App::open(&options.home()?, credentials(options)?, options.timeout))?;
     let app = if options.no_sync { app.without_sync() } else { app };
-    let outcome = step_aside_on_ctrl_z(&runtime, app.clone())
-        .map_err(Into::into)
-        .and_then(|()| work(&runtime, &app));
+    suspend::step_aside_first(runtime.handle().clone(), app.clone());
+    let outcome = work(&runtime, &app);
     runtime.block_on(app.close());
     runtime.shutdown_background();
     outcome
@@ -153,7 +151,8 @@ fn with_app(
 
 fn credentials(options: &Options) -> Result<Credentials, Error> {
     let asks = !options.json && io::stderr().is_terminal();
-    let prompt = asks.then(|| Arc::new(|| rpassword::prompt_password("Passphrase: ")) as _);
+    let ask = || suspend::allow(|| rpassword::prompt_password("Passphrase: "));
+    let prompt = asks.then(|| Arc::new(ask) as _);
     Ok(Credentials { prompt, ..Credentials::from_env()? })
 }
 
@@ -215,31 +214,4 @@ fn stop_signal(runtime: &Runtime) -> io::Result<impl Future<Output = ()> + use<>
             std::process::exit(Outcome::Failed as i32);
         });
     })
-}
-
-/// A suspended process can't serve the home's other commands, so it hands the device on first.
-fn step_aside_on_ctrl_z(runtime: &Runtime, app: App) -> io::Result<()> {
-    let _inside = runtime.enter();
-    let listen = |to: Signal| signal(SignalKind::from_raw(to.as_raw()));
-    let (mut suspended, mut continued) = (listen(Signal::TSTP)?, listen(Signal::CONT)?);
-    runtime.spawn(async move {
-        loop {
-            tokio::select! {
-                biased;
-                _ = suspended.recv() => {}
-                _ = continued.recv() => continue,
-            }
-            let _aside = tokio::select! {
-                biased;
-                _ = continued.recv() => continue,
-                aside = app.step_aside() => aside,
-            };
-            // Pressing it again meanwhile was no second request.
-            tokio::time::timeout(Duration::ZERO, suspended.recv()).await.ok();
-            // This thread may run on for a moment, in which the device must not be taken back.
-            kill_process(getpid(), Signal::STOP).ok();
-            continued.recv().await;
-        }
-    });
-    Ok(())
 }

@@ -6,6 +6,7 @@ mod device;
 mod input;
 mod output;
 pub mod stage;
+mod suspend;
 
 use std::io::Write;
 use std::process::ExitCode;

@@ -149,12 +149,17 @@ impl Device {
 }
 
 impl crate::App {
-    /// Ends once the home's other processes no longer depend on this one, which may then be
-    /// suspended. Its own commands go on when the result is dropped.
-    pub async fn step_aside(&self) -> impl Send + use<> {
+    /// Calls `suspend` once the home's other processes no longer depend on this one. Its own commands
+    /// go on afterwards.
+    pub async fn step_aside<T>(&self, suspend: impl FnOnce() -> T) -> T {
+        self.is_aside.send_replace(true);
+        self.is_aside.closed().await;
         let (pause, granted) = oneshot::channel();
         self.device.pauses.send(pause).ok();
-        granted.await
+        let _pause = granted.await;
+        let done = crate::shown::while_unlocked(suspend);
+        self.is_aside.send_replace(false);
+        done
     }
 }
 

@@ -1,9 +1,13 @@
 //! Several commands at once on one home.
 
 use std::collections::BTreeSet;
+use std::fs::File;
+use std::io;
+use std::os::unix::process::CommandExt;
 
 use anyhow::Result;
 use lanternpost::stage::{Home, Running};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use serde_json::Value;
 
 use crate::{World, numbered, send_all, signal, watch, world};
@@ -109,11 +113,43 @@ fn known_issue_sigstop_on_the_owner_holds_up_the_other_commands() {
     assert_eq!(sent.code, 0, "the send was held up");
 }
 
+/// Starts a command as a shell starts a job. The system drops Ctrl-Z in some other process groups.
+pub(crate) fn job(home: &Home, args: &[&str]) -> Result<Running> {
+    Running::start(home.command().arg("--json").args(args).process_group(0))
+}
+
+#[test]
+fn ctrl_z_leaves_no_lock_behind_as_a_command_starts_or_prints() -> Result<()> {
+    let World { stage: _stage, alice, bob, .. } = world()?;
+    let is_free = |name| {
+        let file = File::open(alice.dir.join(name))?;
+        // A process that another test is starting may share the file, so closing it is not enough.
+        Ok::<_, io::Error>(file.try_lock().is_ok() && file.unlock().is_ok())
+    };
+    alice.run(&["sync"])?.done()?;
+    let texts = numbered("line", 5000);
+    send_all(&bob, "@alice", &texts)?;
+    let watch = job(&alice, &["watch", "--timeout", "600"])?;
+    // The first signal comes as soon as it has opened the vault.
+    while !alice.dir.join("vault.db-wal").exists() {}
+    for part in texts.chunks(100) {
+        kill_process(Pid::from_child(&watch.child), Signal::TSTP)?;
+        waitid(WaitId::Pid(Pid::from_child(&watch.child)), WaitIdOptions::STOPPED)?;
+        assert!(is_free("owner")? && is_free("shown")? && is_free("news.lock")?);
+        signal(&watch, "CONT")?;
+        for text in part {
+            let lines = watch.until(|line| line.get("text").is_some())?;
+            assert_eq!(lines[lines.len() - 1]["text"], *text);
+        }
+    }
+    Ok(())
+}
+
 #[test]
 fn ctrl_z_on_the_owner_holds_up_no_other_command_and_costs_it_nothing() -> Result<()> {
     let World { stage: _stage, alice, bob, .. } = world()?;
     let (texts, is_answer) = (numbered("line", 300), |line: &Value| line.get("status").is_some());
-    let mut owner = alice.spawn(&["send", "@bob", "--lines", "--timeout", "600"])?;
+    let mut owner = job(&alice, &["send", "@bob", "--lines", "--timeout", "600"])?;
     for (round, part) in texts.chunks(100).enumerate() {
         // The signal comes with sends under way.
         owner.write(&format!("{}\n", part.join("\n")))?;

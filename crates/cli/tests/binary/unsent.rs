@@ -7,7 +7,8 @@ use lanternpost::stage::Home;
 use lanternpost_app::{App, Credentials, Out};
 use serde_json::{Value, json};
 
-use crate::{World, numbered, signal, world};
+use crate::processes::job;
+use crate::{World, numbered, signal, watch, world};
 
 const READY: Duration = Duration::from_secs(30);
 
@@ -138,5 +139,23 @@ async fn what_the_page_has_queued_outlasts_the_cache_and_is_saved_once() -> Resu
         never = app.send_unsent() => match never {},
     }
     assert_eq!(bob.texts(&["sync"])?, ["hi"]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_suspended_page_leaves_the_sending_to_another() -> Result<()> {
+    let World { stage: _stage, alice, bob, .. } = world()?;
+    let queue = |id: &str| json!({"queue": {"id": id.repeat(32), "chat": "@bob", "text": id}});
+    let (page, bobs) = (job(&alice, &["ui"])?, watch(&bob)?);
+    page.until(|line| line["event"] == "ready")?;
+    let app = open(&alice).await?;
+    // The page has the turn to send, since nothing else does yet.
+    run(&app, queue("1")).await?;
+    bobs.until(|line| line["text"] == "1")?;
+    signal(&page, "TSTP")?;
+    run(&app, queue("2")).await?;
+    tokio::spawn(async move { app.send_unsent().await });
+    let lines = bobs.until(|line| line.get("text").is_some())?;
+    assert_eq!(lines[lines.len() - 1]["text"], "2");
     Ok(())
 }
