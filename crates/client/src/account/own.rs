@@ -7,7 +7,8 @@
 use std::collections::BTreeSet;
 
 use lanternpost_identity::{
-    AccountId, DeviceState, EpochId, Fact, HolderKeys, Journal, Keyring, OwnSecrets, ProposalId,
+    AccountId, DeviceState, EpochId, Fact, FactSecrets, FullFact, HolderKeys, Journal, Keyring,
+    OwnSecrets, ProposalId,
 };
 use lanternpost_wire::limits::MAX_SECRETS_ASKED;
 use lanternpost_wire::{Answer, Denial, Facts, Failure, NodeId, Request, Role, SignIn, Welcome};
@@ -487,9 +488,16 @@ impl Own {
         &mut self,
         cx: &mut Ctx,
         account: AccountId,
-        secrets: Vec<(EpochId, OwnSecrets)>,
+        mut secrets: Vec<(EpochId, OwnSecrets)>,
     ) {
         let (keyring, mut asked) = (self.keyring(account), self.lacking(cx));
+        // A fact may have come back without its secrets, which its author won't ask for again.
+        let missing = FactSecrets::default().seals_hash();
+        for (id, own) in secrets.iter_mut().filter(|(_, own)| own.seals_hash == missing) {
+            if let Some(full) = cx.db.get::<FullFact>(&whole_key(*id)) {
+                *own = full.secrets.for_holder(keyring.id());
+            }
+        }
         let Some(journal) = cx.contacts.journal(&account) else { return self.fail(cx, 0) };
         let mut view = View::new(&mut cx.db, &mut self.recovery);
         let journal_len = journal.len() as u64;

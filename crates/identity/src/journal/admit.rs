@@ -126,6 +126,7 @@ impl Journal {
         let refills: Vec<_> = batch.iter().filter(|full| self.is_refill(kv, full)).collect();
         let mut new =
             self.try_admit(referee, batch).inspect_err(|_| self.roll_back(len, &summary))?;
+        let is_refilled = !refills.is_empty();
         new.extend(refills);
         if new.is_empty() {
             return Ok(Admitted::default());
@@ -136,6 +137,9 @@ impl Journal {
         }
         if let Some(sending) = self.sending() {
             let rotated = new.iter().any(|full| full.fact.change() == Some(&Change::EpochRotated));
+            // A rotation may have been passed over while it, or a later fact, lacked its secrets.
+            let mut unpublished = self.summary.published + 1..=sending;
+            let rotated = rotated || is_refilled && unpublished.any(|at| self.is_rotation_at(at));
             // No new device could open an epoch whose secrets are missing.
             if (rotated || !self.is_safe(self.summary.published))
                 && !self.lacks_secrets(kv, self.id_at(sending))

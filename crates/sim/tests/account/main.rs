@@ -10,6 +10,7 @@ mod names;
 mod offers;
 mod races;
 mod recovery;
+mod refills;
 mod restores;
 mod session;
 mod signing_in;

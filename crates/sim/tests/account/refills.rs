@@ -1,0 +1,68 @@
+//! Facts that a contact gives back without their secrets, which the account's device then supplies.
+
+use lanternpost_client::Command;
+use lanternpost_sim::{Backup, Frame, Verdict, Who, World};
+use lanternpost_wire::{Answer, LostFact, Request};
+
+use crate::ada_with;
+
+/// Bob has seen ada's latest facts, and is the first to come to a cluster that has lost them.
+fn contact_gives_back(world: &mut World, [ada, bob]: [Who; 2], backup: &Backup) {
+    let ((account, _), (contact, keys)) = (world.keys(ada), world.keys(bob));
+    [ada, bob].into_iter().for_each(|who| world.crash(who));
+    let seen = world.ask(1, contact, &keys, Request::Facts { account, after: 1 });
+    let Ok(Answer::Facts(page)) = seen else { panic!("no facts") };
+    world.restore(backup);
+    world.run_for(20_000);
+    assert!(!page.receipts.is_empty());
+    for (fact, (_, receipt)) in page.facts.into_iter().zip(page.receipts) {
+        let lost = Box::new(LostFact { fact, secrets: Default::default(), receipt });
+        assert_eq!(world.ask(1, contact, &keys, Request::GiveBack(lost)), Ok(Answer::Done));
+    }
+    world.restart(ada);
+    world.set_online(ada, true);
+    world.run_for(20_000);
+}
+
+#[test]
+fn a_device_opens_its_own_epoch_although_it_first_fetched_that_without_secrets() {
+    let (mut world, [ada], _) = ada_with(1);
+    let (bob, _) = world.sign_up("bob");
+    world.say(bob, "@ada", "hello");
+    world.sync(ada);
+    let backup = world.back_up();
+    let mut has_submitted = false;
+    world.filter(move |who, frame| {
+        has_submitted |=
+            matches!(&frame, Frame::Up(it) if matches!(it.request, Request::Submit(_)));
+        let is_lost = has_submitted && who == ada && matches!(frame, Frame::Down(..));
+        if is_lost { Verdict::Drop } else { Verdict::Pass }
+    });
+    world.start(ada, Command::Rotate);
+    world.run_for(500);
+    world.restart(ada);
+    world.set_online(ada, false);
+    world.release();
+    contact_gives_back(&mut world, [ada, bob], &backup);
+    let secrets = world.with_device(ada, |device, _| device.secrets()).unwrap().unwrap();
+    assert_eq!(secrets.epochs.len() as u64, world.status(ada).epoch + 1, "an epoch stays shut");
+}
+
+#[test]
+fn a_rotation_is_published_once_the_facts_after_it_have_their_secrets_too() {
+    let (mut world, [ada], _) = ada_with(2);
+    let (bob, _) = world.sign_up("bob");
+    let (chat, (account, keys)) = (world.say(bob, "@ada", "hello").chat, world.keys(ada));
+    let published = |world: &mut World| {
+        let answer =
+            world.ask(1, account, &keys, Request::Register { chat, accounts: vec![account] });
+        let Ok(Answer::Published(epochs)) = answer else { panic!("no epoch: {answer:?}") };
+        epochs[0].1
+    };
+    let (before, backup) = (published(&mut world), world.back_up());
+    world.change(&[ada], Command::Rotate);
+    let laptop = world.link(&[ada]);
+    world.crash(laptop);
+    contact_gives_back(&mut world, [ada, bob], &backup);
+    assert_ne!(published(&mut world), before, "contacts still seal to the epoch before it");
+}
