@@ -867,3 +867,140 @@ fn known_issue_a_member_that_replaces_devices_without_pause_holds_back_no_messag
     }
     assert_eq!(world.finish_send(ticket).status, SendStatus::Saved, "the send is saved");
 }
+
+#[test]
+fn a_key_that_the_store_has_called_taken_is_not_refused_while_its_text_cannot_be_read() {
+    let (mut world, [ada, bob]) = people(26);
+    world.say(ada, "@bob", "before");
+    world.sync(ada);
+    let copy = world.storage(ada).snapshot();
+    let twin = world.add_device_on(copy, Default::default());
+    world.admit_lost_pushes();
+    world.filter(move |who, frame| match frame {
+        Frame::Down(_, Some(Request::Append(_))) => Verdict::Pass,
+        Frame::Down(..) if who == ada => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    send_once(&mut world, twin, "key", "ship it");
+    world.timeout_ms = 500;
+    assert_eq!(send_under_key(&mut world, ada, "ship it").status, SendStatus::Unconfirmed);
+    world.release();
+    world.timeout_ms = 10_000;
+    assert_eq!(world.texts(bob, "@ada"), ["before", "ship it"]);
+}
+
+#[test]
+fn a_key_that_was_called_saved_is_not_refused_while_its_log_is_in_doubt() {
+    let (mut world, [ada, bob]) = people(27);
+    send_once(&mut world, ada, "earlier", "before");
+    world.sync(ada);
+    world.admit_lost_pushes();
+    world.filter(move |who, frame| match frame {
+        Frame::Down(_, Some(Request::Append(_))) => Verdict::Pass,
+        Frame::Down(..) if who == ada => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    world.say(bob, "@ada", "unheard");
+    world.timeout_ms = 500;
+    // The repeat of the earlier key puts the log in doubt while the first send is on its way.
+    let [first, repeat] = [("key", "ship it"), ("earlier", "before")].map(|(key, text)| {
+        let (chat, key) = (ChatRef::Name("bob".into()), Some(key.to_owned()));
+        world.start(ada, Command::Chat(ChatCommand::Send { chat, content: text.into(), key }))
+    });
+    assert_eq!(world.finish_send(first).status, SendStatus::Saved);
+    assert_eq!(world.finish_send(repeat).status, SendStatus::Unconfirmed);
+    assert_eq!(send_under_key(&mut world, ada, "ship it").status, SendStatus::Unconfirmed);
+}
+
+/// Denies all that a suspension denies, for as long as the filter stands.
+fn suspend(world: &mut World, who: Who) {
+    use lanternpost_wire::{Denial, Limit};
+
+    world.filter(move |of, frame| {
+        if let Frame::Down(
+            FromNode::Answer { result, .. },
+            Some(Request::Read(_) | Request::Moved { .. } | Request::Open(_)),
+        ) = frame
+            && of == who
+        {
+            *result = Err(Denial::Limit(Limit::Suspended).into());
+        }
+        Verdict::Pass
+    });
+}
+
+#[test]
+fn a_key_that_the_home_has_forgotten_is_not_refused_while_its_account_is_suspended() {
+    for loss in ["a copy of a running home", "a copy of a stopped home", "the cache"] {
+        let (mut world, [ada, _]) = people(28);
+        world.say(ada, "@bob", "before");
+        if loss == "a copy of a stopped home" {
+            world.stop(ada);
+        }
+        let copy = world.storage(ada).snapshot();
+        if !world.is_up(ada) {
+            world.restart(ada);
+        }
+        let id = send_once(&mut world, ada, "key", "ship it");
+        world.stop(ada);
+        match loss {
+            "the cache" => world.storage(ada).clear_cache(),
+            _ => *world.storage(ada) = copy,
+        }
+        suspend(&mut world, ada);
+        world.restart(ada);
+        let status = send_under_key(&mut world, ada, "ship it").status;
+        assert_eq!(status, SendStatus::Unconfirmed, "{loss}");
+        world.release();
+        world.run_for(30_000);
+        assert_eq!(take_settled(&mut world, ada), [(id, true)], "{loss}");
+    }
+}
+
+#[test]
+fn a_key_that_a_running_homes_copy_has_forgotten_is_not_refused_while_a_shard_is_silent() {
+    let (mut world, [ada, _]) = people(29);
+    world.say(ada, "@bob", "before");
+    let copy = world.storage(ada).snapshot();
+    let id = send_once(&mut world, ada, "key", "ship it");
+    world.crash(ada);
+    *world.storage(ada) = copy;
+    world.filter(move |who, frame| match frame {
+        Frame::Down(_, Some(Request::Read(_) | Request::Moved { .. } | Request::Open(_)))
+            if who == ada =>
+        {
+            Verdict::Hold
+        }
+        _ => Verdict::Pass,
+    });
+    world.restart(ada);
+    world.timeout_ms = 2_000;
+    assert_eq!(send_under_key(&mut world, ada, "ship it").status, SendStatus::Unconfirmed);
+    world.release();
+    world.run_for(30_000);
+    assert_eq!(take_settled(&mut world, ada), [(id, true)]);
+}
+
+#[test]
+fn a_key_that_the_home_has_forgotten_is_not_refused_on_a_barred_or_removed_device() {
+    for is_removed in [false, true] {
+        let (mut world, [ada, _]) = people(30);
+        let (laptop, phone) = (world.link(&[ada]), world.link(&[ada]));
+        world.say(ada, "@bob", "before");
+        let copy = world.storage(ada).snapshot();
+        send_once(&mut world, ada, "key", "ship it");
+        let [device, other] = [ada, phone].map(|who| world.keys(who).1.id());
+        world.crash(ada);
+        *world.storage(ada) = copy;
+        // A removal of two devices by one has to wait, and bars them meanwhile.
+        let targets = if is_removed { vec![device] } else { vec![device, other] };
+        world.change(&[laptop], Command::Remove(targets));
+        world.restart(ada);
+        let status = send_under_key(&mut world, ada, "ship it").status;
+        assert_eq!(status, SendStatus::Unconfirmed, "removed: {is_removed}");
+        let SendStatus::Refused(why) = world.send(ada, "@bob", "without a key").status else {
+            panic!("a new send is still refused");
+        };
+        assert_eq!(why.contains("was removed"), is_removed, "{why}");
+    }
+}
