@@ -52,11 +52,16 @@ pub(crate) struct Payer {
     pub account: AccountId,
     pub key: PublicKey,
     pub facts: u64,
+    /// Whether a guest has brought its fact. Others may hold that too, so the holder's own rate is spared.
+    pub is_absent: bool,
 }
+
+/// Which of an account's rates: the common one, or a key's when it is absent or signed in.
+type Share = Option<(PublicKey, bool)>;
 
 /// The accounts and keys that have spent something lately. A debt outlasts their connections.
 #[derive(Debug, Default)]
-pub(crate) struct Allowances(BTreeMap<(AccountId, Option<PublicKey>), Bucket>);
+pub(crate) struct Allowances(BTreeMap<(AccountId, Share), Bucket>);
 
 impl Allowances {
     /// Whether `session` may make `change` now. If so, it is paid for.
@@ -77,7 +82,8 @@ impl Allowances {
                 OWN_SLACK_MS,
             );
         };
-        let payer = Payer { account: user.account, key: user.key, facts: user.facts };
+        let payer =
+            Payer { account: user.account, key: user.key, facts: user.facts, is_absent: false };
         self.charge(payer, change, now_ms, per_s)
     }
 
@@ -93,7 +99,7 @@ impl Allowances {
             self.0.entry((payer.account, key)).or_default().charge(now_ms, cost, per_s, slack_ms)
         };
         charge(None, cost, per_s, ACCOUNT_SLACK_MS)
-            || charge(Some(payer.key), own_cost, own_per_s, OWN_SLACK_MS)
+            || charge(Some((payer.key, payer.is_absent)), own_cost, own_per_s, OWN_SLACK_MS)
     }
 
     pub fn sweep(&mut self, now_ms: u64) {

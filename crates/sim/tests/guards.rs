@@ -269,3 +269,35 @@ fn an_accounts_changes_have_one_rate_however_many_guests_bring_them() {
     let most = 2 + 2 * per_s * (world.now_ms() - began_ms + 1_000) / 1_000 / 50;
     assert!((1..=most).contains(&judged), "{judged} batches were judged, of at most {most}");
 }
+
+#[test]
+fn guests_who_repeat_a_holders_refused_fact_do_not_hold_up_its_own_changes() {
+    let mut world = World::with(1, Setup { shards: 1, ..Setup::default() });
+    let (ada, _) = world.sign_up("ada");
+    let (account, keys) = world.keys(ada);
+    let Ok(Answer::Facts(page)) =
+        world.ask(1, account, &keys, Request::Facts { account, after: 0 })
+    else {
+        panic!("no facts")
+    };
+    let (mut journal, mut kv) = (Journal::new(account), MemoryKv::new());
+    journal.insert(&mut kv, page.facts);
+    let ring = Keyring::new(account, world.keys(ada).1);
+    world.stop(ada);
+    let [seen, own] = [(); 2].map(|()| {
+        ring.author_alone(&kv, &journal, Change::EpochRotated, &[], &mut world.rng).unwrap()
+    });
+    // A contact holds such a fact after a restore, and a thief finds one in each proposal.
+    let FullFact { fact, mut secrets } = seen;
+    secrets.seals.clear();
+    let flood = Request::Submit(vec![(fact, secrets); 50]);
+    let guest = HolderKeys::generate(&mut world.rng);
+    let is_limited = |_: u32| {
+        let answers = world.ask_all(1, (AccountId([7; 32]), &guest), vec![flood.clone()], 1_000);
+        matches!(answers[1], Err(Failure::Unavailable { .. }))
+    };
+    assert!((0..40).any(is_limited), "the guests never reached a limit");
+
+    let answer = world.ask(1, account, &keys, Request::Submit(vec![(own.fact, own.secrets)]));
+    assert!(answer.is_ok(), "{answer:?}");
+}

@@ -174,7 +174,7 @@ pub(crate) fn submit_as_guest(mut facts: Vec<(Fact, FactSecrets)>, times: Times)
         let key = first.author().key();
         Step::current(Query::SignIn { account, key }).then(move |outcome| match outcome {
             Outcome::Session(session) if session.role != Role::Out => Ok(Plan::Charge(
-                Payer { account, key, facts: session.facts },
+                Payer { account, key, facts: session.facts, is_absent: true },
                 Change::of_batch(&facts),
                 Box::new(move || submit(account, facts, times, Origin::New)),
             )),
