@@ -4,7 +4,7 @@
 //! says so, and whichever process runs the device next has them settled.
 
 use std::fs::{self, DirBuilder, File};
-use std::io::{self, Write};
+use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
@@ -18,6 +18,8 @@ use crate::disk_error;
 const FOLDER: &str = "overdue";
 /// The version of a file's format: a list of [`Abandoned`], encrypted under the home's key.
 const EXTENSION: &str = "v1";
+/// How a file's name begins until it is whole.
+const DRAFT: &str = ".tmp";
 const AAD: &[u8] = b"lanternpost 1 overdue sends";
 
 #[derive(Clone)]
@@ -37,10 +39,17 @@ impl Overdue {
         let write = || {
             let list = postcard::to_stdvec(sends).map_err(io::Error::other)?;
             DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
-            let mut file = NamedTempFile::new_in(&folder)?;
-            file.write_all(&self.key.encrypt(AAD, &list, &mut rand::rng()))?;
-            file.as_file().sync_all()?;
-            file.persist(folder.join(format!("{:032x}.{EXTENSION}", rand::random::<u128>())))?;
+            let path = folder.join(format!("{:032x}.{EXTENSION}", rand::random::<u128>()));
+            loop {
+                let mut file = NamedTempFile::with_prefix_in(DRAFT, &folder)?;
+                file.write_all(&self.key.encrypt(AAD, &list, &mut rand::rng()))?;
+                file.as_file().sync_all()?;
+                match file.persist(&path) {
+                    // A new owner has taken it for the draft of a process that was killed.
+                    Err(lost) if lost.error.kind() == ErrorKind::NotFound => {}
+                    named => break drop(named?),
+                }
+            }
             [&folder, &self.home].iter().try_for_each(|path| File::open(path)?.sync_all())
         };
         write().map_err(disk_error::<io::Error>(&folder))
@@ -66,8 +75,18 @@ impl Overdue {
         self.files().iter().try_for_each(|(_, sends)| other.add(sends))
     }
 
+    /// Deletes what killed processes have left half written. A live one writes its file again.
+    pub(super) fn remove_drafts(&self) {
+        for entry in fs::read_dir(self.home.join(FOLDER)).into_iter().flatten().flatten() {
+            if entry.file_name().as_encoded_bytes().starts_with(DRAFT.as_bytes()) {
+                fs::remove_file(entry.path()).ok();
+            }
+        }
+    }
+
     /// Deletes the files that this key opens.
     pub(crate) fn discard(&self) {
+        self.remove_drafts();
         self.files().into_iter().for_each(|(path, _)| drop(fs::remove_file(path)));
     }
 
@@ -79,5 +98,51 @@ impl Overdue {
             Some((path, postcard::from_bytes(&list).ok()?))
         };
         entries.filter_map(|entry| read(entry.path())).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering};
+
+    use lanternpost_client::ChatRef;
+
+    use super::*;
+
+    fn send(byte: u8) -> [Abandoned; 1] {
+        [Abandoned { chat: ChatRef::Name("bob".into()), id: MessageId([byte; 16]), keyed: None }]
+    }
+
+    #[test]
+    fn a_killed_writers_draft_does_not_outlast_its_key() {
+        let home = tempfile::tempdir().unwrap();
+        let overdue = Overdue::new(home.path(), &Secret::from_bytes([1; 32]));
+        overdue.add(&send(1)).unwrap();
+        NamedTempFile::with_prefix_in(DRAFT, home.path().join(FOLDER)).unwrap().keep().unwrap();
+        overdue.discard();
+        assert_eq!(fs::read_dir(home.path().join(FOLDER)).unwrap().count(), 0);
+    }
+
+    #[test]
+    fn a_send_is_written_down_although_its_draft_is_removed() {
+        let home = tempfile::tempdir().unwrap();
+        let overdue = Overdue::new(home.path(), &Secret::from_bytes([1; 32]));
+        let (is_done, folder) = (AtomicBool::new(false), home.path().join(FOLDER));
+        let written = std::thread::scope(|scope| {
+            scope.spawn(|| {
+                let is_draft = |it: fs::DirEntry| it.path().extension().is_none();
+                let mut removals = 0;
+                while removals < 20 && !is_done.load(Ordering::Relaxed) {
+                    if fs::read_dir(&folder).into_iter().flatten().flatten().any(is_draft) {
+                        overdue.remove_drafts();
+                        removals += 1;
+                    }
+                }
+            });
+            let written = (0..20).try_for_each(|byte| overdue.add(&send(byte)));
+            is_done.store(true, Ordering::Relaxed);
+            written
+        });
+        assert_eq!((written, overdue.ids().len()), (Ok(()), 20));
     }
 }

@@ -77,6 +77,7 @@ impl Owner {
         let exit = Exit::default();
         let mut followers = JoinSet::new();
         let mut socket_check = interval(SOCKET_CHECK);
+        link.overdue.remove_drafts();
         link.overdue.hand_in(&self.client).await;
         let pause = loop {
             tokio::select! {
