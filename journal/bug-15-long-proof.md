@@ -26,3 +26,6 @@ A new field in the call and in its answer, and a table in the cache. A long proo
 ## Attempts to break it
 The case with 120,100 messages passes on real processes. The rest was only read: a page that makes no headway, a page of another chain, kept progress that names
 another cut, and progress that a failed page leaves behind. Each is rejected or dropped.
+
+In the simulator, two removed devices then had chains of 1,022 to 3,101 further messages, on both sides of each page's end. Every third answer failed, a node died, the reader was restarted, and the member
+came back, or came back and left again. In all eight runs a new device and a rebuilt one read just what they should.

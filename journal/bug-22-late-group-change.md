@@ -33,4 +33,6 @@ a fence before it writes there or is current. A `group leave` whose answer is lo
 ## Attempts to break it
 Both cases pass. In [the four runs for bug 25](bug-25-stalled-owner.md#attempts-to-break-it), one command after another added or removed the same person at random, with a time
 limit of 1 or 2 s. After each change whose result was certain, a message went to the group. Of 222 such messages, that person could read exactly those that were sent while they should be in.
-A second device of the admin's was not tried on real processes.
+
+A second device of the admin's was tried afterwards. The first case passes on real processes when that device makes the later change. In the simulator, over 40 seeds, two devices added and removed
+one person at random, while one's records, answers or fences and both's pushes were held back, and either was restarted. 377 changes ended unconfirmed. In all 297 rounds whose result was certain, that person read the next message just if they should.

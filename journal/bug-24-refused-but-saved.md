@@ -66,5 +66,12 @@ a second running copy of it has saved just before an outage. The only way to be 
 Both cases pass, and so did [the four runs for bug 25](bug-25-stalled-owner.md#attempts-to-break-it). Reading and the simulator found the two needless doubts above, and one wrong answer:
 a send that was given up before its conversation was found stayed settled as refused after a later try had saved it.
 
-Refusing more keys needed two guards, for a job whose id the store has called taken, and for a saved entry that a doubted log can't take in yet. Neither has a test that fails without it.
-`a_key_that_was_called_saved_is_not_refused_while_its_entry_waits_for_an_earlier_one` covers only the neighbouring case.
+Refusing more keys needed two guards, for a job whose id the store has called taken, and for a saved entry that a doubted log can't take in yet. Each has a test that fails without it:
+`a_key_that_the_store_has_called_taken_is_not_refused_while_its_text_cannot_be_read` and `a_key_that_was_called_saved_is_not_refused_while_its_log_is_in_doubt`.
+
+A second model review found [one more wrong refusal](bug-new-forgotten-key-refused-when-shut-out.md). It then stopped an owner with six sends of all kinds behind it, killed some
+of the senders, killed or woke the owner, and killed the next owner within 150 ms. That was done 56 times on real processes. No send was saved twice, none that was called refused was saved,
+and each unconfirmed one was settled truly. Two `settled` events were printed twice, which the manual allows after a kill.
+
+All the while, `overdue/` and `trying/` were read about every millisecond. None of their 292 files showed a text, a key or a name, or could be read by another user, and there were never more than seven.
+But a sender that was killed while it wrote [left its draft for good](bug-new-overdue-drafts-stay.md).

@@ -17,4 +17,7 @@ for all its hints, the last one stands for every earlier message.
 A process loads all those rows at its first send, so that grows with the number of conversations that the device has written in.
 
 ## Attempts to break it
-The case passes on real processes, once the other member has made the sender a contact: a stranger may now add someone to only 100 groups. The rest was only read.
+The case passes on real processes, once the other member has made the sender a contact: a stranger may now add someone to only 100 groups.
+
+In the simulator, a device wrote to a reader, then in 1,100 other groups at once, and then to the reader elsewhere. Before that last message it was stopped, or killed, or lost its cache, or was put back
+from a copy. The reader was given the first message late, and showed the two in order each time.

@@ -49,6 +49,9 @@ failed, and the guests cost a node 40 ms.
 - Before their bounds, a member's 60 key requests drew 60 answers, each charged to its author. A stranger's requests for
   groups that did not exist each kept a conversation loaded until the backlog was read.
 
+A second model review found that [guests could spend a holder's own rate](bug-new-guests-spend-a-holders-rate.md). In the simulator, a bot sent to 1,100 groups at once with a node frozen, and all were
+saved in 340 ms. After a kill, a lost cache or a rewind, its first send took under a second. Rule S2, the lanes' release, the key requests and the handshakes were only read.
+
 ## Cost
 
 A device with more such calls than a lane holds waits further round trips, and a guest's facts take one more. A third

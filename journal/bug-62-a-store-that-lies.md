@@ -19,6 +19,9 @@ the fact whoever signed it was rejected too, since a restore may have lost a gen
 
 **Cost.** One more row in a home that has seen such a fact. The first send after the store is mended may still be refused.
 
+A second model review read the fix and the tests that replaced `known_issue_a_later_version_from_a_removed_device_stops_nothing`. They demand less: that test wanted no stop even while the store lies.
+It was wrong to, since its fact has the same parents and signer as a genuine removal that crossed its author's own.
+
 ## Open: replaced shares void the new ones
 
 The old recovery key signs a second replacement on the parents of the first, and each voids the other (J4). Test:

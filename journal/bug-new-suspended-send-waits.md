@@ -18,4 +18,5 @@ When any call about conversations is denied for a suspension, the wait for the s
 A send no longer outlasts a suspension that is lifted within its timeout.
 
 ## Attempts to break it
-It was only read. A job with a copy on its way still ends as unconfirmed when it is given up, and a keyed one is still refused only under [the rule for keys](bug-24-refused-but-saved.md).
+In 30 runs of the simulator, a read was denied while 900 sends were queued and some of their copies or answers were held back. About 270 were saved each time and the rest refused, and the reader showed just the saved ones.
+But [a key that the home had forgotten was refused](bug-new-forgotten-key-refused-when-shut-out.md), although it had been saved.

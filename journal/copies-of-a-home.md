@@ -47,5 +47,13 @@ I tried asking the account's shard for the run before every message, at the pric
 `known_issue_two_copies_of_a_home_keep_one_order_when_a_run_ends_with_a_message_on_its_way` failed just as before, so the attempt was dropped. The table above is wrong to call the counter exact, for the same reason.
 
 An exact fix has each append name its run, and has a home that may be a copy end the earlier run at every shard before it sends. That changes the wire format and the store's state, and was not built.
+A second model review judged it sound, but neither simple nor cheap, and did not attempt it either:
+
+- A home that was killed can't be told from a copy. So every start after a kill would need a commit at each of the account's shards, where it now reads.
+- A restore takes runs back, at each shard to another point. A shard could then hold a run that the account's shard has forgotten, and refuse the only living copy. That needs a rule of its own.
+- Two copies that both send would end each other's runs in turn, and each turn reads every conversation's end. Today both get their messages saved.
+- It changes `Append`, the replicated commands and each shard's state, on the path of every message. A mistake there stops all sending, while this bug misorders two messages of a home that is used in two places, of which both copies warn.
+
+The present `Fence` could end the other copy's turn with no new format. But it covers one conversation, so it would cost a commit in each, and would miss one that the other copy has yet to found.
 
 The second test also showed that the tests' stand-in for a lost shard let that conversation's entries through in the answer to `Moved`. It no longer does, and the other tests still pass.
