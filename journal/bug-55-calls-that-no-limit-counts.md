@@ -50,7 +50,8 @@ failed, and the guests cost a node 40 ms.
   groups that did not exist each kept a conversation loaded until the backlog was read.
 
 A second model review found that [guests could spend a holder's own rate](bug-new-guests-spend-a-holders-rate.md). In the simulator, a bot sent to 1,100 groups at once with a node frozen, and all were
-saved in 340 ms. After a kill, a lost cache or a rewind, its first send took under a second. Rule S2, the lanes' release, the key requests and the handshakes were only read.
+saved in 340 ms. After a kill, a lost cache or a rewind, its first send took under a second. A device that had joined after a backup gave back 440 facts as a guest in 12 s.
+Rule S2, the lanes' release, the key requests and the handshakes were only read.
 
 ## Cost
 

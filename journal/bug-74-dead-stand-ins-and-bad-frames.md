@@ -29,5 +29,8 @@ leader is out of reach and its shard is idle, two small messages a second.
   `known_issue_one_live_address_among_dozens_that_stay_silent_is_found_within_30_s`.
   The worst of 200 devices took 301 s with 48 such addresses. They look just like a crowded cluster. Allowing 24 handshakes at once, 300 ms
   apart, brought that to 33 s, and raised a device's dials to a crowded cluster from 14 a minute to 132. That is the worse fault, so it was undone.
-- After overload, six nodes took 31 to 152 s to clear their backlog.That was seen at 0.2.0, with starved nodes, and the two longest
+- After overload, six nodes took 31 to 152 s to clear their backlog. That was seen at 0.2.0, with starved nodes, and the two longest
   with limits far below the defaults. It was not run again, has no test, and no fix was tried. [Overload](overload.md) says what limits recovery.
+
+**A slow upload.** A second model review sent 60 KB through a relay on real processes, once at each of 16, 5 and 2.5 KB/s. It was saved after 4, 14 and 31 s, and before the pongs after 6, 18 and 39 s.
+At the two lower rates the device still dialled again, though less often than before.

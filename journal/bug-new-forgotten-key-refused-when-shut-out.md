@@ -12,6 +12,7 @@ those are denials. A copy of a stopped home was safe, since the store's run give
 While a device may not read and may have forgotten sends, a send under a key is unconfirmed. It is settled once the device may read again.
 
 Doubting the key after every denial was rejected. The other denials, such as for a group that the account has left, don't stop the device from reading its own messages.
+Such a repeat was tried with the reads held back, and was unconfirmed.
 
 ## Tests
 `a_key_that_the_home_has_forgotten_is_not_refused_while_its_account_is_suspended` and `a_key_that_the_home_has_forgotten_is_not_refused_on_a_barred_or_removed_device`.
