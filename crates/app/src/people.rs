@@ -208,7 +208,7 @@ impl App {
     /// The index, and whether the cluster has just confirmed that it has every setting.
     async fn current_settings(&self, out: &Out) -> Result<(Index, bool), Error> {
         self.current_index(out).await?;
-        let is_current = self.read_settings(true).await?.is_current;
+        let is_current = self.read_settings().await?.is_current;
         Ok((self.index().await?, is_current))
     }
 

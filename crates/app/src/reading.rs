@@ -9,7 +9,7 @@ use lanternpost_client::{
 };
 use lanternpost_identity::AccountId;
 
-use crate::device::ask_chat;
+use crate::device::{Device, ask_chat};
 use crate::index::{Index, Walk};
 use crate::names::{Circle, Welcome};
 use crate::{App, Chat, Event, History, Line, Out, Outcome};
@@ -66,9 +66,14 @@ impl App {
     }
 
     /// Reads the account's chat with itself, where its settings are, however long that is.
-    pub(crate) async fn read_settings(&self, anew: bool) -> Result<OwnChatRead, Error> {
+    pub(crate) async fn read_settings(&self) -> Result<OwnChatRead, Error> {
+        self.read_settings_by(&self.device).await
+    }
+
+    /// Only the wait for the cluster has the time of `device`. The index outlives this call.
+    async fn read_settings_by(&self, device: &Device) -> Result<OwnChatRead, Error> {
         loop {
-            match ask_chat!(self.device, ChatCommand::ReadOwnChat { anew } => OwnChat).await {
+            match ask_chat!(device, ChatCommand::ReadOwnChat { anew: true } => OwnChat).await {
                 Err(Error::NotCurrent) => {}
                 Err(error) => return Err(error),
                 Ok(read) => return self.take_early(&read.early).await.map(|()| read),
@@ -96,13 +101,13 @@ impl App {
     /// Has the cluster confirm the settings, or says why it does not. Only reading a backlog of them
     /// goes on past the `deadline`.
     pub(crate) async fn await_settings(&self, deadline: Instant) -> Result<(), Error> {
-        if self.until(deadline).read_settings(true).await?.is_current {
+        if self.read_settings_by(&self.until(deadline).device).await?.is_current {
             return Ok(());
         }
         let reading = async {
             while Instant::now() < deadline {
                 tokio::time::sleep(SETTINGS_POLL).await;
-                if self.until(deadline).read_settings(true).await?.is_current {
+                if self.read_settings_by(&self.until(deadline).device).await?.is_current {
                     return Ok(());
                 }
             }

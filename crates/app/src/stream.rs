@@ -379,13 +379,20 @@ impl<'a> Reader<'a> {
             }
             batch.push((message.position, self.line(&mut index, message).await?));
         }
+        // A message that has moved since it was read, as after a restore, was looked for in vain.
+        if batch.iter().any(|(_, line)| line.is_none()) {
+            let now = self.inbox(after, batch.len()).await?;
+            if messages.iter().zip(&now).any(|(then, now)| then.seq != now.seq) {
+                return Box::pin(self.batch(after)).await;
+            }
+        }
         Ok(batch)
     }
 
     /// True if they can't be confirmed though the cluster may answer. Then only the messages that
     /// would be hidden wait, since a gap in one sender's messages must delay no one else's.
     async fn confirm_settings(&mut self) -> Result<bool, Error> {
-        let read = self.app.read_settings(true).await?;
+        let read = self.app.read_settings().await?;
         let has_warned = std::mem::replace(&mut self.has_warned, !read.is_current);
         if read.is_current {
             self.confirmed = read.inbox;

@@ -74,6 +74,24 @@ fn a_block_that_a_restore_lost_does_not_undo_a_later_unblock() -> Result<()> {
 }
 
 #[test]
+fn a_message_that_moves_while_sync_waits_for_the_blocks_is_printed() -> Result<()> {
+    let World { mut stage, alice, bob, .. } = world()?;
+    let laptop = stage.link("alice", "laptop", &[&alice])?;
+    bob.send("@alice", "first")?;
+    laptop.run(&["sync"])?.done()?;
+    let send = || bob.run(&["send", "@alice", "moved", "--key", "k", "--timeout", "60"])?.done();
+    // The laptop holds it, and has not printed it.
+    let _nodes =
+        restore_after(&mut stage, || send().and(laptop.run(&["chats"])?.done()).map(drop))?;
+    bob.run(&["sync", "--timeout", "60"])?.done()?;
+    send()?;
+    send_all(&alice, "@alice", &numbered("note", 6000))?;
+    let printed = laptop.texts(&["sync", "--timeout", "60"])?;
+    assert_eq!(printed.iter().filter(|text| *text == "moved").count(), 1);
+    Ok(())
+}
+
+#[test]
 fn a_removal_from_a_group_outlasts_a_restore() -> Result<()> {
     let World { mut stage, alice, bob, .. } = world()?;
     let (carol, _) = stage.sign_up("carol", "carol")?;
