@@ -796,3 +796,50 @@ fn a_device_that_knows_another_end_of_its_chain_than_the_store_has_still_sends()
     assert_eq!(world.finish_send(ticket).status, SendStatus::Saved);
     assert!(reads(&mut world, bob, "after"));
 }
+
+/// Ada's phone removes her stolen device, and the cluster is restored just after the phone's cut is
+/// saved. Unless `is_read`, the phone has not read that back. Both devices are left switched off.
+fn lose_a_cut(world: &mut World, [phone, stolen]: [Who; 2], backup: &Backup, is_read: bool) {
+    let remove = lanternpost_client::Command::Remove(vec![world.keys(stolen).1.id()]);
+    world.crash(stolen);
+    world.filter(move |who, frame| match frame {
+        Frame::Down(_, Some(Request::Open(_) | Request::Read(_) | Request::Moved { .. }))
+        | Frame::Down(FromNode::Notice(lanternpost_wire::Notice::Entry(_)), _)
+            if who == phone && !is_read =>
+        {
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    world.change(&[phone], remove);
+    world.run_for(500);
+    world.crash(phone);
+    world.filter(|_, _| Verdict::Pass);
+    restore(world, backup, &[]);
+}
+
+#[test]
+fn a_cut_that_was_lost_before_its_author_read_it_back_hides_nothing_from_that_device() {
+    for is_read in [true, false] {
+        let (mut world, [phone, bob], _) = club(43);
+        let stolen = world.link(&[phone]);
+        world.say(stolen, "club", "before");
+        world.sync(phone);
+        world.crash(bob);
+        let backup = world.back_up();
+        lose_a_cut(&mut world, [phone, stolen], &backup, is_read);
+        world.restart(stolen);
+        world.say(stolen, "club", "late");
+        wake(&mut world, phone);
+        world.say(phone, "club", "after");
+        wake(&mut world, bob);
+        let laptop = world.link(&[phone]);
+        let all = world.texts(bob, "club");
+        assert_eq!(all, ["before", "late", "after"]);
+        assert_eq!(
+            [world.texts(phone, "club"), world.texts(laptop, "club")],
+            [all.clone(), all],
+            "the cut was read back: {is_read}"
+        );
+    }
+}

@@ -43,8 +43,8 @@ impl Receiver<'_> {
     /// Takes an entry of this device's that the store has saved. No push comes for it.
     pub fn on_own(&mut self, cx: &mut Ctx, signed: Signed) {
         if let Body::Cut { .. } = signed.stored.entry.body {
-            // It may lie beyond what the account can read, if that has left.
-            self.note_cut(cx, &signed, false);
+            // It may lie beyond what the account can read, so it can be no checkpoint, and its loss
+            // would go unnoticed. It counts once it has been read back, or has come in a proof.
             return calls::open(cx, self.log, false);
         }
         if self.arrive(cx, &signed.stored) {
