@@ -70,7 +70,27 @@ have with no rollback, so they call the next message number 5. The first device 
 | Change to the store | Verdict |
 |---|---|
 | A device that finds the fork has the store skip past the lost places. | The messages that are saved before any such device connects still have two numbers. Any member could also make a log skip. Not built. |
-| A shard skips ahead by the clock whenever all its replicas have restarted. | This would close it while the clocks don't go back too. But every power cut would then leave a gap, which devices today expect only at a restore, and 32 bits hold only 16 places a second for 8 years. Not built. |
+| A shard skips ahead by the clock whenever all its replicas have restarted. | Built, and not kept: see below. |
+
+**The attempt in the store.** A leader that had seen no other since its process began first proposed a new command, with the time. That raised the shard's *floor* to 16 places for each second since the shard
+first served, and every log went on above the floor. Devices added 2^40 only if they held a lost message at or above the new one's place, and took a hint into any gap as void.
+
+| Trial | Result |
+|---|---|
+| The expected-failure test, and a rollback that loses 5 messages | One `seq` everywhere |
+| 300 seeds each of `rollbacks`, `restores`, `aftermath` and `follows` | All passed. |
+| A rollback that loses 300 messages, which were sent within about 2 s | **Two `seq`s:** 51 and 2^40 + 51. The log had outrun the clock. |
+| The clocks go back an hour too | Two `seq`s, as expected |
+| The simulator's suite | **Ten tests failed.** Four are the random stories with no rollback at all, each with "P1: a log has a gap". The other six were not traced. |
+
+It was not kept, for two reasons.
+
+- **It only narrows the fault.** The floor has to rise faster than any conversation grows, for the cluster's whole life, within the 32 bits below the count of restores. At 1,000 places a second those last 50 days.
+  More bits would have to come from that count or from the devices' 2^40, and both are in stored data.
+- **Every cluster would pay.** A shard can't tell a rollback from a power cut. A stricter trigger than this one would skip less often, but still after each power cut. The check that a log has no gap is how the
+  simulator finds lost entries, and it would have had to be weakened.
+
+A fix that holds under load needs a `seq` that is wider than a JSON number, such as a pair of a start time and a place. That changes every interface. Data from 0.2.0 was not tried, since the attempt had already failed.
 
 If the clocks go back too, nothing differs between the two runs, and no fix is possible. An operator avoids all of it by restoring a backup in place of putting disks back.
 
