@@ -53,7 +53,11 @@ That attempt does not reach a late removal whose author is out if the account's 
 device. One member's word is then less than the policy asks for, and taking it would let a thief spend a kept receipt. A fact that was
 fetched from version 0.2.0 has no receipt, and is refused if it misses today's threshold. A device that holds any of these says that it is not
 current, and can't change the account until other devices have made the same change.
-`known_issue_a_late_lost_removal_whose_author_is_out_comes_back_where_removals_take_two` shows it.
+Each form has its test:
+
+- `known_issue_a_late_lost_removal_whose_author_is_out_comes_back_where_removals_take_two`
+- `known_issue_a_late_lost_removal_whose_author_is_out_comes_back_although_it_voids_a_device`
+- `known_issue_a_lost_removal_with_no_receipt_comes_back_where_removals_now_take_two`, which passes if the device is left its receipts
 
 ## Attempts to break it
 

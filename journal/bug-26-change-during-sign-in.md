@@ -45,3 +45,6 @@ One more notice, and the calls that follow it, for a device whose sign-in meets 
 
 The sign-in and the check of a role were read for a push or a gap at each step, and nothing was found. No new script was written. The stories of the mode `aftermath` change the account while devices
 sign in and nodes freeze, and each claim to be current held in them.
+
+`a_change_that_its_node_missed_during_the_sign_in_reaches_the_device` was written later. It cuts the node off 0 to 7 ms after the sign-in is sent, for 30 ms to 3 s, while the account changes. All 1,152 runs, on 48 seeds,
+ended with the change on the device. It also passes without the fix for the fourth form, so that form still has no test of its own.

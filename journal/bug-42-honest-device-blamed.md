@@ -23,4 +23,7 @@ It cost nothing.
 
 ## Attempts to break it
 
-It was only read. A device that rejoins after a restore meets epochs that were made without it, and the same condition keeps it from blaming anyone for those.
+`no_one_is_blamed_in_whatever_order_waiting_changes_cross_a_link` has a link, a removal and a policy wait while a tablet is linked, and then signs them in all six orders, with the other devices' rotations held back and not.
+The tablet then completes a link. No device blamed another, and all agreed.
+
+The case of a restore was only read. A device that rejoins after a restore meets epochs that were made without it, and the same condition keeps it from blaming anyone for those.

@@ -295,3 +295,43 @@ fn a_link_that_is_approved_while_a_shard_is_down_hides_no_later_message() {
     assert_eq!(world.shown(tablet), ["up", "down"]);
     assert_eq!(world.texts(tablet, "down"), ["before", "down"]);
 }
+
+/// Changes that wait for a signature cross a link, and one another, in every order.
+#[test]
+fn no_one_is_blamed_in_whatever_order_waiting_changes_cross_a_link() {
+    let orders = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
+    for (seed, order) in (0..12).zip(orders.into_iter().cycle()) {
+        let (mut world, [phone, laptop, old, desktop], _) = ada_with(seed);
+        world.change(&[phone, laptop], Command::SetPolicy { grant: None, revoke: Some(2) });
+        let (sibling, code) = world.offer("ada");
+        let stricter = Command::SetPolicy { grant: Some(3), revoke: Some(2) };
+        let waiting = [Command::Approve { code }, crate::removal(&mut world, old), stricter]
+            .map(|change| world.change(&[phone], change));
+        let tablet = world.link(&[phone, laptop]);
+        if seed < 6 {
+            world.filter(move |who, frame| match frame {
+                Frame::Up(call) if who != tablet && is_rotation(&call.request) => Verdict::Hold,
+                _ => Verdict::Pass,
+            });
+        }
+        for at in order {
+            let ChangeStatus::Pending(id) = waiting[at] else { panic!("not pending") };
+            for signer in [laptop, desktop] {
+                world.start(signer, Command::Sign(id));
+                world.run_for(500);
+            }
+        }
+        let (newcomer, code) = world.offer("ada");
+        world.change(&[phone, laptop, tablet], Command::Approve { code });
+        world.run_for(3_000);
+        world.release();
+        world.run_for(30_000);
+        let blames = |event: &Event| {
+            matches!(event, Event::Warning(lanternpost_client::Warning::SpoiledEpoch { .. }))
+        };
+        for who in [phone, laptop, desktop, tablet, sibling, newcomer] {
+            assert_eq!(count_events(&world, who, blames), 0, "seed {seed}, {who:?}");
+        }
+        assert_agree(&mut world, &[phone, laptop, desktop, tablet, sibling, newcomer]);
+    }
+}

@@ -252,6 +252,49 @@ fn as_a_second_lone_removal_it_bars_at_once_and_then_takes_a_second_device_or_th
 
 #[test]
 #[should_panic(expected = "the sleeper can't change its account")]
+fn known_issue_a_late_lost_removal_whose_author_is_out_comes_back_although_it_voids_a_device() {
+    let (mut world, [sleeper, old, tablet, laptop]) = remove_the_author_of_a_lost_removal(24);
+    world.skip(2 * REMOVAL_WAIT_MS);
+    world.run_for(2_000);
+    world.link(&[old, tablet]);
+    world.restart(sleeper);
+    world.run_for(30_000);
+    world.skip(2 * REMOVAL_WAIT_MS);
+    world.run_for(30_000);
+    let rotated = change_status(world.call(sleeper, Command::Rotate));
+    assert_eq!(rotated, Ok(ChangeStatus::Done), "the sleeper can't change its account");
+    assert_agree(&mut world, &[sleeper, tablet, laptop]);
+}
+
+/// The sleeper is given no receipts, as by version 0.2.0.
+#[test]
+#[should_panic(expected = "the sleeper can't change its account")]
+fn known_issue_a_lost_removal_with_no_receipt_comes_back_where_removals_now_take_two() {
+    let (mut world, [phone, sleeper, old, tablet, laptop], _) = ada_with(25);
+    let (backup, remove) = (world.back_up(), removal(&mut world, old));
+    [old, tablet, laptop].into_iter().for_each(|who| world.crash(who));
+    world.filter(|_, frame| {
+        if let Frame::Down(FromNode::Answer { result: Ok(Answer::Facts(page)), .. }, _) = frame {
+            page.receipts.clear();
+        }
+        Verdict::Pass
+    });
+    world.change(&[phone], remove);
+    world.sync(sleeper);
+    world.release();
+    [phone, sleeper].into_iter().for_each(|who| world.crash(who));
+    restore(&mut world, &backup);
+    [tablet, laptop].into_iter().for_each(|who| world.restart(who));
+    let stricter = Command::SetPolicy { grant: None, revoke: Some(2) };
+    assert_eq!(world.change(&[tablet, laptop], stricter), ChangeStatus::Done);
+    world.restart(sleeper);
+    world.run_for(30_000);
+    let rotated = change_status(world.call(sleeper, Command::Rotate));
+    assert_eq!(rotated, Ok(ChangeStatus::Done), "the sleeper can't change its account");
+}
+
+#[test]
+#[should_panic(expected = "the sleeper can't change its account")]
 fn known_issue_a_late_lost_removal_whose_author_is_out_comes_back_where_removals_take_two() {
     let (mut world, [sleeper, _, tablet, laptop]) = remove_the_author_of_a_lost_removal(21);
     let stricter = Command::SetPolicy { grant: None, revoke: Some(2) };

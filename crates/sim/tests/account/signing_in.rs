@@ -178,3 +178,43 @@ fn control_one_that_it_did_not_miss_does() {
     let untold: Vec<_> = (1..=SEEDS).filter(|&seed| is_not_asked_to_sign(seed, false)).collect();
     assert_eq!(untold, [0; 0]);
 }
+
+/// The tablet's sign-in is at its node when that is cut off, and misses a change.
+fn signs_in_across_a_gap(seed: u64, after_ms: u64, cut_ms: u64) -> bool {
+    let mut setup = Setup::default();
+    setup.limits.ring_bytes = 64;
+    let (mut world, phone, tablet) = ada(seed, setup);
+    world.config(tablet).failover = Failover::Background;
+    let shun = move |who, frame: &Frame<'_>| {
+        who == tablet && matches!(frame, Frame::Down(FromNode::Notice(Notice::Shun(_)), _))
+    };
+    world.filter(move |who, frame| match frame {
+        Frame::Up(call) if who == tablet && matches!(call.request, Request::SignIn(_)) => {
+            Verdict::Hold
+        }
+        _ => Verdict::Pass,
+    });
+    world.restart(tablet);
+    world.set_online(tablet, true);
+    world.run_for(100);
+    let gateway = world.nodes_of(tablet)[0];
+    world.release();
+    world.filter(move |who, frame| if shun(who, &frame) { Verdict::Drop } else { Verdict::Pass });
+    world.run_for(after_ms);
+    world.partition(&[gateway]);
+    let rotation = world.start(phone, Command::Rotate);
+    world.run_for(cut_ms);
+    world.node_ids().into_iter().for_each(|peer| world.reset_link(gateway, peer));
+    world.heal();
+    _ = world.finish(rotation);
+    stays_behind(&mut world, phone, tablet)
+}
+
+#[test]
+fn a_change_that_its_node_missed_during_the_sign_in_reaches_the_device() {
+    for (seed, after_ms) in (1..=SEEDS).flat_map(|seed| (0..8).map(move |ms| (seed, ms))) {
+        for cut_ms in [30, 300, 3_000] {
+            assert!(!signs_in_across_a_gap(seed, after_ms, cut_ms), "{seed} {after_ms} {cut_ms}");
+        }
+    }
+}
