@@ -30,6 +30,28 @@ in the simulator. Both failed before the fix.
 
 9 bytes in a link's note for each head. Notes from 0.2.0 are read as before. After such a rollback, the device shows what is left of that conversation as new.
 
-## What is left
+## Heads that had no hash
 
-A head has no hash if its conversation is muted, if its shard was down during the link, or if the note has no room for it, which takes many thousands of conversations. The last two forms remain for those.
+The last two forms at first remained for three kinds of head, which now have hashes too.
+
+| Head | Fix |
+|---|---|
+| Of a muted conversation, at a link or a rebuild | `Moved` gives its whole head. The device compares it when the conversation is next heard of, so it still fetches nothing before then, unless the store has lost data. |
+| On a shard that was down during the link | The approver gives its own last checkpoint. |
+| With no room for its hash in the note | The shortest conversations are left out until the rest fit with their hashes. All their messages are news. |
+
+`messages_in_the_places_of_lost_history_are_news_in_a_conversation_that_was_muted` and `..._that_was_out_of_reach` failed before this, each with four messages never shown. A note now holds about a fifth fewer conversations.
+A link that was approved under 0.2.0 has no hashes, so the forms remain if its device first connects after both the upgrade and a rollback.
+
+## What is left: history that is shown as new
+
+If a rollback loses the place at which a device's history ends, and the device had not loaded that history, it shows what is left of that conversation as new. That can also come after later messages of the same
+sender elsewhere. A check from outside counted 1,966 and 3,484 such messages in two runs.
+`known_issue_history_stays_history_on_a_device_whose_link_a_rollback_has_lost` shows it.
+
+**The attempt.** The device was made to keep its line through a rollback, and to take an entry below it for history if the store had dated it no later than the head that the device first heard of. That test then passed, and five others
+failed, each with new messages that were never shown. In three, the device had first heard of a head after the rollback, which a time in the note would mend. In the other two the nodes' clocks had gone back, as they do with a
+snapshot of a machine. One is `a_device_whose_link_a_rollback_has_lost_misses_no_news_although_the_clocks_went_back`. A message that is never announced is worse than an old one that is, so the change was undone.
+
+[Nothing but the times](log-hashes.md#history-that-a-device-never-saw) tells a kept entry from one that was written anew. A ladder of older checkpoints in the note would bound the number of such messages with no clock, at a read for each
+rung and conversation. It would not bring it to none, and was not built.

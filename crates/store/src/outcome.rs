@@ -48,7 +48,7 @@ pub enum Outcome {
         /// As in [`Moved`](lanternpost_wire::Moved).
         backlog: Vec<Stored>,
         /// The same.
-        muted: Vec<(ChatId, u64)>,
+        muted: Vec<Head>,
     },
     /// The shard no longer has all that a cursor covers.
     Forked,

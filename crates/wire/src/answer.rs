@@ -353,7 +353,7 @@ pub struct Moved {
     pub backlog: Vec<Stored>,
     /// Where the conversations end that a block keeps out of `heads`, on shards of which the cursor
     /// has listed nothing. A new device needs that to tell their history from news.
-    pub muted: Vec<(ChatId, u64)>,
+    pub muted: Vec<Head>,
 }
 
 /// The end of a conversation, for one account.

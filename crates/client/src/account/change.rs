@@ -8,7 +8,7 @@ use lanternpost_identity::{
 };
 use lanternpost_wire::{Answer, ChatId, Denial, LogHash, Pending, Request};
 
-use super::code::{LinkCode, Note};
+use super::code::{HeadHashes, LinkCode, Note};
 use super::flow::{Env, Flow, call, done, sleep, synced, synced_facts, try_call, unexpected, when};
 use super::submit::{Verdict, confirm_removals, submit};
 use super::{describe, pending};
@@ -341,14 +341,11 @@ fn author_now(
     hashes: Hashes,
     remakes: Option<u32>,
 ) -> Flow {
-    let room_bytes = MAX_NOTE_BYTES - NOTE_MARGIN_BYTES;
-    fit_heads(&mut note, room_bytes);
-    let room = room_bytes.saturating_sub(note.encode().len()) / size_of::<Option<LogHash>>();
-    let hashes = note.heads.iter().flatten().take(room).map(|head| hashes.get(head).copied());
+    fit_heads(&mut note, &hashes, MAX_NOTE_BYTES - NOTE_MARGIN_BYTES);
     let cx = &mut *env.cx;
     let me = cx.standing.me.as_ref().ok_or(Error::NoAccount)?;
     let journal = cx.contacts.journal(&me.account).ok_or(Error::NotCurrent)?;
-    let bytes = note.encode_with_hashes(cx.now_ms, hashes.collect());
+    let bytes = note.encode_with_hashes(cx.now_ms, hashes_of(&note, &hashes));
     let full = me.keyring.author(&cx.db, journal, &proposal, &bytes, &mut cx.rng)?;
     let (signers, leaves) =
         (full.fact.signers().count(), proposal.change.removed().contains(&me.device));
@@ -404,15 +401,22 @@ fn without_first_heads(heads: impl IntoIterator<Item = (ChatId, u64)>) -> Vec<(C
     heads.into_iter().filter(|(_, seq)| *seq > 0).flat_map(|head| [(head.0, 0), head]).collect()
 }
 
-/// Leaves out the shortest conversations until `note` fits. All their messages will be news.
-fn fit_heads(note: &mut Note, room_bytes: usize) {
-    if note.encode().len() <= room_bytes {
+fn hashes_of(note: &Note, hashes: &Hashes) -> HeadHashes {
+    note.heads.iter().flatten().map(|head| hashes.get(head).copied()).collect()
+}
+
+/// Leaves out the shortest conversations until `note` fits with its hashes. All their messages will
+/// be news.
+fn fit_heads(note: &mut Note, hashes: &Hashes, room_bytes: usize) {
+    let fits =
+        |note: &Note| note.encode_with_hashes(0, hashes_of(note, hashes)).len() <= room_bytes;
+    if fits(note) {
         return;
     }
     let latest: BTreeMap<_, _> = note.heads.iter().flatten().copied().collect();
     let mut kept: Vec<_> = latest.into_iter().collect();
     kept.sort_by_key(|(_, seq)| std::cmp::Reverse(*seq));
-    while note.encode().len() > room_bytes && !kept.is_empty() {
+    while !fits(note) && !kept.is_empty() {
         kept.truncate(kept.len() * 15 / 16);
         note.heads = Some(without_first_heads(kept.iter().copied()));
     }
@@ -430,8 +434,9 @@ fn find_heads(
         let Answer::Moved(moved) = answer else { return Err(unexpected()) };
         let pause_ms = if moved.heads.is_empty() && !moved.complete { 100 } else { 0 };
         heads.latest.extend(moved.heads.iter().map(|head| (head.chat, head.seq)));
-        heads.hashes.extend(moved.heads.iter().map(|head| ((head.chat, head.seq), head.hash)));
-        heads.muted.extend(moved.muted);
+        heads.muted.extend(moved.muted.iter().map(|head| (head.chat, head.seq)));
+        let all = moved.heads.iter().chain(&moved.muted);
+        heads.hashes.extend(all.map(|head| ((head.chat, head.seq), head.hash)));
         match &heads.first {
             Some(first) if moved.complete => {
                 let both =
@@ -442,7 +447,11 @@ fn find_heads(
                 return then(listed, heads.hashes);
             }
             _ if calls >= MAX_HEAD_CALLS => {
-                let mut known = env.cx.known_heads();
+                let mut known = BTreeMap::new();
+                for (chat, end) in env.cx.known_heads() {
+                    known.insert(chat, end.seq);
+                    heads.hashes.entry((chat, end.seq)).or_insert(end.hash);
+                }
                 known.extend(heads.muted.into_iter().chain(heads.latest));
                 return then(without_first_heads(known), heads.hashes);
             }
@@ -474,9 +483,13 @@ mod tests {
     fn a_note_that_is_too_long_keeps_the_heads_of_the_longest_conversations() {
         let head = |at: u8| (ChatId([at; _]), u64::from(at));
         let mut note = Note { label: "phone".into(), heads: Some((1..=200).map(head).collect()) };
-        fit_heads(&mut note, 1_000);
+        let hashes = (1..=200).map(|at| (head(at), LogHash::default())).collect();
+        fit_heads(&mut note, &hashes, 1_000);
         let heads = note.heads.clone().unwrap();
-        assert!((800..=1_000).contains(&note.encode().len()));
+        let bytes = note.encode_with_hashes(0, hashes_of(&note, &hashes));
+        assert!((800..=1_000).contains(&bytes.len()));
+        let read = Note::decode_heads(Some(bytes.into())).unwrap();
+        assert!(read.iter().all(|head| head.seq == 0 || head.hash.is_some()));
         assert_eq!(heads[..4], [(head(200).0, 0), head(200), (head(199).0, 0), head(199)]);
     }
 }

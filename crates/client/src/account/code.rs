@@ -61,8 +61,8 @@ pub(super) struct Details {
     pub(super) quorum: Option<Quorum>,
 }
 
-/// What follows the [`Details`] of a link: the running hash at each of the note's heads, as far as
-/// it is known and there was room.
+/// What follows the [`Details`] of a link: the running hash at each of the note's heads. A first
+/// head may have none.
 pub(super) type HeadHashes = Vec<Option<LogHash>>;
 
 impl LinkCode {

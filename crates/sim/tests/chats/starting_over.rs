@@ -1,6 +1,6 @@
 //! What is history and what is news, once a new device has had to read the logs afresh.
 
-use lanternpost_client::{Command, Warning};
+use lanternpost_client::{Command, Stance, Warning};
 
 use super::*;
 
@@ -338,4 +338,94 @@ fn messages_in_the_places_of_history_that_a_new_device_never_saw_are_news() {
         shown.retain(|text| text != "kept");
         assert_eq!(shown, texts, "the whole chat was lost: {is_whole_chat}");
     }
+}
+
+/// A rollback loses the last five messages before a link, and the new device has yet to load any.
+fn link_in_what_a_rollback_loses(seed: u64, skew_ms: i64) -> Vec<String> {
+    let (mut world, [ada, bob, cyd], _) = club(seed);
+    say_all(&mut world, ada, "club", &["old".to_owned()]);
+    world.sync(cyd);
+    world.stop(cyd);
+    let disks = world.copy_disks();
+    say_all(&mut world, ada, "club", &numbered(5));
+    let laptop = link_without_history(&mut world, bob, u64::MAX);
+    world.run_for(200);
+    [ada, bob, laptop].into_iter().for_each(|who| world.crash(who));
+    world.filter(|_, _| Verdict::Pass);
+    world.node_ids().into_iter().for_each(|node| world.skew_clock(node, skew_ms));
+    world.roll_back(disks);
+    world.restart(cyd);
+    world.say(cyd, "club", "new");
+    [bob, laptop].into_iter().for_each(|who| world.restart(who));
+    assert_eq!(world.texts(laptop, "club"), ["old", "new"]);
+    world.shown(laptop)
+}
+
+#[test]
+#[should_panic(expected = "history is shown as new")]
+fn known_issue_history_stays_history_on_a_device_whose_link_a_rollback_has_lost() {
+    assert_eq!(link_in_what_a_rollback_loses(43, 0), ["new"], "history is shown as new");
+}
+
+#[test]
+fn a_device_whose_link_a_rollback_has_lost_misses_no_news_although_the_clocks_went_back() {
+    let shown = link_in_what_a_rollback_loses(43, -60_000);
+    assert_eq!(shown.last().map(String::as_str), Some("new"));
+}
+
+fn set_stance(world: &mut World, who: Who, other: Who, stance: Stance) {
+    let account = world.keys(other).0;
+    world.call(who, Command::SetStance { account, stance }).expect("the cluster takes it");
+}
+
+/// The store does not list the conversation to the device that draws the line.
+#[test]
+fn messages_in_the_places_of_lost_history_are_news_in_a_conversation_that_was_muted() {
+    for is_rebuilt in [false, true] {
+        let (mut world, [ada, bob], _) = club(44);
+        set_stance(&mut world, bob, ada, Stance::Blocked);
+        let disks = world.copy_disks();
+        say_all(&mut world, ada, "club", &numbered(5));
+        let reader = if is_rebuilt {
+            world.rebuild(bob);
+            bob
+        } else {
+            world.link(&[bob])
+        };
+        world.sync(reader);
+        world.crash(reader);
+        world.roll_back(disks);
+        let texts = numbered(8);
+        say_all(&mut world, ada, "club", &texts);
+        world.restart(reader);
+        world.run_for(10_000);
+        set_stance(&mut world, reader, ada, Stance::Stranger);
+        world.sync(reader);
+        assert_eq!(world.shown(reader), texts, "the device was rebuilt: {is_rebuilt}");
+    }
+}
+
+#[test]
+fn messages_in_the_places_of_lost_history_are_news_in_a_conversation_that_was_out_of_reach() {
+    let (mut world, [ada, bob], _) = club(45);
+    let disks = world.copy_disks();
+    (0..5).for_each(|_| _ = world.say(ada, "club", "lost"));
+    world.sync(bob);
+    let (laptop, code) = world.offer("bob");
+    world.crash(laptop);
+    world.filter(|_, frame| {
+        if let Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(moved)), .. }, _) = frame {
+            (moved.heads, moved.complete) = (Vec::new(), false);
+        }
+        Verdict::Pass
+    });
+    world.change(&[bob], Command::Approve { code });
+    world.release();
+    world.roll_back(disks);
+    let texts = numbered(8);
+    say_all(&mut world, ada, "club", &texts);
+    world.restart(laptop);
+    world.call(laptop, Command::Joined).expect("it joins");
+    world.sync(laptop);
+    assert_eq!(world.shown(laptop), texts);
 }

@@ -128,7 +128,7 @@ impl Chats {
                 let news_index = access.later.wishes.muted_at.map_or(index, |at| at.min(index));
                 heads.extend((news_index > since).then_some((commit, head)));
                 if news_index == 0 && !cursor.has_listed() && muted.len() < MAX_HEADS {
-                    muted.push((chat, head.seq));
+                    muted.push(head);
                 }
                 let is_unread = |after_ms: &u64| news_index > since && head.at_ms > *after_ms;
                 if let Some(after_ms) = backlog_after_ms.filter(is_unread)

@@ -22,8 +22,9 @@ const PATIENCE_MS: u64 = 1_000;
 
 impl Ctx {
     /// How far this device knows each conversation to have come, without asking.
-    pub(crate) fn known_heads(&self) -> BTreeMap<ChatId, u64> {
-        Table::Logs.all::<Log>(&self.db).iter().map(|log| (log.chat, log.head)).collect()
+    pub(crate) fn known_heads(&self) -> BTreeMap<ChatId, Checkpoint> {
+        let end = |log: &Log| (log.chat, Log::load(&self.db, log.chat, None).checkpoints.last());
+        Table::Logs.all::<Log>(&self.db).iter().map(end).collect()
     }
 }
 
@@ -66,11 +67,32 @@ impl FirstHeads {
         for listed in heads.chunk_by(|a, b| a.chat == b.chat) {
             let NotedHead { chat, seq, hash } = listed[listed.len() - 1];
             self.heads.insert(chat, listed[0].seq);
-            self.bound(cx, scheduler, chat, seq);
-            if let Some(hash) = hash {
-                let end = Checkpoint { seq, hash };
-                scheduler.update(cx, chat, |_, it, _| it.log.checkpoints.see_head(end));
+            match hash.map(|hash| Checkpoint { seq, hash }) {
+                Some(end) if listed[0].seq == 0 => self.bound_unlisted(cx, scheduler, chat, end),
+                Some(end) => {
+                    self.bound(cx, scheduler, chat, seq);
+                    scheduler.update(cx, chat, |_, it, _| it.log.checkpoints.see_head(end));
+                }
+                None => self.bound(cx, scheduler, chat, seq),
             }
+        }
+    }
+
+    /// As [`bound`](Self::bound), for a conversation that may be muted. The store is not expected to
+    /// list it, so `end` is compared with the log only once that is heard of.
+    pub fn bound_unlisted(
+        &mut self,
+        cx: &mut Ctx,
+        scheduler: &mut Scheduler,
+        chat: ChatId,
+        end: Checkpoint,
+    ) {
+        if scheduler.get(&cx.db, chat).log.boundary.is_none() {
+            self.bound(cx, scheduler, chat, end.seq);
+            scheduler.update(cx, chat, |_, it, _| {
+                it.log.checkpoints.see_head(end);
+                it.log.listed = it.log.listed.max(end.seq);
+            });
         }
     }
 

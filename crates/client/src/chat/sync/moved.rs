@@ -201,8 +201,8 @@ impl Heads {
             });
         }
         if !self.first_heads.is_taking && !self.knows_boundary {
-            for (chat, seq) in muted {
-                self.first_heads.bound(cx, scheduler, chat, seq);
+            for head in muted {
+                self.first_heads.bound_unlisted(cx, scheduler, head.chat, head.end());
             }
         }
         for (chat, seen) in expected.into_iter().filter(|_| complete) {
