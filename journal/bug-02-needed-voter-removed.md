@@ -69,3 +69,7 @@ A model review started nodes without their disks under random faults, and mounte
 with five replicas. Nothing was lost, and no story needed an operator. That is now
 `random_faults_beside_disks_that_are_mounted_late_lose_nothing_and_heal`. It found [two more ways](bug-new-copy-held-up-by-another.md) in which one
 node held up another's copy.
+
+A second model review ran 600 stories of five replicas, in which two disks were emptied and the first one's node then died, hung, filled or was cut off.
+Random faults followed, and either node came back with its old disk or another empty one. All healed, with equal states. The test that took the place
+of the expected failure keeps its assertion, and adds more.

@@ -61,3 +61,8 @@ A model review read the paths from an I/O error to `damaged/`, and reran the swe
 remedy for history did harm after all. A replica gave up if no fellow supplied a run within 10 s, so an outage that met all nodes for that long
 set every replica aside. A fellow that can't read the run now says nothing, and only useless answers count. A replica that is kept for its
 vote now supplies runs too. `history_that_no_node_can_read_for_a_while_costs_no_replica` failed before, and there is no cost.
+
+A second model review broke that. Sound answers counted too while they waited for the replica's own disk, so a disk that hung for 10 s
+during a repair cost the replica. One answer now waits for the disk at a time, and those behind it are dropped uncounted. A disk without room starts the count anew.
+`a_disk_that_hangs_during_a_repair_costs_no_replica` failed before. With the disk made to reject every run, the replica was still given up and
+rebuilt, but the project has no test of that.

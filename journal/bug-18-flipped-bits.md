@@ -58,7 +58,8 @@ nodes, and refused sends during such a copy. If the same key is damaged on both 
 A compaction or a start that meets a bad block [salvages the tree](salvaging-the-tree.md), which gives up all of that replica's keys. If
 that has happened on both nodes, there is no sender, and the shard needs a backup. Both old trees stay in `damaged/`.
 `known_issue_a_copy_is_pieced_together_from_two_trees_that_were_salvaged` shows it. Small trees are compacted and checked whole, so there
-this is the likely course. The shard also stays down if a command that is already committed needs a damaged key.
+this is the likely course. The shard also stays down if a command that is already committed needs a damaged key, which
+`known_issue_a_copy_is_pieced_together_although_a_committed_command_needs_a_damaged_key` shows. With the damage in another key, that story heals.
 
 The piecing together was the attempt at all of this, and it does not reach those two forms. For the first, a salvage would have to keep
 the keys on both sides of the bad block, and every read of the tree would have to fail within the gap. One read that missed the gap would
@@ -70,3 +71,9 @@ different commands, and each has the other's missing keys only as of its own.
 A model review damaged keys on all three nodes, under random faults. No story lost anything, but 22 of 300 never healed, which was
 [a bug of its own](bug-new-damaged-replicas-wait-for-each-other.md). It also read the repair of runs that 0.2.0 wrote, which are half as
 long as today's, and found that the same records still make the same bytes.
+
+A second model review tried the piecing together. Its tests had a blind spot: the damaged replicas are rebuilt from the pieced copy, so all
+three would agree on a key that it had lost. They now also compare the keys with what the commands wrote, which fails if a sender is made to skip a key.
+A new random story has copies of several parts, receivers with old keys, five replicas, and faults during the copy. It lost nothing, but
+found [three more waits](bug-new-pieced-copy-never-ends.md) and [a stale count](bug-new-follower-misses-a-return.md).
+That the store's keys depend only on its commands, and not on when it flushes or evicts, was only read.

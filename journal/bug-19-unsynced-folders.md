@@ -31,4 +31,5 @@ One `fsync` of a clean folder for each level of the path, at each start and each
 
 ## Attempts to break it
 
-A model review only read `sync_path` and its use at a start, and reran the first case.
+A model review ran `cluster init`, `token`, `restore`, a first and a second `backup`, and `node join` with and without `--backup`, under `strace`.
+New folders were two or three levels deep. Every name that they made was synced. `cluster init` also worked for an ordinary user, below a folder that it could write but not read.

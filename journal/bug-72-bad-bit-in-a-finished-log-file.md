@@ -27,4 +27,5 @@ None. The bit still costs that node all its replicas, which stay in `damaged/` w
 
 ## Attempts to break it
 
-A model review only read the fix, and reran the first case on real processes.
+A model review flipped one bit at each of 241 places in a finished file of the log and in the rewrite queue's file: in the header, the first writes and the last bytes.
+It also cut each file short at five lengths. Every opening reported damage. None failed otherwise, and none opened with less than was written.

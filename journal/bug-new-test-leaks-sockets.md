@@ -13,3 +13,6 @@ Those sockets are closed on exec. Neither test's limits, load or checks have cha
 
 ## Cost
 None.
+
+## Attempts to break it
+A model review read the change, which alters only the sockets' flags, and found no other test that makes sockets that way.

@@ -41,4 +41,6 @@ both fail to write the manifest just then.
 
 ## Attempts to break it
 
-A model review only read the fix, and reran its sweep.
+A model review ran three real nodes for two minutes, each on a tmpfs of its own and flushing every 100 ms. Their disks were suddenly filled to the last
+few kilobytes 282 times, and ten times a node was killed while full. No data was set aside, and all 4,660 saved messages were read back.
+A tmpfs never fails a sync, so that form rests on the sweep alone.

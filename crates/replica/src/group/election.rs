@@ -57,10 +57,11 @@ impl<M: Machine> Group<M> {
     }
 
     /// Comes back for its vote. If it has failed to send a copy, a fellow should have the next try.
-    pub(crate) fn start_limping(&mut self, cx: &Context<M>) {
+    /// One that is set aside takes `return_ms` to come back, and both must then agree on one state.
+    pub(crate) fn start_limping(&mut self, cx: &Context<M>, return_ms: u64) {
         self.limping = true;
         if self.has_failed_a_copy {
-            self.election.stands_from_ms = cx.now_ms + SETTLE_MS;
+            self.election.stands_from_ms = cx.now_ms + return_ms + SETTLE_MS;
         }
     }
 
@@ -275,7 +276,7 @@ impl<M: Machine> Group<M> {
         let last = self.last().index;
         let was_idle = std::mem::replace(&mut self.election.ticked_at, last) == last;
         if !self.is_leader() {
-            return;
+            return self.note_returns(cx);
         }
         // Raft ends a probe only when it gains entries, which in an idle group it never does.
         for (_, progress) in self.raft.raft.mut_prs().iter_mut() {

@@ -24,6 +24,19 @@ impl<M: Machine> Group<M> {
         self.missing.retain(|id| node_of(*id) != node);
     }
 
+    /// Followers don't speak to each other, so one that missed a fellow's return goes by the word of
+    /// both that node and the leader.
+    pub(super) fn note_returns(&mut self, cx: &Context<M>) {
+        let shard = self.shard();
+        if cx.directory.get(&shard).is_some_and(|(_, it)| it.whole && it.term == self.term()) {
+            let is_back = |node| {
+                let has_one = |peer: &Peer| peer.beat.lacking.binary_search(&shard).is_err();
+                cx.homes(shard).contains(&node) && cx.links.up(node).is_some_and(has_one)
+            };
+            self.missing.retain(|id| self.overruled.contains(id) || !is_back(node_of(*id)));
+        }
+    }
+
     /// Gives up a damaged replica, once all the others are there to rebuild it from.
     pub(crate) fn stop_limping(&self, cx: &Context<M>) {
         let voters = self.applied.members.voters.len();
@@ -127,11 +140,14 @@ impl<M: Machine> Group<M> {
         let mut needy = new.copied().chain(self.raft.store().stranded.take());
         let to = needy.find(|id| self.election.claim.is_some() && cx.takes_copies(node_of(*id)))?;
         // The next sender may be unable to commit anything, so it must learn of this state first.
-        // A voter that needs a copy itself never will.
+        // A voter that needs a copy itself never will, and what this leader has added since taking
+        // charge may need that voter to be committed.
+        let log = &self.raft.raft.raft_log;
+        let due = if self.is_in_charge() { log.committed } else { log.last_index() };
         let has_it = |id: &ReplicaId| {
             let progress = self.raft.raft.prs().get(*id);
             progress.is_some_and(|it| {
-                it.committed_index >= self.last().index || it.next_idx <= self.record.trimmed.index
+                it.committed_index >= due || it.next_idx <= self.record.trimmed.index
             })
         };
         let voters = self.applied.members.voters.iter();

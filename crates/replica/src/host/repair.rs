@@ -9,7 +9,7 @@ use crate::frame::Item;
 use crate::job::Work;
 use crate::kv::Damage;
 use crate::stored::node_of;
-use crate::{Machine, NodeId, ShardId};
+use crate::{DiskError, Machine, NodeId, ShardId};
 
 /// How long a fellow has before the next is asked.
 const ASK_EVERY_MS: u64 = 250;
@@ -32,6 +32,8 @@ struct Repair {
     ask_at_ms: u64,
     questions: usize,
     answers: usize,
+    /// A job for it waits for the disk.
+    is_storing: bool,
 }
 
 impl<M: Machine> Host<M> {
@@ -40,8 +42,13 @@ impl<M: Machine> Host<M> {
         for (&shard, group) in &self.groups {
             let Some(damage) = group.kv.damage() else { continue };
             let known = before.remove(&shard).filter(|repair| repair.damage == damage);
-            let mut repair =
-                known.unwrap_or(Repair { damage, ask_at_ms: 0, questions: 0, answers: 0 });
+            let mut repair = known.unwrap_or(Repair {
+                damage,
+                ask_at_ms: 0,
+                questions: 0,
+                answers: 0,
+                is_storing: false,
+            });
             if cx.now_ms >= repair.ask_at_ms {
                 let nodes = group.applied.members.all().map(node_of);
                 let (up, down): (Vec<_>, Vec<_>) =
@@ -50,7 +57,7 @@ impl<M: Machine> Host<M> {
                     cx.links.send(up[nth], &Item::AskRecords(shard, repair.damage.clone()));
                 }
                 // With no records, this only looks whether the disk can read them again.
-                if repair.questions % 4 == 1 {
+                if repair.questions % 4 == 1 && !repair.is_storing {
                     let (slot, damage) = (group.kv.slot(), repair.damage.clone());
                     let work = Work::Repair { shard, slot, damage, records: Vec::new() };
                     self.storage.chores.push_back(work);
@@ -84,9 +91,10 @@ impl<M: Machine> Host<M> {
         asked: Damage,
         records: Vec<(u64, Bytes)>,
     ) {
-        if let Some(repair) = self.repairs.own.get_mut(&shard).filter(|it| it.damage == asked) {
-            repair.answers += 1;
-        }
+        let repair = self.repairs.own.get_mut(&shard);
+        // An answer that the disk has yet to take says nothing against the next one.
+        let Some(repair) = repair.filter(|it| it.damage == asked && !it.is_storing) else { return };
+        repair.answers += 1;
         let is_whole = records.iter().all(|(pos, _)| asked.positions.contains(pos))
             && records.last().is_some_and(|(pos, _)| pos + 1 == asked.positions.end);
         if let Some(group) = self.groups.get(&shard)
@@ -94,12 +102,26 @@ impl<M: Machine> Host<M> {
             && group.kv.damage().as_ref() == Some(&asked)
         {
             let slot = group.kv.slot();
+            repair.is_storing = true;
             self.storage.chores.push_back(Work::Repair { shard, slot, damage: asked, records });
         }
     }
 
-    pub(super) fn repaired(&mut self, shard: ShardId, damage: &Damage) {
-        if self.groups.get(&shard).is_some_and(|group| group.kv.forget_damage(damage)) {
+    /// Takes the outcome of a [`Work::Repair`].
+    pub(super) fn tried_repair(
+        &mut self,
+        shard: ShardId,
+        damage: &Damage,
+        result: &Result<bool, DiskError>,
+    ) {
+        if let Some(repair) = self.repairs.own.get_mut(&shard).filter(|it| it.damage == *damage) {
+            repair.is_storing = false;
+            // A disk without room says nothing against the answers.
+            repair.answers = if result.is_ok() { repair.answers } else { 0 };
+        }
+        if *result == Ok(true)
+            && self.groups.get(&shard).is_some_and(|group| group.kv.forget_damage(damage))
+        {
             let Damage { log, positions } = damage;
             tracing::warn!(shard, log, ?positions, "damaged history was repaired");
             self.repairs.own.remove(&shard);

@@ -32,7 +32,7 @@ const BATCH_MS: u64 = 3;
 const CHORES_PER_FLUSH: usize = 4;
 /// Room for one step of compaction. One that runs out of space leaves its files until the next start.
 const COMPACTION_BYTES: u64 = 256 << 20;
-/// A damaged replica is opened again once its shard has had no leader for this long.
+/// A damaged replica is opened again once its shard has not served for this long.
 const LIMP_AFTER_MS: u64 = 3 * STALL_MS;
 
 #[derive(Default)]
@@ -92,7 +92,7 @@ pub(super) struct Retired {
     is_salvaged: bool,
     /// It is no longer a member, so no one needs its vote.
     is_removed: bool,
-    /// Since when its shard counts as having had no leader.
+    /// Since when its shard counts as not having served.
     led_ms: u64,
 }
 
@@ -307,6 +307,16 @@ impl<M: Machine> Host<M> {
     /// Looks after damaged and removed replicas, which are still better than none.
     pub(super) fn tick_retired(&mut self) {
         for (shard, mut retired) in take(&mut self.retired) {
+            let claim = self.cx.directory.get(&shard).copied().filter(|_| !retired.is_removed);
+            if let Some((leader, _)) = claim {
+                if !self.cx.homes(shard).contains(&self.cx.me()) {
+                    // No copy will replace it, and its vote may be needed until it is removed.
+                    self.cx.links.send(leader, &Item::Ask(shard, self.cx.round, ORIGIN));
+                }
+                // The leader of an idle shard would never find out by itself. This must follow the
+                // question, which the leader takes as a sign of a replica.
+                self.cx.links.send(leader, &Item::Missing(shard, retired.id));
+            }
             if retired.is_removed {
                 if self.cx.is_whole(shard) {
                     match retired.is_salvaged {
@@ -315,14 +325,7 @@ impl<M: Machine> Host<M> {
                     }
                     continue;
                 }
-            } else if let Some(&(leader, _)) = self.cx.directory.get(&shard) {
-                if !self.cx.homes(shard).contains(&self.cx.me()) {
-                    // No copy will replace it, and its vote may be needed until it is removed.
-                    self.cx.links.send(leader, &Item::Ask(shard, self.cx.round, ORIGIN));
-                }
-                // The leader of an idle shard would never find out by itself. This must follow the
-                // question, which the leader takes as a sign of a replica.
-                self.cx.links.send(leader, &Item::Missing(shard, retired.id));
+            } else if claim.is_some_and(|(_, claim)| claim.serving) {
                 // A leader may last only until it has removed another damaged voter, so the time
                 // without one is forgotten no faster than it passed.
                 retired.led_ms = self.cx.now_ms.min(retired.led_ms + 2 * self.cx.tick_ms());
@@ -337,7 +340,7 @@ impl<M: Machine> Host<M> {
             {
                 // The shard needs its vote. It serves until the others can do without it.
                 self.open_group(retired.slot, record);
-                self.with_group(shard, |group, cx| group.start_limping(cx));
+                self.with_group(shard, |group, cx| group.start_limping(cx, LIMP_AFTER_MS));
                 continue;
             }
             self.retired.insert(shard, retired);
@@ -523,10 +526,10 @@ impl<M: Machine> Host<M> {
                 self.parts_stored(result.is_ok());
                 result
             }
-            Outcome::Repair(shard, damage, result) => result.map(|is_repaired| {
-                is_repaired.then(|| self.repaired(shard, &damage));
-                self.storage.must_regroup = true;
-            }),
+            Outcome::Repair(shard, damage, result) => {
+                self.tried_repair(shard, &damage, &result);
+                result.map(|_| self.storage.must_regroup = true)
+            }
             Outcome::Answer(copy, result) => {
                 self.part_read(copy, result);
                 Ok(())

@@ -348,3 +348,23 @@ fn history_that_no_node_can_read_for_a_while_costs_no_replica() {
     world.compare_states();
     assert_eq!(copied(&mut world), 0);
 }
+
+#[test]
+fn a_disk_that_hangs_during_a_repair_costs_no_replica() {
+    let root = TempDir::new().unwrap();
+    let (mut world, _) = filled(&root, 3_000_000);
+    let id = a_follower(&mut world);
+    world.kill(id);
+    for path in files(&folder(&root, id).join("state/history")) {
+        fs::write(&path, vec![0; fs::read(&path).unwrap().len()]).unwrap();
+    }
+    real_disk::start(&mut world, &root, id);
+    world.run_until(30_000, |world| world.host(id).status().awaits_repair == 1);
+    world.node(id).disk.set_hung(true);
+    world.run(30_000);
+    assert_eq!(shards(&mut world, id), [0], "the replica was given up");
+    world.node(id).disk.set_hung(false);
+    world.run(60_000);
+    world.compare_states();
+    assert_eq!(copied(&mut world), 0);
+}

@@ -3,12 +3,13 @@
 use std::fs;
 
 use lanternpost_replica::{MemoryDisk, NodeId};
+use rand::RngExt;
 use rand::seq::IteratorRandom;
 use tempfile::TempDir;
 
 use crate::chaos;
 use crate::real_disk::{self, files, folder};
-use crate::toy::{COLD_COMMAND_BYTES, cold_key};
+use crate::toy::{COLD_COMMAND_BYTES, LOGS, RECALL_COMMAND_BYTES, RECALLED, cold_key};
 use crate::world::World;
 
 /// Stores some megabytes of keys that only a copy or the scrub reads, and comes to rest.
@@ -34,6 +35,17 @@ fn damaged_at(seed: u64, places: [u64; 2]) -> World {
 fn heal(world: &mut World) {
     world.run_until(60_000, World::is_whole);
     world.compare_states();
+    // They are rebuilt from the pieced copy, so all would agree on a key that it had lost.
+    for (id, shard) in world.running().into_iter().flat_map(|id| [(id, 0), (id, 1)]) {
+        let is_right = world.host(id).read(shard, |_, kv| {
+            let records = (0..LOGS).flat_map(|log| kv.records(log, 0..u64::MAX, usize::MAX));
+            let cold = records.filter(|(_, command)| command.len() == COLD_COMMAND_BYTES);
+            let mut due: Vec<_> = cold.map(|(at, it)| (cold_key(at).into(), it)).collect();
+            due.sort();
+            kv.scan(b"w", None, usize::MAX) == due
+        });
+        assert_ne!(is_right, Some(false), "the keys are not those that the commands wrote");
+    }
 }
 
 #[test]
@@ -101,6 +113,59 @@ fn damage_every_node(seed: u64) {
     heal(&mut world);
 }
 
+#[test]
+fn random_faults_during_a_pieced_copy_lose_nothing_and_heal() {
+    chaos::for_each_seed(disturb_a_pieced_copy);
+}
+
+#[test]
+fn a_damaged_sender_does_not_wait_for_a_commit_that_needs_the_copy() {
+    disturb_a_pieced_copy(20_291);
+}
+
+#[test]
+fn a_follower_that_missed_a_fellows_return_counts_it_again() {
+    disturb_a_pieced_copy(20_227);
+}
+
+/// The copy has several parts, its receiver may have old keys, and the faults strike while it is made.
+fn disturb_a_pieced_copy(seed: u64) {
+    let (nodes, replicas) = [(3, 3), (3, 3), (4, 3), (5, 5)][seed as usize % 4];
+    let mut world = World::serving(seed, nodes, 1, replicas);
+    world.config.tuning.copy_bytes_per_s = 4 << 20;
+    let mut homes = world.running();
+    homes.retain(|id| world.host(*id).applied(0).is_some());
+    let needy = homes.swap_remove(world.rng.random_range(0..homes.len()));
+    let (first, away_at) = (world.checker.length(0) + 50, world.rng.random_range(0..3_000));
+    (world.command_bytes, world.load) = (COLD_COMMAND_BYTES, 1.0);
+    world.run_until(60_000, |world| world.checker.length(0) > away_at);
+    world.kill(needy);
+    fill(&mut world);
+    for (id, at) in homes.into_iter().zip((first..4_000).sample(&mut world.rng, 4)) {
+        world.node(id).disk.damage_key(&cold_key(at));
+    }
+    if world.rng.random() {
+        world.node(needy).disk = MemoryDisk::new();
+    }
+    world.start(needy);
+    world.load = 0.05;
+    for _ in 0..4 {
+        let ms = world.rng.random_range(0..8_000);
+        world.run(ms);
+        chaos::shake(&mut world, 2);
+        chaos::heal(&mut world);
+    }
+    world.run_until(100_000, World::is_whole);
+    // No copy may have come upon some of the damage, so the scrub must find it.
+    world.config.tuning.scrub_every_ms = 4_000;
+    for id in world.running() {
+        world.kill(id);
+        world.start(id);
+    }
+    world.run(40_000);
+    heal(&mut world);
+}
+
 /// Flips a bit in the value of a cold key, in the table that has it.
 fn flip(root: &TempDir, id: NodeId, command: u64) {
     let mut flips = 0;
@@ -124,7 +189,7 @@ fn damaged_tables(root: &TempDir) -> World {
     (1..=3).for_each(|id| real_disk::start(&mut world, root, id));
     fill(&mut world);
     (1..)
-        .zip([1_000, 2_000])
+        .zip([RECALLED as usize - 1, 2_000])
         .for_each(|(id, nth)| flip(root, id, world.checker.outputs[&0][nth].0));
     world.kill(3);
     fs::remove_dir_all(folder(root, 3)).unwrap();
@@ -155,4 +220,20 @@ fn known_issue_a_copy_is_pieced_together_from_two_trees_that_were_salvaged() {
         assert!(folder(&root, id).join("damaged/0/tree").exists(), "the old tree is gone");
     }
     assert!(world.host(3).leader(0).is_some(), "the shard has stopped");
+}
+
+#[test]
+#[should_panic(expected = "the shard has stopped")]
+fn known_issue_a_copy_is_pieced_together_although_a_committed_command_needs_a_damaged_key() {
+    let root = TempDir::new().unwrap();
+    let mut world = damaged_tables(&root);
+    let (leader, before) = (world.host(1).leader(0).unwrap(), world.checker.length(0));
+    world.command_bytes = RECALL_COMMAND_BYTES;
+    world.propose(leader, 0).unwrap();
+    // Only the second node can apply it.
+    world.run_until(10_000, |world| world.checker.length(0) > before);
+    real_disk::start(&mut world, &root, 3);
+    world.run(60_000);
+    assert!((1..=2).all(|id| !folder(&root, id).join("damaged").exists()), "a tree was salvaged");
+    assert_eq!(world.host(3).applied(0), Some(before + 1), "the shard has stopped");
 }
