@@ -1,6 +1,6 @@
 # The journal
 
-One file for each design decision: the problem, what was tried, and what failed. Figures here are those of their day;
+One file for each design decision, and one for each [bug](#bugs): the problem, what was tried, and what failed. Figures here are those of their day;
 [the manual](../README.md#documentation) has the current ones.
 
 ## Accounts and keys
@@ -99,7 +99,146 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [Chaos on real processes](chaos.md)
 - [Fuzzing past the signatures](fuzzing.md)
 - [An independent check of the promises](independent-check.md)
+- [Checking the promises from outside](promise-checks.md)
 - [Model review of the protocol code](model-review-protocol.md)
 - [Model review: what the code assumes of its libraries](model-review-libraries.md)
 - [A model review of storage and consensus](model-review-storage.md)
 - [Model review of the tests behind the promises](model-review-tests.md)
+
+## Bugs
+
+### Found first, in 0.2.0 and its tests
+- [A browser test failed now and then on a locator that matched twice](bug-00-browser-locator.md)
+- ["Current" is said while a saved message is held back](bug-00-current-while-holding.md)
+- [Empty data folders founded a new cluster](bug-00-empty-folders-found-a-cluster.md)
+- [Tests that failed only now and then](bug-00-flaky-cluster-tests.md)
+- [The only device removed itself, and a link that lost the last place was told nothing](bug-00-last-device-and-twelfth-place.md)
+- [One account could stop another, or fill the disks](bug-00-limits-for-accounts-and-input.md)
+- [A flipped bit or a failed fsync silently took back votes and entries](bug-00-log-takes-back-votes.md)
+- [A name sent text to a stranger's group](bug-00-name-means-a-strangers-group.md)
+- [A host name worked only if its first address did](bug-00-one-address-family.md)
+- [One old disk and one partition lost a saved message](bug-00-one-old-disk.md)
+- [One stolen device took the account](bug-00-one-thief-takes-the-account.md)
+- [The page lost shares, unsent texts and drafts](bug-00-page-loses-shares-and-texts.md)
+- [A removed node was never told so, and slowed devices](bug-00-removed-node-is-not-told.md)
+- [A restore undoes removals, and a backup dies with one node](bug-00-restore-undoes-removals.md)
+- [A rewound home overtakes its own messages](bug-00-rewound-home-overtakes-itself.md)
+- [After a rollback, a reader silently misses messages](bug-00-rollback-hides-messages.md)
+- ["Saved" is said of a text that the cluster does not hold](bug-00-saved-said-of-another-text.md)
+- [Three everyday things did not work](bug-00-search-sockets-and-proxies.md)
+- [A majority with sound disks did not serve](bug-00-sound-majority-does-not-serve.md)
+- [One node's identity ran twice, or on another's data](bug-00-twins-and-swapped-folders.md)
+- [Status invited a step that stopped shards, and raised false alarms](bug-00-untrue-status.md)
+- [A removed member could borrow a key that version 0.1 had made](bug-00-weaker-key-commitment.md)
+- [Five wrong assumptions about libraries and standard tools](bug-00-what-libraries-and-tools-expect.md)
+
+### Found by model reviews of 0.2.0, worst first
+- 1: [A read that failed inside `apply` split the replicas](bug-01-failed-read-in-apply.md)
+- 2: [A leader removed a voter that it needed](bug-02-needed-voter-removed.md)
+- 3: [One start without `data/log` erased the node's history](bug-03-state-without-its-log.md)
+- 4: [One passing I/O error made a node set all its data aside](bug-04-passing-write-error.md)
+- 5: [Old nodes that outlived a restore went on saying `saved`](bug-05-old-nodes-outlive-a-restore.md)
+- 6: [A repeated restore founded a healthy, empty cluster](bug-06-repeated-restore-founds-an-empty-cluster.md)
+- 7: [A new disk in the only founder founded a second cluster](bug-07-second-founding.md)
+- 8: [Tokens that were made at the same time shared one node number](bug-08-tokens-share-a-number.md)
+- 9: [A restart made a node forget that its disk was old](bug-09-restart-forgets-old-disk.md)
+- 10: [Shares were erased, or the old ones died, before the owner had the new ones](bug-10-shares-lost-before-shown.md)
+- 11: [A thief could overwrite the shares that friends keep](bug-11-entrusted-shares-overwritten.md)
+- 12: [After a restore, retired shares took the account for good](bug-12-retired-shares-after-a-restore.md)
+- 13: [A device that rejoins after a restore can't read what was saved meanwhile](bug-13-rejoin-strands-messages.md)
+- 14: [After a restore, a sender that lost its cache is never shown again](bug-14-rebuilt-sender-hidden.md)
+- 15: [A past member's new device could not read a long group](bug-15-long-proof.md)
+- 16: [`node join` and `cluster init` overwrote keys that can't be replaced](bug-16-keys-overwritten.md)
+- 17: [One account could write a value too large to copy](bug-17-value-too-large-to-copy.md)
+- 18: [One flipped bit failed every backup, two stopped a shard, and the scrub forgot its place](bug-18-flipped-bits.md)
+- 19: [New folders and a node's first log file were never synced](bug-19-unsynced-folders.md)
+- 20: [A removal is called confirmed from a count of facts](bug-20-confirmed-from-a-count.md)
+- 21: [After a restore, a lost removal never comes back](bug-21-lost-facts-stay-lost.md)
+- 22: [A group change that was given up landed later, and a saved one was called refused](bug-22-late-group-change.md)
+- 23: [The page said what was not so, and kept quiet about failures](bug-23-page-says-what-is-not-so.md)
+- 24: [A send was called refused, and was saved](bug-24-refused-but-saved.md)
+- 25: [A send behind a stalled owner never settled, and was overtaken](bug-25-stalled-owner.md)
+- 26: [A device that is signing in misses a change to its own account](bug-26-change-during-sign-in.md)
+- 27: [`sync` judged messages by an old block list](bug-27-old-block-list.md)
+- 28: [A link that is approved while one shard is down hides later mail](bug-28-link-during-an-outage.md)
+- 29: [`sync` counted messages as shown that it had never written](bug-29-lines-that-were-never-written.md)
+- 30: [The news that a device was added was lost](bug-30-lost-account-news.md)
+- 31: [A removal, or new shares, silently undid a stricter policy](bug-31-policy-silently-undone.md)
+- 32: [Send order broke once a device had written in 1,024 conversations](bug-32-order-past-1024-chats.md)
+- 33: [One key in two chats gave two messages one id](bug-33-one-key-two-chats.md)
+- 34: [A restarted node was called caught up while it lacked the data](bug-34-wait-returns-early.md)
+- 35: [The operator's folder lost its live cluster](bug-35-operator-loses-its-cluster.md)
+- 36: [`block` said "blocked" from an old view, and `export` exited 0 with part of the history](bug-36-done-from-an-old-view.md)
+- 37: [One flipped bit in the cache silently dropped messages](bug-37-flipped-bit-in-cache.md)
+- 38: [One message has two `seq`s](bug-38-two-seqs.md)
+- 39: [A free name was called taken, for good](bug-39-free-name-called-taken.md)
+- 40: [Text that was edited away or deleted stayed on the screen](bug-40-page-shows-deleted-text.md)
+- 40: [`sync` printed text that had been edited away](bug-40-replaced-edit-printed.md)
+- 41: [A UTF-16 file was saved as garbage](bug-41-utf-16-saved-as-garbage.md)
+- 42: [An honest device is blamed for a bad key](bug-42-honest-device-blamed.md)
+- 43: [The lab called devices diverged that were only offline](bug-43-lab-calls-offline-devices-diverged.md)
+- 44: [A violation of unknown kind under overload](bug-44-violation-under-overload.md)
+- 45: [Anyone who saw a link code could have it let in their own device](bug-45-seen-link-code.md)
+- 46: [`send @name` went to a stranger, though the name was listed as verified](bug-46-verified-name-goes-to-a-stranger.md)
+- 47: [Replaced shares decrypted later messages](bug-47-replaced-shares-read-on.md)
+- 48: [Removed nodes got back in, and devices trusted them for ever](bug-48-removed-nodes-get-back-in.md)
+- 49: [A home was called encrypted, or was given a key, and opened without it](bug-49-home-opens-without-its-key.md)
+- 50: [Pasted shares ended up in the shell's history](bug-50-pasted-shares-reach-the-shell.md)
+- 51: [A thief held off recovery, or kept its own removal from being confirmed](bug-51-thief-holds-off-its-removal.md)
+- 52: [A thief's block outlasted recovery](bug-52-thiefs-block-outlasts-recovery.md)
+- 53: [A blocked stranger's edits stopped all of an account's reading](bug-53-edits-of-nothing.md)
+- 54: [One member could silence a group, and outrun its own removal](bug-54-member-outruns-the-group.md)
+- 55: [Small calls caused work that no limit counted](bug-55-calls-that-no-limit-counts.md)
+- 56: [Others could learn who talks to whom](bug-56-who-talks-to-whom.md)
+- 57: [A stranger could put an accepted chat in anyone's list](bug-57-stranger-escapes-request.md)
+- 58: [A group's name could forge another person's line](bug-58-title-forges-a-line.md)
+- 59: [Idle connections locked commands out of a home, and stalled a node's health check](bug-59-idle-connections.md)
+- 60: [After a restore, an admin who had gone is the admin again](bug-60-departed-admin-returns.md)
+- 61: [A message in a reused log file could be taken for a Raft batch](bug-61-planted-batch.md)
+- 62: [What a lying store can do with old keys](bug-62-a-store-that-lies.md)
+- 63: [Two sound nodes of three had no majority](bug-63-sound-majority-waits.md)
+- 64: [Full disks could not be cured by adding nodes](bug-64-full-disks-cannot-be-cured.md)
+- 65: [A damaged replica never got its vote back](bug-65-damaged-replica-gets-no-vote.md)
+- 66: [Nodes whose log was not being read stopped the cluster](bug-66-stalled-log-stops-a-node.md)
+- 67: [With one shard down, traffic elsewhere kept commands waiting for ever](bug-67-live-traffic-renews-the-wait.md)
+- 68: [An unfinished removal of the admin's device stops a group](bug-68-unfinished-removal-stops-a-group.md)
+- 69: [A hand-over or a drain never ended](bug-69-hand-over-never-ends.md)
+- 70: [An old cluster file cut a working device off, and a sleeper could not be given a new one](bug-70-old-cluster-file.md)
+- 71: [A copy started again at each pause, so a large rebuild might never end](bug-71-copies-start-again.md)
+- 72: [One bit in a finished log file failed every start](bug-72-bad-bit-in-a-finished-log-file.md)
+- 73: [A backup needed the operator close to every node](bug-73-distant-backup.md)
+- 74: [A dead stand-in held back pushes, and one bad message took its frame with it](bug-74-dead-stand-ins-and-bad-frames.md)
+- 75: [SIGTERM did not end `watch` or `sync` behind a stalled reader](bug-75-stalled-reader-ignores-sigterm.md)
+- 76: [A sixth tab hung the page, typed text was wiped, and states went stale](bug-76-page-hangs-and-goes-stale.md)
+- 77: [A silent keyring hung sign-up, and a dangling `key.json` overflowed the stack](bug-77-silent-keyring-and-dangling-key.md)
+- 78: [Operator commands panicked, and `dev` never started after a node was removed](bug-78-operator-commands-panic.md)
+- 79: [Nodes that all changed their addresses never met](bug-79-all-nodes-move-at-once.md)
+- 79: [A gateway took an old answer for a new one](bug-79-stale-answers-at-a-gateway.md)
+
+### Found while fixing and checking those
+- [One flipped bit in an inventory made a sound backup impossible to restore](bug-new-bad-inventory-stops-a-restore.md)
+- [A barred device could still write facts](bug-new-barred-device-writes-facts.md)
+- [A block muted a group that a linked device had written in](bug-new-block-mutes-an-answered-group.md)
+- [A device can never send again in a conversation, after several restores](bug-new-chain-ends-in-a-lost-log.md)
+- [The check took a dying node for a live one](bug-new-check-takes-a-dying-node-for-a-live-one.md)
+- [A node that could take no copy held up the copies to others](bug-new-copy-held-up-by-another.md)
+- [Damaged replicas waited for each other for ever](bug-new-damaged-replicas-wait-for-each-other.md)
+- [An account could not read or write after facts had come back without their secrets](bug-new-epoch-shut-after-a-refill.md)
+- [Facts that a contact gave back stay without their secrets](bug-new-facts-stay-without-secrets.md)
+- [A follower whose folder was replaced by a copy spoiled it, and said that it kept up](bug-new-follower-writes-past-a-replaced-folder.md)
+- [A key that had been saved was refused on a device that may not read](bug-new-forgotten-key-refused-when-shut-out.md)
+- [Guests could hold up a device's own changes](bug-new-guests-spend-a-holders-rate.md)
+- [A new device goes by an end of history that the store has lost](bug-new-history-ends-in-a-lost-log.md)
+- [After a restore, one invitation can make a second account](bug-new-invitation-open-after-a-restore.md)
+- [A key's repair waited because of answers that had been of no use](bug-new-key-repair-waits-for-useless-answers.md)
+- [A block that a restore lost undid a later unblock](bug-new-lost-block-undoes-an-unblock.md)
+- [A removal from a group is called confirmed after a restore has lost it](bug-new-lost-group-removal-confirmed.md)
+- [A joining that a rollback has lost is said to come back by itself](bug-new-lost-joining-false-remedy.md)
+- [`sync` never printed a message that moved while it waited](bug-new-moved-message-never-printed.md)
+- [A muted conversation's history was shown as news after a link or a rebuild](bug-new-muted-history-shown-as-news.md)
+- [A killed sender left a file in `overdue/` for good](bug-new-overdue-drafts-stay.md)
+- [A power cut during a promotion needed an operator](bug-new-power-cut-during-promotion.md)
+- [A suspended account's send was slow to be refused](bug-new-suspended-send-waits.md)
+- [One test's sockets used up the open files of another test's node](bug-new-test-leaks-sockets.md)
+- [A write to the tree that ran out of space could destroy its manifest, and kept its half-written tables](bug-new-tree-write-out-of-space.md)
+- [Tuning in the wrong unit stopped rebuilds, with no word of the cause](bug-new-tuning-in-the-wrong-unit.md)
