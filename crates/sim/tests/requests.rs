@@ -1,5 +1,6 @@
 //! The limit on a stranger's groups refuses only a stranger, and only once it has been reached.
-//! A block mutes only what has not been answered, and changes nothing about what is history.
+//! A block mutes only what has not been answered, keeps back no one else's messages, and changes
+//! nothing about what is history.
 
 use lanternpost_client::{ChatCommand, Command, Person, Stance};
 use lanternpost_sim::{Who, World};
@@ -75,6 +76,68 @@ fn having_written_on_a_linked_device_keeps_a_group_from_being_muted() {
     world.say(cyd, &club, "from cyd");
     world.sync(bob);
     assert_eq!(world.shown(bob), ["hello", "from cyd"]);
+}
+
+/// Ada's group, in which Bob only reads, and Cyd.
+fn club(seed: u64) -> (World, [Who; 3], String) {
+    let (mut world, ada, bob) = ada_and_bob(seed);
+    let cyd = world.sign_up("cyd").0;
+    let club = world.create_group(ada, "club", &["bob", "cyd"]).to_string();
+    world.sync(cyd);
+    (world, [ada, bob, cyd], club)
+}
+
+#[test]
+fn a_block_keeps_back_no_message_that_another_member_wrote_before_it() {
+    let (mut world, [ada, bob, cyd], club) = club(6);
+    let tablet = world.link(&[bob]);
+    world.sync(tablet);
+    world.crash(tablet);
+    world.say(cyd, &club, "from cyd");
+    set_stance(&mut world, bob, ada, Stance::Blocked);
+    world.restart(tablet);
+    world.sync(tablet);
+    assert_eq!(world.shown(tablet), ["from cyd"]);
+}
+
+#[test]
+fn another_members_message_ends_the_muting_of_a_group() {
+    for has_accepted in [false, true] {
+        let (mut world, [ada, bob, cyd], club) = club(7);
+        set_stance(&mut world, bob, ada, Stance::Blocked);
+        let tablet = world.link(&[bob]);
+        world.sync(tablet);
+        world.crash(tablet);
+        if has_accepted {
+            world.call(cyd, Command::Accept(club.parse().unwrap())).unwrap();
+        }
+        world.say(ada, &club, "from ada");
+        world.sync(bob);
+        assert!(world.shown(bob).is_empty());
+        world.say(cyd, &club, "from cyd");
+        world.restart(tablet);
+        for who in [bob, tablet] {
+            world.sync(who);
+            // It is the app that hides a blocked account's messages.
+            let mut shown = world.shown(who);
+            shown.sort();
+            assert_eq!(shown, ["from ada", "from cyd"]);
+        }
+    }
+}
+
+#[test]
+fn a_group_in_which_others_write_is_not_muted_when_a_blocked_account_adds_one() {
+    let (mut world, [ada, _, cyd], club) = club(8);
+    let dan = world.sign_up("dan").0;
+    world.say(cyd, &club, "before");
+    set_stance(&mut world, dan, ada, Stance::Blocked);
+    let (chat, people) = (club.parse().unwrap(), vec![Person::Name("dan".into())]);
+    world.chat(ada, ChatCommand::AddToGroup { chat, people });
+    [cyd, dan].into_iter().for_each(|who| world.sync(who));
+    world.say(cyd, &club, "after");
+    world.sync(dan);
+    assert_eq!(world.shown(dan), ["after"]);
 }
 
 #[test]

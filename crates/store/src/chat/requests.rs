@@ -1,7 +1,8 @@
 //! Conversations that an account has not asked for: how much they may hold, and muting them.
 //!
 //! A muted conversation is still saved and can still be read. It is only left out of pushes and of
-//! what has moved, so ending a block shows all of it.
+//! what has moved, so ending a block shows all of it. A group is muted only while no one but the blocked
+//! account has written in it, or a sync would end without messages that it must show.
 
 use std::sync::Arc;
 
@@ -25,7 +26,7 @@ const UNANSWERED: Rate = Rate::per_day(UNANSWERED_BYTES_PER_DAY);
 pub enum Consent {
     /// It wants the conversation.
     Accept,
-    /// It has blocked this account. A group is muted only if that added it, and it has not answered.
+    /// It has blocked this account. A group is muted only if that founded it and added it, and no one has answered.
     Mute(AccountId),
     /// It has ended that block.
     Unmute,
@@ -120,13 +121,15 @@ impl Chats {
         {
             circle.edit().screen.unanswered = None;
         }
-        if circle.screen.muted.contains(&author) {
-            let key = Access::key(&author, &entry.chat);
+        // Writing in a group answers it for all. Writing to a blocked account does not end the block.
+        let answers = is_message
+            && matches!(circle.members.origin, Origin::Group { creator, .. } if creator != author);
+        let is_told = |account: &&AccountId| answers || **account == author;
+        for account in Vec::from_iter(circle.screen.muted.iter().filter(is_told).copied()) {
+            let key = Access::key(&account, &entry.chat);
             let mut access: Access = key.get(kv).unwrap_or_default();
-            // Writing in a group answers it. Writing to a blocked account does not end the block.
-            let answers = is_message && circle.members.origin != Origin::Direct;
             access.later.wishes.muted_at = (!answers).then_some(index);
-            circle.edit().screen.heed(&author, access.later.wishes);
+            circle.edit().screen.heed(&account, access.later.wishes);
             key.put(kv, &access);
         }
         let muted = &circle.screen.muted;
@@ -162,8 +165,11 @@ impl Chats {
             Consent::Accept => Wishes { is_accepted: true, muted_at: None, ..before },
             Consent::Unmute => Wishes { muted_at: None, ..before },
             Consent::Mute(by) => {
-                let applies =
-                    is_direct || !is_answered && before.added_by == Some(account_prefix(&by));
+                let is_alone = self.circles.load(chat, kv).is_some_and(|circle| {
+                    circle.screen.unanswered.is_some_and(|(founder, _)| founder == by)
+                });
+                let applies = is_direct
+                    || is_alone && !is_answered && before.added_by == Some(account_prefix(&by));
                 if !applies || before.muted_at.is_some() {
                     return None;
                 }
