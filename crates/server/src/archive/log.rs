@@ -88,7 +88,15 @@ impl Appender {
     }
 
     pub fn check_in_place(&self) -> Result<()> {
-        check_in_place(self.file.get_ref(), &self.path())
+        let (file, path) = (self.file.get_ref(), self.path());
+        check_in_place(file, &path)?;
+        // Copying over a file keeps its inode.
+        ensure!(
+            file.metadata()?.len() + self.file.buffer().len() as u64 == self.end.bytes,
+            "{} was changed while the backup was being written; start the backup again",
+            path.display()
+        );
+        Ok(())
     }
 
     fn path(&self) -> PathBuf {

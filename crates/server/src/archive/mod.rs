@@ -164,9 +164,25 @@ pub struct BackupSummary {
 
 /// Checks all that a restore from `dir` would read, and the inventories. The backup may be growing meanwhile.
 pub fn verify_backup(dir: &Path) -> Result<BackupSummary> {
+    verify_with(dir, |file| file.verify(dir))
+}
+
+/// No finished file is read twice, or a large backup that keeps changing might never be got through.
+fn verify_with(
+    dir: &Path,
+    mut verify: impl FnMut(&ChunkFile) -> Result<()>,
+) -> Result<BackupSummary> {
+    let mut sound = BTreeMap::new();
+    let mut verify = |file: &ChunkFile| {
+        if sound.get(&file.name) != Some(&file.sum) {
+            verify(file)?;
+            sound.insert(file.name.clone(), file.sum.clone());
+        }
+        Ok(())
+    };
     loop {
         let backup = Backup::open(dir)?;
-        match backup.verify().and_then(|()| backup.verify_inventories()) {
+        match backup.verify_by(&mut verify).and_then(|()| backup.verify_inventories(&mut verify)) {
             // The files of a shard that has been copied again are deleted.
             Err(_) if Backup::open(dir)?.copies().ne(backup.copies()) => {}
             verdict => return verdict.map(|()| backup.summary()),
@@ -206,15 +222,19 @@ impl Backup {
 
     /// Checks all that a restore reads.
     pub fn verify(&self) -> Result<()> {
+        self.verify_by(|file| file.verify(&self.dir))
+    }
+
+    fn verify_by(&self, mut verify: impl FnMut(&ChunkFile) -> Result<()>) -> Result<()> {
         for copy in self.copies().flat_map(|copy| &copy.files) {
-            copy.layers(&self.dir)?.iter().try_for_each(|layer| layer.file.verify(&self.dir))?;
+            copy.layers(&self.dir)?.iter().try_for_each(|layer| verify(&layer.file))?;
         }
         Ok(self.cut.walk(self.log(), |_, _| Ok(()))?)
     }
 
-    fn verify_inventories(&self) -> Result<()> {
+    fn verify_inventories(&self, verify: impl FnMut(&ChunkFile) -> Result<()>) -> Result<()> {
         let mut inventories = self.copies().flat_map(|it| it.files.as_ref()?.inventory.as_ref());
-        (inventories.try_for_each(|file| file.verify(&self.dir)))
+        (inventories.try_for_each(verify))
             .context("the backup can be restored, but a file that extends it is bad")
     }
 

@@ -203,6 +203,36 @@ fn a_writer_saves_nothing_once_a_copy_has_taken_the_place_of_its_log_or_folder()
 }
 
 #[test]
+fn a_writer_saves_nothing_once_an_older_copy_has_been_written_over_its_log() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut writer = written(dir.path());
+    let older = [MANIFEST, "log-3"].map(|name| dir.path().join(name));
+    let older = older.map(|path| (fs::read(&path).unwrap(), path));
+    writer.append(&stretch(9)).unwrap();
+    writer.save(cut_at(9), true).unwrap();
+    older.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    let saved = writer.append(&stretch(10)).and_then(|()| writer.save(cut_at(10), true));
+    assert!(saved.unwrap_err().to_string().contains("was changed"));
+    verify_backup(dir.path()).unwrap();
+}
+
+#[test]
+fn verify_reads_no_finished_file_again_when_the_writer_deletes_one_that_it_needs() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut writer, mut read) = (written(dir.path()), Vec::new());
+    let verify = |file: &ChunkFile| {
+        if read.is_empty() {
+            copy(&mut writer, 2, &[b"b"]);
+            cut_through(&mut writer, 2);
+        }
+        read.push(file.name.clone());
+        file.verify(dir.path())
+    };
+    verify_with(dir.path(), verify).unwrap();
+    assert_eq!(read, ["shard-0-1", "shard-0-2", "shard-0-2.inventory"]);
+}
+
+#[test]
 fn a_value_of_any_size_is_backed_up_and_read_back() {
     let dir = tempfile::tempdir().unwrap();
     let mut writer = open(dir.path()).unwrap();
