@@ -153,7 +153,8 @@ impl ClusterArgs {
                 {
                     remark(
                         "This token joins a cluster, and founds none. If the founders have never \
-                         met, use this node's first token, or run `cluster init` in a new folder.",
+                         met, use this node's first token, which is kept in the file `first-token` \
+                         until then, or run `cluster init` in a new folder.",
                     );
                 }
             }

@@ -15,6 +15,9 @@ use crate::control::Report;
 use crate::files;
 use crate::token::Token;
 
+/// The file in which the founding token is set aside.
+const FIRST_TOKEN: &str = "first-token";
+
 /// What was heard at each address.
 type Answers = BTreeMap<String, Result<Report>>;
 
@@ -122,13 +125,23 @@ impl Operator {
     /// Rewrites the token that founded the cluster, if the folder still has it, so that it can't again.
     pub(super) fn spend_founding_token(&self, roster: &Roster) -> Result<()> {
         let Some(first) = roster.current().next() else { return Ok(()) };
-        let text = files::read_text(&Token::path(&self.dir, first));
-        match text.and_then(|text| text.parse::<Token>()) {
-            Ok(token) if token.node.id == first.id && token.founds() => {
-                Token { seeds: roster.others(first.id), ..token }.save(&self.dir).map(drop)
-            }
-            _ => Ok(()),
+        let aside = self.dir.join(FIRST_TOKEN);
+        if aside.exists() {
+            std::fs::remove_file(aside)?;
         }
+        let Some(token) = self.founding_token(first) else { return Ok(()) };
+        Token { seeds: roster.others(first.id), ..token }.save(&self.dir).map(drop)
+    }
+
+    /// A new token takes the founding one's file, but until the founders meet, only that can found.
+    pub(super) fn set_founding_token_aside(&self, node: &NodeInfo) -> Result<()> {
+        let keep = |token| files::write(&self.dir.join(FIRST_TOKEN), &format!("{token}\n"));
+        self.founding_token(node).map_or(Ok(()), keep)
+    }
+
+    fn founding_token(&self, node: &NodeInfo) -> Option<Token> {
+        let token: Token = files::read_text(&Token::path(&self.dir, node)).ok()?.parse().ok()?;
+        (token.node.id == node.id && token.founds()).then_some(token)
     }
 
     /// Fails if any node of this authority answers at an old or new address. Returns the names of
@@ -199,5 +212,26 @@ mod tests {
         let restore = operator.ensure_stopped(&operator.roster()?, &[]).unwrap_err().to_string();
         assert!(restore.contains("first stop"), "{restore}");
         Ok(())
+    }
+
+    #[test]
+    fn a_token_that_is_made_again_leaves_the_first_in_the_folder_until_the_founders_have_met() {
+        let (dir, site) = (tempfile::tempdir().unwrap(), "a=127.0.0.1:1".parse().unwrap());
+        let (dir, plan) = (dir.path(), Plan { shards: 2, replicas: 1, invitations: false });
+        let (operator, tokens) = Operator::init(dir, plan, std::slice::from_ref(&site)).unwrap();
+        let founding = || {
+            let texts =
+                dir.read_dir().unwrap().flat_map(|it| files::read_text(&it.unwrap().path()));
+            texts.filter(|text| text.parse().is_ok_and(|token: Token| token.founds())).count()
+        };
+        tokens[0].save(dir).unwrap();
+        for _ in 0..2 {
+            operator.token(&site).unwrap().save(dir).unwrap();
+            assert_eq!(founding(), 1);
+        }
+        let mut roster = operator.roster().unwrap();
+        roster.is_met = true;
+        operator.save(&roster).unwrap();
+        assert_eq!(founding(), 0);
     }
 }

@@ -225,6 +225,9 @@ impl Operator {
             }
         }
         let node = roster.at(site)?.context("the node has been removed")?;
+        if !roster.is_met {
+            self.set_founding_token_aside(node)?;
+        }
         self.issue(&roster, node, roster.era, roster.others(node.id))
     }
 
