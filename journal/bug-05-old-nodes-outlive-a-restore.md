@@ -48,6 +48,11 @@ a minority had died and the operator were away. Leases that a restore waits out 
 operator is away. Refusing `restore` while nodes are silent would refuse the usual case, since a lost machine is silent.
 `known_issue_old_nodes_that_reach_no_restored_node_save_nothing` shows it.
 
+The three days in which lost changes come back begin at the era's time, which is that of the operator's machine. A slow clock there
+shortens them, and so does a wait before the new nodes are joined. We built no fix: the era is in the new nodes' certificates before any of
+them runs, so the cluster would have to agree on and store a second time.
+`known_issue_a_slow_clock_on_the_operators_machine_leaves_the_three_days_after_a_restore_whole` shows it.
+
 ## Attempts to break it
 - A restore from an old folder and an old backup counted fewer restores than one before it, so a left-over node of the
   *earlier* restore stopped the later cluster, and devices refused it. Eras are now ordered by their time, and a restore
@@ -67,3 +72,5 @@ operator is away. Refusing `restore` while nodes are silent would refuse the usu
   agreed within 7 s of each heal that was left to finish. `check restore` failed at a load of about 230 on 32 cores: 9 of 1,126 early
   sends took over 2 s, and up to 3.1 s. No peer was silent then, and the five that it listed began over 20 s after any node had
   started. The same program passed at a load of 70 to 100.
+- Beside a frozen peer, we sent SIGTERM to a node that ran and stalled by turns. With 0.3 s and 4.2 s, and with 1.5 s and 3 s, it ended within
+  two turns. With 0.05 s and 3.5 s it was still there after five, since each stall uses one of the eight steps, and ended once it ran. No message was lost.

@@ -61,3 +61,7 @@ with `--found`, and its first node was then replaced with a token that was made 
 ways, and has been reworded. It called a token old when the clock was behind. And it told an operator in the middle of a
 restore to use `cluster token` "if the cluster has run", which the lost cluster had. That command refuses then, so nothing
 was harmed.
+
+`cluster token` for the first founder, before the founders had met, wrote over the only token that could found, and then advised using that
+token. It is now kept as `first-token` in the operator's folder, and deleted once that folder has seen the cluster.
+`a_token_that_is_made_again_leaves_the_first_in_the_folder_until_the_founders_have_met` shows it.

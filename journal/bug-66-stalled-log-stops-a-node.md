@@ -26,3 +26,6 @@ The follower of a backup had the same fault. It printed its events itself, and p
 trouble. With a full pipe it then hung for good, and with a closed one it exited, so the backup stopped although the cluster
 had recovered. It now prints on a thread of its own, goes on if that fails, and waits 2 s at most for its last lines. The cost
 is that closing its output no longer ends it. `a_backup_follows_while_its_output_is_blocked_or_closed` shows it.
+
+We then gave a follower one closed pipe, one full pipe, or `/dev/full`, for both outputs, with `LANTERNPOST_LOG=trace`, and froze all nodes for 6 s.
+Each time it caught up afterwards, and exited with status 1 when its folder was moved.

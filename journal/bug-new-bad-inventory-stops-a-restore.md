@@ -16,3 +16,11 @@ that the backup can be restored.
 
 ## What it cost
 Nothing.
+
+## Attempts to break it
+On real processes we damaged half the inventories, extended the backup, deleted the other half, and restored. `verify` failed, and the
+restored cluster had every message.
+
+`verify` began again from the first file whenever the follower had deleted one that it needed, so on a large and busy backup it might never
+have ended. We had only read that. It now reads no finished file twice, though it walks the log again.
+`verify_reads_no_finished_file_again_when_the_writer_deletes_one_that_it_needs` shows it.

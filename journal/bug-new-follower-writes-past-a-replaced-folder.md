@@ -27,3 +27,9 @@ once they had a cut, and restores from a killed follower's folder and from the t
 
 A follower whose disk filled up, at twelve different points, exited with the cause, and the folder was then finished and restored
 whole. `node join --backup` was killed at 24 points. A repeat either finished, or asked for the data folder to be emptied.
+
+## Attempts to break it
+Copying an older copy *over* the folder's files, as `cp` does, keeps their inodes. The follower went on, appended to a log that had become
+shorter, and saved a manifest that no longer fitted it. It now also checks the length of its newest log file, which costs one more `stat`.
+`a_writer_saves_nothing_once_an_older_copy_has_been_written_over_its_log` failed without that. On real processes it exited, the folder
+verified, and after a new start a restore had every message. An earlier file that is written over is damage, which only `verify` finds.

@@ -105,7 +105,7 @@ No run lost a saved message outside a restore or a rollback, let a removed devic
    In both runs some messages from before the rollback also had two `seq`s.
 10. **`watch --after` said `ready` too early,** once, with no fault in force. It had joined a running home. Five messages, the first of them in a group, had been saved up to 1.3 s before it began, and came 0.8 s after `ready`.
     The account had blocked the group's founder 0.15 s before the first was sent, and had never written there, so the group was [muted](../docs/limits.md).
-    That explains why its running devices were late while other accounts' were not. It was read from the record, and not staged. The manual describes it, but the list of promises makes no such exception.
+    That explains why its running devices were late while other accounts' were not. The list of promises makes no such exception, and 0.2.0 showed those messages. So it was the product's bug, and has been [staged and fixed](bug-new-block-keeps-back-other-members.md).
 
 ### The scripted cases
 
@@ -114,3 +114,15 @@ Both adapted scripts still fail on 0.2.0.
 
 - One key in two chats: a device that has caught up now refuses the two sends while the nodes are frozen. The copy then makes them from new processes, which leave them unconfirmed.
 - Order past 1,024 conversations: the sender is made a contact, since a stranger may open only 100 groups.
+
+### A review of the check's own corrections
+
+A model that wrote none of them reviewed each against the list of promises.
+
+| Correction | Verdict |
+|---|---|
+| b, a joining that a rollback of all disks discards | Justified, but less strict than it could be. No fix can keep what every disk has lost, and B5 brings changes back only after a restore. It uses the window that already excused messages, and leaves removals, leavings and new groups as they were. But G3's own words make no such exception, and while a joining is in doubt, nothing checks that all members list the same members, or what that member reads. In five kept records it touched 6 of 248 `group add` commands, for 13 to 197 s each. Those had no export to compare from 30 s after the joining to the end of the doubt. |
+| One key in two chats | As strict. Both assertions are unchanged, and a run whose sends are not both unconfirmed is still not judged. Run again, it fails on 0.2.0 and holds today. |
+| Order past 1,024 conversations | As strict. The contact is added by the bystander, so the reader and the 1,040 conversations are as before. Run again, it fails on 0.2.0 and holds today. |
+| A lost block undoes a later `unblock` | A new case, which replaces nothing, and follows from A3 and A4. It was read, and not run. |
+| The lab's drain, `26b2c8d` | Stricter. Devices that had not caught up when the drain ended were left out of the comparison, and now count as diverged. The limit is still 300 s, and the new list of current devices excuses nothing. It was read, and not run. |

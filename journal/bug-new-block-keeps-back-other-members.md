@@ -1,0 +1,34 @@
+# Blocking a group's founder kept back the other members' messages
+
+## How it showed
+In the check of the promises, with no fault, a second `watch --after` said `ready` without five saved messages, and printed them
+0.8 s later. Their sender had just been linked and the home was already running, so we first suspected a race between the two
+processes. Neither mattered. The five were all in one group, which the reader had never written in, and another of its devices
+had just blocked that group's founder. A script of those steps makes `sync` exit 0 and `watch` say `ready` without the messages
+every time. It passes on 0.2.0.
+
+## The cause
+A block muted every unanswered group that the blocked account had added one to, and so hid what everyone else wrote there too.
+The late arrival was probably a hint in a message elsewhere, which makes a device read a muted conversation. We did not confirm that.
+The manual's page on limits described the muting, but `sync` and `watch` promise all messages except a blocked account's.
+
+## The fix
+A group is muted only while its blocked founder is the only one who has written in it. The shard already kept that, for the bound on
+unanswered conversations. A block mutes no group that another member has answered, and another member's message ends the muting for all.
+
+We also weighed keeping the mute, and announcing only the others' messages. That needs a write for each muted member at every such
+message, and a device that reads up to one fetches the blocked account's earlier messages anyway.
+
+## The tests
+These are in `crates/sim/tests/requests.rs`, and each failed without the fix.
+
+- `another_members_message_ends_the_muting_of_a_group`
+- `a_block_keeps_back_no_message_that_another_member_wrote_before_it`
+- `a_group_in_which_others_write_is_not_muted_when_a_blocked_account_adds_one`
+
+The script passes on real processes, for `sync` and for a second `watch`.
+
+## What it cost
+Once any other member has answered a group, a blocker's devices fetch the blocked founder's messages there, and hide them, as in 0.2.0.
+So a pest with a second account can make them fetch, within its account's limits, until the blocker leaves the group. A group that the
+pest did not found is never muted. No format changed.
