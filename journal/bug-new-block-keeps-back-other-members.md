@@ -26,7 +26,8 @@ These are in `crates/sim/tests/requests.rs`, and each failed without the fix.
 - `a_block_keeps_back_no_message_that_another_member_wrote_before_it`
 - `a_group_in_which_others_write_is_not_muted_when_a_blocked_account_adds_one`
 
-The script passes on real processes, for `sync` and for a second `watch`.
+The script passes on real processes, for `sync` and for a second `watch`. The check of the promises, run for 90 s with seed 3401 and only the
+faults `churn` and `block`, broke none. The case that floods an account needs a release build, and was not run again.
 
 ## What it cost
 Once any other member has answered a group, a blocker's devices fetch the blocked founder's messages there, and hide them, as in 0.2.0.

@@ -62,7 +62,7 @@ fn remove_after_a_restore(slow_ms: u64) -> ChangeStatus {
     let (mut world, [phone, laptop, _], _) = ada_with(8);
     let backup = world.back_up();
     // The world's own clock is the operator's.
-    let ahead_ms = i64::try_from(slow_ms).unwrap();
+    let ahead_ms = slow_ms.cast_signed();
     world.node_ids().into_iter().for_each(|node| world.skew_clock(node, ahead_ms));
     restore(&mut world, &backup);
     let remove = crate::removal(&mut world, laptop);
