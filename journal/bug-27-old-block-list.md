@@ -46,7 +46,8 @@ again, up to 16 MiB of them. Beyond that, the reader waits, or goes on once the 
 A reader also gave up as soon as its own chat held anything, before it had asked for the head or read its other devices'
 blocks. It now reads to the end first.
 
-`the_own_chat_is_read_though_it_waits_for_a_message_on_a_shard_that_is_down` in `catching_up.rs` is the test. On five
+`the_own_chat_is_read_though_it_waits_for_a_message_on_a_shard_that_is_down` in `catching_up.rs` tests the client, and
+`a_block_that_waits_for_its_turn_counts_for_every_process_until_a_later_setting` the index. On five
 nodes, with one unrelated shard down, `sync` printed nothing in 20 s before the change. After it, `sync` printed the
 wanted message and not the blocked account's.
 
@@ -71,5 +72,7 @@ that account wrote at once in a shared group. Another device's `watch` printed a
 five nodes with only the own chat's shard down, `watch` said `offline`, and printed the waiting message once the shard
 was back. A suspended account's `sync` names that cause at once.
 
-A second model review found the new bug above. It only read the cases of a barred, new, linked or recovered device, a
-rollback and a full quota, and found no wait there that outlasts its cause.
+A second model review found the new bug above, and [a message that was never printed](bug-new-moved-message-never-printed.md).
+It then tried `sync` and a first send on a new, a linked, a rebuilt and a recovered device, after another device had
+removed itself, at a full quota, and after a suspension, a rollback and a restore. No wait outlasted its cause. A barred
+device and a suspended account were told why. A thief's forged hints and keys in the own chat were only read about.

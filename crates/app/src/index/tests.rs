@@ -78,3 +78,24 @@ async fn a_flood_of_settings_stops_growing_the_index_and_later_ones_still_count(
     }
     assert_eq!(counts, [300_000; 2]);
 }
+
+#[tokio::test]
+async fn a_block_that_waits_for_its_turn_counts_for_every_process_until_a_later_setting() {
+    let home = tempfile::tempdir().unwrap();
+    let key = async || Ok(Secret::from_bytes([1; 32]));
+    let device = Device::open(home.path(), key, Duration::from_secs(600)).await.unwrap();
+    let (me, account) = (AccountId::default(), AccountId([1; 32]));
+    let set = |seq, standing| {
+        let note = Note::Setting(Setting::Person { account, name: "bob".into(), standing });
+        Message { chat: ChatId::direct(&me, &me), ..message(seq, note.into()) }
+    };
+    let block = [set(5, Standing::Blocked)];
+    let mut index = Index::load(device.clone(), me).await.unwrap();
+    assert!(index.fold_early(&block) && index.save().await.unwrap());
+
+    let mut index = Index::load(device, me).await.unwrap();
+    index.fold(set(4, Standing::Contact)).await.unwrap();
+    assert!(index.blocks(&account) && !index.fold_early(&block));
+    index.fold(set(6, Standing::Stranger)).await.unwrap();
+    assert!(!index.fold_early(&block) && !index.blocks(&account));
+}
