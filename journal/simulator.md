@@ -89,3 +89,29 @@ Closing that takes keeping every generation's epochs, which devices don't.
 ## One rule for order
 The check of a sender's order had been written four times: in the lab, and in three kinds of story. It is now `SendOrder`, which each feeds from its own clock. The rest of the two checkers stays apart.
 The simulator judges by the store's logs and really decrypts, while the lab has only what devices printed and clocks that differ, so one checker would have to be the weaker of the two.
+
+## The sweep after the round of fixes
+The aim was 20,000 seeds of each of the ten modes, and it was not reached. Eight threads at low priority on a busy machine played 76,750 seeds in about 42 minutes, 7,500 to 7,750
+of each mode. They went in slices of 250, and moved to a later commit three times without starting again. The first commit was a release build, and the others were development builds.
+
+| Mode | `093528f` | `57cf292` | `7db2195` | `f7b44a0` |
+|---|---|---|---|---|
+| `devices` | 0 to 3,749 | 3,750 to 4,499 | 4,500 to 6,499 | 6,500 to 7,749 |
+| `liar` | 0 to 3,749 | 3,750 to 4,499 | 4,500 to 6,499 | 6,500 to 7,749 |
+| `cluster` | 0 to 3,749 | 3,750 to 4,499 | 4,500 to 6,499 | 6,500 to 7,749 |
+| `slow` | 0 to 3,749 | 3,750 to 4,499 | 4,500 to 6,499 | 6,500 to 7,749 |
+| `restores` | 0 to 3,749 | 3,750 to 4,249 | 4,250 to 6,499 | 6,500 to 7,749 |
+| `aftermath` | 0 to 3,749 | 3,750 to 4,249 | 4,250 to 6,499 | 6,500 to 7,749 |
+| `rollbacks` | 0 to 3,499 | 3,500 to 4,249 | 4,250 to 6,249 | 6,250 to 7,749 |
+| `follows` | 0 to 3,499 | 3,500 to 4,249 | 4,250 to 6,249 | 6,250 to 7,499 |
+| `returns` | 0 to 3,499 | 3,500 to 4,249 | 4,250 to 6,249 | 6,250 to 7,499 |
+| `thieves` | 0 to 3,499 | 3,500 to 4,249 | 4,250 to 6,249 | 6,250 to 7,499 |
+
+Two seeds failed, and both were faults of the product. Each passes with its fix.
+
+| Seed | Cause | Fixed in |
+|---|---|---|
+| `devices` 3817, at `57cf292` | The new bound on key requests [counted answers that had been of no use](bug-new-key-repair-waits-for-useless-answers.md). | `7db2195` |
+| `aftermath` 4353, at `7db2195` | An [epoch stayed shut, and stayed published](bug-new-epoch-shut-after-a-refill.md), after facts had come back without their secrets. | `f7b44a0` |
+
+Only 12,750 seeds ran with both fixes. At two failures in 76,750, the rest of the 200,000 would probably find more.
