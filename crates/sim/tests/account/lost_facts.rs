@@ -447,3 +447,45 @@ fn a_fact_that_a_contact_gives_back_after_a_member_has_failed_to_gets_its_secret
     world.run_for(5_000);
     world.say(bob, "@ada", "after");
 }
+
+#[test]
+fn a_late_lost_removal_whose_author_is_out_outlasts_another_restore() {
+    for is_before_it_is_back in [false, true] {
+        let (mut world, [sleeper, old, tablet, laptop]) = remove_the_author_of_a_lost_removal(26);
+        world.skip(2 * REMOVAL_WAIT_MS);
+        world.run_for(2_000);
+        let early = world.back_up();
+        world.restart(sleeper);
+        world.run_for(30_000);
+        assert_agree(&mut world, &[sleeper, tablet, laptop]);
+        let backup = if is_before_it_is_back { early } else { world.back_up() };
+        [sleeper, tablet, laptop].into_iter().for_each(|who| world.crash(who));
+        restore_and_wait(&mut world, &backup);
+        world.rebuild(old);
+        world.restart(laptop);
+        world.run_for(30_000);
+        assert!(world.status(old).removed);
+        [sleeper, tablet].into_iter().for_each(|who| world.restart(who));
+        assert_agree(&mut world, &[sleeper, tablet, laptop]);
+    }
+}
+
+#[test]
+fn a_member_that_crashes_while_it_supplies_secrets_goes_on_at_its_next_start() {
+    for ms in (0..400).step_by(40) {
+        let (mut world, [phone, bob]) = lose_facts_that_a_contact_holds(27, 70);
+        world.restart(bob);
+        world.send(bob, "@ada", "this gives the facts back");
+        world.run_for(20_000);
+        world.crash(bob);
+        for _ in 0..2 {
+            world.restart(phone);
+            world.run_for(ms);
+            world.crash(phone);
+        }
+        world.restart(phone);
+        assert_agree(&mut world, &[phone]);
+        let laptop = world.link(&[phone]);
+        assert_eq!(world.texts(laptop, "@bob")[0], "kept", "after {ms} ms");
+    }
+}

@@ -658,3 +658,38 @@ fn a_backup_reports_a_fork_in_a_trimmed_log_if_its_copy_has_a_lost_message() {
 fn known_issue_a_backup_reports_a_fork_in_a_trimmed_log_if_only_its_log_has_a_lost_message() {
     assert_a_fork_in_a_trimmed_log_is_reported(11, false);
 }
+
+#[test]
+fn a_backup_that_returns_to_trimmed_logs_reports_no_fork_where_there_is_none() {
+    for seed in 0..24 {
+        let mut setup = lanternpost_sim::Setup::default();
+        (setup.tuning.flush_every_ms, setup.tuning.retain_log_bytes) = (200, 0);
+        let mut world = World::with(seed, setup);
+        let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+        let tablet = world.link(&[ada]);
+        world.say(tablet, "@bob", "first");
+        world.run_for(1_000);
+        let old_disk = world.disk(1).copy();
+        world.say(ada, "@bob", "second");
+        world.follow();
+        let folder = world.stop_following();
+        let remove = lanternpost_client::Command::Remove(vec![world.keys(tablet).1.id()]);
+        world.change(&[ada], remove);
+        for node in [1, 2, 3] {
+            (0..4).for_each(|_| _ = world.say(bob, "@ada", "new"));
+            world.run_for(1_000);
+            world.kill_node(node);
+            world.start_node(node);
+            world.run_for(3_000);
+        }
+        // One node alone comes back with an old disk, or with none, just as the backup returns.
+        world.kill_node(1);
+        *world.disk(1) = if seed % 2 == 0 { old_disk } else { Default::default() };
+        world.start_node(1);
+        world.run_for(seed * 20);
+        world.start_following(folder);
+        assert!(world.run_until(30_000, |world| world.is_followed()), "seed {seed}");
+        let backup = world.stop_following().expect("a backup follows");
+        assert!(backup.before_fork().is_none(), "seed {seed}");
+    }
+}

@@ -843,3 +843,37 @@ fn a_cut_that_was_lost_before_its_author_read_it_back_hides_nothing_from_that_de
         );
     }
 }
+
+#[test]
+fn a_message_that_was_saved_in_three_eras_follows_each_backup_in_turn() {
+    for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+        let (mut world, [ada, bob], chat) = club(45);
+        let keyed = ChatCommand::Send {
+            chat: chat.into(),
+            content: "keyed".into(),
+            key: Some("key".into()),
+        };
+        world.say(ada, "club", "before");
+        let oldest = world.back_up();
+        let backups = [0, 1, 2].map(|era| {
+            if era > 0 {
+                restore(&mut world, &oldest, &[]);
+            }
+            let ticket = world.start(ada, lanternpost_client::Command::Chat(keyed.clone()));
+            assert_eq!(world.finish_send(ticket).status, SendStatus::Saved);
+            world.sync(bob);
+            let places = Vec::from_iter(world.history(bob, "club").iter().map(|it| it.seq));
+            assert_eq!(places[1] >> lanternpost_wire::ERA_SHIFT, era);
+            (world.back_up(), places)
+        });
+        for (backup, all) in order.map(|era| &backups[era]) {
+            restore(&mut world, backup, &[]);
+            for who in [ada, bob] {
+                world.sync(who);
+                let places = Vec::from_iter(world.history(who, "club").iter().map(|it| it.seq));
+                assert_eq!(&places, all, "{order:?}");
+            }
+        }
+        assert_eq!(world.shown(bob), ["before", "keyed"]);
+    }
+}
