@@ -64,3 +64,6 @@ Each form has its test:
 The simulator's mode `aftermath` was written for this: links, removals, policies and new shares, with one-off backups, lost caches, node faults and stolen devices that come first.
 No lost link or removal stayed lost in its stories. It found that [facts could come back without their secrets for good](bug-new-facts-stay-without-secrets.md), and the receipt for every fact had
 made a second form of that. Its stories all end within the three days, so later returns have only their scripted tests.
+
+A model review compared the two tests above with the one that they replaced. They add a fifth device, and ask for more of the outcome: the target is out, and all agree. In the old test's own case they no longer ask that the sleeper can
+change the account at once. It waits for a second device or three days, as S7 has it for any second lone removal. `a_late_lost_removal_whose_author_is_out_outlasts_another_restore` loses the removal a second time, and it came back.

@@ -99,3 +99,5 @@ If the clocks go back too, nothing differs between the two runs, and no fix is p
 A message was in flight while a second backup was taken. The older backup was restored, the message was saved again and moved, and then the newer backup was restored. Devices kept it at its second place,
 and a new device had it at its first, because a held message was looked for only in earlier eras. It now moves back, unless the device keeps only its last messages.
 `a_message_that_was_saved_again_moves_back_when_a_backup_with_its_first_save_is_restored` fails without that. The simulator's mode `aftermath` also compares each message's `seq` between devices, with restores in the middle of sends.
+
+`a_message_that_was_saved_in_three_eras_follows_each_backup_in_turn` restores three such backups in all six orders. The message had the store's `seq` each time, and was shown once.

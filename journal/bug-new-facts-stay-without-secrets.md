@@ -28,3 +28,7 @@ After a restore, each device fetches its secrets of every fact once, at 512 fact
 ## What is left
 
 A member can supply only the facts that it holds whole: those that it wrote, or fetched while they were among the latest 64.
+
+## Attempts to break it
+
+`a_member_that_crashes_while_it_supplies_secrets_goes_on_at_its_next_start` kills the member twice, at ten moments after its start. A device that was linked afterwards read the old messages each time.

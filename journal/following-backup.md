@@ -77,7 +77,8 @@ A follower that finds a fork would within seconds replace the only copy of the l
 
 **A fork in a log that was trimmed too** went unreported, since no replica could give the entries that lead to its hash. The fresh copy now tells: an increment
 finds out whether the shard lacks a record of the last copy, and that is reported as a fork (`a_backup_reports_a_fork_in_a_trimmed_log_if_its_copy_has_a_lost_message`).
-It costs nothing, since the increment made that comparison already.
+It costs nothing, since the increment made that comparison already. One node that returns with an old or empty disk just as the backup does caused no false report in 24 seeds
+(`a_backup_that_returns_to_trimmed_logs_reports_no_fork_where_there_is_none`).
 
 That attempt closes only half. If the lost message is in the backup's log and not yet in a copy, the shard lacks nothing that the follower can compare, since the follower applies no commands
 (`known_issue_a_backup_reports_a_fork_in_a_trimmed_log_if_only_its_log_has_a_lost_message`). Two ways to close the rest were not built.
