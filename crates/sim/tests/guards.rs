@@ -301,3 +301,42 @@ fn guests_who_repeat_a_holders_refused_fact_do_not_hold_up_its_own_changes() {
     let answer = world.ask(1, account, &keys, Request::Submit(vec![(own.fact, own.secrets)]));
     assert!(answer.is_ok(), "{answer:?}");
 }
+
+#[test]
+#[should_panic(expected = "a removed device has stopped the account")]
+fn known_issue_a_removed_devices_later_version_stops_nothing_while_the_store_lies() {
+    use lanternpost_client::{ChatReply, Command, Reply, SendStatus};
+
+    let mut world = World::new(1, 3);
+    let [ada, _] = ["ada", "bo"].map(|name| world.sign_up(name).0);
+    let phone = world.link(&[ada]);
+    let ((account, thief), own) = (world.keys(phone), world.keys(ada).1);
+    let Ok(Answer::Facts(page)) = world.ask(1, account, &own, Request::Facts { account, after: 0 })
+    else {
+        panic!("no facts")
+    };
+    let parents = vec![page.facts.last().expect("the phone's joining").id()];
+    let laptop = world.link(&[ada, phone]);
+    world.remove(&[ada], phone);
+    world.say(ada, "@bo", "before");
+
+    let bytes = lanternpost_wire::to_bytes(&(2u8, account, parents, thief.id(), "anything"));
+    let later = lanternpost_identity::Fact::sign_bytes(bytes, &thief).expect("it parses");
+    world.filter(move |who, frame| {
+        if let Frame::Down(FromNode::Answer { result: Ok(Answer::Facts(page)), .. }, _) = frame
+            && who == ada
+        {
+            page.facts.push(later.clone());
+            page.next += 1;
+        }
+        Verdict::Pass
+    });
+    world.change(&[laptop], Command::Rotate);
+    world.run_for(60_000);
+    let ticket = world.start_send(ada, "@bo", "after");
+    let reply = world.finish(ticket);
+    assert!(
+        matches!(&reply, Ok(Reply::Chat(ChatReply::Sent(it))) if it.status == SendStatus::Saved),
+        "a removed device has stopped the account: {reply:?}"
+    );
+}

@@ -16,6 +16,7 @@ use rustls::client::Resumption;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{CertificateError, CipherSuite, ClientConfig, NamedGroup, RootCertStore};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::{Sender, UnboundedReceiver};
 use tokio::time::Instant;
@@ -218,7 +219,7 @@ async fn frame(stream: TlsStream<InspectReader<TcpStream, OnRead>>) -> Result<So
 
 async fn exchange(
     link: LinkId,
-    socket: Socket,
+    socket: WebSocketStream<impl AsyncRead + AsyncWrite + Unpin>,
     mut outbound: UnboundedReceiver<Bytes>,
     inbound: &Sender<Box<Input>>,
 ) -> Result<(), Failure> {
@@ -256,6 +257,19 @@ mod tests {
     use lanternpost_wire::{ChatId, MessageId};
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_pong_is_reported_as_progress() {
+        let (near, far) = tokio::io::duplex(1024);
+        let socket = WebSocketStream::from_raw_socket(near, Role::Client, None).await;
+        let mut node = WebSocketStream::from_raw_socket(far, Role::Server, None).await;
+        node.send(Message::Pong(Bytes::new())).await.unwrap();
+        drop(node);
+        let (_open, outbound) = tokio::sync::mpsc::unbounded_channel();
+        let (inbound, mut heard) = tokio::sync::mpsc::channel(8);
+        exchange(LinkId(7), socket, outbound, &inbound).await.ok();
+        assert!(matches!(heard.try_recv().as_deref(), Ok(Input::Progress(LinkId(7)))));
+    }
 
     #[test]
     fn a_refused_send_says_why_no_node_would_do() {

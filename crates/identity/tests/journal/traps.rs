@@ -342,3 +342,45 @@ fn known_issue_replaced_shares_and_a_store_that_lies_cannot_void_the_new_shares(
     a.sync(&store).take(&[rival]);
     assert_eq!(a.journal.recovery_key(), Some(new.id()), "the new shares are void");
 }
+
+#[test]
+fn honest_changes_that_keep_crossing_are_never_too_wide() {
+    let (mut store, mut devices, _) = Store::with_members::<3>(24, ONE);
+    let policy = || Change::PolicyChanged { policy: ONE, recovery: None };
+    for _ in 0..MAX_TIPS {
+        let crossing = devices.each_mut().map(|it| {
+            it.sync(&store);
+            store.sign(&[it], policy())
+        });
+        crossing.into_iter().for_each(|fact| drop(store.admit(&[fact]).unwrap()));
+    }
+}
+
+#[test]
+fn a_journal_of_any_width_comes_back_after_a_restore_and_can_be_changed() {
+    struct Restoring;
+    impl Referee for Restoring {
+        fn is_restoring(&self) -> bool {
+            true
+        }
+    }
+    let (mut store, [mut a, t], _) = Store::with_members(25, Policy::default());
+    let removal = store.sign(&[&a], Change::remove([t.id()]));
+    let policy = || Change::PolicyChanged { policy: Policy::default(), recovery: None };
+    let (old, mut merger) = (a.clone(), a.clone());
+    for number in 0..2 * MAX_TIPS + 32 {
+        let mut lost = vec![store.sign(&[&old], policy())];
+        merger.take(&lost);
+        if number % 32 == 31 {
+            lost.push(store.sign(&[&merger], Change::EpochRotated));
+            merger.take(&lost);
+        }
+        store.journal.admit_under(&mut Restoring, &mut store.kv, &lost).unwrap();
+        store.log.extend(lost);
+    }
+    assert_eq!(store.admit(&[removal]).unwrap().out, [t.id()]);
+    store.commit(&[a.sync(&store)], Change::EpochRotated);
+    let new = store.newcomer();
+    store.commit(&[a.sync(&store)], new.joining());
+    assert!(store.journal.is_member(new.id()));
+}

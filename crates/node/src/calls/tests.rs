@@ -64,6 +64,21 @@ fn call(request: Request, bytes: u64) -> Checked {
     Checked { id: 1, request: Ok(request), hash: Hash::default(), bytes }
 }
 
+fn entry() -> Entry {
+    Entry {
+        version: lanternpost_wire::ENTRY_VERSION,
+        chat: ChatId::direct(&ACCOUNT, &ACCOUNT),
+        account: ACCOUNT,
+        device: DeviceId::default(),
+        epoch: FactId(ACCOUNT.0),
+        n: 1,
+        prev: Default::default(),
+        id: Default::default(),
+        body: Body::Leave,
+        signature: Default::default(),
+    }
+}
+
 /// The next question that the router sends.
 fn next_ask(node: &mut Node) -> (u64, Barrier) {
     node.now.steady_ms += 20;
@@ -99,25 +114,13 @@ fn a_late_answer_without_a_barrier_is_not_taken_for_the_one_with() {
 fn an_answer_stands_in_for_the_push_of_its_own_entry_only() {
     let node = &mut serving();
     connect(node, 1, Some(Role::Member), Trust::Watched);
-    let entry = Entry {
-        version: lanternpost_wire::ENTRY_VERSION,
-        chat: ChatId::direct(&ACCOUNT, &ACCOUNT),
-        account: ACCOUNT,
-        device: DeviceId::default(),
-        epoch: FactId(ACCOUNT.0),
-        n: 1,
-        prev: Default::default(),
-        id: Default::default(),
-        body: Body::Leave,
-        signature: Default::default(),
-    };
     let pushes_after_answer = |seq| {
         let (at_ms, hash, tip, seals, hints, bars) = Default::default();
         node.sessions.by_conn.get_mut(&1).unwrap().open_calls += 1;
         let answer = Answer::Saved(Saved { seq: 5, at_ms, hash, tip });
         node.answer(Caller::of(1, &call(Request::Ping, 0)), Ok(answer));
         node.outputs.clear();
-        let entry = entry.clone().into();
+        let entry = entry().into();
         let saved = SavedEntry { seq, prev_seq: 0, at_ms, hash, entry, hints, seals, bars };
         node.deliver(Delivery::Entry { saved, readers: vec![ACCOUNT], answered: true });
         node.outputs.len()
@@ -147,6 +150,22 @@ fn a_role_that_got_no_current_answer_is_asked_again_without_a_call() {
     }
     // The shard knows no such account, so the check ends by failing the call that waited for it.
     assert_eq!(node.stats.denied, 1);
+}
+
+#[test]
+#[should_panic(expected = "a device that may be out was pushed an entry")]
+fn known_issue_a_removed_device_is_pushed_nothing_while_its_node_cannot_ask_for_its_role() {
+    let node = &mut serving();
+    // The shard would deny this session, but the node's question does not get through.
+    connect(node, 1, Some(Role::Member), Trust::Asking);
+    let whose = (ACCOUNT, DeviceId::default().key());
+    node.role_checked(1, whose, Err(unavailable(Outage::NoMajority)), false);
+    node.outputs.clear();
+    let (at_ms, hash, seals, hints, bars) = Default::default();
+    let entry = entry().into();
+    let saved = SavedEntry { seq: 1, prev_seq: 0, at_ms, hash, entry, hints, seals, bars };
+    node.deliver(Delivery::Entry { saved, readers: vec![ACCOUNT], answered: false });
+    assert!(node.outputs.is_empty(), "a device that may be out was pushed an entry");
 }
 
 #[test]

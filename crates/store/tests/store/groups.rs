@@ -164,11 +164,14 @@ fn a_member_that_keeps_outdating_the_key_does_not_outrun_its_removal() {
 }
 
 /// What the store tells someone who has left and offers a cut that is not due, after two new keys.
-fn told_after_leaving() -> lanternpost_wire::Stale {
+fn told_after_leaving(is_recorded: bool) -> lanternpost_wire::Stale {
     let w = &mut World::new(1);
     let [ann, bob] = [(); 2].map(|()| Person::new(w, 1));
     let [mut a, mut b] = group(w, [&ann, &bob]);
     saved(b.write(w, Body::Leave));
+    if !is_recorded {
+        w.forget_generation_left(bob.id);
+    }
     (0..2).for_each(|_| _ = a.rekey(w, &[], &[]));
     match b.write(w, Body::Cut { device: Default::default(), tip: Default::default() }) {
         Ok(lanternpost_wire::Answer::Stale(stale)) => stale,
@@ -178,10 +181,16 @@ fn told_after_leaving() -> lanternpost_wire::Stale {
 
 #[test]
 fn someone_who_has_left_is_not_told_how_far_the_log_has_grown() {
-    assert_eq!(told_after_leaving().generation_seq, 0);
+    assert_eq!(told_after_leaving(true).generation_seq, 0);
 }
 
 #[test]
 fn someone_who_has_left_is_not_told_how_often_the_key_has_changed() {
-    assert_eq!(told_after_leaving().generation, 1, "later keys were counted");
+    assert_eq!(told_after_leaving(true).generation, 1, "later keys were counted");
+}
+
+#[test]
+#[should_panic(expected = "later keys were counted")]
+fn known_issue_someone_who_left_under_0_2_0_is_not_told_how_often_the_key_has_changed() {
+    assert_eq!(told_after_leaving(false).generation, 1, "later keys were counted");
 }

@@ -12,6 +12,8 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 pub const SHARDS: u16 = 4;
+/// The first byte of the keys that say what an account may read.
+const ACCESS_SPACE: u8 = 11;
 const TINY: Config = Config { cache_bytes: 2048 };
 
 pub struct World {
@@ -89,6 +91,19 @@ impl World {
         }
         self.change = first.1;
         first.0
+    }
+
+    /// Takes from what `account` may read the generation of its leaving, which 0.2.0 did not store.
+    pub fn forget_generation_left(&mut self, account: AccountId) {
+        let prefix = [&[ACCESS_SPACE], &account.0[..]].concat();
+        for Pair { steady, forgetful, .. } in &mut self.shards {
+            for (_, kv) in [steady, forgetful] {
+                for (key, value) in kv.scan(&prefix, None, 8) {
+                    // It is the last field, and a small one takes a byte.
+                    kv.put(&key, value.slice(..value.len() - 1));
+                }
+            }
+        }
     }
 
     /// The last record of each of a shard's history logs.
