@@ -51,7 +51,18 @@ failed, and the guests cost a node 40 ms.
 
 A second model review found that [guests could spend a holder's own rate](bug-new-guests-spend-a-holders-rate.md). In the simulator, a bot sent to 1,100 groups at once with a node frozen, and all were
 saved in 340 ms. After a kill, a lost cache or a rewind, its first send took under a second. A device that had joined after a backup gave back 440 facts as a guest in 12 s.
-Rule S2, the lanes' release, the key requests and the handshakes were only read.
+The lanes' release and the handshakes were only read.
+
+A third model review tried rule S2 and the key requests, and both held.
+
+- Three honest devices whose changes cross 128 times running are never refused: `honest_changes_that_keep_crossing_are_never_too_wide`.
+- A journal of 288 tips comes back after a restore, and then takes a removal, a rotation and a link:
+  `a_journal_of_any_width_comes_back_after_a_restore_and_can_be_changed`. It fails if the bound applies to facts that come back.
+- In the simulator, a thief reached the bound and was removed, and a restore lost all of that:
+  `a_thief_that_has_widened_the_journal_is_still_out_after_a_restore`.
+- A wrong guess: that a request for a made-up epoch could hurry the answer to the next. The store takes a request only for the published epoch.
+- A holder that had not heard of a key still answered a request that came through another conversation:
+  `a_direct_request_is_answered_by_a_holder_that_has_yet_to_read_the_group`.
 
 ## Cost
 

@@ -41,5 +41,9 @@ a hidden conversation is never written to. The simulator's restores pass. The fo
 
 ## What remains
 
-- A removed device can get pushes, which it can't decrypt, until its node reaches the account's shard again and has asked.
+- A removed device can get pushes, which it can't decrypt, until its node reaches the account's shard again and has asked. Test:
+  `known_issue_a_removed_device_is_pushed_nothing_while_its_node_cannot_ask_for_its_role`. The other option is above, and was not built.
+- An account that left a group under 0.2.0 can still learn how often its key has changed. Test:
+  `known_issue_someone_who_left_under_0_2_0_is_not_told_how_often_the_key_has_changed`. The entry by which an account leaves need not name a generation, so the store
+  would have to search the group's history while it applies a command. That was not built.
 - The time that an answer takes was not compared.

@@ -22,6 +22,9 @@ the fact whoever signed it was rejected too, since a restore may have lost a gen
 A second model review read the fix and the tests that replaced `known_issue_a_later_version_from_a_removed_device_stops_nothing`. They demand less: that test wanted no stop even while the store lies.
 It was wrong to, since its fact has the same parents and signer as a genuine removal that crossed its author's own.
 
+The stop that remains is shown by `known_issue_a_removed_devices_later_version_stops_nothing_while_the_store_lies`. A device that can't read
+a fact can't tell it from such a removal, so ending the stop would mean sending under a key that a removed device may hold.
+
 ## Open: replaced shares void the new ones
 
 The old recovery key signs a second replacement on the parents of the first, and each voids the other (J4). Test:

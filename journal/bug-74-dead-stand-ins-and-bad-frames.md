@@ -33,4 +33,4 @@ leader is out of reach and its shard is idle, two small messages a second.
   with limits far below the defaults. It was not run again, has no test, and no fix was tried. [Overload](overload.md) says what limits recovery.
 
 **A slow upload.** A second model review sent 60 KB through a relay on real processes, once at each of 16, 5 and 2.5 KB/s. It was saved after 4, 14 and 31 s, and before the pongs after 6, 18 and 39 s.
-At the two lower rates the device still dialled again, though less often than before.
+At the two lower rates the device still dialled again, though less often than before. The device's half is shown by `a_pong_is_reported_as_progress`, which fails without it.

@@ -49,3 +49,6 @@ within a range, but an older value in a table that straddles the range then come
 
 The four fixes at the gateway were read again, and the whole workspace's tests were run on them. A bot that reconnects with more than
 16 MiB to send has all of it saved, in order: `a_bot_that_sends_more_than_may_wait_for_its_sign_in_loses_nothing`.
+
+In the simulator, two devices of one account sent side by side while the links between nodes were reset 20 times. Over 40 seeds no device missed a message:
+`every_device_is_pushed_every_entry_although_links_between_nodes_keep_breaking` keeps five of them. It was not run without the fix.

@@ -20,3 +20,7 @@ Such a repeat was tried with the reads held back, and was unconfirmed.
 ## What it cost
 Such a copy can't be told from a home whose process was killed. So after a kill, a keyed send on a suspended, barred or removed device exits 4 where it exited 3, and
 a removed device never learns how it ended. `sync`, and a send without a key, still name the cause.
+
+## Attempts to break it
+Another model review saw the barred form fail without the fix. It also left a key that had never been used in doubt, killed the device, and lifted the suspension. The send was settled
+as not saved, and its repeat was saved once: `a_new_key_that_a_suspension_left_in_doubt_is_settled_as_not_saved`.

@@ -17,3 +17,7 @@ keep a device from giving its facts back after a restore.
 
 ## What it cost
 An account can cause a further eighth of its rate for each of its keys.
+
+## Attempts to break it
+Another model review read the fix, and saw its test fail without it. Guests who hold a key's refused fact can still use up what other guests may bring in that key's name.
+That was only read. It delays a device only while it can't sign in.

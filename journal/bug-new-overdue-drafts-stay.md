@@ -18,3 +18,6 @@ A kill can leave a file in `trying/` too. It is empty, and the next command that
 
 ## What it cost
 A process lists one more folder when it takes the device over.
+
+## Attempts to break it
+Another model review read the fix, and saw each of its two tests fail with its half of the fix taken out. A new owner's removal of drafts has no test of its own.

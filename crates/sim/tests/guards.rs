@@ -340,3 +340,74 @@ fn known_issue_a_removed_devices_later_version_stops_nothing_while_the_store_lie
         "a removed device has stopped the account: {reply:?}"
     );
 }
+
+#[test]
+fn a_thief_that_has_widened_the_journal_is_still_out_after_a_restore() {
+    let mut world = World::new(1, 3);
+    let [ada, bo] = ["ada", "bo"].map(|name| world.sign_up(name).0);
+    let phone = world.link(&[ada]);
+    let (account, thief) = world.keys(phone);
+    let ring = Keyring::new(account, world.keys(phone).1);
+    world.stop(phone);
+    let backup = world.back_up();
+
+    let Ok(Answer::Facts(page)) =
+        world.ask(1, account, &thief, Request::Facts { account, after: 0 })
+    else {
+        panic!("no facts")
+    };
+    let (mut old, mut kv) = (Journal::new(account), MemoryKv::new());
+    old.insert(&mut kv, page.facts);
+    let mut merged = old.clone();
+    let mut width = 0;
+    loop {
+        let merges = width % 32 == 31;
+        let policy = Change::PolicyChanged { policy: old.policy(), recovery: None };
+        let mut batch = vec![ring.author_alone(&kv, &old, policy, &[], &mut world.rng).unwrap()];
+        merged.insert(&mut kv, [batch[0].fact.clone()]);
+        if merges {
+            batch.push(
+                ring.author_alone(&kv, &merged, Change::EpochRotated, &[], &mut world.rng).unwrap(),
+            );
+            merged.insert(&mut kv, [batch[1].fact.clone()]);
+        }
+        let batch = batch.into_iter().map(|it| (it.fact, it.secrets)).collect();
+        let answer = world.ask(1, account, &thief, Request::Submit(batch));
+        if answer != Ok(Answer::Done) {
+            break;
+        }
+        width += 1;
+        world.run_for(100);
+    }
+    assert_eq!(width, lanternpost_identity::MAX_TIPS);
+    world.change(&[ada], lanternpost_client::Command::Remove(vec![thief.id()]));
+    world.say(ada, "@bo", "before");
+
+    world.restore(&backup);
+    world.run_for(120_000);
+    let answer = world.ask(1, account, &thief, Request::Proposals);
+    assert!(matches!(answer, Err(Failure::Denied(_))), "{answer:?}");
+    let laptop = world.link(&[ada]);
+    world.say(laptop, "@bo", "after");
+    assert_eq!(world.texts(bo, "@ada").last().map(String::as_str), Some("after"));
+}
+
+#[test]
+fn every_device_is_pushed_every_entry_although_links_between_nodes_keep_breaking() {
+    for seed in 1..=5 {
+        let mut world = World::new(seed, 3);
+        let [ada, bo] = ["ada", "bo"].map(|name| world.sign_up(name).0);
+        let phone = world.link(&[ada]);
+        world.say(ada, "@bo", "first");
+        world.say(phone, "@bo", "second");
+        world.timeout_ms = 60_000;
+        for round in 0..20_u16 {
+            let tickets = [ada, phone].map(|who| world.start_send(who, "@bo", "again"));
+            world.run_for(u64::from(round) % 8);
+            world.reset_link(1 + round % 3, 1 + (round + 1) % 3);
+            tickets.into_iter().for_each(|ticket| drop(world.finish_send(ticket)));
+        }
+        world.run_for(3_000);
+        assert_eq!([ada, phone, bo].map(|who| world.shown(who).len()), [21, 21, 42], "{seed}");
+    }
+}

@@ -293,3 +293,29 @@ fn a_request_for_a_new_epoch_is_answered_at_once_however_many_answers_came_befor
     world.say(bob, "club", "at the new epoch");
     assert!(is_answered(&mut world), "the new epoch had to wait");
 }
+
+#[test]
+fn a_direct_request_is_answered_by_a_holder_that_has_yet_to_read_the_group() {
+    for (seed, loses_cache) in (13..).zip([false, true].repeat(3)) {
+        let (mut world, [ada, bob], group) = club(seed);
+        world.set_online(ada, false);
+        world.change(&[bob], Command::Rotate);
+        world.say(bob, "club", "under a key that ada has not heard of");
+        world.chat(bob, ChatCommand::LeaveGroup(ChatRef::Id(group)));
+        let chat = world.say(bob, "@ada", "hello").chat;
+        let before = log(&mut world, bob, chat);
+        let ask = |it: &Entry| Body::GroupKeyRequest { group, generation: 2, epoch: it.epoch };
+        let request = forge(&mut world, bob, &before, ask);
+        save(&mut world, bob, request);
+        world.crash(ada);
+        if loses_cache {
+            world.storage(ada).clear_cache();
+        }
+        world.weather.torn = 0.5;
+        world.restart(ada);
+        world.set_online(ada, true);
+        world.run_for(30_000);
+        let is_answer = |it: &Stored| matches!(it.entry.body, Body::GroupKeyRepair { .. });
+        assert!(log(&mut world, bob, chat).iter().any(is_answer), "seed {seed}");
+    }
+}

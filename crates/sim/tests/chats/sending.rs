@@ -1004,3 +1004,22 @@ fn a_key_that_the_home_has_forgotten_is_not_refused_on_a_barred_or_removed_devic
         assert_eq!(why.contains("was removed"), is_removed, "{why}");
     }
 }
+
+#[test]
+fn a_new_key_that_a_suspension_left_in_doubt_is_settled_as_not_saved() {
+    let (mut world, [ada, bob]) = people(31);
+    world.say(ada, "@bob", "before");
+    world.crash(ada);
+    suspend(&mut world, ada);
+    world.restart(ada);
+    let sent = send_under_key(&mut world, ada, "ship it");
+    assert_eq!(sent.status, SendStatus::Unconfirmed);
+    world.crash(ada);
+    world.release();
+    world.restart(ada);
+    world.run_for(30_000);
+    assert_eq!(take_settled(&mut world, ada), [(sent.id, false)]);
+    assert_eq!(world.texts(bob, "@ada"), ["before"]);
+    assert_eq!(send_once(&mut world, ada, "key", "ship it"), sent.id);
+    assert_eq!(world.texts(bob, "@ada"), ["before", "ship it"]);
+}
