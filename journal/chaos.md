@@ -151,3 +151,23 @@ Three runs were started together on `c134594`, on new seeds, and no others. They
 | 5, 2703 | 615 | 6.1 million | 8.0 s |
 
 The device that never caught up did not appear again, and is still not explained.
+
+## After the round of fixes
+Two runs were made with all 32 kinds of fault, `--scale 0.5 --zones 3 --mounts` and no raised priority, on a machine whose load average was about 60 to 85.
+No others were started. Both passed, with no violation and no missed time limit.
+
+| Commit | Nodes, seed | Length | Faults | Shows | Agreed within | Whole within |
+|---|---|---|---|---|---|---|
+| `7660834` | 5, 2801 | 20 minutes | 198 | 1.42 million | 6.8 s | 4.1 s |
+| `f6d97be`, before its last rebase | 3, 2802 | 13 minutes | 131 | 0.95 million | 5.3 s | 9.3 s |
+
+Failing reads and writes, and the same shard's keys damaged on two nodes, are not among chaos's faults. The replica simulator has those, and ran beside it:
+
+| Replica code | Seeds of each random story | Result |
+|---|---|---|
+| `7660834` | 1,000, of four stories | All passed. |
+| Two steps on the way to `f6d97be` | 1,200, of five stories | The four older stories passed. The new one, of faults during a pieced copy, failed in seven seeds: four by its own fault, and three by never healing. A rerun of its first 300 seeds found [a stale count](bug-new-follower-misses-a-return.md). |
+| `f6d97be` | 900, of five stories | All passed. |
+
+One of those three was [traced and fixed](bug-new-pieced-copy-never-ends.md). The other two, 20355 and 20535, pass since that fix and were not traced.
+No story lost a command or ended with replicas that differ. These counts are far short of the 20,000 seeds of each story that were wanted.
