@@ -492,4 +492,15 @@ mod tests {
         assert!(read.iter().all(|head| head.seq == 0 || head.hash.is_some()));
         assert_eq!(heads[..4], [(head(200).0, 0), head(200), (head(199).0, 0), head(199)]);
     }
+
+    #[test]
+    #[should_panic(expected = "their history will be shown as new")]
+    fn known_issue_a_link_tells_where_history_ends_in_ten_thousand_conversations() {
+        let heads = Vec::from_iter((0..10_000u128).map(|at| (ChatId(at.to_le_bytes()), 1)));
+        let hashes = heads.iter().map(|head| (*head, LogHash::default())).collect();
+        let mut note = Note { label: "phone".into(), heads: Some(heads.clone()) };
+        fit_heads(&mut note, &hashes, MAX_NOTE_BYTES - NOTE_MARGIN_BYTES);
+        let kept = note.heads.iter().flatten().filter(|(_, seq)| *seq > 0).count();
+        assert_eq!(kept, heads.len(), "their history will be shown as new");
+    }
 }

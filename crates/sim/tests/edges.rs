@@ -1,0 +1,287 @@
+//! Open bugs at the edges of the promises. Each test asks for what the promise says, and fails.
+
+use lanternpost_client::{
+    ChangeStatus, ChatCommand, ChatEvent, ChatId, ChatRef, ChatReply, Command, Event, Person,
+    SendStatus, Sent,
+};
+use lanternpost_crypto::Seal;
+use lanternpost_sim::{Backup, Frame, Verdict, Who, World};
+use lanternpost_wire::limits::REMOVAL_WAIT_MS;
+use lanternpost_wire::{Answer, FromNode, Request};
+
+/// Ada, bob and cyd, in ada's group `club`.
+fn club(seed: u64) -> (World, [Who; 3], ChatId) {
+    let mut world = World::new(seed, 3);
+    let devices = ["ada", "bob", "cyd"].map(|name| world.sign_up(name).0);
+    let chat = world.create_group(devices[0], "club", &["bob", "cyd"]);
+    devices.iter().for_each(|&who| world.sync(who));
+    (world, devices, chat)
+}
+
+fn add(chat: ChatId, name: &str) -> ChatCommand {
+    ChatCommand::AddToGroup { chat: chat.into(), people: vec![Person::Name(name.into())] }
+}
+
+fn restore(world: &mut World, backup: &Backup) {
+    world.restore(backup);
+    world.run_for(8_000);
+}
+
+fn send_under_key(world: &mut World, who: Who, chat: ChatId) -> Sent {
+    let (chat, key) = (ChatRef::Id(chat), Some("key".into()));
+    let send = ChatCommand::Send { chat, content: "keyed".into(), key };
+    let ticket = world.start(who, Command::Chat(send));
+    world.finish_send(ticket)
+}
+
+/// Has `reader` show a message of which `sender` hears nothing, and switches the sender off.
+fn leave_unconfirmed(world: &mut World, sender: Who, reader: Who) {
+    world.say(sender, "club", "before");
+    world.filter(move |who, frame| match frame {
+        Frame::Down(..) if who == sender => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    assert_eq!(world.send(sender, "club", "in doubt").status, SendStatus::Unconfirmed);
+    assert_eq!(world.shown(reader), ["before", "in doubt"]);
+    world.crash(sender);
+    world.release();
+}
+
+/// How a device's unconfirmed sends have ended.
+fn settled(world: &World, who: Who) -> Vec<SendStatus> {
+    let end = |event: &Event| match event {
+        Event::Chat(ChatEvent::Settled { status, .. }) => Some(status.clone()),
+        _ => None,
+    };
+    world.events(who).iter().filter_map(end).collect()
+}
+
+#[test]
+#[should_panic(expected = "a message that was shown is called refused")]
+fn known_issue_a_send_that_was_shown_is_not_refused_after_a_restore() {
+    let (mut world, [ada, bob, _], _) = club(1);
+    let backup = world.back_up();
+    leave_unconfirmed(&mut world, ada, bob);
+    restore(&mut world, &backup);
+    world.restart(ada);
+    world.run_for(30_000);
+    let ends = settled(&world, ada);
+    assert_eq!(ends.len(), 1);
+    assert_eq!(ends[0], SendStatus::Saved, "a message that was shown is called refused");
+}
+
+#[test]
+#[should_panic(expected = "the send is never settled")]
+fn known_issue_a_removed_device_settles_its_unconfirmed_send() {
+    let (mut world, [ada, bob, _], _) = club(2);
+    let laptop = world.link(&[ada]);
+    let removal = Command::Remove(vec![world.keys(laptop).1.id()]);
+    leave_unconfirmed(&mut world, laptop, bob);
+    assert_eq!(world.change(&[ada], removal), ChangeStatus::Confirmed);
+    world.restart(laptop);
+    world.run_for(30_000);
+    assert!(world.status(laptop).removed);
+    assert_eq!(settled(&world, laptop), [SendStatus::Saved], "the send is never settled");
+}
+
+#[test]
+#[should_panic(expected = "a key that was saved is refused")]
+fn known_issue_a_key_that_another_running_copy_of_the_home_has_saved_is_not_refused() {
+    let (mut world, [ada, bob, _], chat) = club(3);
+    world.say(ada, "club", "before");
+    world.sync(ada);
+    let copy = world.storage(ada).snapshot();
+    world.filter(move |who, frame| match frame {
+        Frame::Down(FromNode::Notice(_), _) if who == ada => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    let twin = world.add_device_on(copy, Default::default());
+    assert_eq!(send_under_key(&mut world, twin, chat).status, SendStatus::Saved);
+    assert_eq!(world.texts(bob, "club"), ["before", "keyed"]);
+    world.node_ids().into_iter().for_each(|node| world.kill_node(node));
+    world.run_for(2_000);
+    let status = send_under_key(&mut world, ada, chat).status;
+    assert!(!matches!(status, SendStatus::Refused(_)), "a key that was saved is refused");
+}
+
+#[test]
+#[should_panic(expected = "the departed admin's guest reads on")]
+fn known_issue_a_departed_admin_gains_nothing_by_adding_a_member_again_after_a_restore() {
+    let (mut world, [ada, bob, cyd], chat) = club(4);
+    let (eve, _) = world.sign_up("eve");
+    let backup = world.back_up();
+    world.chat(ada, ChatCommand::LeaveGroup(chat.into()));
+    [bob, cyd].into_iter().for_each(|who| world.sync(who));
+    world.crash(ada);
+    restore(&mut world, &backup);
+    assert!(matches!(world.send(bob, "club", "early").status, SendStatus::Refused(_)));
+
+    // With no cache, her device knows nothing of her leaving.
+    world.rebuild(ada);
+    world.sync(ada);
+    let people = ["bob", "cyd"].map(|name| Person::Name(name.into())).to_vec();
+    world.chat(ada, ChatCommand::RemoveFromGroup { chat: chat.into(), people });
+    for name in ["eve", "bob"] {
+        world.chat(ada, add(chat, name));
+    }
+    world.sync(bob);
+    world.chat(ada, ChatCommand::LeaveGroup(chat.into()));
+    world.run_for(5_000);
+    world.send(bob, "club", "secret");
+    let read = world.texts(eve, &chat.to_string());
+    assert!(read.is_empty(), "the departed admin's guest reads on: {read:?}");
+}
+
+#[test]
+#[should_panic(expected = "the contact can't write to the account")]
+fn known_issue_a_contact_that_holds_an_overtaken_replacement_of_shares_can_still_write() {
+    let mut world = World::new(5, 3);
+    let (phone, shares) = world.sign_up("ada");
+    let tablet = world.link(&[phone]);
+    let (bob, _) = world.sign_up("bob");
+    world.say(bob, "@ada", "kept");
+    let backup = world.back_up();
+    world.crash(tablet);
+    world.replace_shares(phone, &shares).expect("they are replaced");
+    world.say(phone, "@bob", "lost");
+    world.sync(bob);
+    [phone, bob].into_iter().for_each(|who| world.crash(who));
+    restore(&mut world, &backup);
+    world.restart(tablet);
+    world.replace_shares(tablet, &shares).expect("they are replaced again");
+    world.restart(bob);
+    world.run_for(30_000);
+    world.send(bob, "@ada", "this would give the fact back");
+    world.run_for(30_000);
+    let status = world.send(bob, "@ada", "after").status;
+    assert_eq!(status, SendStatus::Saved, "the contact can't write to the account");
+}
+
+#[test]
+#[should_panic(expected = "the joining is undone")]
+fn known_issue_a_joining_outlasts_a_rollback() {
+    let (mut world, [ada, ..], chat) = club(6);
+    let (dee, _) = world.sign_up("dee");
+    let disks = world.copy_disks();
+    world.chat(ada, add(chat, "dee"));
+    world.sync(dee);
+    world.roll_back(disks);
+    world.run_for(30_000);
+    world.sync(ada);
+    let ChatReply::Info(info) = world.chat(ada, ChatCommand::Info(chat.into())) else {
+        panic!("no info")
+    };
+    assert!(info.members.iter().any(|it| it.name == "dee"), "the joining is undone");
+}
+
+#[test]
+#[should_panic(expected = "history is shown as new")]
+fn known_issue_history_stays_history_after_a_link_during_a_shards_outage() {
+    let (mut world, [ada, bob, _], chat) = club(7);
+    let (tablet, code) = world.offer("ada");
+    [ada, tablet].into_iter().for_each(|who| world.crash(who));
+    world.say(bob, "club", "old");
+    // The group's shard is out of the approver's reach.
+    world.filter(move |who, frame| match frame {
+        _ if who != ada => Verdict::Pass,
+        Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(moved)), .. }, _) => {
+            moved.heads.retain(|head| head.chat != chat);
+            moved.backlog.retain(|stored| stored.entry.chat != chat);
+            moved.complete = false;
+            Verdict::Pass
+        }
+        Frame::Down(_, Some(Request::Read(_) | Request::Open(_))) => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    world.restart(ada);
+    assert_eq!(world.change(&[ada], Command::Approve { code }), ChangeStatus::Done);
+    world.release();
+    world.say(bob, "club", "new");
+    world.restart(tablet);
+    assert_eq!(world.texts(tablet, "club"), ["old", "new"]);
+    assert_eq!(world.shown(tablet), ["new"], "history is shown as new");
+}
+
+#[test]
+#[should_panic(expected = "the repaired text is out of order")]
+fn known_issue_a_repaired_message_keeps_its_place_in_its_senders_order() {
+    let (mut world, [ada, bob, cyd], _) = club(8);
+    let (victim, mut rng) = (world.keys(cyd).0, world.rng.clone());
+    world.set_online(cyd, false);
+    world.change(&[ada], Command::Rotate);
+    world.run_for(100);
+    world.filter(move |who, frame| {
+        if let Frame::Up(call) = frame
+            && let Request::Append(append) = &mut call.request
+            && who == ada
+        {
+            let seals = append.seals.iter_mut().filter(|(account, _)| *account == victim);
+            seals.for_each(|(_, seal)| *seal = Seal::junk(&mut rng));
+        }
+        Verdict::Pass
+    });
+    world.say(ada, "club", "spoiler");
+    world.release();
+    world.say(bob, "club", "first");
+    world.say(bob, "@cyd", "second");
+    [ada, bob].into_iter().for_each(|who| world.crash(who));
+    world.set_online(cyd, true);
+    world.run_for(11_000);
+    let inbox = |world: &mut World| {
+        let read = world.chat(cyd, ChatCommand::Inbox { after: 0, limit: 9 });
+        let ChatReply::Messages(all) = read else { panic!("no inbox") };
+        Vec::from_iter(all.iter().filter_map(|it| it.content.text().map(str::to_owned)))
+    };
+    // A reader takes what there is before the repair.
+    inbox(&mut world);
+    world.restart(bob);
+    world.run_for(20_000);
+    let texts = inbox(&mut world);
+    let place = |text| texts.iter().position(|it| it == text).expect("it is shown");
+    assert!(place("first") < place("second"), "the repaired text is out of order");
+}
+
+#[test]
+#[should_panic(expected = "the owner had seconds to answer")]
+fn known_issue_clocks_that_jump_ahead_leave_the_owner_three_days() {
+    let is_put_out = |jump_ms: u64| {
+        let mut world = World::new(9, 3);
+        let (phone, _) = world.sign_up("ada");
+        let laptop = world.link(&[phone]);
+        let stolen = world.link(&[phone, laptop]);
+        let others = [phone, laptop].map(|who| world.keys(who).1.id());
+        let status = world.change(&[stolen], Command::Remove(others.to_vec()));
+        assert!(matches!(status, ChangeStatus::Pending(_)));
+        world.node_ids().into_iter().for_each(|node| world.skew_clock(node, jump_ms.cast_signed()));
+        world.run_for(2_000);
+        world.restart(stolen);
+        world.run_for(10_000);
+        world.status(phone).removed
+    };
+    assert!(!is_put_out(0));
+    assert!(!is_put_out(REMOVAL_WAIT_MS), "the owner had seconds to answer");
+}
+
+#[test]
+#[should_panic(expected = "the message has two seqs")]
+fn known_issue_a_message_that_is_saved_again_from_far_back_has_one_seq() {
+    let mut world = World::new(10, 3);
+    let (ada, _) = world.sign_up("ada");
+    let chat = world.create_group(ada, "club", &[]);
+    let backup = world.back_up();
+    assert_eq!(send_under_key(&mut world, ada, chat).status, SendStatus::Saved);
+    for _ in 0..64 {
+        let tickets = Vec::from_iter((0..256).map(|_| world.start_send(ada, "club", "lost")));
+        for ticket in tickets {
+            assert_eq!(world.finish_send(ticket).status, SendStatus::Saved);
+        }
+    }
+    restore(&mut world, &backup);
+    assert_eq!(send_under_key(&mut world, ada, chat).status, SendStatus::Saved);
+    let laptop = world.link(&[ada]);
+    let [old, new] = [ada, laptop].map(|who| {
+        let history = world.history(who, "club");
+        history.iter().find(|it| it.content.text() == Some("keyed")).expect("it is held").seq
+    });
+    assert_eq!(old, new, "the message has two seqs");
+}

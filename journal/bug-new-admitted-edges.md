@@ -1,0 +1,88 @@
+# Edges that the manual admitted, and that no test showed
+
+A model review compared these edges with [the list of promises](../check/promises.md). Most of them break one, so they are open bugs. Each of those now has a test
+that asks for the promise and is expected to fail. All but one are in `crates/sim/tests/edges.rs`. **None is fixed, and no fix was built.** The ways out below were only
+thought through, unless a link says more.
+
+## A send that was shown ends as refused after a restore (P2, C2)
+
+The message is saved and shown, its answer is lost, and a restore then loses the message. The sender settles it by asking the restored store, which has never had it.
+A send that is still running is saved again, but the note of an unconfirmed one has no text. Keeping the text until the send is settled would let the device save it again.
+
+`known_issue_a_send_that_was_shown_is_not_refused_after_a_restore`
+
+## A departed admin adds the members again after a restore (B3, G1)
+
+A restore loses the admin's leaving. The admin removes the members, adds an account of its choosing, adds a member again, and leaves. That member takes the list as any joiner does,
+and sends to the newcomer, although it saw the admin go and had refused to send just before. The admin has to leave again, since the member sends nothing while it is listed.
+This is a form of [bug 60](bug-60-departed-admin-returns.md). A joiner would have to distrust a list that comes from an admin whom it saw go.
+
+`known_issue_a_departed_admin_gains_nothing_by_adding_a_member_again_after_a_restore`
+
+## Clocks that jump ahead shorten the three days (N1)
+
+A pending removal becomes final by the nodes' wall clocks. If most of them jump three days ahead, a thief with one device of three puts the owner out within seconds.
+The nodes could also count the time for which they have run, so that a jump adds nothing. An outage would then lengthen the wait, and the count would have to be replicated.
+
+`known_issue_clocks_that_jump_ahead_leave_the_owner_three_days`
+
+## A key that another running copy of the home has saved is refused (P2, W3)
+
+One copy saves a message under a key, and the cluster goes down before the other hears of it. The other then refuses that key. It is in the very state of a home that has no copy,
+where P2 demands the refusal, so [no answer is right in both cases](bug-24-refused-but-saved.md#what-a-refusal-means-under-a-key).
+
+`known_issue_a_key_that_another_running_copy_of_the_home_has_saved_is_not_refused`
+
+## A rollback loses a joining (G3)
+
+The admin's device knows of the joining, and [does not repeat it](bug-new-lost-joining-false-remedy.md), since after a rollback that could undo a later removal.
+
+`known_issue_a_joining_outlasts_a_rollback`
+
+## A contact that holds a fact which can't return stops sending (N4)
+
+A restore loses a replacement of the shares, and another device of the account replaces the old shares again. A contact that saw the first replacement can't give it back, and finds no
+epoch that descends from it, so it refuses to write to that account. It did the same after a recovery with the old shares. Sending anyway is unsafe, since the contact can't tell
+the owner from a thief who has the retired shares. A fix needs a way to bring back [the overtaken replacement](bug-12-retired-shares-after-a-restore.md).
+
+The manual also names a device that was both linked and removed after the backup. That form did not show in sixteen orders, within the three days and after them: the contact's sends were saved.
+
+`known_issue_a_contact_that_holds_an_overtaken_replacement_of_shares_can_still_write`
+
+## A removed device never settles an unconfirmed send (C2)
+
+Settling takes a fence, and a removed device gets no answer to one. The store would have to tell it which of its own last messages were saved. The send stays unconfirmed, which is never false,
+and the account's other devices show whether it was saved.
+
+`known_issue_a_removed_device_settles_its_unconfirmed_send`
+
+## A link shows history as new (C7)
+
+The approver notes where each conversation's history ends. For a shard that is out of reach it notes what it knows itself, which may be too little. And the note has room for only some thousands
+of conversations. [Bug 28](bug-28-link-during-an-outage.md) chose this over hiding new messages. Waiting for the shard would mend the first form, but one shard's outage would then stop every link.
+The second needs a note in several parts.
+
+- `known_issue_history_stays_history_after_a_link_during_a_shards_outage`
+- `known_issue_a_link_tells_where_history_ends_in_ten_thousand_conversations`, in `crates/client/src/account/change.rs`
+
+## A message that is saved again from far back keeps two `seq`s (C6)
+
+A device [looks for the old place](bug-38-two-seqs.md) among the last 16,384 messages of earlier eras. Without that bound, each entry that repeats an id could cost a scan of the whole conversation.
+An index from ids to places would mend it, at the cost of a larger cache.
+
+`known_issue_a_message_that_is_saved_again_from_far_back_has_one_seq`
+
+## A repaired text comes out of its sender's order (P8)
+
+A message whose key is spoiled shows as a placeholder after 10 s, and its sender's later messages follow. [Its text is shown once the key is repaired](bug-29-lines-that-were-never-written.md), under the same id.
+Holding the later messages back would keep the order, but a hostile member could then silence an honest one, in all conversations, until someone repairs the key.
+
+`known_issue_a_repaired_message_keeps_its_place_in_its_senders_order`
+
+## Edges that break no promise
+
+| Edge | Why |
+|---|---|
+| After a restore, a device that never saw someone go still sends to them. | Neither that device nor the store has any trace of the change. The list accepts that a restore lacks what its backup lacks, and devices warn that data was lost. |
+| A deletion that a restore has lost is not repeated. | A deletion is a message, and the same exception covers it. Devices that had it keep it. |
+| UTF-16 with no mark is saved with a NUL beside each letter. | Those bytes are valid UTF-8, and are carried exactly (C5, L1). A line that is not is refused. [Guessing was rejected](bug-41-utf-16-saved-as-garbage.md). |
