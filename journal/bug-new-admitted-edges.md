@@ -58,12 +58,12 @@ and the account's other devices show whether it was saved.
 
 ## A link shows history as new (C7)
 
-The approver notes where each conversation's history ends. For a shard that is out of reach it notes what it knows itself, which may be too little. And the note has room for only some thousands
-of conversations. [Bug 28](bug-28-link-during-an-outage.md) chose this over hiding new messages. Waiting for the shard would mend the first form, but one shard's outage would then stop every link.
+The approver notes where each conversation's history ends. For a shard that is out of reach it notes what it knows itself, which may be too little. And the note has room for 10,000, but not for 20,000
+conversations. [Bug 28](bug-28-link-during-an-outage.md) chose this over hiding new messages. Waiting for the shard would mend the first form, but one shard's outage would then stop every link.
 The second needs a note in several parts.
 
 - `known_issue_history_stays_history_after_a_link_during_a_shards_outage`
-- `known_issue_a_link_tells_where_history_ends_in_ten_thousand_conversations`, in `crates/client/src/account/change.rs`
+- `known_issue_a_link_tells_where_history_ends_in_twenty_thousand_conversations`, in `crates/client/src/account/change.rs`
 
 ## A message that is saved again from far back keeps two `seq`s (C6)
 

@@ -495,8 +495,8 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "their history will be shown as new")]
-    fn known_issue_a_link_tells_where_history_ends_in_ten_thousand_conversations() {
-        let heads = Vec::from_iter((0..10_000u128).map(|at| (ChatId(at.to_le_bytes()), 1)));
+    fn known_issue_a_link_tells_where_history_ends_in_twenty_thousand_conversations() {
+        let heads = Vec::from_iter((0..20_000u128).map(|at| (ChatId(at.to_le_bytes()), 1)));
         let hashes = heads.iter().map(|head| (*head, LogHash::default())).collect();
         let mut note = Note { label: "phone".into(), heads: Some(heads.clone()) };
         fit_heads(&mut note, &hashes, MAX_NOTE_BYTES - NOTE_MARGIN_BYTES);
