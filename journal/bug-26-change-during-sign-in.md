@@ -34,8 +34,10 @@ is overloaded.
 
 `signing_in.rs` among the simulator's account tests has one for each of A, B and C. Those for A and B fail without the
 fix. The one for A first passed without it, because the tablet now leaves a node that is shunned, and signs in again
-elsewhere. It now withholds that notice, and asserts that the tablet has stayed. The fourth form and the stale check
-have no test of their own.
+elsewhere. It now withholds that notice, and asserts that the tablet has stayed. The stale check has no test of its own.
+
+`a_gap_that_overtakes_the_answer_to_a_sign_in_is_not_forgotten` shows the fourth form. The old leader's answer lags while the tablet's node misses a change under the new leader, and hears of the
+gap. If the node does not note that gap for the open sign-in, the tablet stays behind and says that it is current. A gap during a check of the role sets the same mark, and has no test of its own.
 
 ## What it cost
 
@@ -47,4 +49,4 @@ The sign-in and the check of a role were read for a push or a gap at each step, 
 sign in and nodes freeze, and each claim to be current held in them.
 
 `a_change_that_its_node_missed_during_the_sign_in_reaches_the_device` was written later. It cuts the node off 0 to 7 ms after the sign-in is sent, for 30 ms to 3 s, while the account changes. All 1,152 runs, on 48 seeds,
-ended with the change on the device. It also passes without the fix for the fourth form, so that form still has no test of its own.
+ended with the change on the device. It also passes without the fix for the fourth form, because cutting the link loses the old answer too. The answer and the gap must come from different nodes.

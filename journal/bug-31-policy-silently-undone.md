@@ -42,3 +42,11 @@ as it should.
 The store's check was off for three days after a restore, for the sake of lost facts with no receipt. A removal in flight then
 undid a policy that had been called done. The exception is gone, since a refusal can be mended and a silent loss can't. The test is
 `a_removal_in_flight_does_not_undo_a_policy_soon_after_a_restore_either`.
+
+Taking that exception away has a cost, which a later attempt showed. A removal with two signatures and no receipt is lost in a restore, and its target then signs a change of policy. The removal used to come back
+within the three days. Now it is refused, and the devices that hold it are not current and can't change the account
+(`known_issue_a_lost_removal_with_no_receipt_comes_back_although_it_voids_a_policy`). Removing the target again does not free them, since the lost fact would still void the policy. Setting the policy back as well does
+(`a_lost_removal_with_no_receipt_comes_back_once_the_policy_is_as_it_was`). With a receipt the removal comes back by itself.
+
+Putting the exception back lets that removal in, and is the old bug: the store gets the same request for a lost removal with no receipt as for one in flight. Telling them apart takes a new request, which was not built.
+The fix stays. The old bug was silent and could meet any account, and this one shows and needs a fact from 0.2.0.

@@ -13,3 +13,6 @@ are judged before that, so it still gives those back.
 **Test.** `a_barred_device_cannot_open_an_epoch_with_a_removal_that_puts_no_one_out`.
 
 **Cost.** None.
+
+**Attempts to break it.** A barred device signed the removal of a member, alone and together with a device that was already out. Neither opened an epoch
+(`a_barred_device_cannot_open_an_epoch_with_a_removal_of_a_member_either`).

@@ -30,3 +30,8 @@ device showed them. This one dropped them for good, as being past its old cut.
 A device now takes its own cut as it takes any other: when it has read it back, or through a proof if its account has left. So all that it goes by is covered by a checkpoint, except the end of its own chain, for
 which the store's word is final. `a_cut_that_was_lost_before_its_author_read_it_back_hides_nothing_from_that_device` fails without that. The cost is that the remover shows a removed device's waiting messages
 up to two round trips later.
+
+## Attempts to break it
+
+The remover was kept from reading the log until its cut was saved, and was then let go on, disconnected or restarted, as a member and after its account had left. In all 60 runs it showed the removed device's
+message once (`a_remover_that_is_interrupted_before_it_reads_its_cut_back_still_shows_what_was_sent` keeps six). A home that 0.2.0 wrote also removed a device, and showed that one's message.

@@ -55,3 +55,11 @@ snapshot of a machine. One is `a_device_whose_link_a_rollback_has_lost_misses_no
 
 [Nothing but the times](log-hashes.md#history-that-a-device-never-saw) tells a kept entry from one that was written anew. A ladder of older checkpoints in the note would bound the number of such messages with no clock, at a read for each
 rung and conversation. It would not bring it to none, and was not built.
+
+## Attempts to break the hashes of muted heads
+
+A device was linked or rebuilt while a one-to-one conversation was muted. The cluster then lost nothing, was restored or was rolled back, with the device on or off, and with some or all of the conversation lost. One, five or
+eight messages followed. In all 144 runs the device had shown each of them once, in order, when the block was lifted, and it gave no false warning
+(`lifting_a_block_shows_a_new_device_all_that_was_written_since_it_drew_its_line` keeps 27). A device that was off during a restore fetched the muted messages before the block ended, which is the cost named above.
+
+A home that 0.2.0 wrote blocked a contact and approved a link. The new device had the whole history after the block, and showed none of it as new. Such a home's own heads, which stand in for a shard that is down, were only checked by reading.

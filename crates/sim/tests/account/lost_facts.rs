@@ -489,3 +489,59 @@ fn a_member_that_crashes_while_it_supplies_secrets_goes_on_at_its_next_start() {
         assert_eq!(world.texts(laptop, "@bob")[0], "kept", "after {ms} ms");
     }
 }
+
+/// The removed device has signed a policy since the restore, which the lost removal voids. The
+/// sleeper holds that removal and is back. Version 0.2.0 gave no receipts.
+fn lose_a_removal_that_voids_a_policy(has_receipt: bool) -> (World, [Who; 5]) {
+    let (mut world, [phone, sleeper, old, tablet, laptop], _) = ada_with(26);
+    world.change(&[phone, tablet], Command::SetPolicy { grant: None, revoke: Some(2) });
+    world.sync(sleeper);
+    let (backup, remove) = (world.back_up(), removal(&mut world, old));
+    [old, tablet, laptop].into_iter().for_each(|who| world.crash(who));
+    world.filter(move |_, frame| {
+        if let Frame::Down(FromNode::Answer { result: Ok(Answer::Facts(page)), .. }, _) = frame
+            && !has_receipt
+        {
+            page.receipts.clear();
+        }
+        Verdict::Pass
+    });
+    world.change(&[sleeper, phone], remove);
+    world.sync(sleeper);
+    world.release();
+    [phone, sleeper].into_iter().for_each(|who| world.crash(who));
+    restore(&mut world, &backup);
+    [old, tablet, laptop].into_iter().for_each(|who| world.restart(who));
+    let stricter = Command::SetPolicy { grant: Some(3), revoke: None };
+    assert_eq!(world.change(&[tablet, old], stricter), ChangeStatus::Done);
+    world.restart(sleeper);
+    world.run_for(30_000);
+    (world, [phone, sleeper, old, tablet, laptop])
+}
+
+#[test]
+fn a_lost_removal_comes_back_although_it_voids_a_policy() {
+    let (mut world, [phone, sleeper, _, tablet, laptop]) = lose_a_removal_that_voids_a_policy(true);
+    world.restart(phone);
+    assert_eq!(assert_agree(&mut world, &[phone, sleeper, tablet, laptop]).grant, 2);
+}
+
+#[test]
+#[should_panic(expected = "the removal stays lost")]
+fn known_issue_a_lost_removal_with_no_receipt_comes_back_although_it_voids_a_policy() {
+    let (mut world, [_, _, old, ..]) = lose_a_removal_that_voids_a_policy(false);
+    assert!(world.status(old).removed, "the removal stays lost");
+}
+
+#[test]
+fn a_lost_removal_with_no_receipt_comes_back_once_the_policy_is_as_it_was() {
+    let (mut world, [phone, sleeper, old, tablet, laptop]) =
+        lose_a_removal_that_voids_a_policy(false);
+    world.remove(&[tablet, laptop], old);
+    world.restart(phone);
+    let as_it_was = Command::SetPolicy { grant: Some(2), revoke: None };
+    assert_eq!(world.change(&[tablet, laptop, sleeper], as_it_was), ChangeStatus::Done);
+    world.run_for(30_000);
+    assert_eq!(change_status(world.call(sleeper, Command::Rotate)), Ok(ChangeStatus::Done));
+    assert_agree(&mut world, &[phone, sleeper, tablet, laptop]);
+}

@@ -38,17 +38,8 @@ fn stays_behind(world: &mut World, phone: Who, tablet: Who) -> bool {
     (phone.root, phone.key_check) != (tablet.root, tablet.key_check)
 }
 
-/// A node restarts, and takes the lead back about a second later. `after_ms` after its start, the
-/// tablet signs in at the third node, and the link to that from the old leader lags for `lag_ms`.
-fn signs_in_as_the_lead_moves(seed: u64, after_ms: u64, lag_ms: u64) -> bool {
-    let (mut world, phone, tablet) = ada(seed, Setup::default());
-    let restarted = leader(&world, 1);
-    world.kill_node(restarted);
-    world.run_for(5_000);
-    let stand_in = leader(&world, restarted % 3 + 1);
-    let gateway = 6 - restarted - stand_in;
-
-    // The tablet connects to the third node. Its sign-in is on its way.
+/// The tablet connects to `gateway`. Its sign-in is held on its way.
+fn dial(world: &mut World, tablet: Who, gateway: NodeId) {
     world.filter(move |who, frame| match frame {
         Frame::Up(call) if who == tablet && matches!(call.request, Request::SignIn(_)) => {
             Verdict::Hold
@@ -64,6 +55,19 @@ fn signs_in_as_the_lead_moves(seed: u64, after_ms: u64, lag_ms: u64) -> bool {
         world.set_online(tablet, true);
         world.run_for(100);
     }
+}
+
+/// A node restarts, and takes the lead back about a second later. `after_ms` after its start, the
+/// tablet signs in at the third node, and the link to that from the old leader lags for `lag_ms`.
+fn signs_in_as_the_lead_moves(seed: u64, after_ms: u64, lag_ms: u64) -> bool {
+    let (mut world, phone, tablet) = ada(seed, Setup::default());
+    let restarted = leader(&world, 1);
+    world.kill_node(restarted);
+    world.run_for(5_000);
+    let stand_in = leader(&world, restarted % 3 + 1);
+    let gateway = 6 - restarted - stand_in;
+
+    dial(&mut world, tablet, gateway);
     world.start_node(restarted);
     world.run_for(after_ms);
 
@@ -215,6 +219,50 @@ fn a_change_that_its_node_missed_during_the_sign_in_reaches_the_device() {
     for (seed, after_ms) in (1..=SEEDS).flat_map(|seed| (0..8).map(move |ms| (seed, ms))) {
         for cut_ms in [30, 300, 3_000] {
             assert!(!signs_in_across_a_gap(seed, after_ms, cut_ms), "{seed} {after_ms} {cut_ms}");
+        }
+    }
+}
+
+/// The old leader's answer to the sign-in lags. Meanwhile the tablet's node misses a change under the
+/// new leader, and hears of the gap.
+fn hears_of_a_gap_before_the_answer(seed: u64, after_ms: u64) -> bool {
+    let mut setup = Setup::default();
+    setup.limits.ring_bytes = 64;
+    let (mut world, phone, tablet) = ada(seed, setup);
+    world.config(tablet).failover = Failover::Background;
+    let restarted = leader(&world, 1);
+    world.kill_node(restarted);
+    world.run_for(5_000);
+    let stand_in = leader(&world, restarted % 3 + 1);
+    let gateway = 6 - restarted - stand_in;
+    dial(&mut world, tablet, gateway);
+    world.start_node(restarted);
+    world.run_for(after_ms);
+
+    world.set_blocked(stand_in, gateway, true);
+    world.release();
+    world.filter(move |who, frame| match frame {
+        Frame::Down(FromNode::Notice(Notice::Shun(_) | Notice::GoAway), _) if who == tablet => {
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    world.run_for(5);
+    world.set_blocked(restarted, gateway, true);
+    let rotation = world.start(phone, Command::Rotate);
+    world.run_for(60);
+    world.set_blocked(restarted, gateway, false);
+    world.run_for(150);
+    world.heal();
+    _ = world.finish(rotation);
+    stays_behind(&mut world, phone, tablet)
+}
+
+#[test]
+fn a_gap_that_overtakes_the_answer_to_a_sign_in_is_not_forgotten() {
+    for seed in 1..=SEEDS {
+        for after_ms in (900..1_400).step_by(50) {
+            assert!(!hears_of_a_gap_before_the_answer(seed, after_ms), "{seed} {after_ms}");
         }
     }
 }

@@ -603,3 +603,20 @@ fn lifting_a_bar_does_not_erase_the_answer_to_it() {
     world.change(&[b], Command::Sign(answer));
     assert_agree(&mut world, &[a, b]);
 }
+
+#[test]
+fn a_barred_device_cannot_open_an_epoch_with_a_removal_of_a_member_either() {
+    for names_former in [false, true] {
+        let (mut world, [a, b, former, stolen], _) = ada_with(22);
+        let mut loot = Loot::take(&mut world, stolen);
+        let named = if names_former { vec![b, former] } else { vec![b] };
+        let change = Change::remove(named.into_iter().map(|who| id(&mut world, who)));
+        world.remove(&[a], former);
+        pending(&mut world, a, &[b, stolen]);
+        let before = world.status(a);
+        let fact = loot.sign(&mut world, &loot.keyring.clone(), change);
+        _ = submit(&mut world, stolen, fact);
+        let after = world.status(a);
+        assert_eq!((after.root, after.key_check), (before.root, before.key_check));
+    }
+}

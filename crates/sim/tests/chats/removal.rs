@@ -208,3 +208,46 @@ fn no_one_seals_to_an_accomplice_that_a_removed_admin_added() {
         "{status:?}"
     );
 }
+
+/// Bob has not read what his phone wrote when he removes it, and then loses all word of the log.
+fn cut_unheard(seed: u64, has_left: bool, upset: fn(&mut World, Who)) {
+    let (mut world, [ada, bob], chat) = club(seed);
+    let phone = world.link(&[bob]);
+    world.crash(bob);
+    world.say(phone, "club", "from the phone");
+    if has_left {
+        world.chat(phone, ChatCommand::LeaveGroup(ChatRef::Id(chat)));
+    }
+    let remove = lanternpost_client::Command::Remove(vec![world.keys(phone).1.id()]);
+    world.crash(phone);
+    let mut has_cut = false;
+    world.filter(move |who, frame| match frame {
+        _ if who != bob => Verdict::Pass,
+        Frame::Down(_, Some(Request::Append(append))) => {
+            has_cut |= matches!(append.entry.body, Body::Cut { .. });
+            Verdict::Pass
+        }
+        Frame::Down(_, Some(Request::Read(_) | Request::Moved { .. })) => Verdict::Hold,
+        Frame::Down(_, Some(Request::Open(_))) if has_cut => Verdict::Hold,
+        _ => Verdict::Pass,
+    });
+    world.restart(bob);
+    world.start(bob, remove);
+    world.run_for(1_000);
+    assert!(log(&mut world, ada, chat).iter().any(|it| matches!(it.entry.body, Body::Cut { .. })));
+    upset(&mut world, bob);
+    world.release();
+    world.run_for(5_000);
+    assert_eq!(world.shown(bob), ["from the phone"], "{seed}, has left: {has_left}");
+    assert_eq!(world.texts(ada, "club"), ["from the phone"]);
+}
+
+#[test]
+fn a_remover_that_is_interrupted_before_it_reads_its_cut_back_still_shows_what_was_sent() {
+    let upsets: [fn(&mut World, Who); 3] = [|_, _| {}, World::disconnect, World::restart];
+    for (seed, upset) in (60..).zip(upsets) {
+        for has_left in [false, true] {
+            cut_unheard(seed, has_left, upset);
+        }
+    }
+}

@@ -429,3 +429,59 @@ fn messages_in_the_places_of_lost_history_are_news_in_a_conversation_that_was_ou
     world.sync(laptop);
     assert_eq!(world.shown(laptop), texts);
 }
+
+/// Bob has blocked Ada when his device draws its line, and the cluster may then lose five of her
+/// messages. She writes `count` more before he lifts the block.
+fn lift_a_block(seed: u64, is_rebuilt: bool, loss: &str, count: usize, is_on: bool) {
+    let case = format!("{seed}, rebuilt {is_rebuilt}, {loss}, {count} messages, on {is_on}");
+    let (mut world, [ada, bob]) = people(seed);
+    set_stance(&mut world, bob, ada, Stance::Blocked);
+    if seed.is_multiple_of(2) {
+        world.say(ada, "@bob", "kept");
+    }
+    let (backup, disks) = (world.back_up(), world.copy_disks());
+    (0..5).for_each(|_| _ = world.say(ada, "@bob", "old"));
+    let reader = if is_rebuilt {
+        world.rebuild(bob);
+        bob
+    } else {
+        world.link(&[bob])
+    };
+    world.sync(reader);
+    if !is_on {
+        world.crash(reader);
+    }
+    match loss {
+        "restore" => world.restore(&backup),
+        "rollback" => world.roll_back(disks),
+        _ => {}
+    }
+    world.run_for(10_000);
+    let texts = numbered(count);
+    say_all(&mut world, ada, "@bob", &texts);
+    if !is_on {
+        world.restart(reader);
+    }
+    world.run_for(10_000);
+    // After a restore the device may fetch what is muted.
+    assert!(loss == "restore" || world.shown(reader).is_empty(), "{case}");
+    set_stance(&mut world, reader, ada, Stance::Stranger);
+    world.sync(reader);
+    let mut shown = world.shown(reader);
+    // What a rollback leaves of history may be shown as new, which has a test of its own.
+    shown.retain(|text| loss != "rollback" || text != "kept");
+    assert_eq!(shown, texts, "{case}");
+    let warns = |event: &Event| matches!(event, Event::Warning(Warning::StoreRestored));
+    assert!(loss != "no loss" || !world.events(reader).iter().any(warns), "{case}");
+}
+
+#[test]
+fn lifting_a_block_shows_a_new_device_all_that_was_written_since_it_drew_its_line() {
+    for (seed, is_rebuilt, is_on) in [(46, false, false), (47, true, false), (49, false, true)] {
+        for loss in ["no loss", "restore", "rollback"] {
+            for count in [1, 5, 8] {
+                lift_a_block(seed, is_rebuilt, loss, count, is_on);
+            }
+        }
+    }
+}
