@@ -216,8 +216,10 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - 79: [A gateway took an old answer for a new one](bug-79-stale-answers-at-a-gateway.md)
 
 ### Found while fixing and checking those
+- [Edges that the manual admitted, and that no test showed](bug-new-admitted-edges.md)
 - [One flipped bit in an inventory made a sound backup impossible to restore](bug-new-bad-inventory-stops-a-restore.md)
 - [A barred device could still write facts](bug-new-barred-device-writes-facts.md)
+- [Blocking a group's founder kept back the other members' messages](bug-new-block-keeps-back-other-members.md)
 - [A block muted a group that a linked device had written in](bug-new-block-mutes-an-answered-group.md)
 - [A device can never send again in a conversation, after several restores](bug-new-chain-ends-in-a-lost-log.md)
 - [The check took a dying node for a live one](bug-new-check-takes-a-dying-node-for-a-live-one.md)
@@ -225,6 +227,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Damaged replicas waited for each other for ever](bug-new-damaged-replicas-wait-for-each-other.md)
 - [An account could not read or write after facts had come back without their secrets](bug-new-epoch-shut-after-a-refill.md)
 - [Facts that a contact gave back stay without their secrets](bug-new-facts-stay-without-secrets.md)
+- [A follower counted a sound fellow as missing for good](bug-new-follower-misses-a-return.md)
 - [A follower whose folder was replaced by a copy spoiled it, and said that it kept up](bug-new-follower-writes-past-a-replaced-folder.md)
 - [A key that had been saved was refused on a device that may not read](bug-new-forgotten-key-refused-when-shut-out.md)
 - [Guests could hold up a device's own changes](bug-new-guests-spend-a-holders-rate.md)
@@ -237,6 +240,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [`sync` never printed a message that moved while it waited](bug-new-moved-message-never-printed.md)
 - [A muted conversation's history was shown as news after a link or a rebuild](bug-new-muted-history-shown-as-news.md)
 - [A killed sender left a file in `overdue/` for good](bug-new-overdue-drafts-stay.md)
+- [A copy that was being pieced together could go on for ever](bug-new-pieced-copy-never-ends.md)
 - [A power cut during a promotion needed an operator](bug-new-power-cut-during-promotion.md)
 - [A suspended account's send was slow to be refused](bug-new-suspended-send-waits.md)
 - [One test's sockets used up the open files of another test's node](bug-new-test-leaks-sockets.md)
