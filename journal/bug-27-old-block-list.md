@@ -76,3 +76,6 @@ A second model review found the new bug above, and [a message that was never pri
 It then tried `sync` and a first send on a new, a linked, a rebuilt and a recovered device, after another device had
 removed itself, at a full quota, and after a suspension, a rollback and a restore. No wait outlasted its cause. A barred
 device and a suspended account were told why. A thief's forged hints and keys in the own chat were only read about.
+
+A third model review read the early reading of settings. `unblock` looked only in history for the standing under a block, so it could
+drop a contact or a verification that still waited for its turn. It now counts those too. That was found by reading, and has no test of its own.

@@ -28,8 +28,19 @@ A second model review found another form. A block is also told to the cluster, w
 setting. After its removal, or a recovery, `sync` exited 0 without bob's messages, no list showed a block, and `unblock` saw nothing to undo.
 
 Now the cluster lists the accounts that it has a stance on, with the new call `Acquaintances`. Whenever more devices are out, each device goes through that list
-and tells the cluster again of everyone whom the settings don't block. It saves its place after each page, so a thief's long list is got through in the end. It never sends a block,
-so it can't mute someone whom another process has just unblocked. Making `unblock` always tell the cluster was not enough, since the owner can't know whom to unblock.
+and tells the cluster again of everyone in it. It saves its place after each page, so a thief's long list is got through in the end.
+Making `unblock` always tell the cluster was not enough, since the owner can't know whom to unblock.
 
 The test is `a_block_that_a_thief_told_only_the_cluster_of_ends_with_its_removal`. The cost is one call for each such account, on each device, after each removal or restore and on a new
 device. A block that a program made with `set_stance` alone ends then too, if the account also has a device of the app. A program that uses only the library does not make this check.
+
+A third model review found three faults in the first form of that check, which never sent a block and went by whatever settings the device had.
+
+- A thief could end the owner's block at the cluster alone, and that outlasted its removal. The app still hid the messages, but they were fetched again, and a program on the
+  library got them. `a_block_that_a_thief_ended_only_at_the_cluster_is_back_after_its_removal` failed before the change.
+- A device whose own chat held back a real block took that block for a thief's, and ended it until it caught up.
+- A `block` in another process of the same home could be overtaken by the check. The home had then noted the block as told, and never told it again.
+
+The last two were found by reading, and have no test of their own. The check now sends blocks too. It has the cluster confirm the settings before each page, and again after it,
+and tells again whatever changed meanwhile. The cost is two reads of the own chat's head for each page. While the own chat holds something back, the check waits with a warning, so
+a thief's muting lasts that long. `watch` and the page try again when what is held changes.

@@ -238,11 +238,9 @@ impl App {
     /// The standing that the account would have if it had never been blocked.
     async fn standing_under_block(&self, account: AccountId) -> Result<Standing, Error> {
         let (me, mut settings, mut after) = (self.me().await?.account, Settings::default(), 0);
+        // Settings that wait for their turn count too, and are not in history yet.
+        let mut messages = self.read_settings().await?.early;
         loop {
-            let read = ChatCommand::History { chat: me.into(), after, limit: BATCH };
-            let messages = ask_chat!(self.device, read => Messages).await?;
-            let Some(last) = messages.last() else { return Ok(settings.standing(&account)) };
-            after = last.seq;
             for (seq, setting) in
                 messages.iter().filter(|it| it.account == me).flat_map(settings_in)
             {
@@ -250,6 +248,10 @@ impl App {
                     settings.apply((seq, 0), setting);
                 }
             }
+            let read = ChatCommand::History { chat: me.into(), after, limit: BATCH };
+            messages = ask_chat!(self.device, read => Messages).await?;
+            let Some(last) = messages.last() else { return Ok(settings.standing(&account)) };
+            after = last.seq;
         }
     }
 

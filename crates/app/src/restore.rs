@@ -14,8 +14,8 @@ impl App {
     /// A failure is only a warning, and the next sync tries again.
     pub(crate) async fn give_back(&self, out: &Out) -> Result<(), Error> {
         let saved = async {
-            let (kept, lifted) = (self.send_kept().await, self.lift_stray_blocks().await);
-            kept.and(lifted).and(self.tell_stances().await)
+            let (kept, corrected) = (self.send_kept().await, self.correct_stances().await);
+            kept.and(corrected).and(self.tell_stances().await)
         };
         let Err(error) = saved.await else { return Ok(()) };
         let message = format!("blocks, contacts and read marks are not yet saved again: {error}");

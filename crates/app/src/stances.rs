@@ -82,9 +82,9 @@ impl App {
         }
     }
 
-    /// A thief can have the cluster mute someone with no setting to show for it. So after each
-    /// removal, the cluster is told again of every account that the settings don't block.
-    pub(crate) async fn lift_stray_blocks(&self) -> Result<(), Error> {
+    /// A thief can have the cluster mute or unmute someone with no setting to show for it. So after
+    /// each removal, the cluster is told again of every account that it has a stance on.
+    pub(crate) async fn correct_stances(&self) -> Result<(), Error> {
         let mut has_told = false;
         loop {
             let removed =
@@ -100,18 +100,38 @@ impl App {
             let after = checked.after.filter(|_| checked.since == since);
             let list = Command::Acquaintances { after };
             let page = ask!(self.device, list, Reply::Accounts(page) => page).await?;
-            let index = self.index().await?;
-            let welcome = page.iter().filter(|account| !index.settings().blocks(account));
-            let tell = |&account| Command::SetStance {
-                account,
-                stance: stance(index.settings().standing(&account)),
-            };
-            let news: Vec<_> = welcome.map(tell).collect();
-            has_told |= !news.is_empty();
-            self.tell_all(news).await?;
+            has_told |= !page.is_empty();
+            self.tell_again(&page).await?;
             let checked = Checked { since, after: page.last().copied(), is_done: page.is_empty() };
             row.replace(&self.device, &checked, Vec::new()).await?;
         }
+    }
+
+    /// Goes only by settings that the cluster has just confirmed, and confirms them again afterwards:
+    /// whoever changed one meanwhile may have been overtaken, and won't tell it twice.
+    async fn tell_again(&self, accounts: &[AccountId]) -> Result<(), Error> {
+        let mut told = BTreeSet::new();
+        while !accounts.is_empty() {
+            let read = self.read_settings().await?;
+            if !read.is_current {
+                return Err(if read.is_held { Error::Held } else { Error::NotCurrent });
+            }
+            let index = self.index().await?;
+            let settings = index.settings();
+            let latest = |&account| (account, settings.people.get(&account).map(|it| it.seq));
+            let all: BTreeSet<_> = accounts.iter().map(latest).collect();
+            if all == told {
+                break;
+            }
+            let tell = |&(account, _): &(AccountId, _)| Command::SetStance {
+                account,
+                stance: stance(settings.standing(&account)),
+            };
+            let news = all.difference(&told).map(tell).collect();
+            self.tell_all(news).await?;
+            told = all;
+        }
+        Ok(())
     }
 
     async fn tell_all(&self, news: Vec<Command>) -> Result<(), Error> {

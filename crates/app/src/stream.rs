@@ -147,7 +147,7 @@ impl App {
                 }
                 barred_by = status.barred_by;
             }
-            let has_news = !seen.has_synced || now.account != seen.account;
+            let has_news = !seen.has_synced || (now.account, now.held) != (seen.account, seen.held);
             if now.warning != seen.warning || now.has_synced && has_news {
                 self.give_back(out).await?;
             }
@@ -162,7 +162,7 @@ impl App {
 
     pub(crate) async fn follow(&self, out: &Out) -> Result<Outcome, Error> {
         let mut pulse = self.device.pulse();
-        let (mut warned, mut synced_account) = (None, None);
+        let (mut warned, mut synced_at) = (None, None);
         // The lines, and the pulse that they were read at.
         let mut held = (None, Vec::new());
         loop {
@@ -190,11 +190,11 @@ impl App {
                 .await?;
             if member
                 && now.has_synced
-                && (now.warning != warned || synced_account != Some(now.account))
+                && (now.warning != warned || synced_at != Some((now.account, now.held)))
             {
                 self.give_back(out).await?;
             }
-            synced_account = now.has_synced.then_some(now.account);
+            synced_at = now.has_synced.then_some((now.account, now.held));
             // The page shows such shares itself.
             let is_news =
                 |it: &String| now.warning != warned && *it != Warning::SharesNotShown.to_string();

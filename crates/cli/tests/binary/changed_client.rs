@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use lanternpost::stage::{Home, Stage};
-use lanternpost_client::{AccountId, Client, Content, Options, SendStatus, Stance};
+use lanternpost_client::{AccountId, ChatId, Client, Content, Options, SendStatus, Stance};
 use lanternpost_wire::to_bytes;
 
 use crate::{World, numbered, send_all, world};
@@ -159,5 +159,28 @@ async fn a_thiefs_read_mark_does_not_cover_later_messages() -> Result<()> {
     assert_eq!(unread()?, 1);
     alice.run(&["read", "@bob"])?.done()?;
     assert_eq!(unread()?, 0);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_block_that_a_thief_ended_only_at_the_cluster_is_back_after_its_removal() -> Result<()> {
+    let World { stage, alice, bob, .. } = world()?;
+    alice.run(&["block", "bob"])?.done()?;
+    // A program on the library hides nothing, so it shows what the cluster lets through.
+    let program = stolen_device(&stage, &alice).await?;
+    let thief = stolen_device(&stage, &alice).await?;
+    let (own, other) = (thief.contact("alice").await?.account, thief.contact("bob").await?.account);
+    thief.set_stance(other, Stance::Known).await?;
+    alice.run(&["device", "remove", &thief.status().await?.device.to_string()])?.done()?;
+    alice.run(&["sync"])?.done()?;
+    bob.send("@alice", "muted")?;
+    let is_fetched = async || {
+        program.sync().await?;
+        let direct = ChatId::direct(&own, &other);
+        anyhow::Ok(program.chats().await?.iter().any(|it| it.chat == direct))
+    };
+    assert!(!is_fetched().await?, "the blocked account is not muted");
+    alice.run(&["unblock", "bob"])?.done()?;
+    assert!(is_fetched().await?);
     Ok(())
 }
