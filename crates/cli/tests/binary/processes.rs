@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 use std::os::unix::process::CommandExt;
+use std::process::Command;
 
 use anyhow::Result;
 use lanternpost::stage::{Home, Running};
@@ -113,9 +114,13 @@ fn known_issue_sigstop_on_the_owner_holds_up_the_other_commands() {
     assert_eq!(sent.code, 0, "the send was held up");
 }
 
-/// Starts a command as a shell starts a job. The system drops Ctrl-Z in some other process groups.
+/// Starts a command as a shell starts a job. The system drops Ctrl-Z in some other process groups,
+/// and in a process that has inherited it as ignored from whatever started the tests.
 pub(crate) fn job(home: &Home, args: &[&str]) -> Result<Running> {
-    Running::start(home.command().arg("--json").args(args).process_group(0))
+    let (command, mut job) = (home.command(), Command::new("env"));
+    job.arg("--default-signal").arg(command.get_program()).args(command.get_args());
+    job.envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    Running::start(job.arg("--json").args(args).process_group(0))
 }
 
 #[test]
