@@ -2,7 +2,7 @@
 //! A block mutes only what has not been answered, keeps back no one else's messages, and changes
 //! nothing about what is history.
 
-use lanternpost_client::{ChatCommand, Command, Person, Stance};
+use lanternpost_client::{ChatCommand, ChatRef, Command, Person, Stance};
 use lanternpost_sim::{Who, World};
 use lanternpost_wire::limits::MAX_GROUP_REQUESTS;
 
@@ -160,4 +160,67 @@ fn what_was_muted_at_a_link_or_a_rebuild_is_history_and_is_not_fetched() {
     assert_eq!(world.texts(bob, &club), ["old", "new"]);
     assert_eq!(world.shown(tablet), ["new"]);
     assert_eq!(world.shown(bob), ["old", "new"]);
+}
+
+fn add_bob(world: &mut World, admin: Who, chat: &str) {
+    let (chat, people) = (chat.parse().unwrap(), vec![Person::Name("bob".into())]);
+    world.chat(admin, ChatCommand::AddToGroup { chat, people });
+}
+
+fn leave(world: &mut World, who: Who, chat: &str) {
+    world.sync(who);
+    world.chat(who, ChatCommand::LeaveGroup(ChatRef::Id(chat.parse().unwrap())));
+}
+
+#[test]
+fn a_blocked_account_cannot_end_the_muting_of_its_groups_by_itself() {
+    let (mut world, [ada, bob, cyd], left) = club(9);
+    let before = world.create_group(ada, "before", &["bob", "cyd"]).to_string();
+    set_stance(&mut world, bob, ada, Stance::Blocked);
+    let after = world.create_group(ada, "after", &["bob", "cyd"]).to_string();
+    let [own, late] = ["own", "late"].map(|it| world.create_group(ada, it, &["cyd"]).to_string());
+    world.say(ada, &own, "first");
+    world.call(ada, Command::Accept(own.parse().unwrap())).unwrap();
+    leave(&mut world, cyd, &late);
+    set_stance(&mut world, bob, ada, Stance::Stranger);
+    leave(&mut world, bob, &left);
+    set_stance(&mut world, bob, ada, Stance::Blocked);
+    world.sync(ada);
+    [&own, &late, &left].into_iter().for_each(|chat| add_bob(&mut world, ada, chat));
+    let laptop = world.link(&[ada]);
+    [laptop, bob].into_iter().for_each(|who| world.sync(who));
+    for chat in [&before, &after, &own, &late, &left] {
+        world.call(laptop, Command::Accept(chat.parse().unwrap())).unwrap();
+        [ada, laptop].into_iter().for_each(|who| _ = world.say(who, chat, "flood"));
+    }
+    world.say(ada, "@bob", "flood");
+    world.sync(bob);
+    assert_eq!(world.shown(bob), [""; 0]);
+}
+
+#[test]
+#[should_panic(expected = "a blocked account's message was fetched")]
+fn known_issue_a_blocked_account_cannot_bring_one_back_into_a_group_that_another_has_answered() {
+    let (mut world, [ada, bob, cyd], club) = club(10);
+    world.say(cyd, &club, "from cyd");
+    set_stance(&mut world, bob, ada, Stance::Blocked);
+    leave(&mut world, bob, &club);
+    world.sync(ada);
+    add_bob(&mut world, ada, &club);
+    world.say(ada, &club, "flood");
+    world.sync(bob);
+    assert_eq!(world.shown(bob), ["from cyd"], "a blocked account's message was fetched");
+}
+
+#[test]
+#[should_panic(expected = "a blocked account's message was fetched")]
+fn known_issue_a_running_device_fetches_nothing_of_a_group_that_is_muted_as_it_is_added() {
+    let (mut world, [ada, bob, _], club) = club(11);
+    leave(&mut world, bob, &club);
+    set_stance(&mut world, bob, ada, Stance::Blocked);
+    world.sync(ada);
+    add_bob(&mut world, ada, &club);
+    world.say(ada, &club, "flood");
+    world.sync(bob);
+    assert_eq!(world.shown(bob), [""; 0], "a blocked account's message was fetched");
 }
