@@ -91,6 +91,8 @@ pub struct Follower {
     stranded: BTreeMap<u64, u64>,
     /// Copies whose shards have been reported to have forked.
     forked: BTreeSet<u64>,
+    /// Where each shard's latest whole copy of this run began. The next one builds on that copy.
+    bases: BTreeMap<ShardId, u64>,
     round: Round,
     saved: Option<(u64, Vec<ShardId>)>,
     /// When the last round began that found a leader for every shard.
@@ -154,6 +156,7 @@ impl Follower {
             lacking: BTreeSet::new(),
             stranded: BTreeMap::new(),
             forked: BTreeSet::new(),
+            bases: BTreeMap::new(),
             round: Round::default(),
             saved: None,
             whole_ms: None,
@@ -263,7 +266,10 @@ impl Follower {
     pub fn copy_ended(&mut self, node: NodeId, bytes: Option<u64>) {
         let Some((shard, copy)) = self.copying.remove(&node) else { return };
         match self.catalog.head(shard, copy) {
-            Some(head) if bytes.is_some() => head.bytes = bytes,
+            Some(head) if bytes.is_some() => {
+                head.bytes = bytes;
+                self.bases.insert(shard, head.from.index);
+            }
             _ => self.give_up(shard, copy),
         }
         if bytes.is_some() && self.round.phase == Phase::Resting {
@@ -366,8 +372,12 @@ impl Follower {
 
     fn begin_copy(&mut self, shard: ShardId, replicas: &Replicas) {
         let term = replicas.iter().map(|(_, commit)| commit.term).max();
-        let mut free = replicas.iter().filter(|(node, commit)| {
-            Some(commit.term) == term && commit.votes && !self.copying.contains_key(node)
+        let fit = replicas.iter().filter(|(_, commit)| Some(commit.term) == term && commit.votes);
+        // A replica that is behind the last copy would seem to have lost records. If all are, they have.
+        let base = self.bases.get(&shard).copied();
+        let base = base.filter(|base| fit.clone().any(|(_, commit)| commit.index >= *base));
+        let mut free = fit.filter(|(node, commit)| {
+            Some(commit.index) >= base && !self.copying.contains_key(node)
         });
         // Taking turns gets past a replica whose copies always fail.
         let turn = self.catalog.copies as usize % free.clone().count().max(1);

@@ -103,3 +103,41 @@ fn a_shard_is_left_behind_at_the_last_entry_whose_hash_a_replica_had() {
         assert_eq!(cut.points[0].until, until);
     }
 }
+
+/// The cut's copy began at entry 9, and a later one at 20. The log of neither is in reach.
+fn with_a_later_copy() -> Follower {
+    let mut follower = leaving_one_behind(catalog(&[1, 2]));
+    follower.copying.insert(1, (0, 3));
+    follower.pinned(1, Pin { at: Position { index: 20, ..AT }, hash: LogHash::default() });
+    follower.copy_ended(1, Some(1));
+    follower.catalog.copies = 3;
+    [1, 3].into_iter().for_each(|copy| follower.give_up(0, copy));
+    follower
+}
+
+#[test]
+fn a_shard_is_not_copied_from_a_replica_that_is_behind_its_last_copy_unless_all_are() {
+    let sources = |indexes: [u64; 3]| {
+        let commits = indexes.map(|index| Commit { index, ..commit(5, false) });
+        let (mut follower, mut nodes) = (with_a_later_copy(), BTreeSet::new());
+        for _ in 0..6 {
+            follower.begin_copy(0, &(1..).zip(&commits).collect());
+            nodes.extend(std::mem::take(&mut follower.copying).into_keys());
+        }
+        Vec::from_iter(nodes)
+    };
+    assert_eq!(sources([19, 20, 30]), [2, 3]);
+    assert_eq!(sources([9, 12, 19]), [1, 2, 3]);
+}
+
+#[test]
+#[should_panic(expected = "a fork was reported")]
+fn known_issue_a_backup_that_was_started_again_takes_no_lagging_replica_for_a_fork() {
+    let mut follower = Follower::new(2, Goal::Follow, with_a_later_copy().catalog, BTreeMap::new());
+    let commits = [12, 30, 30].map(|index| Commit { index, ..commit(5, false) });
+    follower.begin_copy(0, &(1..).zip(&commits).collect());
+    follower.pinned(1, Pin { at: Position { index: 12, ..AT }, hash: LogHash::default() });
+    follower.lacks_records(1);
+    let is_fork = |action: &Action| matches!(action, Action::Forked(_));
+    assert!(!follower.actions.iter().any(is_fork), "a fork was reported");
+}
