@@ -33,3 +33,16 @@ faults `churn` and `block`, broke none. The case that floods an account needs a 
 Once any other member has answered a group, a blocker's devices fetch the blocked founder's messages there, and hide them, as in 0.2.0.
 So a pest with a second account can make them fetch, within its account's limits, until the blocker leaves the group. A group that the
 pest did not found is never muted. No format changed.
+
+## Attempts to break it
+These ran in the simulator. The case that floods an account on real processes was still not run again.
+
+- **A blocked account alone could not end a muting.** It tried groups from before and after the block, accepting its own group, writing from a second device, a group that another member had left,
+  and adding the blocker again after it had left (`a_blocked_account_cannot_end_the_muting_of_its_groups_by_itself`).
+- **Leaving is no lasting remedy, so the cost above was understated.** Once another member has answered, the blocked founder can add the blocker again, and the group is not muted. So a pest with two accounts
+  can make an account's devices fetch and hide its messages, even if both are blocked. Only its own account's limits bound that
+  (`known_issue_a_blocked_account_cannot_bring_one_back_into_a_group_that_another_has_answered`). No fix was built. Muting that group would bring this bug back, which is worse. Refusing the addition would
+  tell the pest of the block, and a conversation's shard does not know which of the other writers are blocked too.
+- **A running device can fetch a muted group once.** A device that was running when its account was added again checked that conversation at its next sync, and read it to its end. It also read the sender's earlier
+  messages in other muted groups. After that sync it fetched no more. The likely cause is that the addition is pushed before the muting is applied, which this fix did not change
+  (`known_issue_a_running_device_fetches_nothing_of_a_group_that_is_muted_as_it_is_added`). No fix was tried.

@@ -126,3 +126,19 @@ A model that wrote none of them reviewed each against the list of promises.
 | Order past 1,024 conversations | As strict. The contact is added by the bystander, so the reader and the 1,040 conversations are as before. Run again, it fails on 0.2.0 and holds today. |
 | A lost block undoes a later `unblock` | A new case, which replaces nothing, and follows from A3 and A4. It was read, and not run. |
 | The lab's drain, `26b2c8d` | Stricter. Devices that had not caught up when the drain ended were left out of the comparison, and now count as diverged. The limit is still 300 s, and the new list of current devices excuses nothing. It was read, and not run. |
+
+### Correction b, made stricter
+
+A joining that a rollback may have discarded is no longer left in doubt. From the rollback until that member's next change, the judge takes it to stand if there is any sign that it does: the account saved a message there,
+one of its devices had a message of that time, or a current export listed it. With no such sign it takes the account to be out. Every promise is then judged against that one answer, for all devices.
+No second model has checked this change.
+
+| Record | The judge before | The judge now |
+|---|---|---|
+| Seed 3401, with one such joining and 57 messages in its 57 s | C6, C7 and W1 broken, by findings 4, 9 and 10 | The same, with the same counts |
+| Seed 3201, with two | C6 broken | The same, with the same count |
+| Seed 3401, with two planted exports that differ on the joiner | G3 held | G3 broken |
+| The same two exports, when they agree | G3 held | G3 held |
+| Seed 3401, where the joiner's devices hold one planted message of that time, and not the rest | P5 and C1 held | P5, C1 and others broken |
+
+The true record of seed 3401 has no export within those seconds, since devices export only at the end of a run. So there the judge compares what the joiner read and wrote, and lists of members only in the planted copies.
