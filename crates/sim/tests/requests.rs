@@ -163,13 +163,13 @@ fn what_was_muted_at_a_link_or_a_rebuild_is_history_and_is_not_fetched() {
 }
 
 fn add_bob(world: &mut World, admin: Who, chat: &str) {
-    let (chat, people) = (chat.parse().unwrap(), vec![Person::Name("bob".into())]);
+    let (chat, people) = (chat.parse().expect("it is an id"), vec![Person::Name("bob".into())]);
     world.chat(admin, ChatCommand::AddToGroup { chat, people });
 }
 
 fn leave(world: &mut World, who: Who, chat: &str) {
     world.sync(who);
-    world.chat(who, ChatCommand::LeaveGroup(ChatRef::Id(chat.parse().unwrap())));
+    world.chat(who, ChatCommand::LeaveGroup(ChatRef::Id(chat.parse().expect("it is an id"))));
 }
 
 #[test]
