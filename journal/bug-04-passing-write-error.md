@@ -64,5 +64,8 @@ vote now supplies runs too. `history_that_no_node_can_read_for_a_while_costs_no_
 
 A second model review broke that. Sound answers counted too while they waited for the replica's own disk, so a disk that hung for 10 s
 during a repair cost the replica. One answer now waits for the disk at a time, and those behind it are dropped uncounted. A disk without room starts the count anew.
-`a_disk_that_hangs_during_a_repair_costs_no_replica` failed before. With the disk made to reject every run, the replica was still given up and
-rebuilt, but the project has no test of that.
+`a_disk_that_hangs_during_a_repair_costs_no_replica` failed before.
+
+A third model review broke it again, as [a fellow that was behind](bug-new-lagging-fellow-costs-replicas.md) still gave useless answers. It also added
+`a_replica_that_no_answer_repairs_is_rebuilt_once_every_fellow_is_in_reach`, whose disk rejects every run: the replica is kept for 30 s while
+a fellow is away, and is given up and rebuilt once that one is back.

@@ -196,7 +196,13 @@ impl Job {
             }
             Work::Supply { to, shard, asked, history } => {
                 let records = history.records(asked.log, asked.positions.clone(), RUN_BYTES);
-                Outcome::Supply(to, shard, asked, records.ok())
+                // One that is behind says nothing, as a useless answer counts towards a rebuild.
+                let rest = asked.positions.end.saturating_sub(1)..u64::MAX;
+                let has_come_so_far = |_: &Vec<_>| {
+                    history.records(asked.log, rest, 0).is_ok_and(|it| !it.is_empty())
+                };
+                let records = records.ok().filter(has_come_so_far);
+                Outcome::Supply(to, shard, asked, records)
             }
             Work::Scrub(state, from) => Outcome::Scrub(Part::whole(&state, from).map(|it| it.next)),
         })

@@ -58,6 +58,8 @@ struct State {
     damaged_deep: bool,
     /// The same for the one key at or after this one.
     damaged_key: Option<Bytes>,
+    /// The same for one record, by its log and position.
+    damaged_record: Option<(u64, u64)>,
     /// How the reads of a snapshot fail.
     error: Option<DiskError>,
 }
@@ -158,6 +160,13 @@ impl MemoryDisk {
         for state in self.lock().contents.states.values_mut() {
             let mut keys = state.keys.range::<[u8], _>((Bound::Included(key), Bound::Unbounded));
             state.damaged_key = keys.next().map(|(key, _)| key.clone());
+        }
+    }
+
+    /// The same for each replica's first record. This disk takes no fellow's records in its place.
+    pub fn damage_record(&self) {
+        for state in self.lock().contents.states.values_mut() {
+            state.damaged_record = state.records.keys().next().copied();
         }
     }
 
@@ -426,6 +435,10 @@ impl Snapshot for State {
     ) -> Result<(), DiskError> {
         self.check()?;
         let keys = (log, positions.start)..(log, positions.end.max(positions.start));
+        if let Some((_, pos)) = self.damaged_record.filter(|at| keys.contains(at)) {
+            let cause = "a simulated bit flip".into();
+            return Err(DiskError::DamagedRecords { log, positions: pos..pos + 1, cause });
+        }
         self.records.range(keys).all(|(&(_, pos), record)| visit(pos, record.clone()));
         Ok(())
     }

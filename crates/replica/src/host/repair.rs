@@ -14,7 +14,8 @@ use crate::{DiskError, Machine, NodeId, ShardId};
 /// How long a fellow has before the next is asked.
 const ASK_EVERY_MS: u64 = 250;
 /// After this many answers that were of no use, with every fellow in reach, the whole replica is
-/// rebuilt instead. A fellow that can't read the records gives none, and could send no copy either.
+/// rebuilt instead. A fellow that is behind or can't read the records gives none, and could send no
+/// copy either.
 const MOST_ANSWERS: usize = 40;
 /// The most questions from others that wait for the disk. They are asked again.
 const MOST_WAITING: usize = 64;

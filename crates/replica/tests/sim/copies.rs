@@ -368,3 +368,58 @@ fn a_disk_that_hangs_during_a_repair_costs_no_replica() {
     world.compare_states();
     assert_eq!(copied(&mut world), 0);
 }
+
+#[test]
+fn a_replica_that_no_answer_repairs_is_rebuilt_once_every_fellow_is_in_reach() {
+    let mut world = World::new(1, 3, 1, 3);
+    (world.config.tuning.scrub_every_ms, world.config.tuning.replace_after_ms) = (2_000, 600_000);
+    (1..=3).for_each(|id| world.start(id));
+    world.settle();
+    world.run(1_500);
+    let id = a_follower(&mut world);
+    let away = id % 3 + 1;
+    world.kill(away);
+    world.node(id).disk.damage_record();
+    world.run_until(30_000, |world| world.host(id).status().awaits_repair == 1);
+    for _ in 0..300 {
+        world.run(100);
+        assert_eq!(shards(&mut world, id), [0], "it was given up without the word of all");
+    }
+    world.start(away);
+    world.run_until(15_000, |world| shards(world, id).is_empty());
+    world.settle();
+    world.run(10_000);
+    world.settle();
+    let status = world.host(id).status();
+    assert_eq!((status.awaits_repair, status.repairs), (0, 0));
+}
+
+#[test]
+fn a_fellow_that_is_behind_is_no_reason_to_give_up_a_replica() {
+    let root = TempDir::new().unwrap();
+    let mut world = World::new(1, 3, 1, 3);
+    (world.load, world.config.tuning.replace_after_ms) = (0.0, 600_000);
+    (1..=2).for_each(|id| real_disk::start(&mut world, &root, id));
+    world.start(3);
+    world.settle();
+    world.node(3).disk.set_free_bytes(Some(0));
+    world.kill(3);
+    write(&mut world, 3_000_000);
+    let history = (1..=2).flat_map(|id| files(&folder(&root, id).join("state/history")));
+    let history: Vec<_> = history.map(|path| (fs::read(&path).unwrap(), path)).collect();
+    history.iter().for_each(|(bytes, path)| fs::write(path, vec![0; bytes.len()]).unwrap());
+    for id in 1..=2 {
+        world.kill(id);
+        real_disk::start(&mut world, &root, id);
+    }
+    world.start(3);
+    for _ in 0..400 {
+        world.run(100);
+        assert!((1..=2).all(|id| shards(&mut world, id) == [0]), "a replica was given up");
+    }
+    assert!((1..=2).all(|id| world.host(id).status().awaits_repair == 1));
+    history.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    world.node(3).disk.set_free_bytes(None);
+    world.run(2_000);
+    world.settle();
+}

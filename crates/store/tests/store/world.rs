@@ -1,5 +1,6 @@
-//! A cluster of shards, each with two replicas that must always agree.
+//! A cluster of shards, each with replicas that must always agree.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use lanternpost_identity::AccountId;
@@ -28,12 +29,32 @@ pub struct World {
     pub took: Duration,
 }
 
-/// `steady` never flushes. `forgetful` keeps evicting, restarts every few commands, and makes a dry
-/// run of each.
+/// `steady` flushes only at the end. `forgetful` keeps evicting, restarts every few commands, and makes a dry
+/// run of each. `witness` answers no query, and flushes only to have its keys compared.
 struct Pair {
     index: u64,
     steady: (Shard, Kv),
     forgetful: (Shard, Kv),
+    witness: (Shard, Kv),
+}
+
+/// A copy may be pieced together from any replicas that have applied the same commands.
+fn compare_keys(replicas: [&mut (Shard, Kv); 2]) {
+    let [first, second] = replicas.map(|(shard, kv)| {
+        shard.flush(kv);
+        BTreeSet::from_iter(kv.scan(&[], None, usize::MAX))
+    });
+    let odd: Vec<_> = first.symmetric_difference(&second).take(4).collect();
+    assert!(odd.is_empty(), "the replicas' keys differ: {odd:?}");
+}
+
+impl Drop for Pair {
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            compare_keys([&mut self.steady, &mut self.forgetful]);
+            compare_keys([&mut self.steady, &mut self.witness]);
+        }
+    }
 }
 
 impl World {
@@ -46,6 +67,7 @@ impl World {
             index: 0,
             steady: replica(&Config::default(), id),
             forgetful: replica(&TINY, id),
+            witness: replica(&Config::default(), id),
         };
         let (shards, rng) = ((0..SHARDS).map(pair).collect(), ChaCha8Rng::seed_from_u64(seed));
         Self {
@@ -60,7 +82,7 @@ impl World {
 
     pub fn apply(&mut self, command: Command) -> Reply {
         let id = command.shard(SHARDS);
-        let Pair { index, steady, forgetful } = &mut self.shards[usize::from(id)];
+        let Pair { index, steady, forgetful, witness } = &mut self.shards[usize::from(id)];
         *index += 1;
         let bytes = match (self.is_before_upgrade, &command) {
             (false, _) => command.encode(),
@@ -84,6 +106,10 @@ impl World {
             (applied.work.finish().unwrap(), applied.change)
         });
         assert_eq!(first, second, "the replicas differ");
+        witness.0.apply(*index, &bytes, &mut witness.1);
+        if index.is_multiple_of(15) && *index < 1_000 {
+            compare_keys([witness, forgetful]);
+        }
         if index.is_multiple_of(5) {
             let (shard, kv) = forgetful;
             shard.flush(kv);
@@ -96,8 +122,8 @@ impl World {
     /// Takes from what `account` may read the generation of its leaving, which 0.2.0 did not store.
     pub fn forget_generation_left(&mut self, account: AccountId) {
         let prefix = [&[ACCESS_SPACE], &account.0[..]].concat();
-        for Pair { steady, forgetful, .. } in &mut self.shards {
-            for (_, kv) in [steady, forgetful] {
+        for Pair { steady, forgetful, witness, .. } in &mut self.shards {
+            for (_, kv) in [steady, forgetful, witness] {
                 for (key, value) in kv.scan(&prefix, None, 8) {
                     // It is the last field, and a small one takes a byte.
                     kv.put(&key, value.slice(..value.len() - 1));
