@@ -76,4 +76,9 @@ A second model review tried the piecing together. Its tests had a blind spot: th
 three would agree on a key that it had lost. They now also compare the keys with what the commands wrote, which fails if a sender is made to skip a key.
 A new random story has copies of several parts, receivers with old keys, five replicas, and faults during the copy. It lost nothing, but
 found [three more waits](bug-new-pieced-copy-never-ends.md) and [a stale count](bug-new-follower-misses-a-return.md).
-That the store's keys depend only on its commands, and not on when it flushes or evicts, was only read.
+That the store's keys depend only on its commands, and not on when it flushes or evicts, it only read.
+
+A third model review tested that. The store's tests now compare all keys, byte for byte, between three replicas of each shard. One flushes only at the
+end. One evicts, restarts every five commands and makes a dry run of each. One answers no query, and is compared every 15 commands up to the 1,000th. No key differed,
+nor did one with no cache at all and 100 more random schedules. A store that was made to write a key when it evicts fails the comparison.
+Those replicas have their keys in memory, so reads that miss, compaction, and a pieced copy of the store's own keys are not part of that test.
