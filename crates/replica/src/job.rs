@@ -198,9 +198,8 @@ impl Job {
                 let records = history.records(asked.log, asked.positions.clone(), RUN_BYTES);
                 // One that is behind says nothing, as a useless answer counts towards a rebuild.
                 let rest = asked.positions.end.saturating_sub(1)..u64::MAX;
-                let has_come_so_far = |_: &Vec<_>| {
-                    history.records(asked.log, rest, 0).is_ok_and(|it| !it.is_empty())
-                };
+                let has_come_so_far =
+                    |_: &Vec<_>| history.records(asked.log, rest, 0).is_ok_and(|it| !it.is_empty());
                 let records = records.ok().filter(has_come_so_far);
                 Outcome::Supply(to, shard, asked, records)
             }
