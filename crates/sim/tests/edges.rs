@@ -1,4 +1,5 @@
-//! Open bugs at the edges of the promises. Each test asks for what the promise says, and fails.
+//! Bugs at the edges of the promises. Each test asks for what the promise says, and each
+//! known issue fails.
 
 use lanternpost_client::{
     ChangeStatus, ChatCommand, ChatEvent, ChatId, ChatRef, ChatReply, Command, Event, Person,
@@ -263,8 +264,7 @@ fn known_issue_clocks_that_jump_ahead_leave_the_owner_three_days() {
 }
 
 #[test]
-#[should_panic(expected = "the message has two seqs")]
-fn known_issue_a_message_that_is_saved_again_from_far_back_has_one_seq() {
+fn a_message_that_is_saved_again_from_far_back_has_one_seq() {
     let mut world = World::new(10, 3);
     let (ada, _) = world.sign_up("ada");
     let chat = world.create_group(ada, "club", &[]);

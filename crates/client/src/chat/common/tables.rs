@@ -87,6 +87,8 @@ pub enum Table {
     Answerers = 78,
     /// By chat and `seq`: the `seq` to which a message has moved.
     Moves = 90,
+    /// By chat, device and id: a message's `seq`. A row under the chat alone says that all are listed.
+    Places = 97,
 }
 
 impl Table {

@@ -214,9 +214,9 @@ impl History {
             if !is_own && !is_history {
                 row.position = self.inbox.push(&mut cx.db, at);
             }
-            self.file(&mut cx.db, at, &row);
+            self.file(&mut cx.db, log, at, &row);
             if let Some(oldest) = keep.and_then(|keep| log.last_message.checked_sub(keep as u64)) {
-                forget_up_to(&mut cx.db, at.chat, oldest);
+                forget_up_to(&mut cx.db, log, oldest);
             }
         }
         let event = match (is_history, is_own) {
@@ -245,9 +245,12 @@ impl History {
         Some(Row { id, account, device, n, at_ms, position: 0, text, former_seqs }.message(cx, at))
     }
 
-    fn file(&mut self, db: &mut Db, at: Position, row: &Row) {
+    fn file(&mut self, db: &mut Db, log: &Log, at: Position, row: &Row) {
         self.recorded.push(db, at);
         db.put(Row::key(at), row);
+        if places::is_indexed(db, log) {
+            places::index(db, at, row);
+        }
         if let Text::Locked { generation, .. } = row.text {
             db.put(Table::Locked.of(at.chat).u64(generation).u64(at.seq), &at.seq);
         }
@@ -287,10 +290,16 @@ impl History {
 }
 
 /// Deletes the latest two messages up to `seq`, which keeps pace with those that are added.
-fn forget_up_to(db: &mut Db, chat: ChatId, seq: u64) {
-    let prefix = Table::Messages.of(chat);
+fn forget_up_to(db: &mut Db, log: &Log, seq: u64) {
+    let prefix = Table::Messages.of(log.chat);
     for (suffix, ()) in db.scan_back(&prefix, Some(&seq.saturating_add(1).to_be_bytes()), 2) {
-        db.delete(prefix.clone().bytes(&suffix));
+        let key = prefix.clone().bytes(&suffix);
+        if places::is_indexed(db, log)
+            && let Some(row) = db.get(&key)
+        {
+            places::unindex(db, log.chat, &row);
+        }
+        db.delete(key);
     }
 }
 

@@ -1,6 +1,7 @@
 //! Where a message is filed once the store has lost part of its conversation's log.
 
-use lanternpost_wire::{ERA_SHIFT, Position, Stored};
+use lanternpost_identity::DeviceId;
+use lanternpost_wire::{ChatId, ERA_SHIFT, MessageId, Position, Stored};
 
 use super::{History, Row, Text, last_placeholder};
 use crate::chat::api::{ChatEvent, Message};
@@ -10,8 +11,6 @@ use crate::storage::{Db, Key};
 use crate::{Ctx, Event};
 
 const SHIFT: u32 = Message::RELAPSE_SHIFT;
-/// A message that was lost is among the last of its era. So many pages of those are searched.
-const SEARCHED_PAGES: usize = 64;
 const PAGE_ROWS: usize = 256;
 
 fn move_key(from: Position) -> Key {
@@ -30,42 +29,52 @@ pub(super) fn follow(db: &Db, mut at: Position) -> Option<(Position, Row)> {
 
 /// The last messages held below `at`, newest first, each with its `seq`.
 fn below(db: &Db, at: Position, limit: usize) -> Vec<(u64, Row)> {
-    numbered(db.scan_back(&Table::Messages.of(at.chat), Some(&at.seq.to_be_bytes()), limit))
-}
-
-fn numbered(rows: Vec<(Vec<u8>, Row)>) -> Vec<(u64, Row)> {
+    let rows = db.scan_back(&Table::Messages.of(at.chat), Some(&at.seq.to_be_bytes()), limit);
     let numbered = |(key, row): (Vec<u8>, _)| Some((u64::from_be_bytes(key.try_into().ok()?), row));
     rows.into_iter().filter_map(numbered).collect()
 }
 
-/// This entry's message, if it is held from an earlier era than that of `at`.
-fn find_lost(db: &Db, at: Position, stored: &Stored) -> Option<(Position, Row)> {
-    let era = stored.seq >> ERA_SHIFT;
-    let mut end = Position { seq: at.seq >> ERA_SHIFT << ERA_SHIFT, ..at };
-    for _ in (0..SEARCHED_PAGES).take_while(|_| era > 0) {
-        let page = below(db, end, PAGE_ROWS);
-        end.seq = page.last()?.0;
-        if let Some((seq, row)) = page.into_iter().find(|(_, row)| row.is_of(stored)) {
-            return ((seq % (1 << SHIFT)) >> ERA_SHIFT < era)
-                .then_some((Position { seq, ..at }, row));
-        }
-    }
-    None
+fn index_key(chat: ChatId, device: DeviceId, id: MessageId) -> Key {
+    Table::Places.of(chat).bytes(&device.0).bytes(&id.0)
 }
 
-/// This entry's message, if it is held from a later era than that of `at`: it was saved again, and
-/// then a backup was restored that has its first save.
-fn find_repeat(db: &Db, at: Position, stored: &Stored) -> Option<(Position, Row)> {
-    let mut from = ((at.seq >> ERA_SHIFT) + 1) << ERA_SHIFT;
-    for _ in 0..SEARCHED_PAGES {
-        let page = numbered(db.scan(&Table::Messages.of(at.chat), &from.to_be_bytes(), PAGE_ROWS));
-        from = page.last()?.0.checked_add(1)?;
-        if let Some((seq, row)) = page.into_iter().find(|(_, row)| row.is_of(stored)) {
-            return ((seq % (1 << SHIFT)) >> ERA_SHIFT > stored.seq >> ERA_SHIFT)
-                .then_some((Position { seq, ..at }, row));
+/// Whether this conversation's messages are listed by id. Few ever need that.
+pub(super) fn is_indexed(db: &Db, log: &Log) -> bool {
+    log.rewinds > 0 && db.get::<()>(&Table::Places.of(log.chat)).is_some()
+}
+
+pub(super) fn index(db: &mut Db, at: Position, row: &Row) {
+    db.put(index_key(at.chat, row.device, row.id), &at.seq);
+}
+
+pub(super) fn unindex(db: &mut Db, chat: ChatId, row: &Row) {
+    db.delete(index_key(chat, row.device, row.id));
+}
+
+/// This entry's message, wherever it is held. The first search of a conversation indexes it.
+fn find(db: &mut Db, log: &Log, stored: &Stored) -> Option<(Position, Row)> {
+    let chat = log.chat;
+    if !is_indexed(db, log) {
+        let mut end = Position { chat, seq: u64::MAX };
+        while let page @ [.., (seq, _)] = &below(db, end, PAGE_ROWS)[..] {
+            page.iter().for_each(|(seq, row)| index(db, Position { chat, seq: *seq }, row));
+            end.seq = *seq;
         }
+        db.put(Table::Places.of(chat), &());
     }
-    None
+    let seq = db.get(&index_key(chat, stored.entry.device, stored.entry.id))?;
+    let at = Position { chat, seq };
+    db.get::<Row>(&Row::key(at)).filter(|row| row.is_of(stored)).map(|row| (at, row))
+}
+
+/// This entry's message, if it is held from another era. In an earlier one it was lost. In a later
+/// one it was saved again, and then a backup was restored that has its first save.
+fn find_in_other_era(cx: &mut Ctx, log: &Log, stored: &Stored) -> Option<(Position, Row)> {
+    let (era, keeps_all) = (stored.seq >> ERA_SHIFT, cx.config.keep_messages.is_none());
+    find(&mut cx.db, log, stored).filter(|(was, _)| {
+        let held_era = (was.seq % (1 << SHIFT)) >> ERA_SHIFT;
+        held_era < era || held_era > era && keeps_all
+    })
 }
 
 impl Row {
@@ -106,9 +115,7 @@ impl History {
     pub(super) fn meet_again(&mut self, cx: &mut Ctx, log: &mut Log, stored: &Stored, text: Text) {
         let at = self.place(cx, log, stored);
         let held = cx.db.get::<Row>(&Row::key(at)).filter(|row| row.is_of(stored));
-        let held = held.map(|row| (at, row)).or_else(|| find_lost(&cx.db, at, stored));
-        let keeps_all = cx.config.keep_messages.is_none();
-        let held = held.or_else(|| keeps_all.then(|| find_repeat(&cx.db, at, stored))?);
+        let held = held.map(|row| (at, row)).or_else(|| find_in_other_era(cx, log, stored));
         let Some((was, mut row)) = held else { return };
         let is_locked = matches!(row.text, Text::Locked { .. });
         let opens = is_locked && matches!(text, Text::Envelope(_));
@@ -130,7 +137,7 @@ impl History {
         if opens && row.position > 0 && last_placeholder(&cx.db) > 0 {
             row.position = self.inbox.push(&mut cx.db, at);
         }
-        self.file(&mut cx.db, at, &row);
+        self.file(&mut cx.db, log, at, &row);
         if opens {
             let message = row.message(cx, at);
             cx.emit(Event::Chat(ChatEvent::Repaired(message)));
