@@ -72,6 +72,22 @@ fn known_issue_a_send_that_was_shown_is_not_refused_after_a_restore() {
 }
 
 #[test]
+#[should_panic(expected = "a message that was shown is called refused")]
+fn known_issue_a_send_that_was_shown_is_not_refused_after_a_restore_and_its_senders_removal() {
+    let (mut world, [ada, bob, cyd], chat) = club(11);
+    let backup = world.back_up();
+    leave_unconfirmed(&mut world, bob, cyd);
+    restore(&mut world, &backup);
+    let people = vec![Person::Name("bob".into())];
+    world.chat(ada, ChatCommand::RemoveFromGroup { chat: chat.into(), people });
+    world.restart(bob);
+    world.run_for(30_000);
+    let ends = settled(&world, bob);
+    let is_refused = ends.iter().any(|end| matches!(end, SendStatus::Refused(_)));
+    assert!(!is_refused, "a message that was shown is called refused");
+}
+
+#[test]
 #[should_panic(expected = "the send is never settled")]
 fn known_issue_a_removed_device_settles_its_unconfirmed_send() {
     let (mut world, [ada, bob, _], _) = club(2);
@@ -127,6 +143,34 @@ fn known_issue_a_departed_admin_gains_nothing_by_adding_a_member_again_after_a_r
     }
     world.sync(bob);
     world.chat(ada, ChatCommand::LeaveGroup(chat.into()));
+    world.run_for(5_000);
+    world.send(bob, "club", "secret");
+    let read = world.texts(eve, &chat.to_string());
+    assert!(read.is_empty(), "the departed admin's guest reads on: {read:?}");
+}
+
+#[test]
+#[should_panic(expected = "the departed admin's guest reads on")]
+fn known_issue_a_departed_admin_gains_nothing_by_having_its_guest_add_a_member_again() {
+    let (mut world, [ada, bob, cyd], chat) = club(4);
+    let (eve, _) = world.sign_up("eve");
+    let backup = world.back_up();
+    world.chat(ada, ChatCommand::LeaveGroup(chat.into()));
+    [bob, cyd].into_iter().for_each(|who| world.sync(who));
+    world.crash(ada);
+    restore(&mut world, &backup);
+    assert!(matches!(world.send(bob, "club", "early").status, SendStatus::Refused(_)));
+
+    // With no cache, her device knows nothing of her leaving.
+    world.rebuild(ada);
+    world.sync(ada);
+    let people = ["bob", "cyd"].map(|name| Person::Name(name.into())).to_vec();
+    world.chat(ada, ChatCommand::RemoveFromGroup { chat: chat.into(), people });
+    world.chat(ada, add(chat, "eve"));
+    world.chat(ada, ChatCommand::LeaveGroup(chat.into()));
+    world.sync(eve);
+    world.chat(eve, add(chat, "bob"));
+    world.sync(bob);
     world.run_for(5_000);
     world.send(bob, "club", "secret");
     let read = world.texts(eve, &chat.to_string());

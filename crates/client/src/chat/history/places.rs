@@ -69,11 +69,16 @@ fn find(db: &mut Db, log: &Log, stored: &Stored) -> Option<(Position, Row)> {
 
 /// This entry's message, if it is held from another era. In an earlier one it was lost. In a later
 /// one it was saved again, and then a backup was restored that has its first save.
-fn find_in_other_era(cx: &mut Ctx, log: &Log, stored: &Stored) -> Option<(Position, Row)> {
+fn find_in_other_era(
+    cx: &mut Ctx,
+    log: &Log,
+    at: Position,
+    stored: &Stored,
+) -> Option<(Position, Row)> {
     let (era, keeps_all) = (stored.seq >> ERA_SHIFT, cx.config.keep_messages.is_none());
     find(&mut cx.db, log, stored).filter(|(was, _)| {
         let held_era = (was.seq % (1 << SHIFT)) >> ERA_SHIFT;
-        held_era < era || held_era > era && keeps_all
+        if was.seq < at.seq { held_era < era } else { held_era > era && keeps_all }
     })
 }
 
@@ -115,7 +120,7 @@ impl History {
     pub(super) fn meet_again(&mut self, cx: &mut Ctx, log: &mut Log, stored: &Stored, text: Text) {
         let at = self.place(cx, log, stored);
         let held = cx.db.get::<Row>(&Row::key(at)).filter(|row| row.is_of(stored));
-        let held = held.map(|row| (at, row)).or_else(|| find_in_other_era(cx, log, stored));
+        let held = held.map(|row| (at, row)).or_else(|| find_in_other_era(cx, log, at, stored));
         let Some((was, mut row)) = held else { return };
         let is_locked = matches!(row.text, Text::Locked { .. });
         let opens = is_locked && matches!(text, Text::Envelope(_));
