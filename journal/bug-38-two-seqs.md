@@ -51,8 +51,7 @@ look-up for each message.
 
 ## What is left
 
-- The old place is looked for among the last 16,384 messages of earlier eras. A keyed send that is repeated from further
-  back keeps its old `seq` there.
+- The old place was looked for only among the last 16,384 messages of earlier eras. [That bound is gone](bug-new-two-seqs-from-far-back.md).
 - A reply that quoted the old place shows no excerpt.
 - After disks are put back with no restore, a device may show as new some messages from before it was linked, and the form below stays.
 

@@ -1,7 +1,7 @@
 # Edges that the manual admitted, and that no test showed
 
 A model review compared these edges with [the list of promises](../check/promises.md). Most of them break one, so they are open bugs. Each of those now has a test
-that asks for the promise and is expected to fail. All but one are in `crates/sim/tests/edges.rs`. **None is fixed, and no fix was built.** The ways out below were only
+that asks for the promise and is expected to fail. All but one are in `crates/sim/tests/edges.rs`. One has since been fixed, and fixes for three more were built and failed. The other ways out below were only
 thought through, unless a link says more.
 
 ## A send that was shown ends as refused after a restore (P2, C2)
@@ -9,7 +9,19 @@ thought through, unless a link says more.
 The message is saved and shown, its answer is lost, and a restore then loses the message. The sender settles it by asking the restored store, which has never had it.
 A send that is still running is saved again, but the note of an unconfirmed one has no text. Keeping the text until the send is settled would let the device save it again.
 
-`known_issue_a_send_that_was_shown_is_not_refused_after_a_restore`
+**The attempt.** The vault kept each message's text beside its note. A send that was about to be settled as refused was queued again under its id, if the store had lost data since.
+
+| Trial | Result |
+|---|---|
+| The log's count of rewinds tells of the loss. | Still refused. The likely cause, which was not traced, is that the fence is answered before the log is rewound. |
+| The cluster's count of restores tells of it. | The first test below passed. |
+| The same, and the admin removes the sender before it wakes. | **Still refused,** since the store takes nothing more from it. |
+
+It was not kept. It narrows the fault, but a sender that can't save again has no true answer among saved and refused. The count of restores also misses a rollback, and notes do not record the order
+in which several sends would have to be repeated. Every send would write its text to the vault. A whole fix needs a third ending, which says that a restore has made the outcome unknowable. That changes C2 and every interface, and was not built.
+
+- `known_issue_a_send_that_was_shown_is_not_refused_after_a_restore`
+- `known_issue_a_send_that_was_shown_is_not_refused_after_a_restore_and_its_senders_removal`
 
 ## A departed admin adds the members again after a restore (B3, G1)
 
@@ -17,7 +29,14 @@ A restore loses the admin's leaving. The admin removes the members, adds an acco
 and sends to the newcomer, although it saw the admin go and had refused to send just before. The admin has to leave again, since the member sends nothing while it is listed.
 This is a form of [bug 60](bug-60-departed-admin-returns.md). A joiner would have to distrust a list that comes from an admin whom it saw go.
 
-`known_issue_a_departed_admin_gains_nothing_by_adding_a_member_again_after_a_restore`
+**The attempt.** A joiner whose record came from such an admin counted every stranger in the list as departed. The first test below then passed. But the admin needs only another order:
+it adds its guest and leaves, and the guest, who is now the admin, adds the member. The member never saw the guest go, and **the guest read its next message.** So it was not kept.
+
+Distrusting every list that follows a removal by such an admin was not built. By reading, it fails too: the strangers then rank above the member, so they are the ones who answer its questions about each other.
+A fix needs [the lost leaving to be given back to the store](bug-60-departed-admin-returns.md#what-is-left), or the user's consent to the new list.
+
+- `known_issue_a_departed_admin_gains_nothing_by_adding_a_member_again_after_a_restore`
+- `known_issue_a_departed_admin_gains_nothing_by_having_its_guest_add_a_member_again`
 
 ## Clocks that jump ahead shorten the three days (N1)
 
@@ -62,15 +81,16 @@ The approver notes where each conversation's history ends. For a shard that is o
 conversations. [Bug 28](bug-28-link-during-an-outage.md) chose this over hiding new messages. Waiting for the shard would mend the first form, but one shard's outage would then stop every link.
 The second needs a note in several parts.
 
+**The attempt.** The approver was made to ask until every shard had answered. With one shard out of reach, the approval then failed as unreachable. That shows no history as new, but it failed bug 28's
+`a_link_that_is_approved_while_a_shard_is_down_hides_no_later_message` and the first test below, which both ask that the link succeeds. It was not kept. So the first form can be mended at the price of those links,
+and of replacing both tests. Mending it with no such price needs the store's times to end history, and a clock that is wrong would then hide new messages. That was not built, and neither was a note in parts.
+
 - `known_issue_history_stays_history_after_a_link_during_a_shards_outage`
 - `known_issue_a_link_tells_where_history_ends_in_twenty_thousand_conversations`, in `crates/client/src/account/change.rs`
 
-## A message that is saved again from far back keeps two `seq`s (C6)
+## A message that is saved again from far back kept two `seq`s (C6)
 
-A device [looks for the old place](bug-38-two-seqs.md) among the last 16,384 messages of earlier eras. Without that bound, each entry that repeats an id could cost a scan of the whole conversation.
-An index from ids to places would mend it, at the cost of a larger cache.
-
-`known_issue_a_message_that_is_saved_again_from_far_back_has_one_seq`
+This is [fixed](bug-new-two-seqs-from-far-back.md).
 
 ## A repaired text comes out of its sender's order (P8)
 
