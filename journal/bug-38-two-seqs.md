@@ -52,6 +52,9 @@ look-up for each message.
 ## What is left
 
 - The old place was looked for only among the last 16,384 messages of earlier eras. [That bound is gone](bug-new-two-seqs-from-far-back.md).
+- A message that was printed before the restore, and is then saved again, was printed under its old `seq`. A check from outside found this with seed 7302, and
+  `known_issue_a_message_in_flight_at_a_restore_keeps_the_seq_under_which_it_was_shown` shows it. The line can't be taken back, and the restored store knows nothing of the old place.
+  Not saving it again would be worse: the sender can't tell it from a send that never arrived, so it would have to call a message refused that others have read, or leave it unconfirmed for good. No fix was built.
 - A reply that quoted the old place shows no excerpt.
 - After disks are put back with no restore, a device may show as new some messages from before it was linked, and the form below stays.
 

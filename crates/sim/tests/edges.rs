@@ -329,3 +329,32 @@ fn a_message_that_is_saved_again_from_far_back_has_one_seq() {
     });
     assert_eq!(old, new, "the message has two seqs");
 }
+
+#[test]
+#[should_panic(expected = "it was shown under another seq")]
+fn known_issue_a_message_in_flight_at_a_restore_keeps_the_seq_under_which_it_was_shown() {
+    let (mut world, [ada, bob, _], _) = club(12);
+    world.say(ada, "club", "before");
+    let backup = world.back_up();
+    world.filter(move |who, frame| match frame {
+        Frame::Down(..) if who == ada => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    let ticket = world.start_send(ada, "club", "in flight");
+    world.run_for(100);
+    assert_eq!(world.shown(bob), ["before", "in flight"]);
+    world.restore(&backup);
+    world.release();
+    assert_eq!(world.finish_send(ticket).status, SendStatus::Saved);
+    world.run_for(2_000);
+
+    let laptop = world.link(&[bob]);
+    let held = Vec::from_iter(world.history(laptop, "club").iter().map(|it| it.seq));
+    assert_eq!(held.len(), 2);
+    let seq = |event: &Event| match event {
+        Event::Chat(ChatEvent::Message(message)) => Some(message.seq),
+        _ => None,
+    };
+    let shown = Vec::from_iter(world.events(bob).iter().filter_map(seq));
+    assert_eq!(shown, held, "it was shown under another seq");
+}
