@@ -234,6 +234,8 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [A new device goes by an end of history that the store has lost](bug-new-history-ends-in-a-lost-log.md)
 - [After a restore, one invitation can make a second account](bug-new-invitation-open-after-a-restore.md)
 - [A key's repair waited because of answers that had been of no use](bug-new-key-repair-waits-for-useless-answers.md)
+- [A fellow that was behind made the only current replicas give themselves up](bug-new-lagging-fellow-costs-replicas.md)
+- [A backup took a lagging replica for a fork](bug-new-lagging-replica-taken-for-a-fork.md)
 - [A block that a restore lost undid a later unblock](bug-new-lost-block-undoes-an-unblock.md)
 - [A removal from a group is called confirmed after a restore has lost it](bug-new-lost-group-removal-confirmed.md)
 - [A joining that a rollback has lost is said to come back by itself](bug-new-lost-joining-false-remedy.md)
@@ -246,3 +248,4 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [One test's sockets used up the open files of another test's node](bug-new-test-leaks-sockets.md)
 - [A write to the tree that ran out of space could destroy its manifest, and kept its half-written tables](bug-new-tree-write-out-of-space.md)
 - [Tuning in the wrong unit stopped rebuilds, with no word of the cause](bug-new-tuning-in-the-wrong-unit.md)
+- [A message that was saved again from far back had two `seq`s](bug-new-two-seqs-from-far-back.md)
