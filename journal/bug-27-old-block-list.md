@@ -78,4 +78,5 @@ removed itself, at a full quota, and after a suspension, a rollback and a restor
 device and a suspended account were told why. A thief's forged hints and keys in the own chat were only read about.
 
 A third model review read the early reading of settings. `unblock` looked only in history for the standing under a block, so it could
-drop a contact or a verification that still waited for its turn. It now counts those too. That was found by reading, and has no test of its own.
+drop a contact or a verification that still waited for its turn. It now counts those too. That was found by reading.
+A fourth model review added `an_unblock_brings_back_a_standing_that_waits_for_its_turn`, which fails without the change. It runs the app on a model of the device.

@@ -41,6 +41,11 @@ A third model review found three faults in the first form of that check, which n
 - A device whose own chat held back a real block took that block for a thief's, and ended it until it caught up.
 - A `block` in another process of the same home could be overtaken by the check. The home had then noted the block as told, and never told it again.
 
-The last two were found by reading, and have no test of their own. The check now sends blocks too. It has the cluster confirm the settings before each page, and again after it,
+The last two were found by reading. The check now sends blocks too. It has the cluster confirm the settings before each page, and again after it,
 and tells again whatever changed meanwhile. The cost is two reads of the own chat's head for each page. While the own chat holds something back, the check waits with a warning, so
 a thief's muting lasts that long. `watch` and the page try again when what is held changes.
+
+A fourth model review ran the app on a model of the device and the cluster. `the_check_after_a_removal_ends_no_block_that_is_held_back` and
+`the_check_after_a_removal_undoes_no_change_by_another_process` both fail with the first form of the check. That `watch` and the page try again has no test.
+It also read whether a thief can drop an account from the list by making it a stranger, or have the check block the owner's own account. Neither works: the store keeps the row,
+and a node refuses a stance on oneself. It found [the same race between two ordinary changes](bug-new-older-stance-at-the-cluster.md).

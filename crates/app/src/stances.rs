@@ -67,16 +67,22 @@ impl App {
     /// If there was anything to tell, it also syncs, which fetches what is muted no longer.
     pub(crate) async fn tell_stances(&self) -> Result<(), Error> {
         let me = self.me().await?.account;
+        let mut last: Option<Told> = None;
         loop {
             let era = ask_chat!(self.device, ChatCommand::Era => Era).await?;
             let all = Told::all(era, me, self.index().await?.settings());
-            let (mut row, told) = Row::read::<Told>(&self.device, b"told1").await?;
+            let (mut row, mut told) = Row::read::<Told>(&self.device, b"told1").await?;
+            if let Some(last) = &last {
+                // Another process may have told a later setting, and this one's word have come after.
+                told.stances.retain(|account, it| last.stances.get(account) == Some(it));
+            }
             let news = all.news_since(&told);
             if news.is_empty() {
                 return Ok(());
             }
             self.tell_all(news).await?;
             row.replace(&self.device, &all, Vec::new()).await?;
+            last = Some(all);
             // Another device may have changed a setting meanwhile, and been overtaken by this one.
             self.sync_after_telling().await?;
         }
@@ -147,3 +153,6 @@ impl App {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

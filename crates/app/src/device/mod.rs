@@ -311,3 +311,31 @@ macro_rules! ask_chat {
 }
 
 pub(crate) use {ask, ask_chat};
+
+#[cfg(test)]
+impl Device {
+    /// A device whose commands are answered by `answer`, each in a task of its own.
+    pub(crate) fn answered_by<F>(
+        home: &Path,
+        answer: impl Fn(Command) -> F + Send + 'static,
+    ) -> Self
+    where
+        F: Future<Output = Result<Reply, Error>> + Send + 'static,
+    {
+        let (calls, mut queue) = mpsc::unbounded_channel();
+        tokio::spawn(async move {
+            while let Some(Call { command, caller, .. }) = queue.recv().await {
+                let reply = answer(command);
+                tokio::spawn(async move { caller.answer(reply.await) });
+            }
+        });
+        Self {
+            calls,
+            pauses: mpsc::unbounded_channel().0,
+            pulse: watch::channel(Pulse::fresh()).1,
+            closing: CancellationToken::new(),
+            overdue: Overdue::new(home, &Secret::from_bytes([1; 32])),
+            timeout: crate::App::TIMEOUT,
+        }
+    }
+}

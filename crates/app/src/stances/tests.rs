@@ -1,0 +1,254 @@
+//! The app's own code on a model of the device and the cluster, so that a test decides what comes first.
+
+use std::path::Path;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use bytes::Bytes;
+use lanternpost_client::{
+    ChatReply, Contact, Content, DeviceId, Membership, Message, MessageId, OwnChatRead, SendStatus,
+    Sent,
+};
+use tokio::sync::{OnceCell, oneshot};
+
+use super::*;
+use crate::Out;
+use crate::device::Device;
+use crate::note::{Note, Setting};
+
+const ME: AccountId = AccountId([1; 32]);
+const BOB: AccountId = AccountId([2; 32]);
+
+#[derive(Default)]
+struct Model {
+    rows: BTreeMap<Bytes, Bytes>,
+    /// The own chat: what is in history, and what waits for its turn.
+    history: Vec<Message>,
+    early: Vec<Message>,
+    is_held: bool,
+    removed: u64,
+    /// What the cluster has.
+    stances: BTreeMap<AccountId, Stance>,
+    /// Is handed the next `SetStance`, which stays on its way until it is let go.
+    gate: Option<oneshot::Sender<oneshot::Sender<()>>>,
+}
+
+impl Model {
+    fn next_message(&self, content: Content) -> Message {
+        let seq = (self.history.len() + self.early.len() + 1) as u64;
+        Message {
+            id: MessageId([seq as u8; 16]),
+            chat: ChatId::direct(&ME, &ME),
+            seq,
+            account: ME,
+            from: "ada".into(),
+            device: DeviceId::default(),
+            n: seq,
+            at_ms: 0,
+            content,
+            position: 0,
+            former_seqs: Vec::new(),
+        }
+    }
+
+    fn answer(&mut self, command: Command) -> Reply {
+        match command {
+            Command::Chat(command) => Reply::Chat(self.answer_chat(command)),
+            Command::Sync => Reply::Done,
+            Command::CountRemoved => Reply::Count(self.removed),
+            Command::Contact { name } => Reply::Contact(Contact {
+                name,
+                account: BOB,
+                safety_number: "0".into(),
+                devices: 1,
+                recovery_key: Default::default(),
+                shares_replaced: Default::default(),
+            }),
+            Command::Acquaintances { after } => Reply::Accounts(
+                self.stances.keys().copied().filter(|it| Some(*it) > after).collect(),
+            ),
+            Command::SetStance { account, stance } => {
+                self.stances.insert(account, stance);
+                Reply::Done
+            }
+            Command::AppRead { from, to, backward: false, limit } => {
+                let rows = self.rows.range(from..to).take(limit);
+                Reply::AppRows(rows.map(|(key, value)| (key.clone(), value.clone())).collect())
+            }
+            Command::AppWrite { expect, batch } => {
+                let won = expect.is_none_or(|(key, seen)| self.rows.get(&key) == seen.as_ref());
+                for (key, value) in batch.into_iter().filter(|_| won) {
+                    self.rows.remove(&key);
+                    self.rows.extend(value.map(|value| (key, value)));
+                }
+                Reply::AppWritten(won)
+            }
+            _ => panic!("the model lacks a command"),
+        }
+    }
+
+    fn answer_chat(&mut self, command: ChatCommand) -> ChatReply {
+        let since = |after| self.history.iter().filter(move |it| it.seq > after).cloned();
+        match command {
+            ChatCommand::Era => ChatReply::Era(0),
+            ChatCommand::Backlogs => ChatReply::Backlogs(Vec::new()),
+            ChatCommand::History { after, .. } => ChatReply::Messages(since(after).collect()),
+            ChatCommand::Recorded { after, .. } => {
+                ChatReply::Recorded(since(after).map(|it| (it.seq, it)).collect())
+            }
+            ChatCommand::ReadOwnChat { .. } => ChatReply::OwnChat(OwnChatRead {
+                is_current: !self.is_held,
+                is_held: self.is_held,
+                early: self.early.clone(),
+                inbox: 0,
+            }),
+            ChatCommand::SendNew { id, content, .. } => {
+                let message = self.next_message(content);
+                let (chat, status) = (message.chat, SendStatus::Saved);
+                if self.early.is_empty() { &mut self.history } else { &mut self.early }
+                    .push(message);
+                ChatReply::Sent(Sent { id, chat, status, cause: None })
+            }
+            _ => panic!("the model lacks a command"),
+        }
+    }
+}
+
+#[derive(Clone, Default)]
+struct Home(Arc<Mutex<Model>>);
+
+impl Home {
+    fn model(&self) -> MutexGuard<'_, Model> {
+        self.0.lock().unwrap()
+    }
+
+    /// Another process of the home.
+    fn process(&self) -> App {
+        let (home, folder) = (self.clone(), Path::new("unused"));
+        let device = Device::answered_by(folder, move |command| home.clone().answer(command));
+        let me = Membership { account: ME, device: DeviceId::default(), name: "ada".into() };
+        let (me, (index, warned, is_aside)) = (Arc::new(OnceCell::from(me)), Default::default());
+        App { device, home: folder.into(), me, index, warned, is_aside, syncs: false }
+    }
+
+    async fn answer(self, command: Command) -> Result<Reply, Error> {
+        let gate = self.model().gate.take_if(|_| matches!(command, Command::SetStance { .. }));
+        if let Some(gate) = gate {
+            let (go, wait) = oneshot::channel();
+            gate.send(go).unwrap();
+            wait.await.unwrap();
+        }
+        Ok(self.model().answer(command))
+    }
+
+    /// Runs `block`, `unblock` or `contact add` for bob.
+    async fn set(&self, standing: Standing) {
+        let (app, (out, _lines)) = (self.process(), Out::channel());
+        match standing {
+            Standing::Stranger => app.unblock("bob", &out).await,
+            _ => app.set_standing("bob", standing, &out).await,
+        }
+        .unwrap();
+    }
+
+    /// Runs all of `fast` while the first `SetStance` of `slow` is on its way to the cluster.
+    async fn overtake(&self, slow: impl Future<Output = ()>, fast: impl Future<Output = ()>) {
+        let (gate, reached) = oneshot::channel();
+        self.model().gate = Some(gate);
+        tokio::join!(slow, async {
+            let go = reached.await.unwrap();
+            fast.await;
+            go.send(()).unwrap();
+        });
+    }
+
+    /// What every `sync` does for the stances.
+    async fn sync(&self) {
+        let app = self.process();
+        app.correct_stances().await.unwrap();
+        app.tell_stances().await.unwrap();
+    }
+
+    fn bob_at_the_cluster(&self) -> Stance {
+        self.model().stances.get(&BOB).copied().unwrap_or(Stance::Stranger)
+    }
+
+    /// Bob's standing as another device has saved it.
+    fn setting(&self, standing: Standing) -> Message {
+        let setting = Setting::Person { account: BOB, name: "bob".into(), standing };
+        self.model().next_message(Note::Setting(setting).into())
+    }
+}
+
+#[tokio::test]
+async fn the_check_after_a_removal_ends_no_block_that_is_held_back() {
+    let home = Home::default();
+    let block = home.setting(Standing::Blocked);
+    home.model().stances.insert(BOB, Stance::Blocked);
+    home.model().removed = 1;
+    home.model().is_held = true;
+    let checked = home.process().correct_stances().await;
+    assert_eq!((home.bob_at_the_cluster(), checked), (Stance::Blocked, Err(Error::Held)));
+
+    // The check is still owed, and then ends only a block that has no setting.
+    let other = AccountId([3; 32]);
+    home.model().stances.insert(other, Stance::Blocked);
+    home.model().history.push(block);
+    home.model().is_held = false;
+    home.sync().await;
+    assert_eq!(home.model().stances, [(BOB, Stance::Blocked), (other, Stance::Stranger)].into());
+}
+
+#[tokio::test]
+async fn the_check_after_a_removal_undoes_no_change_by_another_process() {
+    use Standing::{Blocked, Contact, Stranger};
+    for (before, after) in [(Contact, Blocked), (Blocked, Stranger)] {
+        let home = Home::default();
+        home.set(before).await;
+        home.model().removed = 1;
+        home.overtake(home.sync(), home.set(after)).await;
+        assert_eq!(home.bob_at_the_cluster(), stance(after));
+    }
+}
+
+#[tokio::test]
+async fn an_unblock_brings_back_a_standing_that_waits_for_its_turn() {
+    for under in [Standing::Contact, Standing::Verified] {
+        let home = Home::default();
+        for standing in [under, Standing::Blocked] {
+            let setting = home.setting(standing);
+            home.model().early.push(setting);
+        }
+        home.set(Standing::Stranger).await;
+        let app = home.process();
+        app.read_settings().await.unwrap();
+        assert_eq!(app.index().await.unwrap().settings().standing(&BOB), under);
+    }
+}
+
+#[tokio::test]
+async fn of_two_changes_at_once_the_cluster_keeps_the_later() {
+    use Standing::{Blocked, Contact, Stranger};
+    for (first, second) in [(Blocked, Stranger), (Contact, Blocked), (Blocked, Contact)] {
+        let home = Home::default();
+        home.overtake(home.set(first), home.set(second)).await;
+        assert_eq!(home.bob_at_the_cluster(), stance(second));
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the cluster has the older stance")]
+async fn known_issue_a_change_that_is_overtaken_and_then_killed_leaves_the_older_stance() {
+    let (home, (gate, reached)) = (Home::default(), oneshot::channel());
+    home.model().gate = Some(gate);
+    let go = tokio::select! {
+        () = home.set(Standing::Blocked) => unreachable!("it waits at the gate"),
+        go = reached => go.unwrap(),
+    };
+    home.set(Standing::Stranger).await;
+    go.send(()).unwrap();
+    while home.bob_at_the_cluster() != Stance::Blocked {
+        tokio::task::yield_now().await;
+    }
+    home.sync().await;
+    assert_eq!(home.bob_at_the_cluster(), Stance::Stranger, "the cluster has the older stance");
+}
