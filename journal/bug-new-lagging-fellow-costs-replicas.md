@@ -16,3 +16,8 @@ A fellow answers only if its log of history has come as far as the end of the ru
 
 ## Cost
 A fellow makes one more read for each question.
+
+## Attempts to break it
+A model that did not write the fix looked for a repair that the new silence would stop, and found none. In six throwaway runs of the replica simulator, one node was full and behind,
+with none or some of the history, and one of the other two had its files of history cut short, changed by a bit, or zeroed. The sound fellow repaired it each time, in 1 to 70 repairs.
+No replica was given up, and the states agreed at the end. By reading, a question always ends at a record that exists, so a sound fellow that has caught up never keeps its answer back.

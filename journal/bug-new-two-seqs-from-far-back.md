@@ -28,9 +28,14 @@ The simulator's suite passed, and so did 200 seeds each of `restores`, `aftermat
 
 ## What it cost
 
-There is a new table in the cache. A conversation that needs it is scanned once, in one step and one commit, and has one more small row for each message from then on. The time of that scan was not measured.
+There is a new table in the cache. A conversation that needs it is scanned once, in one step and one commit, and has one more small row for each message from then on. The device does nothing else during that scan, and no bound limits it.
+For 51,200 messages, the send that caused it took 0.24 s, and the next such send 2 ms (one run, in the simulator's memory storage, test profile). It was not measured on a real disk.
 In a conversation whose log has been read afresh, filing a message costs one more look-up.
 
 ## Attempts to break it
 
-None has been made, beyond the tests and seeds above.
+A model that did not write the fix tried a throwaway story in the simulator, with 24 seeds, and found nothing. Each run had three restores, from one backup or from two in turn, and 4 or 300 lost messages.
+After each restore, keys were sent again in another order, and both readers were killed within 25 ms of each send. In half of the runs one reader had `keep_messages` at 5.
+Every device that keeps all held each message once, no device held one twice, and every `seq` agreed with that of a device whose cache had just been rebuilt.
+
+Homes from 0.2.0 were checked only by reading. They lack the row that says a conversation is indexed, so the first search builds the index, with the same decoder that the old scans used.

@@ -131,7 +131,8 @@ A model that wrote none of them reviewed each against the list of promises.
 
 A joining that a rollback may have discarded is no longer left in doubt. From the rollback until that member's next change, the judge takes it to stand if there is any sign that it does: the account saved a message there,
 one of its devices had a message of that time, or a current export listed it. With no such sign it takes the account to be out. Every promise is then judged against that one answer, for all devices.
-No second model has checked this change.
+A second model read this change, without running it, and found it stricter than the doubt that it replaces. It is still weaker than G3's own words in one way: the judge learns from the product whether the joining stood.
+So until that member's next change, it would miss a joining that the disks kept but that every device ignored, or one that they discarded but that every device honoured.
 
 | Record | The judge before | The judge now |
 |---|---|---|
