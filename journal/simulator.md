@@ -115,3 +115,31 @@ Two seeds failed, and both were faults of the product. Each passes with its fix.
 | `aftermath` 4353, at `7db2195` | An [epoch stayed shut, and stayed published](bug-new-epoch-shut-after-a-refill.md), after facts had come back without their secrets. | `f7b44a0` |
 
 Only 12,750 seeds ran with both fixes. At two failures in 76,750, the rest of the 200,000 would probably find more.
+
+## The rest of that sweep
+Release builds on 20 to 22 threads at low priority then played 108,000 more seeds in about 22 minutes, which makes 184,750 of the 200,000. Time ran out there, so the aim was not reached.
+Changes to the product that came after `ef49a01`, but for that one fix, had none of these seeds.
+
+| Mode | `6505075` | `ef49a01` with the fix of `2ed392f` |
+|---|---|---|
+| `devices` | 7,750 to 10,749 | 10,750 to 18,749 |
+| `liar` | 7,750 to 10,749 | 10,750 to 18,749 |
+| `cluster` | 7,750 to 10,749 | 10,750 to 18,749 |
+| `slow` | 7,750 to 10,749 | 10,750 to 18,749 |
+| `restores` | 7,750 to 10,749 | 10,750 to 18,749 |
+| `aftermath` | 7,750 to 10,749 | 10,750 to 18,749 |
+| `rollbacks` | 7,750 to 10,749 | 10,750 to 18,749 |
+| `follows` | 7,500 to 10,499 | 10,500 to 18,499 |
+| `returns` | 7,500 to 9,999 | 10,000 to 17,499 |
+| `thieves` | 7,500 to 9,999 | 10,000 to 17,499 |
+
+Six seeds failed.
+
+| Seed | Cause | State |
+|---|---|---|
+| `follows` 8082 and 8944, at `6505075` | The backup [took a lagging replica for a fork](bug-new-lagging-replica-taken-for-a-fork.md). | Fixed in `2ed392f`, but for a rarer form. The 8,000 later seeds of `follows` passed. |
+| `aftermath` 11215, at both | The check's own fault. It reads the account's facts once, and then has each member chat in turn. A contact gave back a lost rotation only when the first member wrote to it, so the second was compared with facts that were out of date. The two members agreed. | The seed still fails. |
+| `aftermath` 17327, 17329 and 18078, at the later commit | Probably the same: each trace shows a contact giving facts back during that check, and then the same failure. We did not compare the members' roots. | They still fail. |
+
+A check that reads the facts again when a member has moved on passed seed 11215 and seeds 0 to 499. Our first try at it failed, because a node answers a contact's call for all facts from its cache.
+It was not kept, since it moves every draw at the end of a story, and no second model had time to check it.
