@@ -60,7 +60,7 @@ pub(super) fn play(seed: u64) -> Checked<Passed> {
         story.world.run_for(pause_ms);
     }
     story.mend();
-    let journal = story.journal()?;
+    let journal = story.journal(&[0])?;
     story.check_deeds(&journal)?;
     story.check_members(&journal)?;
     story.check_recovery(&journal)?;
@@ -339,16 +339,28 @@ impl Story {
 
     /// The owner's members agree, and they and the contact write to each other.
     fn check_members(&mut self, journal: &Journal) -> Checked {
-        let mut checks = BTreeSet::new();
         let members = self.owned.iter().filter(|(_, id)| journal.is_member(**id));
-        for who in members.map(|(who, _)| *who).collect::<Vec<_>>() {
+        let members: Vec<_> = members.map(|(who, _)| *who).collect();
+        self.check_agreement(&members, journal)?;
+        for (place, &who) in members.iter().enumerate() {
+            // The contact may give a lost fact back only once a member has written to it.
+            let has_moved = self.world.status(who).root != journal.root();
+            let later = has_moved.then(|| self.journal(&[0, 1])).transpose()?;
+            self.check_agreement(&members[..=place], later.as_ref().unwrap_or(journal))?;
+            self.check_chatting(who)?;
+        }
+        Ok(())
+    }
+
+    fn check_agreement(&mut self, members: &[Who], journal: &Journal) -> Checked {
+        let mut checks = BTreeSet::new();
+        for &who in members {
             let Status { root, key_check, account_current, .. } = self.world.status(who);
             checks.insert(key_check);
             if root != journal.root() || !account_current || key_check.is_none() || checks.len() > 1
             {
                 return Err(format!("P4: d{} disagrees: {:?}", who.0, self.world.status(who)));
             }
-            self.check_chatting(who)?;
         }
         Ok(())
     }
@@ -413,16 +425,20 @@ impl Story {
         Ok(())
     }
 
-    fn journal(&mut self) -> Checked<Journal> {
-        let (account, mut journal) = (self.account, Journal::new(self.account));
+    /// Reads the facts after each of `starts`. A node may answer from its cache only for 0.
+    fn journal(&mut self, starts: &[u64]) -> Checked<Journal> {
+        let (account, mut facts) = (self.account, Vec::new());
         let (asker, keys) = self.world.keys(self.bob);
-        match self.world.ask(1, asker, &keys, Request::Facts { account, after: 0 }) {
-            Ok(Answer::Facts(page)) if !page.more => {
-                journal.insert(&mut MemoryKv::new(), page.facts);
-                Ok(journal)
+        for &after in starts {
+            facts.truncate(after as usize);
+            match self.world.ask(1, asker, &keys, Request::Facts { account, after }) {
+                Ok(Answer::Facts(page)) if !page.more => facts.extend(page.facts),
+                other => return Err(format!("P4: the store does not serve: {other:?}")),
             }
-            other => Err(format!("P4: the store does not serve: {other:?}")),
         }
+        let mut journal = Journal::new(account);
+        journal.insert(&mut MemoryKv::new(), facts);
+        Ok(journal)
     }
 
     fn mark(&mut self, what: &'static str) {
