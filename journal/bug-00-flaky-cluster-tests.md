@@ -43,6 +43,12 @@ After that review, `healthy_status` was made to fail on any status that shows an
 
 The lab's drain had a gap that was older than these changes. It is described under [bug 44](bug-44-violation-under-overload.md).
 
+## One more, found by repeating
+
+`stored_data_of_every_format_still_opens` failed in 2 of 4 runs when two copies of its suite ran at once. Every run unpacks the same node, so both used one count of writes in the machine's
+shared memory, and the later node rightly took its disk for an old one. A run that was killed would have left that count for the next. Each run now gives its node a machine of its own, and no assertion changed.
+It then passed 18 of 18 runs, six at a time.
+
 ## The recipes
 
 Two recipes had made `without_a_majority_a_send_is_refused_and_never_appears` fail. Both were run again on a machine whose load average was over 100.

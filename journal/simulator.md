@@ -138,8 +138,8 @@ Six seeds failed.
 | Seed | Cause | State |
 |---|---|---|
 | `follows` 8082 and 8944, at `6505075` | The backup [took a lagging replica for a fork](bug-new-lagging-replica-taken-for-a-fork.md). | Fixed in `2ed392f`, but for a rarer form. The 8,000 later seeds of `follows` passed. |
-| `aftermath` 11215, at both | The check's own fault. It reads the account's facts once, and then has each member chat in turn. A contact gave back a lost rotation only when the first member wrote to it, so the second was compared with facts that were out of date. The two members agreed. | The seed still fails. |
-| `aftermath` 17327, 17329 and 18078, at the later commit | Probably the same: each trace shows a contact giving facts back during that check, and then the same failure. We did not compare the members' roots. | They still fail. |
+| `aftermath` 11215, at both | The check's own fault. It reads the account's facts once, and then has each member chat in turn. A contact gave back a lost rotation only when the first member wrote to it, so the second was compared with facts that were out of date. The two members agreed. | It passes with the check below. |
+| `aftermath` 17327, 17329 and 18078, at the later commit | Probably the same: each trace shows a contact giving facts back during that check, and then the same failure. We did not compare the members' roots. | They pass with it. |
 
-A check that reads the facts again when a member has moved on passed seed 11215 and seeds 0 to 499. Our first try at it failed, because a node answers a contact's call for all facts from its cache.
-It was not kept, since it moves every draw at the end of a story, and no second model had time to check it.
+The check now compares all members before anyone chats, and reads the facts again when a member has moved on. Our first try at it failed, because a node answers a contact's call for all facts from its cache.
+A second model read it and found it as strict: every member must still have the store's root and the others' `key_check`, and now must have them earlier too.

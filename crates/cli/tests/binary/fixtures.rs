@@ -61,6 +61,13 @@ fn move_node(cluster: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Every run has the same node, which would take another run's count of writes for its own.
+fn give_node_its_own_machine(node: &Path) -> Result<()> {
+    fs::write(node.join("machine.json"), format!(r#"{{"machine": {}}}"#, std::process::id()))?;
+    let settings = fs::read_to_string(node.join("node.toml"))?;
+    Ok(fs::write(node.join("node.toml"), format!("faults = \"machine.json\"\n{settings}"))?)
+}
+
 #[test]
 fn stored_data_of_every_format_still_opens() -> Result<()> {
     let archives = fs::read_dir(fixtures())?.collect::<Result<Vec<_>, _>>()?;
@@ -69,6 +76,7 @@ fn stored_data_of_every_format_still_opens() -> Result<()> {
         let folder = TempDir::new()?;
         shell(Command::new("tar").arg("-xzf").arg(archive.path()).arg("-C").arg(folder.path()))?;
         move_node(&folder.path().join("cluster"))?;
+        give_node_its_own_machine(&folder.path().join("cluster/n1"))?;
         let shares = fs::read_to_string(folder.path().join("shares.txt"))?;
         let file = folder.path().join("cluster/cluster.json");
         let stage = stage(PROGRAM, folder)?;
