@@ -241,6 +241,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [A joining that a rollback has lost is said to come back by itself](bug-new-lost-joining-false-remedy.md)
 - [`sync` never printed a message that moved while it waited](bug-new-moved-message-never-printed.md)
 - [A muted conversation's history was shown as news after a link or a rebuild](bug-new-muted-history-shown-as-news.md)
+- [Two changes at once left the cluster with the older stance](bug-new-older-stance-at-the-cluster.md)
 - [A killed sender left a file in `overdue/` for good](bug-new-overdue-drafts-stay.md)
 - [A copy that was being pieced together could go on for ever](bug-new-pieced-copy-never-ends.md)
 - [A power cut during a promotion needed an operator](bug-new-power-cut-during-promotion.md)
