@@ -224,6 +224,12 @@ fn restore_fixture(format: u8, refusal: &str) {
     shell.run("cluster verify backup");
     shell.run(&format!("cluster restore backup n1={addr}"));
     shell.run("node join operator/n1.token --dir n1 --no-run --backup backup");
+    // Every run has the same node, which would take another run's process for its twin.
+    let machine = format!(r#"{{"machine": {}}}"#, std::process::id());
+    fs::write(shell.path("n1/machine.json"), machine).unwrap();
+    let mut settings = lanternpost_server::Settings::load(&shell.path("n1")).unwrap();
+    settings.faults = Some("machine.json".into());
+    settings.save(&shell.path("n1")).unwrap();
     let _node = shell.start_without_http("n1");
     let shares = fs::read_to_string(shell.path("shares.txt")).unwrap();
     let history = tokio::runtime::Runtime::new().unwrap().block_on(async {
