@@ -49,6 +49,16 @@ The lab's drain had a gap that was older than these changes. It is described und
 shared memory, and the later node rightly took its disk for an old one. A run that was killed would have left that count for the next. Each run now gives its node a machine of its own, and no assertion changed.
 It then passed 18 of 18 runs, six at a time.
 
+The two tests that restore a stored backup had the same fault, and failed in 4 of 8 runs with four copies at once. They have the same fix, and then passed 12 of 12, six at a time.
+
+## What still fails on a starved machine
+
+At `3a70611` every suite with real processes or a browser ran eight times, four copies at once, at a load average of 100 to 215 on 32 cores. Two things failed besides those above.
+
+- `new_conversations_have_a_rate_and_old_ones_go_on` once made seven groups where it allows six. Nodes report usage after the fact, and by design drop a report whose fate is unknown, so a stall can let one more through.
+  That cause is from reading, and the test is unchanged.
+- `check local` failed 3 of 3 times and `check restore` 2 of 3, each only because a few early sends took over 2 s. `check mishaps` passed 3 of 3.
+
 ## The recipes
 
 Two recipes had made `without_a_majority_a_send_is_refused_and_never_appears` fail. Both were run again on a machine whose load average was over 100.

@@ -107,6 +107,25 @@ No run lost a saved message outside a restore or a rollback, let a removed devic
     The account had blocked the group's founder 0.15 s before the first was sent, and had never written there, so the group was [muted](../docs/limits.md).
     That explains why its running devices were late while other accounts' were not. The list of promises makes no such exception, and 0.2.0 showed those messages. So it was the product's bug, and has been [staged and fixed](bug-new-block-keeps-back-other-members.md).
 
+### The last runs
+
+These were judged with the stricter correction b. The load average was between 50 and 215. The product's code at `3a70611` is that of the release, but for any fix named below.
+
+| Commit | Seed | Nodes | Faults | Saved | Shown | Broken | Why |
+|---|---|---|---|---|---|---|---|
+| `9c295cc` | 7301 | 3 | `all` | 33,236 | 286,190 | C6 | 4 |
+| `9c295cc` | 7302 | 5 | `all` | 30,435 | 214,139 | C6 | 4 and 11 |
+| `3a70611` | 7401 | 3 | `all` | 36,434 | 359,623 | C6 | 4 |
+| `3a70611` | 7402 | 5 | `all` | 54,109 | 543,474 | P4 P5 P11 P12 C1 C4 C6 C9 W5 A1 | C6: 4. C4: 13. The rest: 12 |
+| `3a70611` | 7403 | 3 | `all` but `roll_back_all` | 33,796 | 343,238 | None | |
+
+Only the first five examples of each broken promise were read. At both commits, 111 of 112 scripted cases held, and bug 68's failed.
+
+11. **A message that was in flight at a restore had been printed under its old `seq`.** This is [an open form of bug 38](bug-38-two-seqs.md).
+12. **Two joinings fell within the seconds that the rollback discarded,** and those two accounts lack what their groups saved in the next ten seconds or so. A restore came just after,
+    which probably made the admin's devices repeat the joinings. The judge then took them to have stood throughout. That [a rollback loses a joining](bug-new-admitted-edges.md) is an open bug.
+13. **A `watch` ended by itself before `ready`,** saying that the device was open in another process. Its home was being rebuilt on a starved machine, and a call went unanswered for too long.
+
 ### The scripted cases
 
 At `1980582`, 107 of 110 held, one failed, and two could not be set up. At `cbe7764`, with those two adapted, 109 held. The one that fails is [bug 68](bug-68-unfinished-removal-stops-a-group.md).

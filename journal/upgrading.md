@@ -86,3 +86,5 @@ The first runs found three things.
   synced. It is what we saw and left above, and needs no upgrade to show. The contact does bring the recovery back, but has
   none of its secrets, and the store publishes no key whose secrets it lacks. So it is a refusal by design, which ends when
   that device connects, and the script lets it sync first.
+
+All five scenarios were played again at `9c295cc` and at `3a70611`, and lost nothing.
