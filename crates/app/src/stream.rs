@@ -80,10 +80,18 @@ impl App {
         let seen = pulse.borrow_and_update().clone();
         let mut told_held = ToldHeld::default();
         loop {
-            let caught_up = reader.catch_up().await?;
-            if matches!(caught_up, Ok(()) | Err(Error::Held | Error::NotCurrent)) {
-                told_held.update(self.held().await?, out).await?;
-            }
+            let catching_up = async {
+                let caught_up = reader.catch_up().await?;
+                if matches!(caught_up, Ok(()) | Err(Error::Held | Error::NotCurrent)) {
+                    told_held.update(self.held().await?, out).await?;
+                }
+                Ok(caught_up)
+            };
+            let caught_up = match catching_up.await {
+                // The owner is slow or suspended. Each try waits for it anew.
+                Err(Error::HomeInUse(_)) | Ok(Err(Error::HomeInUse(_))) => continue,
+                caught_up => caught_up?,
+            };
             match caught_up {
                 Ok(()) | Err(Error::Held) => break,
                 Err(Error::Closed) => return Ok(Outcome::Done),
@@ -521,4 +529,46 @@ impl<'a> Reader<'a> {
 /// A place in the inbox, with enough of the message's id to tell if the inbox was rebuilt since.
 fn position(message: &Message) -> String {
     format!("{}-{}", message.position, crate::text::Short(message.id))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+    use std::sync::atomic::{AtomicBool, Ordering};
+
+    use lanternpost_client::ChatReply;
+
+    use super::*;
+    use crate::device::Device;
+
+    /// Runs `watch` on a device whose owner leaves one call unanswered, and afterwards closes.
+    async fn watch_behind_a_slow_owner(is_slow: fn(&Ask) -> bool) -> Result<Outcome, Error> {
+        let (folder, has_stalled) = (Path::new("unused"), AtomicBool::new(false));
+        let device = Device::answered_by(folder, move |command| {
+            std::future::ready(match command {
+                _ if is_slow(&command) && !has_stalled.swap(true, Ordering::Relaxed) => {
+                    Err(Error::HomeInUse("this device".into()))
+                }
+                Ask::Sync if has_stalled.load(Ordering::Relaxed) => Err(Error::Closed),
+                Ask::Sync => Err(Error::Unreachable),
+                Ask::Chat(ChatCommand::Inbox { .. }) => {
+                    Ok(Reply::Chat(ChatReply::Messages(Vec::new())))
+                }
+                _ => panic!("the model lacks a command"),
+            })
+        });
+        let (me, index, warned, is_aside) = Default::default();
+        let app = App { device, home: folder.into(), me, index, warned, is_aside, syncs: false };
+        let (out, _lines) = Out::channel();
+        app.watch(Resume { after: Some("start".into()) }, &out).await
+    }
+
+    #[tokio::test]
+    async fn a_watch_that_is_catching_up_outlasts_a_slow_owner() {
+        let sync: fn(&Ask) -> bool = |it| matches!(it, Ask::Sync);
+        for is_slow in [sync, |it| matches!(it, Ask::Chat(ChatCommand::Inbox { .. }))] {
+            let ended = watch_behind_a_slow_owner(is_slow).await;
+            assert!(matches!(ended, Ok(Outcome::Done)), "{:?}", ended.err());
+        }
+    }
 }
