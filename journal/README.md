@@ -250,3 +250,4 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [A write to the tree that ran out of space could destroy its manifest, and kept its half-written tables](bug-new-tree-write-out-of-space.md)
 - [Tuning in the wrong unit stopped rebuilds, with no word of the cause](bug-new-tuning-in-the-wrong-unit.md)
 - [A message that was saved again from far back had two `seq`s](bug-new-two-seqs-from-far-back.md)
+- [A `watch` that was catching up ended behind a slow owner](bug-new-watch-ends-behind-a-slow-owner.md)

@@ -49,7 +49,7 @@ The lab's drain had a gap that was older than these changes. It is described und
 shared memory, and the later node rightly took its disk for an old one. A run that was killed would have left that count for the next. Each run now gives its node a machine of its own, and no assertion changed.
 It then passed 18 of 18 runs, six at a time.
 
-The two tests that restore a stored backup had the same fault, and failed in 4 of 8 runs with four copies at once. They have the same fix, and then passed 12 of 12, six at a time.
+The two tests that restore a stored backup had the same fault, and failed in 4 of 8 runs with four copies at once. They have the same fix, and then passed 12 of 12, six at a time. A second model read both changes, and found the tests as strict.
 
 ## What still fails on a starved machine
 

@@ -124,7 +124,7 @@ Only the first five examples of each broken promise were read. At both commits, 
 11. **A message that was in flight at a restore had been printed under its old `seq`.** This is [an open form of bug 38](bug-38-two-seqs.md).
 12. **Two joinings fell within the seconds that the rollback discarded,** and those two accounts lack what their groups saved in the next ten seconds or so. A restore came just after,
     which probably made the admin's devices repeat the joinings. The judge then took them to have stood throughout. That [a rollback loses a joining](bug-new-admitted-edges.md) is an open bug.
-13. **A `watch` ended by itself before `ready`,** saying that the device was open in another process. Its home was being rebuilt on a starved machine, and a call went unanswered for too long.
+13. **A `watch` ended by itself before `ready`,** saying that the device was open in another process. Its home was being rebuilt on a starved machine, and a call went unanswered for too long. This has been [fixed](bug-new-watch-ends-behind-a-slow-owner.md).
 
 ### The scripted cases
 
