@@ -16,18 +16,26 @@ from pathlib import Path
 from check.record import Condition, Line, Probed, Stopped, now
 
 WHOLE_S = 60
-PORTS = range(10_000, 32_000, 2)
-"""Below those that the kernel hands out, so that no connection takes one before its node does."""
+PORTS = range(16_002, 32_000, 2)
+"""Above those of `dev`, and below those that the kernel hands out to connections."""
+_claims: list[socket.socket] = []
 
 
 def free_ports(count: int) -> list[int]:
-    """Each has the next one free too, for HTTP."""
+    """Each has the next one free too, for HTTP. Holding its UDP port keeps it from a second use."""
     ports: list[int] = []
     for port in random.sample(PORTS, len(PORTS)):
-        with suppress(OSError), socket.socket() as own, socket.socket() as http:
-            own.bind(("127.0.0.1", port))
-            http.bind(("127.0.0.1", port + 1))
-            ports.append(port)
+        claim = socket.socket(type=socket.SOCK_DGRAM)
+        try:
+            with socket.socket() as own, socket.socket() as http:
+                claim.bind(("127.0.0.1", port))
+                own.bind(("127.0.0.1", port))
+                http.bind(("127.0.0.1", port + 1))
+        except OSError:
+            claim.close()
+            continue
+        _claims.append(claim)
+        ports.append(port)
         if len(ports) == count:
             break
     return ports

@@ -172,8 +172,8 @@ mod tests {
 
     #[tokio::test]
     async fn generators_share_values_and_find_their_offsets() {
-        let addr =
-            std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+        let mut ports = lanternpost_server::Ports::default();
+        let addr = ports.take().unwrap();
         let first_clock = Clock::default();
         sleep(Duration::from_millis(30)).await;
         let clocks = [first_clock, Clock::default(), Clock::default()];

@@ -24,7 +24,7 @@ pub use files::bytes_under;
 pub use lanternpost_node::AccountLimits;
 pub use lanternpost_replica::Tuning;
 pub use lanternpost_store::{OwnLimits, Restriction};
-pub use local::{LocalCluster, LocalNode, LocalOptions, Twin, TwinData, Usage, measure};
+pub use local::{LocalCluster, LocalNode, LocalOptions, Ports, Twin, TwinData, Usage, measure};
 pub use mimalloc::MiMalloc as Allocator;
 pub use operator::{
     AccountInfo, BackupEvent, BackupState, BackupStatus, ClusterStatus, InvitationStatus, Issued,

@@ -9,13 +9,12 @@
 //! ```
 
 use std::fs;
-use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use lanternpost::stage::{Home, Stage};
-use lanternpost_server::{LocalNode, Tuning};
+use lanternpost_server::{LocalNode, Ports, Tuning};
 use tempfile::TempDir;
 
 use crate::{PROGRAM, shell};
@@ -41,10 +40,11 @@ fn check_history(home: &Home, flags: &[&str]) -> Result<()> {
 }
 
 /// Gives the node a free port, as its old one may be taken.
-fn move_node(cluster: &Path) -> Result<()> {
+fn move_node(cluster: &Path, ports: &mut Ports) -> Result<()> {
     let nodes: Vec<LocalNode> = serde_json::from_slice(&fs::read(cluster.join("nodes.json"))?)?;
-    let free = [TcpListener::bind("127.0.0.1:0")?, TcpListener::bind("127.0.0.1:0")?];
-    let (addr, http) = (free[0].local_addr()?.to_string(), free[1].local_addr()?.to_string());
+    // A new address that was also an old one would be replaced twice.
+    let _old = Ports::of(&nodes);
+    let (addr, http) = (ports.take()?, ports.take()?);
     for file in [
         "nodes.json",
         "cluster.json",
@@ -75,7 +75,8 @@ fn stored_data_of_every_format_still_opens() -> Result<()> {
     for archive in archives {
         let folder = TempDir::new()?;
         shell(Command::new("tar").arg("-xzf").arg(archive.path()).arg("-C").arg(folder.path()))?;
-        move_node(&folder.path().join("cluster"))?;
+        let mut ports = Ports::default();
+        move_node(&folder.path().join("cluster"), &mut ports)?;
         give_node_its_own_machine(&folder.path().join("cluster/n1"))?;
         let shares = fs::read_to_string(folder.path().join("shares.txt"))?;
         let file = folder.path().join("cluster/cluster.json");

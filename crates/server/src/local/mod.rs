@@ -19,7 +19,7 @@ use lanternpost_replica::{NodeId, Tuning};
 use serde::{Deserialize, Serialize};
 
 pub use self::mistakes::{Twin, TwinData};
-use self::ports::Ports;
+pub use self::ports::Ports;
 use self::process::Process;
 pub use self::process::Usage;
 pub use self::process::measure;
@@ -170,7 +170,7 @@ impl LocalCluster {
         let operator = Operator::open(&options.dir.join("operator"))?;
         let nodes: Vec<LocalNode> = files::read_json(&options.dir.join("nodes.json"))?;
         let processes = nodes.iter().map(|_| Process::default()).collect();
-        let ports = Ports::held(nodes.iter().flat_map(|node| [&node.addr, &node.http]));
+        let ports = Ports::of(&nodes);
         let mut cluster = Self {
             options,
             operator,

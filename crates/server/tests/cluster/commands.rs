@@ -1,12 +1,12 @@
 //! The commands, as an operator and a script use them.
 
 use std::io::{BufRead, BufReader, PipeReader, PipeWriter, Write};
-use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
+use std::sync::{LazyLock, Mutex};
 
 use lanternpost_client::{Client, Options, SignUp};
-use lanternpost_server::LocalNode;
+use lanternpost_server::{LocalNode, Ports};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
@@ -117,20 +117,10 @@ impl Shell {
     }
 }
 
-/// An address whose port, and the next, are free, and below those of local clusters.
+/// An address whose port, and the next, no other test will pick.
 pub fn free_addr() -> String {
-    static NEXT: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(0);
-    let next = || {
-        5_000
-            + 2 * ((std::process::id() * 20
-                + NEXT.fetch_add(1, std::sync::atomic::Ordering::Relaxed))
-                % 2_400)
-    };
-    let is_free = |port: u32| TcpListener::bind(format!("127.0.0.1:{port}")).is_ok();
-    format!(
-        "127.0.0.1:{}",
-        std::iter::repeat_with(next).find(|&port| is_free(port) && is_free(port + 1)).unwrap()
-    )
+    static CLAIMED: LazyLock<Mutex<Ports>> = LazyLock::new(Mutex::default);
+    CLAIMED.lock().unwrap().take_pair().unwrap()
 }
 
 #[test]
@@ -198,6 +188,8 @@ fn dev_outlives_a_node_and_resumes_its_cluster() {
     let nodes = |path: &Path| -> Vec<LocalNode> {
         serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap()
     };
+    // Between one `dev` and the next, another test's cluster could pick them.
+    let _ports = Ports::of(&nodes(&shell.path("dev/nodes.json")));
     let node = nodes(&shell.path("dev/nodes.json")).remove(0);
     let pid = Pid::from_raw(node.pid as i32).unwrap();
     kill_process(pid, Signal::KILL).unwrap();

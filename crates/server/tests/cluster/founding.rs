@@ -411,6 +411,7 @@ fn a_local_cluster_resumes_without_a_node_that_the_operator_removed() {
     let mut cluster = lanternpost_server::LocalCluster::start(options.clone()).unwrap();
     cluster.operator().remove(&["n2".into()], PATIENCE, &mut |_| ()).unwrap();
     cluster.stop_all().unwrap();
+    let _ports = lanternpost_server::Ports::of(cluster.nodes());
     drop(cluster);
     let mut cluster = lanternpost_server::LocalCluster::start(options).unwrap();
     assert!(cluster.nodes()[1].removed && !cluster.is_running(1));
