@@ -245,6 +245,9 @@ pub struct Send {
     /// Makes the send safe to repeat: at most one message is saved under a key
     #[arg(long)]
     pub key: Option<String>,
+    // It spares a script its own retries, which was not measured. It is off because the command
+    // then has no time limit. Turn it on where a late message is better than none. See
+    // journal/bug-24-refused-but-saved.md.
     /// Wait out any outage: end only once the message is saved, or refused for good
     #[arg(long)]
     #[serde(default)]

@@ -5,19 +5,34 @@ use crate::JournalPool;
 /// A device's settings. The defaults suit a person's device.
 #[derive(Clone, Debug, Default)]
 pub struct Config {
+    // A bound lets one process hold tens of thousands of devices; the saving was not measured by
+    // itself. It is off because a person expects their whole history. Set it in a load generator.
+    // See journal/copies-of-a-home.md for what is still kept.
     /// The most message bodies kept for each conversation. `None` keeps all.
     ///
     /// The ids of all messages are kept in any case, so that none is reported twice.
     pub keep_messages: Option<usize>,
+    // It lets a checker see all that a new device loads, which has no figure. It is off because a
+    // bot would answer old messages again. Turn it on to check or to copy a history. See
+    // journal/end-of-history.md for what counts as history.
     /// Whether messages that load as history are reported as events too.
     pub report_history: bool,
     /// How the device learns that its node has fallen silent.
     pub failover: Failover,
+    // The shares then survive a crash before they are shown, which has no figure. It is off because
+    // they would stay on the device of a caller that never says that they were shown. Turn it on if
+    // yours does, as the app does. See journal/bug-10-shares-lost-before-shown.md.
     /// Keeps new recovery shares until [`Client::shares_shown`](crate::Client::shares_shown), not
     /// just until their reply has left. For callers that may die before they have shown them.
     pub hold_shares: bool,
+    // It saves each device checking and holding the same journals; the saving was not measured by
+    // itself. It is off because most processes have one device. Set it in a load generator. No
+    // journal entry weighs it; journal/measuring.md describes the generator.
     /// Shares contacts' journals with the process's other devices.
     pub journal_pool: Option<JournalPool>,
+    // It shows that the cluster itself shuts a removed device out, which has no figure. It is off
+    // because an honest device stops once removed. Turn it on only in tests. See
+    // journal/simulator.md.
     /// Plays a thief: once removed, the device keeps listening and really attempts its sends.
     #[cfg(feature = "testing")]
     pub ignore_removal: bool,
@@ -39,6 +54,9 @@ pub enum Failover {
     /// A second node, to which the device holds an idle connection, tells it.
     #[default]
     Standby,
+    // It saves the nodes a second connection for each device, which was not measured by itself. It
+    // is off because a standby got past a frozen node in at most 460 ms. Choose it for idle devices
+    // in great numbers. See journal/moving-off-a-silent-node.md.
     /// For devices that no one is looking at: about 2 s if a call is open, and up to 17 s if not.
     Background,
 }

@@ -99,6 +99,8 @@ pub struct World {
     pub weather: Weather,
     /// The time limit of each command.
     pub timeout_ms: u64,
+    // It shows how a seed came to fail, which has no figure. It is off because it prints every
+    // frame. Turn it on for one seed at a time. See journal/simulator.md.
     /// Whether to print all that happens. `SIM_TRACE=1` turns it on from the start.
     pub trace: bool,
     /// The source of all chance.

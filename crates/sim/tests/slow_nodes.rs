@@ -48,6 +48,9 @@ impl Town {
         for at in 0..town.people.len() {
             town.world.say(town.people[at], &town.next(at), "hello");
         }
+        // This gives the control for demotion: with a delay of 150 ms, p99 was 311 ms without it
+        // and 13 ms with it. It is off because real nodes demote. Turn it on to measure that gain
+        // again. See journal/slow-nodes.md.
         if std::env::var_os("NO_VERDICTS").is_some() {
             (1..=nodes)
                 .for_each(|id| town.world.operate(id, |node| node.host_mut().set_busy(true)));

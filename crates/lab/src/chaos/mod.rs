@@ -51,6 +51,8 @@ pub struct ChaosArgs {
     /// Only these faults, each at least once [default: all but full-disk]
     #[arg(long = "fault", value_delimiter = ',')]
     faults: Vec<Fault>,
+    // It tests writes that really fail, which has no figure. It is off because most users may not
+    // mount. Turn it on for a long run on Linux. See journal/chaos.md.
     /// Add full-disk, which needs the right to mount (run under `unshare -rm`)
     #[arg(long)]
     mounts: bool,

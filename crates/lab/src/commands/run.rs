@@ -36,6 +36,9 @@ pub struct RunArgs {
     /// Keeps those nodes' data and logs in this folder.
     #[arg(long, conflicts_with = "cluster")]
     dir: Option<PathBuf>,
+    // It shows what following costs: on one machine, that could not be told from the noise. It is
+    // off so that runs measure the nodes alone. Turn it on after a change to backups. See
+    // journal/following-backup.md.
     /// Has a backup follow those nodes, in the folder `backup-0` beside theirs.
     #[arg(long, conflicts_with = "cluster")]
     follow: bool,

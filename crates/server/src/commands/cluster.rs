@@ -41,6 +41,9 @@ enum Command {
         /// How many replicas each shard has
         #[arg(long, default_value_t = 3)]
         replicas: u8,
+        // It saves handing out invitations, which was not measured. It is off because limits are
+        // for each account, and only invitations bound how many there are. Turn it on for a load
+        // test, or if all who have the file are trusted. See journal/limits-for-accounts.md.
         /// Let anyone who has the cluster file sign up, with no invitation
         #[arg(long)]
         open_signup: bool,
@@ -79,6 +82,10 @@ enum Command {
     Backup {
         /// The folder
         dir: PathBuf,
+        // While it keeps up, a restore loses at most 2 s of messages and no confirmed removal. It
+        // raised p99 by 4% in one run, at `c134594`, and by 15% in another, at `0195667`. It is off
+        // because the command then never ends, and removals wait for it. Turn it on, as a service,
+        // for any cluster in real use. See journal/following-backup.md.
         /// Go on for good, adding all that is saved. Removals are then confirmed once the backup has them
         #[arg(long)]
         follow: bool,

@@ -25,6 +25,9 @@ pub struct DevArgs {
     /// How many shards a new cluster has
     #[arg(long)]
     shards: Option<u16>,
+    // It bounds the number of accounts as a real cluster does, which was not measured. It is off
+    // because `dev` listens only on loopback, and a trial should need no code. Turn it on to try
+    // the invited sign-up. See journal/limits-for-accounts.md.
     /// Make a new cluster ask for an invitation at sign-up
     #[arg(long)]
     invitations: bool,

@@ -38,6 +38,9 @@ enum Command {
         /// The backup to load, with a token from `cluster restore`
         #[arg(long, value_name = "DIR")]
         backup: Option<PathBuf>,
+        // It saves making a new cluster when the first start is late, which has no figure. It is
+        // off because an old token on a new disk would found a second, empty cluster. Turn it on
+        // only if the cluster has never run. See journal/bug-07-second-founding.md.
         /// Use the first founder's token although it is over a day old. Only if its cluster has never run
         #[arg(long)]
         found: bool,
