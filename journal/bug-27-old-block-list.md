@@ -55,12 +55,21 @@ wanted message and not the blocked account's.
 further message of another account, and `history` still has them.
 `a_removed_device_prints_no_message_that_a_later_block_may_hide` replaces the test that was expected to fail.
 
-**Still open.** The own chat can hold back an entry that can't be verified or opened yet, because it waits for the
-account's facts, a key, a removal's end or an earlier entry. Whether that is a block can't be known. Waiting would let one
-device's missing message hold back every sender, which P9 forbids, and going on may print a blocked account's message. No
-reader can avoid both. Once the entry is reported as `held`, the reader warns and goes on, and only a message that it
-would hide makes the rest wait. `known_issue_a_block_that_cannot_be_verified_yet_is_not_waited_for` in `catching_up.rs`
-shows it.
+**Blocks that can't be verified yet.** The own chat can hold back an entry that waits for the account's facts, a key, a removal's end or an
+earlier entry. Once that was reported as `held`, the reader warned and went on, so it could print a blocked account's message. We had
+argued that P9 forbids waiting. That is true only of the last cause. Facts come when the account's shard answers, the reader finishes
+its own account's removals itself, and a key is waited for only 10 s. So the reader now waits for all of those, as it does for the own chat's shard.
+`a_block_that_cannot_be_verified_yet_is_waited_for` and `a_block_by_a_device_whose_removal_is_unfinished_is_waited_for` in `catching_up.rs` failed before.
+The cost is that others' messages wait while the account's shard is down and the own chat has an entry under an epoch that the device lacks.
+
+The reader still goes on, with a warning, if the store answers and withholds an entry or a fact. Only a store that lies, or has lost data, does that.
+No reader can do better. Take two runs that differ only in whether the withheld entry is a block of bob or a read mark. The device gets the same answers in both, so it acts alike.
+P9 demands bob's message in the second, and so it is printed in the first. Nor would waiting protect anyone, since such a store can as well withhold the end of the log, which leaves no gap.
+`a_message_that_the_store_withholds_from_the_own_chat_holds_back_no_other_sender` keeps that side.
+
+**`ready` too early.** A model review suspected that `watch` says `ready` while a message waits for the blocks, if another chat is held. It did: the reader
+looked for a waiting message only after a sync that had ended well. It now does so after one that ends as held too. A running `watch` also counts as `offline`
+while a message waits for the blocks. The test is `watch_is_not_ready_while_a_message_waits_for_the_blocks_and_another_chat_is_held` in `crates/app/src/stances/tests.rs`.
 
 The page, like `history`, shows what the device holds. It hides a message, and closes its notification, when the block
 arrives.

@@ -160,8 +160,9 @@ impl App {
                 self.give_back(out).await?;
             }
             self.warn(out).await?;
-            lost_at = if now.has_synced { None } else { lost_at.or(Some(Instant::now())) };
-            if now.has_synced && std::mem::take(&mut offline) {
+            let is_online = now.has_synced && !reader.is_stuck;
+            lost_at = if is_online { None } else { lost_at.or(Some(Instant::now())) };
+            if is_online && std::mem::take(&mut offline) {
                 out.emit(Event::Online).await?;
             }
             seen = now;
@@ -306,12 +307,13 @@ impl<'a> Reader<'a> {
         };
         let deadline = Instant::now() + app.device.timeout();
         let (ended, mut shown) = tokio::join!(syncing, showing);
-        let may_wait = || ended.is_ok() && Instant::now() < deadline && !out.is_stopped();
+        let has_synced = matches!(ended, Ok(()) | Err(Error::Held));
+        let may_wait = || has_synced && Instant::now() < deadline && !out.is_stopped();
         while self.is_stuck && shown.is_ok() && may_wait() {
             sleep(FOLLOW_GAP).await;
             shown = self.drain().await;
         }
-        let is_behind = self.is_stuck && ended.is_ok();
+        let is_behind = self.is_stuck && has_synced;
         shown.map(|()| if is_behind { Err(Error::NotCurrent) } else { ended })
     }
 
@@ -397,7 +399,7 @@ impl<'a> Reader<'a> {
         Ok(batch)
     }
 
-    /// True if they can't be confirmed though the cluster may answer. Then only the messages that
+    /// True if the cluster answers, but withholds part of them. Then only the messages that
     /// would be hidden wait, since a gap in one sender's messages must delay no one else's.
     async fn confirm_settings(&mut self) -> Result<bool, Error> {
         let read = self.app.read_settings().await?;

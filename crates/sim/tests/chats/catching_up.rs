@@ -222,8 +222,7 @@ fn the_own_chat_is_read_though_it_waits_for_a_message_on_a_shard_that_is_down() 
 }
 
 #[test]
-#[should_panic(expected = "its reader goes on without a saved setting")]
-fn known_issue_a_block_that_cannot_be_verified_yet_is_not_waited_for() {
+fn a_block_that_cannot_be_verified_yet_is_waited_for() {
     let (mut world, [ada]) = people(43);
     let tablet = world.link(&[ada]);
     world.sync(tablet);
@@ -239,11 +238,67 @@ fn known_issue_a_block_that_cannot_be_verified_yet_is_not_waited_for() {
     });
     world.change(&[ada], Command::Rotate);
     world.say(ada, "@ada", "a setting");
-    let ChatReply::OwnChat(read) = world.chat(tablet, ChatCommand::ReadOwnChat { anew: true })
-    else {
-        panic!("another kind of reply")
-    };
-    assert!(!read.is_held, "its reader goes on without a saved setting");
+    waits_for_the_setting(&mut world, tablet);
+}
+
+/// Whether a reader may go on with all its settings, and whether it may without.
+fn leave_to_go_on(world: &mut World, who: Who) -> (bool, bool) {
+    match world.chat(who, ChatCommand::ReadOwnChat { anew: true }) {
+        ChatReply::OwnChat(read) => (read.is_current, read.is_held),
+        other => panic!("{other:?}"),
+    }
+}
+
+fn waits_for_the_setting(world: &mut World, who: Who) {
+    for _ in 0..3 {
+        let leave = leave_to_go_on(world, who);
+        assert_eq!(leave, (false, false), "its reader goes on without a saved setting");
+        world.run_for(5_000);
+    }
+    world.release();
+    world.run_for(30_000);
+    assert_eq!(leave_to_go_on(world, who), (true, false));
+    assert_eq!(world.shown(who), ["a setting"]);
+}
+
+#[test]
+fn a_block_by_a_device_whose_removal_is_unfinished_is_waited_for() {
+    let (mut world, [ada]) = people(44);
+    let (phone, tablet) = (world.link(&[ada]), world.link(&[ada]));
+    world.sync(tablet);
+    world.crash(tablet);
+    world.say(phone, "@ada", "a setting");
+    world.filter(|_, frame| match frame {
+        Frame::Up(call) => match &call.request {
+            Request::Append(it) if matches!(it.entry.body, Body::Cut { .. }) => Verdict::Hold,
+            _ => Verdict::Pass,
+        },
+        _ => Verdict::Pass,
+    });
+    let removal = Command::Remove(vec![world.keys(phone).1.id()]);
+    world.start(ada, removal);
+    world.run_for(500);
+    world.crash(ada);
+    world.restart(tablet);
+    waits_for_the_setting(&mut world, tablet);
+}
+
+#[test]
+fn a_message_that_the_store_withholds_from_the_own_chat_holds_back_no_other_sender() {
+    let (mut world, [ada]) = people(45);
+    let tablet = world.link(&[ada]);
+    world.say(ada, "@ada", "first");
+    world.sync(tablet);
+    world.crash(tablet);
+    let withheld = world.say(ada, "@ada", "withheld").id;
+    world.say(ada, "@ada", "last");
+    world.filter(move |_, frame| {
+        fetched(frame).into_iter().for_each(|all| all.retain(|it| it.entry.id != withheld));
+        Verdict::Pass
+    });
+    world.restart(tablet);
+    world.run_for(5_000);
+    assert_eq!(leave_to_go_on(&mut world, tablet), (false, true));
 }
 
 /// Bob has left, and a device of ada's has written `count` messages since and been removed.

@@ -8,40 +8,64 @@ use crate::Ctx;
 use crate::chat::api::Message;
 use crate::chat::chains::{Chain, ChainId};
 use crate::chat::content::Content;
+use crate::chat::wait::Wait;
 
 /// How much is read at once. Each entry counts as [`ENTRY_BYTES`] more than it has.
 const MAX_BYTES: usize = 16 << 20;
 const ENTRY_BYTES: usize = 512;
 
+/// What a conversation holds back besides messages that wait for a hint, from best to worst.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Rest {
+    Nothing,
+    /// The store has answered without what it lacks, so waiting is no use.
+    Withheld,
+    /// It will be readable once the cluster answers.
+    Coming,
+}
+
 impl Receiver<'_> {
-    /// The app's messages among those that wait for a hint, and whether that is all that such
-    /// chains hide. Each has passed every other check.
-    pub fn read_early(&mut self, cx: &mut Ctx) -> (Vec<Message>, bool) {
-        let (mut found, mut room_bytes, mut is_all) = (Vec::new(), MAX_BYTES, true);
+    /// The app's messages among those that wait for a hint. Each has passed every other check.
+    pub fn read_early(&mut self, cx: &mut Ctx) -> (Vec<Message>, Rest) {
+        let (mut found, mut room_bytes, mut rest) = (Vec::new(), MAX_BYTES, Rest::Nothing);
         for (id, from) in self.holds.hinted_chains() {
-            is_all &= self.read_chain_early(cx, (id, from), &mut room_bytes, &mut found).is_some();
+            let read = self.read_chain_early(cx, (id, from), &mut room_bytes, &mut found);
+            rest = rest.max(read.unwrap_or(Rest::Coming));
         }
-        (found, is_all)
+        if self.holds.unhinted().next().is_some() {
+            // Any device of the account finishes its removals, and a key is waited for only briefly.
+            let is_coming = |(wait, is_answered): (Wait, bool)| match wait {
+                Wait::Cut { of, .. } if self.chains.counting_cut(cx, &of).is_none() => true,
+                Wait::Key { .. } => true,
+                _ => !is_answered,
+            };
+            let is_coming = self.holds.causes().any(is_coming);
+            rest = rest.max(if is_coming { Rest::Coming } else { Rest::Withheld });
+        }
+        (found, rest)
     }
 
-    /// `None` if an entry waits for something else too, or there is no more room.
+    /// `None` if there is no more room.
     fn read_chain_early(
         &mut self,
         cx: &mut Ctx,
         (id, mut from): (ChainId, u64),
         room_bytes: &mut usize,
         found: &mut Vec<Message>,
-    ) -> Option<()> {
+    ) -> Option<Rest> {
         let mut chain = self.chains.get(&cx.db, id.device, id.lane);
         while let Some(mut signed) = id.parked(&cx.db, from, 1).pop() {
             from = signed.stored.entry.n.checked_add(1)?;
             *room_bytes = room_bytes.checked_sub(ENTRY_BYTES)?;
             signed.stored.hints.clear();
             let stored = &signed.stored;
-            match self.judge(cx, id, &chain, &signed).ok()? {
-                Fate::Drop => continue,
-                Fate::Pass => {}
-                Fate::Show(text) => {
+            match self.judge(cx, id, &chain, &signed) {
+                // The log has been read to its end.
+                Err(Wait::Gap { .. }) => return Some(Rest::Withheld),
+                Err(_) => return Some(Rest::Coming),
+                Ok(Fate::Drop) => continue,
+                Ok(Fate::Pass) => {}
+                Ok(Fate::Show(text)) => {
                     *room_bytes = room_bytes.checked_sub(text.len())?;
                     let message = self.shared.history.preview(cx, self.log, stored, text);
                     found.extend(message.filter(|it| matches!(it.content, Content::App { .. })));
@@ -50,6 +74,6 @@ impl Receiver<'_> {
             let (account, tip, seq) = (stored.entry.account, signed.tip(), stored.seq);
             chain = Chain { account, tip, seq, ..chain };
         }
-        Some(())
+        Some(Rest::Nothing)
     }
 }

@@ -288,6 +288,15 @@ impl Holds {
         hiding.filter(|hold| !matches!(hold.wait, Wait::Hint { .. })).map(|hold| hold.is_reported)
     }
 
+    /// What those and the roster wait for, and whether the store has had a fair chance to supply it.
+    pub fn causes(&self) -> impl Iterator<Item = (Wait, bool)> {
+        let matters = |(waiter, hold): &(&Waiter, &Hold)| {
+            (hold.hides_something || matches!(waiter, Waiter::Roster(_)))
+                && !matches!(hold.wait, Wait::Hint { .. })
+        };
+        self.all.iter().filter(matters).map(|(_, hold)| (hold.wait, hold.answers >= FAIR_TRIES))
+    }
+
     /// Those for which it is time to ask the store. Facts are fetched by the account's own rules.
     pub fn due_probes(&self, cx: &Ctx, alarm: &mut Alarm) -> Vec<Waiter> {
         let due = self.all.iter().filter(|(waiter, hold)| {

@@ -7,7 +7,7 @@
 mod accept;
 pub mod check;
 mod cuts;
-mod early;
+pub mod early;
 pub mod fetch;
 mod hints;
 pub mod holds;

@@ -6,6 +6,7 @@ use lanternpost_wire::{Answer, ChatId, Request};
 use crate::chat::api::{ChatReply, OwnChatRead};
 use crate::chat::calls::{self, Purpose, Tag};
 use crate::chat::common::timing::{Alarm, Retry};
+use crate::chat::receiving::early::Rest;
 use crate::chat::schedule::Scheduler;
 use crate::{CommandId, Ctx, Error, Lost, Reply};
 
@@ -72,11 +73,10 @@ impl OwnChat {
         let is_hopeless = cx.removed() || cx.shut_out().is_some();
         let (rewinds, head, tip_n) = (own.log.rewinds, own.log.head, own.log.tip.n);
         let has_head = |it: &Caller| self.answered > it.too_early || knows_heads && !it.anew;
-        let (early, is_all) = match is_hiding && is_read && self.callers.iter().any(has_head) {
+        let (early, rest) = match is_hiding && is_read && self.callers.iter().any(has_head) {
             true => scheduler.update(cx, chat, |cx, it, around| it.receiver(around).read_early(cx)),
-            false => (Vec::new(), true),
+            false => (Vec::new(), Rest::Nothing),
         };
-        let is_whole = is_all && others_reported.is_none();
         let backlog = || scheduler.backlogs().map(|(_, it)| it).fold(0, u64::saturating_add);
         self.callers.retain_mut(|caller| {
             let has_head = has_head(caller);
@@ -90,8 +90,8 @@ impl OwnChat {
             }
             let is_reading = !is_done && caller.backlog.is_some_and(|then| backlog() < then);
             let read = ChatReply::OwnChat(OwnChatRead {
-                is_current: is_done && is_whole,
-                is_held: is_done && !is_whole && is_reported,
+                is_current: is_done && rest == Rest::Nothing,
+                is_held: is_done && rest == Rest::Withheld && is_reported,
                 early: early.clone(),
                 inbox: caller.inbox,
             });
