@@ -48,10 +48,7 @@ a minority had died and the operator were away. Leases that a restore waits out 
 operator is away. Refusing `restore` while nodes are silent would refuse the usual case, since a lost machine is silent.
 `known_issue_old_nodes_that_reach_no_restored_node_save_nothing` shows it.
 
-The three days in which lost changes come back begin at the era's time, which is that of the operator's machine. A slow clock there
-shortens them, and so does a wait before the new nodes are joined. We built no fix: the era is in the new nodes' certificates before any of
-them runs, so the cluster would have to agree on and store a second time.
-`known_issue_a_slow_clock_on_the_operators_machine_leaves_the_three_days_after_a_restore_whole` shows it.
+The three days in which lost changes come back used to begin by the operator's clock. That is [fixed](bug-new-clocks-shorten-the-wait.md).
 
 ## Attempts to break it
 - A restore from an old folder and an old backup counted fewer restores than one before it, so a left-over node of the

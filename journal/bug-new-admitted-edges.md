@@ -40,10 +40,7 @@ A fix needs [the lost leaving to be given back to the store](bug-60-departed-adm
 
 ## Clocks that jump ahead shorten the three days (N1)
 
-A pending removal becomes final by the nodes' wall clocks. If most of them jump three days ahead, a thief with one device of three puts the owner out within seconds.
-The nodes could also count the time for which they have run, so that a jump adds nothing. An outage would then lengthen the wait, and the count would have to be replicated.
-
-`known_issue_clocks_that_jump_ahead_leave_the_owner_three_days`
+This is [fixed](bug-new-clocks-shorten-the-wait.md).
 
 ## A key that another running copy of the home has saved is refused (P2, W3)
 

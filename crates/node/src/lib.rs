@@ -29,6 +29,7 @@ mod rate;
 mod receipt;
 mod rounds;
 mod router;
+mod running_time;
 mod serve;
 mod sessions;
 mod shun;

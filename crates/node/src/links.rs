@@ -68,6 +68,8 @@ pub(crate) enum PeerMessage {
         haste: Haste,
         terms: Terms,
     },
+    /// It is sent as a link opens, and now and then.
+    RunningTime(crate::running_time::Count),
 }
 
 /// Whether a message is worth a packet of its own.
@@ -85,6 +87,7 @@ impl PeerMessage {
             // These matter only to what follows them on the link, or can wait.
             Self::Presence { .. }
             | Self::Clock(_)
+            | Self::RunningTime(_)
             | Self::Backup(_)
             | Self::Feed { news: News::Progress(_) | News::Summary(_), .. } => Haste::Lazy,
             _ => Haste::Urgent,

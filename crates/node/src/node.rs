@@ -20,6 +20,7 @@ use crate::{
     outbox::Outbox,
     rounds::Rounds,
     router::Router,
+    running_time::RunningTime,
     serve::{Means, Server},
     sessions::{Session, Sessions},
     shun::Shun,
@@ -39,6 +40,7 @@ pub struct Node {
     pub(crate) host: Host,
     pub(crate) now: Time,
     pub(crate) clocks: Clocks,
+    pub(crate) running_time: RunningTime,
     pub(crate) addresses: Addresses,
     pub(crate) links: Links,
     pub(crate) router: Router<Waiter>,
@@ -87,6 +89,7 @@ impl Node {
             backups: backup::Source::open(&host),
             awaiting_backup: backup::Waiting::new(),
             rounds: Rounds::new(config.limits.round_questions_per_s),
+            running_time: RunningTime::from_saved(host.saved_running_time()),
             host,
             now: Time::default(),
             clocks: Clocks::default(),
@@ -192,6 +195,7 @@ impl Node {
     /// Acts on all input since the last call, and on timers.
     pub fn advance(&mut self, now: Time) {
         self.now = now;
+        self.running_time.advance(now.steady_ms);
         if self.sweep_at_ms == 0 {
             self.resume_backups();
         }
@@ -286,6 +290,7 @@ impl Node {
                 self.forget_link(peer);
                 self.links.up(peer);
                 self.tell_of_backups(peer);
+                self.links.send(peer, PeerMessage::RunningTime(self.running_time.count));
                 self.links.send(peer, PeerMessage::Clock(self.now.unix_ms));
                 if let Some(unix_ms) = self.clocks.voted_ms(self.now) {
                     self.links.send(peer, PeerMessage::VotedClock(unix_ms));
@@ -352,6 +357,7 @@ impl Node {
             PeerMessage::Clock(_) if from == self.config.me => {}
             PeerMessage::Clock(unix_ms) => self.clocks.hear(from, unix_ms, self.now),
             PeerMessage::VotedClock(unix_ms) => self.clocks.borrow_vote(unix_ms, self.now),
+            PeerMessage::RunningTime(count) => self.running_time.hear(count),
             PeerMessage::Backup(word) => self.hear_of_backups(word),
             PeerMessage::AskTerms { round, haste } => self.rounds.hear_question(from, round, haste),
             PeerMessage::Terms { round, terms, .. } => self.rounds.hear_answer(from, round, terms),
@@ -392,6 +398,7 @@ impl Node {
                 self.follower.align(shard, &self.host, &mut self.links);
                 self.router.leader_changed(shard, leader, now_ms);
                 self.outbox.may_owe(shard);
+                leader.into_iter().for_each(|leader| self.note_leader(leader));
             }
             Event::Reset { shard } => self.feed.reset(shard, &mut self.links),
             Event::Peer { node, liveness } => {
@@ -435,6 +442,7 @@ impl Node {
         self.allowances.sweep(self.now.steady_ms);
         self.sweep_meter();
         self.sweep_backups();
+        self.sweep_running_time();
         self.clocks.sweep(self.now, self.addresses.nodes.addresses.len());
         self.links.broadcast(PeerMessage::Clock(self.now.unix_ms));
         self.send_resyncs();

@@ -23,6 +23,7 @@ pub(crate) const INCARNATIONS_KEY: u8 = b'i';
 /// How far the disk had come in the incarnations that ended with a start.
 pub(crate) const ENDS_KEY: u8 = b'e';
 pub(crate) const FOLLOWED_KEY: u8 = b'B';
+pub(crate) const RUNNING_TIME_KEY: u8 = b't';
 pub(crate) const SCRUB_KEY: u8 = b's';
 /// The key of the shard that a partial copy is of, in its own slot, unless that has a replica.
 pub(crate) const PARTIAL_KEY: u8 = b'p';

@@ -7,7 +7,6 @@ use lanternpost_client::{
 };
 use lanternpost_crypto::Seal;
 use lanternpost_sim::{Backup, Frame, Verdict, Who, World};
-use lanternpost_wire::limits::REMOVAL_WAIT_MS;
 use lanternpost_wire::{Answer, FromNode, Request};
 
 /// Ada, bob and cyd, in ada's group `club`.
@@ -284,27 +283,6 @@ fn known_issue_a_repaired_message_keeps_its_place_in_its_senders_order() {
     let texts = inbox(&mut world);
     let place = |text| texts.iter().position(|it| it == text).expect("it is shown");
     assert!(place("first") < place("second"), "the repaired text is out of order");
-}
-
-#[test]
-#[should_panic(expected = "the owner had seconds to answer")]
-fn known_issue_clocks_that_jump_ahead_leave_the_owner_three_days() {
-    let is_put_out = |jump_ms: u64| {
-        let mut world = World::new(9, 3);
-        let (phone, _) = world.sign_up("ada");
-        let laptop = world.link(&[phone]);
-        let stolen = world.link(&[phone, laptop]);
-        let others = [phone, laptop].map(|who| world.keys(who).1.id());
-        let status = world.change(&[stolen], Command::Remove(others.to_vec()));
-        assert!(matches!(status, ChangeStatus::Pending(_)));
-        world.node_ids().into_iter().for_each(|node| world.skew_clock(node, jump_ms.cast_signed()));
-        world.run_for(2_000);
-        world.restart(stolen);
-        world.run_for(10_000);
-        world.status(phone).removed
-    };
-    assert!(!is_put_out(0));
-    assert!(!is_put_out(REMOVAL_WAIT_MS), "the owner had seconds to answer");
 }
 
 #[test]

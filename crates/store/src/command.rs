@@ -173,12 +173,12 @@ pub struct Caller {
     pub device: DeviceId,
 }
 
-/// The gateway's reading of the time, in Unix milliseconds. A shard has no clock of its own.
+/// The gateway's reading of the cluster's running time. A shard has no clock of its own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Times {
     /// The present.
     pub now_ms: u64,
-    /// When the cluster was last restored from a backup, or 0.
+    /// Where the count began at the last restore from a backup, or 0. No two restores share one.
     pub restored_ms: u64,
 }
 

@@ -2,7 +2,7 @@
 
 use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, DeviceId};
-use lanternpost_store::{self as store, Claim, Command, Consent, Origin, Placed, Query, Times};
+use lanternpost_store::{self as store, Claim, Command, Consent, Origin, Placed, Query};
 use lanternpost_wire::{Answer, Body, Denial, Failure, Outage, Read, Request, Role};
 
 use super::{Caller, Owner, Waiter, not_allowed};
@@ -79,12 +79,6 @@ impl Node {
         self.router.start(task, waiter, self.now.steady_ms, &self.host, &mut self.links);
     }
 
-    /// The low half of a restored cluster's era is the Unix time of the restore, in seconds.
-    fn times(&self) -> Times {
-        let era = self.host.map().map_or(0, |map| map.era);
-        Times { now_ms: self.clocks.unix_ms(self.now), restored_ms: u64::from(era as u32) * 1000 }
-    }
-
     fn work_for(
         &mut self,
         caller: Caller,
@@ -119,11 +113,11 @@ impl Node {
                 Start::Plan(plan::get_offer(id, self.member(caller).map(|it| it.account)))
             }
             Request::Submit(facts) if self.sessions.user(caller.conn).is_none() => {
-                Start::Plan(plan::submit_as_guest(facts, self.times()))
+                Start::Plan(plan::submit_as_guest(facts, self.times()?))
             }
             Request::GiveBack(lost) => {
                 let member = self.member(caller);
-                Start::Plan(plan::give_back(*lost, member, self.times(), &self.config.receipt_key))
+                Start::Plan(plan::give_back(*lost, member, self.times()?, &self.config.receipt_key))
             }
             request => return self.signed_in_work(caller, request, hash, shards),
         })
@@ -144,7 +138,7 @@ impl Node {
         shards: u16,
     ) -> Result<Start, Failure> {
         let times = self.times();
-        let at_ms = times.now_ms;
+        let at_ms = self.clocks.unix_ms(self.now);
         let user = self.sessions.user(caller.conn).ok_or(Denial::NotSignedIn)?;
         let (account, key, voucher) = (user.account, user.key, user.voucher);
         let who = store::Caller { account, device: DeviceId(key.0) };
@@ -165,7 +159,7 @@ impl Node {
                 Step::Ask(Query::Secrets { account, key, epochs }, Freshness::BestEffort)
             }
             Request::Submit(facts) if holder => {
-                return Ok(Start::Plan(plan::submit(account, facts, times, Origin::New)));
+                return Ok(Start::Plan(plan::submit(account, facts, times?, Origin::New)));
             }
             Request::Propose(proposal) if holder => {
                 Step::Do(Command::Propose { account, by: key, proposal })
@@ -174,9 +168,9 @@ impl Node {
             Request::Withdraw(proposal) if holder => {
                 Step::Do(Command::Withdraw { account, by: key, proposal })
             }
-            Request::Pending => Step::current(Query::Pending { caller: who, times }),
+            Request::Pending => Step::current(Query::Pending { caller: who, times: times? }),
             Request::Vote { devices, vote } => {
-                Step::Do(Command::Vote { caller: who, devices, vote, times })
+                Step::Do(Command::Vote { caller: who, devices, vote, times: times? })
             }
             _ if !member => return Err(not_allowed(user.role)),
 

@@ -10,7 +10,7 @@ use crate::disk::LogOp;
 use crate::frame::Item;
 use crate::stored::{
     self, CLUSTER_KEY, Charter, Checkpoint, MAP_GROUP, Members, NODE_SLOT, ORIGIN, RESTORED_KEY,
-    ReplicaRecord, replica_id,
+    RUNNING_TIME_KEY, ReplicaRecord, replica_id,
 };
 use crate::{
     Admin, AdminError, ClusterMap, Disk, Event, Machine, Member, NodeId, NodeInfo, NodeState,
@@ -61,6 +61,17 @@ impl<M: Machine> Host<M> {
     /// The number that was drawn when its cluster was founded.
     pub fn cluster_id(&self) -> Option<u32> {
         self.cx.cluster.as_ref().map(|(charter, _)| charter.id)
+    }
+
+    /// Records how long the cluster has served. A backup does not carry that.
+    pub fn save_running_time(&mut self, ms: u64) {
+        self.cx.ops.push(LogOp::Put(NODE_SLOT, RUNNING_TIME_KEY, stored::encode(&ms)));
+    }
+
+    /// That record, or 0.
+    pub fn saved_running_time(&self) -> u64 {
+        let saved = self.cx.disk.log.get(NODE_SLOT, RUNNING_TIME_KEY);
+        saved.and_then(|bytes| stored::decode(&bytes).ok()).unwrap_or(0)
     }
 
     /// Whether a call from `peer`, which is of this era and of `cluster`, shows that this node's

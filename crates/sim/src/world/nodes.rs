@@ -36,6 +36,8 @@ pub(super) struct Process {
     /// While it is frozen: what has come meanwhile.
     pub frozen: Option<Vec<Input>>,
     wake_ms: u64,
+    /// How much of the time that the world has skipped is behind it.
+    skipped_ms: u64,
 }
 
 /// A node with no zone.
@@ -133,6 +135,7 @@ impl World {
             links: BTreeMap::new(),
             frozen: None,
             wake_ms: u64::MAX,
+            skipped_ms: self.skipped_ms,
         });
         self.wake_node(id, self.now_ms);
     }
@@ -277,11 +280,14 @@ impl World {
     }
 
     fn advance_node(&mut self, id: NodeId) {
-        let (steady_ms, unix_ms) = (self.now_ms, self.unix_ms());
+        let (steady_ms, unix_ms, skipped_ms) = (self.now_ms, self.unix_ms(), self.skipped_ms);
         let slot = self.slot(id);
         let due = |process: &&mut Process| process.wake_ms == steady_ms && process.frozen.is_none();
         let Some(process) = slot.process.as_mut().filter(due) else { return };
         process.wake_ms = u64::MAX;
+        if process.skipped_ms < skipped_ms {
+            process.node.skip(skipped_ms - std::mem::replace(&mut process.skipped_ms, skipped_ms));
+        }
         process.node.advance(Time {
             steady_ms,
             unix_ms: unix_ms.saturating_add_signed(slot.clock_skew_ms),

@@ -2,6 +2,7 @@
 
 mod bars;
 mod changes;
+mod clocks;
 mod cluster_files;
 mod joining;
 mod lost_facts;

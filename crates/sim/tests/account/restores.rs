@@ -57,26 +57,6 @@ fn a_store_that_lost_a_recovery_gets_it_back_and_repeating_it_changes_nothing() 
     assert_eq!(world.shown(heir).last().map(String::as_str), Some("after"));
 }
 
-/// What a lone device's removal comes to just after a restore by an operator whose clock is so slow.
-fn remove_after_a_restore(slow_ms: u64) -> ChangeStatus {
-    let (mut world, [phone, laptop, _], _) = ada_with(8);
-    let backup = world.back_up();
-    // The world's own clock is the operator's.
-    let ahead_ms = slow_ms.cast_signed();
-    world.node_ids().into_iter().for_each(|node| world.skew_clock(node, ahead_ms));
-    restore(&mut world, &backup);
-    let remove = crate::removal(&mut world, laptop);
-    world.change(&[phone], remove)
-}
-
-#[test]
-#[should_panic(expected = "the three days were over")]
-fn known_issue_a_slow_clock_on_the_operators_machine_leaves_the_three_days_after_a_restore_whole() {
-    let waits = |slow_ms| matches!(remove_after_a_restore(slow_ms), ChangeStatus::Pending(_));
-    assert!(waits(0));
-    assert!(waits(lanternpost_wire::limits::REMOVAL_WAIT_MS), "the three days were over");
-}
-
 pub fn restore(world: &mut World, backup: &Backup) {
     world.restore(backup);
     world.run_for(20_000);

@@ -65,11 +65,12 @@ impl Dispute {
         if times.restored_ms != 0 && times.restored_ms != dispute.restored_ms {
             dispute.restored_ms = times.restored_ms;
             // An answer may be among what was lost, so every wait starts again.
-            dispute.bars().for_each(|bar| bar.since_ms = bar.since_ms.max(times.restored_ms));
+            dispute.bars().for_each(|bar| bar.since_ms = times.restored_ms);
+            dispute.until_ms = 0;
             dispute.await_lost_facts(&journal.holders_today(), times.restored_ms);
             dispute.close_if_over(times.now_ms);
         }
-        // A clock that was once far ahead must not make anyone wait for years.
+        // The count goes back if all nodes stop before they have saved it.
         dispute.until_ms = dispute.until_ms.min(times.now_ms + REMOVAL_WAIT_MS);
         dispute.bars().for_each(|bar| bar.since_ms = bar.since_ms.min(times.now_ms));
         dispute

@@ -1,0 +1,100 @@
+//! The time by which an account's waits are measured: how long the cluster has served since it was
+//! founded or restored. It runs on steady clocks, so no wall clock can shorten a wait.
+
+use lanternpost_store::Times;
+use lanternpost_wire::{ERA_SHIFT, Failure, NodeId, Outage};
+use serde::{Deserialize, Serialize};
+
+use crate::{Node, links::PeerMessage, router::unavailable};
+
+/// A peer's count is taken only if it is this far ahead. Otherwise two nodes would keep passing each
+/// other by what they round off.
+const TOLERANCE_MS: u64 = 1_000;
+/// A node that knows no leader for this long stops counting, since no owner could answer.
+const OUTAGE_MS: u64 = 30_000;
+const TELL_EVERY_MS: u64 = 1_000;
+/// So much is lost if all nodes stop, which lengthens a wait.
+const SAVE_EVERY_MS: u64 = 60_000;
+
+/// One node's count.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Count {
+    ms: u64,
+    /// Whether it has caught up since the node's start or last outage. Only then does it run, or
+    /// get used: a wait that began at a count which is behind would end early.
+    is_current: bool,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct RunningTime {
+    pub count: Count,
+    /// The steady time up to which it has counted.
+    counted_at_ms: u64,
+    /// The steady time at which it last knew a leader for some shard.
+    served_at_ms: u64,
+    tell_at_ms: u64,
+    saved_ms: u64,
+}
+
+impl RunningTime {
+    pub fn from_saved(ms: u64) -> Self {
+        Self { count: Count { ms, is_current: false }, saved_ms: ms, ..Self::default() }
+    }
+
+    pub fn advance(&mut self, steady_ms: u64) {
+        let passed_ms = steady_ms - std::mem::replace(&mut self.counted_at_ms, steady_ms);
+        if self.count.is_current {
+            self.count.ms += passed_ms;
+        }
+    }
+
+    pub fn hear(&mut self, heard: Count) {
+        if heard.ms > self.count.ms + TOLERANCE_MS {
+            self.count.ms = heard.ms;
+        }
+        self.count.is_current |= heard.is_current;
+    }
+}
+
+impl Node {
+    /// Adds to the running time, for tests of waits that are too long to play.
+    #[doc(hidden)]
+    pub fn skip(&mut self, ms: u64) {
+        self.running_time.count.ms += ms;
+    }
+
+    /// A node that leads a shard has caught up: it has heard the counts of most of the replicas.
+    pub(crate) fn note_leader(&mut self, leader: NodeId) {
+        let time = &mut self.running_time;
+        time.served_at_ms = self.now.steady_ms;
+        if leader == self.config.me && !time.count.is_current {
+            (time.count.is_current, time.tell_at_ms) = (true, 0);
+        }
+    }
+
+    pub(crate) fn sweep_running_time(&mut self) {
+        let Some(shards) = self.host.map().map(|map| map.placement.len() as u16) else { return };
+        let leaders = (0..shards).filter_map(|shard| self.host.leader(shard));
+        if let Some(leader) = leaders.max_by_key(|leader| *leader == self.config.me) {
+            self.note_leader(leader);
+        }
+        let time = &mut self.running_time;
+        time.count.is_current &= self.now.steady_ms < time.served_at_ms + OUTAGE_MS;
+        if self.now.steady_ms >= time.tell_at_ms {
+            time.tell_at_ms = self.now.steady_ms + TELL_EVERY_MS;
+            self.links.send_to_peers(&PeerMessage::RunningTime(time.count));
+        }
+        if time.count.ms >= time.saved_ms + SAVE_EVERY_MS {
+            time.saved_ms = time.count.ms;
+            self.host.save_running_time(time.saved_ms);
+        }
+    }
+
+    /// A restored cluster counts on from a time that tells its era from every other.
+    pub(crate) fn times(&self) -> Result<Times, Failure> {
+        let Count { ms, is_current } = self.running_time.count;
+        let map = self.host.map().filter(|_| is_current).ok_or(unavailable(Outage::NoMajority))?;
+        let restored_ms = u64::from(map.era as u32) * 1000 + (map.era >> ERA_SHIFT);
+        Ok(Times { now_ms: restored_ms + ms, restored_ms })
+    }
+}

@@ -1,0 +1,103 @@
+//! The three days in which an owner can answer a thief, whatever the clocks say.
+
+use lanternpost_client::{ChangeStatus, Command};
+use lanternpost_sim::{Who, World};
+use lanternpost_wire::limits::REMOVAL_WAIT_MS;
+
+use crate::restores::restore;
+use crate::{ada_with, id, removal};
+
+const HOUR_MS: u64 = 3_600_000;
+
+fn skew_all(world: &mut World, ahead_ms: u64) {
+    world.node_ids().into_iter().for_each(|node| world.skew_clock(node, ahead_ms.cast_signed()));
+}
+
+fn pass(world: &mut World, ms: u64) {
+    world.skip(ms);
+    world.run_for(2_000);
+}
+
+fn bar_the_others(world: &mut World, [phone, laptop, stolen]: [Who; 3]) {
+    let others = vec![id(world, phone), id(world, laptop)];
+    assert!(matches!(world.change(&[stolen], Command::Remove(others)), ChangeStatus::Pending(_)));
+}
+
+fn is_put_out(world: &mut World, [phone, _, stolen]: [Who; 3]) -> bool {
+    world.run_for(2_000);
+    world.restart(stolen);
+    world.run_for(20_000);
+    world.status(phone).removed
+}
+
+/// Asserts that the thief's removal becomes final after `left_ms`, to within two hours.
+fn assert_left(world: &mut World, devices: [Who; 3], left_ms: u64) {
+    pass(world, left_ms - HOUR_MS);
+    assert!(!is_put_out(world, devices), "the owner's time was cut short");
+    pass(world, 2 * HOUR_MS);
+    assert!(is_put_out(world, devices), "the wait does not end");
+}
+
+#[test]
+fn clocks_that_jump_ahead_leave_the_owner_three_days() {
+    let (mut world, devices, _) = ada_with(9);
+    bar_the_others(&mut world, devices);
+    skew_all(&mut world, REMOVAL_WAIT_MS);
+    assert!(!is_put_out(&mut world, devices), "the owner had seconds to answer");
+    assert_left(&mut world, devices, REMOVAL_WAIT_MS);
+}
+
+#[test]
+fn a_wait_goes_on_where_it_was_after_all_nodes_were_off() {
+    let (mut world, devices, _) = ada_with(9);
+    bar_the_others(&mut world, devices);
+    pass(&mut world, REMOVAL_WAIT_MS / 3);
+    world.node_ids().into_iter().for_each(|node| world.cut_power(node));
+    pass(&mut world, REMOVAL_WAIT_MS);
+    world.node_ids().into_iter().for_each(|node| world.start_node(node));
+    world.run_for(10_000);
+    assert_left(&mut world, devices, REMOVAL_WAIT_MS / 3 * 2);
+}
+
+#[test]
+fn nodes_that_were_away_begin_no_wait_in_the_past() {
+    let (mut world, devices, _) = ada_with(9);
+    for away in 1..=3 {
+        world.kill_node(away);
+        world.run_for(3_000);
+        pass(&mut world, REMOVAL_WAIT_MS);
+        world.start_node(away);
+        world.run_for(3_000);
+    }
+    world.kill_node(1);
+    pass(&mut world, REMOVAL_WAIT_MS);
+    // One node is left that has counted those days, and it has them only on its disk.
+    [2, 3].into_iter().for_each(|node| world.kill_node(node));
+    [1, 2].into_iter().for_each(|node| world.start_node(node));
+    bar_the_others(&mut world, devices);
+    world.start_node(3);
+    world.run_for(3_000);
+    assert_left(&mut world, devices, REMOVAL_WAIT_MS);
+}
+
+#[test]
+fn a_slow_clock_on_the_operators_machine_leaves_the_three_days_after_a_restore_whole() {
+    let (mut world, [phone, laptop, _], _) = ada_with(8);
+    let backup = world.back_up();
+    // The world's own clock is the operator's.
+    skew_all(&mut world, REMOVAL_WAIT_MS);
+    restore(&mut world, &backup);
+    let remove = removal(&mut world, laptop);
+    let status = world.change(&[phone], remove);
+    assert!(matches!(status, ChangeStatus::Pending(_)), "the three days were over");
+}
+
+#[test]
+fn a_restore_starts_a_wait_again() {
+    let (mut world, devices, _) = ada_with(9);
+    bar_the_others(&mut world, devices);
+    pass(&mut world, REMOVAL_WAIT_MS / 2);
+    let backup = world.back_up();
+    restore(&mut world, &backup);
+    assert_left(&mut world, devices, REMOVAL_WAIT_MS);
+}

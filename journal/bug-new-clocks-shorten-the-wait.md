@@ -1,0 +1,36 @@
+# Wrong clocks cut short the three days in which an owner can answer
+
+## How it showed
+A model review found both forms, and the simulator showed them. If most nodes' clocks jumped three days ahead, a thief with
+one device of three put the owner out within seconds. If the operator's clock was slow at a restore, or the new nodes were joined
+late, the three days in which lost changes come back were over before the cluster served.
+
+## The cause
+Waits were measured on the nodes' wall clocks, and the one after a restore began at the time in the era, which is the operator's.
+So an outage counted too, although no owner can answer in one.
+
+## The fix
+Waits are measured in *running time*: how long the cluster has served since it was founded or restored. Each node counts it on
+its steady clock, tells its peers as a link opens and every second, takes a count that is ahead of its own, and saves its count every minute.
+A backup does not carry it, so a restored cluster starts at 0 when it first has a leader.
+
+A count that is behind is dangerous, since a wait that begins at it ends early once the node catches up. So a node neither counts nor uses its
+count until it leads a shard or has heard from a peer whose count is current. It returns to that state after 30 s with no leader in sight.
+
+Two restores by a slow clock could also have the same time in their eras, and an account then missed the second. The number of the restore is now part of what marks it.
+
+| Option | Why not |
+|---|---|
+| Have each shard's leader append a tick to its log | An idle cluster would write to every shard and to its backup for ever, and a wait would be only as exact as the ticks. |
+| Subtract the jumps that a running node sees | It misses a clock that is wrong at a start, and the sum would have to be stored and agreed on all the same. |
+| Take the median of the counts | New and wiped nodes know none, and would pull it back. |
+
+## The tests
+All are in `crates/sim/tests/account/clocks.rs`. `clocks_that_jump_ahead_leave_the_owner_three_days` and
+`a_slow_clock_on_the_operators_machine_leaves_the_three_days_after_a_restore_whole` were expected to fail before. The others cover an outage, nodes that were away, and a restore.
+The simulator's `skip` now adds to the running time as well as to the wall clocks.
+
+## What it cost
+One more kind of message between nodes, each second, and one small write a minute on each node. An outage of the whole cluster lengthens a wait by its own length and up to
+a minute. A node that has not caught up refuses changes to accounts as unavailable, and devices try again. A cluster that was restored under 0.2.0 has no count, so
+its first three days after the upgrade count as those after a restore. The count trusts every node's steady clock not to run fast, as elections already do.
