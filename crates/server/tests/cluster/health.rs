@@ -30,9 +30,13 @@ fn the_first_look_at_an_idle_node_finds_its_hung_disk() {
     assert_eq!(metric(&cluster, "lanternpost_disk_hung"), 1.0);
     wait_until("the others must stay", || !passes(&cluster, 1, "safe-to-stop"));
     people.all_send();
-    let status = cluster.status_from(3);
-    assert_eq!((status.unavailable, status.degraded), (0, 12));
-    assert_eq!(risks(&status), ["node n2: 12", "node n3: 12"]);
+    // A shard is rightly called unavailable while it changes its leader, but never whole.
+    cluster.wait_for_status("every shard serves, and needs both of the others", |status| {
+        assert_eq!(status.unavailable + status.degraded, 12, "{status}");
+        status.nodes.iter().all(|node| node.report.is_some())
+            && status.unavailable == 0
+            && risks(status) == ["node n2: 12", "node n3: 12"]
+    });
 
     cluster.hang_disk(1).unwrap();
     cluster.wait_for_status("no shard counts as serving", |status| status.unavailable == 12);
@@ -57,6 +61,7 @@ fn a_cluster_with_fewer_nodes_than_replicas_is_not_healthy_but_waiting_ends() {
     for (nodes, expected) in [(1, vec!["node n1: 12"]), (2, vec!["node n1: 12", "node n2: 12"])] {
         let cluster = Cluster::new(nodes);
         cluster.wait_settled(PATIENCE).unwrap();
+        cluster.wait_for_last_hand_over();
         let status = cluster.status_from(nodes);
         assert!(!status.is_healthy() && status.to_string().contains("add nodes"), "{status}");
         assert_eq!(risks(&status), expected);

@@ -141,16 +141,15 @@ fn connections_that_never_read_or_never_finish_hold_bounded_memory() {
 #[test]
 #[cfg(target_os = "linux")]
 fn silent_sockets_neither_use_up_the_open_files_nor_keep_others_out() {
-    use std::os::unix::fs::PermissionsExt;
     const OPEN_FILES: usize = 256;
     let dir = tempfile::tempdir().unwrap();
     let program = dir.path().join("limited");
-    std::fs::write(
-        &program,
-        format!("#!/bin/sh\nulimit -n {OPEN_FILES}\nexec '{PROGRAM}' \"$@\"\n"),
-    )
-    .unwrap();
-    std::fs::set_permissions(&program, PermissionsExt::from_mode(0o700)).unwrap();
+    let script = format!("#!/bin/sh\nulimit -n {OPEN_FILES}\nexec '{PROGRAM}' \"$@\"\n");
+    // If it were written here, a process that another test is starting could still have it open for
+    // writing, and such a file can't be run.
+    let mut write = std::process::Command::new("sh");
+    write.args(["-c", r#"printf %s "$0" > "$1" && chmod 700 "$1""#, &script]).arg(&program);
+    assert!(write.status().unwrap().success());
     let cluster = Cluster::with(1, |options| {
         options.program = program;
         options.tuning.flush_every_ms = 50;

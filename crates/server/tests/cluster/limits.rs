@@ -195,7 +195,9 @@ fn an_account_that_is_full_and_suspended_can_be_recovered() {
 
 #[test]
 fn new_conversations_have_a_rate_and_old_ones_go_on() {
-    let town = Town::new(AccountLimits { burst_chats: 5, chats_per_hour: 2, ..Default::default() });
+    // Among several nodes a device may move while a report is on its way. The simulator has those.
+    let limits = AccountLimits { burst_chats: 5, chats_per_hour: 2, ..Default::default() };
+    let town = Town::on(Cluster::with(1, |options| options.accounts = limits));
     let (pest, _other) = (town.person("pest"), town.person("other"));
     let made: Vec<_> = (0..9).map(|_| town.group(&pest, "other")).collect();
     // The debt falls below the burst the moment after it has reached it.

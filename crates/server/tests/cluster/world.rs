@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use lanternpost_client::{
     ChatEvent, ChatRef, Client, Content, Event, MessageId, Options, Probe, SendStatus, Sent, SignUp,
 };
-use lanternpost_server::{ClusterStatus, LocalCluster, LocalOptions};
+use lanternpost_server::{ClusterStatus, LocalCluster, LocalOptions, Report};
 use lanternpost_wire::{ClusterFile, Failure, Outage, Request};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
@@ -59,11 +59,23 @@ impl Cluster {
         found.unwrap()
     }
 
-    /// The first status in which so many nodes have answered in time.
+    /// The first status in which so many nodes have answered in time, and no shard is between leaders.
     pub fn status_from(&self, nodes: usize) -> ClusterStatus {
         self.wait_for_status("the nodes report", |status| {
             status.nodes.iter().filter(|node| node.report.is_some()).count() >= nodes
+                && status.nodes.iter().map(|node| node.leads).sum::<usize>() == status.shards
         })
+    }
+
+    /// Waits until every node knows each shard to be led by its first home. Until then a settled
+    /// cluster still hands shards over, and for a moment each of those has no leader.
+    pub fn wait_for_last_hand_over(&self) {
+        self.wait_for_status("each shard is led by its first home", |status| {
+            status.nodes.iter().all(|node| {
+                let Some(Report { map: Some(map), status, .. }) = &node.report else { return false };
+                map.placement.iter().map(|homes| homes.first().copied()).eq(status.leaders.clone())
+            })
+        });
     }
 }
 
