@@ -93,6 +93,8 @@ impl App {
                 caught_up => caught_up?,
             };
             match caught_up {
+                // A stop ends the printing early, whatever the sync has come to.
+                Ok(()) | Err(Error::Held) if out.is_stopped() => return Ok(Outcome::Done),
                 Ok(()) | Err(Error::Held) => break,
                 Err(Error::Closed) => return Ok(Outcome::Done),
                 Err(Error::NotCurrent | Error::Unreachable) => out.emit(Event::Offline).await?,
@@ -141,6 +143,9 @@ impl App {
                 // The owner is suspended. Its next pulse will bring this process back here.
                 Err(Error::HomeInUse(_)) => continue,
                 drained => drained?,
+            }
+            if out.is_stopped() {
+                return Ok(Outcome::Done);
             }
             if now.held != seen.held {
                 told_held.update(self.held().await?, out).await?;
@@ -536,9 +541,10 @@ fn position(message: &Message) -> String {
 #[cfg(test)]
 mod tests {
     use std::path::Path;
+    use std::sync::Arc;
     use std::sync::atomic::{AtomicBool, Ordering};
 
-    use lanternpost_client::ChatReply;
+    use lanternpost_client::{AccountId, ChatReply, DeviceId, Membership, MessageId};
 
     use super::*;
     use crate::device::Device;
@@ -571,6 +577,58 @@ mod tests {
         for is_slow in [sync, |it| matches!(it, Ask::Chat(ChatCommand::Inbox { .. }))] {
             let ended = watch_behind_a_slow_owner(is_slow).await;
             assert!(matches!(ended, Ok(Outcome::Done)), "{:?}", ended.err());
+        }
+    }
+
+    #[tokio::test]
+    async fn a_watch_that_is_stopped_before_it_has_shown_all_does_not_say_ready() {
+        let (folder, has_read) = (Path::new("unused"), Arc::new(AtomicBool::new(false)));
+        let (out, mut lines) = Out::channel();
+        let stop = out.stopper();
+        let waiting = Message {
+            id: MessageId([1; 16]),
+            chat: ChatId::default(),
+            seq: 1,
+            account: AccountId([2; 32]),
+            from: "bob".into(),
+            device: DeviceId::default(),
+            n: 1,
+            at_ms: 0,
+            content: "unshown".into(),
+            position: 1,
+            former_seqs: Vec::new(),
+        };
+        let device = Device::answered_by(folder, move |command| {
+            let (stop, has_read, waiting) = (stop.clone(), has_read.clone(), waiting.clone());
+            async move {
+                match command {
+                    Ask::Sync => Ok(Reply::Done),
+                    Ask::Chat(ChatCommand::Held) => Ok(Reply::Chat(ChatReply::Held(Vec::new()))),
+                    Ask::Chat(ChatCommand::Inbox { .. }) => {
+                        // There is one thread, so the sync ends meanwhile.
+                        for _ in 0..100 {
+                            tokio::task::yield_now().await;
+                        }
+                        has_read.store(true, Ordering::Relaxed);
+                        Ok(Reply::Chat(ChatReply::Messages(vec![waiting])))
+                    }
+                    _ if has_read.load(Ordering::Relaxed) => {
+                        stop.cancel();
+                        std::future::pending().await
+                    }
+                    _ => Err(Error::Unreachable),
+                }
+            }
+        });
+        let (account, name) = (AccountId([1; 32]), "ada".into());
+        let me = Membership { account, device: DeviceId::default(), name };
+        let (me, (index, warned, is_aside)) = (Arc::new(me.into()), Default::default());
+        let app = App { device, home: folder.into(), me, index, warned, is_aside, syncs: false };
+        let ended = app.watch(Resume { after: Some("start".into()) }, &out).await;
+        assert!(matches!(ended, Ok(Outcome::Done)), "{:?}", ended.err());
+        drop(out);
+        while let Some(line) = lines.recv().await {
+            assert_ne!(serde_json::to_value(line).unwrap()["event"], "ready");
         }
     }
 }

@@ -236,6 +236,7 @@ fn health_tells_alive_from_in_reach_of_a_majority() {
     let is_ok = |cluster: &Cluster, path| {
         get(tcp(&cluster.nodes()[0].http), path).starts_with("HTTP/1.1 200")
     };
+    cluster.wait_for_last_hand_over();
     assert!(is_ok(&cluster, "/health/ready"));
     assert!(get(tls(&cluster, "http/1.1", None), "/health/ready").ends_with("ready\n"));
     assert_eq!(metric(&cluster, "lanternpost_peers_up"), 2.0);

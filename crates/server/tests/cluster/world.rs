@@ -72,7 +72,9 @@ impl Cluster {
     pub fn wait_for_last_hand_over(&self) {
         self.wait_for_status("each shard is led by its first home", |status| {
             status.nodes.iter().all(|node| {
-                let Some(Report { map: Some(map), status, .. }) = &node.report else { return false };
+                let Some(Report { map: Some(map), status, .. }) = &node.report else {
+                    return false;
+                };
                 map.placement.iter().map(|homes| homes.first().copied()).eq(status.leaders.clone())
             })
         });
