@@ -16,5 +16,6 @@ We also weighed making no report when the replica is behind the newest copy. Tha
 
 **What it cost.** A copy may wait for a replica that is busy with another, where a lagging one was free. No format changed.
 
-**What is left.** The follower forgets that position when it is started again (`known_issue_a_backup_that_was_started_again_takes_no_lagging_replica_for_a_fork`). A replica that has committed
-that far, and not yet applied it, can still raise the alarm too. Closing both takes keeping the position in the folder, and dropping a copy that begins too early. That was not tried.
+**The rest.** The follower forgot that position when it was started again, and a replica that had committed that far, but not yet applied it, could raise the alarm too.
+Both are gone, because missing records no longer count as a fork. [The replica now looks the last cut up in its trail](bug-new-fork-in-a-trimmed-log.md), and refuses if it has not come that far.
+`a_backup_that_was_started_again_takes_no_lagging_replica_for_a_fork` was expected to fail until then. The choice of replica above stays, since it saves a full copy.

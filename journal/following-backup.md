@@ -81,7 +81,7 @@ It costs nothing, since the increment made that comparison already. One node tha
 (`a_backup_that_returns_to_trimmed_logs_reports_no_fork_where_there_is_none`).
 
 That attempt closes only half. If the lost message is in the backup's log and not yet in a copy, the shard lacks nothing that the follower can compare, since the follower applies no commands
-(`known_issue_a_backup_reports_a_fork_in_a_trimmed_log_if_only_its_log_has_a_lost_message`). Two ways to close the rest were not built.
+(`a_backup_reports_a_fork_in_a_trimmed_log_if_only_its_log_has_a_lost_message`). [A trail of hashes](bug-new-fork-in-a-trimmed-log.md) has since replaced that comparison, and closes both halves. Two other ways to close the rest were not built.
 
 | Way | Why not |
 |---|---|

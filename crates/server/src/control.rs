@@ -1,6 +1,6 @@
 //! What an operator and a node say to each other: a line of JSON each way, in turn.
 
-use lanternpost_node::backup::{Ask, Lag, Reader};
+use lanternpost_node::backup::{Ask, Lag, Point, Reader};
 use lanternpost_node::{AccountLimits, Inquiry};
 use lanternpost_replica::{Admin, ClusterMap, NodeId, ShardId, Status};
 use lanternpost_store::Outcome;
@@ -19,7 +19,7 @@ pub(crate) enum Order {
     /// The answer follows the reply, as one chunk.
     Backup(Ask),
     /// Pins a shard. Its chunks follow the reply.
-    Export(ShardId, Reader),
+    Export(ShardId, Reader, Option<Point>),
     /// Answered once the shards have heard what accounts have used at the node.
     ReportUsage,
     Inquire(Vec<Inquiry>),

@@ -70,6 +70,8 @@ pub(crate) enum Space {
     LogHash = 50,
     /// Account: the shards that had registered with it before a restore lost it whole.
     Awaiting = 51,
+    /// A number of commands, divided by 256: part of the running hash after each of those.
+    Trail = 52,
 }
 
 /// A key, or a prefix of keys.

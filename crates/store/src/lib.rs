@@ -25,7 +25,7 @@ mod strangers;
 pub use chat::Consent;
 pub use chat::{Asker, Bar, Commit, ShardCursor};
 pub use command::{Caller, Command, Origin, Query, Times};
-pub use log_hash::hash_command;
+pub use log_hash::{Moment, hash_command};
 pub use mend::Mend;
 pub use outcome::{
     AccountChange, Applied, Change, Outcome, Progress, ReadJob, Reply, SavedEntry, Session,

@@ -8,8 +8,9 @@ use lanternpost_wire::{Answer, Denial, LogHash};
 use crate::account::{self, Accounts};
 use crate::chat::{self, Chats, Proposed};
 use crate::keys::Space;
+use crate::log_hash::Trail;
 use crate::{
-    Applied, Asker, Change, Command, Commit, Outcome, Query, Telling, Work, directory,
+    Applied, Asker, Change, Command, Commit, Moment, Outcome, Query, Telling, Work, directory,
     hash_command, offers, quota, runs, strangers,
 };
 
@@ -37,6 +38,7 @@ pub struct Shard {
     /// Those two, as of the last command that can't be undone.
     kept: (u64, LogHash),
     flushed_hash: LogHash,
+    trail: Trail,
     accounts: Accounts,
     chats: Chats,
 }
@@ -56,6 +58,7 @@ impl Machine for Shard {
             log_hash,
             kept: (applied, log_hash),
             flushed_hash: log_hash,
+            trail: Trail::open(applied, kv),
             accounts: Accounts::open(kv),
             chats,
         }
@@ -66,6 +69,7 @@ impl Machine for Shard {
             Space::Format.key().put(kv, &FORMAT);
         }
         self.log_hash = hash_command(self.log_hash, command);
+        self.trail.push(self.moment());
         let result = Command::decode(command).and_then(|(version, decoded)| {
             let (bytes, command) = (command.len() as u64, decoded);
             let (work, change) = self.execute(version, command, bytes, kv)?;
@@ -89,6 +93,7 @@ impl Machine for Shard {
 
     fn undo(&mut self) {
         (self.applied, self.log_hash) = self.kept;
+        self.trail.undo(self.applied);
         self.accounts.undo();
         self.chats.undo(self.applied);
     }
@@ -101,6 +106,7 @@ impl Machine for Shard {
         if std::mem::replace(&mut self.flushed_hash, self.log_hash) != self.log_hash {
             Space::LogHash.key().put(kv, &self.log_hash);
         }
+        self.trail.flush(self.applied, kv);
         self.accounts.outbox.flush(kv);
         self.chats.flush(kv);
     }
@@ -115,6 +121,16 @@ impl Shard {
     /// The [running hash](hash_command) of the commands that it has applied.
     pub fn log_hash(&self) -> LogHash {
         self.log_hash
+    }
+
+    /// Where it stands.
+    pub fn moment(&self) -> Moment {
+        Moment { commands: self.applied, hash: self.log_hash }
+    }
+
+    /// Whether it has stood at `moment`, however long ago.
+    pub fn has_passed(&self, moment: Moment, kv: &Kv) -> bool {
+        moment.commands <= self.applied && self.trail.has(moment, kv)
     }
 
     /// The last entry of any conversation, which names this replica's history. The default is none.

@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use lanternpost_replica::{Entries, Position, ShardId};
+use lanternpost_store::Moment;
 use lanternpost_wire::LogHash;
 use serde::{Deserialize, Serialize};
 
-use super::{Cut, Pin, hash_commands};
+use super::{Cut, Pin, Point, hash_commands};
 
 /// What a backup's folder holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +42,9 @@ pub struct Head {
     pub(super) hash: LogHash,
     /// The last entry at which a replica had the same hash. What follows may be of another log.
     pub(super) checked: u64,
+    /// Where the shard stood at `last` and at `checked`, unless the copy is from before shards had trails.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) moments: Option<(Moment, Moment)>,
 }
 
 /// How much is logged after a copy before a fresh one is due. A fresh copy adds only what is new, and
@@ -81,9 +85,15 @@ impl Catalog {
         self.heads.get_mut(usize::from(shard))?.iter_mut().find(|head| head.copy == copy)
     }
 
-    pub(super) fn begin(&mut self, shard: ShardId, copy: u64, Pin { at, hash }: Pin) {
+    /// Where the cut passes through `shard`.
+    pub(super) fn point(&self, shard: ShardId) -> Option<Point> {
+        self.cut.as_ref()?.points.get(usize::from(shard)).copied()
+    }
+
+    pub(super) fn begin(&mut self, shard: ShardId, copy: u64, Pin { at, moment, .. }: Pin) {
         let (bytes, began_at_bytes, checked) = (None, self.log_bytes, at.index);
-        let head = Head { copy, bytes, began_at_bytes, from: at, last: at, hash, checked };
+        let (hash, moments) = (moment.hash, Some((moment, moment)));
+        let head = Head { copy, bytes, began_at_bytes, from: at, last: at, hash, checked, moments };
         self.heads[usize::from(shard)].push(head);
     }
 
@@ -93,6 +103,10 @@ impl Catalog {
             return false;
         };
         (head.last, head.hash) = (entries.last, hash_commands(head.hash, &entries.commands));
+        if let Some((last, _)) = &mut head.moments {
+            *last =
+                Moment { commands: last.commands + entries.commands.len() as u64, hash: head.hash };
+        }
         self.log_bytes += entries.commands.iter().map(|it| it.len() as u64).sum::<u64>();
         true
     }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use lanternpost_replica::{DiskError, Entries, Position, Restore, ShardId};
-use lanternpost_store::{Mend, Placed, Shard};
+use lanternpost_store::{Mend, Moment, Placed, Shard};
 use serde::{Deserialize, Serialize};
 
 /// Part of one shard's log, as a backup keeps it.
@@ -26,7 +26,7 @@ pub struct Cut {
 }
 
 /// Where a cut passes through one shard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Point {
     /// The number of the copy to start from.
     pub copy: u64,
@@ -36,6 +36,9 @@ pub struct Point {
     pub until: u64,
     /// The same in the latest cut in which no shard was behind.
     pub whole_until: u64,
+    /// Where the shard stood at `until`, unless its copy is from before shards had trails.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub moment: Option<Moment>,
 }
 
 impl Cut {

@@ -50,6 +50,8 @@ pub enum Action {
         shard: ShardId,
         /// The copy's number.
         copy: u64,
+        /// What the node is to compare the shard with.
+        cut: Option<Point>,
     },
     /// Add this to the log.
     Append(Stretch),
@@ -245,20 +247,9 @@ impl Follower {
         let Some(&(shard, copy)) = self.copying.get(&node) else { return };
         self.catalog.begin(shard, copy, pin);
         self.round.pinned.insert(copy);
-    }
-
-    /// The node's shard lacks records that its last copy has. If the log since that copy was out of
-    /// reach, nothing else shows the fork.
-    pub fn lacks_records(&mut self, node: NodeId) {
-        let Some(&(shard, copy)) = self.copying.get(&node) else { return };
-        let Some(cut) = &self.catalog.cut else { return };
-        let old = cut.points[usize::from(shard)];
-        // A replica that is behind that copy lacks them too.
-        if self.catalog.head(shard, copy).is_some_and(|new| new.from.index >= old.from.index)
-            && self.catalog.head(shard, old.copy).is_none()
-            && self.forked.insert(old.copy)
-        {
-            self.actions.push_back(Action::Forked(shard));
+        // If the log since the cut is out of reach, nothing else shows the fork.
+        if let Some(cut) = self.catalog.point(shard).filter(|_| pin.is_forked) {
+            self.report_fork(shard, cut.copy);
         }
     }
 
@@ -373,8 +364,9 @@ impl Follower {
     fn begin_copy(&mut self, shard: ShardId, replicas: &Replicas) {
         let term = replicas.iter().map(|(_, commit)| commit.term).max();
         let fit = replicas.iter().filter(|(_, commit)| Some(commit.term) == term && commit.votes);
-        // A replica that is behind the last copy would seem to have lost records. If all are, they have.
-        let base = self.bases.get(&shard).copied();
+        let cut = self.catalog.point(shard).filter(|cut| !self.forked.contains(&cut.copy));
+        // A replica that is behind the cut would refuse, and one behind the last copy gives no increment.
+        let base = self.bases.get(&shard).copied().max(cut.map(|cut| cut.until));
         let base = base.filter(|base| fit.clone().any(|(_, commit)| commit.index >= *base));
         let mut free = fit.filter(|(node, commit)| {
             Some(commit.index) >= base && !self.copying.contains_key(node)
@@ -386,7 +378,7 @@ impl Follower {
         {
             self.catalog.copies += 1;
             self.copying.insert(node, (shard, self.catalog.copies));
-            self.actions.push_back(Action::Copy { node, shard, copy: self.catalog.copies });
+            self.actions.push_back(Action::Copy { node, shard, copy: self.catalog.copies, cut });
         }
     }
 
@@ -428,12 +420,18 @@ impl Follower {
             {
                 forked.push(head.copy);
             } else if replicas.iter().any(|(_, commit)| agrees(commit)) {
-                head.checked = last;
+                (head.checked, head.moments) = (last, head.moments.map(|(last, _)| (last, last)));
             }
         }
-        for copy in forked {
-            self.give_up(shard, copy);
-            self.forked.insert(copy);
+        // The cut's copy may have been given up.
+        let is_ahead = |cut: &Point| leader(replicas).is_some_and(|it| it.index < cut.until);
+        forked.extend(self.catalog.point(shard).filter(is_ahead).map(|cut| cut.copy));
+        forked.into_iter().for_each(|copy| self.report_fork(shard, copy));
+    }
+
+    fn report_fork(&mut self, shard: ShardId, copy: u64) {
+        self.give_up(shard, copy);
+        if self.forked.insert(copy) {
             self.actions.push_back(Action::Forked(shard));
         }
     }
@@ -481,7 +479,7 @@ impl Follower {
             return None;
         }
         let point =
-            |shard: usize, &Head { copy, bytes, from, last, checked, .. }: &Head| {
+            |shard: usize, &Head { copy, bytes, from, last, checked, moments, .. }: &Head| {
                 let is_reached = match ends[shard] {
                     Some(end) => checked == end,
                     None => shards[shard].iter().all(|(_, commit)| commit.index <= last.index),
@@ -492,8 +490,9 @@ impl Follower {
                     true => checked,
                     false => before.filter(|before| before.copy == copy)?.whole_until,
                 };
+                let moment = moments.map(|(_, checked)| checked);
                 (bytes.is_some() && is_reached && !self.round.pinned.contains(&copy))
-                    .then_some(Point { copy, from, until: checked, whole_until })
+                    .then_some(Point { copy, from, until: checked, whole_until, moment })
             };
         let heads = self.catalog.heads.iter().enumerate();
         let newest = heads.map(|(shard, heads)| heads.iter().rev().find_map(|it| point(shard, it)));

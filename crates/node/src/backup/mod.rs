@@ -18,6 +18,7 @@ pub use catalog::{Catalog, Head, LogLimit};
 pub use cut::{Cut, Point, Stretch};
 pub use follower::{Action, Follower, Goal};
 use lanternpost_replica::{NodeId, Position, ShardId};
+use lanternpost_store::Moment;
 use lanternpost_wire::LogHash;
 use serde::{Deserialize, Serialize};
 pub use source::Answering;
@@ -31,7 +32,9 @@ type Commit = lanternpost_replica::Commit<LogHash>;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Pin {
     at: Position,
-    hash: LogHash,
+    moment: Moment,
+    /// Whether the shard has not been through the backup's last cut.
+    is_forked: bool,
 }
 
 fn hash_commands(before: LogHash, commands: &[Bytes]) -> LogHash {

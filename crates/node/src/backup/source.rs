@@ -7,8 +7,8 @@ use lanternpost_wire::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Answer, Ask, Cluster, Commit, Fetch, Fetched, Goal, Marker, Note, Pin, Reader, Stretch, Want,
-    hash_commands,
+    Answer, Ask, Cluster, Commit, Fetch, Fetched, Goal, Marker, Note, Pin, Point, Reader, Stretch,
+    Want, hash_commands,
 };
 use crate::links::PeerMessage;
 use crate::{Host, Node};
@@ -121,16 +121,28 @@ impl Node {
         Some(self.awaiting_backup.lag(shards as ShardId, self.now.steady_ms))
     }
 
-    /// Pins a shard for a backup, and keeps its log from there on.
-    pub fn export(&mut self, shard: ShardId, reader: Reader) -> Option<(Pin, Export)> {
-        let hash = self.host.read(shard, |machine, _| machine.log_hash())?;
+    /// Pins a shard for a backup, and keeps its log from there on. A replica that has yet to
+    /// reach the backup's last `cut` can't say whether the shard has been through it, and refuses.
+    pub fn export(
+        &mut self,
+        shard: ShardId,
+        reader: Reader,
+        cut: Option<Point>,
+    ) -> Option<(Pin, Export)> {
+        let (moment, is_forked) = self.host.read(shard, |machine, kv| {
+            let then = cut.and_then(|cut| cut.moment);
+            (machine.moment(), then.is_some_and(|then| !machine.has_passed(then, kv)))
+        })?;
         let export = self.host.export(shard)?;
+        if cut.is_some_and(|cut| export.at.index < cut.until) {
+            return None;
+        }
         let at = export.at;
         // The folder's older copy may still need the log before that.
         let after = self.backups.hold(reader, self.now.steady_ms).entry(shard).or_insert(at.index);
         *after = at.index.min(*after);
         self.backups.keep_logs(&mut self.host);
-        Some((Pin { at, hash }, export))
+        Some((Pin { at, moment, is_forked }, export))
     }
 
     fn mark(&mut self, marker: Marker) -> Note {

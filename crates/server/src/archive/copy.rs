@@ -94,12 +94,10 @@ impl CopyFiles {
 
 impl NewCopy {
     /// Takes the copy durably. `ask` puts a question to the node's export, which has `header`.
-    /// `on_lack` is called if the shard lacks records that the last copy has.
     pub fn take(
         mut self,
         header: &[u8],
         ask: &mut dyn FnMut(&[u8]) -> Result<Bytes>,
-        on_lack: &dyn Fn(),
     ) -> Result<CopyFiles, CopyError> {
         let dir = &self.dir;
         let base = self.base.take().and_then(|base| {
@@ -119,9 +117,8 @@ impl NewCopy {
         {
             let answer = ask(&question).and_then(|answer| Ok(inventory.take(&answer)?));
             let Some(chunks) = answer.map_err(CopyError::Node)? else {
-                on_lack();
                 // With no base, it is taken in full.
-                return self.take(header, ask, on_lack);
+                return self.take(header, ask);
             };
             for (file, chunk) in files.iter_mut().zip(chunks) {
                 file.push(&chunk).map_err(CopyError::Folder)?;

@@ -129,7 +129,7 @@ impl Manifest {
 impl From<FirstManifest> for Manifest {
     fn from(FirstManifest { version, authority, era, taken_at_s, shards }: FirstManifest) -> Self {
         let mut catalog = Catalog::new(0, era, shards.len() as u16);
-        let point = |copy| Point { copy, from: Default::default(), until: 0, whole_until: 0 };
+        let point = |copy| Point { copy, ..Point::default() };
         let points = (0..shards.len() as u64).map(point).collect();
         catalog.cut = Some(Cut { points, behind: Vec::new() });
         let copies = (0..).zip(shards).map(|(shard, sum)| {

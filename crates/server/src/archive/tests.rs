@@ -22,7 +22,8 @@ fn open(dir: &Path) -> Result<Writer> {
 }
 
 fn cut_at(until: u64) -> Catalog {
-    let points = vec![Point { copy: 1, from: at(1), until, whole_until: until }];
+    let points =
+        vec![Point { copy: 1, from: at(1), until, whole_until: until, ..Point::default() }];
     let mut catalog = Catalog::new(1, 0, 1);
     catalog.cut = Some(Cut { points, behind: Vec::new() });
     catalog
@@ -38,10 +39,7 @@ fn copy(writer: &mut Writer, number: u8, keys: &[&[u8]]) {
         _ => vec![1, 0].into(),
     });
     let new = writer.begin_copy(0, number.into());
-    let lacks = std::cell::Cell::new(false);
-    let files = new.take(&[number], &mut |_| Ok(answers.next().unwrap()), &|| lacks.set(true));
-    let files = files.unwrap();
-    assert_eq!(lacks.get(), keys.iter().any(|key| key.is_empty()));
+    let files = new.take(&[number], &mut |_| Ok(answers.next().unwrap())).unwrap();
     writer.end_copy(number.into(), Some(files));
 }
 
@@ -241,7 +239,7 @@ fn a_value_of_any_size_is_backed_up_and_read_back() {
     let mut line = Vec::new();
     write_chunk(&mut line, &answer).unwrap();
     let ask = &mut |_: &[u8]| Ok(read_chunk(&mut &line[..])?.unwrap());
-    let files = writer.begin_copy(0, 1).take(&[1], ask, &|| ()).unwrap();
+    let files = writer.begin_copy(0, 1).take(&[1], ask).unwrap();
     writer.end_copy(1, Some(files));
     cut_through(&mut writer, 1);
     assert!(restored(dir.path())[1..] == piece);

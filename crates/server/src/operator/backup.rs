@@ -8,7 +8,7 @@ use std::sync::mpsc::{self, Sender};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use lanternpost_node::backup::{Action, Answer, Ask, Catalog, Follower, Goal, Pin, Reader};
+use lanternpost_node::backup::{Action, Answer, Ask, Catalog, Follower, Goal, Pin, Point, Reader};
 use lanternpost_replica::{NodeId, ShardId};
 use rustls::ClientConfig;
 
@@ -51,7 +51,6 @@ pub enum BackupEvent {
 enum Input {
     Answered(NodeId, Result<Answer>),
     Pinned(NodeId, Pin),
-    LacksRecords(NodeId),
     Copied { node: NodeId, copy: u64, files: Result<CopyFiles, CopyError> },
 }
 
@@ -172,7 +171,7 @@ impl Driver<'_> {
                 let start = || start_asker(node, self.tls.clone(), self.inputs.clone());
                 self.askers.entry(node).or_insert_with(start).send((addr, ask))?;
             }
-            Action::Copy { node, shard, copy } => self.start_copy(node, shard, copy),
+            Action::Copy { node, shard, copy, cut } => self.start_copy(node, shard, copy, cut),
             Action::Append(stretch) => {
                 self.writer.append(&stretch)?;
                 if self.follower.leaderless().is_empty() {
@@ -209,7 +208,6 @@ impl Driver<'_> {
                 self.last_error = Some(error.context(format!("node {node}")));
             }
             Input::Pinned(node, at) => self.follower.pinned(node, at),
-            Input::LacksRecords(node) => self.follower.lacks_records(node),
             Input::Copied { files: Err(CopyError::Folder(error)), .. } => return Err(error),
             Input::Copied { node, copy, files } => {
                 self.copying -= 1;
@@ -230,15 +228,15 @@ impl Driver<'_> {
         self.follower.address(node).unwrap_or_default().into()
     }
 
-    fn start_copy(&mut self, node: NodeId, shard: ShardId, copy: u64) {
+    fn start_copy(&mut self, node: NodeId, shard: ShardId, copy: u64, cut: Option<Point>) {
         let (addr, new) = (self.address(node), self.writer.begin_copy(shard, copy));
         let (tls, inputs, reader) = (self.tls.clone(), self.inputs.clone(), self.follower.reader());
         self.copying += 1;
         std::thread::spawn(move || {
-            let files = export(tls, &addr, shard, reader).map_err(CopyError::Node).and_then(
+            let files = export(tls, &addr, shard, reader, cut).map_err(CopyError::Node).and_then(
                 |(at, line)| {
                     inputs.send(Input::Pinned(node, at)).ok();
-                    take_copy(new, line, &|| drop(inputs.send(Input::LacksRecords(node))))
+                    take_copy(new, line)
                 },
             );
             inputs.send(Input::Copied { node, copy, files }).ok();
@@ -263,26 +261,23 @@ fn export(
     addr: &str,
     shard: ShardId,
     reader: Reader,
+    cut: Option<Point>,
 ) -> Result<(Pin, Line)> {
     let mut line = Line::open(tls, addr, ORDER_TIMEOUT)?;
-    match line.ask(&Order::Export(shard, reader))? {
+    match line.ask(&Order::Export(shard, reader, cut))? {
         Reply::Pinned(at) => Ok((at, line)),
         other => Err(anyhow!("unexpected answer: {other:?}")),
     }
 }
 
-fn take_copy(
-    new: NewCopy,
-    Line { mut stream }: Line,
-    on_lack: &dyn Fn(),
-) -> Result<CopyFiles, CopyError> {
+fn take_copy(new: NewCopy, Line { mut stream }: Line) -> Result<CopyFiles, CopyError> {
     let header = read_chunk(&mut stream).map_err(|error| CopyError::Node(error.into()))?;
     let mut ask = |question: &[u8]| {
         write_chunk(stream.get_mut(), question)?;
         stream.get_mut().flush()?;
         Ok(read_chunk(&mut stream)?.unwrap_or_default())
     };
-    new.take(&header.unwrap_or_default(), &mut ask, on_lack)
+    new.take(&header.unwrap_or_default(), &mut ask)
 }
 
 /// The thread ends with the sender.

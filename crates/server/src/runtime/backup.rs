@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use lanternpost_node::backup::{Ask, Pin, Reader};
+use lanternpost_node::backup::{Ask, Pin, Point, Reader};
 use lanternpost_replica::{Export, ShardId};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::task::spawn_blocking;
@@ -31,10 +31,16 @@ impl Backup {
         Ok(())
     }
 
-    pub async fn pin(&mut self, shared: &Shared, shard: ShardId, reader: Reader) -> Result<Pin> {
-        let export = visit(shared, move |node| node.export(shard, reader)).await?;
-        let (pin, export) =
-            export.with_context(|| format!("it has no replica of shard {shard} to copy"))?;
+    pub async fn pin(
+        &mut self,
+        shared: &Shared,
+        shard: ShardId,
+        reader: Reader,
+        cut: Option<Point>,
+    ) -> Result<Pin> {
+        let export = visit(shared, move |node| node.export(shard, reader, cut)).await?;
+        let (pin, export) = export
+            .with_context(|| format!("it has no current replica of shard {shard} to copy"))?;
         *self = Self::Export(export);
         Ok(pin)
     }

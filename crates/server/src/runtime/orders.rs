@@ -71,8 +71,8 @@ async fn obey(shared: &Shared, order: Order, backup: &mut Backup) -> Result<Repl
             answered.await??;
         }
         Order::Backup(ask) => backup.ask(shared, ask).await?,
-        Order::Export(shard, reader) => {
-            return Ok(Reply::Pinned(backup.pin(shared, shard, reader).await?));
+        Order::Export(shard, reader, cut) => {
+            return Ok(Reply::Pinned(backup.pin(shared, shard, reader, cut).await?));
         }
         Order::TrustDisk(gone) => {
             tracing::warn!(?gone, "an operator vouches for this node's disk");

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use lanternpost_node::Node;
-use lanternpost_node::backup::{Action, Ask, Catalog, Follower, Goal, LogLimit, Stretch};
+use lanternpost_node::backup::{Action, Ask, Catalog, Follower, Goal, LogLimit, Point, Stretch};
 use lanternpost_replica::{Export, MemoryDisk, Restore, ShardId};
 use lanternpost_store::{Query, Reply};
 use lanternpost_wire::NodeId;
@@ -62,19 +62,10 @@ impl Backup {
     }
 
     /// Stores a copy as an increment on the shard's newest if it can, and gives its size in all.
-    fn add(
-        &mut self,
-        shard: ShardId,
-        copy: u64,
-        export: &Export,
-        on_lack: impl FnOnce(),
-    ) -> Option<u64> {
+    fn add(&mut self, shard: ShardId, copy: u64, export: &Export) -> Option<u64> {
         let on_top = self.newest.get(&shard).and_then(|(base, inventory)| {
-            let increment = export.increment(inventory.clone()).ok()?;
-            if increment.is_none() {
-                on_lack();
-            }
-            Some((&self.copies[base][1..], increment?))
+            let increment = export.increment(inventory.clone()).ok()??;
+            Some((&self.copies[base][1..], increment))
         });
         let (earlier, [increment, inventory]) =
             on_top.or_else(|| Some((&[][..], export.increment(Vec::new()).ok()??)))?;
@@ -250,7 +241,9 @@ impl World {
                     }
                     self.ask_for_backup(run, node, ask);
                 }
-                Some(Action::Copy { node, shard, copy }) => self.copy(run, node, shard, copy),
+                Some(Action::Copy { node, shard, copy, cut }) => {
+                    self.copy(run, node, shard, copy, cut)
+                }
                 Some(Action::Append(stretch)) => process.unsaved.push(stretch),
                 Some(Action::Save { catalog, is_current }) => {
                     process.folder.log.append(&mut process.unsaved);
@@ -290,11 +283,11 @@ impl World {
         );
     }
 
-    fn copy(&mut self, run: u64, node: NodeId, shard: ShardId, copy: u64) {
+    fn copy(&mut self, run: u64, node: NodeId, shard: ShardId, copy: u64, cut: Option<Point>) {
         let reader = self.backups.running[&run].follower.reader();
         self.visit(
             node,
-            move |node| node.export(shard, reader),
+            move |node| node.export(shard, reader, cut),
             move |world, export| {
                 let (export, pinned_by) = (export.flatten(), world.process(node).map(|it| it.run));
                 if let Some((pin, _)) = export {
@@ -307,9 +300,7 @@ impl World {
                     let is_alive = world.process(node).map(|it| it.run) == pinned_by;
                     world.feed_backup(run, |process| {
                         let export = export.filter(|_| is_alive);
-                        let on_lack = || process.follower.lacks_records(node);
-                        let bytes = export
-                            .and_then(|(_, it)| process.folder.add(shard, copy, &it, on_lack));
+                        let bytes = export.and_then(|(_, it)| process.folder.add(shard, copy, &it));
                         process.follower.copy_ended(node, bytes);
                     });
                 });

@@ -654,9 +654,40 @@ fn a_backup_reports_a_fork_in_a_trimmed_log_if_its_copy_has_a_lost_message() {
 }
 
 #[test]
-#[should_panic(expected = "the last cut is kept")]
-fn known_issue_a_backup_reports_a_fork_in_a_trimmed_log_if_only_its_log_has_a_lost_message() {
+fn a_backup_reports_a_fork_in_a_trimmed_log_if_only_its_log_has_a_lost_message() {
     assert_a_fork_in_a_trimmed_log_is_reported(11, false);
+}
+
+#[test]
+fn a_backup_reports_a_fork_in_a_trimmed_log_that_has_lost_no_message_but_a_block() {
+    for seed in 0..8 {
+        let mut setup = lanternpost_sim::Setup::default();
+        (setup.tuning.flush_every_ms, setup.tuning.retain_log_bytes) = (200, 1_000);
+        let mut world = World::with(seed, setup);
+        let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+        let disks = world.copy_disks();
+        world.follow();
+        let block = |world: &mut World, who, stance| {
+            let account = world.keys(bob).0;
+            world.call(who, lanternpost_client::Command::SetStance { account, stance }).unwrap();
+        };
+        block(&mut world, ada, lanternpost_wire::Stance::Blocked);
+        world.run_for(1_000);
+        let folder = world.stop_following().expect("a backup follows");
+        assert!(folder.replayed() > 0, "seed {seed}: the block is in its log");
+        world.crash(ada);
+        world.roll_back(disks);
+        (0..24).for_each(|n| _ = world.sign_up(&format!("user{n}")));
+        world.run_for(1_000);
+        for node in [1, 2, 3] {
+            world.kill_node(node);
+            world.start_node(node);
+            world.run_for(3_000);
+        }
+        world.start_following(Some(folder));
+        assert!(world.run_until(10_000, |world| world.is_followed()));
+        assert!(world.backup_so_far().before_fork().is_some(), "seed {seed}");
+    }
 }
 
 #[test]

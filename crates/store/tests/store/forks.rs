@@ -1,6 +1,7 @@
 //! Telling a shard's history from another that began the same. Two worlds of one seed play both.
 
-use lanternpost_store::{Command, Outcome, Placed, Query, ShardCursor};
+use lanternpost_replica::{Kv, Machine};
+use lanternpost_store::{Command, Config, Moment, Outcome, Placed, Query, Shard, ShardCursor};
 use lanternpost_wire::{Answer, Body, Checked, Checkpoint, LogHash, Run};
 
 use crate::people::{Pen, Person, group, saved};
@@ -156,4 +157,29 @@ fn a_run_begins_only_after_the_latest() {
     for (after, run) in [(first, second), (first, twin), (Run::default(), first)] {
         assert_eq!(begin(after, run), Ok(Answer::Run(second)));
     }
+}
+
+#[test]
+fn a_shard_knows_every_moment_that_it_has_been_through_and_none_of_another_history() {
+    let play = |fork_at: u64| {
+        let mut kv = Kv::in_memory();
+        let (mut shard, mut moments) = (Shard::open(&Config::default(), 0, 0, &kv), Vec::new());
+        for index in 1..=700 {
+            // The first are of version 1, and have no hash.
+            let command = vec![if index < 10 { 1 } else { 2 }, 0xff, u8::from(index == fork_at)];
+            shard.apply(index, &command.into(), &mut kv);
+            moments.push(shard.moment());
+            if index % 85 == 0 {
+                shard.flush(&mut kv);
+                shard = Shard::open(&Config::default(), 0, index, &kv);
+            }
+        }
+        (shard, kv, moments)
+    };
+    let (shard, kv, _) = play(0);
+    for fork_at in [10, 255, 256, 700, 701] {
+        let passed = play(fork_at).2.into_iter().filter(|it| shard.has_passed(*it, &kv));
+        assert!(passed.map(|it| it.commands).eq(1..fork_at), "forked at {fork_at}");
+    }
+    assert!(!shard.has_passed(Moment { commands: 701, ..Moment::default() }, &kv));
 }

@@ -11,11 +11,15 @@ fn commit(term: u64, leads: bool) -> Commit {
 
 const AT: Position = Position { term: 5, index: 9 };
 
+fn pin(index: u64) -> Pin {
+    Pin { at: Position { index, ..AT }, moment: Default::default(), is_forked: false }
+}
+
 /// A folder with one whole copy of each shard, as of `AT`.
 fn catalog(copies: &[u64]) -> Catalog {
     let mut catalog = Catalog::new(1, 7, copies.len() as u16);
     for (shard, &copy) in (0..).zip(copies) {
-        catalog.begin(shard, copy, Pin { at: AT, hash: LogHash::default() });
+        catalog.begin(shard, copy, pin(AT.index));
         catalog.head(shard, copy).unwrap().bytes = Some(1);
     }
     catalog
@@ -23,7 +27,8 @@ fn catalog(copies: &[u64]) -> Catalog {
 
 /// A follower whose shard 0 has lost its leader since a cut of the copies 1 and 2.
 fn leaving_one_behind(mut catalog: Catalog) -> Follower {
-    let points = [1, 2].map(|copy| Point { copy, from: AT, until: 9, whole_until: 9 }).into();
+    let point = |copy| Point { copy, from: AT, until: 9, whole_until: 9, ..Point::default() };
+    let points = [1, 2].map(point).into();
     catalog.cut = Some(Cut { points, behind: Vec::new() });
     let mut follower = Follower::new(1, Goal::Follow, catalog, BTreeMap::new());
     (follower.leaderless, follower.whole_ms) = (vec![0], Some(0));
@@ -108,7 +113,7 @@ fn a_shard_is_left_behind_at_the_last_entry_whose_hash_a_replica_had() {
 fn with_a_later_copy() -> Follower {
     let mut follower = leaving_one_behind(catalog(&[1, 2]));
     follower.copying.insert(1, (0, 3));
-    follower.pinned(1, Pin { at: Position { index: 20, ..AT }, hash: LogHash::default() });
+    follower.pinned(1, pin(20));
     follower.copy_ended(1, Some(1));
     follower.catalog.copies = 3;
     [1, 3].into_iter().for_each(|copy| follower.give_up(0, copy));
@@ -131,13 +136,24 @@ fn a_shard_is_not_copied_from_a_replica_that_is_behind_its_last_copy_unless_all_
 }
 
 #[test]
-#[should_panic(expected = "a fork was reported")]
-fn known_issue_a_backup_that_was_started_again_takes_no_lagging_replica_for_a_fork() {
+fn a_backup_that_was_started_again_takes_no_lagging_replica_for_a_fork() {
     let mut follower = Follower::new(2, Goal::Follow, with_a_later_copy().catalog, BTreeMap::new());
-    let commits = [12, 30, 30].map(|index| Commit { index, ..commit(5, false) });
+    let commits = [12, 30, 30].map(|index| Commit { index, ..commit(5, index == 30) });
+    follower.check(0, &(1..).zip(&commits).collect());
     follower.begin_copy(0, &(1..).zip(&commits).collect());
-    follower.pinned(1, Pin { at: Position { index: 12, ..AT }, hash: LogHash::default() });
-    follower.lacks_records(1);
+    follower.pinned(1, pin(12));
+    assert!(follower.catalog.head(0, 4).is_some(), "the lagging replica gives the copy");
     let is_fork = |action: &Action| matches!(action, Action::Forked(_));
     assert!(!follower.actions.iter().any(is_fork), "a fork was reported");
+}
+
+#[test]
+fn a_leader_that_is_behind_the_cut_shows_a_fork_although_its_copy_was_given_up() {
+    let mut follower = Follower::new(2, Goal::Follow, with_a_later_copy().catalog, BTreeMap::new());
+    let commits = [true, false].map(|leads| Commit { index: 8, ..commit(5, leads) });
+    let replicas = (1..).zip(&commits).collect();
+    (0..2).for_each(|_| follower.check(0, &replicas));
+    follower.begin_copy(0, &replicas);
+    let actions = Vec::from(follower.actions);
+    assert!(matches!(actions[..], [Action::Forked(0), Action::Copy { cut: None, .. }]));
 }
