@@ -124,3 +124,10 @@ impl Error {
         Self::Refused(cause.to_string())
     }
 }
+
+impl crate::Warning {
+    /// Whether it says that the account has been suspended. No message comes until it is resumed.
+    pub fn is_suspension(&self) -> bool {
+        matches!(self, Self::Failed(why) if *why == Error::refused(lanternpost_wire::Limit::Suspended))
+    }
+}

@@ -110,7 +110,8 @@ pub enum Request {
     Moved {
         /// From an earlier answer.
         cursor: Bytes,
-        /// Asks for a short backlog too: the entries that the store took after this time.
+        /// Asks for a short backlog too: the entries that the store took after this time. A
+        /// suspended account is answered only if it asks for none.
         backlog_after_ms: Option<u64>,
     },
     /// Asks to be told at once if that node should be shunned. It is open to guests, and answered

@@ -108,7 +108,10 @@ impl Pulse {
             Event::Online { .. } | Event::Offline => {
                 (self.has_synced, self.caught_up, self.current) = (false, false, false)
             }
-            Event::Warning(warning) => self.warning = Some((rand::random(), warning.to_string())),
+            Event::Warning(warning) => {
+                self.has_synced &= !warning.is_suspension();
+                self.warning = Some((rand::random(), warning.to_string()));
+            }
             _ => self.account = self.account.wrapping_add(1),
         }
     }

@@ -122,7 +122,7 @@ fn finish(env: &mut Env<'_>, keyring: &Keyring) -> Flow {
     env.own.end_recovery(env.cx);
     acting::forget(&mut env.cx.db);
     when(
-        |env| env.cx.online() && (env.chats.bounded || env.cx.session.is_suspended),
+        |env| env.cx.online() && env.chats.bounded,
         move |_| {
             confirm_removals(move |env, status| {
                 *env.at_deadline = Ok(recovered(status));

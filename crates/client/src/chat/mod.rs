@@ -65,7 +65,7 @@ use self::sync::own_chat::OwnChat;
 use self::sync::own_sends::FindOwnSends;
 use self::sync::renewal::Renewal;
 use crate::ctx::NotedHead;
-use crate::{CommandId, Ctx, Error, Lost};
+use crate::{CommandId, Ctx, Error, Event, Lost, Warning};
 
 /// How long after connecting no long read starts, for the sake of a send that was waiting.
 const HEAD_START_MS: u64 = 150;
@@ -83,6 +83,8 @@ pub(crate) struct Chats {
     commands: Commands,
     /// When the device last connected.
     online_ms: u64,
+    /// Whether the present suspension of the account has been reported.
+    has_told_suspension: bool,
     alarm: Alarm,
 }
 
@@ -97,6 +99,7 @@ impl Chats {
             renewal: Renewal::default(),
             commands: Commands::default(),
             online_ms: 0,
+            has_told_suspension: false,
             alarm: Alarm::default(),
         }
     }
@@ -237,13 +240,24 @@ impl Chats {
         // A send may be waiting for a read, and would be denied like that read.
         if let Err(Lost::Failed(Failure::Denied(Denial::Limit(limit @ Limit::Suspended)))) = &answer
         {
+            // A device that has never caught up says why in the answer to its command.
+            if self.scheduler.shared.has_caught_up
+                && !std::mem::replace(&mut self.has_told_suspension, true)
+            {
+                cx.emit(Event::Warning(Warning::Failed(Error::refused(limit))));
+            }
             self.own_chat.give_up();
             self.scheduler.update_active(cx, |_, conversation, _| {
                 conversation.outbox.iter_mut().for_each(|it| it.deny_all(&Error::refused(limit)));
             });
         }
         match tag {
-            Tag::Moved { resets } => self.heads.on_moved(cx, &mut self.scheduler, resets, answer),
+            Tag::Moved { resets } => {
+                self.heads.on_moved(cx, &mut self.scheduler, resets, answer);
+                if self.heads.are_known() {
+                    (cx.session.is_suspended, self.has_told_suspension) = (false, false);
+                }
+            }
             Tag::LatestSend { chat, losses } => self.own_sends.on_answer(cx, chat, losses, answer),
             Tag::OwnHead { rewinds, purpose } => {
                 self.own_chat.on_answer(cx, &mut self.scheduler, (purpose, rewinds), answer)

@@ -100,6 +100,8 @@ fn classify(request: &Request, role: Role, bytes: u64) -> (Class, Usage) {
         Request::SetStance { .. } | Request::Accept(_) => {
             (Class::Limited, Usage { bytes: 4 * bytes, ..stores(0) })
         }
+        // A new device must learn where its history ends, or later messages would count as old.
+        Request::Moved { backlog_after_ms: None, .. } => (Class::Vital, Usage::default()),
         Request::Register { .. } | Request::Open(_) | Request::Read(_) | Request::Moved { .. } => {
             (Class::Exempt, Usage::default())
         }

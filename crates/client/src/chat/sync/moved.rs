@@ -157,7 +157,8 @@ impl Heads {
 
     pub fn ask(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler, alarm: &mut Alarm) {
         if self.round == Round::Due && alarm.is_due(cx, self.retry.due_ms) {
-            self.round = Round::Asked;
+            // Bare heads are given to a suspended account too, so they vouch for no pushes.
+            self.round = if self.knows_boundary { Round::Asked } else { Round::Outdated };
             let unlisted = std::mem::take(&mut scheduler.unlisted);
             let seen = |chat| {
                 let log = &scheduler.get(&cx.db, chat).log;
@@ -165,7 +166,8 @@ impl Heads {
             };
             self.expected = unlisted.into_iter().filter_map(seen).collect();
             scheduler.unlisted = self.expected.keys().copied().collect();
-            let backlog_after_ms = (!self.cursor.is_empty()).then_some(self.latest_ms);
+            let after_ms = if self.cursor.is_empty() { u64::MAX } else { self.latest_ms };
+            let backlog_after_ms = self.knows_boundary.then_some(after_ms);
             let request = Request::Moved { cursor: self.cursor.clone(), backlog_after_ms };
             cx.request(Tag::Moved { resets: self.resets }, request);
         }
