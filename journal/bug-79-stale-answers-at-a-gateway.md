@@ -40,10 +40,13 @@ what it can't read. The manual now says that `cache/` may be deleted only while 
 | Nodes that all move at once never meet. | [Fixed](bug-79-all-nodes-move-at-once.md). |
 | Strict TLS clients, clients with no exporter, `HEAD` and 426, a balancer's checks, SIGHUP | Fixed, each with a test in `crates/server/tests/cluster/tools.rs`. |
 | `cargo install --git` ignores the build's settings. | The manual installs from a clone. |
-| Erasing a replica does not promptly free its keys. | Open: `known_issue_erasing_a_replica_frees_the_space_of_its_keys`. |
+| Erasing a replica does not promptly free its keys. | Fixed: `erasing_a_replica_frees_the_space_of_its_keys`. |
 
-The last costs space until compaction reaches those keys, and no answer. Its fix was not built. `lsm-tree` can drop the tables that lie wholly
-within a range, but an older value in a table that straddles the range then comes back, and a crash could leave a checkpoint with no state behind it.
+Erasing only wrote a tombstone for each key, so the space came back when compaction reached them, which on a quiet node is never. It now first drops the tables that lie wholly
+within the replica's keys. We had feared two things of that, and the order of the steps answers both. An older value in a table that straddles the range comes back, so the
+tombstones are written afterwards, for whatever can then be seen. A crash could leave a checkpoint with half a state, so the checkpoint is deleted before, and its tombstone lies outside the range.
+`erasing_brings_back_no_old_value_and_spares_the_neighbours` covers the first. The straddling tables still wait for compaction, but their size does not grow with the replica's.
+It costs one more small table for each erasure, which also waits for a compaction that is under way.
 
 ## Attempts to break it
 

@@ -306,6 +306,13 @@ impl StateStore for State {
         }
         self.pins.forget(slot);
         self.recent.forget(slot);
+        let keys = key(slot, KEY, &[])..key(slot + 1, 0, &[]);
+        if from.is_empty() && self.tree.has_table_within(&keys) {
+            // This comes first and lies outside `keys`, so that no crash leaves a checkpoint with
+            // half a state. Whatever the other tables still show is deleted afterwards.
+            self.commit(vec![(key(slot, CHECKPOINT, &[]), Change::Delete)])?;
+            self.tree.drop_tables(keys)?;
+        }
         let from = from.to_vec().max(key(slot, 0, &[]));
         self.condemn_if_damaged(read_twice(|| self.erase_keys(slot, from.clone())))
     }

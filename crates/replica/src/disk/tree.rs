@@ -258,6 +258,29 @@ impl Tree {
         Ok(self.tree.current_version().id() != before)
     }
 
+    /// Drops the tables that lie wholly within `keys`, unread. Other tables may then show older values there.
+    pub(super) fn drop_tables(&self, keys: std::ops::Range<Vec<u8>>) -> Result<(), DiskError> {
+        let drop = || {
+            let _turn = self.compacting.lock().unwrap_or_else(PoisonError::into_inner);
+            self.check_writable()?;
+            self.tree.drop_range(keys)?;
+            // The earlier versions would keep the files until the next compaction.
+            let dir = &self.tree.tree_config().path;
+            self.tree.get_version_history_lock().maintenance(dir, SeqNo::MAX)?;
+            self.publish();
+            Ok(())
+        };
+        self.tidy_after(drop().map_err(DiskError::in_write))
+    }
+
+    /// Whether [`Tree::drop_tables`] would drop any.
+    pub(super) fn has_table_within(&self, keys: &std::ops::Range<Vec<u8>>) -> bool {
+        self.version().runs.iter().flatten().any(|table| {
+            let held = &table.metadata.key_range;
+            keys.start[..] <= held.min()[..] && held.max()[..] < keys.end[..]
+        })
+    }
+
     fn check_writable(&self) -> Result<(), DiskError> {
         match self.is_astray.load(Ordering::Acquire) {
             true => Err(DiskError::Failed("the tree's manifest could not be synced".into())),

@@ -259,8 +259,7 @@ fn a_duplicate_and_its_original_go_their_own_ways() {
 }
 
 #[test]
-#[should_panic(expected = "are still taken")]
-fn known_issue_erasing_a_replica_frees_the_space_of_its_keys() {
+fn erasing_a_replica_frees_the_space_of_its_keys() {
     let mut rig = Rig::new(6);
     let tables = rig.dir.path().join("tree/tables");
     let taken = |state: &State| -> u64 {
@@ -277,4 +276,25 @@ fn known_issue_erasing_a_replica_frees_the_space_of_its_keys() {
     assert_eq!(rig.state.erase(SLOT, Bytes::new()), Ok(None));
     let after = taken(&rig.state);
     assert!(after < before / 2, "{after} of {before} bytes are still taken");
+}
+
+#[test]
+fn erasing_brings_back_no_old_value_and_spares_the_neighbours() {
+    let rig = Rig::new(7);
+    let write = |slot: Slot, numbers: std::ops::Range<u32>, value: Option<&'static [u8]>| {
+        let pair = |number: u32| (number.to_be_bytes().to_vec().into(), value.map(Bytes::from));
+        let keys = Arc::new(numbers.map(pair).collect());
+        StateWrite { slot, checkpoint: None, keys, records: Arc::default() }
+    };
+    let checkpoint = StateWrite::of_checkpoint(SLOT, "at".into());
+    // One table spans all three slots. The later ones, which hide its values, are dropped.
+    let [before, own, after] = [SLOT - 1, SLOT, SLOT + 1].map(|it| write(it, 0..9, Some(b"old")));
+    rig.state.write(&[before, checkpoint, own, after]).unwrap();
+    rig.state.write(&[write(SLOT, 0..4, Some(b"new"))]).unwrap();
+    rig.state.write(&[write(SLOT, 4..9, None)]).unwrap();
+    assert_eq!(rig.state.erase(SLOT, Bytes::new()), Ok(None));
+    assert_eq!(rig.state.slots(), Ok(vec![SLOT - 1, SLOT + 1]));
+    for slot in [SLOT - 1, SLOT + 1] {
+        assert_eq!(rig.state.get(slot, &8u32.to_be_bytes()), Ok(Some("old".into())));
+    }
 }
