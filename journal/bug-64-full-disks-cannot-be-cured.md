@@ -43,6 +43,12 @@ through on paper, and none was built.
 | Let the full node take a copy out of its reserve | A copy first duplicates the replica's keys, and the gap is at least the log that was trimmed. Neither is bounded by 4 MiB. |
 | Let the full node store only the end of the log, with no state | It would then refuse its vote to the returning node, and could not lead itself. A later loss of the leader would stop a shard that two nodes could have served. |
 
+Some such wait is unavoidable while the full node has no room for the entries. Call the dead leader A, the sound follower B and the full one C, and let B's last entry be *e*.
+B can't tell a run in which A stored *e* and confirmed it from one in which A sent *e* and lost power before storing it. If B serves reads without *e*, it is stale in the first run. If it
+serves them with *e*, then in the second run *e* has been shown while only B has it. Should B die and A return, A and C must wait, or else take back what was shown. So in one of two states, each with
+one node dead and one full, the shard must wait. The last cure only chooses the other state, and would show what a single disk holds. The argument does not cover a B whose whole log is known to be committed,
+as in an idle shard. It could serve reads, and that special case was not built.
+
 ## Attempts to break it
 A model review added low space, on one node and on all at once, to the simulator's random faults, and reran the three cases on real
 processes. Nothing was lost in over 2,000 seeds. With five replicas, a full node [held up the copy to another](bug-new-copy-held-up-by-another.md).
