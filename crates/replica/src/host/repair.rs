@@ -33,8 +33,10 @@ struct Repair {
     ask_at_ms: u64,
     questions: usize,
     answers: usize,
-    /// A job for it waits for the disk.
+    /// A job with an answer waits for the disk.
     is_storing: bool,
+    /// So does one with no records. It is the earlier of the two.
+    is_probing: bool,
 }
 
 impl<M: Machine> Host<M> {
@@ -49,6 +51,7 @@ impl<M: Machine> Host<M> {
                 questions: 0,
                 answers: 0,
                 is_storing: false,
+                is_probing: false,
             });
             if cx.now_ms >= repair.ask_at_ms {
                 let nodes = group.applied.members.all().map(node_of);
@@ -58,7 +61,8 @@ impl<M: Machine> Host<M> {
                     cx.links.send(up[nth], &Item::AskRecords(shard, repair.damage.clone()));
                 }
                 // With no records, this only looks whether the disk can read them again.
-                if repair.questions % 4 == 1 && !repair.is_storing {
+                if repair.questions % 4 == 1 && !repair.is_storing && !repair.is_probing {
+                    repair.is_probing = true;
                     let (slot, damage) = (group.kv.slot(), repair.damage.clone());
                     let work = Work::Repair { shard, slot, damage, records: Vec::new() };
                     self.storage.chores.push_back(work);
@@ -116,7 +120,7 @@ impl<M: Machine> Host<M> {
         result: &Result<bool, DiskError>,
     ) {
         if let Some(repair) = self.repairs.own.get_mut(&shard).filter(|it| it.damage == *damage) {
-            repair.is_storing = false;
+            repair.is_storing &= std::mem::take(&mut repair.is_probing);
             // A disk without room says nothing against the answers.
             repair.answers = if result.is_ok() { repair.answers } else { 0 };
         }

@@ -423,3 +423,29 @@ fn a_fellow_that_is_behind_is_no_reason_to_give_up_a_replica() {
     world.run(2_000);
     world.settle();
 }
+
+#[test]
+fn a_disk_that_was_hung_and_is_slow_is_no_reason_to_give_up_a_replica() {
+    let root = TempDir::new().unwrap();
+    let mut world = World::new(1, 3, 1, 3);
+    (world.load, world.config.tuning.replace_after_ms) = (0.0, 600_000);
+    (1..=3).for_each(|id| real_disk::start(&mut world, &root, id));
+    world.settle();
+    write(&mut world, 100_000);
+    world.run(5_000);
+    (1..=3).for_each(|id| world.kill(id));
+    for path in files(&folder(&root, 1).join("state/history")) {
+        fs::write(&path, vec![0; fs::read(&path).unwrap().len()]).unwrap();
+    }
+    real_disk::start(&mut world, &root, 1);
+    world.run_until(5_000, |world| world.host(1).status().awaits_repair == 1);
+    world.node(1).disk.set_hung(true);
+    world.run(90_000);
+    world.node(1).drag.disk_ms = 600;
+    world.node(1).disk.set_hung(false);
+    (2..=3).for_each(|id| real_disk::start(&mut world, &root, id));
+    world.run_until(90_000, |world| {
+        assert_eq!(shards(world, 1), [0], "the replica was given up");
+        world.host(1).status().repairs > 0
+    });
+}
