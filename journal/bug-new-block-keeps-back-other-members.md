@@ -39,10 +39,22 @@ These ran in the simulator. The case that floods an account on real processes wa
 
 - **A blocked account alone could not end a muting.** It tried groups from before and after the block, accepting its own group, writing from a second device, a group that another member had left,
   and adding the blocker again after it had left (`a_blocked_account_cannot_end_the_muting_of_its_groups_by_itself`).
-- **Leaving is no lasting remedy, so the cost above was understated.** Once another member has answered, the blocked founder can add the blocker again, and the group is not muted. So a pest with two accounts
-  can make an account's devices fetch and hide its messages, even if both are blocked. Only its own account's limits bound that
-  (`known_issue_a_blocked_account_cannot_bring_one_back_into_a_group_that_another_has_answered`). No fix was built. Muting that group would bring this bug back, which is worse. Refusing the addition would
-  tell the pest of the block, and a conversation's shard does not know which of the other writers are blocked too.
-- **A running device can fetch a muted group once.** A device that was running when its account was added again checked that conversation at its next sync, and read it to its end. It also read the sender's earlier
-  messages in other muted groups. After that sync it fetched no more. The likely cause is that the addition is pushed before the muting is applied, which this fix did not change
-  (`known_issue_a_running_device_fetches_nothing_of_a_group_that_is_muted_as_it_is_added`). No fix was tried.
+- **Leaving was no lasting remedy.** Once another member had answered, the blocked founder could add the blocker again, and the group was not muted. So a pest with two accounts
+  could make an account's devices fetch and hide its messages, even if both were blocked.
+- **A running device fetched a muted group once.** It checked that conversation at its next sync, and read it to its end.
+
+## The fix for those two
+A group is now told of a block before the entry that adds the blocker, where it used to be told afterwards. It mutes as it adds, so the addition is no longer pushed. The
+[turns of stances](bug-new-older-stance-at-the-cluster.md) keep that word from undoing a later unblock, which made a second check needless.
+
+We had guessed that this push was the whole cause, but the test still failed. A device expects whatever was pushed to it, here its own leaving, to be listed by its next sync, and
+suspects a loss of data otherwise. So every answer to `Moved` now names the muted conversations that it leaves out, and that is enough for the device.
+
+A group that others have answered refuses to let an account add someone who has left it by themselves and blocks that account. Of three wishes, only two can be met there: a member's sync shows
+the others' messages, the blocker's devices fetch nothing, and the addition seems to succeed. If it succeeds, the blocker is a member, and must fetch or miss messages. We gave up the third.
+
+`a_blocked_account_cannot_bring_one_back_into_a_group_that_another_has_answered` and `a_running_device_fetches_nothing_of_a_group_that_is_muted_as_it_is_added` were expected to fail until now.
+The first now expects the addition to be refused, and checks that it works after an unblock.
+
+The cost is that this refusal lets the admin infer the block. If a restore loses a return to a group, and the member has since blocked the admin, the admin can't put it back until the block ends.
+A leaving under 0.2.0 was not recorded as one, so it takes one more. While someone stays in a group in which others write, their devices still fetch and hide a blocked member's messages.

@@ -232,7 +232,11 @@ impl App {
             }
         }
         self.store(Setting::Person { account, name: name.to_owned(), standing }).await?;
-        self.tell_stances().await.map(|()| standing)
+        match self.tell_stances().await {
+            // The devices hide what is blocked, and a later sync tells the cluster.
+            Err(Error::Held) if standing == Standing::Blocked => Ok(standing),
+            told => told.map(|()| standing),
+        }
     }
 
     /// The standing that the account would have if it had never been blocked.

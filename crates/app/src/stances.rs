@@ -2,6 +2,10 @@
 //!
 //! The settings decide, and the cluster only follows them. Each device tells it of every setting
 //! that the device has not told it yet. That also covers a crash, two devices at odds, and a restore.
+//!
+//! Calls can arrive in any order, even after their process has gone. So a device takes a turn at the
+//! cluster, then has its settings confirmed, and tells them under that turn. Whoever takes a later
+//! turn knows every setting that was saved before this one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -44,12 +48,12 @@ impl Told {
         }
     }
 
-    fn news_since(&self, told: &Self) -> Vec<Command> {
+    fn news_since(&self, told: &Self, turn: u64) -> Vec<Command> {
         let none = Self::default();
         let told = if told.era == self.era { told } else { &none };
         let changed = self.stances.iter().filter(|(id, it)| told.stances.get(id) != Some(it));
         let stances =
-            changed.map(|(&account, &(stance, _))| Command::SetStance { account, stance });
+            changed.map(|(&account, &(stance, _))| Command::SetStance { account, stance, turn });
         let accepted = self.accepted.difference(&told.accepted).copied().map(Command::Accept);
         stances.chain(accepted).collect()
     }
@@ -67,24 +71,34 @@ impl App {
     /// If there was anything to tell, it also syncs, which fetches what is muted no longer.
     pub(crate) async fn tell_stances(&self) -> Result<(), Error> {
         let me = self.me().await?.account;
-        let mut last: Option<Told> = None;
-        loop {
+        let all = async || {
             let era = ask_chat!(self.device, ChatCommand::Era => Era).await?;
-            let all = Told::all(era, me, self.index().await?.settings());
-            let (mut row, mut told) = Row::read::<Told>(&self.device, b"told1").await?;
-            if let Some(last) = &last {
-                // Another process may have told a later setting, and this one's word have come after.
-                told.stances.retain(|account, it| last.stances.get(account) == Some(it));
-            }
-            let news = all.news_since(&told);
-            if news.is_empty() {
+            Ok::<_, Error>(Told::all(era, me, self.index().await?.settings()))
+        };
+        loop {
+            let known = all().await?;
+            let (mut row, told) = Row::read::<Told>(&self.device, b"told1").await?;
+            if known.news_since(&told, 0).is_empty() {
                 return Ok(());
             }
-            self.tell_all(news).await?;
-            row.replace(&self.device, &all, Vec::new()).await?;
-            last = Some(all);
-            // Another device may have changed a setting meanwhile, and been overtaken by this one.
-            self.sync_after_telling().await?;
+            let has_stances = (known.era, &known.stances) != (told.era, &told.stances);
+            let turn = if has_stances { self.take_turn().await? } else { 0 };
+            // A setting that was saved after the turn was taken needs a later turn.
+            if all().await? == known {
+                self.tell_all(known.news_since(&told, turn)).await?;
+                row.replace(&self.device, &known, Vec::new()).await?;
+                self.sync_after_telling().await?;
+            }
+        }
+    }
+
+    /// Returns a turn once the index has every setting that was saved before it.
+    async fn take_turn(&self) -> Result<u64, Error> {
+        let turn = ask!(self.device, Command::StanceTurn, Reply::Count(it) => it).await?;
+        match self.read_settings().await? {
+            read if read.is_current => Ok(turn),
+            read if read.is_held || self.are_settings_held().await? => Err(Error::Held),
+            _ => Err(Error::NotCurrent),
         }
     }
 
@@ -113,31 +127,17 @@ impl App {
         }
     }
 
-    /// Goes only by settings that the cluster has just confirmed, and confirms them again afterwards:
-    /// whoever changed one meanwhile may have been overtaken, and won't tell it twice.
     async fn tell_again(&self, accounts: &[AccountId]) -> Result<(), Error> {
-        let mut told = BTreeSet::new();
-        while !accounts.is_empty() {
-            let read = self.read_settings().await?;
-            if !read.is_current {
-                return Err(if read.is_held { Error::Held } else { Error::NotCurrent });
-            }
-            let index = self.index().await?;
-            let settings = index.settings();
-            let latest = |&account| (account, settings.people.get(&account).map(|it| it.seq));
-            let all: BTreeSet<_> = accounts.iter().map(latest).collect();
-            if all == told {
-                break;
-            }
-            let tell = |&(account, _): &(AccountId, _)| Command::SetStance {
-                account,
-                stance: stance(settings.standing(&account)),
-            };
-            let news = all.difference(&told).map(tell).collect();
-            self.tell_all(news).await?;
-            told = all;
+        if accounts.is_empty() {
+            return Ok(());
         }
-        Ok(())
+        let (turn, index) = (self.take_turn().await?, self.index().await?);
+        let tell = |&account| Command::SetStance {
+            account,
+            stance: stance(index.settings().standing(&account)),
+            turn,
+        };
+        self.tell_all(accounts.iter().map(tell).collect()).await
     }
 
     async fn tell_all(&self, news: Vec<Command>) -> Result<(), Error> {

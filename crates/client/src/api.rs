@@ -87,7 +87,11 @@ pub enum Command {
     SetStance {
         account: AccountId,
         stance: Stance,
+        /// From `StanceTurn`, or `u64::MAX` for the moment at which it arrives.
+        turn: u64,
     },
+    /// Of two stances, the cluster keeps the one with the later turn. Answered `Count`.
+    StanceTurn,
     Accept(ChatId),
     CountRemoved,
     Acquaintances {

@@ -59,7 +59,9 @@ fn having_written_counts_after_every_device_has_been_replaced() {
 
 fn set_stance(world: &mut World, who: Who, other: Who, stance: Stance) {
     let account = world.keys(other).0;
-    world.call(who, Command::SetStance { account, stance }).expect("the cluster takes it");
+    world
+        .call(who, Command::SetStance { account, stance, turn: u64::MAX })
+        .expect("the cluster takes it");
 }
 
 #[test]
@@ -199,22 +201,28 @@ fn a_blocked_account_cannot_end_the_muting_of_its_groups_by_itself() {
 }
 
 #[test]
-#[should_panic(expected = "a blocked account's message was fetched")]
-fn known_issue_a_blocked_account_cannot_bring_one_back_into_a_group_that_another_has_answered() {
+fn a_blocked_account_cannot_bring_one_back_into_a_group_that_another_has_answered() {
     let (mut world, [ada, bob, cyd], club) = club(10);
     world.say(cyd, &club, "from cyd");
     set_stance(&mut world, bob, ada, Stance::Blocked);
     leave(&mut world, bob, &club);
     world.sync(ada);
-    add_bob(&mut world, ada, &club);
+    let (chat, people) = (club.parse().unwrap(), vec![Person::Name("bob".into())]);
+    let added = world.call(ada, Command::Chat(ChatCommand::AddToGroup { chat, people }));
     world.say(ada, &club, "flood");
     world.sync(bob);
     assert_eq!(world.shown(bob), ["from cyd"], "a blocked account's message was fetched");
+    assert!(added.is_err_and(|error| error.to_string().contains("has left")));
+
+    set_stance(&mut world, bob, ada, Stance::Stranger);
+    add_bob(&mut world, ada, &club);
+    world.say(ada, &club, "welcome back");
+    world.sync(bob);
+    assert_eq!(world.shown(bob), ["from cyd", "welcome back"]);
 }
 
 #[test]
-#[should_panic(expected = "a blocked account's message was fetched")]
-fn known_issue_a_running_device_fetches_nothing_of_a_group_that_is_muted_as_it_is_added() {
+fn a_running_device_fetches_nothing_of_a_group_that_is_muted_as_it_is_added() {
     let (mut world, [ada, bob, _], club) = club(11);
     leave(&mut world, bob, &club);
     set_stance(&mut world, bob, ada, Stance::Blocked);
@@ -223,4 +231,40 @@ fn known_issue_a_running_device_fetches_nothing_of_a_group_that_is_muted_as_it_i
     world.say(ada, &club, "flood");
     world.sync(bob);
     assert_eq!(world.shown(bob), [""; 0], "a blocked account's message was fetched");
+}
+
+fn take_turn(world: &mut World, who: Who) -> u64 {
+    match world.call(who, Command::StanceTurn) {
+        Ok(lanternpost_client::Reply::Count(turn)) => turn,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_stance_that_arrives_late_gives_way_to_that_of_a_later_turn() {
+    for (early, late) in [(Stance::Blocked, Stance::Stranger), (Stance::Stranger, Stance::Blocked)]
+    {
+        let (mut world, [ada, bob, _], club) = club(12);
+        let account = world.keys(ada).0;
+        // A made-up turn outlasts no later one.
+        set_stance(&mut world, bob, ada, early);
+        let turns = [early, late].map(|stance| (stance, take_turn(&mut world, bob)));
+        for (stance, turn) in turns.into_iter().rev() {
+            world.call(bob, Command::SetStance { account, stance, turn }).unwrap();
+        }
+        let new = world.create_group(ada, "new", &["bob"]).to_string();
+        [&club, &new, "@bob"].into_iter().for_each(|chat| _ = world.say(ada, chat, "hello"));
+        world.sync(bob);
+        assert_eq!(world.shown(bob).len(), if late == Stance::Blocked { 0 } else { 3 });
+    }
+}
+
+#[test]
+fn a_turn_after_a_restore_is_later_than_any_before_it() {
+    let (mut world, _, bob) = ada_and_bob(13);
+    let backup = world.back_up();
+    let before = (0..50).map(|_| take_turn(&mut world, bob)).max();
+    world.restore(&backup);
+    world.run_for(8_000);
+    assert!(Some(take_turn(&mut world, bob)) > before);
 }

@@ -6,7 +6,7 @@ use lanternpost_identity::{
     AccountId, DeviceId, EpochId, Fact, FactId, FactSecrets, Proposal, ProposalId,
 };
 use lanternpost_replica::ShardId;
-use lanternpost_wire::Stance;
+use lanternpost_wire::Taken;
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
 use lanternpost_wire::{
     Append, ChainPlace, ChatId, Checkpoint, Denial, OfferId, Read, Run, Vote, to_bytes,
@@ -84,9 +84,9 @@ pub enum Command {
     /// Lets an account be added to a group, given that it has `answered` these conversations. Safe
     /// to repeat.
     GroupRequest { request: GroupRequest, answered: Vec<ChatId> },
-    /// Sets what `account` thinks of `other`. Answered [`Outcome::Chats`](crate::Outcome::Chats),
-    /// with the groups that `other` has added it to.
-    SetStance { account: AccountId, other: AccountId, stance: Stance },
+    /// Sets what `account` thinks of another, unless it has a later turn's stance on that one.
+    /// Answered [`Outcome::Stance`](crate::Outcome::Stance).
+    SetStance { account: AccountId, taken: Taken },
     /// Takes an account's wish about a conversation. `is_direct` if the gateway has derived `chat`
     /// as one of that account's one-to-one conversations.
     Consent { chat: ChatId, is_direct: bool, account: AccountId, consent: Consent },
@@ -94,6 +94,8 @@ pub enum Command {
     Reregister { account: AccountId, at: ShardId },
     /// Undoes `Abandon`, for an account that a receipt shows to have been created and lost.
     Revive { account: AccountId },
+    /// Changes nothing. Answered `Turn`, with its own index.
+    StanceTurn { account: AccountId },
 }
 
 /// A question for one replica. How current the answer is depends on the caller's read barrier.
@@ -253,9 +255,9 @@ impl Placed for Command {
             Self::Consent { chat, .. } => chat.shard(shards),
             Self::Charge { shard, .. } => *shard,
             Self::GroupRequest { request, .. } => request.account.shard(shards),
-            Self::Restrict { account, .. } | Self::SetStance { account, .. } => {
-                account.shard(shards)
-            }
+            Self::Restrict { account, .. }
+            | Self::SetStance { account, .. }
+            | Self::StanceTurn { account } => account.shard(shards),
             Self::Claim { claim, .. } | Self::Release { claim, .. } => claim.shard(shards),
             Self::PutOffer { id, .. } | Self::ReserveOffer { id, .. } => id.shard(shards),
             Self::SetStandings { shard, .. } | Self::Told { shard, .. } => *shard,

@@ -66,6 +66,8 @@ pub(crate) enum Space {
     AddedBy = 42,
     /// Account: how many groups strangers have added it to lately.
     Strangers = 43,
+    /// Account, conversation, another account: its stance on that one, and that stance's turn.
+    Stance = 44,
     /// Nothing: the running hash of the shard's commands.
     LogHash = 50,
     /// Account: the shards that had registered with it before a restore lost it whole.

@@ -57,6 +57,7 @@ impl Mend {
             | Command::Restrict { .. }
             | Command::GroupRequest { .. }
             | Command::SetStance { .. }
+            | Command::StanceTurn { .. }
             | Command::Consent { .. }
             | Command::ReserveOffer { .. } => Self::default(),
         }

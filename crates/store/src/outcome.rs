@@ -67,8 +67,8 @@ pub enum Outcome {
     Verdict(Verdict, String),
     /// Whether an account has accepted a conversation or written in it.
     IsAnswered(bool),
-    /// Conversations.
-    Chats(Vec<ChatId>),
+    /// The stance that is now in force, and the groups that the other account has added this one to.
+    Stance(lanternpost_wire::Taken, Vec<ChatId>),
 }
 
 /// A key's place in its account.

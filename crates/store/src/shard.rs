@@ -233,9 +233,12 @@ impl Shard {
             Command::GroupRequest { request, answered } => {
                 done(accounts.admit_request(&request, &answered, kv)?)
             }
-            Command::SetStance { account, other, stance } => {
-                let groups = strangers::set_stance(&account, &other, stance, kv);
-                return Ok((Work::Ready(Ok(Outcome::Chats(groups))), None));
+            Command::StanceTurn { .. } => (Answer::Turn(index), None),
+            Command::SetStance { account, mut taken } => {
+                // No one can hold a stance in place with a turn that has yet to come.
+                taken.turn = taken.turn.min(index);
+                let (taken, groups) = strangers::set_stance(&account, taken, kv);
+                return Ok((Work::Ready(Ok(Outcome::Stance(taken, groups))), None));
             }
             Command::Consent { chat, is_direct, account, consent } => {
                 (Answer::Done, chats.consent((&chat, is_direct), &account, consent, index, kv))

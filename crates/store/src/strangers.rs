@@ -5,7 +5,7 @@
 use lanternpost_identity::AccountId;
 use lanternpost_replica::Kv;
 use lanternpost_wire::limits::{MAX_GROUP_REQUESTS, STRANGERS_GROUPS_PER_DAY};
-use lanternpost_wire::{ChatId, Limit, Stance};
+use lanternpost_wire::{ChatId, Limit, Stance, Taken, or_default};
 use serde::{Deserialize, Serialize};
 
 use crate::debt::{Debt, Rate};
@@ -36,8 +36,8 @@ pub enum Verdict {
     Room,
     /// It is past this limit, unless the account has answered one of these conversations.
     Full(Limit, Vec<ChatId>),
-    /// It may go ahead, but the asker is blocked, so the group is to be muted.
-    Muted,
+    /// It may go ahead, but the asker is blocked, which the group must know first.
+    Blocked(Taken),
 }
 
 /// What an account keeps about another.
@@ -46,6 +46,8 @@ struct Acquaintance {
     stance: Stance,
     /// The groups that it was added to by the other, as a stranger, and is not known to have answered.
     open: Vec<ChatId>,
+    #[serde(deserialize_with = "or_default")]
+    turn: u64,
 }
 
 impl GroupRequest {
@@ -65,7 +67,9 @@ impl GroupRequest {
                 chats.push(ChatId::direct(&self.account, &self.from));
                 Verdict::Full(limit, chats)
             }
-            (_, Stance::Blocked) => Verdict::Muted,
+            (_, stance @ Stance::Blocked) => {
+                Verdict::Blocked(Taken { other: self.from, stance, turn: other.turn })
+            }
             (verdict, _) => verdict,
         }
     }
@@ -97,7 +101,7 @@ impl GroupRequest {
         match self.judge_by(&other, kv) {
             Verdict::Recorded => return Ok(()),
             Verdict::Full(limit, _) => return Err(limit),
-            Verdict::Room | Verdict::Muted => {}
+            Verdict::Room | Verdict::Blocked(_) => {}
         }
         if other.stance != Stance::Known {
             other.open.push(self.chat);
@@ -121,15 +125,15 @@ pub(crate) fn acquaintances(of: &AccountId, after: Option<AccountId>, kv: &Kv) -
     page.into_iter().map(|(mut rest, _)| AccountId(rest.take())).collect()
 }
 
-/// Returns the groups that `other` has added `account` to.
-pub(crate) fn set_stance(
-    account: &AccountId,
-    other: &AccountId,
-    stance: Stance,
-    kv: &mut Kv,
-) -> Vec<ChatId> {
-    let key = Space::Acquaintance.of(account).and(other);
-    key.put(kv, &Acquaintance { stance, ..key.get(kv).unwrap_or_default() });
-    let groups = Space::AddedBy.of(account).and(other).all(kv);
-    groups.map(|(mut rest, _)| ChatId(rest.take())).collect()
+/// Returns the stance that is then in force, and the groups that the other has added `account` to.
+pub(crate) fn set_stance(account: &AccountId, new: Taken, kv: &mut Kv) -> (Taken, Vec<ChatId>) {
+    let key = Space::Acquaintance.of(account).and(new.other);
+    let mut known: Acquaintance = key.get(kv).unwrap_or_default();
+    if known.turn <= new.turn {
+        (known.stance, known.turn) = (new.stance, new.turn);
+        key.put(kv, &known);
+    }
+    let groups = Space::AddedBy.of(account).and(new.other).all(kv);
+    let groups = groups.map(|(mut rest, _)| ChatId(rest.take())).collect();
+    (Taken { stance: known.stance, turn: known.turn, ..new }, groups)
 }

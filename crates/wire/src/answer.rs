@@ -104,6 +104,8 @@ pub enum Answer {
     Receipt(Receipt),
     /// The next few accounts of a list, ascending.
     Accounts(Vec<AccountId>),
+    /// A place in the order of an account's stances.
+    Turn(u64),
 }
 
 /// What a signed-in key may do.
@@ -351,8 +353,8 @@ pub struct Moved {
     pub complete: bool,
     /// The last few entries of some of those conversations, one after another, each in rising order.
     pub backlog: Vec<Stored>,
-    /// Where the conversations end that a block keeps out of `heads`, on shards of which the cursor
-    /// has listed nothing. A new device needs that to tell their history from news.
+    /// Where the conversations end that a block keeps out of `heads`. A new device needs that to
+    /// tell their history from news, and any device to know that they have not been lost.
     pub muted: Vec<Head>,
 }
 

@@ -134,6 +134,11 @@ pub enum Denial {
     /// This first fact can never make an account. Its name may be free for a new one.
     #[error("another sign-up has taken the place of this unfinished one")]
     Abandoned,
+    /// Someone has left the group, and blocks the caller.
+    #[error(
+        "someone whom you are adding has left this group, and takes no invitation back from you"
+    )]
+    StaysOut,
 }
 
 impl Denial {

@@ -4,6 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use lanternpost_identity::AccountId;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_GROUP_REQUESTS, STRANGERS_GROUPS_PER_DAY, UNANSWERED_BYTES_PER_DAY};
@@ -18,6 +19,17 @@ pub enum Stance {
     Known,
     /// Its conversations are muted, and limited as a stranger's are.
     Blocked,
+}
+
+/// A stance with its place in the order of the account's stances.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Taken {
+    /// Whom it is about.
+    pub other: AccountId,
+    /// Which it is.
+    pub stance: Stance,
+    /// An index of the account's shard. The stance with the highest wins.
+    pub turn: u64,
 }
 
 /// The limit that a call is past. Its text names the limit, and says when to try again.

@@ -154,6 +154,9 @@ pub enum Request {
         account: AccountId,
         /// How.
         stance: Stance,
+        /// From `StanceTurn`. A stance of a later turn stays, in whatever order the two arrive. A
+        /// turn that has not come yet counts as the present one.
+        turn: u64,
     },
     /// Says that a conversation is wanted, which lifts the limits on a request. Answered `Done`.
     Accept(ChatId),
@@ -170,6 +173,8 @@ pub enum Request {
         /// The last one of the previous answer.
         after: Option<AccountId>,
     },
+    /// Asks for a number above all that the account was given before. Answered `Turn`.
+    StanceTurn,
 }
 
 /// Proof that the caller holds a key of an account.

@@ -323,7 +323,9 @@ impl Device {
         F: Future<Output = Result<Reply, Error>> + Send + 'static,
     {
         let (calls, mut queue) = mpsc::unbounded_channel();
+        let (beat, pulse) = watch::channel(Pulse::fresh());
         tokio::spawn(async move {
+            let _beat = beat;
             while let Some(Call { command, caller, .. }) = queue.recv().await {
                 let reply = answer(command);
                 tokio::spawn(async move { caller.answer(reply.await) });
@@ -332,7 +334,7 @@ impl Device {
         Self {
             calls,
             pauses: mpsc::unbounded_channel().0,
-            pulse: watch::channel(Pulse::fresh()).1,
+            pulse,
             closing: CancellationToken::new(),
             overdue: Overdue::new(home, &Secret::from_bytes([1; 32])),
             timeout: crate::App::TIMEOUT,

@@ -28,6 +28,16 @@ struct Model {
     removed: u64,
     /// What the cluster has.
     stances: BTreeMap<AccountId, Stance>,
+    /// How many stances have reached it.
+    calls: u64,
+    /// The latest turn, and that of each stance.
+    turn: u64,
+    turns: BTreeMap<AccountId, u64>,
+    /// What `Sync` ends with, and the messages of other accounts that are new.
+    sync_error: Option<Error>,
+    inbox: Vec<Message>,
+    /// Whether the own chat is out of reach.
+    is_away: bool,
     /// Is handed the next `SetStance`, which stays on its way until it is let go.
     gate: Option<oneshot::Sender<oneshot::Sender<()>>>,
 }
@@ -66,8 +76,16 @@ impl Model {
             Command::Acquaintances { after } => Reply::Accounts(
                 self.stances.keys().copied().filter(|it| Some(*it) > after).collect(),
             ),
-            Command::SetStance { account, stance } => {
-                self.stances.insert(account, stance);
+            Command::StanceTurn => {
+                self.turn += 1;
+                Reply::Count(self.turn)
+            }
+            Command::SetStance { account, stance, turn } => {
+                self.calls += 1;
+                if self.turns.get(&account).is_none_or(|known| *known <= turn) {
+                    self.turns.insert(account, turn);
+                    self.stances.insert(account, stance);
+                }
                 Reply::Done
             }
             Command::AppRead { from, to, backward: false, limit } => {
@@ -91,12 +109,14 @@ impl Model {
         match command {
             ChatCommand::Era => ChatReply::Era(0),
             ChatCommand::Backlogs => ChatReply::Backlogs(Vec::new()),
+            ChatCommand::Held => ChatReply::Held(Vec::new()),
+            ChatCommand::Inbox { .. } => ChatReply::Messages(self.inbox.clone()),
             ChatCommand::History { after, .. } => ChatReply::Messages(since(after).collect()),
             ChatCommand::Recorded { after, .. } => {
                 ChatReply::Recorded(since(after).map(|it| (it.seq, it)).collect())
             }
             ChatCommand::ReadOwnChat { .. } => ChatReply::OwnChat(OwnChatRead {
-                is_current: !self.is_held,
+                is_current: !self.is_held && !self.is_away,
                 is_held: self.is_held,
                 early: self.early.clone(),
                 inbox: 0,
@@ -137,7 +157,11 @@ impl Home {
             gate.send(go).unwrap();
             wait.await.unwrap();
         }
-        Ok(self.model().answer(command))
+        if matches!(command, Command::LocalStatus) {
+            return Err(Error::Unreachable);
+        }
+        let error = self.model().sync_error.clone().filter(|_| matches!(command, Command::Sync));
+        error.map_or_else(|| Ok(self.model().answer(command)), Err)
     }
 
     /// Runs `block`, `unblock` or `contact add` for bob.
@@ -236,8 +260,7 @@ async fn of_two_changes_at_once_the_cluster_keeps_the_later() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the cluster has the older stance")]
-async fn known_issue_a_change_that_is_overtaken_and_then_killed_leaves_the_older_stance() {
+async fn a_change_that_is_overtaken_and_then_killed_leaves_the_later_stance() {
     let (home, (gate, reached)) = (Home::default(), oneshot::channel());
     home.model().gate = Some(gate);
     let go = tokio::select! {
@@ -245,10 +268,54 @@ async fn known_issue_a_change_that_is_overtaken_and_then_killed_leaves_the_older
         go = reached => go.unwrap(),
     };
     home.set(Standing::Stranger).await;
+    let calls = home.model().calls;
     go.send(()).unwrap();
-    while home.bob_at_the_cluster() != Stance::Blocked {
+    while home.model().calls == calls {
         tokio::task::yield_now().await;
     }
-    home.sync().await;
     assert_eq!(home.bob_at_the_cluster(), Stance::Stranger, "the cluster has the older stance");
+}
+
+#[tokio::test]
+async fn a_device_whose_own_chat_is_held_tells_no_block_that_may_have_ended() {
+    let home = Home::default();
+    // Another device has blocked bob, ended the block, and told both. This one can read only the first.
+    let block = home.setting(Standing::Blocked);
+    home.model().history.push(block);
+    home.model().is_held = true;
+    let told = home.process().tell_stances().await;
+    assert_eq!((home.bob_at_the_cluster(), told), (Stance::Stranger, Err(Error::Held)));
+}
+
+#[tokio::test]
+async fn a_block_is_made_while_the_own_chat_is_held_and_told_afterwards() {
+    let home = Home::default();
+    home.model().is_held = true;
+    home.set(Standing::Blocked).await;
+    home.model().is_held = false;
+    home.sync().await;
+    assert_eq!(home.bob_at_the_cluster(), Stance::Blocked);
+}
+
+#[tokio::test]
+async fn watch_is_not_ready_while_a_message_waits_for_the_blocks_and_another_chat_is_held() {
+    let home = Home::default();
+    let message = home.model().next_message("hello".into());
+    home.model().inbox.push(Message { account: BOB, position: 1, ..message });
+    home.model().is_away = true;
+    home.model().sync_error = Some(Error::Held);
+    let (app, (out, mut lines)) = (home.process().until(std::time::Instant::now()), Out::channel());
+    let first = async {
+        loop {
+            let line = serde_json::to_value(lines.recv().await).unwrap();
+            if line["event"] != "warning" {
+                break line["event"].clone();
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        first = first => assert_eq!(first, "offline"),
+        ended = app.watch(crate::Resume { after: Some("start".into()) }, &out) => panic!("{:?}", ended.err()),
+    }
 }

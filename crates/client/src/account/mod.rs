@@ -367,9 +367,10 @@ fn begin(env: &mut Env<'_>, command: Command) -> Flow {
         Command::CheckShare(share) => shares::check(&share),
         Command::Sync => syncing::sync(env),
         Command::Contact { name } => people::contact(name),
-        Command::SetStance { account, stance } => {
-            people::tell(Request::SetStance { account, stance })
+        Command::SetStance { account, stance, turn } => {
+            people::tell(Request::SetStance { account, stance, turn })
         }
+        Command::StanceTurn => people::stance_turn(),
         Command::CountRemoved => done(Reply::Count(env.journal()?.out_devices().len() as u64)),
         Command::Acquaintances { after } => people::acquaintances(after),
         Command::Accept(chat) => people::accept(chat),

@@ -40,6 +40,13 @@ pub(super) fn tell(request: Request) -> Flow {
     call(request, |_, _| done(Reply::Done))
 }
 
+pub(super) fn stance_turn() -> Flow {
+    call(Request::StanceTurn, |_, answer| match answer {
+        Answer::Turn(turn) => done(Reply::Count(turn)),
+        _ => Err(unexpected()),
+    })
+}
+
 pub(super) fn acquaintances(after: Option<AccountId>) -> Flow {
     call(Request::Acquaintances { after }, move |_, answer| match answer {
         Answer::Accounts(page) if page.last().is_none_or(|last| Some(*last) > after) => {

@@ -234,7 +234,7 @@ impl Client {
     /// one to any number of groups. A blocked one is muted: its one-to-one conversation, and the
     /// unanswered groups that it has added this account to, bring no news until the block ends.
     pub fn set_stance(&self, account: crate::AccountId, stance: crate::Stance) -> Pending<()> {
-        self.ask(Command::SetStance { account, stance }, |_| Some(()))
+        self.ask(Command::SetStance { account, stance, turn: u64::MAX }, |_| Some(()))
     }
 
     /// Tells the cluster that a conversation is wanted, which lifts the limits on a request. On this

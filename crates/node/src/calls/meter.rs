@@ -97,7 +97,7 @@ fn classify(request: &Request, role: Role, bytes: u64) -> (Class, Usage) {
         }
         Request::Fence { .. } => (Class::Vital, stores(0)),
         // Each makes rows whose keys are longer than the call.
-        Request::SetStance { .. } | Request::Accept(_) => {
+        Request::SetStance { .. } | Request::StanceTurn | Request::Accept(_) => {
             (Class::Limited, Usage { bytes: 4 * bytes, ..stores(0) })
         }
         // A new device must learn where its history ends, or later messages would count as old.

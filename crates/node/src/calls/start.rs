@@ -196,9 +196,11 @@ impl Node {
                     None => fence,
                 }
             }
-            Request::SetStance { account: other, stance } => {
-                return Ok(Start::Plan(plan::set_stance(account, other, stance)));
+            Request::SetStance { account: other, stance, turn } => {
+                let taken = lanternpost_wire::Taken { other, stance, turn };
+                return Ok(Start::Plan(plan::set_stance(account, taken)));
             }
+            Request::StanceTurn => Step::Do(Command::StanceTurn { account }),
             Request::Acquaintances { after } => {
                 Step::current(Query::Acquaintances { account, after })
             }

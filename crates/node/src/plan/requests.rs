@@ -1,14 +1,18 @@
 //! Plans that keep strangers' and blocked accounts' conversations from crowding an account.
 
+use std::collections::BTreeMap;
+
 use lanternpost_identity::AccountId;
 use lanternpost_store::{Command, Consent, GroupRequest, Outcome, Query, Verdict};
-use lanternpost_wire::{Answer, ChatId, Denial, Failure, Limit, Outage, Stance};
+use lanternpost_wire::{Answer, ChatId, Denial, Failure, Limit, Outage, Taken};
 
 use super::{Plan, Planned, Step, StepResult, all, answer, each, unexpected};
 use crate::router::{Freshness, unavailable};
 
 /// Each full list takes a question for every group on it, so this bounds what a refusal costs.
 const FULL_LISTS_AT_ONCE: usize = 16;
+
+type Blocks = BTreeMap<AccountId, Taken>;
 
 /// An account that brings others into a conversation.
 #[derive(Clone, Copy)]
@@ -19,26 +23,29 @@ pub(crate) struct Adder {
 }
 
 impl Adder {
-    /// Takes `append`, which adds `accounts`, and mutes the group for those who block the adder.
+    /// Takes `append`, which adds `accounts`, once the group knows which of them block the adder.
     pub fn add(self, accounts: &[AccountId], append: Step) -> Planned {
-        self.ask(accounts, |blockers| {
-            append.with_result(|result| mute(blockers, || answer(result?)))
+        self.ask(accounts, move |blocks| {
+            let tell = |(account, taken)| tell(account, (self.chat, false), taken);
+            before(blocks.into_iter().map(tell).collect(), |_| {
+                append.with_result(|result| answer(result?))
+            })
         })
     }
 
-    /// Goes on once the shard of each of `accounts` has let it be added, with the requests to those
-    /// who block the adder. Safe to repeat.
+    /// Goes on once the shard of each of `accounts` has let it be added, with their blocks of
+    /// the adder. Safe to repeat.
     pub fn ask(
         self,
         accounts: &[AccountId],
-        then: impl FnOnce(Vec<GroupRequest>) -> Planned + Send + 'static,
+        then: impl FnOnce(Blocks) -> Planned + Send + 'static,
     ) -> Planned {
         let Self { account: from, chat, at_ms } = self;
         let needs_leave =
             |other: &&AccountId| **other != from && ChatId::direct(&from, other) != chat;
         let request = |&account| GroupRequest { account, from, chat, at_ms };
         let undecided = accounts.iter().filter(needs_leave).map(request).collect();
-        Asking { undecided, full: Vec::new(), blockers: Vec::new(), then: Box::new(then) }
+        Asking { undecided, full: Vec::new(), blockers: Blocks::new(), then: Box::new(then) }
             .judge(Freshness::Any)
     }
 }
@@ -50,8 +57,8 @@ impl Adder {
 struct Asking {
     undecided: Vec<GroupRequest>,
     full: Vec<Full>,
-    blockers: Vec<GroupRequest>,
-    then: Box<dyn FnOnce(Vec<GroupRequest>) -> Planned + Send>,
+    blockers: Blocks,
+    then: Box<dyn FnOnce(Blocks) -> Planned + Send>,
 }
 
 /// A request that gets `denial` unless the account has answered one of `chats`.
@@ -73,9 +80,8 @@ impl Asking {
                 match verdict {
                     Verdict::Recorded => {}
                     Verdict::Room => with_room.push(request),
-                    Verdict::Muted => {
-                        self.blockers.retain(|it| *it != request);
-                        self.blockers.push(request);
+                    Verdict::Blocked(taken) => {
+                        self.blockers.insert(request.account, taken);
                         with_room.push(request);
                     }
                     Verdict::Full(..) if freshness == Freshness::Any => {
@@ -144,20 +150,8 @@ impl Asking {
     }
 }
 
-/// Goes on however that ends. A block that has ended meanwhile may have missed the group, so each is
-/// checked again afterwards.
-fn mute(requests: Vec<GroupRequest>, then: impl FnOnce() -> Planned + Send + 'static) -> Planned {
-    let tell = |&GroupRequest { chat, account, .. }: &GroupRequest, consent| {
-        Step::Do(Command::Consent { chat, is_direct: false, account, consent })
-    };
-    each(requests.iter().map(|it| tell(it, Consent::Mute(it.from))).collect(), move |_| {
-        let asks = requests.iter().map(|it| Step::current(Query::GroupRequest(*it)));
-        each(asks.collect(), move |verdicts| {
-            let has_ended = |verdict| !matches!(verdict, Ok(Outcome::Verdict(Verdict::Muted, _)));
-            let unmute = |(it, verdict)| has_ended(verdict).then(|| tell(it, Consent::Unmute));
-            each(requests.iter().zip(verdicts).filter_map(unmute).collect(), |_| then())
-        })
-    })
+fn tell(account: AccountId, (chat, is_direct): (ChatId, bool), taken: Taken) -> Step {
+    Step::Do(Command::Consent { chat, is_direct, account, consent: Consent::Stance(taken) })
 }
 
 /// As [`all`], for steps that only prepare a call. If one fails, the call itself was never proposed.
@@ -175,23 +169,18 @@ fn certain(result: StepResult) -> StepResult {
     }
 }
 
-/// Tells the account's shard, and then every conversation that `other` has brought it into.
-pub(crate) fn set_stance(account: AccountId, other: AccountId, stance: Stance) -> Planned {
-    if account == other {
+/// Tells the account's shard, and then every conversation that the other has brought it into. If a
+/// later stance is in force, they are told that one, whose own call may have been cut short.
+pub(crate) fn set_stance(account: AccountId, taken: Taken) -> Planned {
+    if account == taken.other {
         return Err(Denial::Malformed("an account takes no stance on itself".into()).into());
     }
-    Step::Do(Command::SetStance { account, other, stance }).then(move |outcome| {
-        let Outcome::Chats(groups) = outcome else { return unexpected() };
-        let (direct, group) = match stance {
-            Stance::Stranger => (Consent::Unmute, Consent::Unmute),
-            Stance::Known => (Consent::Accept, Consent::Unmute),
-            Stance::Blocked => (Consent::Mute(other), Consent::Mute(other)),
-        };
-        let tell = |chat, is_direct, consent| {
-            Step::Do(Command::Consent { chat, is_direct, account, consent })
-        };
-        let first = tell(ChatId::direct(&account, &other), true, direct);
-        let steps = groups.into_iter().map(|chat| tell(chat, false, group)).chain([first]);
-        all(steps.collect(), |_| Ok(Plan::Answer(Answer::Done)))
+    Step::Do(Command::SetStance { account, taken }).then(move |outcome| {
+        let Outcome::Stance(taken, groups) = outcome else { return unexpected() };
+        let direct = (ChatId::direct(&account, &taken.other), true);
+        let chats = groups.into_iter().map(|chat| (chat, false)).chain([direct]);
+        all(chats.map(|chat| tell(account, chat, taken)).collect(), |_| {
+            Ok(Plan::Answer(Answer::Done))
+        })
     })
 }

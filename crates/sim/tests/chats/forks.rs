@@ -669,7 +669,12 @@ fn a_backup_reports_a_fork_in_a_trimmed_log_that_has_lost_no_message_but_a_block
         world.follow();
         let block = |world: &mut World, who, stance| {
             let account = world.keys(bob).0;
-            world.call(who, lanternpost_client::Command::SetStance { account, stance }).unwrap();
+            world
+                .call(
+                    who,
+                    lanternpost_client::Command::SetStance { account, stance, turn: u64::MAX },
+                )
+                .unwrap();
         };
         block(&mut world, ada, lanternpost_wire::Stance::Blocked);
         world.run_for(1_000);

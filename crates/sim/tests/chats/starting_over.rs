@@ -375,7 +375,9 @@ fn a_device_whose_link_a_rollback_has_lost_misses_no_news_although_the_clocks_we
 
 fn set_stance(world: &mut World, who: Who, other: Who, stance: Stance) {
     let account = world.keys(other).0;
-    world.call(who, Command::SetStance { account, stance }).expect("the cluster takes it");
+    world
+        .call(who, Command::SetStance { account, stance, turn: u64::MAX })
+        .expect("the cluster takes it");
 }
 
 /// The store does not list the conversation to the device that draws the line.

@@ -119,6 +119,7 @@ impl Chats {
 
         if let Some(circle) = circle.filter(|_| proposed.version > 1) {
             circle.check_unanswered(&entry, proposed.at_ms)?;
+            members.as_ref().map_or(Ok(()), |after| circle.check_returns(&entry, after, kv))?;
         }
         let mut is_screened = circle.is_some_and(Circle::is_screened);
 
@@ -223,8 +224,9 @@ impl Chats {
                     Listing::add(account, *chat, kv);
                 }
                 if let Some(by) = by.filter(|_| is && after.members.origin != Origin::Direct) {
-                    access.later.wishes.join_group(&by);
+                    access.later.wishes.join_group((account, chat), &by, &after.screen, kv);
                 }
+                access.later.wishes.has_quit = !is && by == Some(*account);
                 after.screen.heed(account, access.later.wishes);
                 if is {
                     access.join(log)

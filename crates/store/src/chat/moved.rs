@@ -127,7 +127,7 @@ impl Chats {
                 }
                 let news_index = access.later.wishes.muted_at.map_or(index, |at| at.min(index));
                 heads.extend((news_index > since).then_some((commit, head)));
-                if news_index == 0 && !cursor.has_listed() && muted.len() < MAX_HEADS {
+                if news_index <= since && index > since && muted.len() < MAX_HEADS {
                     muted.push(head);
                 }
                 let is_unread = |after_ms: &u64| news_index > since && head.at_ms > *after_ms;

@@ -9,7 +9,9 @@ use std::sync::Arc;
 use lanternpost_identity::AccountId;
 use lanternpost_replica::Kv;
 use lanternpost_wire::limits::UNANSWERED_BYTES_PER_DAY;
-use lanternpost_wire::{Body, ChatId, Denial, Entry, Limit, Origin, account_prefix};
+use lanternpost_wire::{
+    Body, ChatId, Denial, Entry, Limit, Members, Origin, Stance, Taken, account_prefix,
+};
 use serde::{Deserialize, Serialize};
 
 use super::Chats;
@@ -18,6 +20,7 @@ use super::standing::writing_devices;
 use super::state::{Access, Circle};
 use crate::Change;
 use crate::debt::{Debt, Rate};
+use crate::keys::{Key, Space};
 
 const UNANSWERED: Rate = Rate::per_day(UNANSWERED_BYTES_PER_DAY);
 
@@ -26,10 +29,18 @@ const UNANSWERED: Rate = Rate::per_day(UNANSWERED_BYTES_PER_DAY);
 pub enum Consent {
     /// It wants the conversation.
     Accept,
-    /// It has blocked this account. A group is muted only if that founded it and added it, and no one has answered.
-    Mute(AccountId),
-    /// It has ended that block.
-    Unmute,
+    /// It has taken this stance. A block mutes a group only if the blocked account founded it and
+    /// added this one, and no one has answered.
+    Stance(Taken),
+}
+
+/// The latest stance of `account` on `other` that the conversation has been told of.
+fn stance_key(account: &AccountId, chat: &ChatId, other: &AccountId) -> Key {
+    Space::Stance.of(account).and(chat).and(other)
+}
+
+fn blocks(account: &AccountId, chat: &ChatId, other: &AccountId, kv: &Kv) -> bool {
+    matches!(stance_key(account, chat, other).get::<(Stance, u64)>(kv), Some((Stance::Blocked, _)))
 }
 
 /// The part of an [`Access`] that its account decides.
@@ -41,12 +52,21 @@ pub(super) struct Wishes {
     /// While it is muted, the shard's index up to which the account's devices still hear of it.
     /// That keeps the account's own messages on all of them.
     pub muted_at: Option<u64>,
+    /// Whether it ended its last stay itself.
+    pub has_quit: bool,
 }
 
 impl Wishes {
-    /// A group starts unmuted each time, since whoever adds the account now may be welcome.
-    pub fn join_group(&mut self, by: &AccountId) {
-        (self.added_by, self.muted_at) = (Some(account_prefix(by)), None);
+    /// A group starts anew each time, since whoever adds the account now may be welcome.
+    pub fn join_group(
+        &mut self,
+        (account, chat): (&AccountId, &ChatId),
+        by: &AccountId,
+        screen: &Screen,
+        kv: &Kv,
+    ) {
+        let is_muted = !self.is_accepted && screen.is_alone(by) && blocks(account, chat, by, kv);
+        (self.added_by, self.muted_at) = (Some(account_prefix(by)), is_muted.then_some(0));
     }
 }
 
@@ -61,6 +81,11 @@ pub(super) struct Screen {
 impl Screen {
     pub fn founded_by(founder: AccountId) -> Self {
         Self { muted: Vec::new(), unanswered: Some((founder, Debt::default())) }
+    }
+
+    /// Whether `account` founded the conversation, and no one has answered.
+    fn is_alone(&self, account: &AccountId) -> bool {
+        self.unanswered.is_some_and(|(founder, _)| founder == *account)
     }
 
     /// Takes the wishes of an account that joins, or that has changed them.
@@ -86,6 +111,25 @@ impl Circle {
     pub fn check_unanswered(&self, entry: &Entry, now_ms: u64) -> Result<(), Denial> {
         let wait_ms = self.debt_for(entry).and_then(|debt| debt.wait_ms(0, UNANSWERED, now_ms));
         wait_ms.map_or(Ok(()), |retry_ms| Err(Denial::Limit(Limit::Unanswered { retry_ms })))
+    }
+
+    /// A group in which others write can't be muted. So whoever has left it is not brought back by an
+    /// account that they block.
+    pub fn check_returns(&self, entry: &Entry, after: &Members, kv: &Kv) -> Result<(), Denial> {
+        if after.origin == Origin::Direct || self.screen.is_alone(&entry.account) {
+            return Ok(());
+        }
+        let stays_out = |account: &AccountId| {
+            !self.holds(account)
+                && blocks(account, &entry.chat, &entry.account, kv)
+                && Access::key(account, &entry.chat)
+                    .get::<Access>(kv)
+                    .is_some_and(|it| it.later.wishes.has_quit)
+        };
+        match after.list.iter().any(|member| stays_out(&member.account)) {
+            true => Err(Denial::StaysOut),
+            false => Ok(()),
+        }
     }
 
     /// Whether a saved entry can change the screen, or be kept from a member by it.
@@ -157,24 +201,38 @@ impl Chats {
         index: u64,
         kv: &mut Kv,
     ) -> Option<Change> {
+        if let Consent::Stance(Taken { other, stance, turn }) = consent {
+            let key = stance_key(account, chat, &other);
+            if key.get::<(Stance, u64)>(kv).is_some_and(|(_, known)| known > turn) {
+                return None;
+            }
+            key.put(kv, &(stance, turn));
+        }
         let key = Access::key(account, chat);
         let mut access = key.get::<Access>(kv).or(is_direct.then(Access::default))?;
         let (before, is_answered) = (access.later.wishes, self.is_answered(chat, account, kv));
         let log_index = self.logs.peek(chat, kv).map_or(0, |log| log.index);
         access.later.wishes = match consent {
-            Consent::Accept => Wishes { is_accepted: true, muted_at: None, ..before },
-            Consent::Unmute => Wishes { muted_at: None, ..before },
-            Consent::Mute(by) => {
-                let is_alone = self.circles.load(chat, kv).is_some_and(|circle| {
-                    circle.screen.unanswered.is_some_and(|(founder, _)| founder == by)
-                });
-                let applies = is_direct
-                    || is_alone && !is_answered && before.added_by == Some(account_prefix(&by));
+            Consent::Stance(it)
+                if !is_direct && before.added_by != Some(account_prefix(&it.other)) =>
+            {
+                return None;
+            }
+            Consent::Stance(Taken { other, stance: Stance::Blocked, .. }) => {
+                let is_alone =
+                    self.circles.load(chat, kv).is_some_and(|it| it.screen.is_alone(&other));
+                let applies = is_direct || is_alone && !is_answered;
                 if !applies || before.muted_at.is_some() {
                     return None;
                 }
                 let muted_at = Some(if is_answered { log_index } else { 0 });
                 Wishes { is_accepted: false, muted_at, ..before }
+            }
+            Consent::Stance(it) if !is_direct || it.stance == Stance::Stranger => {
+                Wishes { muted_at: None, ..before }
+            }
+            Consent::Accept | Consent::Stance(_) => {
+                Wishes { is_accepted: true, muted_at: None, ..before }
             }
         };
         if access.later.wishes == before {

@@ -6,7 +6,7 @@ use lanternpost_store::{
     Usage,
 };
 use lanternpost_wire::limits::{MAX_GROUP_REQUESTS, STRANGERS_GROUPS_PER_DAY};
-use lanternpost_wire::{Body, ChatId, Denial, Limit, Origin, Stance};
+use lanternpost_wire::{Body, ChatId, Denial, Limit, Origin, Stance, Taken};
 use rand::RngExt;
 
 use crate::people::{Pen, Person, first_key, group, saved};
@@ -77,9 +77,9 @@ fn many_strangers_together_are_limited_too_but_contacts_are_not() {
     let [first, .., last] = strangers[..] else { unreachable!() };
     assert!(matches!(request(w, account, last), Err(Limit::Strangers { .. })));
 
-    w.apply(Command::SetStance { account, other: first, stance: Stance::Known }).unwrap();
+    w.apply(Command::SetStance { account, taken: taken(first, Stance::Known, 0) }).unwrap();
     assert!((0..100).all(|_| request(w, account, first).is_ok()));
-    w.apply(Command::SetStance { account, other: first, stance: Stance::Blocked }).unwrap();
+    w.apply(Command::SetStance { account, taken: taken(first, Stance::Blocked, 0) }).unwrap();
     w.now_ms += 60_000;
     let results = [first, last].map(|from| request(w, account, from));
     assert_eq!(results, [Err(Limit::Requests), Ok(())]);
@@ -98,6 +98,10 @@ impl Device {
     }
 }
 
+fn taken(other: AccountId, stance: Stance, turn: u64) -> Taken {
+    Taken { other, stance, turn }
+}
+
 fn is_pushed(w: &mut World, pen: &mut Pen, to: AccountId) -> bool {
     saved(pen.say(w));
     matches!(&w.change, Some(Change::Entry { audience, .. }) if audience.contains(&to))
@@ -109,7 +113,7 @@ fn a_muted_conversation_is_neither_pushed_nor_listed_until_it_is_unmuted() {
     let [pest, ann] = [(); 2].map(|()| Person::new(w, 1));
     let (chat, account) = (ChatId::direct(&pest.id, &ann.id), ann.id);
     let wish = |consent| Command::Consent { chat, is_direct: true, account, consent };
-    w.apply(wish(Consent::Mute(pest.id))).unwrap();
+    w.apply(wish(Consent::Stance(taken(pest.id, Stance::Blocked, 0)))).unwrap();
     let key = first_key(w, chat, Origin::Direct, &[pest.id, account]);
     let (mut p, mut a) = (pest.pen(w, 0, chat), ann.pen(w, 0, chat));
     saved(p.write(w, key));
@@ -132,7 +136,7 @@ fn a_muted_conversation_is_neither_pushed_nor_listed_until_it_is_unmuted() {
     assert!(!is_pushed(w, &mut p, account));
     saved(other.say(w));
     assert!(device.heads(w).is_empty());
-    w.apply(wish(Consent::Unmute)).unwrap();
+    w.apply(wish(Consent::Stance(taken(pest.id, Stance::Stranger, 0)))).unwrap();
     assert_eq!(device.heads(w), [7]);
     assert!(is_pushed(w, &mut p, account));
 }
@@ -148,10 +152,12 @@ fn a_block_mutes_only_unanswered_groups_and_a_wish_opens_none() {
     w.apply(wish(accepted.chat, ann.id, Consent::Accept)).unwrap();
     own.generation = 1;
     saved(own.say(w));
-    w.apply(wish(unanswered.chat, ann.id, Consent::Mute(outsider.id))).unwrap();
+    w.apply(wish(unanswered.chat, ann.id, Consent::Stance(taken(outsider.id, Stance::Blocked, 0))))
+        .unwrap();
     assert!(is_pushed(w, &mut unanswered, ann.id), "it was muted for one who did not add her");
     let heard = [&mut unanswered, &mut accepted, &mut written].map(|pen| {
-        w.apply(wish(pen.chat, ann.id, Consent::Mute(pest.id))).unwrap();
+        w.apply(wish(pen.chat, ann.id, Consent::Stance(taken(pest.id, Stance::Blocked, 0))))
+            .unwrap();
         is_pushed(w, pen, ann.id)
     });
     assert_eq!(heard, [false, true, true]);
@@ -175,7 +181,7 @@ fn an_answer_outlasts_the_device_that_wrote_it() {
     w.tell();
     let mut own = ann.pen(w, 0, chat);
     saved(own.write(w, Body::Cut { device: old.caller.device, tip }));
-    let consent = Consent::Mute(pest.id);
+    let consent = Consent::Stance(taken(pest.id, Stance::Blocked, 0));
     w.apply(Command::Consent { chat, is_direct: false, account: ann.id, consent }).unwrap();
     theirs.rekey(w, &[], &[]);
     assert!(is_pushed(w, &mut theirs, ann.id), "a group that she has written in was muted");
@@ -195,4 +201,19 @@ fn a_full_request_can_still_lose_members() {
     assert!(p.say(w).is_err());
     p.rekey(w, &[], &[bob.id]);
     saved(p.write(w, Body::Leave));
+}
+
+#[test]
+fn a_conversation_keeps_the_stance_of_the_later_turn() {
+    let w = &mut World::new(8);
+    let [pest, ann] = [(); 2].map(|()| Person::new(w, 1));
+    let [mut pen, _] = group(w, [&pest, &ann]);
+    use Stance::{Blocked, Stranger};
+    let told = [(Stranger, 2), (Blocked, 1), (Blocked, 4), (Stranger, 3), (Stranger, 5)];
+    let heard = told.map(|(stance, turn)| {
+        let (chat, consent) = (pen.chat, Consent::Stance(taken(pest.id, stance, turn)));
+        w.apply(Command::Consent { chat, is_direct: false, account: ann.id, consent }).unwrap();
+        is_pushed(w, &mut pen, ann.id)
+    });
+    assert_eq!(heard, [true, true, false, false, true]);
 }

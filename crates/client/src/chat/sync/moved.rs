@@ -202,6 +202,13 @@ impl Heads {
                 it.on_listed(cx, around.shared, head, seen)
             });
         }
+        // A check of a conversation that was muted before it could be listed would fetch it.
+        for head in &muted {
+            if let Some(&seen) = expected.get(&head.chat).filter(|seen| **seen <= head.seq) {
+                expected.remove(&head.chat);
+                scheduler.update(cx, head.chat, |_, it, _| it.log.listed = it.log.listed.max(seen));
+            }
+        }
         if !self.first_heads.is_taking && !self.knows_boundary {
             for head in muted {
                 self.first_heads.bound_unlisted(cx, scheduler, head.chat, head.end());
