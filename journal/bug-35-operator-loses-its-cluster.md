@@ -33,12 +33,23 @@ The guard no longer goes through `status`. It refuses if anything of this author
   After that fix we restored a real cluster twice, and then from a folder and a backup from before both. Devices that
   had seen the second restore sent and read again, and no message of the backup or from after it was missing or doubled.
 
-## Still open
-If the folder *and* the backup are both from before an earlier restore, and no node answers, nothing can say that this
-restore is the second. It gets a later era, by the clock, but not a higher count. A device that saw the lost restore can
-then give a message another `seq` than a new device does.
-`known_issue_a_restore_from_an_old_folder_and_an_old_backup_counts_the_restore_before_it` shows the repeated count.
+## A restore that the operator's folder has not heard of
+If the folder *and* the backup were both from before an earlier restore, and no node answered, the second restore got a later
+era, by the clock, but not a higher count. A device that saw the lost restore could then give a message another `seq` than a
+new device did.
 
-No choice of the count can close this. The two restores differ only in their time, and the count has 255 values, since
-stored read marks hold it in one byte. Whatever maps times to counts, most pairs of nearby times get the same one.
-Noting each restore in the backup's folder would miss every copy of that backup, and a backup that can't be written.
+The likeliest way there is to lose the operator's machine along with the restored cluster, and to go back to the same backup.
+So `restore` now also leaves an empty file `restored-N` in the backup's folder, and counts on from the highest.
+`a_restore_from_an_old_folder_and_an_old_backup_counts_the_restore_before_it` was expected to fail until then. A backup that
+can't be written still restores, with a remark. The files raise the count by 16 at most, since otherwise a nightly rehearsal
+would use all 255 within a year. That is the cost: a rehearsal from the same folder can spend a count.
+
+## Still open, and why no fix is possible
+The second restore may be from another backup, or from a copy without that file.
+`known_issue_a_restore_from_an_old_folder_and_another_old_backup_counts_the_restore_before_it` shows the repeated count.
+
+Everything that this restore reads is then just as it would be had the first never happened, except the clock. To be right, it
+must choose a higher count than it would itself have chosen at any earlier moment. So the count would have to rise with the
+clock, and it has 255 values, since stored read marks hold it in one byte. A wider number would not help if the clock is wrong,
+by [the argument for rollbacks](bug-38-two-seqs.md#what-no-design-can-do). Refusing would refuse every restore in which no old node
+answers, which is all of them.

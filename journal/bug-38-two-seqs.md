@@ -94,7 +94,30 @@ It was not kept, for two reasons.
 
 A fix that holds under load needs a `seq` that is wider than a JSON number, such as a pair of a start time and a place. That changes every interface. Data from 0.2.0 was not tried, since the attempt had already failed.
 
-If the clocks go back too, nothing differs between the two runs, and no fix is possible. An operator avoids all of it by restoring a backup in place of putting disks back.
+An operator avoids all of it by restoring a backup in place of putting disks back.
+
+### What no design can do
+
+Take these promises. A printed `seq` is that message's on every device, and no other message's (C6). A message that is sent after another was saved sorts after it. Neither depends on a clock (O9). And a cluster
+whose nodes have all restarted saves messages again, with no operator and whichever devices are off. No system keeps all four through a rollback.
+
+1. Stop all nodes, and call their disks D. Bob's device is off, and stays off until step 3.
+2. In the first run, start the nodes on D. Ada sends a message, is told its number *s*, and goes off. Stop the nodes, and put D back.
+3. Start the nodes on D, with the clocks as they were in step 2. Bob sends a message. By the fourth promise he is told a number, *t*. By the first two, *t* must be above *s*.
+4. In the second run, Bob sends in step 2 and Ada in step 3, each with the same random draws as before. Each send starts from the same state as in the first run, since nothing that is awake holds any trace of the other. So Bob is told *t*
+   and Ada *s*, and now *s* must be above *t*.
+
+One of the two runs breaks a promise. Random numbers don't help, since the two runs are equally likely. Nor does a later renumbering, by a device or by the store, since both numbers have been printed. Noticing a copied folder, by its
+files' times, would not see a snapshot of the volume, and would give the same answer in steps 2 and 3 if D is a copy both times.
+
+So a fix has to give up one of the four.
+
+| Give up | What follows |
+|---|---|
+| Serving after all nodes have restarted | Every power cut would wait for an operator, who must also recall every earlier start. |
+| The order | Each start could number from a random point. A bot that reads on from its last `seq` would then miss messages, as in the first attempt. |
+| Independence of the clock | That is the attempt in the store. It is possible with right clocks and a wider `seq`, and is not shown to be impossible. One start with a clock that is decades ahead would spend the numbers for good. |
+| One `seq`, after a rollback only | This is what is built. No message is missed or out of order on any device, and `id` is the same everywhere. |
 
 ## Attempts to break it
 

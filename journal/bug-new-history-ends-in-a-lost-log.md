@@ -56,6 +56,10 @@ snapshot of a machine. One is `a_device_whose_link_a_rollback_has_lost_misses_no
 [Nothing but the times](log-hashes.md#history-that-a-device-never-saw) tells a kept entry from one that was written anew. A ladder of older checkpoints in the note would bound the number of such messages with no clock, at a read for each
 rung and conversation. It would not bring it to none, and was not built.
 
+Two more ways were thought through, and not built. Going by the times only while the device's own clock vouches for the nodes' would pass both tests. But a machine that is put back has a slow clock only until it is corrected,
+so the messages of those first moments would still be hidden. The exact way needs no clock: each new leader logs a random tag, the note names each shard's last few tags, and history ends where the last of them that survives does. That takes
+a new command, a record of where each tag ends in each conversation, and a new question to the store.
+
 ## Attempts to break the hashes of muted heads
 
 A device was linked or rebuilt while a one-to-one conversation was muted. The cluster then lost nothing, was restored or was rolled back, with the device on or off, and with some or all of the conversation lost. One, five or

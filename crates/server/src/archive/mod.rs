@@ -7,6 +7,7 @@
 //! | `shard-S-N.inventory` | What that copy holds, so that the next need only add to it. |
 //! | `log-N` | All shards' entries since their copies. Only the last of these files grows. |
 //! | `before-fork-T/` | A backup of its own: this one at time T, after which a shard lost entries. |
+//! | `restored-N` | Nothing. The cluster's restore number N was begun from this folder. |
 //!
 //! Whatever the manifest does not name is unfinished, and is ignored. So a folder can be read while
 //! it is written, and a crash at any step leaves the last cut whole.
@@ -22,6 +23,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use lanternpost_node::backup::{Catalog, Cut, Point, Stretch};
 use lanternpost_replica::{Chunks, DiskError, ShardId};
+use lanternpost_wire::ERA_SHIFT;
 use serde::{Deserialize, Serialize};
 
 use self::chunks::{ChunkFile, Sum, unreadable};
@@ -33,6 +35,8 @@ use crate::files;
 
 const VERSION: u32 = 2;
 const MANIFEST: &str = "backup.json";
+/// How many restores a folder's notes can add to the count. Rehearsals must not use the count up.
+const MOST_NOTED: u64 = 16;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Manifest {
@@ -209,6 +213,21 @@ impl Backup {
 
     pub fn era(&self) -> u64 {
         self.manifest.catalog.era
+    }
+
+    /// Its era, with the count of the last restore that has been noted in its folder.
+    pub fn latest_era(&self) -> u64 {
+        let eras = (1..=MOST_NOTED).map(|later| self.era().saturating_add(later << ERA_SHIFT));
+        eras.rev().find(|era| self.note_of(*era).exists()).unwrap_or(self.era())
+    }
+
+    /// Notes a restore, for a later one whose operator's folder has not heard of it.
+    pub fn note_restore(&self, era: u64) -> Result<()> {
+        files::write(&self.note_of(era), "")
+    }
+
+    fn note_of(&self, era: u64) -> PathBuf {
+        self.dir.join(format!("restored-{}", era >> ERA_SHIFT))
     }
 
     pub fn summary(&self) -> BackupSummary {

@@ -198,8 +198,15 @@ impl ClusterArgs {
             Command::Backup { dir, follow } => backup::take(&open()?, dir, *follow, json)?,
             Command::Verify { backup } => backup::verify(backup, json)?,
             Command::Restore { backup, nodes } => {
-                let Restoring { tokens, unheard } = open()?.restore(backup, nodes)?;
+                let Restoring { tokens, unheard, is_noted } = open()?.restore(backup, nodes)?;
                 tokens.iter().try_for_each(|token| self.hand_out(token, json))?;
+                if !is_noted {
+                    remark(format!(
+                        "This restore could not be noted in {}. Use no older copy of the operator's \
+                         folder for a later one.",
+                        backup.display()
+                    ));
+                }
                 if !unheard.is_empty() {
                     remark(format!(
                         "These old nodes are out of reach, and may still be running: {}. Make sure \

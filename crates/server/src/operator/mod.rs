@@ -70,6 +70,8 @@ pub struct Restoring {
     pub tokens: Vec<Token>,
     /// The old nodes that may still be running: they neither answered nor refused the connection.
     pub unheard: Vec<String>,
+    /// Whether the backup's folder now has a note of this restore, as the operator's has.
+    pub is_noted: bool,
 }
 
 /// Where a node is to run. Written `NAME=HOST[:PORT][/ZONE]`.
@@ -256,14 +258,20 @@ impl Operator {
         // That can take hours, in which nodes may have come back.
         let unheard = self.ensure_stopped(&roster, sites)?;
         let now_s = std::time::UNIX_EPOCH.elapsed()?.as_secs();
-        let (era, founders) = roster.begin_restore(sites, backup.era(), now_s)?;
+        let (era, founders) = roster.begin_restore(sites, backup.latest_era(), now_s)?;
         self.save(&roster)?;
+        // A backup that can't be written must still restore.
+        let is_noted = backup.note_restore(era).is_ok();
         let restore = Some(Restore { backup: backup.id, era });
         let issue = |node| {
             let token = self.issue(&roster, node, era, founders.clone())?;
             Ok(Token { restore: restore.clone(), ..token })
         };
-        Ok(Restoring { tokens: founders.iter().map(issue).collect::<Result<_>>()?, unheard })
+        Ok(Restoring {
+            tokens: founders.iter().map(issue).collect::<Result<_>>()?,
+            unheard,
+            is_noted,
+        })
     }
 
     fn issue(

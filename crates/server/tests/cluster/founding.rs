@@ -178,17 +178,17 @@ fn known_issue_a_first_token_that_is_used_twice_in_its_first_day_founds_once() {
     assert!(!found("a2", 2), "the token founded a second cluster");
 }
 
-#[test]
-#[should_panic(expected = "two restores have one count")]
-fn known_issue_a_restore_from_an_old_folder_and_an_old_backup_counts_the_restore_before_it() {
+/// Restores twice, with two copies of the operator's folder. The first time is from the backup `kept`.
+fn assert_a_second_restore_counts_the_first(backup: &str) {
     let (mut cluster, shell) = (Cluster::new(1), Shell::new());
-    back_up(&cluster, &shell.path("kept"));
+    ["kept", "another"].into_iter().for_each(|name| back_up(&cluster, &shell.path(name)));
     let sites = [site("a", &cluster.nodes()[0].addr)];
-    let folders = ["current", "old"].map(|name| (name, copy_operator(&cluster, &shell.path(name))));
+    let folders = [("current", "kept"), ("old", backup)]
+        .map(|(name, backup)| (name, backup, copy_operator(&cluster, &shell.path(name))));
     cluster.kill(0).unwrap();
-    let [first, second] = folders.map(|(name, operator)| {
-        let token = operator.restore(&shell.path("kept"), &sites).unwrap().tokens.remove(0);
-        let _node = join(&shell, &token, &format!("{name}-node"), "--backup kept");
+    let [first, second] = folders.map(|(name, backup, operator)| {
+        let token = operator.restore(&shell.path(backup), &sites).unwrap().tokens.remove(0);
+        let _node = join(&shell, &token, &format!("{name}-node"), &format!("--backup {backup}"));
         let mut era = 0;
         wait_until("it has founded", || {
             era = operator.status().map_or(0, |status| status.era);
@@ -197,6 +197,17 @@ fn known_issue_a_restore_from_an_old_folder_and_an_old_backup_counts_the_restore
         era >> lanternpost_wire::ERA_SHIFT
     });
     assert!(second > first, "two restores have one count");
+}
+
+#[test]
+fn a_restore_from_an_old_folder_and_an_old_backup_counts_the_restore_before_it() {
+    assert_a_second_restore_counts_the_first("kept");
+}
+
+#[test]
+#[should_panic(expected = "two restores have one count")]
+fn known_issue_a_restore_from_an_old_folder_and_another_old_backup_counts_the_restore_before_it() {
+    assert_a_second_restore_counts_the_first("another");
 }
 
 #[test]
@@ -233,6 +244,8 @@ fn a_restore_that_knows_of_no_earlier_one_is_not_stopped_by_their_nodes() {
     let then_s = now_s();
     wait_until("the next second", || now_s() > then_s);
 
+    // As in a copy of the backup from before them.
+    (1..=2).for_each(|n| fs::remove_file(backup.join(format!("restored-{n}"))).unwrap());
     let live = old.restore(&backup, &sites[..1]).unwrap().tokens.remove(0);
     let _live = join(&shell, &live, "live", "--backup kept");
     old.wait_settled(PATIENCE).unwrap();
