@@ -55,9 +55,31 @@ The two tests that restore a stored backup had the same fault, and failed in 4 o
 
 At `3a70611` every suite with real processes or a browser ran eight times, four copies at once, at a load average of 100 to 215 on 32 cores. Two things failed besides those above.
 
-- `new_conversations_have_a_rate_and_old_ones_go_on` once made seven groups where it allows six. Nodes report usage after the fact, and by design drop a report whose fate is unknown, so a stall can let one more through.
-  That cause is from reading, and the test is unchanged.
+- `new_conversations_have_a_rate_and_old_ones_go_on` once made seven groups where it allows six. It is traced below.
 - `check local` failed 3 of 3 times and `check restore` 2 of 3, each only because a few early sends took over 2 s. `check mishaps` passed 3 of 3.
+
+## After the third refusal
+
+CI refused a third time, for [a port](bug-new-ports-taken-between-runs.md). A model then read the tests that use processes, sockets or the clock, and repeated them with 32 threads at a load average of 120 to 200.
+Where a line looked like a race, it ran just that step a hundred times, which found what whole runs had not. Two failures of `check local` were the product's:
+[a stopped `watch` said `ready`](bug-new-stopped-watch-says-ready.md), and [a new key was left unconfirmed](bug-new-new-key-unconfirmed-after-leaving.md). The rest were the tests'.
+
+**Seven groups where six are allowed.** Our guess had been a dropped report, and it was wrong. A new device soon moves to the node that leads its account, and that node may read the account's use while the
+old one's last report is still on its way. In the simulator, with frames up to 30 ms late, 7 of the 24 runs in which the device moved made seven, and none of the 276 in which it stayed.
+[The limits](../docs/limits.md) allow that, since no send waits for the account's shard. The test on real processes now has one node, and every assertion as before.
+Two tests in the simulator have three nodes and demand exactly six, one of them with a move before each group.
+
+**A settled cluster still hands shards over.** Half a second after nodes have linked, each shard passes to its first home, and has no leader for a moment. `cluster wait` doesn't wait for that, and a health check
+or a status in that moment rightly says so. A fast machine is no safer, since it reaches the next line within that half second.
+
+| Test | Seen | What it waits for now, before the same assertion |
+|---|---|---|
+| `check local`, the probe of a new cluster, which must be safe to stop | 9 of about 180 foundings | Every node knows each shard to be whole and led by its first home. |
+| `the_first_look_at_an_idle_node_finds_its_hung_disk` | 1 of 10 runs | A status in which every shard serves. Each status before it must call no shard whole, which is a new demand. |
+| `health_tells_alive_from_in_reach_of_a_majority` and `a_cluster_with_fewer_nodes_than_replicas_is_not_healthy_but_waiting_ends` | By reading | Every node knows each shard to be led by its first home. |
+| The tests that judge one status from `status_from` | By reading | That status also has a leader for every shard. |
+
+**A script that is run just after it is written** can be busy, if another test starts a process in between. `silent_sockets_neither_use_up_the_open_files_nor_keep_others_out` now has a child process write it. That failure was never seen.
 
 ## The recipes
 

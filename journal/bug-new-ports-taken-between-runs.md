@@ -27,3 +27,8 @@ A `dev` that a person has stopped can still lose a port, to any program. It then
 `a_claim_passes_to_its_next_holder_with_no_gap` covers the claim. To make the chance a certainty, we ran the suites beside a script that acts as another cluster, and takes each port as soon as its claim ends.
 Without the tests' claims, the refused test failed 3 of 3 times with CI's very message, and `a_local_cluster_resumes_without_a_node_that_the_operator_removed` 1 of 3.
 With them, all 90 cluster tests and all 109 tests of the binary passed, while the script took 1,085 ports.
+
+## Review
+
+A model that did not write this change read it, and found the tests as strict: none lost an assertion, a limit or a step. A new claim is bound before it can be joined, so it still excludes every other.
+The ranges of `dev` and of the check no longer meet, even for the second port of a pair. The suites were then repeated with the change, and no port was refused.

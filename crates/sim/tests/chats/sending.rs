@@ -475,6 +475,39 @@ fn a_key_that_is_known_to_be_unused_is_refused_while_the_cluster_is_down() {
 }
 
 #[test]
+fn a_new_key_is_refused_in_an_outage_where_a_rewound_home_cannot_read_its_own_cut() {
+    for has_left in [false, true] {
+        let mut world = World::new(6, 3);
+        let ((lost, shares), bob) = (world.sign_up("ada"), world.sign_up("bob").0);
+        let chat = ChatRef::Id(world.create_group(bob, "club", &["ada"]));
+        world.say(lost, "club", "before");
+        let people = vec![lanternpost_client::Person::Name("ada".into())];
+        match has_left {
+            true => world.chat(lost, ChatCommand::LeaveGroup(chat.clone())),
+            false => world.chat(bob, ChatCommand::RemoveFromGroup { chat: chat.clone(), people }),
+        };
+        // It cuts the lost device's chain in the group, and its home is then put back.
+        let ada = world.recover(&shares);
+        world.stop(ada);
+        let copy = world.storage(ada).snapshot();
+        world.restart(ada);
+        world.say(ada, "@bob", "forgotten");
+        world.stop(ada);
+        *world.storage(ada) = copy;
+        world.restart(ada);
+        world.sync(ada);
+        world.say(ada, "@bob", "again");
+
+        (1..=2).for_each(|node| world.kill_node(node));
+        world.run_for(2_000);
+        let send = ChatCommand::Send { chat, content: "new".into(), key: Some("key".into()) };
+        let ticket = world.start(ada, Command::Chat(send));
+        let status = world.finish_send(ticket).status;
+        assert!(matches!(status, SendStatus::Refused(_)), "{status:?}");
+    }
+}
+
+#[test]
 fn a_send_that_its_caller_has_abandoned_is_settled_however_far_it_got() {
     for steps in 0..4 {
         let (mut world, [ada, bob]) = people(18);

@@ -100,7 +100,18 @@ impl Sender<'_> {
     fn has_unread_entries(&mut self, cx: &Ctx) -> bool {
         let read = Lane::BOTH.map(|lane| self.chains.get(&cx.db, cx.me().device, lane).tip.n);
         let is_behind = read.iter().all(|n| *n < self.log.tip.n) || !self.holds_own_chain(cx);
-        is_behind && !self.has_read_own_chain(cx)
+        is_behind && !self.has_read_own_chain(cx) && !self.has_read_until_leaving(cx)
+    }
+
+    /// Whether the account is out, and the log is read as far as it may be. The device's later entries
+    /// are then cuts, which it will never read, so an outage hides none of its messages.
+    fn has_read_until_leaving(&self, cx: &Ctx) -> bool {
+        let (roster, me) = (&self.members.roster, cx.me());
+        self.shared.has_caught_up
+            && roster.generation > 0
+            && !roster.is_member(&me.account)
+            && self.log.is_caught_up()
+            && !self.holds.contains_device(self.chat, me.device)
     }
 
     /// Refuses a message whose id is known to have another text. One that is known to have been
