@@ -21,3 +21,7 @@ An account can cause a further eighth of its rate for each of its keys.
 ## Attempts to break it
 Another model review read the fix, and saw its test fail without it. Guests who hold a key's refused fact can still use up what other guests may bring in that key's name.
 That was only read. It delays a device only while it can't sign in.
+
+We then tried to stop others with it. In `strangers_at_their_limits_hold_up_no_sign_up_link_or_recovery`, strangers use up that rate, the account's common one and those of their own connections, at every node and without pause.
+A sign-up, each step of a link and a recovery still end within a second. None of them draws on a rate that a guest shares: a guest's are for its connection, and a recovery signs in with its own key.
+The simulator's nodes take no time to work, so this says nothing of a flood that fills a node's processors.

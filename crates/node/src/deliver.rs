@@ -61,6 +61,11 @@ impl Node {
             Delivery::Registered(account) => {
                 let told = self.sessions.of(&account).filter(|(_, user)| user.expects_pushes);
                 self.resyncs.extend(told.map(|(conn, _)| conn));
+                // Reconciling may have opened a removal again.
+                if self.follower.has_leapt() {
+                    let conns = Vec::from_iter(self.sessions.of(&account).map(|(conn, _)| conn));
+                    conns.into_iter().for_each(|conn| self.check_role(conn));
+                }
             }
         }
     }

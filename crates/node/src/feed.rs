@@ -67,6 +67,8 @@ type Presence = BTreeMap<NodeId, HashSet<[u8; 8]>>;
 pub(crate) struct Feed {
     presence: Presence,
     shards: BTreeMap<ShardId, ShardFeed>,
+    /// How far each local replica was last seen to have leapt.
+    leaps: BTreeMap<ShardId, u64>,
     ring_bytes: usize,
 }
 
@@ -87,6 +89,29 @@ impl Feed {
         }
     }
 
+    fn leap(&self, shard: ShardId) -> u64 {
+        self.leaps.get(&shard).copied().unwrap_or(0)
+    }
+
+    /// After a leap, no follower's cursor can be trusted.
+    pub fn note_leap(&mut self, shard: ShardId, leap: u64, links: &mut Links) {
+        if self.leaps.insert(shard, leap).unwrap_or(0) != leap {
+            self.reset(shard, links);
+        }
+    }
+
+    /// Whether a cursor may be from this replica's history. Only one that follows can be behind it.
+    pub fn knows(
+        &self,
+        shard: ShardId,
+        (leap, index): (u64, u64),
+        host: &Host,
+        me: NodeId,
+    ) -> bool {
+        leap == self.leap(shard)
+            && (host.leader(shard) != Some(me) || Some(index) <= host.applied(shard))
+    }
+
     pub fn follow(
         &mut self,
         (node, id): (NodeId, FollowId),
@@ -95,6 +120,7 @@ impl Feed {
         host: &Host,
         links: &mut Links,
     ) {
+        let leap = self.leap(shard);
         let mut say = |news| links.send(node, PeerMessage::Feed { shard, id, news });
         let Some(applied) = host.applied(shard) else { return say(News::Ended) };
         let feed = self.shards.entry(shard).or_insert_with(|| ShardFeed::after(applied));
@@ -112,7 +138,7 @@ impl Feed {
                 }
                 say(News::Progress(feed.index));
             }
-            None => say(News::Gap(feed.index)),
+            None => say(News::Gap { index: feed.index, leap }),
         }
         let summary = Told::Elsewhere(heard);
         feed.subscribers.insert(node, Subscriber { id, told_index: feed.index, summary });

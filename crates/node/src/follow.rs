@@ -24,6 +24,8 @@ struct Following {
     id: FollowId,
     /// Every change up to here has been passed on.
     cursor: Option<u64>,
+    /// How far the shard had leapt by then.
+    leap: u64,
     summary: Summary,
     /// Sweeps since the source was chosen, or last brought something new.
     quiet_sweeps: u32,
@@ -71,6 +73,11 @@ impl Follower {
         (*source == Some(confirmed.leader) && is_current).then_some(summary)
     }
 
+    /// Whether the cluster has been through a `trust-disk`.
+    pub fn has_leapt(&self) -> bool {
+        self.shards.iter().any(|following| following.leap > 0)
+    }
+
     pub fn sweep(&mut self, host: &Host, links: &mut Links) {
         for (shard, following) in (0..).zip(&mut self.shards) {
             let is_led = following.source.is_some() && following.source == host.leader(shard);
@@ -105,7 +112,7 @@ impl Follower {
         (following.passed_over, following.quiet_sweeps) = (None, 0);
         following.id = following.id.wrapping_add(1);
         let (id, since, heard) = (following.id, following.cursor, following.summary.interrupt());
-        links.send(best, PeerMessage::Follow { shard, id, since, heard });
+        links.send(best, PeerMessage::Follow { shard, id, since, leap: following.leap, heard });
     }
 
     pub fn link_down(&mut self, peer: NodeId) {
@@ -124,7 +131,11 @@ impl Follower {
             News::Change { index, .. } if Some(index) <= following.cursor => return Heard::Nothing,
             News::Change { index, delivery } => (index, Heard::Delivery(delivery)),
             News::Progress(index) => (index, Heard::Nothing),
-            News::Gap(index) => (index, Heard::Gap),
+            // The shard may have lost the end of its log, so the cursor can go back.
+            News::Gap { index, leap } => {
+                (following.cursor, following.leap) = (None, leap);
+                (index, Heard::Gap)
+            }
             News::Summary(update) => {
                 following.summary.update(update, summary_bytes);
                 return Heard::Nothing;

@@ -27,6 +27,7 @@ mod outbox;
 mod plan;
 mod rate;
 mod receipt;
+mod reconcile;
 mod rounds;
 mod router;
 mod running_time;

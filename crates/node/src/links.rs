@@ -41,6 +41,8 @@ pub(crate) enum PeerMessage {
         shard: ShardId,
         id: FollowId,
         since: Option<u64>,
+        /// How far the shard had leapt in the history that `since` is from.
+        leap: u64,
         /// The last entry that the sender's summary covers.
         heard: Option<Commit>,
     },
@@ -104,8 +106,11 @@ pub(crate) enum News {
     },
     /// Nothing else up to this index concerns the follower.
     Progress(u64),
-    /// The feed starts after this index, which is not where it was asked to.
-    Gap(u64),
+    /// The feed starts after `index`, which is not where it was asked to.
+    Gap {
+        index: u64,
+        leap: u64,
+    },
     /// The sender has no replica to feed from.
     Ended,
     Summary(Update),

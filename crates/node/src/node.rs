@@ -18,6 +18,7 @@ use crate::{
     follow::{Follower, Heard},
     links::{self, Links, PeerMessage},
     outbox::Outbox,
+    reconcile::Reconciling,
     rounds::Rounds,
     router::Router,
     running_time::RunningTime,
@@ -52,6 +53,7 @@ pub struct Node {
     pub(crate) last_plan: u64,
     pub(crate) journals: Journals,
     pub(crate) outbox: Outbox,
+    pub(crate) reconciling: Reconciling,
     pub(crate) backups: backup::Source,
     pub(crate) awaiting_backup: backup::Waiting<Paused>,
     pub(crate) rounds: Rounds<AfterRound>,
@@ -66,7 +68,7 @@ pub struct Node {
     /// Calls and peers' messages, which wait for the time that `advance` brings.
     inputs: VecDeque<Input>,
     server: Server,
-    feed: Feed,
+    pub(crate) feed: Feed,
     pub(crate) follower: Follower,
     sweep_at_ms: u64,
     guests_checked_ms: u64,
@@ -103,6 +105,7 @@ impl Node {
             journals: Journals::default(),
             last_plan: 0,
             outbox: Outbox::default(),
+            reconciling: Reconciling::default(),
             resyncs: BTreeSet::new(),
             outputs: VecDeque::new(),
             stats: Stats::default(),
@@ -351,7 +354,9 @@ impl Node {
                 self.router.answered(from, ticket, ended, self.now.steady_ms);
             }
             PeerMessage::Presence { prefix, online } => self.feed.presence(from, prefix, online),
-            PeerMessage::Follow { shard, id, since, heard } => {
+            PeerMessage::Follow { shard, id, since, leap, heard } => {
+                let since = since
+                    .filter(|it| self.feed.knows(shard, (leap, *it), &self.host, self.config.me));
                 self.feed.follow((from, id), shard, (since, heard), &self.host, &mut self.links);
             }
             PeerMessage::Clock(_) if from == self.config.me => {}
@@ -399,6 +404,9 @@ impl Node {
                 self.router.leader_changed(shard, leader, now_ms);
                 self.outbox.may_owe(shard);
                 leader.into_iter().for_each(|leader| self.note_leader(leader));
+                if leader == Some(self.config.me) {
+                    self.leap_first(shard);
+                }
             }
             Event::Reset { shard } => self.feed.reset(shard, &mut self.links),
             Event::Peer { node, liveness } => {
@@ -443,6 +451,7 @@ impl Node {
         self.sweep_meter();
         self.sweep_backups();
         self.sweep_running_time();
+        self.sweep_reconciling();
         self.clocks.sweep(self.now, self.addresses.nodes.addresses.len());
         self.links.broadcast(PeerMessage::Clock(self.now.unix_ms));
         self.send_resyncs();

@@ -94,6 +94,12 @@ pub enum Command {
     Reregister { account: AccountId, at: ShardId },
     /// Undoes `Abandon`, for an account that a receipt shows to have been created and lost.
     Revive { account: AccountId },
+    /// Has `shard` [leap](crate::Leap), since it or another may have lost the end of its log.
+    Leap { shard: ShardId },
+    /// Shard `at` holds the account's standing of index `held`, and is to be told of all later ones.
+    Reconcile { account: AccountId, at: ShardId, held: u64 },
+    /// The standings at `shard` have been reconciled since it leapt `by` so much.
+    Reconciled { shard: ShardId, by: u64 },
     /// Changes nothing. Answered `Turn`, with its own index.
     StanceTurn { account: AccountId },
 }
@@ -156,6 +162,10 @@ pub enum Query {
     Pending { caller: Caller, times: Times },
     /// The next few accounts of `shard`. Answered [`Outcome::Quotas`](crate::Outcome::Quotas).
     Quotas { shard: ShardId, after: Option<AccountId> },
+    /// The next few standings that `shard` holds. Answered [`Outcome::Standings`](crate::Outcome::Standings).
+    Standings { shard: ShardId, after: Option<AccountId> },
+    /// Which of these standings, held at `at`, need a `Reconcile`. Answered likewise.
+    Astray { shard: ShardId, at: ShardId, held: Vec<(AccountId, u64)> },
     /// Answered [`Outcome::Profile`](crate::Outcome::Profile).
     Profile { account: AccountId },
     /// Answered [`Outcome::Verdict`](crate::Outcome::Verdict).
@@ -253,7 +263,9 @@ impl Placed for Command {
             Self::Fence { chat, .. } => chat.shard(shards),
             Self::BeginRun { caller, .. } => caller.account.shard(shards),
             Self::Consent { chat, .. } => chat.shard(shards),
-            Self::Charge { shard, .. } => *shard,
+            Self::Charge { shard, .. } | Self::Leap { shard } | Self::Reconciled { shard, .. } => {
+                *shard
+            }
             Self::GroupRequest { request, .. } => request.account.shard(shards),
             Self::Restrict { account, .. }
             | Self::SetStance { account, .. }
@@ -271,6 +283,7 @@ impl Placed for Command {
             | Self::Reregister { account, .. }
             | Self::Abandon { account }
             | Self::Revive { account }
+            | Self::Reconcile { account, .. }
             | Self::Confirmed { account, .. } => account.shard(shards),
         }
     }
@@ -280,7 +293,9 @@ impl Placed for Query {
     fn shard(&self, shards: u16) -> ShardId {
         match self {
             Self::Find(claim) => claim.shard(shards),
-            Self::Quotas { shard, .. } => *shard,
+            Self::Quotas { shard, .. }
+            | Self::Standings { shard, .. }
+            | Self::Astray { shard, .. } => *shard,
             Self::Profile { account } => account.shard(shards),
             Self::GroupRequest(request) => request.account.shard(shards),
             Self::IsAnswered { chat, .. } => chat.shard(shards),

@@ -72,6 +72,8 @@ pub(crate) enum Space {
     LogHash = 50,
     /// Account: the shards that had registered with it before a restore lost it whole.
     Awaiting = 51,
+    /// Nothing: how far the shard has leapt.
+    Leap = 60,
     /// A number of commands, divided by 256: part of the running hash after each of those.
     Trail = 52,
 }

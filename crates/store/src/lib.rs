@@ -18,6 +18,7 @@ mod offers;
 mod outcome;
 mod placement;
 mod quota;
+mod reconcile;
 mod runs;
 mod shard;
 mod strangers;
@@ -33,5 +34,6 @@ pub use outcome::{
 };
 pub use placement::{Claim, Placed};
 pub use quota::{AccountLimits, OwnLimits, Quota, Restriction, Usage};
+pub use reconcile::Leap;
 pub use shard::{Config, Shard};
 pub use strangers::{GroupRequest, Verdict};

@@ -38,7 +38,7 @@ impl Mend {
                 after(claims.map(|claim| Command::Claim { claim, account }).collect())
             }
             Command::Told { at, .. } => dropped(behind.contains(&at)),
-            Command::Confirmed { .. } => dropped(true),
+            Command::Confirmed { .. } | Command::Reconciled { .. } => dropped(true),
             // These rest on nothing elsewhere, or on facts, which only devices can give back.
             Command::Append { .. }
             | Command::Fence { .. }
@@ -52,6 +52,8 @@ impl Mend {
             | Command::Reregister { .. }
             | Command::Abandon { .. }
             | Command::Revive { .. }
+            | Command::Leap { .. }
+            | Command::Reconcile { .. }
             | Command::Release { .. }
             | Command::Charge { .. }
             | Command::Restrict { .. }

@@ -54,6 +54,8 @@ pub enum Outcome {
     Forked,
     /// What accounts have used and may use.
     Quotas(Vec<(AccountId, Quota)>),
+    /// Accounts, in rising order, each with the index of its standing.
+    Standings(Vec<(AccountId, u64)>),
     /// An account, for an operator.
     Profile {
         /// Its name.

@@ -10,8 +10,8 @@ use crate::chat::{self, Chats, Proposed};
 use crate::keys::Space;
 use crate::log_hash::Trail;
 use crate::{
-    Applied, Asker, Change, Command, Commit, Moment, Outcome, Query, Telling, Work, directory,
-    hash_command, offers, quota, runs, strangers,
+    Applied, Asker, Change, Command, Commit, Leap, Moment, Outcome, Query, Telling, Work,
+    directory, hash_command, offers, quota, reconcile, runs, strangers,
 };
 
 /// The version of the layout of keys, values and history records.
@@ -35,8 +35,9 @@ pub struct Shard {
     id: ShardId,
     applied: u64,
     log_hash: LogHash,
-    /// Those two, as of the last command that can't be undone.
-    kept: (u64, LogHash),
+    leap: Leap,
+    /// Those three, as of the last command that can't be undone.
+    kept: (u64, LogHash, Leap),
     flushed_hash: LogHash,
     trail: Trail,
     accounts: Accounts,
@@ -52,11 +53,13 @@ impl Machine for Shard {
         assert!(format == FORMAT, "shard {id} is stored in format {format}: upgrade this node");
         let chats = Chats::new(config.cache_bytes, kv);
         let log_hash = Space::LogHash.key().get(kv).unwrap_or_default();
+        let leap = Leap::load(kv);
         Self {
             id,
             applied,
             log_hash,
-            kept: (applied, log_hash),
+            leap,
+            kept: (applied, log_hash, leap),
             flushed_hash: log_hash,
             trail: Trail::open(applied, kv),
             accounts: Accounts::open(kv),
@@ -74,7 +77,7 @@ impl Machine for Shard {
             let (bytes, command) = (command.len() as u64, decoded);
             let (work, change) = self.execute(version, command, bytes, kv)?;
             if let Some(Change::Account(change)) = change.as_ref().filter(|_| version > 1) {
-                quota::follow(change, bytes, index, kv);
+                quota::follow(change, bytes, self.account_index(), kv);
             }
             Ok((work, change))
         });
@@ -86,13 +89,13 @@ impl Machine for Shard {
     }
 
     fn keep(&mut self, kv: &mut Kv) {
-        self.kept = (self.applied, self.log_hash);
+        self.kept = (self.applied, self.log_hash, self.leap);
         self.accounts.keep();
         self.chats.keep(kv);
     }
 
     fn undo(&mut self) {
-        (self.applied, self.log_hash) = self.kept;
+        (self.applied, self.log_hash, self.leap) = self.kept;
         self.trail.undo(self.applied);
         self.accounts.undo();
         self.chats.undo(self.applied);
@@ -133,6 +136,16 @@ impl Shard {
         moment.commands <= self.applied && self.trail.has(moment, kv)
     }
 
+    /// How far it has leapt.
+    pub fn leap(&self) -> Leap {
+        self.leap
+    }
+
+    /// The index as accounts know it.
+    fn account_index(&self) -> u64 {
+        self.applied + self.leap.by
+    }
+
     /// The last entry of any conversation, which names this replica's history. The default is none.
     pub fn last_entry(&self) -> Commit {
         self.chats.last_entry()
@@ -156,6 +169,7 @@ impl Shard {
         bytes: u64,
         kv: &mut Kv,
     ) -> Result<(Work, Option<Change>), Denial> {
+        let account_index = self.account_index();
         let (index, accounts, chats) = (self.applied, &mut self.accounts, &mut self.chats);
         let done = |()| (Answer::Done, None);
         let (answer, change) = match command {
@@ -174,17 +188,20 @@ impl Shard {
                 (Answer::Run(runs::begin(&caller, after, run, kv)), None)
             }
             Command::Claim { claim, account } => done(directory::claim(&claim, &account, kv)?),
-            Command::Create { account, fact, secrets } => {
-                accounts.create(&account, FullFact { fact: *fact, secrets: *secrets }, index, kv)?
-            }
+            Command::Create { account, fact, secrets } => accounts.create(
+                &account,
+                FullFact { fact: *fact, secrets: *secrets },
+                account_index,
+                kv,
+            )?,
             Command::Submit { account, facts } => {
-                accounts.submit(&account, facts, None, index, kv)?
+                accounts.submit(&account, facts, None, account_index, kv)?
             }
             Command::Admit { account, facts, times, origin } => {
-                accounts.submit(&account, facts, Some((times, origin)), index, kv)?
+                accounts.submit(&account, facts, Some((times, origin)), account_index, kv)?
             }
             Command::Vote { caller, devices, vote, times } => {
-                accounts.vote(&caller, (&devices, vote), (times, index), kv)?
+                accounts.vote(&caller, (&devices, vote), (times, account_index), kv)?
             }
             Command::Propose { account, by, proposal } => {
                 accounts.propose(&account, &by, *proposal, kv)?
@@ -206,6 +223,21 @@ impl Shard {
                 accounts.reregister(&account, at, kv);
                 (Answer::Done, None)
             }
+            Command::Leap { .. } => {
+                self.leap.further(0, kv);
+                (Answer::Done, None)
+            }
+            Command::Reconcile { account, at, held } => {
+                // The shard has lost a leap too.
+                if held > account_index {
+                    self.leap.further(held - index, kv);
+                }
+                (Answer::Done, accounts.reconcile(&account, (at, held), kv))
+            }
+            Command::Reconciled { by, .. } => {
+                self.leap.reconciled(by, kv);
+                (Answer::Done, None)
+            }
             Command::Revive { account } => {
                 account::revive(&account, kv);
                 (Answer::Done, None)
@@ -221,22 +253,27 @@ impl Shard {
             }
             Command::Charge { usage, defaults, at_ms, .. } => {
                 let charge = |(id, usage)| {
-                    (id, quota::edit(&id, index, kv, |it| it.charge(usage, &defaults, at_ms)))
+                    (
+                        id,
+                        quota::edit(&id, account_index, kv, |it| {
+                            it.charge(usage, &defaults, at_ms)
+                        }),
+                    )
                 };
                 let quotas = usage.into_iter().map(charge).collect();
                 return Ok((Work::Ready(Ok(Outcome::Quotas(quotas))), None));
             }
             Command::Restrict { account, restriction } => {
-                let quota = quota::edit(&account, index, kv, |it| it.restrict(restriction));
+                let quota = quota::edit(&account, account_index, kv, |it| it.restrict(restriction));
                 (Answer::Done, Some(Change::Restricted(account, quota.into())))
             }
             Command::GroupRequest { request, answered } => {
                 done(accounts.admit_request(&request, &answered, kv)?)
             }
-            Command::StanceTurn { .. } => (Answer::Turn(index), None),
+            Command::StanceTurn { .. } => (Answer::Turn(account_index), None),
             Command::SetStance { account, mut taken } => {
                 // No one can hold a stance in place with a turn that has yet to come.
-                taken.turn = taken.turn.min(index);
+                taken.turn = taken.turn.min(account_index);
                 let (taken, groups) = strangers::set_stance(&account, taken, kv);
                 return Ok((Work::Ready(Ok(Outcome::Stance(taken, groups))), None));
             }
@@ -254,6 +291,7 @@ impl Shard {
     }
 
     fn answer(&mut self, query: &Query, kv: &Kv) -> Result<Work, Denial> {
+        let account_index = self.account_index();
         let (accounts, chats) = (&mut self.accounts, &self.chats);
         if let Some((account, asker)) = query.asker() {
             chats.bars.check(account, asker, self.applied)?;
@@ -268,6 +306,15 @@ impl Shard {
             }
             Query::Find(claim) => Outcome::Answer(Answer::Account(directory::find(claim, kv)?)),
             Query::Quotas { after, .. } => Outcome::Quotas(quota::page(after.as_ref(), kv)),
+            Query::Standings { after, .. } => {
+                Outcome::Standings(reconcile::standings(after.as_ref(), kv))
+            }
+            Query::Astray { at, held, .. } => {
+                let is_astray = |(id, held): &(_, u64)| {
+                    Accounts::is_astray(id, (*at, *held), account_index, kv)
+                };
+                Outcome::Standings(held.iter().copied().filter(is_astray).collect())
+            }
             Query::Profile { account } => accounts.profile(account, kv)?,
             Query::GroupRequest(request) => accounts.judge(request, kv)?,
             Query::IsAnswered { chat, account } => {

@@ -87,7 +87,7 @@ impl Node {
         self.answer_with_frame(caller, page.frame(caller.id, receipts, current));
     }
 
-    pub(super) fn run_plan(&mut self, owner: Owner, planned: Planned) {
+    pub(crate) fn run_plan(&mut self, owner: Owner, planned: Planned) {
         let result = match (planned, self.shards()) {
             (Ok(Plan::Steps(steps, then)), Ok(shards)) => {
                 self.last_plan += 1;
@@ -127,6 +127,9 @@ impl Node {
         match owner {
             Owner::Call(caller) => self.answer(caller, result),
             Owner::Nobody => {}
+            Owner::Reconciling(errand) => {
+                self.reconciling.ended(errand, result.is_ok(), self.now.steady_ms);
+            }
             Owner::Outbox(debt) => self.outbox.ended(debt, result.is_ok()),
         }
     }

@@ -84,6 +84,7 @@ pub(crate) enum Waiter {
 pub(crate) enum Owner {
     Call(Caller),
     Outbox(Debt),
+    Reconciling(crate::reconcile::Errand),
     /// The plan passes its result on by itself.
     Nobody,
 }

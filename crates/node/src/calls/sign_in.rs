@@ -221,6 +221,9 @@ impl Node {
                 } else if user.role != Some(session.role) {
                     let by = if let Role::Barred { by } = session.role { Some(by) } else { None };
                     self.change_bar(conn, by);
+                } else if session.removing && self.follower.has_leapt() {
+                    // Only a sign-in tells a device of a removal that has been opened again.
+                    self.notify(conn, Notice::Role);
                 } else if !current || session.proposals > 0 {
                     // Their own notices may be among those that were missed, and a replica that
                     // may be behind can't say that there are none.

@@ -76,7 +76,7 @@ async fn obey(shared: &Shared, order: Order, backup: &mut Backup) -> Result<Repl
         }
         Order::TrustDisk(gone) => {
             tracing::warn!(?gone, "an operator vouches for this node's disk");
-            visit(shared, move |node| node.host_mut().trust_disk(&gone)).await?;
+            visit(shared, move |node| node.trust_disk(&gone)).await?;
         }
     }
     Ok(Reply::Done)

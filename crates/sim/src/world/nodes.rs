@@ -166,7 +166,7 @@ impl World {
     pub fn trust_disks(&mut self) {
         self.note(format_args!("an operator trusts the disks"));
         for id in self.node_ids() {
-            self.operate(id, |node| node.host_mut().trust_disk(&[]));
+            self.operate(id, |node| node.trust_disk(&[]));
         }
     }
 

@@ -6,6 +6,7 @@ mod limits;
 mod outbox;
 mod proposals;
 mod query;
+mod reconcile;
 mod ruling;
 
 use std::collections::BTreeSet;

@@ -1,0 +1,151 @@
+//! What follows `trust-disk` when a shard has lost the end of its log, and others have not.
+
+use lanternpost_client::{ChangeStatus, Command, SendStatus};
+use lanternpost_replica::{Admin, ShardId};
+use lanternpost_sim::{Setup, Who, World};
+use lanternpost_store::Placed;
+use lanternpost_wire::NodeId;
+
+const SHARDS: u16 = 16;
+
+fn cluster(seed: u64) -> World {
+    World::with(seed, Setup { nodes: 7, shards: SHARDS, ..Setup::default() })
+}
+
+fn homes(world: &World, shard: ShardId) -> Vec<NodeId> {
+    let node = world.node_ids().into_iter().find_map(|id| world.node(id)).expect("a node runs");
+    node.host().map().expect("it has the map").placement[usize::from(shard)].clone()
+}
+
+fn shard_of(world: &mut World, who: Who) -> ShardId {
+    world.keys(who).0.shard(SHARDS)
+}
+
+/// Makes groups until one is on a shard that is `wanted`, and returns its title.
+fn group(
+    world: &mut World,
+    who: Who,
+    with: &[&str],
+    wanted: impl Fn(&World, ShardId) -> bool,
+) -> String {
+    let mut titles = (0..200).map(|_| {
+        let title = format!("club {}", world.now_ms());
+        let shard = world.create_group(who, &title, with).shard(SHARDS);
+        wanted(world, shard).then_some(title)
+    });
+    titles.find_map(|title| title).expect("no shard is of the kind wanted")
+}
+
+/// Whether a shard outlasts the loss of `lost`.
+fn spared_by(lost: ShardId) -> impl Fn(&World, ShardId) -> bool {
+    move |world, shard| {
+        let (own, doomed) = (homes(world, shard), homes(world, lost));
+        doomed[1..].iter().filter(|node| own.contains(node)).count() < 2
+    }
+}
+
+/// Has `shard` go on from a replica that missed all that `meanwhile` did.
+fn lose_end<T>(world: &mut World, shard: ShardId, meanwhile: impl FnOnce(&mut World) -> T) -> T {
+    let homes = homes(world, shard);
+    let (late, gone) = (homes[0], homes[1..].to_vec());
+    world.kill_node(late);
+    world.run_for(3_000);
+    let result = meanwhile(world);
+    world.run_for(1_000);
+    gone.iter().for_each(|node| world.kill_node(*node));
+    world.start_node(late);
+    world.run_for(3_000);
+    for id in world.node_ids() {
+        let gone = gone.clone();
+        world.operate(id, move |node| node.trust_disk(&gone));
+    }
+    assert!(world.run_until(20_000, |world| world.is_serving()));
+    gone.iter().for_each(|node| world.admin(late, Admin::Remove(*node)));
+    world.run_for(20_000);
+    result
+}
+
+fn fill(world: &mut World, who: Who, chat: &str) {
+    (0..100).for_each(|_| _ = world.say(who, chat, "filler"));
+}
+
+#[test]
+fn new_messages_of_a_shard_that_went_back_are_pushed() {
+    for seed in 0..3 {
+        let mut world = cluster(seed);
+        let people = ["ada", "bob", "cyd", "dan"].map(|name| world.sign_up(name).0);
+        let lost = 3;
+        let on_it = |_: &World, shard| shard == lost;
+        let padding = group(&mut world, people[0], &[], on_it);
+        let club = group(&mut world, people[0], &["bob", "cyd", "dan"], on_it);
+        lose_end(&mut world, lost, |world| fill(world, people[0], &padding));
+        world.say(people[0], &club, "afterwards");
+        world.run_for(2_000);
+        for who in &people[1..] {
+            assert!(world.shown(*who).contains(&"afterwards".into()), "seed {seed}: no push");
+        }
+    }
+}
+
+#[test]
+fn an_account_whose_shard_went_back_keeps_its_conversations_on_other_shards() {
+    for seed in 0..3 {
+        let mut world = cluster(seed);
+        let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+        let lost = shard_of(&mut world, bob);
+        world.set_online(bob, false);
+        let club = lose_end(&mut world, lost, |world| group(world, ada, &["bob"], spared_by(lost)));
+        world.say(ada, &club, "afterwards");
+        world.set_online(bob, true);
+        world.sync(bob);
+        assert_eq!(world.shown(bob), ["afterwards"], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_removal_after_its_accounts_shard_went_back_holds_on_other_shards() {
+    for seed in 0..3 {
+        let mut world = cluster(seed);
+        let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+        let phone = world.link(&[bob]);
+        let lost = shard_of(&mut world, bob);
+        let padding = group(&mut world, ada, &[], |_, shard| shard == lost);
+        let club = group(&mut world, ada, &["bob"], spared_by(lost));
+        world.say(phone, &club, "before");
+        lose_end(&mut world, lost, |world| {
+            fill(world, ada, &padding);
+            assert_eq!(world.change(&[bob], Command::Rotate), ChangeStatus::Done);
+        });
+        [ada, bob, phone].into_iter().for_each(|who| world.sync(who));
+        world.remove(&[bob], phone);
+        for who in [ada, bob] {
+            assert_eq!(
+                world.send(who, &club, "afterwards").status,
+                SendStatus::Saved,
+                "seed {seed}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_shard_that_has_lost_a_removal_is_told_of_it_again() {
+    for seed in 0..3 {
+        let mut world = cluster(seed);
+        let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+        let phone = world.link(&[bob]);
+        let own = shard_of(&mut world, bob);
+        let lost = (0..SHARDS).find(|shard| spared_by(*shard)(&world, own)).unwrap();
+        let club = group(&mut world, ada, &["bob"], |_, shard| shard == lost);
+        world.say(phone, &club, "before");
+        lose_end(&mut world, lost, |world| world.remove(&[bob], phone));
+        for who in [ada, bob] {
+            assert_eq!(
+                world.send(who, &club, "afterwards").status,
+                SendStatus::Saved,
+                "seed {seed}"
+            );
+        }
+        world.sync(ada);
+    }
+}

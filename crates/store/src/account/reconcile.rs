@@ -1,0 +1,43 @@
+//! An account's side of [reconciling](crate::reconcile) it with a shard of its conversations.
+
+use lanternpost_identity::AccountId;
+use lanternpost_replica::{Kv, ShardId};
+
+use super::{Account, Accounts};
+use crate::Change;
+
+impl Accounts {
+    /// Whether [`Accounts::reconcile`] may have anything to do, at a shard that has come to `index`.
+    pub(crate) fn is_astray(
+        id: &AccountId,
+        (at, held): (ShardId, u64),
+        index: u64,
+        kv: &Kv,
+    ) -> bool {
+        held > index
+            || !Account::load(id, kv).is_ok_and(|it| it.shards.contains(&at) && it.index <= held)
+    }
+
+    /// Shard `at` holds the account's standing of index `held`. One that is ahead of the account
+    /// stays, as after a restore: devices give back the facts behind it.
+    pub(crate) fn reconcile(
+        &mut self,
+        id: &AccountId,
+        (at, held): (ShardId, u64),
+        kv: &mut Kv,
+    ) -> Option<Change> {
+        let was_registered = Account::load(id, kv).is_ok_and(|it| it.shards.contains(&at));
+        self.reregister(id, at, kv);
+        let (mut account, journal) = (Account::load(id, kv).ok()?, self.journals.open(id, kv));
+        if account.index > held {
+            self.outbox.publish(*id, account.standing(journal), &account.shards, kv);
+        }
+        // A removal that the shard has missed needs its cuts there, so it is to be finished again.
+        let has_missed_removal = account.removal_index > held;
+        if has_missed_removal {
+            account.confirmed_index = account.confirmed_index.min(held);
+            account.save(id, kv);
+        }
+        (!was_registered || has_missed_removal).then_some(Change::Registered(*id))
+    }
+}

@@ -1,0 +1,59 @@
+//! Makes shards agree again after some may have lost the ends of their logs.
+//!
+//! An account's changes are told apart by their shard's index, which such a loss takes back. So the
+//! shard *leaps*: from then on it adds a large number to the index that it gives accounts. Then it
+//! has each standing that it holds checked at the account's shard, since either may have lost a
+//! registration or a change that the other has.
+
+use bytes::Bytes;
+use lanternpost_identity::AccountId;
+use lanternpost_replica::{INDEX_ERA_SHIFT, Kv};
+use serde::{Deserialize, Serialize};
+
+use crate::Standing;
+use crate::keys::{Space, Suffix, decode};
+
+/// More commands than a shard can have lost.
+const LEAP: u64 = 1 << 32;
+/// Leaps stop here, so that an index never reaches the next restore's.
+const MOST: u64 = 1 << (INDEX_ERA_SHIFT - 1);
+const PAGE: usize = 1024;
+
+/// How far a shard has leapt.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leap {
+    /// What it adds to its index.
+    pub by: u64,
+    /// Whether its standings have yet to be checked since.
+    pub is_unreconciled: bool,
+}
+
+impl Leap {
+    pub(crate) fn load(kv: &Kv) -> Self {
+        Space::Leap.key().get(kv).unwrap_or_default()
+    }
+
+    /// Leaps, and also past `ahead`, by which a standing is known to be ahead of the shard's index.
+    pub(crate) fn further(&mut self, ahead: u64, kv: &mut Kv) {
+        let by = self.by.max(ahead).saturating_add(LEAP).min(MOST);
+        *self = Self { by, is_unreconciled: true };
+        Space::Leap.key().put(kv, self);
+    }
+
+    pub(crate) fn reconciled(&mut self, by: u64, kv: &mut Kv) {
+        self.is_unreconciled &= self.by != by;
+        Space::Leap.key().put(kv, self);
+    }
+}
+
+/// The next few accounts that have a standing at this shard, each with its index. That is given as 0
+/// if a cut is missing, which the shard may have lost, so that the removal is finished again.
+pub(crate) fn standings(after: Option<&AccountId>, kv: &Kv) -> Vec<(AccountId, u64)> {
+    let page = Space::Standing.key().page(kv, after.map(|it| &it.0[..]), PAGE).into_iter();
+    let held = |(mut key, value): (Suffix, Bytes)| {
+        let account = AccountId(key.take());
+        let is_cut = Space::Uncut.of(account).page(kv, None, 1).is_empty();
+        (account, if is_cut { decode::<Standing>(&value).index } else { 0 })
+    };
+    page.map(held).collect()
+}

@@ -1,0 +1,38 @@
+# After `trust-disk`, what was saved later went astray
+
+## How it showed
+An independent model tester found three forms, on real processes. Each follows a `cluster trust-disk` that has lost the end of one shard's log, and concerns what was saved *afterwards*.
+
+1. A `watch` said `ready`, and never got that shard's new messages.
+2. An account of that shard never again synced the conversations on other shards that it had joined in the lost stretch.
+3. A later removal in such an account was `confirmed`, but other shards ignored it. The group refused all sends, and the removed device could still send.
+
+## The cause
+A shard's index went back, and the rest of the cluster went on comparing it with what it had seen before. Gateways dropped pushes below their cursors. Conversations' shards ignored
+standings below the one that they held. And a registration was lost at the account's shard, while the other shard's standing said that it had been made.
+A restore raises every index and makes registrations again, and `trust-disk` did neither. The reverse was open too: a shard could lose a standing that it had acknowledged, and was never told it again.
+
+## The fix
+A node that is given the operator's word has every shard *leap*, with a command in its log. A node that comes to lead a shard proposes that before any device's command.
+
+- From then on the shard adds 2^32 to the index that it gives accounts, so their standings, vouchers and quotas are later than all that was lost.
+- A gateway's cursor names the leap that it is from. With another leap, or beyond the leader's own index, it is answered with a gap, and the gateway has its devices sync.
+- The shard's leader has each standing that the shard holds checked at the account's shard. That registers the shard again, tells it of a later standing, and reopens a removal that it has missed or has no cut for.
+  The shard's state says whether this is done, so a new leader takes it up. A standing that is ahead even of the leap shows that a leap was lost too, and causes a further one.
+
+| Option | Why not |
+|---|---|
+| Raise the log's own index, as a restore does | Backups, feeds and summaries count commands without gaps, and devices can count only 255 restores. |
+| Leap only where entries were lost | No node knows which those are, and the checks must run at the shards that lost nothing. |
+| Have a shard answer an older standing with its own index | That needs no command from the operator, but a voucher from the lost stretch can be higher than any standing, and a lost registration causes no answer at all. |
+
+## The tests
+The four in `crates/sim/tests/trusted_disks.rs`.
+
+## What it cost
+Three commands, two queries, a key in each shard, and a field in two messages between nodes. After `trust-disk`, every connected device syncs, and every standing in the cluster is read once
+for each node that was given the word, at most.
+
+## What remains
+Until the checks have run, which takes seconds in a small cluster, the second form holds, and a removal can be confirmed before a shard whose registration was lost has heard of it. That shard is told when its check comes, and
+the account's devices are made to sign in again, so that they write the cuts. A node that stops before the shards have leapt forgets the word; the others have it too, and `trust-disk` can be repeated.
