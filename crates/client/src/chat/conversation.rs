@@ -174,6 +174,11 @@ impl Conversation {
                 &mut self.alarm,
             );
         }
+        if self.holds.is_empty()
+            && let Some(closed) = self.members.roster.closing(self.log.unread(Lane::Live).0)
+        {
+            self.members.roster.close(closed);
+        }
         let held = self.holds.report(cx, self.chat, &mut self.alarm);
         if held != self.reported {
             self.reported.clone_from(&held);

@@ -170,18 +170,69 @@ fn two_members_that_answer_with_junk_do_not_keep_a_key_spoiled() {
     assert_eq!(world.texts(cyd, "club"), ["spoiled"]);
 }
 
-#[test]
-#[should_panic(expected = "its removal has not finished")]
-fn known_issue_a_group_can_send_while_the_removal_of_its_admins_device_is_unfinished() {
+/// The admin's phone adds cyd, and is removed by a laptop that sleeps before it has written the cut.
+/// Bob is switched off meanwhile if he `sleeps`, and then hears of the removal first.
+fn unfinished_removal(sleeps: bool) -> (World, [Who; 3]) {
     let (mut world, [phone, bob], chat) = club(7);
     let laptop = world.link(&[phone]);
-    world.sign_up("cyd");
+    let (cyd, _) = world.sign_up("cyd");
+    world.crash(cyd);
+    if sleeps {
+        world.crash(bob);
+    }
     world.chat(phone, add(chat, "cyd"));
     on_appends(&mut world, laptop, Verdict::Drop, |_| true);
     let removal = Command::Remove(vec![world.keys(phone).1.id()]);
     world.change(&[laptop], removal);
     world.crash(laptop);
+    if sleeps {
+        world.rebuild(bob);
+    }
+    (world, [phone, bob, cyd])
+}
+
+#[test]
+fn a_group_can_send_while_the_removal_of_its_admins_device_is_unfinished() {
+    for restarts in [false, true] {
+        let (mut world, [phone, bob, cyd]) = unfinished_removal(false);
+        if restarts {
+            world.stop(bob);
+            world.restart(bob);
+        }
+        world.say(bob, "club", "still here");
+        world.restart(cyd);
+        world.run_for(2_000);
+        world.say(cyd, "club", "so am I");
+        assert_eq!(world.texts(cyd, "club"), ["still here", "so am I"]);
+        assert!(world.shown(phone).is_empty());
+    }
+}
+
+#[test]
+#[should_panic(expected = "its removal has not finished")]
+fn known_issue_a_member_that_heard_of_an_unfinished_removal_before_its_devices_change_can_send() {
+    let (mut world, [_, bob, _]) = unfinished_removal(true);
     world.say(bob, "club", "still here");
+}
+
+/// So a wait for the cut would not keep a lying store from having such a change built on.
+#[test]
+fn a_device_can_be_made_to_build_on_a_change_that_it_has_verified_with_no_send_of_its_own() {
+    let (mut world, [ada, bob], chat) = club(13);
+    world.sign_up("cyd");
+    let mut rng = world.rng.clone();
+    on_appends(&mut world, ada, Verdict::Pass, move |append| {
+        append.seals.iter_mut().for_each(|it| it.1 = lanternpost_crypto::Seal::junk(&mut rng));
+        true
+    });
+    world.chat(ada, add(chat, "cyd"));
+    world.say(ada, "club", "spoiled");
+    world.run_for(2_000);
+    let device = world.keys(bob).1.id();
+    let builds = |it: &Stored| {
+        it.entry.device == device && matches!(&it.entry.body, Body::Key(it) if it.roster.len() == 3)
+    };
+    assert!(log(&mut world, bob, chat).iter().any(builds));
 }
 
 #[test]
@@ -261,25 +312,71 @@ fn a_strangers_requests_for_keys_that_do_not_exist_are_not_kept() {
     assert!(kept < 20, "{kept} rows were kept");
 }
 
-#[test]
-#[should_panic(expected = "a past member has posted")]
-fn known_issue_a_store_that_lies_cannot_let_a_removed_member_post() {
+/// Bob goes, and ada sees it. Returns a message that he signs afterwards, at the place of his going.
+fn sign_after_going(is_removed: bool, rekeys: bool) -> (World, Who, Stored) {
     let (mut world, [ada, bob], chat) = club(11);
     world.say(bob, "club", "hello");
     let before = log(&mut world, ada, chat);
-    world.chat(ada, remove(chat, "bob"));
+    let late = seal(&mut world, bob, &before, Some(b"\x01\0late"));
+    if is_removed {
+        world.chat(ada, remove(chat, "bob"));
+    } else {
+        // From another device, so that the first one's chain is still open.
+        let tablet = world.link(&[bob]);
+        world.chat(tablet, ChatCommand::LeaveGroup(chat.into()));
+    }
     world.set_online(bob, false);
-    let late = seal(&mut world, bob, &before, Some(b"late"));
-    let late = Stored { seq: late.seq + 1, ..late };
+    if rekeys {
+        world.say(ada, "club", "he has gone");
+    }
     world.sync(ada);
-    let shown = world.shown(ada).len();
-    push(&mut world, ada, &late);
-    assert_eq!(world.shown(ada).len(), shown, "a past member has posted");
+    (world, ada, late)
+}
+
+#[test]
+fn a_store_that_lies_cannot_let_a_past_member_post_to_a_device_that_has_seen_it_go() {
+    for (is_removed, rekeys) in [(true, false), (true, true), (false, false), (false, true)] {
+        for later in 0..4 {
+            let (mut world, ada, late) = sign_after_going(is_removed, rekeys);
+            let shown = world.shown(ada);
+            push(&mut world, ada, &Stored { seq: late.seq + later, ..late });
+            assert_eq!(world.shown(ada), shown, "a past member has posted");
+        }
+    }
+}
+
+/// What a rebuilt device shows, if the store puts that message `later` places after bob's going.
+fn history_with_a_late_message(later: u64) -> Vec<String> {
+    let (mut world, ada, late) = sign_after_going(true, true);
+    let late = Stored { seq: late.seq + later, ..late };
+    world.filter(move |_, frame| {
+        if let Some(entries) = fetched(frame)
+            && let Some(at) = entries.iter().position(|it| it.seq == late.seq)
+        {
+            entries.insert(at, late.clone());
+        }
+        Verdict::Pass
+    });
+    world.rebuild(ada);
+    world.run_for(5_000);
+    world.texts(ada, "club")
+}
+
+#[test]
+fn a_store_that_lies_cannot_put_a_past_members_message_after_its_going_in_history() {
+    assert_eq!(history_with_a_late_message(1), ["hello", "he has gone"]);
+}
+
+#[test]
+#[should_panic(expected = "a past member has posted")]
+fn known_issue_a_store_that_lies_cannot_date_a_past_members_message_back_for_a_later_reader() {
+    let texts = history_with_a_late_message(0);
+    assert!(!texts.contains(&"late".to_owned()), "a past member has posted");
 }
 
 #[test]
 fn a_removed_devices_later_version_stops_an_account_no_longer_than_the_store_lies() {
-    let (mut world, [ada, bob], _) = club(12);
+    let (mut world, [ada, bob], chat) = club(12);
     let phone = world.link(&[ada]);
     let ((account, keys), epoch) = (world.keys(phone), journal(&mut world, ada).heads());
     world.remove(&[ada], phone);
@@ -296,24 +393,18 @@ fn a_removed_devices_later_version_stops_an_account_no_longer_than_the_store_lie
     });
     ask_as(&mut world, ada, submission(rotation));
     world.run_for(1_000);
-    let is_saved = |world: &mut World, who| {
-        let ticket = world.start_send(who, "club", "hello");
-        let reply = world.finish(ticket);
-        world.run_for(10_000);
-        let lanternpost_client::Reply::Chat(lanternpost_client::ChatReply::Sent(sent)) =
-            reply.ok()?
-        else {
-            return None;
-        };
-        (sent.status == SendStatus::Saved).then_some(())
-    };
-    assert_eq!([bob, ada].map(|who| is_saved(&mut world, who)), [None; 2]);
+    let entries = log(&mut world, bob, chat).len();
+    for who in [bob, ada] {
+        let status = world.send(who, "club", "hello").status;
+        assert_eq!(status, SendStatus::Refused(lanternpost_client::Error::Upgrade.to_string()));
+    }
+    world.run_for(10_000);
+    assert_eq!(log(&mut world, bob, chat).len(), entries);
 
     world.filter(|_, _| Verdict::Pass);
     for who in [bob, ada] {
-        world.disconnect(who);
-        world.run_for(10_000);
-        is_saved(&mut world, who);
         world.say(who, "club", "the store is honest again");
     }
+    assert_eq!(world.texts(bob, "club"), ["the store is honest again"; 2]);
+    assert_eq!(world.change(&[ada], Command::Rotate), lanternpost_client::ChangeStatus::Done);
 }

@@ -82,11 +82,7 @@ pub fn epoch_key(cx: &mut Ctx, account: AccountId, epoch: EpochId) -> Option<Kem
 pub fn safety(cx: &mut Ctx, account: AccountId, epoch: EpochId) -> Safety {
     match journal(cx, account) {
         None => Safety::NoFacts,
-        Some(journal) if journal.needs_upgrade() => {
-            // A store that lied may have shown the fact, and a fetch would find that out.
-            cx.want_facts(account);
-            Safety::Upgrade
-        }
+        Some(journal) if journal.needs_upgrade() => Safety::Upgrade,
         Some(journal) if !journal.contains(epoch) => Safety::Unknown,
         Some(journal) if journal.is_safe_epoch(epoch) => Safety::Safe,
         Some(_) => {

@@ -2,6 +2,8 @@
 //!
 //! If that device turns out to be stolen, the thief may have seated an accomplice. So nothing is
 //! sealed to the members until the change leads to the device's cut, or another has built on it.
+//! A device that verified the change before it heard of the removal need not wait. A store that lies
+//! could have had it build on the change then, so waiting would protect nothing.
 
 use lanternpost_identity::sabotage::{Rule, broken};
 use lanternpost_wire::{KeyRecord, Origin};
@@ -16,6 +18,20 @@ use crate::chat::keys::generation::Generation;
 impl MemberState {
     /// The latest change by an out device that no cut vouches for yet.
     pub fn unvouched_change(&self, cx: &mut Ctx, chains: &mut Chains) -> Option<Generation> {
+        self.unvouched_among(cx, chains, |_| true)
+    }
+
+    /// The same, of those that this device first saw when it knew their authors to be out.
+    pub fn doubtful_change(&self, cx: &mut Ctx, chains: &mut Chains) -> Option<Generation> {
+        self.unvouched_among(cx, chains, |it| !self.roster.witnessed.contains(&it.generation))
+    }
+
+    fn unvouched_among(
+        &self,
+        cx: &mut Ctx,
+        chains: &mut Chains,
+        is_wanted: impl Fn(&UnratifiedChange) -> bool,
+    ) -> Option<Generation> {
         let mut earlier = &self.roster.unratified[..];
         while let Some((change, rest)) = earlier.split_last().filter(|_| !broken(Rule::D2)) {
             earlier = rest;
@@ -26,7 +42,10 @@ impl MemberState {
                 continue;
             }
             if !proof::is_proved(&cx.db, self.chat, &row.hash) {
-                return Some(row);
+                if is_wanted(change) {
+                    return Some(row);
+                }
+                continue;
             }
             // Its author was a member when it built on the earlier ones.
             if may_vouch(earlier, &row.author) {
@@ -50,6 +69,8 @@ pub fn ratify(roster: &mut Roster, author: &Author, is_sound: bool, record: &Key
     let mut added = earlier.map(|at| changes.remove(at).added).unwrap_or_default();
     added.extend(record.added.iter().filter(|account| **account != author.account));
     changes.push(UnratifiedChange { generation: record.generation, device: author.device, added });
+    roster.witnessed.extend(is_sound.then_some(record.generation));
+    roster.witnessed.retain(|generation| changes.iter().any(|it| it.generation == *generation));
 }
 
 /// Whether `author`'s account is in the group without the help of `changes`.

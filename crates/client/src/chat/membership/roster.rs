@@ -42,6 +42,13 @@ pub struct Roster {
     /// For each of the `leavings` that says so, the latest generation that it counts against.
     #[serde(deserialize_with = "or_default")]
     pub leaves_by: BTreeMap<u64, u64>,
+    /// The generations of the `unratified` changes that were verified while their authors were in.
+    #[serde(deserialize_with = "or_default")]
+    pub witnessed: BTreeSet<u64>,
+    /// The latest generation up to whose record the log has been read with nothing held back, and
+    /// those who had left since that record.
+    #[serde(deserialize_with = "or_default")]
+    closed: (u64, BTreeSet<AccountId>),
     /// The seated accounts, in order.
     #[serde(skip)]
     pub accounts: Arc<[AccountId]>,
@@ -101,6 +108,37 @@ impl Roster {
         let mut stays = self.former.get(account).into_iter().flatten();
         self.is_seated(account) && generation >= *since
             || stays.any(|&(first, last)| (first..=last).contains(&generation))
+    }
+
+    /// The `seq` of the entry that ended the stay in which `account` had a seat in `generation`, and
+    /// whether all that came before that entry has been read.
+    pub fn departure(
+        &self,
+        db: &Db,
+        Channel { chat, generation }: Channel,
+        account: &AccountId,
+    ) -> Option<(u64, bool)> {
+        let (closed, leavers) = &self.closed;
+        let has_left = generation <= *closed && leavers.contains(account);
+        let mut stays = self.former.get(account).into_iter().flatten();
+        match stays.find(|(first, last)| (first..=last).contains(&&generation)) {
+            Some(&(_, last)) => {
+                Some((Generation::after(db, chat, last)?.1.seq, has_left || last < *closed))
+            }
+            None => Some((self.left_at(account)?, has_left)),
+        }
+    }
+
+    /// What [`close`](Self::close) is to note, if that is news, once the log is read up to `read`.
+    pub fn closing(&self, read: u64) -> Option<(u64, BTreeSet<AccountId>)> {
+        let left = self.leavings.range(..=read).filter(|(_, it)| it.checked);
+        let leavers: BTreeSet<_> = left.map(|(_, it)| it.author.account).collect();
+        let is_news = leavers != self.closed.1 || self.closed.0 < self.cohort;
+        (is_news && self.is_group() && read >= self.seq).then_some((self.generation, leavers))
+    }
+
+    pub fn close(&mut self, closed: (u64, BTreeSet<AccountId>)) {
+        self.closed = closed;
     }
 
     /// The accounts in the roster of `generation`, in order.

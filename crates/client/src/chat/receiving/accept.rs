@@ -180,6 +180,12 @@ impl Receiver<'_> {
             if [entry.account, me].iter().any(|account| !roster.had_seat(account, generation)) {
                 return Ok(Fate::Pass);
             }
+            // Only a store that lies has more from someone who has gone.
+            let gone = roster.departure(&cx.db, self.keys.channel(generation), &entry.account);
+            let is_live = self.log.lane_of(stored.seq) == Lane::Live;
+            if gone.is_some_and(|(at, is_read)| stored.seq > at || is_read && is_live) {
+                return Ok(Fate::Pass);
+            }
         } else if entry.device == cx.me().device {
             // Later messages must hint at it, for readers whom only the verified roster names.
             return Err(Wait::Record);

@@ -208,7 +208,7 @@ impl Sender<'_> {
                 Safety::Safe | Safety::NoFacts => {}
                 Safety::Unknown => _ = self.await_facts(cx, seat.account),
                 Safety::Unsafe => return Err(Stop::Rekey),
-                Safety::Upgrade => return Err(Stop::Denied(Error::Upgrade)),
+                Safety::Upgrade => return Err(self.stop_for_upgrade(cx, seat.account)),
             }
         }
         if !self.outbox.awaited.is_empty() {
@@ -324,6 +324,15 @@ impl Sender<'_> {
             }
         }
         Stop::Wait
+    }
+
+    /// A store that lied may have shown the fact of a later version, so it is asked once more (J2).
+    pub(super) fn stop_for_upgrade(&mut self, cx: &mut Ctx, account: AccountId) -> Stop {
+        if !self.outbox.store.asked_of_version.insert(account) {
+            return Stop::Denied(Error::Upgrade);
+        }
+        self.outbox.obstacle = Error::Upgrade;
+        self.await_facts(cx, account)
     }
 
     /// Fetches `account`'s facts, unless that is under way.

@@ -144,7 +144,7 @@ impl Sender<'_> {
 
     fn record(&mut self, cx: &mut Ctx, plan: Plan) -> Result<Parts, Stop> {
         let (chat, me) = (self.chat, cx.me().account);
-        if let Some(change) = self.members.unvouched_change(cx, self.chains) {
+        if let Some(change) = self.members.doubtful_change(cx, self.chains) {
             self.outbox.obstacle = Error::refused(
                 "a removed device changed this group, and its removal has not finished; that ends once another device of that account connects",
             );
@@ -218,7 +218,7 @@ impl Sender<'_> {
                 Safety::Unsafe if facts::plays_thief(cx) => {}
                 Safety::Unsafe => outdated.push(account),
                 Safety::NoFacts | Safety::Unknown => _ = self.await_facts(cx, account),
-                Safety::Upgrade => return Err(Stop::Denied(Error::Upgrade)),
+                Safety::Upgrade => return Err(self.stop_for_upgrade(cx, account)),
             }
             seats.push(Seat { account, epoch, admin });
         }

@@ -62,6 +62,8 @@ pub struct StoreView {
     pub wait_until_ms: u64,
     /// When the store first said that another device would write it.
     pub waited_since_ms: Option<u64>,
+    /// Accounts with a fact of a later version, whose facts have been asked for again.
+    pub asked_of_version: BTreeSet<AccountId>,
 }
 
 pub struct Outbox {
