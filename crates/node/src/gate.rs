@@ -174,6 +174,11 @@ impl Parsed {
         {
             self.call.request = Err(denial);
         }
+        if let Some(entry) = self.append().map(|append| &append.entry)
+            && matches!(&entry.body, Body::GivenBack { leaving, .. } if !leaving.is_signed(entry.chat))
+        {
+            self.call.request = Err(Denial::BadSignature);
+        }
         self.call.hash = self.append().map(|append| append.entry.hash()).unwrap_or_default();
     }
 
@@ -219,6 +224,7 @@ fn append_within_limits(Append { entry, seals, hints, .. }: &Append) -> Result<(
         Body::KeyRepair { .. } | Body::GroupKeyRepair { .. } => 1,
         Body::Leave
         | Body::LeaveAt { .. }
+        | Body::GivenBack { .. }
         | Body::Cut { .. }
         | Body::KeyRequest { .. }
         | Body::GroupKeyRequest { .. } => 0,

@@ -121,62 +121,6 @@ fn known_issue_a_key_that_another_running_copy_of_the_home_has_saved_is_not_refu
 }
 
 #[test]
-#[should_panic(expected = "the departed admin's guest reads on")]
-fn known_issue_a_departed_admin_gains_nothing_by_adding_a_member_again_after_a_restore() {
-    let (mut world, [ada, bob, cyd], chat) = club(4);
-    let (eve, _) = world.sign_up("eve");
-    let backup = world.back_up();
-    world.chat(ada, ChatCommand::LeaveGroup(chat.into()));
-    [bob, cyd].into_iter().for_each(|who| world.sync(who));
-    world.crash(ada);
-    restore(&mut world, &backup);
-    assert!(matches!(world.send(bob, "club", "early").status, SendStatus::Refused(_)));
-
-    // With no cache, her device knows nothing of her leaving.
-    world.rebuild(ada);
-    world.sync(ada);
-    let people = ["bob", "cyd"].map(|name| Person::Name(name.into())).to_vec();
-    world.chat(ada, ChatCommand::RemoveFromGroup { chat: chat.into(), people });
-    for name in ["eve", "bob"] {
-        world.chat(ada, add(chat, name));
-    }
-    world.sync(bob);
-    world.chat(ada, ChatCommand::LeaveGroup(chat.into()));
-    world.run_for(5_000);
-    world.send(bob, "club", "secret");
-    let read = world.texts(eve, &chat.to_string());
-    assert!(read.is_empty(), "the departed admin's guest reads on: {read:?}");
-}
-
-#[test]
-#[should_panic(expected = "the departed admin's guest reads on")]
-fn known_issue_a_departed_admin_gains_nothing_by_having_its_guest_add_a_member_again() {
-    let (mut world, [ada, bob, cyd], chat) = club(4);
-    let (eve, _) = world.sign_up("eve");
-    let backup = world.back_up();
-    world.chat(ada, ChatCommand::LeaveGroup(chat.into()));
-    [bob, cyd].into_iter().for_each(|who| world.sync(who));
-    world.crash(ada);
-    restore(&mut world, &backup);
-    assert!(matches!(world.send(bob, "club", "early").status, SendStatus::Refused(_)));
-
-    // With no cache, her device knows nothing of her leaving.
-    world.rebuild(ada);
-    world.sync(ada);
-    let people = ["bob", "cyd"].map(|name| Person::Name(name.into())).to_vec();
-    world.chat(ada, ChatCommand::RemoveFromGroup { chat: chat.into(), people });
-    world.chat(ada, add(chat, "eve"));
-    world.chat(ada, ChatCommand::LeaveGroup(chat.into()));
-    world.sync(eve);
-    world.chat(eve, add(chat, "bob"));
-    world.sync(bob);
-    world.run_for(5_000);
-    world.send(bob, "club", "secret");
-    let read = world.texts(eve, &chat.to_string());
-    assert!(read.is_empty(), "the departed admin's guest reads on: {read:?}");
-}
-
-#[test]
 #[should_panic(expected = "the contact can't write to the account")]
 fn known_issue_a_contact_that_holds_an_overtaken_replacement_of_shares_can_still_write() {
     let mut world = World::new(5, 3);

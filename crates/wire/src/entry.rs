@@ -104,7 +104,73 @@ pub enum Body {
     LeaveAt {
         /// The current generation, so that this can't be offered again once the account is back.
         generation: u64,
+        /// The `seq` of its key record. Unlike a generation, that is not used again after a restore.
+        record_seq: u64,
     },
+    /// Another account's leaving, which a restore has lost.
+    GivenBack {
+        /// The current generation.
+        generation: u64,
+        /// As its author signed it.
+        leaving: Box<SignedLeaving>,
+    },
+}
+
+/// An entry whose body is [`Body::LeaveAt`], less its version and its conversation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedLeaving {
+    /// The account that left.
+    pub account: AccountId,
+    /// The author.
+    pub device: DeviceId,
+    epoch: EpochId,
+    n: u64,
+    prev: Hash,
+    /// The entry's id.
+    pub id: MessageId,
+    generation: u64,
+    /// As in [`Body::LeaveAt`].
+    pub record_seq: u64,
+    signature: Signature,
+}
+
+impl SignedLeaving {
+    /// The leaving that `entry` is, or gives back.
+    pub fn of(entry: &Entry) -> Option<Self> {
+        let &Entry { account, device, epoch, n, prev, id, signature, .. } = entry;
+        match entry.body {
+            Body::LeaveAt { generation, record_seq } => Some(Self {
+                account,
+                device,
+                epoch,
+                n,
+                prev,
+                id,
+                generation,
+                record_seq,
+                signature,
+            }),
+            Body::GivenBack { ref leaving, .. } => Some(**leaving),
+            _ => None,
+        }
+    }
+
+    /// The hash of its entry in `chat`.
+    pub fn hash(&self, chat: ChatId) -> Hash {
+        let &Self { account, device, epoch, n, prev, id, generation, record_seq, signature } = self;
+        let (version, body) = (ENTRY_VERSION, Body::LeaveAt { generation, record_seq });
+        Entry { version, chat, account, device, epoch, n, prev, id, body, signature }.hash()
+    }
+
+    /// Whether its author signed it for `chat`.
+    pub fn is_signed(&self, chat: ChatId) -> bool {
+        self.device.key().verify(ENTRY_CONTEXT, &self.hash(chat).0, &self.signature)
+    }
+
+    /// Whether it was made no earlier than the key record with this generation and `seq`.
+    pub fn follows(&self, (generation, seq): (u64, u64)) -> bool {
+        self.generation >= generation && self.record_seq >= seq
+    }
 }
 
 impl Body {
@@ -112,7 +178,9 @@ impl Body {
     pub fn leaves_by(&self) -> Option<u64> {
         match self {
             Self::Leave => Some(u64::MAX),
-            Self::LeaveAt { generation } => Some(*generation),
+            Self::LeaveAt { generation, .. } | Self::GivenBack { generation, .. } => {
+                Some(*generation)
+            }
             _ => None,
         }
     }
@@ -293,6 +361,14 @@ impl Entry {
         let Self { version, chat, account, device, epoch, n, id, body, .. } = self;
         let fields = to_bytes(&(version, chat, account, device, epoch, n, id, body));
         Hash::of("lanternpost 1 entry digest", &[&fields])
+    }
+
+    /// The account that this entry takes out, if it is a leaving.
+    pub fn leaver(&self) -> Option<AccountId> {
+        match &self.body {
+            Body::GivenBack { leaving, .. } => Some(leaving.account),
+            body => body.leaves_by().map(|_| self.account),
+        }
     }
 
     /// What is signed, and what the next entry names as `prev`.

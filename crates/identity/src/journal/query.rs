@@ -183,6 +183,14 @@ impl Journal {
         )
     }
 
+    /// Whether `device` had joined and was out again at `epoch`. `None` if that fact is missing.
+    pub fn is_out_at(&self, device: DeviceId, epoch: EpochId) -> Option<bool> {
+        let tips = self.record(self.position(epoch)?).view.tips.iter();
+        let past: HashSet<_> = tips.flat_map(|tip| self.effects_behind(*tip, 0)).collect();
+        let mut seats = self.grants.get(&device).into_iter().flat_map(|seats| seats.iter());
+        Some(!self.is_member_at(device, epoch)? && seats.any(|seat| past.contains(&seat.grant)))
+    }
+
     /// The public key of `epoch`, read from cold storage.
     pub fn epoch_key(&self, kv: &(impl Kv + ?Sized), epoch: EpochId) -> Option<KemPublic> {
         self.fact(kv, epoch)?.epoch_key().cloned()

@@ -15,23 +15,38 @@ pub(crate) fn register(adder: Adder, shard: ShardId, accounts: Vec<AccountId>) -
     Step::Ask(published.clone(), Freshness::Any).then(move |outcome| {
         let Outcome::Unregistered(missing) = outcome else { return answer(outcome) };
         adder.ask(&missing.clone(), move |_| {
-            let registrations =
-                missing.iter().map(|&account| Step::Do(Command::Register { account, at: shard }));
-            all(registrations.collect(), move |outcomes| {
-                let mut bars = Vec::new();
-                let standing = |(account, outcome)| match outcome {
-                    Outcome::Standing(standing, its) => {
-                        bars.extend(its);
-                        Ok((account, standing))
-                    }
-                    _ => unexpected(),
-                };
-                let standings =
-                    missing.into_iter().zip(outcomes).map(standing).collect::<Result<_, _>>()?;
-                Step::Do(Command::SetStandings { shard, standings, bars })
-                    .then(|_| Step::current(published).last())
-            })
+            fetch_standings(shard, missing, Step::current(published))
         })
+    })
+}
+
+/// Takes `append`, which gives back a leaving of `account`. The shard must know its author's device,
+/// and is told of no link by itself.
+pub(crate) fn give_back_leaving(shard: ShardId, account: AccountId, append: Step) -> Planned {
+    Step::current(Query::Published { shard, accounts: vec![account] }).then(move |outcome| {
+        match outcome {
+            Outcome::Unregistered(_) => Err(Denial::NotInChat.into()),
+            _ => fetch_standings(shard, vec![account], append),
+        }
+    })
+}
+
+/// Gives `shard` the present standings of `accounts`, and then takes the `last` step.
+fn fetch_standings(shard: ShardId, accounts: Vec<AccountId>, last: Step) -> Planned {
+    let registrations =
+        accounts.iter().map(|&account| Step::Do(Command::Register { account, at: shard }));
+    all(registrations.collect(), move |outcomes| {
+        let mut bars = Vec::new();
+        let standing = |(account, outcome)| match outcome {
+            Outcome::Standing(standing, its) => {
+                bars.extend(its);
+                Ok((account, standing))
+            }
+            _ => unexpected(),
+        };
+        let standings =
+            accounts.into_iter().zip(outcomes).map(standing).collect::<Result<_, _>>()?;
+        Step::Do(Command::SetStandings { shard, standings, bars }).then(|_| last.last())
     })
 }
 

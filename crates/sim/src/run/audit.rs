@@ -31,7 +31,7 @@ pub(super) fn while_member(
     log.values().filter(move |stored| {
         match &stored.entry.body {
             Body::Key(record) => member = record.roster.iter().any(|seat| seat.account == account),
-            Body::Leave | Body::LeaveAt { .. } if stored.entry.account == account => member = false,
+            _ if stored.entry.leaver() == Some(account) => member = false,
             _ => {}
         }
         member

@@ -6,26 +6,26 @@ use lanternpost_wire::{KeyRecord, Seat};
 
 use super::*;
 
-fn leave(chat: ChatId) -> ChatCommand {
+pub(super) fn leave(chat: ChatId) -> ChatCommand {
     ChatCommand::LeaveGroup(ChatRef::Id(chat))
 }
 
 /// Lets all devices hear what has happened, switches `asleep` off, and restores the cluster.
-fn restore(world: &mut World, backup: &Backup, asleep: &[Who]) {
+pub(super) fn restore(world: &mut World, backup: &Backup, asleep: &[Who]) {
     world.run_for(500);
     asleep.iter().for_each(|&who| world.crash(who));
     world.restore(backup);
     world.run_for(8_000);
 }
 
-fn wake(world: &mut World, who: Who) {
+pub(super) fn wake(world: &mut World, who: Who) {
     world.restart(who);
     world.sync(who);
     world.run_for(2_000);
 }
 
 /// The members' names as `who` has them, longest-standing first.
-fn members(world: &mut World, who: Who, chat: ChatId) -> String {
+pub(super) fn members(world: &mut World, who: Who, chat: ChatId) -> String {
     world.sync(who);
     let ChatReply::Info(info) = world.chat(who, ChatCommand::Info(ChatRef::Id(chat))) else {
         panic!("no info")
@@ -33,7 +33,7 @@ fn members(world: &mut World, who: Who, chat: ChatId) -> String {
     info.members.iter().map(|member| member.name.as_str()).collect::<Vec<_>>().join(" ")
 }
 
-fn reads(world: &mut World, who: Who, text: &str) -> bool {
+pub(super) fn reads(world: &mut World, who: Who, text: &str) -> bool {
     world.texts(who, "club").iter().any(|held| held == text)
 }
 
@@ -588,11 +588,21 @@ fn a_rollback_leaves_the_messages_that_a_device_had_yet_to_read_in_their_places(
 }
 
 /// Ada, the admin, leaves after a backup. The restore makes her the admin again, and she is away.
+/// The store refuses to take her leaving back.
 fn after_the_admins_leaving_is_lost(seed: u64) -> (World, [Who; 4], ChatId) {
     let (mut world, [ada, bob, cyd], chat) = club(seed);
     let (eve, _) = world.sign_up("eve");
     let backup = world.back_up();
     world.chat(ada, leave(chat));
+    world.filter(|_, frame| {
+        if let Frame::Up(call) = frame
+            && let Request::Append(append) = &mut call.request
+            && matches!(append.entry.body, Body::GivenBack { .. })
+        {
+            std::sync::Arc::make_mut(&mut append.entry).signature = Default::default();
+        }
+        Verdict::Pass
+    });
     restore(&mut world, &backup, &[ada]);
     (world, [ada, bob, cyd, eve], chat)
 }
@@ -653,18 +663,6 @@ fn a_member_who_slept_through_the_admins_return_takes_its_successors_word() {
     wake(&mut world, bob);
     world.say(cyd, "club", "after");
     assert!(reads(&mut world, ada, "after") && reads(&mut world, eve, "after"));
-}
-
-#[test]
-#[should_panic(expected = "the group stays silent")]
-fn known_issue_a_group_carries_on_although_its_departed_admin_never_connects_after_a_restore() {
-    let (mut world, [_, bob, ..], _) = after_the_admins_leaving_is_lost(36);
-    world.run_for(30_000);
-    assert_eq!(
-        world.send(bob, "club", "hello").status,
-        SendStatus::Saved,
-        "the group stays silent"
-    );
 }
 
 #[test]

@@ -71,8 +71,20 @@ impl Scene<'_> {
                 require(*generation == log.generation, StaleReason::Generation)?;
                 require(log.key == KeyState::Current || broken(Rule::S4), Objection::NeedsKey)?;
             }
-            Body::LeaveAt { generation } if *generation != log.generation => {
+            Body::LeaveAt { generation, record_seq }
+                if (*generation, *record_seq) != (log.generation, log.generation_seq) =>
+            {
                 return Err(StaleReason::Generation.into());
+            }
+            Body::GivenBack { generation, leaving } => {
+                require(*generation == log.generation, StaleReason::Generation)?;
+                let standing = held(&leaving.account, self.kv);
+                // It takes an admin's record to come back, so this is a leaving from the present stay.
+                let is_due = leaving.follows(log.last_by_admin())
+                    && leaving.account != entry.account
+                    && standing.is_some_and(|it| it.devices.contains(&leaving.device));
+                require(is_due, Denial::NotAdmin)?;
+                members = Some(circle.members.after_leave(&leaving.account)?)
             }
             Body::Leave | Body::LeaveAt { .. } => {
                 members = Some(circle.members.after_leave(&entry.account)?)

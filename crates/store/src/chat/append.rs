@@ -83,6 +83,16 @@ impl Chats {
         }
         let asker = Asker { device: who.device, voucher: proposed.voucher };
         self.bars.check(&who.account, asker, proposed.index)?;
+        if let Body::GivenBack { leaving, .. } = &entry.body {
+            let author = Asker { device: leaving.device, voucher: 0 };
+            let is_barred = self.bars.check(&leaving.account, author, proposed.index).is_err();
+            // A rollback uses a `seq` again, so only a restore shows the leaving to be the later.
+            let is_restored =
+                before.last_by_admin().1 >> ERA_SHIFT < proposed.index >> INDEX_ERA_SHIFT;
+            if is_barred || !is_restored {
+                return Err(Denial::NotAdmin);
+            }
+        }
 
         let scene = Scene { log: &before, circle, writer, target: target.as_ref(), kv };
         let reason = match scene.admit(&mut proposed.append) {
@@ -108,8 +118,9 @@ impl Chats {
                 // They would tell someone who has left how much has happened since.
                 if circle.is_some_and(|circle| !circle.holds(&who.account)) {
                     let access = Access::key(&who.account, &chat).get::<Access>(kv);
-                    let left = access.map(|it| it.later.left_generation).filter(|it| *it > 0);
-                    (generation, generation_seq) = (left.unwrap_or(generation), 0);
+                    let left =
+                        access.map(|it| generation_left(&it, &entry, &before, &self.authors, kv));
+                    (generation, generation_seq) = (left.unwrap_or(0), 0);
                 }
                 let (tip, attempt) = (writer.tip, writer.attempt);
                 let stale = Stale { tip, attempt, generation, generation_seq, reason };
@@ -269,9 +280,13 @@ fn grown(log: Log, proposed: &Proposed) -> Log {
             generation_seq: log.seq,
             key: KeyState::Current,
             record: key_record,
+            by_admin: match record.roster.iter().find(|seat| seat.admin) {
+                Some(admin) if version > 1 && admin.account != entry.account => log.last_by_admin(),
+                _ => (0, 0),
+            },
             ..log
         },
-        Body::Leave | Body::LeaveAt { .. } => Log { key: KeyState::Stale, ..log },
+        body if body.leaves_by().is_some() => Log { key: KeyState::Stale, ..log },
         _ => log,
     }
 }
@@ -295,6 +310,16 @@ fn earlier_copy(
     }
     Denial::check_limit("the number of recent ids like this one", others, MAX_LIKE_IDS)?;
     Ok(None)
+}
+
+/// The generation at which the author of `entry` left. Version 0.2.0 did not record it, so history
+/// may have to show it.
+fn generation_left(access: &Access, entry: &Entry, log: &Log, authors: &Authors, kv: &Kv) -> u64 {
+    if access.later.left_generation > 0 {
+        return access.later.left_generation;
+    }
+    let reader = Reader::new(kv, authors, entry.chat, log.shelf, entry.account);
+    reader.generation_at(access.head(entry.chat, log).1.seq).unwrap_or(0)
 }
 
 /// Gateways' clocks differ, so the time decides only who does the work, never what is admitted.

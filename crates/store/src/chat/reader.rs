@@ -66,6 +66,21 @@ impl Reader {
         })
     }
 
+    /// The generation that was current at `seq`.
+    pub fn generation_at(&self, seq: u64) -> Result<u64, HistoryError> {
+        let (chat, from, filter) = (self.chat, End::Newest, Filter::Control);
+        let read = Read { chat, after: 0, until: seq, from, filter, limit: 1 };
+        let (mut span, mut width) = ((0, seq), 1);
+        while span.0 < span.1 {
+            for (_, record) in self.next_run(&read, &mut span, &mut width)? {
+                if let Body::Key(record) = &decode::<Control>(&record).entry.body {
+                    return Ok(record.generation);
+                }
+            }
+        }
+        Ok(0)
+    }
+
     /// The first message at any of `places`, which exist.
     pub fn first_message(&mut self, places: Vec<u64>) -> Result<Option<Stored>, HistoryError> {
         for seq in places {

@@ -36,9 +36,17 @@ pub(super) struct Log {
     /// The start of the current key record's entry hash. Zero if it is older than the running hash.
     #[serde(skip_serializing_if = "is_default", deserialize_with = "or_default")]
     pub record: LogHash,
+    /// See [`Log::last_by_admin`]. Zeros stand for the current key record.
+    #[serde(skip_serializing_if = "is_default", deserialize_with = "or_default")]
+    pub by_admin: (u64, u64),
 }
 
 impl Log {
+    /// The generation and place of a group's key record after which no admin has written one.
+    pub fn last_by_admin(&self) -> (u64, u64) {
+        if self.by_admin.0 > 0 { self.by_admin } else { (self.generation, self.generation_seq) }
+    }
+
     pub fn end(&self) -> Checkpoint {
         Checkpoint { seq: self.seq, hash: self.hash }
     }

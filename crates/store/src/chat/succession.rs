@@ -26,7 +26,7 @@ impl Succession {
                 }
                 self.open = vec![stored];
             }
-            Body::Leave | Body::LeaveAt { .. } => self.open.push(stored),
+            body if body.leaves_by().is_some() => self.open.push(stored),
             _ => {}
         }
     }

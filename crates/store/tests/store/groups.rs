@@ -99,10 +99,11 @@ fn a_leaving_must_name_the_current_generation() {
     let [ann, bob] = [(); 2].map(|()| Person::new(w, 1));
     let [mut a, mut b] = group(w, [&ann, &bob]);
     a.rekey(w, &[], &[]);
-    for generation in [1, 3] {
-        assert_eq!(stale(b.write(w, Body::LeaveAt { generation })), StaleReason::Generation);
+    for (generation, record_seq) in [(1, 2), (3, 2), (2, 1), (2, 3)] {
+        let leaving = Body::LeaveAt { generation, record_seq };
+        assert_eq!(stale(b.write(w, leaving)), StaleReason::Generation);
     }
-    saved(b.write(w, Body::LeaveAt { generation: 2 }));
+    saved(b.write(w, Body::LeaveAt { generation: 2, record_seq: 2 }));
     assert_eq!(b.say(w), Err(Denial::NotInChat));
     assert!(matches!(stale(a.say(w)), StaleReason::Roster(seats) if seats.len() == 1));
 }
@@ -190,7 +191,6 @@ fn someone_who_has_left_is_not_told_how_often_the_key_has_changed() {
 }
 
 #[test]
-#[should_panic(expected = "later keys were counted")]
-fn known_issue_someone_who_left_under_0_2_0_is_not_told_how_often_the_key_has_changed() {
+fn someone_who_left_under_0_2_0_is_not_told_how_often_the_key_has_changed() {
     assert_eq!(told_after_leaving(false).generation, 1, "later keys were counted");
 }

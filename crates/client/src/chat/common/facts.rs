@@ -1,7 +1,7 @@
 //! The questions that conversations put to journals.
 
 use lanternpost_crypto::{Hash, KemPublic};
-use lanternpost_identity::{AccountId, DeviceId, EpochId, Journal};
+use lanternpost_identity::{AccountId, DeviceId, DeviceState, EpochId, Journal};
 use lanternpost_wire::Entry;
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +55,16 @@ impl Author {
             Some(true) if journal.is_out(self.device) => AuthorStatus::Out,
             Some(true) => AuthorStatus::Member,
         }
+    }
+}
+
+/// As [`Author::status`], at whatever epoch `device` joined. No store has checked the epoch that a
+/// leaving names when it is given back.
+pub fn device_status(cx: &mut Ctx, account: AccountId, device: DeviceId) -> AuthorStatus {
+    match journal(cx, account).and_then(|journal| journal.device(device)) {
+        None => AuthorStatus::Unknown,
+        Some(info) if info.state == DeviceState::Member => AuthorStatus::Member,
+        Some(_) => AuthorStatus::Out,
     }
 }
 

@@ -89,6 +89,10 @@ pub enum Table {
     Moves = 90,
     /// By chat, device and id: a message's `seq`. A row under the chat alone says that all are listed.
     Places = 97,
+    /// By chat and account: its latest leaving as it was signed, and the date.
+    Leavings = 111,
+    /// By chat: whom this device knew as members when an admin who had departed removed its account.
+    Ousted = 112,
 }
 
 impl Table {

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 
 use lanternpost_crypto::Hash;
 use lanternpost_identity::AccountId;
-use lanternpost_wire::{ChatId, ERA_SHIFT, KeyRecord, MessageId};
+use lanternpost_wire::{ChatId, ERA_SHIFT, KeyRecord, MessageId, SignedLeaving};
 use serde::{Deserialize, Serialize};
 
 use crate::Ctx;
@@ -24,6 +24,8 @@ use crate::storage::{Db, Key};
 const STAMPED: [u8; 3] = [0xff; 3];
 /// The date of a joining that came before this account's own.
 const LONG_AGO: u64 = 1;
+/// Stands for the `seq` of the departure of a guest: someone whom only a departed admin has let in.
+const AS_GUEST: u64 = u64::MAX - 1;
 
 /// An account's latest joining or departure. Of two with one date, a departure is the later.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -134,22 +136,28 @@ impl Ledger {
         changes
     }
 
-    /// Counts a verified change of members, which `joins` if it lets this account in.
-    pub fn count_record(self, db: &mut Db, row: &Generation, record: &KeyRecord, joins: bool) {
+    /// Counts a verified change of members, which `joins` if it lets this account, `me`, in.
+    pub fn count_record(
+        self,
+        db: &mut Db,
+        row: &Generation,
+        record: &KeyRecord,
+        (me, joins): (AccountId, bool),
+    ) {
         let known = self.count(db, &row.hash, row.seq);
         let date = known.map_or(row.seq, |known| known.date);
-        if joins && record.generation > 1 {
-            self.join(db, record, row.seq, known.is_none_or(|known| !known.is_counted));
-        }
         let is_new = known.is_none_or(|known| !known.is_counted);
+        let guests = match joins {
+            true => self.guests_at_joining(db, row, record, is_new),
+            false => self.guests_of_change(db, (row, date), record, (me, is_new)),
+        };
+        if joins && record.generation > 1 {
+            self.join(db, record, row.seq, is_new);
+        }
         let is_usurper = is_new && !joins && self.is_back_by_loss(db, &row.author.account, row.seq);
         for (accounts, is_out) in [(&record.added, false), (&record.removed, true)] {
             for (rank, &account) in accounts.iter().enumerate() {
                 if is_usurper && !is_out {
-                    // Dated just before, so that an answer can show the joining to be true after all.
-                    if self.latest(db, &account).is_none_or(|known| known.is_out) {
-                        self.count_departure(db, account, date.saturating_sub(1));
-                    }
                     continue;
                 }
                 let is_outdone =
@@ -160,12 +168,81 @@ impl Ledger {
                 self.offer(db, self.new_change((date, row.seq), is_out, rank, account));
             }
         }
+        guests.into_iter().for_each(|guest| self.put(db, guest));
     }
 
-    /// Whether `account` had departed before `seq`, and only the store's loss has seated it again.
+    /// Those whom a change of this `date` brings in as guests, each as departed. If its author has
+    /// departed and removes this account, also notes whom the device knew as members until then.
+    fn guests_of_change(
+        self,
+        db: &mut Db,
+        (row, date): (&Generation, u64),
+        record: &KeyRecord,
+        (me, is_new): (AccountId, bool),
+    ) -> Vec<Change> {
+        if !is_new {
+            return self.known_guests(db, record.added.iter());
+        }
+        if !self.is_back_by_loss(db, &row.author.account, row.seq) {
+            return Vec::new();
+        }
+        if record.removed.contains(&me) {
+            let members = self.changes(db).into_iter().filter(|change| !change.is_out);
+            let members: BTreeSet<_> = members.map(|change| change.account).chain([me]).collect();
+            db.put(Table::Ousted.of(self.chat), &members);
+        }
+        // Dated just before, so that an answer can show the joining to be true after all.
+        let guest = |account: &AccountId| match self.latest(db, account) {
+            Some(known) if !known.is_out => None,
+            known => Some(self.guest(*account, known, date.saturating_sub(1))),
+        };
+        record.added.iter().filter_map(guest).collect()
+    }
+
+    /// A departed admin that has removed this account can seat anyone while the device sees nothing.
+    /// So unless a member whom it knew lets it in again, all others in that roster are guests.
+    fn guests_at_joining(
+        self,
+        db: &mut Db,
+        row: &Generation,
+        record: &KeyRecord,
+        is_new: bool,
+    ) -> Vec<Change> {
+        let seated = record.roster.iter().map(|seat| &seat.account);
+        if !is_new {
+            return self.known_guests(db, seated);
+        }
+        let key = Table::Ousted.of(self.chat);
+        let Some(knew) = db.get::<BTreeSet<AccountId>>(&key) else { return Vec::new() };
+        if knew.contains(&row.author.account) {
+            db.delete(key);
+            return Vec::new();
+        }
+        let strangers = seated.filter(|account| !knew.contains(account));
+        strangers.map(|account| self.guest(*account, self.latest(db, account), 0)).collect()
+    }
+
+    /// Reading a record again must not make members of its guests.
+    fn known_guests<'a>(
+        self,
+        db: &Db,
+        accounts: impl Iterator<Item = &'a AccountId>,
+    ) -> Vec<Change> {
+        let known = accounts.filter_map(|account| self.latest(db, account));
+        known.filter(|change| change.logged.1 == AS_GUEST).collect()
+    }
+
+    /// A guest counts as departed at `date`, or at its `known` departure if that is later.
+    fn guest(self, account: AccountId, known: Option<Change>, date: u64) -> Change {
+        let date = known.filter(|known| known.is_out).map_or(date, |known| known.date.max(date));
+        self.new_change((date, AS_GUEST), true, 0, account)
+    }
+
+    /// Whether `account` is a guest, or had departed before `seq` and is seated only by the store's loss.
     fn is_back_by_loss(self, db: &Db, account: &AccountId, seq: u64) -> bool {
-        self.latest(db, account)
-            .is_some_and(|it| it.is_out && it.date < seq && it.logged.0 != self.reading)
+        self.latest(db, account).is_some_and(|it| {
+            it.is_out && it.date < seq && (it.logged.0 != self.reading || it.logged.1 == AS_GUEST)
+        })
     }
 
     /// Counts a change that this device made at `seq`, ahead of its record.
@@ -224,9 +301,36 @@ impl Ledger {
         self.offer(db, self.new_change((date, u64::MAX), true, 0, account));
     }
 
-    pub fn count_leaving(self, db: &mut Db, account: AccountId, hash: &Hash, seq: u64) {
+    /// Counts the leaving with this `hash`, and keeps it as it was `signed`, in case it is lost.
+    pub fn count_leaving(
+        self,
+        db: &mut Db,
+        (account, signed): (AccountId, Option<SignedLeaving>),
+        hash: &Hash,
+        seq: u64,
+    ) {
         let date = self.count(db, hash, seq).map_or(seq, |known| known.date);
         self.offer(db, self.new_change((date, seq), true, 0, account));
+        if let Some(signed) =
+            signed.filter(|_| self.latest(db, &account).is_some_and(|it| it.date == date))
+        {
+            db.put(Table::Leavings.of(self.chat).bytes(&account.0), &(date, signed));
+        }
+    }
+
+    /// Its date is not for whoever gives it back at `seq` to choose.
+    pub fn count_given_back(self, db: &mut Db, leaving: &SignedLeaving, seq: u64) {
+        let hash = leaving.hash(self.chat);
+        self.note_repeat(db, leaving.id, &hash, seq);
+        self.count(db, &hash, leaving.record_seq.min(seq));
+        self.count_leaving(db, (leaving.account, Some(*leaving)), &hash, seq);
+    }
+
+    /// The signed leaving that `change` is, if this device has it.
+    pub fn signed_leaving(self, db: &Db, change: &Change) -> Option<SignedLeaving> {
+        let key = Table::Leavings.of(self.chat).bytes(&change.account.0);
+        let (date, signed) = db.get::<(u64, SignedLeaving)>(&key)?;
+        (change.is_out && date == change.date).then_some(signed)
     }
 
     /// Takes back the joining of `account`, which leaves the departure before it, if any.

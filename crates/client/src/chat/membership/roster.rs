@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, DeviceId};
-use lanternpost_wire::{ChatId, KeyRecord, Member, Members, Origin, Position, Seat, or_default};
+use lanternpost_wire::{
+    ChatId, KeyRecord, Member, Members, Origin, Position, Seat, SignedLeaving, or_default,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::chat::common::facts::Author;
@@ -49,6 +51,12 @@ pub struct Roster {
     /// those who had left since that record.
     #[serde(deserialize_with = "or_default")]
     closed: (u64, BTreeSet<AccountId>),
+    /// Each of the `leavings` as it was signed, unless version 0.2.0 wrote it.
+    #[serde(deserialize_with = "or_default")]
+    pub signed: BTreeMap<u64, SignedLeaving>,
+    /// The generation and `seq` of the latest record that added anyone.
+    #[serde(deserialize_with = "or_default")]
+    pub last_joining: (u64, u64),
     /// The seated accounts, in order.
     #[serde(skip)]
     pub accounts: Arc<[AccountId]>,
@@ -56,6 +64,7 @@ pub struct Roster {
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Leaving {
+    /// That of the entry, which may give back another account's leaving.
     pub author: Author,
     pub n: u64,
     pub hash: Hash,
@@ -131,8 +140,7 @@ impl Roster {
 
     /// What [`close`](Self::close) is to note, if that is news, once the log is read up to `read`.
     pub fn closing(&self, read: u64) -> Option<(u64, BTreeSet<AccountId>)> {
-        let left = self.leavings.range(..=read).filter(|(_, it)| it.checked);
-        let leavers: BTreeSet<_> = left.map(|(_, it)| it.author.account).collect();
+        let leavers: BTreeSet<_> = self.leavers(read.saturating_add(1)).map(|it| it.1).collect();
         let is_news = leavers != self.closed.1 || self.closed.0 < self.cohort;
         (is_news && self.is_group() && read >= self.seq).then_some((self.generation, leavers))
     }
@@ -193,10 +201,19 @@ impl Roster {
         let member = |seat: &Seat| Member { account: seat.account, admin: seat.admin };
         let seated =
             Members { origin: self.origin?, list: self.seats.iter().map(member).collect() };
+        Some(
+            self.leavers(before).fold(seated, |members, (_, leaver)| {
+                members.after_leave(&leaver).unwrap_or(members)
+            }),
+        )
+    }
+
+    /// Who has left since the latest record and before the entry `before`, each with the `seq`.
+    fn leavers(&self, before: u64) -> impl Iterator<Item = (u64, AccountId)> {
         let left = self.leavings.range(..before).filter(|(_, leaving)| leaving.checked);
-        Some(left.fold(seated, |members, (_, leaving)| {
-            members.after_leave(&leaving.author.account).unwrap_or(members)
-        }))
+        left.map(|(seq, it)| {
+            (*seq, self.signed.get(seq).map_or(it.author.account, |it| it.account))
+        })
     }
 
     /// Whether `record` only reseats the present members. Most do, and this is quick to check.
@@ -211,9 +228,7 @@ impl Roster {
 
     /// The `seq` at which `account` first left, since the latest record.
     pub fn left_at(&self, account: &AccountId) -> Option<u64> {
-        let mut leavings = self.leavings.iter();
-        let (&seq, _) = leavings.find(|(_, it)| it.checked && it.author.account == *account)?;
-        Some(seq)
+        self.leavers(u64::MAX).find(|(_, leaver)| leaver == account).map(|(seq, _)| seq)
     }
 
     pub fn is_member(&self, account: &AccountId) -> bool {
@@ -281,6 +296,10 @@ impl Roster {
             *left_at > seq && self.leaves_by.get(left_at).is_none_or(|by| *by >= generation)
         });
         self.leaves_by.retain(|left_at, _| self.leavings.contains_key(left_at));
+        self.signed.retain(|left_at, _| self.leavings.contains_key(left_at));
+        if !record.added.is_empty() {
+            self.last_joining = (generation, seq);
+        }
         (self.generation, self.seq, self.origin) = (generation, seq, Some(record.origin));
         self.seats.clone_from(&record.roster);
     }

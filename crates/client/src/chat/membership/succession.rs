@@ -6,14 +6,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternpost_identity::AccountId;
+use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_wire::{Body, End, Entry, Filter, KeyRecord, Members, Origin, Page, Read};
 
 use super::MemberState;
 use super::verify::Candidate;
 use crate::Ctx;
 use crate::chat::chains::signed::vouched;
-use crate::chat::common::facts::{Author, AuthorStatus};
+use crate::chat::common::facts::{self, Author, AuthorStatus};
 use crate::chat::keys::generation::Generation;
 use crate::chat::wait::Wait;
 
@@ -26,10 +26,34 @@ pub struct Succession {
     /// As the last admin stated them.
     members: Option<Members>,
     generation: u64,
+    /// A leaving that is given back must be no older than this generation.
+    last_joining: u64,
     /// Those of them who have left since.
-    left: BTreeMap<AccountId, Author>,
+    left: BTreeMap<AccountId, Witness>,
     /// The authors of the entries that the line rests on.
-    witnesses: BTreeSet<Author>,
+    witnesses: BTreeSet<Witness>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Witness {
+    Author(Author),
+    /// The author of a leaving that was given back.
+    Leaver(AccountId, DeviceId),
+}
+
+impl Witness {
+    fn status(self, cx: &mut Ctx) -> (AccountId, AuthorStatus) {
+        match self {
+            Self::Author(author) => (author.account, author.status(cx)),
+            Self::Leaver(account, device) => (account, facts::device_status(cx, account, device)),
+        }
+    }
+}
+
+/// Whether any leaving that `entry` gives back is another account's, and was signed for this group.
+pub(super) fn is_well_formed(entry: &Entry) -> bool {
+    let Body::GivenBack { leaving, .. } = &entry.body else { return true };
+    leaving.account != entry.account && leaving.is_signed(entry.chat)
 }
 
 impl Succession {
@@ -41,22 +65,31 @@ impl Succession {
                     && let Ok(stated) = Members::stated(&entry.chat, record)
                     && let Some(leavers) = self.leavers_before(record.origin, entry.account)
                 {
-                    self.witnesses.extend(leavers.into_iter().chain([Author::of(entry)]));
+                    self.witnesses
+                        .extend(leavers.into_iter().chain([Witness::Author(Author::of(entry))]));
                     (self.members, self.generation) = (Some(stated), record.generation);
+                    self.last_joining = record.generation;
                     self.left.clear();
                 }
             }
-            body if body.leaves_by() >= Some(self.generation)
-                && self.members.iter().any(|it| it.get(&entry.account).is_some()) =>
-            {
-                self.left.insert(entry.account, Author::of(entry));
+            body if body.leaves_by() < Some(self.generation) => {}
+            Body::GivenBack { leaving, .. } => {
+                if leaving.follows((self.last_joining, 0)) && is_well_formed(entry) {
+                    self.leave(leaving.account, Witness::Leaver(leaving.account, leaving.device));
+                }
             }
-            _ => {}
+            _ => self.leave(entry.account, Witness::Author(Author::of(entry))),
+        }
+    }
+
+    fn leave(&mut self, account: AccountId, witness: Witness) {
+        if self.members.iter().any(|members| members.get(&account).is_some()) {
+            self.left.insert(account, witness);
         }
     }
 
     /// The leavings that make `heir` the admin, if they have all come.
-    fn leavers_before(&self, origin: Origin, heir: AccountId) -> Option<Vec<Author>> {
+    fn leavers_before(&self, origin: Origin, heir: AccountId) -> Option<Vec<Witness>> {
         let Some(Members { list, .. }) = &self.members else {
             return is_creator(origin, heir).then(Vec::new);
         };
@@ -89,9 +122,10 @@ impl MemberState {
         let leavers = line.leavers_before(origin, author).ok_or(Wait::Succession)?;
         let mut unknown = None;
         for witness in line.witnesses.iter().chain(&leavers) {
-            match witness.status(cx) {
+            let (account, status) = witness.status(cx);
+            match status {
                 AuthorStatus::Stranger => return Err(Wait::Succession),
-                AuthorStatus::Unknown => cx.want_facts(*unknown.insert(witness.account)),
+                AuthorStatus::Unknown => cx.want_facts(*unknown.insert(account)),
                 // Waiting for its cut would let anyone who has left stop all later joiners.
                 AuthorStatus::Member | AuthorStatus::Out => {}
             }
@@ -105,7 +139,8 @@ impl MemberState {
     /// creator, a past admin could pass over all that the device has seen since its time.
     fn line_so_far(&self, seq: u64) -> Succession {
         let (members, generation) = (self.roster.members(seq), self.roster.generation);
-        Succession { members, generation, ..Succession::default() }
+        let (last_joining, _) = self.roster.last_joining;
+        Succession { members, generation, last_joining, ..Succession::default() }
     }
 
     /// Starts the line afresh, and returns its first read, which ends at the record that waits.

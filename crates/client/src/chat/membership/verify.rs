@@ -3,12 +3,13 @@
 //! This runs apart from the senders' chains, so that a gap in the chain of a record's author holds
 //! back no one else.
 
-use lanternpost_wire::{Body, KeyRecord, Members, Origin, Seat};
+use lanternpost_wire::{Body, KeyRecord, Members, Origin, Seat, SignedLeaving};
 
 use super::MemberState;
 use super::ledger::Stamp;
 use super::ratify::ratify;
 use super::roster::Leaving;
+use super::succession::is_well_formed;
 use crate::Ctx;
 use crate::chat::chains::Chains;
 use crate::chat::chains::signed::Signed;
@@ -50,7 +51,8 @@ impl MemberState {
             let chain = chains.get(&cx.db, entry.device, lane);
             entry.n > chain.tip.n || chain.anchor.is_some_and(|anchor| entry.n <= anchor.n)
         });
-        if is_new {
+        if is_new && is_well_formed(entry) {
+            self.roster.signed.extend(SignedLeaving::of(entry).map(|it| (seq, it)));
             let (author, n, hash) = (Author::of(entry), entry.n, signed.hash);
             let leaving = Leaving { author, n, hash, chained: false, checked: false };
             self.roster.leavings.insert(seq, leaving);
@@ -111,15 +113,49 @@ impl MemberState {
                 AuthorStatus::Member => true,
                 AuthorStatus::Out => !chains.is_past_cut(cx, &author, n),
             };
-            if counts {
-                self.ledger().count_leaving(&mut cx.db, author.account, &hash, seq);
+            let signed = self.roster.signed.get(&seq).copied();
+            let given = signed.filter(|it| it.account != author.account);
+            if given.is_some() && self.roster.leaves_by.get(&seq) != Some(&self.roster.generation) {
+                // It has come ahead of the record by which it is to be judged.
+                continue;
+            }
+            if counts && given.map_or(Ok(true), |it| self.may_come_back(cx, &it, &author))? {
+                let (ledger, db) = (self.ledger(), &mut cx.db);
+                match given {
+                    Some(given) => ledger.count_given_back(db, &given, seq),
+                    None => ledger.count_leaving(db, (author.account, signed), &hash, seq),
+                }
                 self.is_ledger_changed = true;
                 self.roster.leavings.insert(seq, Leaving { checked: true, ..leaving });
             } else {
                 self.roster.leavings.remove(&seq);
+                self.roster.signed.remove(&seq);
             }
         }
         Ok(())
+    }
+
+    /// Whether a leaving that `by` gives back is from its account's present stay (D7). It is on no
+    /// chain, so no cut can vouch for it: it counts unless its author was out at its account's seat.
+    fn may_come_back(
+        &self,
+        cx: &mut Ctx,
+        leaving: &SignedLeaving,
+        by: &Author,
+    ) -> Result<bool, Wait> {
+        let (roster, account) = (&*self.roster, leaving.account);
+        let seat = roster.seats.iter().find(|seat| seat.account == account);
+        let fits = leaving.follows(roster.last_joining) && roster.is_seated(&by.account);
+        let Some(seat) = seat.filter(|_| fits) else { return Ok(false) };
+        match facts::device_status(cx, account, leaving.device) {
+            AuthorStatus::Unknown => Err(Wait::Facts(account)),
+            AuthorStatus::Member => Ok(true),
+            AuthorStatus::Stranger => Ok(false),
+            AuthorStatus::Out => facts::journal(cx, account)
+                .and_then(|journal| journal.is_out_at(leaving.device, seat.epoch))
+                .map(|was_out| !was_out)
+                .ok_or(Wait::Facts(account)),
+        }
     }
 
     /// Whether a member device wrote the record. One that it signed after its cut stands only if
@@ -162,7 +198,7 @@ impl MemberState {
             return Err(Wait::Record);
         }
         if record.origin != Origin::Direct && record.added.len() + record.removed.len() > 0 {
-            self.ledger().count_record(&mut cx.db, row, record, joins);
+            self.ledger().count_record(&mut cx.db, row, record, (me, joins));
             self.is_ledger_changed = true;
         }
         let is_sound = row.author.status(cx) == AuthorStatus::Member;

@@ -77,7 +77,7 @@ impl Receiver<'_> {
                 }
                 self.holds.wake(Waiter::Roster(self.chat));
             }
-            Body::Leave | Body::LeaveAt { .. } => {
+            body if body.leaves_by().is_some() => {
                 let leaving = self.members.roster.leavings.get_mut(&signed.stored.seq);
                 leaving.into_iter().for_each(|it| it.chained |= it.hash == signed.hash);
                 self.holds.wake(Waiter::Roster(self.chat));

@@ -184,7 +184,7 @@ impl Receiver<'_> {
             Body::Key(record) if record.generation > self.members.roster.generation => {
                 self.keys.add_record(cx, signed, record)
             }
-            Body::Leave | Body::LeaveAt { .. } => self.members.add_leaving(cx, self.chains, signed),
+            body if body.leaves_by().is_some() => self.members.add_leaving(cx, self.chains, signed),
             Body::Cut { .. } => self.note_cut(cx, signed, false),
             _ => match KeyNews::of(stored, me) {
                 Some(news) if news.chat() == self.chat => {

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use lanternpost_identity::AccountId;
-use lanternpost_wire::{ChatId, ERA_SHIFT, Origin};
+use lanternpost_wire::{ChatId, ERA_SHIFT, Members, Origin, SignedLeaving};
 use serde::{Deserialize, Serialize};
 
 use crate::chat::common::facts;
@@ -33,12 +33,13 @@ pub struct ReplayStep {
     pub accounts: Vec<AccountId>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub enum Act {
     Found(Origin),
     Remove,
     Add,
     Leave,
+    GiveBack(Box<SignedLeaving>),
     Ask { seat: u16 },
     Answer { seat: u16 },
 }
@@ -221,7 +222,7 @@ impl Progress {
         if self.most_accounts.is_none() {
             self.failed.extend(&step.accounts);
         }
-        matches!(step.act, Act::Add | Act::Found(_)) && !step.accounts.is_empty()
+        matches!(step.act, Act::Add | Act::Found(_) | Act::GiveBack(_)) && !step.accounts.is_empty()
     }
 
     /// Removals come first, so that a newcomer's key is safe, and this account's own departure last.
@@ -237,7 +238,7 @@ impl Progress {
         let is_due = |change: &&Change| change.is_out || !ledger.may_be_reused(change, now);
         let own = lost.iter().filter(is_due).find(|change| change.account == me);
         let alone = |act| own.map(|own| ReplayStep { date: own.date, act, accounts: Vec::new() });
-        let of_others = |act| {
+        let of_others = |act: Act| {
             let changes = lost.iter().filter(is_due).filter(|change| {
                 change.account != me
                     && change.is_out == (act == Act::Remove)
@@ -246,7 +247,8 @@ impl Progress {
             let date = changes.clone().next()?.date;
             let accounts = changes.take_while(|it| it.date == date).map(|it| it.account);
             let most = self.most_accounts.unwrap_or(usize::MAX);
-            Some(ReplayStep { date, act, accounts: accounts.take(most).collect() })
+            let accounts = accounts.take(most).collect();
+            Some(ReplayStep { date, act, accounts })
         };
         let Some(present) = members.roster.members(u64::MAX) else {
             let origin = members.last_members(&cx.db)?.origin;
@@ -256,7 +258,8 @@ impl Progress {
         };
         let is_admin = present.get(&me)?.admin;
         let change = of_others(Act::Remove).or(of_others(Act::Add)).filter(|_| is_admin);
-        change.or_else(|| alone(Act::Leave)).or_else(|| {
+        let given_back = || self.give_back(cx, members, &present, lost);
+        change.or_else(given_back).or_else(|| alone(Act::Leave)).or_else(|| {
             let changes = ledger.changes(&cx.db);
             // The admin answers for the others, and its successor for the admin.
             let is_witness = |change: &Change| {
@@ -274,6 +277,35 @@ impl Progress {
                 Some(ReplayStep { date: change.date, act, accounts: Vec::new() })
             })
         })
+    }
+
+    /// A lost leaving to give back, if the admin is among those who left and so may never connect.
+    /// The admin may have made other lost changes first. So its own leaving waits for those, unless
+    /// this device would then be the admin and can repeat them.
+    fn give_back(
+        &self,
+        cx: &Ctx,
+        members: &MemberState,
+        present: &Members,
+        lost: &[Change],
+    ) -> Option<ReplayStep> {
+        let (me, ledger, now) = (cx.me().account, members.ledger(), cx.restores() << ERA_SHIFT);
+        let step = |change: &Change| {
+            let leaving = ledger.signed_leaving(&cx.db, change).filter(|it| {
+                it.account != me
+                    && !self.failed.contains(&it.account)
+                    && !ledger.may_be_reused(change, now)
+                    && it.follows(members.roster.last_joining)
+            })?;
+            let act = Act::GiveBack(Box::new(leaving));
+            Some(ReplayStep { date: change.date, act, accounts: vec![change.account] })
+        };
+        let admin = present.list.iter().find(|member| member.admin)?.account;
+        let of_admin = step(lost.iter().find(|change| change.account == admin)?)?;
+        if present.after_leave(&admin).ok()?.get(&me)?.admin {
+            return Some(of_admin);
+        }
+        step(lost.first()?)
     }
 }
 

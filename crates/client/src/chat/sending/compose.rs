@@ -242,7 +242,8 @@ impl Sender<'_> {
 
     pub(super) fn leave(&mut self, cx: &mut Ctx) -> Result<Parts, Stop> {
         self.check_members(cx)?;
-        Ok((Body::LeaveAt { generation: self.members.roster.generation }, Vec::new()))
+        let roster = &self.members.roster;
+        Ok((Body::LeaveAt { generation: roster.generation, record_seq: roster.seq }, Vec::new()))
     }
 
     fn key_request(&mut self, cx: &mut Ctx, channel: Channel) -> Result<Parts, Stop> {

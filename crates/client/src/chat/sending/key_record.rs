@@ -129,6 +129,11 @@ impl Sender<'_> {
                 self.reseat(cx)
             }
             Act::Leave => self.leave(cx),
+            Act::GiveBack(leaving) => {
+                self.check_members(cx)?;
+                let generation = self.members.roster.generation;
+                Ok((Body::GivenBack { generation, leaving }, Vec::new()))
+            }
         }
     }
 

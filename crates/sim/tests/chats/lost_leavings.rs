@@ -1,0 +1,157 @@
+//! A restore loses an admin's leaving (D7).
+
+use lanternpost_sim::Backup;
+use lanternpost_wire::{Denial, SignedLeaving};
+
+use super::restores::{leave, members, reads, restore, wake};
+use super::*;
+
+/// Ada, the admin, leaves after a backup, and all see it. Eve is in no group.
+fn admin_leaves(seed: u64) -> (World, [Who; 4], ChatId, Backup) {
+    let (mut world, [ada, bob, cyd], chat) = club(seed);
+    let (eve, _) = world.sign_up("eve");
+    let backup = world.back_up();
+    world.chat(ada, leave(chat));
+    [bob, cyd].into_iter().for_each(|who| world.sync(who));
+    (world, [ada, bob, cyd, eve], chat, backup)
+}
+
+#[test]
+fn a_group_carries_on_although_its_departed_admin_never_connects_after_a_restore() {
+    for is_successor_away in [false, true] {
+        let (mut world, [ada, bob, cyd, eve], chat, backup) = admin_leaves(1);
+        let away = if is_successor_away { bob } else { cyd };
+        restore(&mut world, &backup, &[ada, away]);
+        world.say(if is_successor_away { cyd } else { bob }, "club", "hello");
+        wake(&mut world, away);
+        world.chat(bob, add(chat, "eve"));
+        world.say(eve, "club", "joined");
+        world.rebuild(cyd);
+        assert_eq!(world.texts(cyd, "club"), ["hello", "joined"]);
+        wake(&mut world, ada);
+        assert!(!reads(&mut world, ada, "hello"));
+        world.chat(bob, add(chat, "ada"));
+        world.say(ada, "club", "back");
+        assert_eq!(members(&mut world, eve, chat), "bob cyd eve ada");
+    }
+}
+
+#[test]
+fn the_leavings_of_an_admin_and_of_its_successor_both_come_back() {
+    let (mut world, [ada, bob, cyd, eve], chat, backup) = admin_leaves(2);
+    world.chat(bob, add(chat, "eve"));
+    world.chat(bob, leave(chat));
+    world.sync(cyd);
+    restore(&mut world, &backup, &[ada, bob]);
+    world.say(cyd, "club", "hello");
+    assert!(reads(&mut world, eve, "hello"));
+    assert_eq!(members(&mut world, eve, chat), "cyd eve");
+}
+
+#[test]
+fn the_successor_repeats_what_the_admin_changed_before_it_left() {
+    let (mut world, [ada, bob, cyd], chat) = club(3);
+    let (eve, _) = world.sign_up("eve");
+    let backup = world.back_up();
+    world.chat(ada, remove(chat, "cyd"));
+    world.chat(ada, add(chat, "eve"));
+    world.chat(ada, leave(chat));
+    restore(&mut world, &backup, &[ada]);
+    world.say(bob, "club", "hello");
+    assert!(reads(&mut world, eve, "hello") && !reads(&mut world, cyd, "hello"));
+}
+
+#[test]
+fn a_leaving_comes_back_from_a_device_that_had_never_written_and_outlasts_its_removal() {
+    let (mut world, [ada, bob], chat) = club(4);
+    let tablet = world.link(&[ada]);
+    let backup = world.back_up();
+    world.crash(ada);
+    world.chat(tablet, leave(chat));
+    restore(&mut world, &backup, &[tablet]);
+    world.say(bob, "club", "hello");
+    world.restart(ada);
+    world.restart(tablet);
+    world.remove(&[ada], tablet);
+    world.run_for(1_000);
+    world.rebuild(bob);
+    world.say(bob, "club", "again");
+    assert_eq!(members(&mut world, bob, chat), "bob");
+}
+
+#[test]
+fn an_old_leaving_cannot_be_given_back_once_its_account_has_returned() {
+    let (mut world, [ada, bob], chat) = club(5);
+    let backup = world.back_up();
+    // So that the leaving names a later generation than any after the restore.
+    for _ in 0..5 {
+        world.change(&[ada], lanternpost_client::Command::Rotate);
+        world.say(bob, "club", "hello");
+    }
+    world.chat(ada, leave(chat));
+    let leaving = SignedLeaving::of(&log(&mut world, bob, chat).pop().unwrap().entry).unwrap();
+    restore(&mut world, &backup, &[]);
+    world.chat(bob, add(chat, "ada"));
+    let backup = world.back_up();
+    restore(&mut world, &backup, &[]);
+
+    let before = log(&mut world, bob, chat);
+    let generation = before.iter().filter(|it| matches!(it.entry.body, Body::Key(_))).count() as u64;
+    assert!(leaving.follows((generation, 0)));
+    let body = Body::GivenBack { generation, leaving: leaving.into() };
+    let lie = forge(&mut world, bob, &before, |_| body);
+    let (entry, (seals, hints, key_record)) = (lie.entry.clone(), Default::default());
+    let append = Request::Append(Append { attempt: 0, entry, seals, hints, key_record });
+    let (account, keys) = world.keys(bob);
+    assert_eq!(world.ask(1, account, &keys, append), Err(Denial::NotAdmin.into()));
+    // Nor does a device take it from a store that lies.
+    push(&mut world, ada, &Stored { seq: before.last().unwrap().seq + 1, ..lie });
+    let info = world.chat(ada, ChatCommand::Info(chat.into()));
+    assert!(matches!(info, lanternpost_client::ChatReply::Info(info) if !info.left));
+}
+
+/// Ada is first to connect after the restore. With no cache, her device knows nothing of her leaving.
+/// She removes the members and adds eve, and either she or eve adds bob again.
+#[test]
+fn a_departed_admin_gains_nothing_by_removing_the_members_and_having_one_added_again() {
+    for is_by_guest in [false, true] {
+        let (mut world, [ada, bob, cyd, eve], chat, backup) = admin_leaves(6);
+        restore(&mut world, &backup, &[ada, bob, cyd]);
+        world.rebuild(ada);
+        world.sync(ada);
+        ["bob", "cyd"].into_iter().for_each(|name| _ = world.chat(ada, remove(chat, name)));
+        world.chat(ada, add(chat, "eve"));
+        if !is_by_guest {
+            world.chat(ada, add(chat, "bob"));
+        }
+        world.chat(ada, leave(chat));
+        if is_by_guest {
+            world.sync(eve);
+            world.chat(eve, add(chat, "bob"));
+        }
+        wake(&mut world, bob);
+        for _ in 0..2 {
+            let status = world.send(bob, "club", "secret").status;
+            assert!(!reads(&mut world, eve, "secret"), "the departed admin's guest reads on");
+            assert!(matches!(&status, SendStatus::Refused(why) if why.contains("@eve")), "{status:?}");
+            // Nor does it help to have him read the log again.
+            let backup = world.back_up();
+            world.say(eve, &chat.to_string(), "lost");
+            restore(&mut world, &backup, &[]);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the group stays silent")]
+fn known_issue_a_group_carries_on_although_only_a_later_member_saw_its_admin_add_someone_and_leave() {
+    let (mut world, [ada, bob, cyd], chat) = club(7);
+    world.sign_up("eve");
+    let backup = world.back_up();
+    world.crash(bob);
+    world.chat(ada, add(chat, "eve"));
+    world.chat(ada, leave(chat));
+    restore(&mut world, &backup, &[ada]);
+    wake(&mut world, bob);
+    assert_eq!(world.send(cyd, "club", "hello").status, SendStatus::Saved, "the group stays silent");
+}
