@@ -98,7 +98,10 @@ impl App {
             }
             DeviceCommand::List => {
                 // New labels come as messages. Someone with a stolen device can't wait for many.
-                tokio::time::timeout(LABELS_WAIT, self.current_index(out)).await.ok();
+                if tokio::time::timeout(LABELS_WAIT, self.current_index(out)).await.is_err() {
+                    let message = "a device may have a newer label; `sync` reads those".into();
+                    out.emit(Event::Warning { message }).await?;
+                }
                 let (me, index) = (self.me().await?.device, self.index().await?);
                 let lines = self.devices().await?.into_iter().map(|info| Line::Device {
                     device: info.device,

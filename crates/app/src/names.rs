@@ -9,7 +9,7 @@ use lanternpost_identity::AccountId;
 
 use crate::device::ask_chat;
 use crate::held::despite_held;
-use crate::index::{Row, Settings};
+use crate::index::{Index, Row, Settings, Walk};
 use crate::unicode::fold;
 use crate::{App, Standing};
 
@@ -48,7 +48,21 @@ impl<'a> Circle<'a> {
         Self { me, settings, written_to }
     }
 
-    pub(crate) fn welcome(&self, info: &ChatInfo) -> Welcome {
+    /// A block hides no one else's messages, so a group that has any is a request at the least.
+    pub(crate) async fn welcome(&self, index: &Index, info: &ChatInfo) -> Result<Welcome, Error> {
+        let welcome = self.welcome_by_host(info);
+        if welcome == Welcome::Blocked && info.group {
+            let mut walk = Walk::newest_first(info.chat);
+            while let Some(page) = walk.next(index).await? {
+                if page.posts().any(|post| !index.hides(post)) {
+                    return Ok(Welcome::Request);
+                }
+            }
+        }
+        Ok(welcome)
+    }
+
+    fn welcome_by_host(&self, info: &ChatInfo) -> Welcome {
         // Who is the admin says nothing: anyone can hand that post to a contact by leaving.
         let other = || info.members.iter().map(|it| it.account).find(|it| *it != self.me);
         let host = if info.group { info.added_by } else { other() };
@@ -97,6 +111,9 @@ impl App {
             ChatRef::Name(name) => return self.check_recipient(name).await.map(|()| chat),
             ChatRef::Account(_) => return Ok(chat),
             ChatRef::Title(title) => {
+                // A newer group may have the same name. If the cluster is away, what follows says so.
+                let brief = self.device.with_timeout(self.device.timeout() / 2);
+                brief.call(Ask::Chat(ChatCommand::FindGroups)).await.ok();
                 let mut accepted = self.groups().await?;
                 accepted.retain(|(welcome, _)| *welcome >= Welcome::Known);
                 match pick(accepted, title, purpose) {
@@ -160,9 +177,12 @@ impl App {
     async fn groups(&self) -> Result<Vec<(Welcome, ChatInfo)>, Error> {
         let (index, all) = (self.index().await?, self.chat_infos().await?);
         let circle = Circle::new(self.me().await?.account, index.settings(), &all);
-        let groups = all.into_iter().filter(|info| info.group);
-        let groups = groups.map(|info| (circle.welcome(&info), info));
-        Ok(groups.filter(|(welcome, _)| *welcome > Welcome::Blocked).collect())
+        let mut groups = Vec::new();
+        for info in all.into_iter().filter(|info| info.group) {
+            let welcome = circle.welcome(&index, &info).await?;
+            groups.extend((welcome > Welcome::Blocked).then_some((welcome, info)));
+        }
+        Ok(groups)
     }
 }
 

@@ -239,7 +239,7 @@ impl App {
         let circle = Circle::new(me, settings, &infos);
         let mut chats = Vec::new();
         for info in infos {
-            let welcome = circle.welcome(&info);
+            let welcome = circle.welcome(index, &info).await?;
             if only.is_none() && welcome == Welcome::Blocked {
                 continue;
             }

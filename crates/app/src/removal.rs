@@ -1,7 +1,7 @@
 //! Removing devices, by id or by label.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use lanternpost_client::{ChangeInfo, Command as Ask, Error, Reply};
 use lanternpost_identity::DeviceId;
@@ -13,6 +13,8 @@ use crate::{App, Line, Named, Out, Outcome, by_part};
 
 /// After this, a label is more likely to mean some other device than a removal left unfinished.
 const RESUMABLE_FOR: Duration = Duration::from_secs(24 * 60 * 60);
+/// Someone with a stolen device can't wait long for the latest labels, which the thief can hold back.
+const LABELS_WAIT: Duration = Duration::from_secs(3);
 const ROW: &[u8] = b"removing";
 
 /// The removals that this home began by label and has not yet called confirmed: each device's
@@ -67,7 +69,8 @@ impl App {
         if let Ok(ids) = typed.iter().map(|text| text.parse().map(|id| (id, None))).collect() {
             return Ok(ids);
         }
-        let members = self.devices().await?;
+        let (members, are_labels_current) = tokio::join!(self.devices(), self.read_labels());
+        let members = members?;
         // Removed devices count too, so that repeating a removal resumes it.
         let notices = ask!(self.device, Ask::Notices, Reply::Notices(all) => all).await?;
         let former = notices.into_iter().filter_map(|notice| match notice.change {
@@ -93,6 +96,11 @@ impl App {
             // A thief may label its device with the start of another's id.
             match (by_id, named.next(), named.next()) {
                 (by_id, None, _) => Ok((by_id?, None)),
+                (Err(_), Some((id, _)), None) if !are_labels_current && !fits(&known[id]) => {
+                    Err(Error::Unavailable(format!(
+                        "the latest labels can't be read now, and {text} may have passed to another device; when they were last read it was {id}, so check `device list` and give the id"
+                    )))
+                }
                 (Err(_), Some((id, label)), None) => Ok((*id, Some(label.clone()))),
                 (Ok(id), Some((same, _)), None) if id == *same => Ok((id, None)),
                 _ => Err(Error::Invalid(format!(
@@ -101,6 +109,13 @@ impl App {
             }
         };
         typed.iter().map(find).collect()
+    }
+
+    /// Reads the settings, where new labels are, and says whether the cluster has confirmed them.
+    async fn read_labels(&self) -> bool {
+        let patience = LABELS_WAIT.min(self.device.timeout() / 2);
+        let reading = self.await_settings(Instant::now() + patience);
+        matches!(tokio::time::timeout(patience, reading).await, Ok(Ok(())))
     }
 
     async fn preview_removal(&self, ids: Vec<DeviceId>, out: &Out) -> Result<Outcome, Error> {
@@ -116,3 +131,6 @@ impl App {
         out.finish([Line::RemovalPreview { removes, approved, voided }]).await
     }
 }
+
+#[cfg(test)]
+mod tests;

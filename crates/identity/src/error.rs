@@ -72,6 +72,11 @@ pub enum Refusal {
         "the removal would also undo a later change that the device approved; sync and try again"
     )]
     Voids,
+    /// It would override a policy that it did not know of, and that may have been called done (S1).
+    #[error(
+        "another change of policy crossed this one; check the policy, and set it again if need be"
+    )]
+    CrossesPolicy,
     /// It takes a second device, the shares or a wait (S7).
     #[error("the change waits for another device to sign")]
     Pending,

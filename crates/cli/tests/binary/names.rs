@@ -82,3 +82,28 @@ fn nothing_that_a_stranger_does_makes_his_group_an_ordinary_chat() -> Result<()>
     assert!(alice.run(&["chats"])?.done()?.lines.is_empty());
     Ok(())
 }
+
+#[test]
+fn a_name_that_a_newer_group_shares_is_unclear_before_a_sync_too() -> Result<()> {
+    let World { stage: _stage, alice, bob, .. } = world()?;
+    alice.run(&["contact", "add", "bob"])?.done()?;
+    let old = create(&bob, "family")?;
+    alice.run(&["sync"])?.done()?;
+    create(&bob, "family")?;
+    let unclear = alice.run(&["--timeout", "120", "send", "family", "which?"])?;
+    assert!(unclear.code == 1 && unclear.stderr.contains(&old), "{unclear:?}");
+    Ok(())
+}
+
+#[test]
+fn a_block_of_whoever_added_the_user_hides_no_group_in_which_others_have_written() -> Result<()> {
+    let World { stage, alice, bob, .. } = world()?;
+    let carol = stage.sign_up("carol", "carol")?.0;
+    bob.run(&["group", "create", "club", "@alice", "@carol"])?.done()?;
+    carol.send("club", "from carol")?;
+    bob.send("club", "from bob")?;
+    alice.run(&["block", "bob"])?.done()?;
+    assert_eq!(alice.texts(&["history", "club"])?, ["from carol"]);
+    assert_eq!(alice.run(&["requests"])?.done()?.field("title")?, "club");
+    Ok(())
+}

@@ -92,10 +92,24 @@ pub(super) fn set_policy(grant: Option<u8>, revoke: Option<u8>) -> Flow {
         let policy =
             Policy { grant: grant.unwrap_or(old.grant), revoke: revoke.unwrap_or(old.revoke) };
         policy.check()?;
-        if policy == old {
-            return changed(ChangeStatus::Done);
+        let change = Change::PolicyChanged { policy, recovery: None };
+        if policy != old {
+            return make(env, change, String::new(), 0);
         }
-        make(env, Change::PolicyChanged { policy, recovery: None }, String::new(), 0)
+        // An earlier change that was given up may be on its way, and can't follow one that is written
+        // now. If this device can't set a policy alone, it could only have completed a proposal.
+        live_proposals(move |env, proposals| {
+            let cx = &mut *env.cx;
+            let me = cx.standing.me.as_ref().ok_or(Error::NoAccount)?;
+            let journal = cx.contacts.journal(&me.account).ok_or(Error::NotCurrent)?;
+            let own = me.keyring.propose(&cx.db, journal, change.clone(), &[], &mut cx.rng);
+            let mut policies =
+                proposals.iter().filter(|it| it.change.policy().is_some()).chain([&own]);
+            match policies.any(|it| journal.signatures_missing(it, Some(me.device)) == Ok(0)) {
+                true => make(env, change, String::new(), 0),
+                false => changed(ChangeStatus::Done),
+            }
+        })
     })
 }
 
@@ -220,7 +234,11 @@ fn live_proposals(then: impl FnOnce(&mut Env<'_>, Vec<Proposal>) -> Flow + Send 
         }
         synced_facts(move |env| {
             let journal = env.journal()?;
-            proposals.retain(|proposal| journal.signatures_missing(proposal, None).is_ok());
+            proposals.retain(|proposal| {
+                let is_crossed = proposal.change.policy().is_some()
+                    && journal.has_policy_beside(&proposal.parents);
+                !is_crossed && journal.signatures_missing(proposal, None).is_ok()
+            });
             then(env, proposals)
         })
     })
@@ -356,14 +374,12 @@ fn author_now(
         let journal = env.journal()?;
         let moved = journal.heads() != proposal.parents;
         let added = proposal.change.device().is_some_and(|new| journal.is_member(new.id));
+        let differs = proposal.change.policy().is_some_and(|set| set != journal.policy());
+        let is_crossed = differs && journal.has_policy_beside(&proposal.parents);
         match (verdict, remakes) {
-            (Verdict::Admitted, _)
-                if proposal.change.policy().is_some_and(|set| set != journal.policy()) =>
-            {
-                Err(Error::refused(
-                    "another change of policy crossed this one and won; check the policy, and set it again if need be",
-                ))
-            }
+            (Verdict::Admitted | Verdict::Denied(_), _) if is_crossed => Err(Error::refused(
+                "another change of policy crossed this one and won; check the policy, and set it again if need be",
+            )),
             (Verdict::Admitted, _) => conclude(env, removes),
             _ if added => conclude(env, false),
             (Verdict::Pending(pending), _) if !proposal.change.removed().is_empty() => {

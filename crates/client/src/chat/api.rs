@@ -144,6 +144,9 @@ pub enum ChatCommand {
     },
     /// How many entries each conversation is known to have left to read, if any.
     Backlogs,
+    /// Waits until the device has heard what has moved, and has found out which of that is a group and
+    /// what it is called. It reads no backlog for that. Answered `Done`.
+    FindGroups,
 }
 
 /// The answer to a [`ChatCommand`].

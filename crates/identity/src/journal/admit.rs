@@ -64,6 +64,8 @@ pub struct Candidate<'a> {
     pub after: Holders,
     /// What S1 makes of it.
     pub today: Result<(), Refusal>,
+    /// Whether it sets a policy without knowing of another that has been set.
+    pub crosses_policy: bool,
 }
 
 /// Has the last word on which valid facts the store admits.
@@ -291,6 +293,8 @@ impl Journal {
         // No referee may waive this, since `roll_back` relies on it.
         self.check_new_today(&body.change).map_err(Refusal::Outdated)?;
         let before = self.holders_today();
+        let crosses_policy =
+            body.change.policy().is_some() && self.has_policy_beside(fact.parents());
         let (at, view) = (self.end(), record.view.clone());
         self.push(record, fact);
         self.refresh();
@@ -314,7 +318,7 @@ impl Journal {
                 today = today.and(Err(Refusal::Outdated(Invalid::Void)));
             }
         }
-        referee.rule(Candidate { fact, before, after: self.holders_today(), today })
+        referee.rule(Candidate { fact, before, after: self.holders_today(), today, crosses_policy })
     }
 
     /// S1: J1 once more, against today's holders and keys.

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use std::collections::HashSet;
+
 use super::view::{Effect, Role, Seat, View};
 use super::{Journal, Positions, Record, Seats};
 use crate::{Change, DeviceId, Fact, FactId, Invalid, MAX_MEMBERS, Proposal};
@@ -61,6 +63,15 @@ impl Journal {
     /// it was proposed (J4).
     pub fn would_change_policy(&self, removal: &Proposal) -> bool {
         self.after_removal(removal).is_some_and(|trial| trial.policy() != self.policy())
+    }
+
+    /// Whether a policy has been set of which a change on `parents` knows nothing.
+    pub fn has_policy_beside(&self, parents: &[FactId]) -> bool {
+        let Ok(parents) = self.positions_of(parents) else { return false };
+        let tips = &self.view_of(&parents).tips;
+        let past: HashSet<_> = tips.iter().flat_map(|tip| self.effects_behind(*tip, 0)).collect();
+        let mut effects = (0..).zip(&self.records).filter(|(at, _)| !past.contains(at));
+        effects.any(|(_, record)| record.effect.as_ref().is_some_and(|it| it.policy.is_some()))
     }
 
     /// This journal as `removal` would leave it. `None` if it removes no one.

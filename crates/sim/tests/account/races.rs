@@ -389,3 +389,26 @@ fn assert_a_removal_in_flight_keeps_the_policy(mut world: World, [a, b, c, old]:
     world.remove(&[b, a], old);
     assert_eq!(assert_agree(&mut world, &[a, b, c]).grant, 3);
 }
+
+#[test]
+fn a_policy_that_was_given_up_does_not_undo_a_later_one_that_is_called_done() {
+    // The later one is the policy in force, or a third. Which fact ranks higher depends on the seed.
+    for (seed, later) in (50..56).flat_map(|seed| [(seed, 2), (seed, 3)]) {
+        let (mut world, [phone, tablet], _) = ada_with(seed);
+        let (late, seen) = std::sync::mpsc::channel();
+        world.filter(move |_, frame| match frame {
+            Frame::Up(call) if matches!(call.request, Request::Submit(_)) => {
+                late.send(call.request.clone()).unwrap();
+                Verdict::Drop
+            }
+            _ => Verdict::Pass,
+        });
+        let set = |grant| Command::SetPolicy { grant: Some(grant), revoke: None };
+        assert_eq!(world.call(phone, set(1)).err(), Some(Error::Unconfirmed));
+        world.release();
+        assert_eq!(world.change(&[phone], set(later)), ChangeStatus::Done);
+        let (account, keys) = world.keys(phone);
+        world.ask(1, account, &keys, seen.recv().unwrap()).ok();
+        assert_eq!(assert_agree(&mut world, &[phone, tablet]).grant, later, "seed {seed}");
+    }
+}

@@ -215,3 +215,18 @@ fn a_journal_that_a_gateway_shares_does_not_hide_a_newer_fact() {
     assert_eq!(world.texts(cyd, "@ada"), ["under the new epoch"]);
     assert!(world.now_ms() - began_ms < 200);
 }
+
+#[test]
+fn a_title_that_a_newer_group_shares_sends_nothing_from_a_device_that_has_just_started() {
+    let (mut world, [phone, bob], _) = club(40);
+    let laptop = world.link(&[phone]);
+    world.sync(laptop);
+    world.stop(laptop);
+    world.sign_up("cyd");
+    world.create_group(phone, "club", &["cyd"]);
+    world.restart(laptop);
+    let ticket = world.start_send(laptop, "club", "not for bob");
+    let error = world.finish(ticket).err();
+    assert!(world.texts(bob, "club").is_empty());
+    assert!(error.is_some_and(|error| error.to_string().contains("several groups")));
+}

@@ -96,7 +96,8 @@ fn an_old_leaving_cannot_be_given_back_once_its_account_has_returned() {
     restore(&mut world, &backup, &[]);
 
     let before = log(&mut world, bob, chat);
-    let generation = before.iter().filter(|it| matches!(it.entry.body, Body::Key(_))).count() as u64;
+    let generation =
+        before.iter().filter(|it| matches!(it.entry.body, Body::Key(_))).count() as u64;
     assert!(leaving.follows((generation, 0)));
     let body = Body::GivenBack { generation, leaving: leaving.into() };
     let lie = forge(&mut world, bob, &before, |_| body);
@@ -133,7 +134,10 @@ fn a_departed_admin_gains_nothing_by_removing_the_members_and_having_one_added_a
         for _ in 0..2 {
             let status = world.send(bob, "club", "secret").status;
             assert!(!reads(&mut world, eve, "secret"), "the departed admin's guest reads on");
-            assert!(matches!(&status, SendStatus::Refused(why) if why.contains("@eve")), "{status:?}");
+            assert!(
+                matches!(&status, SendStatus::Refused(why) if why.contains("@eve")),
+                "{status:?}"
+            );
             // Nor does it help to have him read the log again.
             let backup = world.back_up();
             world.say(eve, &chat.to_string(), "lost");
@@ -144,7 +148,8 @@ fn a_departed_admin_gains_nothing_by_removing_the_members_and_having_one_added_a
 
 #[test]
 #[should_panic(expected = "the group stays silent")]
-fn known_issue_a_group_carries_on_although_only_a_later_member_saw_its_admin_add_someone_and_leave() {
+fn known_issue_a_group_carries_on_although_only_a_later_member_saw_its_admin_add_someone_and_leave()
+{
     let (mut world, [ada, bob, cyd], chat) = club(7);
     world.sign_up("eve");
     let backup = world.back_up();
@@ -153,5 +158,9 @@ fn known_issue_a_group_carries_on_although_only_a_later_member_saw_its_admin_add
     world.chat(ada, leave(chat));
     restore(&mut world, &backup, &[ada]);
     wake(&mut world, bob);
-    assert_eq!(world.send(cyd, "club", "hello").status, SendStatus::Saved, "the group stays silent");
+    assert_eq!(
+        world.send(cyd, "club", "hello").status,
+        SendStatus::Saved,
+        "the group stays silent"
+    );
 }

@@ -70,7 +70,7 @@ fn named(fact: &Fact) -> &[DeviceId] {
 impl Referee for Ruling {
     fn rule(
         &mut self,
-        Candidate { fact, before, after, today }: Candidate<'_>,
+        Candidate { fact, before, after, today, crosses_policy }: Candidate<'_>,
     ) -> Result<(), Refusal> {
         let mut effect = Effect::new(fact, before, after);
         if effect.is_by_recovery_key() && today.is_ok() {
@@ -84,6 +84,10 @@ impl Referee for Ruling {
             self.judge(&effect)?;
         } else {
             today?;
+            let overrides = crosses_policy && effect.before.policy != effect.after.policy;
+            if overrides && self.origin == Origin::New {
+                return Err(Refusal::CrossesPolicy);
+            }
             self.judge(&effect)?;
         }
         self.dispute.prune(&effect.after);

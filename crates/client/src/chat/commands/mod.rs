@@ -59,7 +59,7 @@ impl Commands {
         self.waiting.iter().any(|open| {
             open.deadline_ms <= now_ms
                 || title_of(&open.command).is_some()
-                || matches!(open.command, ChatCommand::HoldSends)
+                || matches!(open.command, ChatCommand::HoldSends | ChatCommand::FindGroups)
         })
     }
 

@@ -117,7 +117,21 @@ impl Names<'_> {
         Ok(target)
     }
 
+    /// Whether the device may be about to learn of a group that it does not know.
+    pub fn may_lack_groups(&self) -> bool {
+        let is_unread = |Conversation { log, members, holds, reported, .. }: &Conversation| {
+            let is_coming = log.head > 0 && !(log.is_caught_up() && holds.is_empty());
+            members.roster.generation == 0 && is_coming && reported.is_empty()
+        };
+        !self.scheduler.shared.has_heard_heads
+            || self.scheduler.active().any(|(conversation, _)| is_unread(conversation))
+    }
+
     fn titled(&mut self, cx: &mut Ctx, title: &str, intent: Intent) -> Result<ChatId, Halt> {
+        // A newer group may have the same title.
+        if intent != Intent::Read && self.may_lack_groups() {
+            return Err(Halt::Lookup);
+        }
         let me = cx.me().account;
         let mut found = Vec::new();
         for chat in self.scheduler.titled(cx, title) {

@@ -187,6 +187,8 @@ impl Runner<'_> {
                 ))
             }
             ChatCommand::ReadOwnChat { .. } => unreachable!("it waits elsewhere"),
+            ChatCommand::FindGroups if self.names.may_lack_groups() => return Err(Halt::Lookup),
+            ChatCommand::FindGroups => ChatReply::Done,
             ChatCommand::Backlogs => ChatReply::Backlogs(self.names.scheduler.backlogs().collect()),
             ChatCommand::Held => {
                 let active = self.names.scheduler.active();
