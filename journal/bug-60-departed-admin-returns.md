@@ -35,22 +35,44 @@ let one hostile member keep a departed admin in. Once the return is accepted, th
 
 A device that slept through the admin's return now waits for a device of the successor, and no longer for one of the admin.
 
+## The third form: the leaving is given back
+
+Only the admin could take itself out at the store. Now each device keeps the leavings that it verifies, as they were signed, and a member returns a lost one in a new kind of entry, `GivenBack`.
+
+The hard part is to tell a lost leaving from an old one of someone who has returned.
+
+| Test of a leaving | Verdict |
+|---|---|
+| Its `n` is beyond its author's chain at the store. | It stays so for ever once it has been given back, so it could be used again after a return. |
+| Its generation is no lower than that of the admin's last key record. | A restore uses generations again. |
+| **The same, and it signs the `seq` of its key record, which is no lower either.** | Chosen. Every return takes an admin's record, and a restore uses no `seq` again. A rollback does, so the store also asks that the admin's last record is from before the latest restore. |
+
+The leaving is on no chain, so no cut can vouch for it, and a new device must still accept it after its author has been removed. It therefore counts unless its author was out at the epoch of its account's seat.
+Its own epoch is ignored, since no store has checked that, and an unknown one would hold up every reader. A shard hears of no link, so the gateway fetches the account's devices first.
+
+Giving the leaving back ends the admin's right to repeat its other lost changes. So a device does it only if it would then be the admin, or if it knows of no earlier lost change. Earlier lost leavings go back first.
+
+Members who send under a key whose seal for the admin is junk were the other way. That is unsafe: the admin asks for a repair, and any member who never saw it go gives it the key.
+
+## A fourth form: the admin removes the members and adds them again
+
+If the departed admin connects first, it can remove the members, and have them added again beside others. They took that list as any joiner does. An attempt to distrust only lists from that admin failed, since its
+guest could add them instead.
+
+A device now notes whom it knew as members when a departed admin removes it. Unless one of those adds it again, everyone else in the new list is a *guest*, and counts as departed. A guest's answers are ignored,
+and whoever it adds is a guest too. Reading the log again after another restore used to make members of guests, and no longer does.
+
+The tests of both forms are in `crates/sim/tests/chats/lost_leavings.rs`. The two tests of the first forms now run with a store that refuses to take the leaving back, and assert what they did.
+
+**Cost.** A leaving has one more field, and there is a new kind of entry. A device keeps about 250 bytes for each account that has left a group. A group's row at the store has up to a few bytes more.
+
 ## What is left
 
-**The third form is open,** and `known_issue_a_group_carries_on_although_its_departed_admin_never_connects_after_a_restore`
-shows it. Only the admin can take itself out at the store. A fix would let any member give the signed leaving back, but
-devices keep only its digest, it names a generation that may since have been used again, and the store could not tell it from
-an old leaving of someone who has returned. Two more ways were worked through on paper, and neither was built.
+The leaving can't be given back if version 0.2.0 wrote it, if a rollback lost it, or if the admin has written a key record since the restore. Nothing signed then shows it to be later than the admin's stay.
+And if the admin's other changes were lost too, and its successor saw none of that, a later member waits: giving the leaving back would lose those changes for good
+(`known_issue_a_group_carries_on_although_only_a_later_member_saw_its_admin_add_someone_and_leave`). The members' sends are then refused with the reason, and they can start another group.
 
-| Way | Verdict |
-|---|---|
-| Members who saw the admin go send under a key whose seal for the admin is junk. | Unsafe. The admin asks for a repair, and any member who never saw it go gives it the key. |
-| A member keeps the whole signed leaving, and the store takes it if its `n` is beyond its author's chain there, which shows it to be lost. | This looks sound, and needs no receipt. But it is a new kind of entry, which the roster's check, the line of admins and the proofs for removed devices would all have to know. |
-
-So a fix is possible, and is not done. Meanwhile the members' sends are refused with the reason, and they can leave and start another group.
-
-The departed admin can also remove the other members, and add them again to a list of its choosing, which they then take as
-any joiner does. A device that never saw it go can't know any of this.
+A device that never saw the admin go can't know any of this.
 
 A member who dates its leaving back is still added again in a group that has been through a restore. It looks just
 like a sleeping device that repeats a leaving from before its account's return.

@@ -1,7 +1,7 @@
 # Bug 62: what a lying store can do with old keys
 
 A model review read three forms from the rules, and tests now reproduce all three. Each needs a node that has been taken
-over, and none gives it a key. One is fixed.
+over, and none gives it a key. Two are fixed as far as they can be without a new format, and the third can't be.
 
 ## A removed device stopped all sending, for good
 
@@ -17,13 +17,18 @@ Ignoring the fact as soon as its signer is out was rejected. It may be a genuine
 that counts (J3). So the stop lasts while the store keeps lying, but such a store can withhold every message anyway. Forgetting
 the fact whoever signed it was rejected too, since a restore may have lost a genuine one.
 
-**Cost.** One more row in a home that has seen such a fact. The first send after the store is mended may still be refused.
+**Cost.** One more row in a home that has seen such a fact. A send that meets such a fact asks for the account's facts once before it is refused.
 
 A second model review read the fix and the tests that replaced `known_issue_a_later_version_from_a_removed_device_stops_nothing`. They demand less: that test wanted no stop even while the store lies.
 It was wrong to, since its fact has the same parents and signer as a genuine removal that crossed its author's own.
 
-The stop that remains is shown by `known_issue_a_removed_devices_later_version_stops_nothing_while_the_store_lies`. A device that can't read
-a fact can't tell it from such a removal, so ending the stop would mean sending under a key that a removed device may hold.
+The test in the simulator was still weaker than it had to be. It took any failure for the stop, made the devices connect again, and let the first send after the mending fail.
+It now asks that each send during the lie is refused for the upgrade and adds nothing to the log, that the very first send afterwards is saved, and that the account can be changed.
+That needed a fix: a send used to be refused first, and only then ask the store.
+
+The stop that remains is shown by `known_issue_a_removed_devices_later_version_stops_nothing_while_the_store_lies`, and no fix is safe. Take two histories with the same fact, by the same signer on the same parents.
+In one it is junk. In the other the signer is a newer, honest device, the fact removes a stolen one, and it crossed the signer's own removal, so it counts (J3). A device that can't read it gets the same bytes in both.
+To send in the first is to send to a removed device in the second. The stop gives the two attackers nothing new either: such a store can refuse every send, and such a device can date a real removal back.
 
 ## Open: replaced shares void the new ones
 
@@ -35,13 +40,18 @@ owner's, and a rank by id or depth is the attacker's to choose. A rule that lets
 worse than voiding both. Keeping the first that a device saw would give devices with the same facts different states, which the
 brief forbids, and a new device would take whichever the store showed first.
 
-## Open: a past member posts
+## A past member posts
 
-A removed member signs the next message of its chain under the last key that it held, and the store shows it. Test:
-`known_issue_a_store_that_lies_cannot_let_a_removed_member_post`.
+A removed member signed the next message of its chain under the last key that it held, and the store showed it.
 
-Two fixes were worked through, and neither was built. Dropping a message whose place is after the removal stops only the test's
-input, since the store chooses the place too. A reader can't tell such a message from one that was signed in time and delayed,
-unless the removal names the tips of all that account's chains. That is a new format of key record, for which the admin must first have
-read the member's last entry, so a member who keeps writing would outrun its removal, as in [bug 54](bug-54-member-outruns-the-group.md).
-A cut that follows the removal, as for devices, would work. It would hold back every past member's messages until an admin had written it.
+An honest store saves nothing of an account's after the entry by which it goes. So a device now shows no message of that account at a later place. The store chooses places, and that rule alone stops
+only the first test's input. So a device also notes when it has read up to a departure with nothing held back. It then has all that the account really wrote, and shows no more of it, at any place.
+Such an entry still uses up its number, so nothing waits behind it. Tests: `a_store_that_lies_cannot_let_a_past_member_post_to_a_device_that_has_seen_it_go`, for removals and leavings at four places, and
+`a_store_that_lies_cannot_put_a_past_members_message_after_its_going_in_history`.
+
+**Cost.** One more write of the roster for each change of members. If a lying store leaves out a member's last message until that member has gone, the device never shows it.
+
+**What is left.** A device that has yet to read that part of the log, or is made to read it again, can be given a new message at a place before the departure
+(`known_issue_a_store_that_lies_cannot_date_a_past_members_message_back_for_a_later_reader`). It gets the same bytes as for a message that was signed in time and delayed, so no rule over today's entries can tell the two apart.
+Some member would have to sign the tips of all that account's chains. In the removal itself, that lets a member who keeps writing outrun it, as in [bug 54](bug-54-member-outruns-the-group.md).
+In a later entry, as a cut does for a device, it would hold back every past member's messages from new devices until an admin had written it, and for good in a group whose admin is gone. Neither was built.

@@ -1,33 +1,37 @@
 # An unfinished removal of the admin's device stops a group
 
-This bug is open. A fix was tried and failed, and none can keep all the promises.
+This is fixed for a device that saw the change before it heard of the removal. For one that heard of the removal first, no fix keeps all the promises.
 
-## How it shows
-The admin's phone adds a member. Her laptop removes the phone while the group's shard is down, and sleeps before it has written the cut. On a whole cluster, the other members' sends are
-refused, with that reason, until the laptop is back. Nothing is lost, and no answer is wrong.
+## How it showed
+The admin's phone adds a member. Her laptop removes the phone while the group's shard is down, and sleeps before it has written the cut. On a whole cluster, the other members' sends were
+refused, with that reason, until the laptop was back. Nothing was lost, and no answer was wrong.
 
 ## The cause
-Without the cut, a reader can't tell the phone's change from one that a thief forged with a lying store. So nobody seals a key to those members (D2), and the store takes no record that leaves one of them out.
+Without the cut, a reader can't tell the phone's change from one that a thief forged with a lying store. So nobody sealed a key to those members (D2), and the store takes no record that leaves one of them out.
 
-## The design
-A sender that has waited for the proof writes a record with junk seals for the accounts that the doubtful changes added. After the cut, they get the key by an ordinary repair. That needs all of these:
+## The attempt that failed
+A sender wrote a record at once, with junk seals for the accounts that the doubtful changes had added. The group could then send. But the added member asked for the key,
+and had the text by an ordinary repair, with no cut. Three tests failed, among them `no_one_seals_to_an_accomplice_that_a_removed_admin_added`. To close that, the record would have to be marked, and
+nobody could repair it before the cut. An honest new member would then see placeholders for messages that are called saved. The attempt was dropped.
 
-- The record must be marked, since building on a change otherwise vouches for it, and the next sender would seal to the accomplice. A stamp in the entry's id could carry the mark.
-- A sender must use such a key only if it trusts the set of accounts that was left out. The simple rule is to use only its own, and then senders replace the key in turn.
-- No one may repair that key before the cut. Today a member who has yet to fetch the admin's facts would, and so would anyone who is asked in a one-to-one conversation after the accomplice has left.
-- Two tests, which say that nothing at all is sent to a doubtful roster, must be replaced by ones that open the seals.
+## The fix
+The earlier argument compared two histories that look alike to a sender, and overlooked what the wait protects. The cut names whatever tip the store reports, so it keeps out only what is forged after it was signed.
+And a change already counts once another member has built on it.
 
-## The attempt
-The core of that design was built: a sender wrote the record at once, with junk seals for the accounts that the doubtful changes had added. The group could then send. But the added member asked for the key,
-and had the text by an ordinary repair, with no cut. Three tests failed, among them `no_one_seals_to_an_accomplice_that_a_removed_admin_added`. The attempt was dropped.
+Take a device that verifies a change while its facts say that the author is in. A store that lies chooses when that device hears of the removal. It can first have the device build on the change, with no help from
+the user: the thief gives it a junk seal and a message, and the device replaces the key by itself (K7). `a_device_can_be_made_to_build_on_a_change_that_it_has_verified_with_no_send_of_its_own` shows that.
+So any attack on a device that carries on after it hears of the removal is also an attack on one that waits, if the removal is held back for one more round trip. The wait cost availability there, and protected nothing.
 
-## Why no fix keeps all the promises
-Take two histories. In one, the admin added a member before her phone was removed. In the other, the thief added an accomplice afterwards, and the store let it. Until the cut, a sender sees the same bytes in both.
-If it saves a message, the added account must be able to read it in the first history (P5), and must not be in the second. Only not sending is right in both.
+The roster now notes which unratified changes were verified while their authors were in, and the device builds on those. Its record vouches for the change, so the other members can send too.
+Such a change is still not repeated after a restore, and no key is repaired under it before it is built on.
 
-## Why the whole design was not built
-With an honest store the added member is always a real one. That member would then see placeholders for messages that their senders were told are saved, and for good if the admin's account never connects
-again. So a refusal that names its cause would become a message that is not delivered, and each gap in the list above would hand a key to a thief's accomplice. It should be done with time for a review of the protocol.
+`a_group_can_send_while_the_removal_of_its_admins_device_is_unfinished` fails without the fix. The tests of a forgery that comes after the removal is known pass unchanged.
 
-## The test
-`known_issue_a_group_can_send_while_the_removal_of_its_admins_device_is_unfinished`, which is expected to fail.
+**Cost.** A few bytes in a group's roster. A change that a device verified under 0.2.0 is not noted, and still waits.
+
+## Why the rest can't be fixed
+Take a device that knows of the removal when it first sees the change, as a rebuilt one does. In one history, the admin added a member before her phone was removed, and the cut has yet to be written. In the other, the cut was written,
+the thief then added an accomplice, and the store shows that and hides the cut. The device gets the same bytes in both, and the account's other devices are silent in both. If it saves a message, the added account must
+be able to read it in the first history (P5), and must not in the second (P6). Only not sending is right in both. It waits for the cut, or for any member who saw the change in time.
+
+`known_issue_a_member_that_heard_of_an_unfinished_removal_before_its_devices_change_can_send` shows the wait.

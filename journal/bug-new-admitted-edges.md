@@ -25,18 +25,7 @@ in which several sends would have to be repeated. Every send would write its tex
 
 ## A departed admin adds the members again after a restore (B3, G1)
 
-A restore loses the admin's leaving. The admin removes the members, adds an account of its choosing, adds a member again, and leaves. That member takes the list as any joiner does,
-and sends to the newcomer, although it saw the admin go and had refused to send just before. The admin has to leave again, since the member sends nothing while it is listed.
-This is a form of [bug 60](bug-60-departed-admin-returns.md). A joiner would have to distrust a list that comes from an admin whom it saw go.
-
-**The attempt.** A joiner whose record came from such an admin counted every stranger in the list as departed. The first test below then passed. But the admin needs only another order:
-it adds its guest and leaves, and the guest, who is now the admin, adds the member. The member never saw the guest go, and **the guest read its next message.** So it was not kept.
-
-Distrusting every list that follows a removal by such an admin was not built. By reading, it fails too: the strangers then rank above the member, so they are the ones who answer its questions about each other.
-A fix needs [the lost leaving to be given back to the store](bug-60-departed-admin-returns.md#what-is-left), or the user's consent to the new list.
-
-- `known_issue_a_departed_admin_gains_nothing_by_adding_a_member_again_after_a_restore`
-- `known_issue_a_departed_admin_gains_nothing_by_having_its_guest_add_a_member_again`
+This is [fixed](bug-60-departed-admin-returns.md#a-fourth-form-the-admin-removes-the-members-and-adds-them-again).
 
 ## Clocks that jump ahead shorten the three days (N1)
 
@@ -58,10 +47,17 @@ The admin's device knows of the joining, and [does not repeat it](bug-new-lost-j
 ## A contact that holds a fact which can't return stops sending (N4)
 
 A restore loses a replacement of the shares, and another device of the account replaces the old shares again. A contact that saw the first replacement can't give it back, and finds no
-epoch that descends from it, so it refuses to write to that account. It did the same after a recovery with the old shares. Sending anyway is unsafe, since the contact can't tell
-the owner from a thief who has the retired shares. A fix needs a way to bring back [the overtaken replacement](bug-12-retired-shares-after-a-restore.md).
+epoch that descends from it, so it refuses to write to that account.
 
-The manual also names a device that was both linked and removed after the backup. That form did not show in sixteen orders, within the three days and after them: the contact's sends were saved.
+**No fix is safe.** Take two histories. In one, the owner made the second replacement. In the other, a thief with the retired shares did, and the owner's device merely rotated after it, as every device does.
+Only the old recovery key signs a replacement, so the facts are the same in both, and the second new key knows every later epoch. A contact that sends in the first history gives its message to the thief in the second.
+The store could take the lost replacement back, but the two would void each other (J4), and the account would have no recovery key for good. Only the user can tell the histories apart, by asking the owner.
+A contact with a rebuilt cache no longer holds the fact, and writes again (`a_contact_that_holds_an_overtaken_replacement_writes_again_once_it_has_rebuilt_its_cache`).
+
+If the old shares are only *used*, nothing is broken. The contact gives the replacement back, which voids the device that they let in, and it writes again once the owner has recovered with the new shares
+(`a_contact_writes_again_once_the_owner_has_recovered_from_a_use_of_the_old_shares`).
+
+The manual also named a device that was both linked and removed after the backup. Sixteen orders had not shown that, and [a seventeenth did](bug-new-contact-offers-a-fact-once.md). It is fixed.
 
 `known_issue_a_contact_that_holds_an_overtaken_replacement_of_shares_can_still_write`
 

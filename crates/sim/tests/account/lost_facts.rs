@@ -306,8 +306,12 @@ fn known_issue_a_late_lost_removal_whose_author_is_out_comes_back_where_removals
 }
 
 fn restore_and_wait(world: &mut World, backup: &Backup) {
+    restore_and_wait_for(world, backup, 2 * REMOVAL_WAIT_MS);
+}
+
+fn restore_and_wait_for(world: &mut World, backup: &Backup, ms: u64) {
     restore(world, backup);
-    world.skip(2 * REMOVAL_WAIT_MS);
+    world.skip(ms);
     world.run_for(2_000);
 }
 
@@ -544,4 +548,76 @@ fn a_lost_removal_with_no_receipt_comes_back_once_the_policy_is_as_it_was() {
     world.run_for(30_000);
     assert_eq!(change_status(world.call(sleeper, Command::Rotate)), Ok(ChangeStatus::Done));
     assert_agree(&mut world, &[phone, sleeper, tablet, laptop]);
+}
+
+/// A restore loses the phone's replacement of the shares, which only a contact holds now. Returns
+/// that contact, which is switched off, and the old and the new shares.
+fn lose_a_replacement(seed: u64) -> (World, Who, [Vec<String>; 2]) {
+    let (mut world, [phone], old) = ada_with(seed);
+    let (bob, _) = world.sign_up("bob");
+    world.say(bob, "@ada", "kept");
+    let backup = world.back_up();
+    let new = world.replace_shares(phone, &old).expect("they are replaced");
+    world.say(phone, "@bob", "lost");
+    world.sync(bob);
+    [phone, bob].into_iter().for_each(|who| world.crash(who));
+    restore(&mut world, &backup);
+    (world, bob, [old, new])
+}
+
+#[test]
+fn a_contact_writes_again_once_the_owner_has_recovered_from_a_use_of_the_old_shares() {
+    for away_ms in [0, 2 * REMOVAL_WAIT_MS] {
+        let (mut world, bob, [old, new]) = lose_a_replacement(30);
+        let by_old_shares = world.recover(&old);
+        world.skip(away_ms);
+        world.restart(bob);
+        world.run_for(2_000);
+        assert_ne!(world.send(bob, "@ada", "not for the old shares").status, SendStatus::Saved);
+        world.run_for(10_000);
+        assert!(world.status(by_old_shares).removed);
+        let heir = world.recover(&new);
+        world.say(bob, "@ada", "after");
+        assert_eq!(world.texts(heir, "@bob"), ["kept", "after"]);
+    }
+}
+
+/// A restore loses the phone's link and removal of a laptop, which only a contact has seen. By the
+/// time that the contact writes, a link takes two signatures. The phone never connects again.
+#[test]
+fn a_contact_that_holds_a_lost_link_and_its_removal_writes_again_once_their_author_is_removed() {
+    for away_ms in [0, 2 * REMOVAL_WAIT_MS] {
+        let (mut world, [phone, tablet], _) = ada_with(31);
+        let (bob, _) = world.sign_up("bob");
+        world.say(bob, "@ada", "kept");
+        let (backup, remove) = (world.back_up(), removal(&mut world, phone));
+        world.crash(tablet);
+        let laptop = world.link(&[phone]);
+        world.remove(&[phone], laptop);
+        world.say(phone, "@bob", "lost");
+        world.sync(bob);
+        [phone, laptop, bob].into_iter().for_each(|who| world.crash(who));
+        restore_and_wait_for(&mut world, &backup, away_ms);
+        world.restart(tablet);
+        let desktop = world.link(&[tablet]);
+        world.restart(bob);
+        let status = world.send(bob, "@ada", "this offers the facts").status;
+        assert_eq!(status == SendStatus::Saved, away_ms == 0, "{status:?}");
+
+        if away_ms > 0 {
+            assert_eq!(world.change(&[tablet, desktop], remove), ChangeStatus::Confirmed);
+        }
+        world.say(bob, "@ada", "after");
+    }
+}
+
+#[test]
+fn a_contact_that_holds_an_overtaken_replacement_writes_again_once_it_has_rebuilt_its_cache() {
+    let (mut world, bob, [old, _]) = lose_a_replacement(32);
+    let tablet = world.recover(&old);
+    world.replace_shares(tablet, &old).expect("they are replaced again");
+    world.restart(bob);
+    assert_ne!(world.send(bob, "@ada", "early").status, SendStatus::Saved);
+    world.rebuild(bob);
+    world.say(bob, "@ada", "after");
 }
