@@ -49,6 +49,8 @@ struct Known {
     /// Fetches in a row that brought nothing, and when the next may leave.
     fruitless: u32,
     rest_until_ms: u64,
+    /// Lost facts that the cluster would not take back. It may once the account has changed.
+    refused: BTreeSet<FactId>,
 }
 
 /// What a page of facts did.
@@ -66,6 +68,10 @@ impl Contacts {
     /// An account's journal, if it is loaded and has its first fact.
     pub(crate) fn journal(&self, account: &AccountId) -> Option<&Journal> {
         self.known.get(account).map(|known| &*known.journal).filter(|journal| !journal.is_empty())
+    }
+
+    pub(crate) fn was_refused(&self, account: &AccountId, fact: &FactId) -> bool {
+        self.known.get(account).is_some_and(|known| known.refused.contains(fact))
     }
 
     pub(crate) fn is_fetching(&self, account: AccountId) -> bool {
@@ -102,6 +108,7 @@ impl Ctx {
             alias: None,
             fruitless: 0,
             rest_until_ms: 0,
+            refused: BTreeSet::new(),
         };
         self.contacts.known.insert(*account, known);
         self.pin(*account);
@@ -179,6 +186,9 @@ impl Ctx {
             }
         }
         let grew = known.journal.len() > held;
+        if grew || known.cursor.0 != era {
+            known.refused.clear();
+        }
         let whole = known.journal.len() as u64 >= page.next && !known.journal.is_waiting();
         if whole && shows_none_later && known.journal.needs_upgrade() && pool.is_none() {
             Arc::make_mut(&mut known.journal).forget_later_facts(&mut self.db);
@@ -245,7 +255,11 @@ impl Ctx {
             (Lookup::Name(name), Ok(_) | Err(Lost::Failed(Failure::Denied(_)))) => {
                 self.signals.push_back(Signal::Name(name.clone(), Err(Error::NoSuchName(name))));
             }
-            (Lookup::GiveBack(account, fact), Ok(_) | Err(Lost::Failed(Failure::Denied(_)))) => {
+            (Lookup::GiveBack(account, fact), Err(Lost::Failed(Failure::Denied(_)))) => {
+                self.contacts.known.entry(account).and_modify(|it| _ = it.refused.insert(fact));
+                self.contacts.ask(0, Lookup::Facts(account));
+            }
+            (Lookup::GiveBack(account, fact), Ok(_)) => {
                 self.receipt(fact).into_iter().for_each(|it| self.keep_receipt(fact, it));
                 self.contacts.ask(0, Lookup::Facts(account));
             }

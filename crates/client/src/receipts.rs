@@ -14,7 +14,7 @@ fn key(fact: FactId) -> Key {
 }
 
 impl Ctx {
-    /// Notes that the cluster, in this era, has held the fact or been offered it.
+    /// Notes that the cluster, in this era, has held the fact or counted it as a vote.
     pub(crate) fn keep_receipt(&mut self, fact: FactId, receipt: Receipt) {
         self.db.put(key(fact), &(receipt, self.era()));
     }
@@ -23,7 +23,7 @@ impl Ctx {
         self.db.get::<(Receipt, u64)>(&key(fact)).map(|(receipt, _)| receipt)
     }
 
-    /// Whether the cluster has held the fact, or been offered it, since it last lost data.
+    /// Whether the cluster has held the fact, or counted it as a vote, since it last lost data.
     pub(crate) fn is_seen_in_era(&self, fact: FactId) -> bool {
         self.db.get::<(Receipt, u64)>(&key(fact)).is_some_and(|(_, era)| era == self.era())
     }
@@ -34,14 +34,15 @@ impl Ctx {
         Some(FullFact { fact, secrets: FactSecrets::default() })
     }
 
-    /// The oldest fact of a contact that the cluster has lost, and has yet to be offered.
+    /// The oldest fact of a contact that the cluster has lost, and has not refused.
     pub(crate) fn next_lost_fact(&self, account: AccountId) -> Option<FactId> {
         let journal = self.journal(&account).filter(|_| self.era() > 0)?;
         let lost = journal.len().saturating_sub(self.fact_cursor(account) as usize);
         let is_unseen = |fact: &FactId| {
             self.db.get::<(Receipt, u64)>(&key(*fact)).is_some_and(|(_, era)| era != self.era())
         };
-        journal.ids().rev().filter(is_unseen).take(lost).last()
+        let lost = journal.ids().rev().filter(is_unseen).take(lost);
+        lost.filter(|fact| !self.contacts.was_refused(&account, fact)).last()
     }
 
     pub(crate) fn lost_fact(&self, account: AccountId, id: FactId) -> Option<LostFact> {
