@@ -225,7 +225,8 @@ fn a_title_that_a_newer_group_shares_sends_nothing_from_a_device_that_has_just_s
     world.sign_up("cyd");
     world.create_group(phone, "club", &["cyd"]);
     world.restart(laptop);
-    let ticket = world.start_send(laptop, "club", "not for bob");
+    // The script would put the first group's id in place of its exact title.
+    let ticket = world.start_send(laptop, "Club", "not for bob");
     let error = world.finish(ticket).err();
     assert!(world.texts(bob, "club").is_empty());
     assert!(error.is_some_and(|error| error.to_string().contains("several groups")));

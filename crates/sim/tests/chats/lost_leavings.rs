@@ -70,6 +70,8 @@ fn a_leaving_comes_back_from_a_device_that_had_never_written_and_outlasts_its_re
     world.chat(tablet, leave(chat));
     restore(&mut world, &backup, &[tablet]);
     world.say(bob, "club", "hello");
+    world.skip(2 * lanternpost_wire::limits::REMOVAL_WAIT_MS);
+    world.run_for(2_000);
     world.restart(ada);
     world.restart(tablet);
     world.remove(&[ada], tablet);
