@@ -130,8 +130,9 @@ impl App {
         let list = || ask!(self.device, Ask::Proposals, Reply::Proposals(all) => all);
         let (id, act): (_, fn(ProposalId) -> Ask) = match command {
             ProposalCommand::List => {
-                let lines = list().await?.into_iter().map(|it| Line::Proposal(it.into()));
-                return out.finish(lines).await;
+                let all = list().await?;
+                self.note_ended_proposals(|id| all.iter().all(|it| it.proposal != *id)).await?;
+                return out.finish(all.into_iter().map(|it| Line::Proposal(it.into()))).await;
             }
             ProposalCommand::Sign { id } => (id, Ask::Sign),
             ProposalCommand::Decline { id } => (id, Ask::Decline),
@@ -140,7 +141,11 @@ impl App {
             Ok(id) => id,
             Err(_) => by_part("proposal", &id, list().await?.iter().map(|it| it.proposal))?,
         };
-        self.change(act(id), out).await
+        let outcome = self.change(act(id), out).await?;
+        if matches!(act(id), Ask::Decline(_)) {
+            self.note_ended_proposals(|ended| *ended == id).await.ok();
+        }
+        Ok(outcome)
     }
 
     pub(crate) async fn change(&self, change: Ask, out: &Out) -> Result<Outcome, Error> {

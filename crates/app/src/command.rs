@@ -450,9 +450,9 @@ pub enum SharesCommand {
     /// Puts the prepared shares in force, and forgets them.
     #[command(skip)]
     Confirm { old: String, new: Vec<String> },
-    /// Forgets the prepared shares.
+    /// Forgets these prepared shares, unless they may be in force.
     #[command(skip)]
-    Abandon,
+    Abandon { shares: Vec<String> },
     /// Forgets new shares that are in force, which the user has saved.
     #[command(skip)]
     Shown { shares: Vec<String> },

@@ -31,6 +31,8 @@ mod index;
 mod key;
 mod labels;
 mod line;
+#[cfg(test)]
+mod model;
 mod names;
 mod news;
 mod note;

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lanternpost_client::{ChangeInfo, Command as Ask, Error, Reply, Signer};
+use lanternpost_client::{ChangeInfo, Command as Ask, Error, Notice, Reply, Signer};
 use lanternpost_identity::{FactId, ProposalId};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -16,12 +16,15 @@ use crate::index::Row;
 use crate::turn::Turn;
 use crate::{App, Event, Out};
 
+const TOLD: &[u8] = b"told";
+/// More than the device lists at once.
+const MOST_KEPT: usize = 1_000;
 const RETRY_GAP: Duration = Duration::from_secs(1);
 /// Long enough for the device to give up on the cluster, and answer from what it holds.
 const LEAST_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The account's changes and proposals that some `sync` or `watch` has shown.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Told {
     facts: BTreeSet<FactId>,
     proposals: BTreeSet<ProposalId>,
@@ -32,6 +35,20 @@ pub(crate) struct News<'a> {
     pub out: &'a Out,
     /// Ends any wait for the cluster.
     pub done: CancellationToken,
+}
+
+impl App {
+    /// A proposal that is made again has the same id, and is news again once the user has seen it end.
+    pub(crate) async fn note_ended_proposals(
+        &self,
+        has_ended: impl Fn(&ProposalId) -> bool,
+    ) -> Result<(), Error> {
+        let forget = |told: &mut Told| {
+            told.proposals.retain(|id| !has_ended(id));
+            Ok(())
+        };
+        Row::update(&self.device, TOLD, forget).await
+    }
 }
 
 impl News<'_> {
@@ -69,51 +86,67 @@ impl News<'_> {
     async fn tell_changes(&self) -> Result<(), Error> {
         let (device, me) = (&self.app.device, self.app.me().await?.device);
         let patient = device.with_timeout(device.timeout().max(LEAST_TIMEOUT));
-        let notices = self.wait(ask!(patient, Ask::Notices, Reply::Notices(all) => all)).await?;
-        let notices = self.app.relabel(notices).await?;
-        let joined = notices
-            .iter()
-            .rposition(|it| matches!(it.change, ChangeInfo::Add { device, .. } if device == me));
-        let all = notices.into_iter().enumerate().map(|(at, it)| {
-            let is_news = Some(at) > joined
+        let latest = self.wait(ask!(patient, Ask::Notices, Reply::Notices(all) => all)).await?;
+        let (_, told) = Row::read::<Told>(device, TOLD).await?;
+        let is_joining =
+            |it: &Notice| matches!(it.change, ChangeInfo::Add { device, .. } if device == me);
+        let is_old = |it: &Notice| is_joining(it) || told.facts.contains(&it.fact);
+        // The device lists a page at a time. Go back to what has been told, however far that is.
+        let mut has_met_old = latest.iter().any(is_old);
+        let mut pages = vec![latest];
+        while let Some(first) = pages.last().and_then(|it| it.first()).filter(|_| !has_met_old) {
+            let before = Ask::NoticesBefore(first.fact);
+            let mut page = self.wait(ask!(device, before, Reply::Notices(all) => all)).await?;
+            let first_old = page.iter().position(is_old);
+            has_met_old = first_old.is_some();
+            pages.push(page.split_off(first_old.unwrap_or(0)));
+        }
+        let notices: Vec<_> = pages.into_iter().rev().flatten().collect();
+        let joined = notices.iter().rposition(is_joining);
+        let is_news = |at, it: &Notice| {
+            Some(at) > joined
                 && it.approved_by != [Signer::Device(me)]
-                && !matches!(it.change, ChangeInfo::Created(_));
-            (it.fact, is_news.then(|| it.into()))
-        });
+                && !matches!(it.change, ChangeInfo::Created(_))
+        };
+        let all = self.app.relabel(notices).await?.into_iter().enumerate();
+        let all = all.map(|(at, it)| (it.fact, is_news(at, &it).then(|| it.into())));
         self.print(all.collect(), |told| &mut told.facts).await
     }
 
     async fn tell_proposals(&self) -> Result<(), Error> {
         let (device, me) = (&self.app.device, self.app.me().await?.device);
         let all = self.wait(ask!(device, Ask::Proposals, Reply::Proposals(all) => all)).await?;
+        self.app.note_ended_proposals(|id| all.iter().all(|it| it.proposal != *id)).await?;
         let all = all.into_iter().map(|it| {
             (it.proposal, (!it.signed_by.contains(&me)).then(|| Event::Proposal(it.into())))
         });
         self.print(all.collect(), |told| &mut told.proposals).await
     }
 
-    /// Prints those of `all` that are not in the `list` yet, and leaves in it only those of `all`.
+    /// Prints those of `all` that are not in the `list` yet, and leaves in it only the last of `all`.
+    /// After a line that can't be printed, the list gains nothing more.
     async fn print<Id: Ord>(
         &self,
         all: Vec<(Id, Option<Event>)>,
         list: fn(&mut Told) -> &mut BTreeSet<Id>,
     ) -> Result<(), Error> {
-        let (mut row, mut told) = Row::read::<Told>(&self.app.device, b"told").await?;
+        let (mut row, mut told) = Row::read::<Told>(&self.app.device, TOLD).await?;
         let before = std::mem::take(list(&mut told));
-        let (mut printed, mut has_told) = (Ok(()), false);
+        let (mut printed, mut has_grown, mut kept) = (Ok(()), false, Vec::new());
         for (id, event) in all {
-            if let Some(event) = event.filter(|_| !before.contains(&id)) {
-                if printed.is_ok() {
+            if !before.contains(&id) {
+                if let Some(event) = event.filter(|_| printed.is_ok()) {
                     printed = self.out.deliver(vec![(event.into(), None)]).await;
                 }
                 if printed.is_err() {
                     continue;
                 }
-                has_told = true;
+                has_grown = true;
             }
-            list(&mut told).insert(id);
+            kept.push(id);
         }
-        if has_told {
+        if has_grown {
+            list(&mut told).extend(kept.into_iter().rev().take(MOST_KEPT));
             row.replace(&self.app.device, &told, Vec::new()).await?;
         }
         printed
@@ -123,3 +156,6 @@ impl News<'_> {
         self.done.run_until_cancelled(answer).await.unwrap_or(Err(Error::Closed))
     }
 }
+
+#[cfg(test)]
+mod tests;

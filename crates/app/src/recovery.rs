@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::atomic::Ordering;
 
 use lanternpost_client::{ChangeStatus, Command as Ask, Error, Quorum, Reply, SharesInfo, Warning};
-use lanternpost_crypto::{MAX_SHARES, RecoverySecret};
+use lanternpost_crypto::{Hash, MAX_SHARES, RecoverySecret};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,8 @@ const REPLACING: &[u8] = b"vault/replacing1";
 const OLD_SHARES_GOING: &str =
     "The old shares no longer work, but that is not yet confirmed; `sync` finishes it.";
 const REPEAT_REPLACEMENT: &str = "The old shares no longer work, but that is not yet confirmed. Repeat the command: until it has ended well, the old shares can get the new ones from this device.";
+const MAY_BE_IN_FORCE: &str = "the new shares that you said you had saved may still take the old ones' place; keep both sets, and confirm them again";
+const CHANGED_ELSEWHERE: &str = "another tab has dropped these shares, or has put them in force; keep both sets until you know which";
 
 /// The salt and the quorum of a replacement on the command line, until that is confirmed.
 type Replacing = Option<([u8; 32], Quorum)>;
@@ -35,8 +37,12 @@ type Replacing = Option<([u8; 32], Quorum)>;
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Prepared {
     shares: Vec<String>,
-    /// The user has confirmed them, and no answer has come.
-    may_be_in_force: bool,
+    /// For each confirmation that has had no answer, a digest of the shares that it would replace.
+    in_doubt: Vec<Hash>,
+}
+
+fn digest(shares: &str) -> Result<Hash, Error> {
+    Ok(RecoverySecret::from_shares(shares).map_err(invalid)?.seed().commitment("replaced shares"))
 }
 
 /// An empty file beside `path`, which is to take that name.
@@ -111,7 +117,7 @@ impl App {
             SharesCommand::Prepare { recovery, shares } => self.prepare(recovery, shares).await,
             SharesCommand::Unconfirmed => self.list_unconfirmed(out).await,
             SharesCommand::Confirm { old, new } => self.confirm(old, new, out).await,
-            SharesCommand::Abandon => self.abandon().await,
+            SharesCommand::Abandon { shares } => self.abandon(shares).await,
             SharesCommand::Shown { shares } => {
                 self.device.call(Ask::SharesShown(shares)).await.map(|_| Outcome::Done)
             }
@@ -250,12 +256,15 @@ impl App {
 
     /// Makes new shares, and changes nothing yet.
     async fn prepare(&self, asked: Option<Quorum>, old: String) -> Result<Outcome, Error> {
-        RecoverySecret::from_shares(&old).map_err(invalid)?;
+        let in_force = digest(&old)?;
         self.device.call(Ask::CheckShare(old.clone())).await?;
         let Quorum { need, of } = self.next_quorum(asked, &old).await?;
         let split = RecoverySecret::generate(&mut rand::rng()).split(need, of, &mut rand::rng());
-        let new = Prepared { shares: split.map_err(invalid)?, may_be_in_force: false };
+        let new = Prepared { shares: split.map_err(invalid)?, in_doubt: Vec::new() };
         let keep = |prepared: &mut Prepared| {
+            if prepared.in_doubt.contains(&in_force) {
+                return Err(invalid(MAY_BE_IN_FORCE));
+            }
             *prepared = new.clone();
             Ok(Outcome::Done)
         };
@@ -268,7 +277,7 @@ impl App {
             return Ok(Outcome::Done);
         }
         let (_, prepared) = Row::read::<Prepared>(&self.device, PREPARED).await?;
-        let doubtful = prepared.may_be_in_force.then_some(ShareState::Unknown);
+        let doubtful = (!prepared.in_doubt.is_empty()).then_some(ShareState::Unknown);
         let sets = [
             (prepared.shares, doubtful.unwrap_or(ShareState::Prepared)),
             (self.shares_info().await?.unshown, ShareState::InForce),
@@ -281,20 +290,23 @@ impl App {
 
     /// Puts prepared shares in force, now that the user has saved them.
     async fn confirm(&self, old: String, new: Vec<String>, out: &Out) -> Result<Outcome, Error> {
-        let doubt = |doubt| {
-            let new = &new;
-            Row::update(&self.device, PREPARED, move |prepared: &mut Prepared| {
-                if prepared.shares != *new {
-                    return Err(invalid("these shares were dropped or confirmed in another tab"));
-                }
-                Ok(std::mem::replace(&mut prepared.may_be_in_force, doubt))
-            })
+        let replaced = digest(&old)?;
+        let doubt = |prepared: &mut Prepared| {
+            if prepared.shares != new {
+                return Err(invalid(CHANGED_ELSEWHERE));
+            }
+            prepared.in_doubt.push(replaced);
+            Ok(())
         };
-        let was_in_doubt = doubt(true).await?;
+        Row::update(&self.device, PREPARED, doubt).await?;
         let install = Ask::InstallShares { old: vec![old], new: new.clone() };
         match self.device.call(install).await {
             Err(error @ (Error::Invalid(_) | Error::Refused(_) | Error::Unreachable)) => {
-                doubt(was_in_doubt).await?;
+                let settle = |prepared: &mut Prepared| {
+                    let at = prepared.in_doubt.iter().position(|it| *it == replaced);
+                    Ok(at.filter(|_| prepared.shares == new).map(|at| prepared.in_doubt.remove(at)))
+                };
+                Row::update(&self.device, PREPARED, settle).await?;
                 return Err(error);
             }
             installed => installed?,
@@ -320,9 +332,16 @@ impl App {
         self.tell_of_dead_shares(out).await.map(|_| status)
     }
 
-    async fn abandon(&self) -> Result<Outcome, Error> {
-        let (row, _) = Row::read::<Prepared>(&self.device, PREPARED).await?;
-        row.delete(&self.device).await.map(|_| Outcome::Done)
+    /// Succeeds only if `shares` can never come into force, since the user will not keep them.
+    async fn abandon(&self, shares: Vec<String>) -> Result<Outcome, Error> {
+        let (row, prepared) = Row::read::<Prepared>(&self.device, PREPARED).await?;
+        if prepared.shares == shares && !prepared.in_doubt.is_empty() {
+            return Err(invalid(MAY_BE_IN_FORCE));
+        }
+        match prepared.shares == shares && row.delete(&self.device).await? {
+            true => Ok(Outcome::Done),
+            false => Err(invalid(CHANGED_ELSEWHERE)),
+        }
     }
 }
 
@@ -356,19 +375,4 @@ fn kit(name: &str, shares: &[String], need: u8) -> String {
 }
 
 #[cfg(test)]
-mod tests {
-    use lanternpost_crypto::ShareError;
-
-    use super::*;
-
-    #[test]
-    fn a_kit_reads_back_whole_or_as_a_quorum_of_its_parts() {
-        let secret = RecoverySecret::generate(&mut rand::rng());
-        let kit = kit("abandon", &secret.split(2, 3, &mut rand::rng()).unwrap(), 2);
-        let seed = |text: &str| RecoverySecret::from_shares(text).map(|secret| secret.seed());
-        let parts: Vec<_> = kit.split("- -\n").collect();
-        assert_eq!(seed(&kit), Ok(secret.seed()));
-        assert_eq!(seed(&[parts[3], parts[1]].concat()), Ok(secret.seed()));
-        assert_eq!(seed(parts[2]), Err(ShareError::NotEnough { have: 1, need: 2 }));
-    }
-}
+mod tests;

@@ -56,6 +56,8 @@ pub enum Command {
     Decline(ProposalId),
     Devices,
     Notices,
+    /// The changes that come before one that has been listed, a page at a time.
+    NoticesBefore(FactId),
     Status,
     LocalStatus,
     Sync,

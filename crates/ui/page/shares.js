@@ -38,13 +38,21 @@ export async function sharesView({ shares, need, state }, done) {
   const old = sharesInput();
   const confirm = async () => {
     const replace = { confirm: { old: current || old.value, new: shares } };
-    const said = await warnings({ shares: state === "in_force" ? { shown: { shares } } : replace });
+    const asked = { shares: state === "in_force" ? { shown: { shares } } : replace };
+    const said = await warnings(asked).catch(async (error) => {
+      const now = await unconfirmedShares().catch(() => undefined);
+      if (state === "prepared" && !(now?.state === state && now.shares[0] === shares[0])) {
+        fate.textContent = why + FATES.unknown;
+        keepOld.remove();
+      }
+      throw error;
+    });
     current = "";
     said.forEach(toast);
     done();
   };
   const abandon = async () => {
-    await all({ shares: "abandon" });
+    await all({ shares: { abandon: { shares } } });
     current = "";
     done();
   };
@@ -55,11 +63,13 @@ export async function sharesView({ shares, need, state }, done) {
     window.print();
   };
   const why = `If you lose every device, any ${need} of these bring back your account and history. \
-Keep each in its own place. ${FATES[state]}`;
+Keep each in its own place. `;
+  const fate = h("p", "", why + FATES[state]);
+  const keepOld = button("Keep the old ones", abandon, "quiet");
   return h(
     "div",
     "stack",
-    h("p", "", why),
+    fate,
     h("ol", "shares", ...shares.map((share) => h("li", "", h("code", "secret", share)))),
     h(
       "div",
@@ -72,7 +82,7 @@ Keep each in its own place. ${FATES[state]}`;
       confirm,
       state !== "in_force" && !current && field("Current shares", old),
     ),
-    state === "prepared" && button("Keep the old ones", abandon, "quiet"),
+    state === "prepared" && keepOld,
   );
 }
 

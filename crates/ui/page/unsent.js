@@ -1,6 +1,6 @@
 // Drafts, and messages that are not saved yet. The device keeps both, for every tab and every start.
 
-import { all, request } from "./api.js";
+import { all, NoAnswer, request, Unreachable } from "./api.js";
 
 /** @typedef {import("./types").Draft} Draft */
 /** @typedef {import("./types").Unsent} Unsent */
@@ -122,14 +122,18 @@ export function sendDraft(chat) {
 /** Gives the device whatever it has not taken yet. That is safe to repeat. */
 async function handOver() {
   await inTurn(async () => {
+    /** @type {Map<string, unknown>} The chats whose next message could not be given. */
+    const stuck = new Map();
     for (const item of [...handing]) {
       try {
+        if (stuck.has(item.chat)) throw stuck.get(item.chat);
         await all({ queue: item });
         handing = handing.filter((other) => other !== item);
         kept = [...kept.filter((it) => it.id !== item.id), { ...item, status: "sending" }];
         // The device has dropped the chat's draft, which may have been a newer one.
         if (drafts.has(item.chat)) changed.add(item.chat);
       } catch (error) {
+        stuck.set(item.chat, error);
         Object.assign(item, { status: "unkept", reason: /** @type {Error} */ (error).message });
       }
     }
@@ -143,9 +147,15 @@ async function handOver() {
 /** @param {Unsent} item */
 export async function discard({ id }) {
   const isKept = await inTurn(async () => {
-    const wasHanding = handing.some((item) => item.id === id);
+    const isKept = !handing.some((it) => it.id === id) || kept.some((it) => it.id === id);
+    // A hand-over that failed may have reached the device all the same.
+    if (!isKept) {
+      await all({ discard: { id } }).catch((error) => {
+        if (error instanceof NoAnswer || error instanceof Unreachable) throw error;
+      });
+    }
     handing = handing.filter((item) => item.id !== id);
-    return !wasHanding || kept.some((item) => item.id === id);
+    return isKept;
   });
   if (isKept) await all({ discard: { id } });
   await loadUnsent();

@@ -87,6 +87,24 @@ test("a send behind a suspended owner of the home is not called refused, and goe
   assert.deepEqual(history("hal"), ["before", "during"]);
 });
 
+test("a message that the device has not taken is not overtaken by the next", async () => {
+  stage.signUp("otto");
+  const page = await stage.open("otto");
+  await fillDialog(page, "New chat", { "Their name": "otto" });
+  await say(page, "before");
+  let isFailing = true;
+  await page.route("**/api/run", (route) => {
+    const fails = isFailing && route.request().postDataJSON().queue?.text === "one";
+    return fails ? route.fulfill({ body: '{"error":"no answer","exit":4}\n' }) : route.fallback();
+  });
+  await type(page, "one");
+  await type(page, "two");
+  await page.getByText("only in this tab").nth(1).waitFor();
+  isFailing = false;
+  await message(page, "two").getByLabel("Saved").waitFor();
+  assert.deepEqual(history("otto"), ["before", "one", "two"]);
+});
+
 /** @typedef {import("playwright-core").Page} Page */
 
 /**

@@ -41,9 +41,15 @@ pub(super) fn devices(cx: &Ctx, journal: &Journal) -> Vec<DeviceInfo> {
         .collect()
 }
 
-pub(super) fn notices(cx: &Ctx, journal: &Journal) -> Vec<Notice> {
-    let latest = journal.ids().skip(journal.len().saturating_sub(MAX_NOTICES));
-    latest.filter_map(|id| notice(cx, id)).collect()
+/// The latest changes, or the latest of those `before` one. Oldest first.
+pub(super) fn notices(cx: &Ctx, journal: &Journal, before: Option<EpochId>) -> Vec<Notice> {
+    let mut ids = journal.ids().rev();
+    if let Some(before) = before {
+        ids.find(|id| *id == before);
+    }
+    let mut page: Vec<_> = ids.filter_map(|id| notice(cx, id)).take(MAX_NOTICES).collect();
+    page.reverse();
+    page
 }
 
 pub(super) fn notice(cx: &Ctx, id: EpochId) -> Option<Notice> {

@@ -339,8 +339,11 @@ fn begin(env: &mut Env<'_>, command: Command) -> Flow {
             done(Reply::Devices(describe::devices(env.cx, env.journal()?)))
         }),
         Command::Notices => synced_if_possible(|env| {
-            done(Reply::Notices(describe::notices(env.cx, env.journal()?)))
+            done(Reply::Notices(describe::notices(env.cx, env.journal()?, None)))
         }),
+        Command::NoticesBefore(fact) => {
+            done(Reply::Notices(describe::notices(env.cx, env.journal()?, Some(fact))))
+        }
         Command::Shares => shares::describe(env),
         Command::SharesShown(shown) => shares::forget(env, &shown),
         Command::Unseal(sealed) => people::unseal(&sealed),
