@@ -121,11 +121,15 @@ impl<M: Machine> Group<M> {
         self.doubt.answers.insert(from, answer);
     }
 
-    /// The other nodes that hold the shard, or should.
+    /// The other nodes that hold the shard, or should. An operator's word needs all that could: this
+    /// replica may have been replaced long ago, by one of which neither it nor the map knows.
     pub(super) fn everyone(&self, cx: &Context<M>) -> BTreeSet<NodeId> {
         let lists = self.possible_members();
         let members = lists.iter().flat_map(Members::all).map(node_of);
-        members.chain(cx.homes(self.shard()).to_vec()).filter(|node| *node != cx.me()).collect()
+        let all = cx.map().filter(|_| cx.trust.is_some()).into_iter().flat_map(|map| &map.nodes);
+        let all = all.filter(|(_, it)| it.state.is_in_cluster()).map(|(node, _)| *node);
+        let nodes = members.chain(cx.homes(self.shard()).to_vec()).chain(all);
+        nodes.filter(|node| *node != cx.me()).collect()
     }
 
     /// Whether all of them have answered, but for those that an operator has given up.

@@ -153,3 +153,34 @@ fn survivors_agree_on_the_members_after_a_crash_just_after_an_operators_word() {
         }
     }
 }
+
+#[test]
+fn a_replica_that_was_replaced_long_ago_does_not_go_on_in_place_of_its_successor() {
+    let mut world = World::new(1, 8, 16, 3);
+    world.config.tuning.replace_after_ms = 15_000;
+    (1..=8).for_each(|id| world.start(id));
+    world.settle();
+    let map = world.host(1).map().unwrap().clone();
+    let spares_map = |homes: &Vec<NodeId>| homes.iter().all(|it| !map.keepers.contains(it));
+    let shard = map.placement.iter().position(spares_map).unwrap();
+    let [a, b, stale] = map.placement[shard][..].try_into().unwrap();
+    let homes = |world: &mut World| {
+        let via = world.running()[0];
+        world.host(via).map().unwrap().placement[shard].clone()
+    };
+    world.kill(stale);
+    world.run(25_000);
+    let successor = homes(&mut world).into_iter().find(|it| ![a, b].contains(it)).unwrap();
+    world.load = 0.0;
+    world.run(1_500);
+    let saved = world.host(successor).applied(shard as u16);
+    [a, b, successor].into_iter().for_each(|id| world.kill(id));
+    world.start(stale);
+    world.run_until(10_000, |world| !homes(world).contains(&successor));
+    world.start(successor);
+    world.run(1_000);
+    world.trust_disks(&[a, b]);
+    world.run(3_000);
+    let leader = world.host(stale).leader(shard as u16).expect("the shard goes on");
+    assert_eq!(world.host(leader).applied(shard as u16), saved, "saved commands were lost");
+}
