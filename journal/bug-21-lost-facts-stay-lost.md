@@ -47,6 +47,18 @@ The old expected-failure test asked for the account to be changed at once in jus
 `a_late_lost_removal_whose_author_is_out_comes_back_as_that_of_the_device_that_holds_it` asks for that when no other removal is recent, and
 `as_a_second_lone_removal_it_bars_at_once_and_then_takes_a_second_device_or_the_wait` covers the old case.
 
+## A removal with no receipt that voids a policy
+
+[A fix for bug 31](bug-31-policy-silently-undone.md) had the store refuse every new removal that would void a policy. A lost removal from 0.2.0 has no receipt, so it came as a new one, and stayed lost.
+
+A device now sends such facts with `Resubmit`, which says that the cluster has held them. For three days after a restore that waives this one refusal, and everything else is judged as before. A removal in flight still comes by `Submit`,
+so bug 31 stays fixed. A thief can make the same claim, but needs as many signatures as a removal takes today, and had the same power before that fix.
+`a_lost_removal_with_no_receipt_comes_back_although_it_voids_a_policy` fails without it. The test of the remedy, putting the policy back, now begins after the three days, where that is still needed.
+
+**Cost.** One more request, and one more kind of origin in the Raft log. A device that can't sign in still uses `Submit`.
+
+No fix is possible for a fact with no receipt that misses today's threshold. A thief with that many devices can sign the very same bytes today, so whatever takes the one takes the other.
+
 ## What is left
 
 That attempt does not reach a late removal whose author is out if the account's `revoke` is 2 or more, or if the removal would void another

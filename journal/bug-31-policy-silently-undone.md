@@ -44,9 +44,7 @@ undid a policy that had been called done. The exception is gone, since a refusal
 `a_removal_in_flight_does_not_undo_a_policy_soon_after_a_restore_either`.
 
 Taking that exception away has a cost, which a later attempt showed. A removal with two signatures and no receipt is lost in a restore, and its target then signs a change of policy. The removal used to come back
-within the three days. Now it is refused, and the devices that hold it are not current and can't change the account
-(`known_issue_a_lost_removal_with_no_receipt_comes_back_although_it_voids_a_policy`). Removing the target again does not free them, since the lost fact would still void the policy. Setting the policy back as well does
-(`a_lost_removal_with_no_receipt_comes_back_once_the_policy_is_as_it_was`). With a receipt the removal comes back by itself.
+within the three days. It was then refused, and the devices that held it were not current and could not change the account. Removing the target again does not free them, since the lost fact would still void the policy. Setting the policy back as well does
+(`a_late_lost_removal_with_no_receipt_comes_back_once_the_policy_is_as_it_was`). With a receipt the removal comes back by itself.
 
-Putting the exception back lets that removal in, and is the old bug: the store gets the same request for a lost removal with no receipt as for one in flight. Telling them apart takes a new request, which was not built.
-The fix stays. The old bug was silent and could meet any account, and this one shows and needs a fact from 0.2.0.
+Putting the exception back lets that removal in, and is the old bug: the store gets the same request for a lost removal with no receipt as for one in flight. Telling them apart takes a new request, and [that has since been built](bug-21-lost-facts-stay-lost.md#a-removal-with-no-receipt-that-voids-a-policy).

@@ -13,7 +13,8 @@ which refusal is given, so old logs replay as before.
 
 Someone who had left a group could offer a cut that was not due, and read the latest key's generation and place from the
 answer. The place is now 0, and the generation is the one at its leaving. A lower one would not do, since devices take that
-for a sign that the store has lost entries. A leaving under 0.2.0 recorded no generation, so that account still gets the latest.
+for a sign that the store has lost entries. A leaving under 0.2.0 recorded no generation, so the store finds it in the group's history: it reads back from the leaving to the key record before it.
+That costs a few reads for each such refusal, and `someone_who_left_under_0_2_0_is_not_told_how_often_the_key_has_changed` fails without it.
 
 Tests: `a_stranger_gets_the_same_answers_whether_or_not_two_people_have_talked` in `crates/sim/tests/guards.rs`, and
 the two tests named `someone_who_has_left_is_not_told_*` in `crates/store/tests/store/groups.rs`. Four assertions in
@@ -43,7 +44,4 @@ a hidden conversation is never written to. The simulator's restores pass. The fo
 
 - A removed device can get pushes, which it can't decrypt, until its node reaches the account's shard again and has asked. Test:
   `known_issue_a_removed_device_is_pushed_nothing_while_its_node_cannot_ask_for_its_role`. The other option is above, and was not built.
-- An account that left a group under 0.2.0 can still learn how often its key has changed. Test:
-  `known_issue_someone_who_left_under_0_2_0_is_not_told_how_often_the_key_has_changed`. The entry by which an account leaves need not name a generation, so the store
-  would have to search the group's history while it applies a command. That was not built.
 - The time that an answer takes was not compared.

@@ -172,7 +172,7 @@ impl App {
             return self.set_standing(&info.title, Standing::Contact, out).await;
         }
         self.store(Setting::Accept(info.chat)).await?;
-        self.tell_stances().await?;
+        self.tell_stances().await.map_err(after_acting)?;
         out.finish([Line::Change { status: Progress::Done, proposal: None }]).await
     }
 
@@ -235,7 +235,7 @@ impl App {
         match self.tell_stances().await {
             // The devices hide what is blocked, and a later sync tells the cluster.
             Err(Error::Held) if standing == Standing::Blocked => Ok(standing),
-            told => told.map(|()| standing),
+            told => told.map(|()| standing).map_err(after_acting),
         }
     }
 
@@ -285,4 +285,9 @@ pub(crate) fn settings_in(message: &Message) -> Vec<(u64, Setting)> {
         Some(Note::Kept(all)) => all.into_iter().filter_map(given_back).collect(),
         _ => Vec::new(),
     }
+}
+
+/// `Unreachable` says that nothing was changed, which is untrue once a command has made its change.
+pub(crate) fn after_acting(error: Error) -> Error {
+    if error == Error::Unreachable { Error::Unconfirmed } else { error }
 }

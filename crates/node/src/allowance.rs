@@ -31,7 +31,9 @@ pub(crate) struct Change {
 impl Change {
     pub fn of(request: &Request) -> Option<Self> {
         let (signatures, facts) = match request {
-            Request::Submit(facts) => return Some(Self::of_batch(facts)),
+            Request::Submit(facts) | Request::Resubmit(facts) => {
+                return Some(Self::of_batch(facts));
+            }
             Request::Propose(proposal) => (proposal.signers().count(), 1),
             Request::GiveBack(lost) => (lost.fact.signers().count(), 1),
             Request::Vote { .. } => (1, 1),

@@ -117,7 +117,7 @@ impl Gate {
             Request::Check { checkpoints, .. } => {
                 Denial::check_limit("the number of checkpoints", checkpoints.len(), MAX_CHECKPOINTS)
             }
-            Request::Submit(facts) => {
+            Request::Submit(facts) | Request::Resubmit(facts) => {
                 Denial::check_limit("the number of facts", facts.len(), MAX_SUBMITTED_FACTS)?;
                 let signatures = Change::of(request).map_or(0, |change| change.signatures as usize);
                 Denial::check_limit(
@@ -169,7 +169,7 @@ impl Parsed {
 
     /// Left until now, so that a call that is refused unchecked costs little.
     fn prepare(&mut self) {
-        if let Ok(Request::Submit(facts)) = &self.call.request
+        if let Ok(Request::Submit(facts) | Request::Resubmit(facts)) = &self.call.request
             && let Err(denial) = facts.iter().try_for_each(|(fact, _)| well_signed(fact))
         {
             self.call.request = Err(denial);

@@ -203,6 +203,14 @@ pub enum Origin {
     Lost,
     /// As `Lost`, and they come from this device of the account.
     Vouched(DeviceId),
+    /// A holder says that the cluster has held them, and has no receipts.
+    Claimed,
+}
+
+impl Origin {
+    pub(crate) fn has_receipts(self) -> bool {
+        matches!(self, Self::Lost | Self::Vouched(_))
+    }
 }
 
 impl Times {

@@ -175,6 +175,8 @@ pub enum Request {
     },
     /// Asks for a number above all that the account was given before. Answered `Turn`.
     StanceTurn,
+    /// As `Submit`, for facts that the cluster has held and lost, and that have no receipts.
+    Resubmit(Vec<(Fact, FactSecrets)>),
 }
 
 /// Proof that the caller holds a key of an account.

@@ -68,6 +68,8 @@ pub(super) struct Running {
     pub(super) purpose: Purpose,
     deadline_ms: u64,
     at_deadline: Result<Reply, Error>,
+    /// Whether a call has changed the account, or may have. `Unreachable` would then be untrue.
+    has_acted: bool,
     wait: Option<Wait>,
     /// What follows once the flow in hand has ended, and what to answer at the deadline meanwhile.
     rest: Option<(Then<()>, Result<Reply, Error>)>,
@@ -88,8 +90,6 @@ struct Call {
     /// When to send it. `None` while it is in flight.
     send_ms: Option<u64>,
     failures: u32,
-    /// Whether an earlier copy may have taken effect.
-    uncertain: bool,
 }
 
 pub(super) fn done(reply: Reply) -> Flow {
@@ -217,7 +217,8 @@ pub(super) enum Wake {
 
 impl Running {
     pub(super) fn new(purpose: Purpose, deadline_ms: u64) -> Self {
-        Self { purpose, deadline_ms, at_deadline: Err(Error::Unreachable), wait: None, rest: None }
+        let at_deadline = Err(Error::Unreachable);
+        Self { purpose, deadline_ms, at_deadline, has_acted: false, wait: None, rest: None }
     }
 
     pub(super) fn awaits_name(&self, name: &str) -> bool {
@@ -246,7 +247,10 @@ impl Running {
         let expired = env.cx.now_ms >= self.deadline_ms;
         let mut next = match (wake, self.wait.take()) {
             (Wake::Start(first), _) => Next::Run(first(env, ())),
-            (Wake::Answer(answer), Some(Wait::Call(call))) => call.answered(env, answer),
+            (Wake::Answer(answer), Some(Wait::Call(call))) => {
+                self.has_acted |= call.has_acted(&answer);
+                call.answered(env, answer)
+            }
             (Wake::Name(found), Some(Wait::Name(_, then))) => {
                 Next::Run(found.and_then(|account| then(env, account)))
             }
@@ -261,7 +265,7 @@ impl Running {
                 Next::Run(Ok(Step::Done(_)) | Err(_))
                     if let Some((then, at_deadline)) = self.rest.take() =>
                 {
-                    *env.at_deadline = at_deadline;
+                    (*env.at_deadline, self.has_acted) = (at_deadline, false);
                     Next::Run(then(env, ()))
                 }
                 Next::Run(Err(error)) => return Some(Err(error)),
@@ -285,11 +289,10 @@ impl Running {
         if let Some((_, at_deadline)) = self.rest.take() {
             return Some(at_deadline);
         }
-        Some(match (&wait, &self.at_deadline) {
-            (Wait::Call(call), Err(Error::Unreachable)) if call.may_have_acted() => {
-                Err(Error::Unconfirmed)
-            }
-            _ => self.at_deadline.clone(),
+        let is_acting = matches!(&wait, Wait::Call(it) if it.is_change() && it.send_ms.is_none());
+        Some(match &self.at_deadline {
+            Err(Error::Unreachable) if self.has_acted || is_acting => Err(Error::Unconfirmed),
+            reply => reply.clone(),
         })
     }
 }
@@ -306,7 +309,7 @@ impl Wait {
         Ok(match step {
             Step::Done(reply) => return Err(reply),
             Step::Call(request, then) => {
-                Self::Call(Call { request, then, send_ms: Some(0), failures: 0, uncertain: false })
+                Self::Call(Call { request, then, send_ms: Some(0), failures: 0 })
             }
             Step::Both(..) => unreachable!("the runner takes this step itself"),
             Step::Sleep(pause_ms, then) => Self::Until(now_ms + pause_ms, then),
@@ -370,17 +373,22 @@ impl Call {
                     backoff_ms(self.failures.min(4), &mut env.cx.rng).max(lost.retry_ms());
                 self.send_ms = Some(env.cx.now_ms + pause_ms);
                 self.failures += 1;
-                self.uncertain |= lost.is_uncertain();
                 Next::Wait(Wait::Call(self))
             }
         }
     }
 
-    fn may_have_acted(&self) -> bool {
-        let changes = matches!(
-            *self.request,
-            Request::Submit(_) | Request::Propose(_) | Request::SignUp(_) | Request::Vote { .. }
-        );
-        changes && (self.uncertain || self.send_ms.is_none())
+    fn is_change(&self) -> bool {
+        use Request::{Propose, SignUp, Submit, Vote, Withdraw};
+        matches!(*self.request, Submit(_) | Propose(_) | Withdraw(_) | SignUp(_) | Vote { .. })
+    }
+
+    /// Whether the copy that got `answer` has changed the account, or may have.
+    fn has_acted(&self, answer: &Result<Answer, Lost>) -> bool {
+        self.is_change()
+            && match answer {
+                Ok(answer) => !matches!(answer, Answer::Missed(_)),
+                Err(lost) => lost.is_uncertain(),
+            }
     }
 }

@@ -1,6 +1,6 @@
 //! Giving a restored cluster the facts that it has lost (S8).
 
-use lanternpost_identity::{FactId, FactSecrets, FullFact, Journal};
+use lanternpost_identity::{Fact, FactId, FactSecrets, FullFact, Journal};
 use lanternpost_wire::limits::{MAX_SECRETS_ASKED, MAX_SUBMITTED_FACTS};
 use lanternpost_wire::{Answer, Denial, Facts, LostFact, Request, SignUp};
 
@@ -173,7 +173,7 @@ fn resubmit_each(
     let request = match env.cx.receipt(fact.id()) {
         Some(receipt) => Request::GiveBack(Box::new(LostFact { fact, secrets, receipt })),
         None if is_first => Request::SignUp(Box::new(SignUp { fact, secrets, invitation: None })),
-        None => Request::Submit(vec![(fact, secrets)]),
+        None => without_receipts(env, vec![(fact, secrets)]),
     };
     try_call(request, move |env, answer| match answer {
         Ok(Answer::Missed(facts)) => {
@@ -192,6 +192,14 @@ fn resubmit_each(
             resubmit_each(env, due, then)
         }
     })
+}
+
+/// Only a device that is signed in can tell the cluster that these are not new.
+fn without_receipts(env: &Env<'_>, facts: Vec<(Fact, FactSecrets)>) -> Request {
+    match env.own.can_ask(env.cx, &Request::Pending) {
+        true => Request::Resubmit(facts),
+        false => Request::Submit(facts),
+    }
 }
 
 /// The account's first fact was refused, so nothing else can come back. The device keeps trying.
@@ -224,7 +232,7 @@ fn resubmit_merged(
     }
     let taken = batch.len() - 1;
     let batch = batch.into_iter().map(|full| (full.fact, full.secrets)).collect();
-    try_call(Request::Submit(batch), move |env, answer| {
+    try_call(without_receipts(env, batch), move |env, answer| {
         if answer == Ok(Answer::Done) {
             due.truncate(due.len().saturating_sub(taken));
         }

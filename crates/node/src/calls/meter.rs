@@ -88,7 +88,7 @@ fn classify(request: &Request, role: Role, bytes: u64) -> (Class, Usage) {
             _ => (Class::Limited, stores(0)),
         },
         // The account's shard counts these itself.
-        Request::Submit(facts) => {
+        Request::Submit(facts) | Request::Resubmit(facts) => {
             let mut changes = facts.iter().filter_map(|(fact, _)| fact.change());
             let is_vital = role == Role::Recovery
                 || bytes <= SMALL_CHANGE_BYTES

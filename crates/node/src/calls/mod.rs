@@ -237,6 +237,7 @@ impl Node {
             // can be large pass only at the connection's own rate, which no one else can use up.
             Ok(
                 Request::Submit(_)
+                | Request::Resubmit(_)
                 | Request::Propose(_)
                 | Request::GiveBack(_)
                 | Request::Vote { .. },

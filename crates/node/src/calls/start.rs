@@ -161,6 +161,9 @@ impl Node {
             Request::Submit(facts) if holder => {
                 return Ok(Start::Plan(plan::submit(account, facts, times?, Origin::New)));
             }
+            Request::Resubmit(facts) if holder => {
+                return Ok(Start::Plan(plan::submit(account, facts, times?, Origin::Claimed)));
+            }
             Request::Propose(proposal) if holder => {
                 Step::Do(Command::Propose { account, by: key, proposal })
             }

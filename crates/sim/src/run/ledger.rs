@@ -104,7 +104,7 @@ impl Run {
                     Request::SignUp(new) => wire
                         .facts
                         .push(FullFact { fact: new.fact.clone(), secrets: new.secrets.clone() }),
-                    Request::Submit(batch) => wire.facts.extend(
+                    Request::Submit(batch) | Request::Resubmit(batch) => wire.facts.extend(
                         batch.iter().cloned().map(|(fact, secrets)| FullFact { fact, secrets }),
                     ),
                     Request::Append(append) => {

@@ -232,3 +232,27 @@ fn a_new_device_finishes_a_removal_that_lands_just_behind_its_sign_in() {
     world.set_online(bob, true);
     assert_eq!(world.texts(bob, "@ada"), ["goodbye"]);
 }
+
+#[test]
+fn a_change_that_the_cluster_has_taken_is_not_called_unreachable() {
+    for is_declining in [false, true] {
+        let (mut world, [ada, tablet, laptop], _) = ada_with(40);
+        let command = if is_declining {
+            let set = Command::SetPolicy { grant: None, revoke: Some(2) };
+            let ChangeStatus::Pending(proposal) = world.change(&[tablet], set) else { panic!() };
+            Command::Decline(proposal)
+        } else {
+            Command::Remove(vec![id(&mut world, tablet), id(&mut world, laptop)])
+        };
+        // The link fails after the answer to a removal, and just before that to a decline.
+        let mut is_cut = false;
+        world.filter(move |who, frame| {
+            let Frame::Down(_, request) = frame else { return Verdict::Pass };
+            is_cut |= matches!(request, Some(Request::Withdraw(_)));
+            let verdict = if is_cut && who == ada { Verdict::Drop } else { Verdict::Pass };
+            is_cut |= matches!(request, Some(Request::Submit(_)));
+            verdict
+        });
+        assert_eq!(world.call(ada, command).err(), Some(Error::Unconfirmed));
+    }
+}

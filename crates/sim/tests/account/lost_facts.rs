@@ -496,7 +496,7 @@ fn a_member_that_crashes_while_it_supplies_secrets_goes_on_at_its_next_start() {
 
 /// The removed device has signed a policy since the restore, which the lost removal voids. The
 /// sleeper holds that removal and is back. Version 0.2.0 gave no receipts.
-fn lose_a_removal_that_voids_a_policy(has_receipt: bool) -> (World, [Who; 5]) {
+fn lose_a_removal_that_voids_a_policy(has_receipt: bool, away_ms: u64) -> (World, [Who; 5]) {
     let (mut world, [phone, sleeper, old, tablet, laptop], _) = ada_with(26);
     world.change(&[phone, tablet], Command::SetPolicy { grant: None, revoke: Some(2) });
     world.sync(sleeper);
@@ -514,7 +514,7 @@ fn lose_a_removal_that_voids_a_policy(has_receipt: bool) -> (World, [Who; 5]) {
     world.sync(sleeper);
     world.release();
     [phone, sleeper].into_iter().for_each(|who| world.crash(who));
-    restore(&mut world, &backup);
+    restore_and_wait_for(&mut world, &backup, away_ms);
     [old, tablet, laptop].into_iter().for_each(|who| world.restart(who));
     let stricter = Command::SetPolicy { grant: Some(3), revoke: None };
     assert_eq!(world.change(&[tablet, old], stricter), ChangeStatus::Done);
@@ -525,22 +525,26 @@ fn lose_a_removal_that_voids_a_policy(has_receipt: bool) -> (World, [Who; 5]) {
 
 #[test]
 fn a_lost_removal_comes_back_although_it_voids_a_policy() {
-    let (mut world, [phone, sleeper, _, tablet, laptop]) = lose_a_removal_that_voids_a_policy(true);
+    let (mut world, [phone, sleeper, _, tablet, laptop]) =
+        lose_a_removal_that_voids_a_policy(true, 0);
     world.restart(phone);
     assert_eq!(assert_agree(&mut world, &[phone, sleeper, tablet, laptop]).grant, 2);
 }
 
 #[test]
-#[should_panic(expected = "the removal stays lost")]
-fn known_issue_a_lost_removal_with_no_receipt_comes_back_although_it_voids_a_policy() {
-    let (mut world, [_, _, old, ..]) = lose_a_removal_that_voids_a_policy(false);
+fn a_lost_removal_with_no_receipt_comes_back_although_it_voids_a_policy() {
+    let (mut world, [phone, sleeper, old, tablet, laptop]) =
+        lose_a_removal_that_voids_a_policy(false, 0);
     assert!(world.status(old).removed, "the removal stays lost");
+    world.restart(phone);
+    assert_eq!(change_status(world.call(sleeper, Command::Rotate)), Ok(ChangeStatus::Done));
+    assert_eq!(assert_agree(&mut world, &[phone, sleeper, tablet, laptop]).grant, 2);
 }
 
 #[test]
-fn a_lost_removal_with_no_receipt_comes_back_once_the_policy_is_as_it_was() {
+fn a_late_lost_removal_with_no_receipt_comes_back_once_the_policy_is_as_it_was() {
     let (mut world, [phone, sleeper, old, tablet, laptop]) =
-        lose_a_removal_that_voids_a_policy(false);
+        lose_a_removal_that_voids_a_policy(false, 2 * REMOVAL_WAIT_MS);
     world.remove(&[tablet, laptop], old);
     world.restart(phone);
     let as_it_was = Command::SetPolicy { grant: Some(2), revoke: None };

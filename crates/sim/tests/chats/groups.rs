@@ -231,3 +231,17 @@ fn a_title_that_a_newer_group_shares_sends_nothing_from_a_device_that_has_just_s
     assert!(world.texts(bob, "club").is_empty());
     assert!(error.is_some_and(|error| error.to_string().contains("several groups")));
 }
+
+#[test]
+fn a_leaving_can_be_repeated_but_a_removed_account_is_told_that_it_is_out() {
+    let (mut world, [ada, bob, cyd], chat) = club(41);
+    let tablet = world.link(&[bob]);
+    let leave = || ChatCommand::LeaveGroup(chat.into());
+    for who in [bob, bob, tablet] {
+        world.sync(who);
+        world.chat(who, leave());
+    }
+    world.chat(ada, remove(chat, "cyd"));
+    world.sync(cyd);
+    assert!(world.call(cyd, lanternpost_client::Command::Chat(leave())).is_err());
+}

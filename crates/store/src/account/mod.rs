@@ -166,7 +166,7 @@ impl Accounts {
             }
             Err(Refusal::Invalid(Invalid::MissingParent))
                 if let Some((times, origin)) = terms
-                    && origin != Origin::New
+                    && origin.has_receipts()
                     && batch.iter().any(|full| replaces_shares(&full.fact, journal)) =>
             {
                 return self.edit_dispute(id, (times, index), kv, |dispute, holders| {

@@ -96,7 +96,7 @@ impl Referee for Ruling {
     }
 
     fn is_restoring(&self) -> bool {
-        self.origin != Origin::New
+        self.origin.has_receipts()
     }
 }
 
@@ -118,7 +118,7 @@ impl Ruling {
     /// the account its recovery key.
     fn takes_back(&self, effect: &Effect<'_>) -> bool {
         let is_soon = self.dispute.awaits_lost_facts() || self.times.is_soon_after_restore();
-        self.origin != Origin::New
+        self.origin.has_receipts()
             && !broken(Rule::S8)
             && (effect.before == effect.after
                 || (is_soon && effect.before.recovery == effect.after.recovery))
@@ -183,12 +183,17 @@ impl Ruling {
             _ if broken(Rule::S7) => Ok(()),
             _ if !is_removal => self.judge_grant(effect),
             // Whoever can change the policy can remove too, so this gives a thief nothing.
-            _ if effect.before.policy != effect.after.policy && !self.is_restoring() => {
+            _ if effect.before.policy != effect.after.policy && !self.may_be_lost() => {
                 Err(Refusal::Voids)
             }
             _ if self.dispute.is_open() => self.judge_further_removal(effect),
             _ => self.judge_first_removal(effect),
         }
+    }
+
+    /// A fact from version 0.2.0 has no receipt. Only its holder's word tells it from one in flight.
+    fn may_be_lost(&self) -> bool {
+        self.is_restoring() || self.origin == Origin::Claimed && self.dispute.awaits_lost_facts()
     }
 
     /// A device that one voter adds alone gets no vote.
@@ -223,7 +228,7 @@ impl Ruling {
         let Effect { before, signers, targets, .. } = effect;
         let now_ms = self.times.now_ms;
         let is_agreed = self.dispute.is_agreed(signers, before);
-        if !is_agreed && effect.voids() && self.origin == Origin::New {
+        if !is_agreed && effect.voids() && !self.origin.has_receipts() {
             return Err(Refusal::Voids);
         }
         self.dispute.sign(targets, signers, before, now_ms);
@@ -240,7 +245,7 @@ impl Ruling {
     /// The author of a new removal that voids a device can make it again on today's heads. A lost
     /// one can't be made again, so it counts as a vote.
     fn defer(&mut self, effect: &Effect<'_>) -> Refusal {
-        if effect.voids() && self.origin == Origin::New {
+        if effect.voids() && !self.origin.has_receipts() {
             return Refusal::Voids;
         }
         self.deferred =

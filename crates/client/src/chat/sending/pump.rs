@@ -1,10 +1,10 @@
 //! Queueing jobs, sending them in rounds, and ending them.
 
-use lanternpost_wire::{MessageId, MissingCut, Outage, Request};
+use lanternpost_wire::{Denial, MessageId, MissingCut, Outage, Request};
 use rand::RngExt;
 
 use super::Sender;
-use super::compose::Stop;
+use super::compose::{Stop, refusal};
 use super::job::{Draft, Job, Outcome, Task};
 use super::outbox::{MAX_WINDOW, StoreView};
 use super::settle;
@@ -143,6 +143,13 @@ impl Sender<'_> {
         let chat = self.chat;
         if matches!(&outcome, Outcome::Refused(why) if self.may_be_saved(cx, &job, why)) {
             self.doubt(cx, job.id, &job.task);
+        }
+        // A leaving that is repeated goes on to its confirmation, as a removal does.
+        let is_out =
+            matches!(&outcome, Outcome::Refused(why) if *why == refusal(&Denial::NotInChat));
+        let has_left = || self.members.roster.left_at(&cx.me().account).is_some();
+        if job.task == Task::Leave && is_out && has_left() {
+            outcome = Outcome::Done;
         }
         if self.unsettled.contains(job.id) && !matches!(outcome, Outcome::Done) {
             // An earlier send under this id may still turn out to be saved.
