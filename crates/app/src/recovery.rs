@@ -96,7 +96,7 @@ impl App {
         let request = Ask::Recover { shares: vec![shares], label };
         let done = ask!(self.device, request, Reply::Recovered(done) => done).await?;
         let (status, _, outcome) = progress(done.status);
-        let name = self.me().await?.name.clone();
+        let name = self.me().await.map_err(crate::people::after_acting)?.name.clone();
         out.emit(Line::Recovered { account: done.account, device: done.device, name, status })
             .await?;
         Ok(outcome)
