@@ -74,12 +74,16 @@ or a status in that moment rightly says so. A fast machine is no safer, since it
 
 | Test | Seen | What it waits for now, before the same assertion |
 |---|---|---|
-| `check local`, the probe of a new cluster, which must be safe to stop | 9 of about 180 foundings | Every node knows each shard to be whole and led by its first home. |
+| `check local`, the probe of a new cluster, which must be safe to stop | 20 of 150 foundings, and then 0 of 285 | Every node knows each shard to be whole and led by its first home. |
 | `the_first_look_at_an_idle_node_finds_its_hung_disk` | 1 of 10 runs | A status in which every shard serves. Each status before it must call no shard whole, which is a new demand. |
 | `health_tells_alive_from_in_reach_of_a_majority` and `a_cluster_with_fewer_nodes_than_replicas_is_not_healthy_but_waiting_ends` | By reading | Every node knows each shard to be led by its first home. |
 | The tests that judge one status from `status_from` | By reading | That status also has a leader for every shard. |
 
-**A script that is run just after it is written** can be busy, if another test starts a process in between. `silent_sockets_neither_use_up_the_open_files_nor_keep_others_out` now has a child process write it. That failure was never seen.
+**A script that is run just after it is written** can be busy, if another test starts a process in between. `silent_sockets_neither_use_up_the_open_files_nor_keep_others_out` now has a child process write it. A process that is being started also holds
+every lock of its parent, so the test of a salvage no longer runs `cp` beside tests that close a disk and open it again. Neither failure was ever seen.
+
+**Early sends that take over 2 s** still fail `check local` and `check restore` on so busy a machine. We looked for a fixed wait behind the thirteen slowest starts and found none: their times were spread out, and
+ordinary sends at those moments took up to 1.1 to 2.8 s too. In the last whole run of CI, the slowest early send took 0.13 s.
 
 ## The recipes
 

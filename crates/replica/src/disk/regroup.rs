@@ -183,4 +183,4 @@ fn take_runs(
 }
 
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;

@@ -82,6 +82,7 @@ mod tests {
 
     use super::*;
     use crate::Disk;
+    use crate::disk::regroup::tests::copy_folder;
     use crate::disk::{LogOp, StateWrite};
     use crate::transfer::{Cursor, Part};
 
@@ -112,9 +113,9 @@ mod tests {
     #[test]
     fn a_salvage_that_is_cut_short_at_any_step_loses_nothing_more() {
         type Step<'a> = &'a dyn Fn(&Path) -> std::io::Result<()>;
+        // No child process may do this. Until it has started, it would hold other tests' disks locked.
         let copy = |state: &Path| {
-            let mut cp = std::process::Command::new("cp");
-            assert!(cp.args(["-R", "tree/.", "salvaged"]).current_dir(state).status()?.success());
+            copy_folder(&state.join("tree"), &state.join("salvaged"));
             Ok(())
         };
         let steps: [Step; 5] = [

@@ -27,7 +27,7 @@ fn open(dir: &Path) -> State {
     State::open(dir, 1 << 20).unwrap()
 }
 
-fn copy_folder(from: &Path, to: &Path) {
+pub(in crate::disk) fn copy_folder(from: &Path, to: &Path) {
     fs::create_dir_all(to).unwrap();
     for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
         let (from, to) = (entry.path(), to.join(entry.file_name()));
