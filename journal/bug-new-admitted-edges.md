@@ -40,9 +40,7 @@ where P2 demands the refusal, so [no answer is right in both cases](bug-24-refus
 
 ## A rollback loses a joining (G3)
 
-The admin's device knows of the joining, and [does not repeat it](bug-new-lost-joining-false-remedy.md), since after a rollback that could undo a later removal.
-
-`known_issue_a_joining_outlasts_a_rollback`
+The admin's device [now repeats it](bug-new-joining-lost-in-a-rollback.md). One form is left, which that file describes.
 
 ## A contact that holds a fact which can't return stops sending (N4)
 

@@ -19,6 +19,7 @@ slept could still undo a removal, so the refusal stays.
 
 `someone_whose_joining_a_rollback_has_lost_is_told_what_would_bring_it_back` fails without the fix, and shows that the remedy works. It cost nothing.
 
-## What is left
+## Since then
 
-The group stays in that account's list, and leaving it is refused for the same reason.
+[The admin now repeats such a joining](bug-new-joining-lost-in-a-rollback.md), so the first message is true again, and the second is gone. `someone_whose_joining_a_rollback_has_lost_is_told_what_brings_it_back`
+has replaced the test above. It keeps the admin away, checks the refusal, and then shows that the remedy works.

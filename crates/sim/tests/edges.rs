@@ -18,10 +18,6 @@ fn club(seed: u64) -> (World, [Who; 3], ChatId) {
     (world, devices, chat)
 }
 
-fn add(chat: ChatId, name: &str) -> ChatCommand {
-    ChatCommand::AddToGroup { chat: chat.into(), people: vec![Person::Name(name.into())] }
-}
-
 fn restore(world: &mut World, backup: &Backup) {
     world.restore(backup);
     world.run_for(8_000);
@@ -143,23 +139,6 @@ fn known_issue_a_contact_that_holds_an_overtaken_replacement_of_shares_can_still
     world.run_for(30_000);
     let status = world.send(bob, "@ada", "after").status;
     assert_eq!(status, SendStatus::Saved, "the contact can't write to the account");
-}
-
-#[test]
-#[should_panic(expected = "the joining is undone")]
-fn known_issue_a_joining_outlasts_a_rollback() {
-    let (mut world, [ada, ..], chat) = club(6);
-    let (dee, _) = world.sign_up("dee");
-    let disks = world.copy_disks();
-    world.chat(ada, add(chat, "dee"));
-    world.sync(dee);
-    world.roll_back(disks);
-    world.run_for(30_000);
-    world.sync(ada);
-    let ChatReply::Info(info) = world.chat(ada, ChatCommand::Info(chat.into())) else {
-        panic!("no info")
-    };
-    assert!(info.members.iter().any(|it| it.name == "dee"), "the joining is undone");
 }
 
 #[test]

@@ -11,6 +11,7 @@ mod held;
 mod homes;
 mod hostile;
 mod keys;
+mod lost_joinings;
 mod lost_leavings;
 mod order;
 mod receiving;

@@ -729,26 +729,6 @@ fn a_message_that_was_saved_again_moves_back_when_a_backup_with_its_first_save_i
 }
 
 #[test]
-fn someone_whose_joining_a_rollback_has_lost_is_told_what_would_bring_it_back() {
-    let (mut world, [ada, _], chat) = club(40);
-    let (cyd, _) = world.sign_up("cyd");
-    let disks = world.copy_disks();
-    world.chat(ada, add(chat, "cyd"));
-    world.sync(cyd);
-    world.roll_back(disks);
-    [ada, cyd].into_iter().for_each(|who| world.sync(who));
-    let is_true = |why: &str| why.contains("you are not in it; ask its admin to add you again");
-    let status = world.send(cyd, "club", "hello").status;
-    assert!(matches!(&status, SendStatus::Refused(why) if is_true(why)), "{status:?}");
-    let left = world.call(cyd, lanternpost_client::Command::Chat(leave(chat)));
-    assert!(left.clone().is_err_and(|why| is_true(&why.to_string())), "{left:?}");
-
-    world.chat(ada, add(chat, "cyd"));
-    world.say(cyd, "club", "back");
-    assert!(reads(&mut world, ada, "back"));
-}
-
-#[test]
 fn a_hint_at_a_place_that_a_restore_has_skipped_holds_nothing_back() {
     let (mut world, [ada, bob], chat) = club(41);
     world.say(ada, "club", "before");

@@ -6,6 +6,9 @@
 //! whatever order they are repeated. A device that saw someone go, and finds them seated, may have
 //! missed their return. It asks, and the admin answers if it knows of a later joining. If the question
 //! is about the admin, its successor answers, since a restore may have brought a departed admin back.
+//!
+//! A rollback does use a `seq` again, so a device that has seen one can't go by dates in that era.
+//! There each new entry wins, except that a repeated joining never undoes a lost departure.
 
 use std::collections::BTreeSet;
 
@@ -87,6 +90,15 @@ pub struct Ledger {
     has_rolled_back: bool,
 }
 
+impl Change {
+    /// The date for a question or an answer. After a rollback, a return can have a lower date than the
+    /// departure that it follows.
+    pub fn date_to_tell(&self) -> u64 {
+        let departed = self.departed.filter(|_| !self.is_out);
+        departed.map_or(self.date, |departed| self.date.max(departed.saturating_add(1)))
+    }
+}
+
 impl Stamp {
     pub fn id(self, random: [u8; 2]) -> MessageId {
         let (kind, seat, date) =
@@ -160,12 +172,7 @@ impl Ledger {
                 if is_usurper && !is_out {
                     continue;
                 }
-                let is_outdone =
-                    |change| self.may_be_reused(&change, date) && change.logged.0 != self.reading;
-                if known.is_none() && self.latest(db, &account).is_some_and(is_outdone) {
-                    self.forget(db, &account);
-                }
-                self.offer(db, self.new_change((date, row.seq), is_out, rank, account));
+                self.take(db, self.new_change((date, row.seq), is_out, rank, account), known);
             }
         }
         guests.into_iter().for_each(|guest| self.put(db, guest));
@@ -249,7 +256,7 @@ impl Ledger {
     pub fn count_saved(self, db: &mut Db, seq: u64, added: &[AccountId], removed: &[AccountId]) {
         for (accounts, is_out) in [(added, false), (removed, true)] {
             for (rank, &account) in accounts.iter().enumerate() {
-                self.offer(db, self.new_change((seq, seq), is_out, rank, account));
+                self.take(db, self.new_change((seq, seq), is_out, rank, account), None);
             }
         }
     }
@@ -263,8 +270,9 @@ impl Ledger {
         change.asked_in == Some(self.reading)
     }
 
-    /// Takes a question or an answer from the id of a verified record.
+    /// Takes a question or an answer from the id of a verified record, with the date that it claims.
     pub fn hear(self, cx: &mut Ctx, stamp: Stamp, row: &Generation, record: &KeyRecord) {
+        let me = cx.me().account;
         let (is_sound, db) = (row.author.status(cx) == AuthorStatus::Member, &mut cx.db);
         let seat = record.roster.get(usize::from(stamp.seat));
         let Some(change) = seat.and_then(|seat| self.latest(db, &seat.account)) else { return };
@@ -272,9 +280,21 @@ impl Ledger {
         let witness = record.roster.iter().find(|seat| seat.admin != is_of_admin);
         let is_witness = witness.is_some_and(|seat| seat.account == row.author.account)
             && !self.is_back_by_loss(db, &row.author.account, row.seq);
+        let is_reused = self.may_be_reused(&change, row.seq);
+        // What a rollback has lost can have a date above the end of the log. An answer that is read
+        // again may have been overtaken since, by a departure with a lower date.
+        let is_read_again =
+            stamp.kind == StampKind::Answer && self.count(db, &row.hash, row.seq).is_some();
+        let latest = row.seq | if is_reused && !is_read_again { (1 << ERA_SHIFT) - 1 } else { 0 };
+        let stamp = Stamp { date: stamp.date.min(latest), ..stamp };
         match stamp.kind {
+            // This device can repeat the departure itself, and the answer's date may be of another log.
+            StampKind::Answer
+                if is_reused
+                    && change.is_out
+                    && [row.author.account, change.account].contains(&me) => {}
             // It asks what this device would, or what this device can answer.
-            StampKind::Question if change.is_out == (stamp.date >= change.date) => {
+            StampKind::Question if change.is_out == (stamp.date >= change.date_to_tell()) => {
                 self.put(db, Change { asked_in: Some(self.reading), ..change });
             }
             // A thief may have written it, so the question is put again.
@@ -298,7 +318,7 @@ impl Ledger {
 
     /// Notes that `account` went at `date`, unless it is known to have joined since.
     pub fn count_departure(self, db: &mut Db, account: AccountId, date: u64) {
-        self.offer(db, self.new_change((date, u64::MAX), true, 0, account));
+        self.take(db, self.new_change((date, u64::MAX), true, 0, account), None);
     }
 
     /// Counts the leaving with this `hash`, and keeps it as it was `signed`, in case it is lost.
@@ -309,8 +329,9 @@ impl Ledger {
         hash: &Hash,
         seq: u64,
     ) {
-        let date = self.count(db, hash, seq).map_or(seq, |known| known.date);
-        self.offer(db, self.new_change((date, seq), true, 0, account));
+        let known = self.count(db, hash, seq);
+        let date = known.map_or(seq, |known| known.date);
+        self.take(db, self.new_change((date, seq), true, 0, account), known);
         if let Some(signed) =
             signed.filter(|_| self.latest(db, &account).is_some_and(|it| it.date == date))
         {
@@ -395,13 +416,39 @@ impl Ledger {
         }
     }
 
+    /// Takes the change of an entry, given what was `known` of that entry.
+    fn take(self, db: &mut Db, change: Change, known: Option<Dated>) {
+        let (is_new, is_repeat) = (known.is_none_or(|it| !it.is_counted), known.is_some());
+        let (reading, seq) = change.logged;
+        // A repeat from before a restore is of an earlier era than its own place.
+        let is_of_this_era = !is_repeat || change.date >> ERA_SHIFT == seq >> ERA_SHIFT;
+        let held = self.latest(db, &change.account);
+        match held.filter(|it| is_new && is_of_this_era && self.may_be_reused(it, change.date)) {
+            // It keeps the higher date, so that it still beats that joining after a restore.
+            Some(held) if change.is_out => {
+                self.replace(db, Some(held), Change { date: change.date.max(held.date), ..change });
+            }
+            Some(held) if is_repeat && held.is_out => {
+                if held.logged.0 == reading && held.logged.1 < seq {
+                    self.replace(db, Some(held), change);
+                }
+            }
+            Some(held) if !is_repeat => self.replace(db, Some(held), change),
+            _ => self.offer(db, change),
+        }
+    }
+
     fn offer(self, db: &mut Db, change: Change) {
         let order = |change: Change| (change.date, change.is_out);
-        let known = self.latest(db, &change.account);
-        if known.is_none_or(|known| order(known) <= order(change)) {
-            let departed = known.and_then(|it| if it.is_out { Some(it.date) } else { it.departed });
-            self.put(db, Change { departed, ..change });
+        let held = self.latest(db, &change.account);
+        if held.is_none_or(|held| order(held) <= order(change)) {
+            self.replace(db, held, change);
         }
+    }
+
+    fn replace(self, db: &mut Db, held: Option<Change>, change: Change) {
+        let departed = held.and_then(|it| if it.is_out { Some(it.date) } else { it.departed });
+        self.put(db, Change { departed, ..change });
     }
 
     fn put(self, db: &mut Db, change: Change) {

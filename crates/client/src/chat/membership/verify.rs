@@ -89,7 +89,7 @@ impl MemberState {
                 continue;
             }
             self.apply(cx, evidence, Candidate { row: &row, record })?;
-            if let Some(stamp) = Stamp::of(id, row.seq).filter(|_| record.origin != Origin::Direct)
+            if let Some(stamp) = Stamp::of(id, u64::MAX).filter(|_| record.origin != Origin::Direct)
             {
                 self.ledger().hear(cx, stamp, &row, record);
                 self.is_ledger_changed = true;

@@ -1,4 +1,4 @@
-//! After a restore, replays the changes of members that the store lost, as far as this account has
+//! After a restore or a rollback, replays the changes of members that the store lost, as far as this account has
 //! the right to (D7). Until whoever it saw depart is out again, the device sends nothing there.
 
 use std::collections::BTreeSet;
@@ -22,8 +22,6 @@ const FIRST_REST_MS: u64 = 1_000;
 const MAX_REST_MS: u64 = 10 * 60 * 1000;
 /// The most accounts that a refusal names.
 const MAX_NAMES: usize = 5;
-/// No one repeats a joining that a rollback has lost.
-const PLACE_GONE: &str = "the cluster has lost your joining of this group, so you are not in it; ask its admin to add you again, or start a new group";
 
 /// One entry, which repeats changes of one date, or asks or answers about one.
 #[derive(Clone, PartialEq, Eq)]
@@ -186,12 +184,7 @@ impl Replay {
             let rest_ms = (FIRST_REST_MS << progress.rests.min(20)).min(MAX_REST_MS);
             (progress.rests, progress.again_ms) = (progress.rests + 1, Some(cx.now_ms + rest_ms));
         }
-        let (ledger, now) = (members.ledger(), cx.restores() << ERA_SHIFT);
-        let own = lost.iter().find(|it| it.account == me && !it.is_out);
-        let obstacle = match own {
-            Some(joining) if ledger.may_be_reused(joining, now) => Some(PLACE_GONE.to_owned()),
-            _ => obstacle(cx, &lost, progress.is_place_lost),
-        };
+        let obstacle = obstacle(cx, &lost, progress.is_place_lost);
         if obstacle != progress.obstacle {
             if let Some(why) = obstacle.clone() {
                 let title = members.roster.title.clone().unwrap_or_default();
@@ -235,17 +228,22 @@ impl Progress {
     ) -> Option<ReplayStep> {
         let me = cx.me().account;
         let (ledger, now) = (members.ledger(), cx.restores() << ERA_SHIFT);
-        let is_due = |change: &&Change| change.is_out || !ledger.may_be_reused(change, now);
-        let own = lost.iter().filter(is_due).find(|change| change.account == me);
-        let alone = |act| own.map(|own| ReplayStep { date: own.date, act, accounts: Vec::new() });
+        // After a rollback a departure is dated by its new place, so that it beats any repeated joining.
+        let date_of = |change: &Change| match change.is_out && ledger.may_be_reused(change, now) {
+            true => u64::MAX,
+            false => change.date,
+        };
+        let own = lost.iter().find(|change| change.account == me);
+        let alone =
+            |act| own.map(|own| ReplayStep { date: date_of(own), act, accounts: Vec::new() });
         let of_others = |act: Act| {
-            let changes = lost.iter().filter(is_due).filter(|change| {
+            let changes = lost.iter().filter(|change| {
                 change.account != me
                     && change.is_out == (act == Act::Remove)
                     && (change.is_out || !self.failed.contains(&change.account))
             });
-            let date = changes.clone().next()?.date;
-            let accounts = changes.take_while(|it| it.date == date).map(|it| it.account);
+            let date = date_of(changes.clone().next()?);
+            let accounts = changes.take_while(|it| date_of(it) == date).map(|it| it.account);
             let most = self.most_accounts.unwrap_or(usize::MAX);
             let accounts = accounts.take(most).collect();
             Some(ReplayStep { date, act, accounts })
@@ -274,7 +272,7 @@ impl Progress {
             due.find_map(|change| {
                 let seat = present.list.iter().position(|it| it.account == change.account)? as u16;
                 let act = if change.is_out { Act::Ask { seat } } else { Act::Answer { seat } };
-                Some(ReplayStep { date: change.date, act, accounts: Vec::new() })
+                Some(ReplayStep { date: change.date_to_tell(), act, accounts: Vec::new() })
             })
         })
     }

@@ -1,0 +1,191 @@
+//! Changes of members that a rollback has lost, whose places the store then uses again.
+
+use lanternpost_client::ChatReply;
+use lanternpost_replica::MemoryDisk;
+
+use super::*;
+
+struct Club {
+    world: World,
+    chat: ChatId,
+    /// The admin's two devices.
+    ada: Who,
+    tablet: Who,
+    bob: Who,
+    /// Not a member yet.
+    cyd: Who,
+    /// The disks as they are at the start.
+    disks: Vec<MemoryDisk>,
+}
+
+impl Club {
+    fn new(seed: u64) -> Self {
+        let (mut world, [ada, bob], chat) = club(seed);
+        let (cyd, tablet) = (world.sign_up("cyd").0, world.link(&[ada]));
+        let disks = world.copy_disks();
+        Self { world, chat, ada, tablet, bob, cyd, disks }
+    }
+
+    /// Makes a change at a much higher place than the log will have after a rollback.
+    fn change_late(&mut self, who: Who, change: fn(ChatId, &str) -> ChatCommand) {
+        say_all(&mut self.world, self.bob, "club", &numbered(20));
+        self.world.chat(who, change(self.chat, "cyd"));
+        self.world.run_for(500);
+    }
+
+    fn roll_back(&mut self) {
+        self.world.run_for(500);
+        self.world.roll_back(self.disks.iter().map(MemoryDisk::copy).collect());
+    }
+
+    fn wake(&mut self, who: Who) {
+        self.world.restart(who);
+        self.world.run_for(10_000);
+    }
+
+    /// Asserts that all agree on whether cyd is in, and can send, and that no one goes on writing.
+    fn assert_cyd_is_in(&mut self, is_in: bool) {
+        let Self { world, chat, ada, tablet, bob, cyd, .. } = self;
+        for who in [*ada, *tablet, *bob].into_iter().chain(is_in.then_some(*cyd)) {
+            world.sync(who);
+            let ChatReply::Info(info) = world.chat(who, ChatCommand::Info((*chat).into())) else {
+                panic!("no info")
+            };
+            let is_listed = info.members.iter().any(|it| it.name == "cyd");
+            assert_eq!(is_listed, is_in, "a change is undone on {who:?}");
+            world.say(who, "club", "last");
+        }
+        assert_eq!(world.texts(*cyd, "club").contains(&"last".to_owned()), is_in);
+        let entries = log(world, *bob, *chat).len();
+        world.run_for(30_000);
+        assert_eq!(log(world, *bob, *chat).len(), entries, "changes are still being repeated");
+    }
+}
+
+#[test]
+fn a_joining_outlasts_a_rollback() {
+    let mut club = Club::new(1);
+    club.change_late(club.ada, add);
+    for _ in 0..2 {
+        club.roll_back();
+        club.assert_cyd_is_in(true);
+    }
+}
+
+#[test]
+fn a_group_that_a_rollback_has_lost_whole_is_founded_again() {
+    let mut club = Club::new(2);
+    club.world.create_group(club.ada, "later", &["bob", "cyd"]);
+    club.roll_back();
+    club.world.say(club.cyd, "later", "back");
+    assert_eq!(club.world.texts(club.bob, "later"), ["back"]);
+}
+
+#[test]
+fn someone_whose_joining_a_rollback_has_lost_is_told_what_brings_it_back() {
+    let mut club = Club::new(3);
+    club.change_late(club.ada, add);
+    [club.ada, club.tablet].into_iter().for_each(|who| club.world.crash(who));
+    club.roll_back();
+    let is_true = |why: &str| why.contains("once a device of the group's admin connects");
+    let status = club.world.send(club.cyd, "club", "hello").status;
+    assert!(matches!(&status, SendStatus::Refused(why) if is_true(why)), "{status:?}");
+    [club.ada, club.tablet].into_iter().for_each(|who| club.wake(who));
+    club.assert_cyd_is_in(true);
+}
+
+#[test]
+fn a_device_that_slept_through_a_lost_departure_does_not_bring_the_member_back() {
+    for (is_leaving, is_sleeper_first) in
+        [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let mut club = Club::new(4);
+        club.change_late(club.ada, add);
+        club.world.crash(club.tablet);
+        match is_leaving {
+            true => club.change_late(club.cyd, |chat, _| ChatCommand::LeaveGroup(chat.into())),
+            false => club.change_late(club.ada, remove),
+        }
+        [club.ada, club.cyd].into_iter().for_each(|who| club.world.crash(who));
+        club.roll_back();
+        let mut order = [club.ada, club.cyd, club.tablet];
+        if is_sleeper_first {
+            order.reverse();
+        }
+        for who in order {
+            club.wake(who);
+            club.world.send(club.bob, "club", "secret");
+        }
+        club.assert_cyd_is_in(false);
+        assert!(!club.world.texts(club.cyd, "club").contains(&"secret".to_owned()));
+    }
+}
+
+/// The removal has a lower place than the joining that it follows.
+#[test]
+fn a_removal_after_a_rollback_outlasts_a_second_loss_and_a_device_that_slept_through_both() {
+    for (is_restore, saw_the_joining) in [(false, false), (false, true), (true, true)] {
+        let mut club = Club::new(5);
+        let backup = club.world.back_up();
+        if !saw_the_joining {
+            club.world.crash(club.ada);
+        }
+        club.change_late(club.tablet, add);
+        club.world.crash(club.tablet);
+        club.roll_back();
+        if !saw_the_joining {
+            club.wake(club.ada);
+            club.world.chat(club.ada, add(club.chat, "cyd"));
+        }
+        club.world.chat(club.ada, remove(club.chat, "cyd"));
+        club.world.run_for(500);
+        [club.ada, club.cyd].into_iter().for_each(|who| club.world.crash(who));
+        if is_restore {
+            club.world.restore(&backup);
+        } else {
+            club.roll_back();
+        }
+        club.wake(club.tablet);
+        [club.ada, club.cyd].into_iter().for_each(|who| club.wake(who));
+        club.assert_cyd_is_in(false);
+    }
+}
+
+#[test]
+fn a_member_who_slept_through_a_lost_return_takes_the_admins_word() {
+    let mut club = Club::new(6);
+    club.change_late(club.ada, add);
+    club.change_late(club.ada, remove);
+    club.world.crash(club.bob);
+    club.world.chat(club.ada, add(club.chat, "cyd"));
+    club.roll_back();
+    club.wake(club.bob);
+    club.assert_cyd_is_in(true);
+}
+
+/// Bob is out of the group while cyd returns, at a lower place than that of her lost removal.
+#[test]
+fn a_member_who_missed_a_return_after_a_rollback_takes_the_admins_word() {
+    let mut club = Club::new(8);
+    club.change_late(club.ada, add);
+    club.change_late(club.ada, remove);
+    club.roll_back();
+    for change in [remove(club.chat, "bob"), add(club.chat, "cyd"), add(club.chat, "bob")] {
+        club.world.chat(club.ada, change);
+    }
+    club.world.run_for(10_000);
+    club.assert_cyd_is_in(true);
+}
+
+#[test]
+#[should_panic(expected = "a change is undone")]
+fn known_issue_a_return_outlasts_a_rollback_although_the_admins_other_device_slept_through_it() {
+    let mut club = Club::new(7);
+    club.change_late(club.ada, add);
+    club.change_late(club.ada, remove);
+    club.world.crash(club.tablet);
+    club.change_late(club.ada, add);
+    club.roll_back();
+    club.wake(club.tablet);
+    club.assert_cyd_is_in(true);
+}

@@ -1,0 +1,42 @@
+# A rollback lost a joining for good
+
+## How it showed
+
+An independent model tester found it, on real processes. An account was added to a group, and every disk was then put back. The account stayed out, although the admin's device knew better. That broke G3, and
+everything that the account should have read or sent there afterwards. A group that was founded in those seconds was lost whole.
+
+## The cause
+
+Devices [repeat lost changes](groups-after-a-restore.md#members) and order them by date, which is the place in the log. A rollback uses places again, so a later removal can have a lower date than the joining that it ends.
+To be safe, [no joining was repeated](bug-new-lost-joining-false-remedy.md) after a rollback.
+
+## The fix
+
+Joinings are repeated, and where dates can't be trusted the departure wins.
+
+- On a device that has seen a rollback, any change that it has not read before overrides what it held. That was so for new key records, and is now so for leavings and repeated departures too.
+- A repeated joining never overrides a departure that the log lacks. The admin's device, or the leaver's, repeats that departure. Another member sends nothing, and asks.
+- A departure is repeated with its new place as its date, so devices that never noticed the rollback agree.
+- A departure keeps the date of the joining that it overrode, if that is higher. Otherwise a later restore would let the joining win.
+
+Questions and answers were capped at their own place, which after a rollback is below the dates that they speak of. A member who had slept through a return could then never be satisfied, and refused to send. The cap is
+now the end of the era. Random stories found a second form: the return came after the rollback, at a lower place than the lost removal. So an answer is dated above the departure that the return followed.
+
+My first version had the admin ignore its own answer, so it never saw the question as closed, and answered every 2 s. The tests now check that the log stops growing.
+
+## The tests
+
+They are in `crates/sim/tests/chats/lost_joinings.rs`. `a_joining_outlasts_a_rollback` was expected to fail until now.
+`a_removal_after_a_rollback_outlasts_a_second_loss_and_a_device_that_slept_through_both` is the case that had kept joinings from being repeated, with a second rollback and with a restore.
+
+## What it cost
+
+No format changed. As after a restore, someone whose joining and removal were both lost can be seated again by a device that saw only the joining, until one that saw the removal connects. Members who saw it send nothing meanwhile.
+
+## What is left
+
+A rollback loses someone's departure and also their return, and a device of the admin's or of their own saw only the departure. It repeats that, and they are out until the admin adds them again.
+`known_issue_a_return_outlasts_a_rollback_although_the_admins_other_device_slept_through_it` shows it.
+
+The dates would tell after one rollback. But a device can't know that there was only one, and after two the same dates can mean a later removal. Keeping someone out is the safer mistake. The repeat could name the departure
+by its hash, so that a device which saw the return knows it for an old one. That was not built.
