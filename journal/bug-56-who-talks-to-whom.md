@@ -44,5 +44,5 @@ a hidden conversation is never written to. The simulator's restores pass. The fo
 
 - A removed device can get pushes, which it can't decrypt, until its node reaches the account's shard again and has asked. Test:
   `known_issue_a_removed_device_is_pushed_nothing_while_its_node_cannot_ask_for_its_role`. The other option is above, and was not built. It would not be enough either:
-  while a stale replica answers for the role, that device can read the same entries. A whole fix has the conversation's shard judge the reader by the standing that it holds, for each read and for a doubted session's pushes. That was not built.
+  while a stale replica answers for the role, that device can read the same entries. A whole fix has the conversation's shard judge the reader by the standing that it holds, for each read and for a doubted session's pushes. That was not built. It adds a question to each such push just when nodes fail or are overloaded, and needs measuring first.
 - The time that an answer takes was not compared.
