@@ -22,21 +22,33 @@ Joinings are repeated, and where dates can't be trusted the departure wins.
 Questions and answers were capped at their own place, which after a rollback is below the dates that they speak of. A member who had slept through a return could then never be satisfied, and refused to send. The cap is
 now the end of the era. Random stories found a second form: the return came after the rollback, at a lower place than the lost removal. So an answer is dated above the departure that the return followed.
 
+With only those rules, a departure also beat a return that had followed it, whenever some device had seen only the departure. The dates would tell after one rollback, but a device can't know that there was only one.
+So a repeated departure now names its first entry, by seven bytes of that hash. A device that saw a return from that very departure keeps the return, and repeats it. A device that holds another lost departure keeps that.
+
+The mode `restores` was given rollbacks for a trial, to any earlier disks. These are the stories that failed. None had a message read by someone whom its sender had seen go, or changes repeated without end.
+
+| Stories | Without the hash | With it |
+|---|---|---|
+| 500 with one rollback | 8 | 0 |
+| 300 with many | 25 | 3 |
+| 500 with many, and restores | 21 | 4 |
+
 My first version had the admin ignore its own answer, so it never saw the question as closed, and answered every 2 s. The tests now check that the log stops growing.
 
 ## The tests
 
 They are in `crates/sim/tests/chats/lost_joinings.rs`. `a_joining_outlasts_a_rollback` was expected to fail until now.
 `a_removal_after_a_rollback_outlasts_a_second_loss_and_a_device_that_slept_through_both` is the case that had kept joinings from being repeated, with a second rollback and with a restore.
+`a_return_outlasts_a_rollback_although_the_admins_other_device_slept_through_it` failed without the hash.
 
 ## What it cost
 
-No format changed. As after a restore, someone whose joining and removal were both lost can be seated again by a device that saw only the joining, until one that saw the removal connects. Members who saw it send nothing meanwhile.
+The cache keeps up to nine more bytes for each change, and a stamp's date has a new meaning. As after a restore, someone whose joining and removal were both lost can be seated again by a device that saw only the joining, until one that saw the removal connects. Members who saw it send nothing meanwhile.
 
 ## What is left
 
-A rollback loses someone's departure and also their return, and a device of the admin's or of their own saw only the departure. It repeats that, and they are out until the admin adds them again.
-`known_issue_a_return_outlasts_a_rollback_although_the_admins_other_device_slept_through_it` shows it.
+A device remembers only the last departure before a return. So if a rollback loses two departures and two returns of one account, and a device of the admin's or of that account saw only the first departure, it is out until the
+admin adds it again. `known_issue_a_second_return_outlasts_a_rollback_although_a_device_saw_only_the_first_removal` shows it. Remembering every departure would mend that, and was not built.
 
-The dates would tell after one rollback. But a device can't know that there was only one, and after two the same dates can mean a later removal. Keeping someone out is the safer mistake. The repeat could name the departure
-by its hash, so that a device which saw the return knows it for an old one. That was not built.
+Departures and returns in different lost logs have no order that a device can know, so there the departure wins. Of the seven stories above that still fail, six end with someone out who was last added; they were not traced. In the
+seventh, after five rollbacks, a member refuses to send because it holds a lost departure.

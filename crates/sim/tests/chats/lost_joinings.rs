@@ -178,13 +178,50 @@ fn a_member_who_missed_a_return_after_a_rollback_takes_the_admins_word() {
 }
 
 #[test]
-#[should_panic(expected = "a change is undone")]
-fn known_issue_a_return_outlasts_a_rollback_although_the_admins_other_device_slept_through_it() {
+fn a_return_outlasts_a_rollback_although_the_admins_other_device_slept_through_it() {
     let mut club = Club::new(7);
     club.change_late(club.ada, add);
     club.change_late(club.ada, remove);
     club.world.crash(club.tablet);
     club.change_late(club.ada, add);
+    club.roll_back();
+    club.wake(club.tablet);
+    club.assert_cyd_is_in(true);
+}
+
+/// The tablet knows of the first removal, ada of the return, and the laptop and bob of the second.
+#[test]
+fn a_return_that_is_repeated_over_one_removal_does_not_undo_a_later_one() {
+    for order in [[0, 1, 2], [1, 0, 2], [0, 2, 1], [2, 0, 1], [1, 2, 0], [2, 1, 0]] {
+        let mut club = Club::new(9);
+        let laptop = club.world.link(&[club.ada, club.tablet]);
+        club.world.chat(club.ada, add(club.chat, "cyd"));
+        club.disks = club.world.copy_disks();
+        club.world.crash(club.cyd);
+        let devices = [club.tablet, club.ada, laptop];
+        for (who, change) in devices.into_iter().zip([remove, add, remove]) {
+            club.change_late(who, change);
+            club.world.crash(who);
+        }
+        club.roll_back();
+        for at in order {
+            club.wake(devices[at]);
+            club.world.send(club.bob, "club", "secret");
+        }
+        club.wake(club.cyd);
+        club.assert_cyd_is_in(false);
+        assert!(!club.world.texts(club.cyd, "club").contains(&"secret".to_owned()), "{order:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a change is undone")]
+fn known_issue_a_second_return_outlasts_a_rollback_although_a_device_saw_only_the_first_removal() {
+    let mut club = Club::new(10);
+    club.change_late(club.ada, add);
+    club.change_late(club.ada, remove);
+    club.world.crash(club.tablet);
+    [add, remove, add].into_iter().for_each(|change| club.change_late(club.ada, change));
     club.roll_back();
     club.wake(club.tablet);
     club.assert_cyd_is_in(true);

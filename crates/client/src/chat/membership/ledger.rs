@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 
 use lanternpost_crypto::Hash;
 use lanternpost_identity::AccountId;
-use lanternpost_wire::{ChatId, ERA_SHIFT, KeyRecord, MessageId, SignedLeaving};
+use lanternpost_wire::{ChatId, ERA_SHIFT, KeyRecord, MessageId, SignedLeaving, or_default};
 use serde::{Deserialize, Serialize};
 
 use crate::Ctx;
@@ -30,6 +30,12 @@ const LONG_AGO: u64 = 1;
 /// Stands for the `seq` of the departure of a guest: someone whom only a departed admin has let in.
 const AS_GUEST: u64 = u64::MAX - 1;
 
+/// Set in the date of a departure that is repeated after a rollback. The other bits are its [`Tag`].
+const TAGGED: u64 = 0xff << 56;
+
+/// Names a departure where its date can't: seven bytes of its first entry's hash.
+type Tag = Option<u64>;
+
 /// An account's latest joining or departure. Of two with one date, a departure is the later.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Change {
@@ -44,6 +50,9 @@ pub struct Change {
     asked_in: Option<u64>,
     /// The date of the departure before it, if it is a return.
     departed: Option<u64>,
+    /// Of this departure, or of the one before this return.
+    #[serde(deserialize_with = "or_default")]
+    tag: Tag,
 }
 
 /// What an entry's id says of a change of members.
@@ -71,6 +80,9 @@ pub enum StampKind {
 struct Dated {
     date: u64,
     is_counted: bool,
+    /// What it repeats, if it says.
+    #[serde(deserialize_with = "or_default")]
+    tag: Tag,
 }
 
 /// How often a log has been rewound, and how many of those times were rollbacks.
@@ -91,6 +103,11 @@ pub struct Ledger {
 }
 
 impl Change {
+    /// The date with which a departure is repeated after a rollback. It counts as the new entry's place.
+    pub fn tagged_date(&self) -> u64 {
+        TAGGED | self.tag.unwrap_or(0)
+    }
+
     /// The date for a question or an answer. After a rollback, a return can have a lower date than the
     /// departure that it follows.
     pub fn date_to_tell(&self) -> u64 {
@@ -122,6 +139,12 @@ pub fn has_counted(db: &Db, chat: ChatId, hash: &Hash) -> bool {
     db.get::<Dated>(&date_key(chat, hash)).is_some_and(|dated| dated.is_counted)
 }
 
+/// The tag of the departures in the entry with this hash.
+fn tag_of(hash: &Hash, known: Option<Dated>) -> Tag {
+    let own = u64::from_be_bytes(std::array::from_fn(|at| hash.0[at])) & !TAGGED;
+    known.and_then(|known| known.tag).or(Some(own))
+}
+
 fn date_key(chat: ChatId, hash: &Hash) -> Key {
     Table::Dates.of(chat).bytes(&hash.0)
 }
@@ -133,10 +156,14 @@ impl Ledger {
 
     /// Notes the date of a key record or leaving, if its id says that it is a repeat.
     pub fn note_repeat(self, db: &mut Db, id: MessageId, hash: &Hash, seq: u64) {
-        if let Some(Stamp { kind: StampKind::Repeat, date, .. }) = Stamp::of(id, seq)
+        if let Some(Stamp { kind: StampKind::Repeat, date, .. }) = Stamp::of(id, u64::MAX)
             && db.get::<Dated>(&date_key(self.chat, hash)).is_none()
         {
-            db.put(date_key(self.chat, hash), &Dated { date, is_counted: false });
+            let tag = (date > TAGGED).then_some(date & !TAGGED);
+            db.put(
+                date_key(self.chat, hash),
+                &Dated { date: date.min(seq), is_counted: false, tag },
+            );
         }
     }
 
@@ -172,7 +199,8 @@ impl Ledger {
                 if is_usurper && !is_out {
                     continue;
                 }
-                self.take(db, self.new_change((date, row.seq), is_out, rank, account), known);
+                let change = self.new_change((date, row.seq), is_out, rank, account);
+                self.take(db, Change { tag: tag_of(&row.hash, known), ..change }, known);
             }
         }
         guests.into_iter().for_each(|guest| self.put(db, guest));
@@ -331,7 +359,8 @@ impl Ledger {
     ) {
         let known = self.count(db, hash, seq);
         let date = known.map_or(seq, |known| known.date);
-        self.take(db, self.new_change((date, seq), true, 0, account), known);
+        let change = self.new_change((date, seq), true, 0, account);
+        self.take(db, Change { tag: tag_of(hash, known), ..change }, known);
         if let Some(signed) =
             signed.filter(|_| self.latest(db, &account).is_some_and(|it| it.date == date))
         {
@@ -371,7 +400,8 @@ impl Ledger {
     fn count(self, db: &mut Db, hash: &Hash, seq: u64) -> Option<Dated> {
         let known = db.get::<Dated>(&date_key(self.chat, hash));
         let date = known.map_or(seq, |known| known.date);
-        db.put(date_key(self.chat, hash), &Dated { date, is_counted: true });
+        let tag = known.and_then(|known| known.tag);
+        db.put(date_key(self.chat, hash), &Dated { date, is_counted: true, tag });
         known
     }
 
@@ -413,6 +443,7 @@ impl Ledger {
             logged: (self.reading, seq),
             asked_in: None,
             departed: None,
+            tag: None,
         }
     }
 
@@ -423,15 +454,31 @@ impl Ledger {
         // A repeat from before a restore is of an earlier era than its own place.
         let is_of_this_era = !is_repeat || change.date >> ERA_SHIFT == seq >> ERA_SHIFT;
         let held = self.latest(db, &change.account);
+        let repeated = known.and_then(|it| it.tag).filter(|_| change.is_out);
+        match held {
+            // It is one that this device knows, and may know a return from.
+            Some(held) if repeated.is_some() && held.tag == repeated => {
+                let logged = if held.is_out { change.logged } else { held.logged };
+                return self.put(db, Change { logged, ..held });
+            }
+            Some(held) if held.is_out && is_new && is_repeat && is_of_this_era => {
+                let is_logged = held.logged.0 == reading && held.logged.1 < seq;
+                // Its author has read that departure, and knows the joining to be later.
+                if !change.is_out && is_logged {
+                    let departed = Some(held.date).filter(|date| *date < change.date);
+                    return self.put(db, Change { departed, tag: held.tag, ..change });
+                }
+                // The lost departure may be later than this change, so it has to stay.
+                if !is_logged && self.may_be_reused(&held, seq) {
+                    return;
+                }
+            }
+            _ => {}
+        }
         match held.filter(|it| is_new && is_of_this_era && self.may_be_reused(it, change.date)) {
             // It keeps the higher date, so that it still beats that joining after a restore.
             Some(held) if change.is_out => {
                 self.replace(db, Some(held), Change { date: change.date.max(held.date), ..change });
-            }
-            Some(held) if is_repeat && held.is_out => {
-                if held.logged.0 == reading && held.logged.1 < seq {
-                    self.replace(db, Some(held), change);
-                }
             }
             Some(held) if !is_repeat => self.replace(db, Some(held), change),
             _ => self.offer(db, change),
@@ -448,7 +495,8 @@ impl Ledger {
 
     fn replace(self, db: &mut Db, held: Option<Change>, change: Change) {
         let departed = held.and_then(|it| if it.is_out { Some(it.date) } else { it.departed });
-        self.put(db, Change { departed, ..change });
+        let tag = if change.is_out { change.tag } else { held.and_then(|it| it.tag) };
+        self.put(db, Change { departed, tag, ..change });
     }
 
     fn put(self, db: &mut Db, change: Change) {

@@ -228,9 +228,9 @@ impl Progress {
     ) -> Option<ReplayStep> {
         let me = cx.me().account;
         let (ledger, now) = (members.ledger(), cx.restores() << ERA_SHIFT);
-        // After a rollback a departure is dated by its new place, so that it beats any repeated joining.
+        // After a rollback, a departure's own date can't say which joinings it follows.
         let date_of = |change: &Change| match change.is_out && ledger.may_be_reused(change, now) {
-            true => u64::MAX,
+            true => change.tagged_date(),
             false => change.date,
         };
         let own = lost.iter().find(|change| change.account == me);
