@@ -48,6 +48,7 @@ impl DevArgs {
         let mut options = LocalOptions::new(std::env::current_exe()?, self.dir, self.nodes.into());
         options.shards = self.shards.unwrap_or(options.shards);
         options.invitations = self.invitations;
+        options.lasts = true;
         let mut cluster = LocalCluster::start(options)?;
         let mut running: Vec<usize> =
             (0..cluster.nodes().len()).filter(|&index| cluster.is_running(index)).collect();

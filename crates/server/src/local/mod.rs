@@ -52,6 +52,8 @@ pub struct LocalOptions {
     pub cpus: Vec<usize>,
     /// Whether signing up takes an invitation.
     pub invitations: bool,
+    /// Whether it is meant to be resumed. If not, its end counts as a reboot of every node's machine.
+    pub lasts: bool,
     /// Each node's bounds.
     pub limits: Limits,
     /// Each node's bounds on what accounts ask of it.
@@ -74,6 +76,7 @@ impl LocalOptions {
             zones: 0,
             cpus: Vec::new(),
             invitations: false,
+            lasts: false,
             limits: Limits::default(),
             accounts: Default::default(),
             load: Default::default(),
@@ -411,10 +414,13 @@ impl LocalCluster {
     }
 }
 
-/// Leaves nothing behind in the machine's memory.
+/// Leaves nothing behind in the machine's memory, unless the cluster lasts.
 impl Drop for LocalCluster {
     fn drop(&mut self) {
         self.processes.clear();
+        if self.options.lasts {
+            return;
+        }
         for index in (0..self.nodes.len()).filter(|index| !self.outsiders.contains(index)) {
             crate::counter::forget(&self.node_dir(index)).ok();
         }

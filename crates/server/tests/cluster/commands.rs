@@ -212,6 +212,8 @@ fn dev_outlives_a_node_and_resumes_its_cluster() {
     assert!(get(tcp(&node.http), "/health/alive").starts_with("HTTP/1.1 200"));
     restarted.interrupt();
 
+    // The end of a `dev` is no reboot, so the other two can vouch for their disks.
+    std::fs::remove_dir_all(&node.data).unwrap();
     let _dev = shell.dev();
     assert_eq!(nodes(&shell.path("dev/nodes.json"))[0].addr, node.addr);
     people.all_send();
