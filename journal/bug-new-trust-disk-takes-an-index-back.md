@@ -1,11 +1,13 @@
 # After `trust-disk`, what was saved later went astray
 
 ## How it showed
-An independent model tester found three forms, on real processes. Each follows a `cluster trust-disk` that has lost the end of one shard's log, and concerns what was saved *afterwards*.
+An independent model tester found five forms, on real processes. Each follows a `cluster trust-disk` that has lost the end of one shard's log, and concerns what was saved *afterwards*.
 
 1. A `watch` said `ready`, and never got that shard's new messages.
 2. An account of that shard never again synced the conversations on other shards that it had joined in the lost stretch.
 3. A later removal in such an account was `confirmed`, but other shards ignored it. The group refused all sends, and the removed device could still send.
+4. If it was a group's shard that went back, a removal that it had lost never reached it again.
+5. The name of a live account, whose claim was lost, was free for a stranger.
 
 ## The cause
 A shard's index went back, and the rest of the cluster went on comparing it with what it had seen before. Gateways dropped pushes below their cursors. Conversations' shards ignored
@@ -17,7 +19,8 @@ A node that is given the operator's word has every shard *leap*, with a command 
 
 - From then on the shard adds 2^32 to the index that it gives accounts, so their standings, vouchers and quotas are later than all that was lost.
 - A gateway's cursor names the leap that it is from. With another leap, or beyond the leader's own index, it is answered with a gap, and the gateway has its devices sync.
-- The shard's leader has each standing that the shard holds checked at the account's shard. That registers the shard again, tells it of a later standing, and reopens a removal that it has missed or has no cut for.
+- The shard's leader claims the names and recovery keys of its accounts again, where those are free.
+- It also has each standing that the shard holds checked at the account's shard. That registers the shard again, tells it of a later standing, and reopens a removal that it has missed or has no cut for.
   The shard's state says whether this is done, so a new leader takes it up. A standing that is ahead even of the leap shows that a leap was lost too, and causes a further one.
 
 | Option | Why not |
@@ -27,12 +30,12 @@ A node that is given the operator's word has every shard *leap*, with a command 
 | Have a shard answer an older standing with its own index | That needs no command from the operator, but a voucher from the lost stretch can be higher than any standing, and a lost registration causes no answer at all. |
 
 ## The tests
-The four in `crates/sim/tests/trusted_disks.rs`.
+The five in `crates/sim/tests/trusted_disks.rs`. Each fails if the shards are not made to leap.
 
 ## What it cost
-Three commands, two queries, a key in each shard, and a field in two messages between nodes. After `trust-disk`, every connected device syncs, and every standing in the cluster is read once
+Three commands, two queries, a key in each shard, and a field in two messages between nodes. After `trust-disk`, every connected device syncs, and every standing and account in the cluster is read once
 for each node that was given the word, at most.
 
 ## What remains
-Until the checks have run, which takes seconds in a small cluster, the second form holds, and a removal can be confirmed before a shard whose registration was lost has heard of it. That shard is told when its check comes, and
+Until the checks have run, which takes seconds in a small cluster, the second form holds, a stranger who takes a free name keeps it, and a removal can be confirmed before a shard whose registration was lost has heard of it. That shard is told when its check comes, and
 the account's devices are made to sign in again, so that they write the cuts. A node that stops before the shards have leapt forgets the word; the others have it too, and `trust-disk` can be repeated.

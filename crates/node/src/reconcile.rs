@@ -1,16 +1,16 @@
 //! What follows an operator's word that the disks will do: every shard leaps, and then its leader has
-//! the standings that it holds checked. See [`lanternpost_store::Leap`].
+//! the standings that it holds, and its accounts' claims, checked. See [`lanternpost_store::Leap`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
-use lanternpost_store::{Command, Outcome, Placed, Query};
+use lanternpost_store::{Claim, Command, Outcome, Placed, Query};
 use lanternpost_wire::{Answer, Failure, NodeId};
 
 use crate::Node;
 use crate::calls::Owner;
-use crate::plan::{Plan, Planned, Step, each, unexpected};
+use crate::plan::{Plan, Planned, Step, StepResult, all, each, unexpected};
 
 /// How long after an attempt at a shard the next may begin.
 const PAUSE_MS: u64 = 500;
@@ -88,7 +88,7 @@ impl Node {
     }
 }
 
-/// One pass over a shard's standings. It goes on past a shard that is down, and is then repeated.
+/// One pass over a shard's standings and accounts. It goes on past a shard that is down, and is then repeated.
 #[derive(Clone, Copy)]
 struct Check {
     shard: ShardId,
@@ -102,28 +102,56 @@ impl Check {
         let at = self.shard;
         Step::current(Query::Standings { shard: at, after }).then(move |outcome| {
             let Outcome::Standings(held) = outcome else { return unexpected() };
-            let Some(&(last, _)) = held.last() else { return self.end() };
+            let Some(&(last, _)) = held.last() else { return self.claims(None) };
             let home = |(account, _): &(AccountId, u64)| account.shard(self.shards);
             let asks = held.chunk_by(|a, b| home(a) == home(b)).map(|held| {
                 Step::current(Query::Astray { shard: home(&held[0]), at, held: held.into() })
             });
             each(asks.collect(), move |results| {
-                let mut has_failed = self.has_failed;
-                let mut steps = Vec::new();
-                for result in results {
-                    let Ok(Outcome::Standings(astray)) = result else {
-                        has_failed = true;
-                        continue;
-                    };
+                let (check, mut steps) = (self.after(&results), Vec::new());
+                for outcome in results.into_iter().flatten() {
+                    let Outcome::Standings(astray) = outcome else { return unexpected() };
                     let mend = |(account, held)| Step::Do(Command::Reconcile { account, at, held });
                     steps.extend(astray.into_iter().map(mend));
                 }
-                each(steps, move |results| {
-                    let has_failed = has_failed || results.iter().any(Result::is_err);
-                    Self { has_failed, ..self }.page(Some(last))
+                each(steps, move |results| check.after(&results).page(Some(last)))
+            })
+        })
+    }
+
+    /// Another shard may have lost the claims of this one's accounts to their names and recovery keys.
+    fn claims(self, after: Option<AccountId>) -> Planned {
+        Step::current(Query::Quotas { shard: self.shard, after }).then(move |outcome| {
+            let Outcome::Quotas(page) = outcome else { return unexpected() };
+            let Some(&(last, _)) = page.last() else { return self.end() };
+            let asks = page.iter().map(|&(account, _)| Step::current(Query::Profile { account }));
+            all(asks.collect(), move |profiles| {
+                let mut claims = Vec::new();
+                for ((account, _), profile) in page.into_iter().zip(profiles) {
+                    let Outcome::Profile { name, recovery, .. } = profile else {
+                        return unexpected();
+                    };
+                    let own = recovery.map(Claim::Recovery).into_iter().chain([Claim::Name(name)]);
+                    claims.extend(own.map(|claim| (claim, account)));
+                }
+                let finds = claims.iter().map(|(it, _)| Step::current(Query::Find(it.clone())));
+                each(finds.collect(), move |owners| {
+                    let check = self.after(&owners);
+                    let is_free =
+                        |(_, owner): &(_, StepResult)| matches!(owner, Err(Failure::Denied(_)));
+                    let free = claims.into_iter().zip(owners).filter(is_free);
+                    let steps = free
+                        .map(|((claim, account), _)| Step::Do(Command::Claim { claim, account }));
+                    each(steps.collect(), move |results| check.after(&results).claims(Some(last)))
                 })
             })
         })
+    }
+
+    /// Notes any step that got no answer.
+    fn after(self, results: &[StepResult]) -> Self {
+        let is_answer = |result: &_| matches!(result, Ok(_) | Err(Failure::Denied(_)));
+        Self { has_failed: self.has_failed || !results.iter().all(is_answer), ..self }
     }
 
     fn end(self) -> Planned {

@@ -1,9 +1,9 @@
 //! What follows `trust-disk` when a shard has lost the end of its log, and others have not.
 
-use lanternpost_client::{ChangeStatus, Command, SendStatus};
+use lanternpost_client::{ChangeStatus, Command, Error, SendStatus, SignUp};
 use lanternpost_replica::{Admin, ShardId};
 use lanternpost_sim::{Setup, Who, World};
-use lanternpost_store::Placed;
+use lanternpost_store::{Claim, Placed};
 use lanternpost_wire::NodeId;
 
 const SHARDS: u16 = 16;
@@ -148,4 +148,27 @@ fn a_shard_that_has_lost_a_removal_is_told_of_it_again() {
         }
         world.sync(ada);
     }
+}
+
+#[test]
+fn an_account_keeps_a_name_whose_claim_was_lost() {
+    let mut world = cluster(1);
+    let lost = 3;
+    let names = (0..).map(|number| format!("ada{number}"));
+    let names = names.filter(|name| Claim::Name(name.clone()).shard(SHARDS) == lost).take(8);
+    let is_spared = Vec::from_iter((0..SHARDS).map(|shard| spared_by(lost)(&world, shard)));
+    let people = lose_end(&mut world, lost, |world| {
+        Vec::from_iter(names.map(|name| (world.sign_up(&name).0, name)))
+    });
+    let mut spared = 0;
+    for (who, name) in people {
+        let own = shard_of(&mut world, who);
+        if is_spared[usize::from(own)] {
+            let stranger = world.add_device();
+            let outcome = world.call(stranger, Command::SignUp(SignUp::new(&name, "")));
+            assert_eq!(outcome.err(), Some(Error::NameTaken(name)));
+            spared += 1;
+        }
+    }
+    assert!(spared > 0);
 }

@@ -60,6 +60,8 @@ pub enum Outcome {
     Profile {
         /// Its name.
         name: String,
+        /// Its recovery key.
+        recovery: Option<PublicKey>,
         /// How many devices it has.
         devices: u32,
         /// What it has used and may use.

@@ -84,7 +84,7 @@ impl Desk {
     pub fn describe(&mut self, accounts: Vec<AccountId>) -> Result<Vec<AccountInfo>> {
         let profiles = self.ask_all(accounts.iter().copied().map(Inquiry::Profile))?;
         let info = |(account, profile)| {
-            let Ok(Outcome::Profile { name, devices, quota }) = profile else { return None };
+            let Ok(Outcome::Profile { name, devices, quota, .. }) = profile else { return None };
             let Quota { stored_bytes, is_suspended: suspended, .. } = *quota;
             let limits = quota.limits(&self.defaults);
             Some(AccountInfo { name, account, devices, stored_bytes, suspended, limits })

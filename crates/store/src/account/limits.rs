@@ -11,7 +11,8 @@ impl Accounts {
     pub(crate) fn profile(&mut self, id: &AccountId, kv: &Kv) -> Result<Outcome, Denial> {
         let (_, journal) = self.load(id, kv)?;
         let (name, devices) = (journal.name().to_owned(), journal.members().len() as u32);
-        Ok(Outcome::Profile { name, devices, quota: Quota::load(id, kv).into() })
+        let recovery = journal.recovery_key().map(|it| it.key());
+        Ok(Outcome::Profile { name, recovery, devices, quota: Quota::load(id, kv).into() })
     }
 
     pub(crate) fn judge(&mut self, request: &GroupRequest, kv: &Kv) -> Result<Outcome, Denial> {
