@@ -8,11 +8,20 @@ another account.
 The claim on the invitation is lost with the account. A device gives the account back with a receipt, which stands in for
 the invitation and does not say which one that was.
 
-## Still open
-We built no fix. The receipt would have to name the invitation, and the account would have to claim it as it returns. That
-changes the protocol and what a device stores, and still leaves the code open until that device connects. It takes someone who
-had a good invitation, gives one account for each restore, and `cluster invitation revoke` closes it.
-`known_issue_an_invitation_that_was_used_after_the_backup_stays_used` shows it.
+## The fix
+A restore ends all invitations that were made before it. A code now names the era that it was made in, and a node of another era refuses it with that cause.
+A sign-up whose claim is in the backup can still finish. `invitation list` shows the others as `expired`.
+
+We had first thought of having the account claim its invitation as it returns. It now does that too, for [bug 48](bug-48-removed-nodes-get-back-in.md), but that alone leaves the code open until a device connects,
+which may be never. The restored cluster holds the same state whether a code was used since the backup, revoked since, or neither. So to refuse the first two it must refuse the third.
+
+## The tests
+`an_invitation_that_was_used_after_the_backup_stays_used` on real processes, which was expected to fail before, and `a_restore_ends_the_invitations_whose_use_it_may_have_lost`, where the account has not returned.
+Two older tests had a stranger take a lost account's name with that account's own code. They now give the stranger a new one, and assert what they did before.
+
+## What it cost
+After a restore, people who have not yet used their invitations need new ones. `cluster invite` asks the nodes for the era, which takes up to 2 s if one is silent. With none in reach it goes by the folder,
+unless a restore is waiting for its nodes. Disks that are put back with no restore keep their era, so a code that was used since is open again until its account returns.
 
 ## What else we tried
 Six sign-ups and a revocation raced for one code three times, and exactly one won each time. A code survived a taken name and a

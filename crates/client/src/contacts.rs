@@ -169,7 +169,9 @@ impl Ctx {
     ) -> Taken {
         self.load_journal(&account);
         if pool.is_none() {
-            page.receipts.iter().for_each(|(fact, receipt)| self.keep_receipt(*fact, *receipt));
+            page.receipts
+                .iter()
+                .for_each(|(fact, receipt)| self.keep_receipt(*fact, receipt.clone()));
         }
         let (era, fetched) = (self.era(), self.fact_cursor(account));
         let known = self.contacts.known.get_mut(&account).expect("just loaded");

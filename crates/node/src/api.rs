@@ -16,8 +16,8 @@ pub type ConnId = u64;
 pub struct Config {
     /// This node.
     pub me: NodeId,
-    /// If set, sign-up needs an invitation made under this key by [`crate::Invitation::mint`].
-    pub invitation_key: Option<Secret>,
+    /// If set, sign-up needs an invitation that passes these keys.
+    pub invitation_key: Option<crate::InvitationKeys>,
     /// The key of receipts for facts. It is the same on every node, and outlasts a restore.
     pub receipt_key: Secret,
     /// Bounds on load.

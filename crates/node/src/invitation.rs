@@ -1,20 +1,50 @@
-//! Invitations. A node checks one by its tag; the store remembers which are used or revoked.
+//! Invitations. A node checks one by its signature; the store remembers which are used or revoked.
 //!
-//! A code is a nonce, its terms if it has any, and a tag on both. The terms are the expiry and a
-//! keyed digest of the name, each all zeros if there is none.
+//! A code is a nonce, its terms, the cluster's era, and the operator's signature on those. The terms
+//! are the expiry and a keyed digest of the name, each all zeros if there is none. A code of version
+//! 0.2.0 has no era, may have no terms, and ends in a tag under the key that all nodes share.
 
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
 use lanternpost_crypto::{Hash, Secret};
 use lanternpost_identity::AccountId;
+use lanternpost_wire::{Denial, Retired};
 use rand::CryptoRng;
 
 const NONCE_BYTES: usize = 10;
 const TAG_BYTES: usize = 14;
+/// All that comes before a signature.
+const SIGNED_BYTES: usize = NONCE_BYTES + 16;
+/// The longest code of version 0.2.0.
+const TAGGED_BYTES: usize = NONCE_BYTES + 8 + TAG_BYTES;
+
+/// What invitations are checked with.
+#[derive(Clone)]
+pub struct InvitationKeys {
+    /// The key that all nodes have, and that removed ones keep.
+    pub shared: Secret,
+    /// Whether the operator has signed a digest. No node can do that.
+    pub is_signed: Arc<Verify>,
+}
+
+type Verify = dyn Fn(&Hash, &[u8]) -> bool + Send + Sync;
+
+impl fmt::Debug for InvitationKeys {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("InvitationKeys").finish_non_exhaustive()
+    }
+}
 
 /// A genuine invitation, good for one account.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Invitation {
     /// What it is claimed under.
     pub id: Hash,
+    /// The era for which the operator has signed it. `None` if it is of version 0.2.0.
+    pub era: Option<u64>,
+    pub(crate) code: Bytes,
     nonce: [u8; NONCE_BYTES],
     expires_at_s: u32,
     name: [u8; 4],
@@ -24,42 +54,52 @@ impl Invitation {
     /// What has claimed an invitation that is revoked. No account has this id.
     pub const REVOKED: AccountId = AccountId([0; _]);
 
-    /// Makes the code of an invitation for nodes that hold `key`.
-    pub fn mint(
-        key: &Secret,
+    /// Makes the code of an invitation to a cluster in `era`, whose nodes share `key`.
+    pub fn mint<E>(
+        (key, era): (&Secret, u64),
         name: Option<&str>,
         expires_at_s: Option<u32>,
         rng: &mut (impl CryptoRng + ?Sized),
-    ) -> String {
+        sign: impl FnOnce(&Hash) -> Result<Vec<u8>, E>,
+    ) -> Result<String, E> {
         let mut nonce = [0; NONCE_BYTES];
         rng.fill_bytes(&mut nonce);
         let mut body = nonce.to_vec();
-        if name.is_some() || expires_at_s.is_some() {
-            body.extend(expires_at_s.unwrap_or(0).to_be_bytes());
-            body.extend(name.map(|name| name_digest(key, &nonce, name)).unwrap_or_default());
-        }
-        hex::encode([&body, &tag(key, &body).0[..TAG_BYTES]].concat())
+        body.extend(expires_at_s.unwrap_or(0).to_be_bytes());
+        body.extend(name.map(|name| name_digest(key, &nonce, name)).unwrap_or_default());
+        body.extend(era.to_be_bytes());
+        body.extend(sign(&signed_id(&body))?);
+        Ok(hex::encode(body))
     }
 
-    /// Reads a code that was made under `key`. Spaces, dashes and letter case don't matter.
-    pub fn parse(key: &Secret, typed: &str) -> Option<Self> {
+    /// Reads a genuine code. Spaces, dashes and letter case don't matter.
+    pub fn parse(keys: &InvitationKeys, typed: &str) -> Option<Self> {
         let digits: String = typed.chars().filter(|c| c.is_alphanumeric()).collect();
-        let bytes = hex::decode(digits).ok()?;
-        let (body, given) = bytes.split_last_chunk::<TAG_BYTES>()?;
+        Self::decode(keys, hex::decode(digits).ok()?.into())
+    }
+
+    pub(crate) fn decode(keys: &InvitationKeys, code: Bytes) -> Option<Self> {
+        let (id, body, era) = if code.len() > TAGGED_BYTES {
+            let (signed, signature) = code.split_at(SIGNED_BYTES);
+            let (id, (body, era)) = (signed_id(signed), signed.split_last_chunk()?);
+            (keys.is_signed)(&id, signature).then_some((
+                id,
+                body,
+                Some(u64::from_be_bytes(*era)),
+            ))?
+        } else {
+            let (body, given) = code.split_last_chunk::<TAG_BYTES>()?;
+            // Comparing digests takes the same time however much of the tag was right.
+            let id_by = |tag: &[u8]| Hash::of("lanternpost 1 invitation id", &[body, tag]);
+            let id = id_by(given);
+            (id == id_by(&tag(&keys.shared, body).0[..TAG_BYTES])).then_some((id, body, None))?
+        };
         let (&nonce, terms) = body.split_first_chunk()?;
         let (expires_at_s, name) = match terms.split_first_chunk() {
             Some((expiry, name)) => (u32::from_be_bytes(*expiry), name.try_into().ok()?),
             None => Default::default(),
         };
-        // Comparing digests takes the same time however much of the tag was right.
-        let id_by = |tag: &[u8]| Hash::of("lanternpost 1 invitation id", &[body, tag]);
-        let id = id_by(given);
-        (id == id_by(&tag(key, body).0[..TAG_BYTES])).then_some(Self {
-            id,
-            nonce,
-            expires_at_s,
-            name,
-        })
+        Some(Self { id, era, code, nonce, expires_at_s, name })
     }
 
     /// Whether its time has passed, at this Unix time.
@@ -67,9 +107,33 @@ impl Invitation {
         self.expires_at_s != 0 && now_ms >= u64::from(self.expires_at_s) * 1000
     }
 
+    /// Why it can begin no sign-up. A restore may have lost its use or its revocation, and a retired
+    /// node can make as many of the old kind as it likes.
+    pub(crate) fn lapse(&self, now_ms: u64, retired: &Retired) -> Option<Denial> {
+        let why = match self.era {
+            _ if self.has_expired(now_ms) => "has expired",
+            Some(era) if era != retired.era => "is from before the cluster was restored",
+            None if has_retired_any(retired) => {
+                "is from version 0.2, and those end once a node is removed or the cluster is restored"
+            }
+            _ => return None,
+        };
+        Some(Denial::InvitationTerms(why.into()))
+    }
+
     pub(crate) fn is_for(&self, key: &Secret, name: &str) -> bool {
         self.name == [0; 4] || self.name == name_digest(key, &self.nonce, name)
     }
+}
+
+/// Whether the shared key may be on a disk that is no longer the cluster's.
+pub(crate) fn has_retired_any(retired: &Retired) -> bool {
+    retired.era != 0 || !retired.nodes.is_empty()
+}
+
+/// It leaves the signature out, since anyone can turn one signature of some kinds into another.
+fn signed_id(signed: &[u8]) -> Hash {
+    Hash::of("lanternpost 2 invitation id", &[signed])
 }
 
 fn tag(key: &Secret, body: &[u8]) -> Hash {

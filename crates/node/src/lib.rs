@@ -39,7 +39,7 @@ mod summary;
 pub use admission::{Door, Visit};
 pub use api::*;
 pub use gate::{Checked, Gate, Parsed};
-pub use invitation::Invitation;
+pub use invitation::{Invitation, InvitationKeys};
 pub use lanternpost_replica::Priority;
 pub use lanternpost_store::AccountLimits;
 pub use node::Node;

@@ -1,15 +1,16 @@
 //! Receipts for facts (S8). With one, a fact that a restore lost can be told from a new one.
 
+use bytes::Bytes;
 use lanternpost_crypto::{Hash, Secret};
 use lanternpost_identity::{AccountId, Fact, FactId};
 use lanternpost_wire::{Denial, EncodedFacts, Receipt};
 
-pub(crate) fn issue(key: &Secret, fact: FactId) -> Receipt {
-    Receipt(Hash::of("lanternpost 1 fact receipt", &[key.as_bytes(), &fact.0]).0)
+pub(crate) fn issue(key: &Secret, fact: FactId, invitation: Bytes) -> Receipt {
+    Receipt(Hash::of("lanternpost 1 fact receipt", &[key.as_bytes(), &fact.0]).0, invitation)
 }
 
 /// For the facts of a page. Only an account's own devices get one for its first fact, since
-/// that stands in for an invitation.
+/// that brings a lost account back.
 pub(crate) fn for_page(
     key: &Secret,
     page: &EncodedFacts,
@@ -18,11 +19,13 @@ pub(crate) fn for_page(
     let ids = page.facts.iter().map(|(id, _)| *id).zip(page.next - page.facts.len() as u64..);
     // An account has the id of its first fact.
     let wanted = ids.filter(|&(id, at)| at > 0 || Some(AccountId(id.0)) == reader);
-    wanted.map(|(id, _)| (id, issue(key, id))).collect()
+    let invitation = |at| if at == 0 { page.invitation.clone() } else { Bytes::new() };
+    wanted.map(|(id, at)| (id, issue(key, id, invitation(at)))).collect()
 }
 
 pub(crate) fn check(key: &Secret, fact: &Fact, given: &Receipt) -> Result<(), Denial> {
     // Comparing digests takes the same time however much of the receipt was right.
     let digest = |receipt: &Receipt| Hash::of("lanternpost 1 receipt digest", &[&receipt.0]);
-    (digest(given) == digest(&issue(key, fact.id()))).then_some(()).ok_or(Denial::BadSignature)
+    let right = issue(key, fact.id(), Bytes::new());
+    (digest(given) == digest(&right)).then_some(()).ok_or(Denial::BadSignature)
 }

@@ -7,6 +7,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use lanternpost_crypto::{Hash, Secret};
+use lanternpost_node::InvitationKeys;
 use lanternpost_wire::{Certified, TLS_SERVER_NAME};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
@@ -110,6 +112,11 @@ impl Authority {
         Ok(Self { issuer: Issuer::from_ca_cert_pem(&cert, key)?, cert })
     }
 
+    /// Signs a digest, which is too short to be taken for a certificate.
+    pub fn sign(&self, digest: &Hash) -> Result<Vec<u8>> {
+        Ok(rcgen::SigningKey::sign(self.issuer.key(), &digest.0)?)
+    }
+
     pub fn issue_operator(&self) -> Result<Credentials> {
         let name = Holder::Operator.name().to_str().into_owned();
         self.issue(vec![name], vec![ExtendedKeyUsagePurpose::ClientAuth])
@@ -171,6 +178,22 @@ impl Credentials {
 
     pub fn certificate(&self) -> Result<CertificateDer<'static>> {
         CertificateDer::from_pem_slice(self.cert.as_bytes()).context(format!("{CERT} is damaged"))
+    }
+
+    /// What checks the invitations that its authority has signed, in a cluster with this key.
+    pub fn invitation_keys(&self, shared: Secret) -> Result<InvitationKeys> {
+        let damaged = || format!("{AUTHORITY_CERT} is damaged");
+        let der =
+            CertificateDer::from_pem_slice(self.authority.as_bytes()).with_context(damaged)?;
+        let (_, cert) = x509_parser::parse_x509_certificate(&der).with_context(damaged)?;
+        let key = cert.public_key().subject_public_key.data.to_vec();
+        let mut schemes = provider().signature_verification_algorithms.mapping.iter();
+        let p256 = schemes.find(|(it, _)| *it == rustls::SignatureScheme::ECDSA_NISTP256_SHA256);
+        let p256 = *p256.and_then(|(_, all)| all.first()).context("P-256 is not built in")?;
+        let is_signed = move |digest: &Hash, signature: &[u8]| {
+            p256.verify_signature(&key, &digest.0, signature).is_ok()
+        };
+        Ok(InvitationKeys { shared, is_signed: Arc::new(is_signed) })
     }
 
     /// The era that a node's certificate names.

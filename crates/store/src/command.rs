@@ -100,6 +100,8 @@ pub enum Command {
     Reconcile { account: AccountId, at: ShardId, held: u64 },
     /// The standings at `shard` have been reconciled since it leapt `by` so much.
     Reconciled { shard: ShardId, by: u64 },
+    /// Keeps the invitation that `account` is about to be made with, for its devices' receipts.
+    Invited { account: AccountId, code: Bytes },
     /// Changes nothing. Answered `Turn`, with its own index.
     StanceTurn { account: AccountId },
 }
@@ -291,6 +293,7 @@ impl Placed for Command {
             | Self::Reregister { account, .. }
             | Self::Abandon { account }
             | Self::Revive { account }
+            | Self::Invited { account, .. }
             | Self::Reconcile { account, .. }
             | Self::Confirmed { account, .. } => account.shard(shards),
         }

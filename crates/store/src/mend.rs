@@ -52,6 +52,7 @@ impl Mend {
             | Command::Reregister { .. }
             | Command::Abandon { .. }
             | Command::Revive { .. }
+            | Command::Invited { .. }
             | Command::Leap { .. }
             | Command::Reconcile { .. }
             | Command::Release { .. }

@@ -238,6 +238,10 @@ impl Shard {
                 self.leap.reconciled(by, kv);
                 (Answer::Done, None)
             }
+            Command::Invited { account, code } => {
+                Space::Invitation.of(account).put(kv, &code);
+                (Answer::Done, None)
+            }
             Command::Revive { account } => {
                 account::revive(&account, kv);
                 (Answer::Done, None)

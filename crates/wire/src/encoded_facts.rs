@@ -18,6 +18,8 @@ pub struct EncodedFacts {
     pub next: u64,
     /// As [`Facts::more`].
     pub more: bool,
+    /// What goes into the receipt for the first fact, on a page for the account itself.
+    pub invitation: Bytes,
 }
 
 impl EncodedFacts {

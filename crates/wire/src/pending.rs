@@ -39,10 +39,14 @@ pub enum Vote {
     Withdraw,
 }
 
-lanternpost_crypto::id_type! {
-    /// The cluster's word that it once held a fact. Only its nodes can make or check one (S8).
-    pub struct Receipt([u8; 32]);
-}
+/// The cluster's word that it once held a fact. Only its nodes can make or check one (S8).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt(
+    /// The tag.
+    pub [u8; 32],
+    /// For an account's first fact, the signed invitation that it was made with. Otherwise empty.
+    pub bytes::Bytes,
+);
 
 /// A fact that the cluster has lost.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -98,7 +98,13 @@ impl Node {
         Ok(match request {
             Request::Ping => done,
             Request::SignUp(sign_up) => {
-                Start::Plan(plan::sign_up(*sign_up, &self.config, self.clocks.unix_ms(self.now)))
+                let retired = &self.addresses.nodes.retired;
+                Start::Plan(plan::sign_up(
+                    *sign_up,
+                    &self.config,
+                    retired,
+                    self.clocks.unix_ms(self.now),
+                ))
             }
             Request::FindName(name) => {
                 Start::Step(Step::Ask(Query::Find(Claim::Name(name)), Freshness::Any))
@@ -117,7 +123,12 @@ impl Node {
             }
             Request::GiveBack(lost) => {
                 let member = self.member(caller);
-                Start::Plan(plan::give_back(*lost, member, self.times()?, &self.config.receipt_key))
+                Start::Plan(plan::give_back(
+                    *lost,
+                    member,
+                    self.times()?,
+                    (&self.config, &self.addresses.nodes.retired),
+                ))
             }
             request => return self.signed_in_work(caller, request, hash, shards),
         })

@@ -1,14 +1,15 @@
 //! Plans that change an account, or follow a change to its end.
 
-use lanternpost_crypto::{Hash, Secret};
+use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, Fact, FactSecrets, Invalid};
 use lanternpost_store::{Caller, Claim, Command, Origin, Outcome, Placed, Progress, Query, Times};
 use lanternpost_wire::{
-    Answer, Denial, Failure, LostFact, OfferId, Receipt, Removal, Role, SignUp,
+    Answer, Denial, Failure, LostFact, OfferId, Receipt, Removal, Retired, Role, SignUp,
 };
 
 use super::{Plan, Planned, Step, all, answer, each, unexpected};
 use crate::allowance::{Change, Payer};
+use crate::invitation::has_retired_any;
 use crate::{Config, Invitation, receipt, router::Freshness};
 
 /// The most missing cuts that one answer lists, which take under half a frame. The rest come once
@@ -17,18 +18,20 @@ const MAX_CUTS: usize = 16_384;
 
 /// Takes the invitation, the name and the recovery key, then creates the account. Every step is
 /// safe to repeat, so a device that is interrupted starts again with the same first fact.
-pub(crate) fn sign_up(sign_up: SignUp, config: &Config, now_ms: u64) -> Planned {
+pub(crate) fn sign_up(sign_up: SignUp, config: &Config, retired: &Retired, now_ms: u64) -> Planned {
     let SignUp { fact, secrets, invitation } = sign_up;
     let account = fact.account();
     let name = fact.name().ok_or_else(|| Denial::Fact("it does not create an account".into()))?;
-    let receipt = receipt::issue(&config.receipt_key, fact.id());
-    let invited = |key| match invitation.and_then(|typed| Invitation::parse(key, &typed)) {
-        Some(it) if it.is_for(key, name) => Ok(it),
+    let invited = |keys| match invitation.and_then(|typed| Invitation::parse(keys, &typed)) {
+        Some(it) if it.is_for(&keys.shared, name) => Ok(it),
         Some(_) => Err(Denial::InvitationTerms("is for another name".into())),
         None => Err(Denial::Invitation),
     };
     let invitation = config.invitation_key.as_ref().map(invited).transpose()?;
-    let expired = invitation.filter(|it| it.has_expired(now_ms)).map(|it| Claim::Invitation(it.id));
+    let lapse = |it: &Invitation| Some((Claim::Invitation(it.id), it.lapse(now_ms, retired)?));
+    let lapsed = invitation.as_ref().and_then(lapse);
+    let signed = invitation.as_ref().filter(|it| it.era.is_some()).map(|it| it.code.clone());
+    let receipt = receipt::issue(&config.receipt_key, fact.id(), signed.unwrap_or_default());
     let invitation = invitation.map(|it| Claim::Invitation(it.id));
     let name = Claim::Name(name.to_owned());
     let claim = move |claim| Step::Do(Command::Claim { claim, account });
@@ -45,12 +48,10 @@ pub(crate) fn sign_up(sign_up: SignUp, config: &Config, now_ms: u64) -> Planned 
         })
     };
     // A sign-up that took its invitation in time may still finish.
-    let Some(expired) = expired else { return begin() };
-    Step::current(Query::Find(expired)).with_result(move |owner| match owner {
+    let Some((claim, why)) = lapsed else { return begin() };
+    Step::current(Query::Find(claim)).with_result(move |owner| match owner {
         Ok(Outcome::Answer(Answer::Account(owner))) if owner == account => begin(),
-        Ok(_) | Err(Failure::Denied(_)) => {
-            Err(Denial::InvitationTerms("has expired".into()).into())
-        }
+        Ok(_) | Err(Failure::Denied(_)) => Err(why.into()),
         Err(failure) => Err(failure),
     })
 }
@@ -66,7 +67,10 @@ pub(crate) fn revoke(id: Hash) -> Planned {
 fn create(name: Claim, fact: Fact, secrets: FactSecrets, receipt: Receipt) -> Planned {
     let account = fact.account();
     let claims = [name].into_iter().chain(Claim::recovery_in(&fact));
-    let claims = claims.map(|claim| Step::Do(Command::Claim { claim, account })).collect();
+    let claims = claims.map(|claim| Command::Claim { claim, account });
+    let invited = Some(receipt.1.clone()).filter(|code| !code.is_empty());
+    let invited = invited.map(|code| Command::Invited { account, code });
+    let claims = claims.chain(invited).map(Step::Do).collect();
     let create = Step::Do(Command::Create { account, fact: fact.into(), secrets: secrets.into() });
     all(claims, move |_| create.then(move |_| Ok(Plan::Answer(Answer::Receipt(receipt)))))
 }
@@ -77,16 +81,50 @@ pub(crate) fn give_back(
     lost: LostFact,
     member: Option<Caller>,
     times: Times,
-    receipt_key: &Secret,
+    (config, retired): (&Config, &Retired),
 ) -> Planned {
     let LostFact { fact, secrets, receipt } = lost;
-    receipt::check(receipt_key, &fact, &receipt)?;
+    receipt::check(&config.receipt_key, &fact, &receipt)?;
     let account = fact.account();
-    let Some(name) = fact.name().map(|name| Claim::Name(name.to_owned())) else {
+    let Some(name) = fact.name() else {
         let own = member.filter(|member| member.account == account);
         let origin = own.map_or(Origin::Lost, |member| Origin::Vouched(member.device));
         return submit(account, vec![(fact, secrets)], times, origin);
     };
+    let invitation = config.invitation_key.as_ref().and_then(|keys| {
+        let genuine = Invitation::decode(keys, receipt.1.clone())?;
+        (genuine.era.is_some() && genuine.is_for(&keys.shared, name)).then_some(genuine)
+    });
+    // A retired node can make receipts too. But an account that never had a signed invitation has
+    // nothing else to show, so it gets the days after a restore.
+    let needs_invitation = config.invitation_key.is_some()
+        && has_retired_any(retired)
+        && !times.is_soon_after_restore();
+    let name = Claim::Name(name.to_owned());
+    let receipt =
+        Receipt(receipt.0, invitation.as_ref().map(|it| it.code.clone()).unwrap_or_default());
+    let go_on = move |is_invited: bool| {
+        if is_invited || !needs_invitation {
+            return bring_back(name, LostFact { fact, secrets, receipt }, times);
+        }
+        // A device that is unsure offers its first fact even if the account is there.
+        Step::current(Query::Shards { account }).with_result(|found| match found {
+            Ok(_) => Ok(Plan::Answer(Answer::Done)),
+            Err(Failure::Denied(_)) => Err(Denial::Invitation.into()),
+            Err(failure) => Err(failure),
+        })
+    };
+    let Some(invitation) = invitation else { return go_on(false) };
+    let claim = Command::Claim { claim: Claim::Invitation(invitation.id), account };
+    Step::Do(claim).with_result(|claimed| match claimed {
+        Ok(_) | Err(Failure::Denied(_)) => go_on(claimed.is_ok()),
+        Err(failure) => Err(failure),
+    })
+}
+
+fn bring_back(name: Claim, lost: LostFact, times: Times) -> Planned {
+    let LostFact { fact, secrets, receipt } = lost;
+    let account = fact.account();
     Step::current(Query::Find(name.clone())).with_result(move |owner| {
         // If its name outlasted it, whoever took that has had it abandoned as a sign-up that stopped.
         let (claim, revive) = (name.clone(), Step::Do(Command::Revive { account }));

@@ -9,13 +9,15 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result, bail, ensure};
 use lanternpost_crypto::Secret;
 use lanternpost_identity::is_valid_name;
-use lanternpost_node::{Inquiry, Invitation};
+use lanternpost_node::{Inquiry, Invitation, InvitationKeys};
 use lanternpost_store::Claim;
+use lanternpost_wire::era_rank;
 use serde::{Deserialize, Serialize};
 
 use super::Operator;
 use super::accounts::bare;
 use crate::files;
+use crate::pki::Authority;
 use crate::token::InvitationKey;
 
 const FILE: &str = "invitations.json";
@@ -43,7 +45,7 @@ pub enum InvitationStatus {
         /// That account's name.
         used_by: String,
     },
-    /// Its time has passed.
+    /// Its time has passed, or the cluster has been restored since it was made.
     Expired,
     /// An operator has revoked it.
     Revoked,
@@ -75,13 +77,15 @@ impl Operator {
         let expiry = |within| u32::try_from(now.saturating_add(within).as_secs());
         let expires_at_s =
             within.map(expiry).transpose().context("an invitation expires by 2106, or never")?;
-        let key = self.invitation_key()?;
-        let issue = |_| Issued {
-            invitation: Invitation::mint(&key, name.as_deref(), expires_at_s, &mut rand::rng()),
-            name: name.clone(),
-            expires_at_s,
+        let (key, era) = (self.invitation_keys()?.shared, self.era()?);
+        let (authority, rng) = (Authority::load(&self.dir)?, &mut rand::rng());
+        let issue = |_| {
+            let sign = |digest: &_| authority.sign(digest);
+            let invitation =
+                Invitation::mint((&key, era), name.as_deref(), expires_at_s, rng, sign)?;
+            Ok(Issued { invitation, name: name.clone(), expires_at_s })
         };
-        let new: Vec<_> = (0..count).map(issue).collect();
+        let new: Vec<_> = (0..count).map(issue).collect::<Result<_>>()?;
         // Two commands at once would each write a list without the other's.
         let folder = std::fs::File::open(&self.dir)?;
         folder.lock()?;
@@ -93,8 +97,9 @@ impl Operator {
     /// Every invitation that was made with this folder, oldest first.
     pub fn invitations(&self) -> Result<Vec<(Issued, InvitationStatus)>> {
         let (issued, mut desk) = (self.issued()?, self.desk()?);
+        let (keys, era) = (self.invitation_keys()?, self.era()?);
         let parsed: Vec<_> =
-            issued.iter().map(|it| self.parse(&it.invitation)).collect::<Result<_>>()?;
+            issued.iter().map(|it| parse(&keys, &it.invitation)).collect::<Result<_>>()?;
         let owners = desk.owners(parsed.iter().map(|it| Claim::Invitation(it.id)))?;
         let users = desk.describe(owners.iter().flatten().copied().collect())?;
         let names: BTreeMap<_, _> = users.into_iter().map(|it| (it.account, it.name)).collect();
@@ -104,7 +109,9 @@ impl Operator {
         {
             Some(name) => InvitationStatus::Used { used_by: name.clone() },
             None if owner == Some(Invitation::REVOKED) => InvitationStatus::Revoked,
-            None if invitation.has_expired(now_ms) => InvitationStatus::Expired,
+            None if invitation.has_expired(now_ms) || invitation.era.unwrap_or(0) != era => {
+                InvitationStatus::Expired
+            }
             None => InvitationStatus::Open,
         };
         Ok(issued.into_iter().zip(parsed.into_iter().zip(owners).map(status)).collect())
@@ -112,20 +119,30 @@ impl Operator {
 
     /// Makes an unused invitation useless, wherever it was made. Safe to repeat.
     pub fn revoke_invitation(&self, code: &str) -> Result<()> {
-        let id = self.parse(code)?.id;
+        let Invitation { id, era, .. } = parse(&self.invitation_keys()?, code)?;
+        // It makes no account any more, but one that the restore has lost may need it to return.
+        if era.is_some_and(|era| self.era().is_ok_and(|now| era_rank(era) < era_rank(now))) {
+            return Ok(());
+        }
         if self.desk()?.ask(Inquiry::Revoke(id))?.is_err() {
             bail!("an account was already made with that invitation; suspend the account instead");
         }
         Ok(())
     }
 
-    fn parse(&self, code: &str) -> Result<Invitation> {
-        Invitation::parse(&self.invitation_key()?, code)
-            .context("that is not an invitation to this cluster; copy it again")
+    /// The cluster's era, by its own word if any node answers.
+    fn era(&self) -> Result<u64> {
+        let mut roster = self.roster()?;
+        let has_map = self.contact(&mut roster).is_ok_and(|contact| contact.map.is_some());
+        ensure!(
+            has_map || roster.restore.is_none(),
+            "a restore is waiting for its nodes, and ends all invitations; make new ones once they serve"
+        );
+        Ok(roster.era)
     }
 
-    fn invitation_key(&self) -> Result<Secret> {
-        Ok(Secret::from_bytes(InvitationKey::load(&self.dir)?.0))
+    fn invitation_keys(&self) -> Result<InvitationKeys> {
+        self.credentials.invitation_keys(Secret::from_bytes(InvitationKey::load(&self.dir)?.0))
     }
 
     fn issued(&self) -> Result<Vec<Issued>> {
@@ -137,4 +154,9 @@ impl Operator {
         ensure!(version == VERSION, "{FILE} is of version {version}; upgrade Lanternpost");
         Ok(invitations)
     }
+}
+
+fn parse(keys: &InvitationKeys, code: &str) -> Result<Invitation> {
+    Invitation::parse(keys, code)
+        .context("that is not an invitation to this cluster; copy it again")
 }

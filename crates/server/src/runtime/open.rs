@@ -13,6 +13,7 @@ use lanternpost_node::Node;
 use lanternpost_replica::{Config, Disk, DiskError, Host};
 
 use crate::archive::Backup;
+use crate::pki::Credentials;
 use crate::settings::Settings;
 use crate::token::{InvitationKey, Restore};
 
@@ -47,7 +48,8 @@ pub(super) fn node(dir: &Path, settings: &Settings) -> Result<Node> {
     limits.open_bytes = limits.open_bytes.min(share(8));
     limits.ring_bytes = limits.ring_bytes.min(share(32));
     limits.summary_bytes = limits.summary_bytes.min(share(32));
-    let invitation_key = settings.cluster.invitations.then(|| cluster_key.clone());
+    let keys = || Credentials::load(dir)?.invitation_keys(cluster_key.clone());
+    let invitation_key = settings.cluster.invitations.then(keys).transpose()?;
     let mut node = Node::new(
         lanternpost_node::Config {
             me: settings.node.id,

@@ -125,8 +125,7 @@ fn a_backup_follows_while_its_output_is_blocked_or_closed() {
 }
 
 #[test]
-#[should_panic(expected = "one invitation made two accounts")]
-fn known_issue_an_invitation_that_was_used_after_the_backup_stays_used() {
+fn an_invitation_that_was_used_after_the_backup_stays_used() {
     let mut cluster = Cluster::with(1, |options| options.invitations = true);
     cluster.operator().back_up(&cluster.backup_dir(), &mut |_| Ok(())).unwrap();
     let invitation = Some(cluster.operator().invite(1, None, None).unwrap().remove(0).invitation);

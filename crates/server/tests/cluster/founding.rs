@@ -211,22 +211,24 @@ fn known_issue_a_restore_from_an_old_folder_and_another_old_backup_counts_the_re
 }
 
 #[test]
-#[should_panic(expected = "a removed node's key made an invitation")]
-fn known_issue_a_removed_node_can_make_no_invitation() {
+fn a_removed_node_can_make_no_invitation() {
     let (cluster, shell) = (Cluster::with(1, |options| options.invitations = true), Shell::new());
     let token = cluster.operator().token(&site("leaked", &free_addr())).unwrap();
     fs::write(shell.path("token"), token.to_string()).unwrap();
     shell.run("node join token --dir leaked --no-run");
     cluster.operator().remove(&["leaked".into()], PATIENCE, &mut |_| ()).unwrap();
     let key = fs::read_to_string(shell.path("leaked/invitation.key")).unwrap();
-    let key = lanternpost_crypto::Secret::from_bytes(hex::FromHex::from_hex(key.trim()).unwrap());
-    let invitation = Some(lanternpost_node::Invitation::mint(&key, None, None, &mut rand::rng()));
+    // A code of the kind that version 0.2.0 made, which needs only that key.
+    let (key, nonce) = (hex::decode(key.trim()).unwrap(), [1; 10]);
+    let tag = lanternpost_crypto::Hash::of("lanternpost 1 invitation tag", &[&key, &nonce]);
+    let invitation = Some(hex::encode([&nonce, &tag.0[..14]].concat()));
     let signed_up = tokio::runtime::Runtime::new().unwrap().block_on(async {
         let options = Options::memory(read_cluster_file(&cluster.cluster_file()));
         let client = Client::open(options, drop).unwrap().with_timeout(PATIENCE);
         client.sign_up(SignUp { invitation, ..SignUp::new("ada", "phone") }).await
     });
-    assert!(signed_up.is_err(), "a removed node's key made an invitation");
+    let refusal = signed_up.expect_err("a removed node's key made an invitation").to_string();
+    assert!(refusal.contains("once a node is removed"), "{refusal}");
 }
 
 #[test]

@@ -1,8 +1,11 @@
 //! The nodes' processes and disks.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
 
-use lanternpost_node::{Host, Node, Output, Time};
+use lanternpost_crypto::{Hash, Signature, SigningKey};
+use lanternpost_node::{Host, Invitation, InvitationKeys, Node, Output, Time};
 use lanternpost_replica::{Admin, Disk, Job, MemoryDisk, NodeInfo, Outside};
 use lanternpost_wire::NodeId;
 use rand::RngExt;
@@ -54,10 +57,26 @@ fn cluster_key() -> lanternpost_crypto::Secret {
     lanternpost_crypto::Secret::from_bytes([7; 32])
 }
 
+fn operator() -> SigningKey {
+    SigningKey::from_seed(&lanternpost_crypto::Secret::from_bytes([8; 32]))
+}
+
+fn invitation_keys() -> InvitationKeys {
+    let is_signed = |digest: &Hash, signature: &[u8]| {
+        signature
+            .try_into()
+            .is_ok_and(|it| operator().public().verify("", &digest.0, &Signature(it)))
+    };
+    InvitationKeys { shared: cluster_key(), is_signed: Arc::new(is_signed) }
+}
+
 impl World {
     /// An invitation, for a cluster that asks for one.
     pub fn invite(&mut self) -> String {
-        lanternpost_node::Invitation::mint(&cluster_key(), None, None, &mut self.rng)
+        let sign = |digest: &Hash| Ok::<_, Infallible>(operator().sign("", &digest.0).0.to_vec());
+        let Ok(code) =
+            Invitation::mint((&cluster_key(), self.era), None, None, &mut self.rng, sign);
+        code
     }
 
     /// Every node's number, running or not.
@@ -121,7 +140,7 @@ impl World {
         let node = Node::new(
             lanternpost_node::Config {
                 me: id % TWIN,
-                invitation_key: self.setup.invitations.then(cluster_key),
+                invitation_key: self.setup.invitations.then(invitation_keys),
                 receipt_key: cluster_key(),
                 limits: self.setup.limits,
             },

@@ -317,7 +317,7 @@ fn a_new_removal_does_not_pass_for_a_lost_one() {
     };
     let evict = Change::remove([id(&mut world, a)]);
     let FullFact { fact, secrets } = loot.sign(&mut world, &loot.keyring.clone(), evict);
-    for receipt in [page.receipts[1].1, Receipt([0; 32])] {
+    for receipt in [page.receipts[1].1.clone(), Receipt::default()] {
         let lost = LostFact { fact: fact.clone(), secrets: secrets.clone(), receipt };
         let answer = world.ask(1, account, &keys, Request::GiveBack(Box::new(lost)));
         assert_eq!(answer, Err(Denial::BadSignature.into()));
@@ -344,7 +344,7 @@ fn a_receipt_that_is_kept_for_later_puts_no_one_out() {
     wait_out(&mut world);
     [a, b].into_iter().for_each(|who| world.restart(who));
     world.change(&[b], Command::Remove(vec![keys.id()]));
-    let lost = LostFact { fact, secrets, receipt: page.receipts[0].1 };
+    let lost = LostFact { fact, secrets, receipt: page.receipts[0].1.clone() };
     assert!(world.ask(1, account, &keys, Request::GiveBack(Box::new(lost))).is_err());
     assert_agree(&mut world, &[a, b]);
 }
@@ -363,6 +363,7 @@ fn dana_is_lost(seed: u64) -> (World, Who, Who, SignUp) {
     world.crash(dana);
     world.restore(&backup);
     world.run_for(10_000);
+    let as_dana = SignUp { invitation: Some(world.invite()), ..as_dana };
     (world, bob, dana, as_dana)
 }
 

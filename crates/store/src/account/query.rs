@@ -10,7 +10,7 @@ use lanternpost_wire::{Answer, Denial, EncodedFacts, Role};
 use super::journals::Reading;
 use super::proposals::Proposals;
 use super::{Account, Accounts, Dispute, require_holder};
-use crate::keys::encode;
+use crate::keys::{Space, encode};
 use crate::{Caller, Progress, Quota, Session, Times, runs};
 
 impl Accounts {
@@ -84,7 +84,13 @@ impl Accounts {
         let facts = ids.map_while(|id| Some((id, journal.encoded_fact(&Reading(kv), id)?.into())));
         let facts = fill(facts, PAGE_BYTES, |(_, fact): &(_, Bytes)| fact.len());
         let next = start + facts.len() as u64;
-        Ok(EncodedFacts { facts, next, more: next < end })
+        let invitation = (own && start == 0).then(|| Space::Invitation.of(id).get(kv)).flatten();
+        Ok(EncodedFacts {
+            facts,
+            next,
+            more: next < end,
+            invitation: invitation.unwrap_or_default(),
+        })
     }
 
     /// Leaves off those that would overfill a frame. The device asks again for what it still lacks.

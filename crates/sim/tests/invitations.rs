@@ -1,0 +1,124 @@
+//! Who can make an account, after a restore and with what is on a removed node's disk.
+
+use lanternpost_client::{Command, Error, SignUp};
+use lanternpost_crypto::Hash;
+use lanternpost_identity::{AccountId, HolderKeys};
+use lanternpost_replica::Admin;
+use lanternpost_sim::{Frame, Setup, Verdict, Who, World};
+use lanternpost_wire::limits::REMOVAL_WAIT_MS;
+use lanternpost_wire::{LostFact, Receipt, Request};
+
+/// The key that the simulator's nodes share.
+const KEY: [u8; 32] = [7; 32];
+
+fn cluster() -> World {
+    World::with(1, Setup { nodes: 4, invitations: true, ..Setup::default() })
+}
+
+fn sign_up(world: &mut World, name: &str, code: &str) -> Result<Who, Error> {
+    let (who, invitation) = (world.add_device(), Some(code.to_owned()));
+    world.call(who, Command::SignUp(SignUp { invitation, ..SignUp::new(name, "") })).map(|_| who)
+}
+
+fn assert_refused(outcome: Result<Who, Error>, why: &str) {
+    let error = outcome.expect_err("an account was made").to_string();
+    assert!(error.contains(why), "{error}");
+}
+
+/// A code as version 0.2.0 made it.
+fn tagged_code(nonce: u8) -> String {
+    let tag = Hash::of("lanternpost 1 invitation tag", &[&KEY, &[nonce; 10]]);
+    [nonce; 10].iter().chain(&tag.0[..14]).map(|byte| format!("{byte:02x}")).collect()
+}
+
+fn remove_a_node(world: &mut World) {
+    world.admin(1, Admin::Remove(4));
+    world.run_for(10_000);
+}
+
+/// Whether a new account, with a receipt that was made with the nodes' key, is taken for a lost one.
+fn forges_an_account(world: &mut World, name: &str, invitation: &str) -> bool {
+    let (sender, sent) = std::sync::mpsc::channel();
+    world.filter(move |_, frame| {
+        if let Frame::Up(call) = frame
+            && let Request::SignUp(sign_up) = &call.request
+        {
+            sender.send(sign_up.clone()).expect("the test waits");
+        }
+        Verdict::Pass
+    });
+    assert_refused(sign_up(world, name, "none"), "invitation");
+    world.filter(|_, _| Verdict::Pass);
+    let lanternpost_wire::SignUp { fact, secrets, .. } = *sent.recv().expect("it was sent");
+    let tag = Hash::of("lanternpost 1 fact receipt", &[&KEY, &fact.id().0]);
+    let byte = |at| u8::from_str_radix(&invitation[at..at + 2], 16).expect("a code is in hex");
+    let receipt = Receipt(tag.0, (0..invitation.len()).step_by(2).map(byte).collect());
+    let request = Request::GiveBack(Box::new(LostFact { fact, secrets, receipt }));
+    let guest = HolderKeys::generate(&mut world.rng);
+    world.ask_all(1, (AccountId([7; 32]), &guest), vec![request], 5_000)[1].is_ok()
+}
+
+#[test]
+fn a_restore_ends_the_invitations_whose_use_it_may_have_lost() {
+    let mut world = cluster();
+    let (code, backup) = (world.invite(), world.back_up());
+    let ada = sign_up(&mut world, "ada", &code).unwrap();
+    world.crash(ada);
+    world.restore(&backup);
+    world.run_for(10_000);
+    assert_refused(sign_up(&mut world, "bob", &code), "before the cluster was restored");
+    let code = world.invite();
+    sign_up(&mut world, "bob", &code).unwrap();
+}
+
+#[test]
+fn a_lost_account_returns_however_late_and_from_a_linked_device() {
+    let mut world = cluster();
+    let (code, backup) = (world.invite(), world.back_up());
+    let ada = sign_up(&mut world, "ada", &code).unwrap();
+    let laptop = world.link(&[ada]);
+    [ada, laptop].into_iter().for_each(|who| world.crash(who));
+    // The second time, it has only what the first restored cluster has given it.
+    for _ in 0..2 {
+        world.restore(&backup);
+        world.run_for(10_000);
+        world.skip(2 * REMOVAL_WAIT_MS);
+        world.restart(laptop);
+        world.run_for(10_000);
+        world.sync(laptop);
+        world.crash(laptop);
+    }
+    assert_refused(sign_up(&mut world, "bob", &code), "invitation");
+}
+
+#[test]
+fn invitations_of_version_0_2_0_work_until_a_node_is_removed() {
+    let mut world = cluster();
+    let signed = world.invite();
+    sign_up(&mut world, "ada", &tagged_code(1)).unwrap();
+    remove_a_node(&mut world);
+    assert_refused(sign_up(&mut world, "bob", &tagged_code(2)), "once a node is removed");
+    sign_up(&mut world, "bob", &signed).unwrap();
+}
+
+#[test]
+fn a_removed_nodes_receipt_makes_no_account() {
+    let mut world = cluster();
+    assert!(forges_an_account(&mut world, "control", ""), "the forgery is not a good one");
+    let used = world.invite();
+    sign_up(&mut world, "ada", &used).unwrap();
+    remove_a_node(&mut world);
+    for invitation in ["", &tagged_code(1), &used] {
+        assert!(!forges_an_account(&mut world, "eve", invitation), "{invitation}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "an old node's key made an account")]
+fn known_issue_an_old_nodes_receipt_makes_no_account_just_after_a_restore() {
+    let mut world = cluster();
+    let backup = world.back_up();
+    world.restore(&backup);
+    world.run_for(10_000);
+    assert!(!forges_an_account(&mut world, "eve", ""), "an old node's key made an account");
+}
