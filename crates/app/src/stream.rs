@@ -1,16 +1,20 @@
 //! New messages and events, as `sync` and `watch` show them.
 
+mod aside;
+
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use futures_util::FutureExt;
 use lanternpost_client::{
-    ChatCommand, ChatId, Command as Ask, Content, Error, Message, Reply, SendStatus, Sent, Warning,
+    ChatCommand, ChatId, Command as Ask, Content, Error, Message, MessageId, Reply, SendStatus,
+    Sent, Warning,
 };
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use self::aside::{Aside, is_one_to_one};
 use crate::device::{Pulse, ask, ask_chat};
 use crate::held::ToldHeld;
 use crate::index::Index;
@@ -40,6 +44,10 @@ struct Reader<'a> {
     out: &'a Out,
     /// The caller's own place in the inbox. `None` shares the home's.
     own: Option<u64>,
+    /// What belongs to that place.
+    aside: Aside,
+    /// Whether the last batch was left empty, because a block has ended whose messages come first.
+    is_preceded: bool,
     titles: BTreeMap<ChatId, String>,
     /// The cluster has confirmed the settings since the inbox reached this position.
     confirmed: u64,
@@ -273,8 +281,19 @@ async fn tell_missed(app: &App, doubted: RangeInclusive<u64>, out: &Out) -> Resu
 impl<'a> Reader<'a> {
     async fn new(app: &'a App, from: Resume, out: &'a Out) -> Result<Self, Error> {
         let (own, titles, confirmed, is_stuck, has_warned) = Default::default();
-        let withholds = false;
-        let mut reader = Self { app, out, own, titles, confirmed, is_stuck, has_warned, withholds };
+        let (aside, is_preceded, withholds) = Default::default();
+        let mut reader = Self {
+            app,
+            out,
+            own,
+            aside,
+            is_preceded,
+            titles,
+            confirmed,
+            is_stuck,
+            has_warned,
+            withholds,
+        };
         let Some(typed) = from.after else { return Ok(reader) };
         reader.own = Some(0);
         if typed.trim() != "start" {
@@ -282,8 +301,15 @@ impl<'a> Reader<'a> {
             let number: u64 = number.filter(|number| *number > 0).ok_or_else(|| {
                 Error::Invalid("--after takes `start`, or the `position` field of a line".into())
             })?;
-            match reader.inbox(number - 1, 1).await?.first().map(position) {
-                Some(position) if position == typed.trim() => reader.own = Some(number),
+            let mut aside = Aside::new();
+            for back in typed.trim().split('-').skip(2).filter_map(|it| it.parse().ok()) {
+                let first = reader.inbox((number - 1).saturating_sub(back), 1).await?;
+                aside.extend(first.iter().map(|it| (it.account, it.position.min(number))));
+            }
+            match reader.inbox(number - 1, 1).await?.first() {
+                Some(last) if last.position == number && position(last, &aside) == typed.trim() => {
+                    (reader.own, reader.aside) = (Some(number), aside);
+                }
                 _ => out.emit(Event::Reset).await?,
             }
         }
@@ -346,9 +372,12 @@ impl<'a> Reader<'a> {
             let after = shown.as_ref().map(|shown| shown.position).or(self.own).unwrap_or(0);
             let batch = match ahead.take().filter(|(from, _)| *from == after) {
                 Some((_, batch)) => batch,
-                None => self.batch(after).await?,
+                None if self.print_unblocked(after).await? => self.batch(after).await?,
+                None => break,
             };
-            let Some(&(last, _)) = batch.last() else { break };
+            let Some(&(last, _)) = batch.last() else {
+                if self.is_preceded { continue } else { break }
+            };
             let is_full = batch.len() == BATCH;
             let next = async { if is_full { self.batch(last).await } else { Ok(Vec::new()) } };
             let (printed, next) = tokio::join!(print(batch, shown, app, out), next);
@@ -356,7 +385,7 @@ impl<'a> Reader<'a> {
             self.own = self.own.map(|_| last);
             ahead = Some((last, next?)).filter(|(_, batch)| !batch.is_empty());
             // What has come meanwhile has a pulse of its own, and may never stop coming.
-            if is_printed && ahead.is_none() {
+            if is_printed && ahead.is_none() && !self.is_preceded {
                 break;
             }
         }
@@ -371,7 +400,7 @@ impl<'a> Reader<'a> {
     /// message, unless the cluster has confirmed the settings since that came.
     async fn batch(&mut self, after: u64) -> Result<Batch, Error> {
         let (messages, mut batch) = (self.inbox(after, BATCH).await?, Vec::new());
-        self.is_stuck = false;
+        (self.is_stuck, self.is_preceded) = (false, false);
         if messages.is_empty() {
             return Ok(batch);
         }
@@ -385,14 +414,23 @@ impl<'a> Reader<'a> {
                 () = out.stopped() => return Ok(batch),
             }
         }
-        let mut index = self.app.index().await?;
+        let (mut index, (_, mut aside)) = (self.app.index().await?, self.aside().await?);
+        self.is_preceded = aside.keys().any(|account| !index.blocks(account));
+        if self.is_preceded {
+            return Ok(batch);
+        }
+        let known = aside.clone();
         for message in &messages {
             self.is_stuck = is_in_doubt(self.confirmed, message)
                 && (!is_futile || index.blocks(&message.account));
             if self.is_stuck {
                 break;
             }
-            batch.push((message.position, self.line(&mut index, message).await?));
+            if index.blocks(&message.account) && is_one_to_one(me, message) {
+                aside.entry(message.account).or_insert(message.position);
+            }
+            batch
+                .push((message.position, self.line(&mut index, message, (message, &aside)).await?));
         }
         // A message that has moved since it was read, as after a restore, was looked for in vain.
         if batch.iter().any(|(_, line)| line.is_none()) {
@@ -400,6 +438,10 @@ impl<'a> Reader<'a> {
             if messages.iter().zip(&now).any(|(then, now)| then.seq != now.seq) {
                 return Box::pin(self.batch(after)).await;
             }
+        }
+        aside.retain(|account, _| !known.contains_key(account));
+        if !aside.is_empty() {
+            self.set_aside(&aside).await?;
         }
         Ok(batch)
     }
@@ -482,9 +524,14 @@ impl<'a> Reader<'a> {
 
     /// A message shows as it now stands, so a mark that came before its target needs no line,
     /// and nor does an edit that a later one has replaced.
-    async fn line(&mut self, index: &mut Index, message: &Message) -> Result<Option<Line>, Error> {
+    async fn line(
+        &mut self,
+        index: &mut Index,
+        message: &Message,
+        (last, aside): (&Message, &Aside),
+    ) -> Result<Option<Line>, Error> {
         let (id, chat) = (message.id, message.chat);
-        let position = self.own.map(|_| position(message));
+        let position = self.own.map(|_| position(last, aside));
         if index.blocks(&message.account) {
             return Ok(None);
         }
@@ -533,9 +580,12 @@ impl<'a> Reader<'a> {
     }
 }
 
-/// A place in the inbox, with enough of the message's id to tell if the inbox was rebuilt since.
-fn position(message: &Message) -> String {
-    format!("{}-{}", message.position, crate::text::Short(message.id))
+/// A place in the inbox, with enough of the message's id and trail to tell if the inbox has been
+/// rebuilt or put back since. It ends with how far back each account's messages were set aside.
+fn position(last: &Message, aside: &Aside) -> String {
+    let mark = u128::from_be_bytes(last.id.0);
+    let place = format!("{}-{}", last.position, crate::text::Short(MessageId(mark.to_be_bytes())));
+    aside.values().fold(place, |all, from| format!("{all}-{}", last.position - from))
 }
 
 #[cfg(test)]
@@ -544,7 +594,7 @@ mod tests {
     use std::sync::Arc;
     use std::sync::atomic::{AtomicBool, Ordering};
 
-    use lanternpost_client::{AccountId, ChatReply, DeviceId, Membership, MessageId};
+    use lanternpost_client::{AccountId, ChatReply, DeviceId, Membership};
 
     use super::*;
     use crate::device::Device;

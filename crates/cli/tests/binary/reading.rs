@@ -147,3 +147,32 @@ fn an_edit_that_loads_before_its_message_still_counts() -> Result<()> {
     assert_eq!(laptop.texts(&["history", "@bob", "--first", "1"])?, ["first"]);
     Ok(())
 }
+
+#[test]
+fn one_to_one_messages_that_were_fetched_during_a_block_are_printed_after_it() -> Result<()> {
+    let World { stage, alice, bob, .. } = world()?;
+    let club = alice.run(&["group", "create", "club", "@bob"])?.done()?.field("chat")?.to_owned();
+    let resume = |after: &str| alice.run(&["sync", "--after", after])?.done();
+    alice.run(&["block", "bob"])?.done()?;
+    // The message in the group has the device fetch the two before it.
+    for (chat, text) in [("@alice", "one"), ("@alice", "two"), (&club, "hidden")] {
+        bob.send(chat, text)?;
+    }
+    let (cy, _) = stage.sign_up("cy", "cy")?;
+    assert_eq!(alice.texts(&["sync"])?, [""; 0]);
+    cy.send("@alice", "from cy")?;
+    assert_eq!(alice.texts(&["sync"])?, ["from cy"]);
+    let during = resume("start")?.column("position");
+    assert_eq!(during.len(), 1);
+
+    alice.run(&["unblock", "bob"])?.done()?;
+    bob.send(&club, "three")?;
+    assert_eq!(alice.texts(&["sync"])?, ["one", "two", "three"]);
+    assert_eq!(alice.texts(&["sync"])?, [""; 0]);
+    let after = resume(&during[0])?;
+    assert_eq!(after.texts(), ["one", "two", "three"]);
+    for (at, position) in after.column("position").iter().enumerate() {
+        assert_eq!(resume(position)?.texts(), after.texts()[at + 1..]);
+    }
+    Ok(())
+}
