@@ -97,6 +97,8 @@ pub(crate) struct Standing {
     pub(crate) lost: Option<Error>,
     pub(crate) era: u64,
     pub(crate) cluster_era: u64,
+    /// The cluster's time at the latest sign-in.
+    pub(crate) signed_in_ms: u64,
     /// Whether a replica with no majority answered the last round.
     pub(crate) unvouched: bool,
     /// How many of the account's own facts have had their secrets fetched.

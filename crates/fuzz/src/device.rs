@@ -106,6 +106,7 @@ pub(crate) fn welcome() -> Answer {
         proposals: 0,
         removing: false,
         run: Default::default(),
+        now_ms: 0,
     })
 }
 

@@ -152,6 +152,8 @@ pub struct Welcome {
     pub removing: bool,
     /// The device's latest run.
     pub run: Run,
+    /// The time by which this node dates entries, in Unix milliseconds.
+    pub now_ms: u64,
 }
 
 /// A run of an account's facts.

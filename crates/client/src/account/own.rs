@@ -394,7 +394,7 @@ impl Own {
     }
 
     fn on_welcome(&mut self, cx: &mut Ctx, account: AccountId, welcome: Welcome) {
-        self.role = Some(welcome.role);
+        (self.role, cx.standing.signed_in_ms) = (Some(welcome.role), welcome.now_ms);
         (self.forgotten, self.due.rejoin, self.rejoins) = (false, false, 0);
         // A replica that may be behind can't say that nothing is open, so the device asks.
         let is_stale = !welcome.current;

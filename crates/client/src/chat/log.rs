@@ -64,6 +64,9 @@ pub struct Log {
     /// When the store took an entry that is no earlier than the end of history, or zero.
     #[serde(deserialize_with = "or_default")]
     pub boundary_ms: u64,
+    /// If the boundary was found late, the time from which entries below it are news too.
+    #[serde(deserialize_with = "or_default")]
+    pub news_ms: Option<u64>,
     /// How many of the last entries of history may follow news elsewhere. Stored apart.
     #[serde(skip)]
     overlap: u64,
@@ -115,6 +118,7 @@ impl Log {
             answered,
             overlap,
             boundary_ms: self.boundary_ms,
+            news_ms: self.news_ms,
             has_lost_own: self.has_lost_own,
             rewinds: self.rewinds + 1,
             rollbacks: self.rollbacks + u64::from(is_rollback),
@@ -167,7 +171,8 @@ impl Log {
     /// been rewound, the entry's time has to agree.
     pub fn is_history(&self, stored: &Stored) -> bool {
         let is_later = self.rewinds > 0 && (1..stored.at_ms).contains(&self.boundary_ms);
-        self.boundary >= Some(stored.seq) && !is_later
+        let is_news = self.news_ms.is_some_and(|news_ms| stored.at_ms >= news_ms);
+        self.boundary >= Some(stored.seq) && !is_later && !is_news
     }
 
     /// Whether the entry at `seq` is history, and so is all that its sender had saved before it.

@@ -120,6 +120,7 @@ impl Node {
             proposals: session.proposals,
             removing: session.removing,
             run: session.run,
+            now_ms: self.clocks.unix_ms(self.now),
         })
     }
 

@@ -42,6 +42,42 @@ fn is_saved(outcome: &Result<Sent, Error>) -> bool {
 }
 
 #[test]
+fn a_device_that_is_rebuilt_while_a_shard_is_down_shows_all_that_comes_later_and_nothing_older() {
+    for (has_other_chat, keeps_running) in
+        [(true, true), (true, false), (false, true), (false, false)]
+    {
+        let (mut world, [ada, bob], club) = club(31);
+        let (cyd, _) = world.sign_up("cyd");
+        world.say(ada, "club", "old");
+        if has_other_chat {
+            world.say(ada, "@bob", "old");
+        }
+        world.sync(bob);
+        world.run_for(100);
+        let before = world.shown(bob).len();
+        lose_shard(&mut world, vec![bob], club);
+        world.rebuild(bob);
+        world.run_for(5_000);
+        if !keeps_running {
+            world.crash(bob);
+        }
+        world.say(cyd, "@bob", "in a new chat");
+        world.run_for(5_000);
+        world.say(ada, "club", "on the shard that was down");
+        world.say(ada, "@bob", "last");
+        world.release();
+        if !keeps_running {
+            world.restart(bob);
+        }
+        world.sync(bob);
+        let mut shown = world.shown(bob).split_off(before);
+        shown.retain(|text| text != "in a new chat");
+        assert_eq!(shown, ["on the shard that was down", "last"]);
+        assert_eq!(world.shown(bob).len(), before + 3);
+    }
+}
+
+#[test]
 fn a_rewound_home_sends_nothing_for_as_long_as_a_shard_hides_what_it_has_forgotten() {
     for was_running in [false, true] {
         let (mut world, [ada, bob], club) = club(1);

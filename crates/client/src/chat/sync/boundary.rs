@@ -4,6 +4,9 @@
 //! another. The heads are therefore taken twice. The second heads are the boundary. Whatever lies
 //! below the first was saved before any of the second was read, so only history can precede it. What
 //! lies between the two is the *overlap*: history that keeps its turn in its sender's order (D5).
+//!
+//! If an outage or a restart draws this out, heads may lie above messages that came long after the
+//! device began. Only the store's times can then tell those from history.
 
 use std::collections::BTreeMap;
 
@@ -93,6 +96,21 @@ impl FirstHeads {
                 it.log.checkpoints.see_head(end);
                 it.log.listed = it.log.listed.max(end.seq);
             });
+        }
+    }
+
+    /// For a head that is found late. Whatever the store has taken since `began_ms` is news, and so
+    /// all that lies below the head is overlap.
+    pub fn spare_news(
+        &mut self,
+        cx: &mut Ctx,
+        scheduler: &mut Scheduler,
+        head: &Head,
+        began_ms: u64,
+    ) {
+        if head.at_ms >= began_ms && scheduler.get(&cx.db, head.chat).log.boundary.is_none() {
+            self.heads.remove(&head.chat);
+            scheduler.update(cx, head.chat, |_, it, _| it.log.news_ms = Some(began_ms));
         }
     }
 

@@ -35,6 +35,12 @@ pub struct Heads {
     /// When the store took the latest entry that was heard of. It only guesses where a backlog begins.
     #[serde(deserialize_with = "or_default")]
     pub latest_ms: u64,
+    /// The cluster's time when the device first looked for the end of history.
+    #[serde(deserialize_with = "or_default")]
+    began_ms: Option<u64>,
+    /// Whether that search has met a shard that is out of reach, or has been interrupted.
+    #[serde(skip)]
+    is_late: bool,
     /// How often the cursor has been dropped since the device was opened.
     #[serde(skip)]
     resets: u64,
@@ -68,6 +74,7 @@ enum Round {
 impl Heads {
     pub fn load(db: &Db) -> Self {
         let mut heads: Self = db.get(&Table::Sync.key()).unwrap_or_default();
+        heads.is_late = heads.began_ms.is_some();
         let is_bounded = |log: &Log| log.boundary.is_some();
         // Once some history has an end, it is too late for the first heads.
         if !heads.knows_boundary && !Table::Logs.all::<Log>(db).iter().any(is_bounded) {
@@ -99,6 +106,7 @@ impl Heads {
     /// The store may lose data unseen from now on.
     pub fn on_interruption(&mut self) {
         (self.is_reset, self.has_warned) = (false, false);
+        self.is_late = self.began_ms.is_some();
         self.begin_round();
     }
 
@@ -157,6 +165,10 @@ impl Heads {
 
     pub fn ask(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler, alarm: &mut Alarm) {
         if self.round == Round::Due && alarm.is_due(cx, self.retry.due_ms) {
+            if !self.knows_boundary && self.began_ms.is_none() {
+                self.began_ms = Some(cx.standing.signed_in_ms);
+                self.save(&mut cx.db);
+            }
             // Bare heads are given to a suspended account too, so they vouch for no pushes.
             self.round = if self.knows_boundary { Round::Asked } else { Round::Outdated };
             let unlisted = std::mem::take(&mut scheduler.unlisted);
@@ -184,7 +196,10 @@ impl Heads {
         let mut expected = std::mem::take(&mut self.expected);
         let Moved { heads, cursor, complete, backlog, muted } = match answer {
             Ok(Answer::Moved(moved)) if resets == self.resets => moved,
-            _ => return self.retry.back_off(cx, 1, MAX_RETRY_MS),
+            _ => {
+                self.is_late = true;
+                return self.retry.back_off(cx, 1, MAX_RETRY_MS);
+            }
         };
         if cursor.is_empty() && !self.cursor.is_empty() {
             return self.reset(cx, scheduler);
@@ -193,6 +208,13 @@ impl Heads {
         if heads.is_empty() && !complete {
             self.retry.back_off(cx, 1, MAX_RETRY_MS);
         }
+        let is_bounding = !self.first_heads.is_taking && !self.knows_boundary;
+        if let Some(began_ms) = self.began_ms.filter(|_| is_bounding && self.is_late) {
+            for head in heads.iter().chain(&muted) {
+                self.first_heads.spare_news(cx, scheduler, head, began_ms);
+            }
+        }
+        self.is_late |= !complete;
         for head in &heads {
             if !self.first_heads.is_taking {
                 self.first_heads.bound(cx, scheduler, head.chat, head.seq);
@@ -209,7 +231,7 @@ impl Heads {
                 scheduler.update(cx, head.chat, |_, it, _| it.log.listed = it.log.listed.max(seen));
             }
         }
-        if !self.first_heads.is_taking && !self.knows_boundary {
+        if is_bounding {
             for head in muted {
                 self.first_heads.bound_unlisted(cx, scheduler, head.chat, head.end());
             }

@@ -1,0 +1,21 @@
+# A device that was rebuilt or recovered in an outage hid later messages
+
+## How it showed
+An independent model tester found it, on real processes. With one shard down, a device was recovered, or its cache was deleted. People then started conversations with it on healthy shards.
+No `watch` or `sync` ever printed their messages, and `sync` exited 0. They were only in `history`. So were messages on the shard that had been down, if the device was off when it returned.
+
+## The cause
+Until one round of `Moved` had been complete, every conversation's history ended at the head with which it was first listed, however late that was. It is the kind of [bug 28](bug-28-link-during-an-outage.md).
+
+## The fix
+A sign-in now tells the cluster's time, and the device stores it when it begins to look for the end of history. If that search meets a silent shard, or is interrupted, it is *late*.
+A conversation that is then listed with an entry from after that time is read from its start, and each entry from that time on is news. A search that goes smoothly uses no clock.
+
+An end for each shard would need no clock either, but it says nothing about the shard that was down, whose first answer can come days after it returned. Calling all of that shard's history new would make a bot answer it all again.
+
+## The test
+`a_device_that_is_rebuilt_while_a_shard_is_down_shows_all_that_comes_later_and_nothing_older` in `crates/sim/tests/chats/homes.rs` covers a device that runs on and one that is off meanwhile.
+
+## What it cost
+`Welcome` has one more field. Such a conversation loads oldest first, so its new messages wait for its history. If most nodes' clocks are set back during a late search, a message that is
+dated before its start is still taken for history. Nothing else at the store says when an entry came, so no device can do better without showing old messages as new.
