@@ -15,6 +15,7 @@ An end for each shard would need no clock either, but it says nothing about the 
 
 ## The test
 `a_device_that_is_rebuilt_while_a_shard_is_down_shows_all_that_comes_later_and_nothing_older` in `crates/sim/tests/chats/homes.rs` covers a device that runs on and one that is off meanwhile.
+`a_rebuilt_device_reads_what_it_can_while_a_shard_is_out_of_reach_and_keeps_order` had expected such a message to be hidden. It now expects it in its turn.
 
 ## What it cost
 `Welcome` has one more field. Such a conversation loads oldest first, so its new messages wait for its history. If most nodes' clocks are set back during a late search, a message that is

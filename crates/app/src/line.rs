@@ -128,6 +128,8 @@ pub enum Event {
     },
     Settled(Sent),
     Edited(Amended),
+    /// What a message says that was printed as unreadable.
+    Repaired(Amended),
     Reaction(Amended),
     Retracted(Amended),
     Account {

@@ -554,6 +554,13 @@ impl<'a> Reader<'a> {
         let page = index.page(chat, message.seq).await?;
         let Some(post) = page.post(Target { seq: message.seq, id }) else { return Ok(None) };
         let mut shown = index.show(chat, post).await?;
+        if message.is_repair {
+            let value = if let Body::Text(text) = shown.body { text } else { String::new() };
+            let from = index.name_of(message.account, &message.from);
+            return Ok(Some(
+                Event::Repaired(Amended { id, chat, from, target: id, value, position }).into(),
+            ));
+        }
         if message.content == Content::Unreadable {
             // If its key has been repaired since, the text comes at a later position.
             (shown.body, shown.reply_to) = (Body::Event(Placeholder::Unreadable), None);
@@ -583,7 +590,7 @@ impl<'a> Reader<'a> {
 /// A place in the inbox, with enough of the message's id and trail to tell if the inbox has been
 /// rebuilt or put back since. It ends with how far back each account's messages were set aside.
 fn position(last: &Message, aside: &Aside) -> String {
-    let mark = u128::from_be_bytes(last.id.0);
+    let mark = u128::from_be_bytes(last.id.0) ^ u128::from(last.trail);
     let place = format!("{}-{}", last.position, crate::text::Short(MessageId(mark.to_be_bytes())));
     aside.values().fold(place, |all, from| format!("{all}-{}", last.position - from))
 }
@@ -647,6 +654,8 @@ mod tests {
             content: "unshown".into(),
             position: 1,
             former_seqs: Vec::new(),
+            trail: 0,
+            is_repair: false,
         };
         let device = Device::answered_by(folder, move |command| {
             let (stop, has_read, waiting) = (stop.clone(), has_read.clone(), waiting.clone());

@@ -178,6 +178,10 @@ impl Display for Event {
             Self::Edited(it) => {
                 write!(f, "{} edited {}: {}", Safe(&it.from), Short(it.target), Block(&it.value))
             }
+            Self::Repaired(it) => {
+                let (target, from) = (Short(it.target), Safe(&it.from));
+                write!(f, "{target} from {from} can be read now: {}", Block(&it.value))
+            }
             Self::Reaction(it) if it.value.is_empty() => {
                 write!(f, "{} took back a reaction to {}", Safe(&it.from), Short(it.target))
             }

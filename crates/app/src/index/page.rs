@@ -277,6 +277,8 @@ mod tests {
             content: Content::Unreadable,
             position: 0,
             former_seqs: Vec::new(),
+            trail: 0,
+            is_repair: false,
         }
     }
 

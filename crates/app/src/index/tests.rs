@@ -20,6 +20,8 @@ fn message(seq: u64, content: Content) -> Message {
         content,
         position: 0,
         former_seqs: Vec::new(),
+        trail: 0,
+        is_repair: false,
     }
 }
 

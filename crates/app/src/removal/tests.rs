@@ -30,6 +30,8 @@ fn renaming((seq, (device, label)): (u64, (DeviceId, &str))) -> Message {
         content: Note::Setting(Setting::Label { device, label: label.into() }).into(),
         position: 0,
         former_seqs: Vec::new(),
+        trail: 0,
+        is_repair: false,
     }
 }
 

@@ -57,6 +57,8 @@ impl Model {
             content,
             position: 0,
             former_seqs: Vec::new(),
+            trail: 0,
+            is_repair: false,
         }
     }
 

@@ -343,6 +343,12 @@ pub struct Message {
     pub position: u64,
     /// The places where this device held it before, if a restore lost it and it was saved again.
     pub former_seqs: Vec<u64>,
+    /// In the inbox, a checksum of the messages up to this one, and zero elsewhere. A home that was
+    /// put back from a copy may have a message at the same position, with others before it.
+    pub trail: u32,
+    /// In the inbox, whether this is no new message, but the content of one that an earlier position
+    /// has as [`Content::Unreadable`].
+    pub is_repair: bool,
 }
 
 impl Message {

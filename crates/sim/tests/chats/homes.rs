@@ -322,3 +322,51 @@ fn known_issue_two_copies_of_a_home_keep_one_order_when_a_run_ends_with_a_messag
     let place = |text| world.shown(bob).iter().position(|it| it == text).expect("it is shown");
     assert!(place("first") < place("second"), "the first was saved before the second was begun");
 }
+
+#[test]
+fn an_inbox_that_is_refilled_in_another_order_has_other_trails() {
+    let (mut world, [bot, ann, bo, cy]) = people(30);
+    let name = |world: &mut World| format!("@{}", world.status(bot).name);
+    let (to, senders) = (name(&mut world), [ann, bo, cy]);
+    world.say(ann, &to, "before");
+    world.sync(bot);
+    world.stop(bot);
+    let copy = world.storage(bot).snapshot();
+    let chats = senders.map(|who| world.say(who, &to, "hello").chat);
+    // Each copy gets the three conversations one after another.
+    let mut trails = |order: [usize; 3]| {
+        let home = world.add_device_on(copy.snapshot(), Default::default());
+        for taken in 1..=3 {
+            let later = Vec::from_iter(order[taken..].iter().map(|at| chats[*at]));
+            world.filter(move |_, frame| {
+                if let Frame::Down(
+                    FromNode::Answer { result: Ok(Answer::Moved(moved)), .. },
+                    Some(Request::Moved { cursor, .. }),
+                ) = frame
+                {
+                    moved.heads.retain(|head| !later.contains(&head.chat));
+                    moved.backlog.retain(|stored| !later.contains(&stored.entry.chat));
+                    (moved.cursor, moved.complete) = (cursor.clone(), false);
+                }
+                Verdict::Pass
+            });
+            world.restart(home);
+            world.run_for(1_000);
+            world.crash(home);
+            world.release();
+        }
+        world.restart(home);
+        let read = world.chat(home, ChatCommand::Inbox { after: 0, limit: 9 });
+        let lanternpost_client::ChatReply::Messages(all) = read else { panic!("no inbox") };
+        world.stop(home);
+        assert_eq!(Vec::from_iter(all[1..].iter().map(|it| it.chat)), order.map(|at| chats[at]));
+        Vec::from_iter(all.iter().map(|it| (it.position, it.id, it.trail)))
+    };
+    let (first, again, other) = (trails([0, 1, 2]), trails([0, 1, 2]), trails([2, 1, 0]));
+    assert_eq!((&first, first[0]), (&again, other[0]));
+    assert_eq!((first[2].0, first[2].1), (other[2].0, other[2].1));
+    assert_ne!(
+        first[2].2, other[2].2,
+        "the place looks the same, though another message precedes it"
+    );
+}

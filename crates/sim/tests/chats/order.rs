@@ -153,7 +153,7 @@ fn a_rebuilt_device_reads_what_it_can_while_a_shard_is_out_of_reach_and_keeps_or
     world.say(ada, "y", "b");
     world.say(ada, "z", "c");
     world.say(cyd, "@ada", "elsewhere");
-    assert_eq!(shown_with_late(&mut world, bob, x), ["a", "c"]);
+    assert_eq!(shown_with_late(&mut world, bob, x), ["a", "b", "c"]);
     assert_eq!(world.texts(bob, "y"), ["b"]);
 }
 

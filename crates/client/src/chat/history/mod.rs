@@ -57,6 +57,9 @@ struct Row {
     text: Text,
     #[serde(deserialize_with = "or_default")]
     former_seqs: Vec<u64>,
+    /// Whether the inbox has its placeholder at an earlier position.
+    #[serde(deserialize_with = "or_default")]
+    has_moved: bool,
 }
 
 impl Row {
@@ -72,19 +75,34 @@ impl Row {
         };
         let from = facts::name(cx, account);
         let former_seqs = self.former_seqs.clone();
-        Message { id, chat, seq, account, from, device, n, at_ms, content, position, former_seqs }
+        let (trail, is_repair) = (0, false);
+        Message {
+            id,
+            chat,
+            seq,
+            account,
+            from,
+            device,
+            n,
+            at_ms,
+            content,
+            position,
+            former_seqs,
+            trail,
+            is_repair,
+        }
     }
 
     /// The message as the inbox has it at `position`. A placeholder that was handed out stays one,
     /// and its text gets a later position, so that every reader gets that text once.
-    fn hand_out(&self, cx: &mut Ctx, at: Position, position: u64) -> Message {
+    fn hand_out(&self, cx: &mut Ctx, at: Position, (position, trail): (u64, u32)) -> Message {
         if matches!(self.text, Text::Locked { .. }) && position > last_placeholder(&cx.db) {
             cx.db.put(Table::Readers.key(), &position);
         }
         let message = self.message(cx, at);
         match position < self.position {
-            true => Message { content: Content::Unreadable, position, ..message },
-            false => message,
+            true => Message { content: Content::Unreadable, position, trail, ..message },
+            false => Message { trail, is_repair: self.has_moved, ..message },
         }
     }
 }
@@ -99,13 +117,45 @@ pub struct Feed {
     table: Table,
     last: u64,
     fresh: Vec<Position>,
+    /// The [trail](Message::trail) at the end of the last block that was filed.
+    trail: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Block {
+    last: u64,
+    places: Vec<Position>,
+    /// The trail before its first message. Version 0.2.0 kept none, and only the inbox has one.
+    #[serde(deserialize_with = "or_default")]
+    trail: Option<u32>,
+}
+
+impl Block {
+    /// Each message's place, with its position and its trail.
+    fn entries(&self) -> impl Iterator<Item = (Position, (u64, u32))> {
+        let mut trail = self.trail;
+        let numbered = (self.last + 1 - self.places.len() as u64..).zip(&self.places);
+        numbered.map(move |(position, at)| {
+            trail = trail.map(|before| {
+                let parts = [&before.to_be_bytes()[..], &at.chat.0, &at.seq.to_be_bytes()];
+                let [a, b, c, d, ..] = Hash::of("lanternpost 1 inbox trail", &parts).0;
+                u32::from_be_bytes([a, b, c, d])
+            });
+            (*at, (position, trail.unwrap_or(0)))
+        })
+    }
+
+    fn end(&self) -> (u64, u32) {
+        self.entries().last().map_or((self.last, 0), |(_, end)| end)
+    }
 }
 
 impl Feed {
     /// An empty feed starts above `floor`.
     fn load(db: &Db, table: Table, floor: u64) -> Self {
-        let last = db.scan_back::<(u64, Vec<Position>)>(&table.key(), None, 1).pop();
-        Self { table, last: last.map_or(floor, |(_, (last, _))| last), fresh: Vec::new() }
+        let block = db.scan_back::<Block>(&table.key(), None, 1).pop();
+        let (last, trail) = block.map_or((floor, 0), |(_, block)| block.end());
+        Self { table, last, fresh: Vec::new(), trail }
     }
 
     /// The position of its last message.
@@ -124,7 +174,10 @@ impl Feed {
 
     fn save(&mut self, db: &mut Db) {
         if !self.fresh.is_empty() {
-            db.put(self.table.key().u64(self.last), &(self.last, std::mem::take(&mut self.fresh)));
+            let trail = matches!(self.table, Table::Inbox).then_some(self.trail);
+            let block = Block { last: self.last, places: std::mem::take(&mut self.fresh), trail };
+            self.trail = block.end().1;
+            db.put(self.table.key().u64(self.last), &block);
         }
     }
 
@@ -134,25 +187,25 @@ impl Feed {
         let mut found = Vec::new();
         while found.len() < limit && after < self.last {
             let from = (after + 1).to_be_bytes();
-            let block = cx.db.scan::<(u64, Vec<Position>)>(&self.table.key(), &from, 1).pop();
-            let Some((_, (last, block))) = block else { break };
-            let numbered = (last + 1 - block.len() as u64..).zip(block);
-            let kept =
-                numbered.filter(|&(position, _)| position > after).filter_map(|(position, at)| {
-                    let row = places::follow(&cx.db, at);
-                    if row.is_none() && cx.config.keep_messages.is_none() {
-                        cx.db.fail(cx.db.damaged("the cache lacks a message that it lists"));
-                    }
-                    let (at, row) = row?;
-                    let message = match self.table {
-                        Table::Inbox => row.hand_out(cx, at, position),
-                        _ => row.message(cx, at),
-                    };
-                    Some((position, message))
-                });
+            let Some((_, block)) = cx.db.scan::<Block>(&self.table.key(), &from, 1).pop() else {
+                break;
+            };
+            let later = block.entries().filter(|&(_, (position, _))| position > after);
+            let kept = later.filter_map(|(at, (position, trail))| {
+                let row = places::follow(&cx.db, at);
+                if row.is_none() && cx.config.keep_messages.is_none() {
+                    cx.db.fail(cx.db.damaged("the cache lacks a message that it lists"));
+                }
+                let (at, row) = row?;
+                let message = match self.table {
+                    Table::Inbox => row.hand_out(cx, at, (position, trail)),
+                    _ => row.message(cx, at),
+                };
+                Some((position, message))
+            });
             let room = limit - found.len();
             found.extend(kept.take(room));
-            after = last;
+            after = block.last;
         }
         found
     }
@@ -209,7 +262,8 @@ impl History {
         log.answered |= entry.account == cx.me().account;
         let (id, account, device, n) = (entry.id, entry.account, entry.device, entry.n);
         let (at_ms, former_seqs) = (stored.at_ms, Vec::new());
-        let mut row = Row { id, account, device, n, at_ms, position: 0, text, former_seqs };
+        let mut row =
+            Row { id, account, device, n, at_ms, position: 0, text, former_seqs, has_moved: false };
         if keep != Some(0) {
             if !is_own && !is_history {
                 row.position = self.inbox.push(&mut cx.db, at);
@@ -242,7 +296,10 @@ impl History {
             return None;
         }
         let (at, at_ms, former_seqs) = (self.place(cx, log, stored), stored.at_ms, Vec::new());
-        Some(Row { id, account, device, n, at_ms, position: 0, text, former_seqs }.message(cx, at))
+        Some(
+            Row { id, account, device, n, at_ms, position: 0, text, former_seqs, has_moved: false }
+                .message(cx, at),
+        )
     }
 
     fn file(&mut self, db: &mut Db, log: &Log, at: Position, row: &Row) {
@@ -272,7 +329,7 @@ impl History {
                 // Once one has moved, those after it do too, which keeps their order.
                 moves |= (1..=last_placeholder(&cx.db)).contains(&row.position);
                 if moves && row.position > 0 {
-                    row.position = self.inbox.push(&mut cx.db, at);
+                    (row.position, row.has_moved) = (self.inbox.push(&mut cx.db, at), true);
                 }
                 cx.db.put(Row::key(at), &row);
                 self.recorded.push(&mut cx.db, at);

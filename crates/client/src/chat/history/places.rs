@@ -140,7 +140,7 @@ impl History {
             row.text = text;
         }
         if opens && row.position > 0 && last_placeholder(&cx.db) > 0 {
-            row.position = self.inbox.push(&mut cx.db, at);
+            (row.position, row.has_moved) = (self.inbox.push(&mut cx.db, at), true);
         }
         self.file(&mut cx.db, log, at, &row);
         if opens {

@@ -106,7 +106,6 @@ impl Heads {
     /// The store may lose data unseen from now on.
     pub fn on_interruption(&mut self) {
         (self.is_reset, self.has_warned) = (false, false);
-        self.is_late = self.began_ms.is_some();
         self.begin_round();
     }
 
