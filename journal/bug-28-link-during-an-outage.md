@@ -32,3 +32,12 @@ After such a link, long histories load oldest first, and new messages wait for t
 ## Attempts to break it
 
 Reading found no outage in which the approver's heads are too high. But they can become so: if the store then loses those places, [later messages were hidden again](bug-new-history-ends-in-a-lost-log.md). That is fixed.
+
+## A link now waits for every shard
+
+The first fix left a wrong answer: what the approver had not yet heard of on the silent shard was shown as new. A model review found that. No approver can know that shard's heads, and a
+later look can't tell what came before the link without trusting clocks. So the approval now waits for every shard. If its time runs out first, it says why, and adds no device.
+
+The cost is that no device can be linked while a shard that holds one of the account's conversations has no majority. A recovery still works.
+`history_stays_history_after_a_link_during_a_shards_outage` was expected to fail until now. It and two older tests required the link to succeed in the outage. They now expect
+the refusal, approve again after the heal, and check the same messages as before.

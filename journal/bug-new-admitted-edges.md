@@ -68,16 +68,12 @@ and the account's other devices show whether it was saved.
 
 ## A link shows history as new (C7)
 
-The approver notes where each conversation's history ends. For a shard that is out of reach it notes what it knows itself, which may be too little. And the note has room for 10,000, but not for 20,000
-conversations. [Bug 28](bug-28-link-during-an-outage.md) chose this over hiding new messages. Waiting for the shard would mend the first form, but one shard's outage would then stop every link.
-The second needs a note in several parts.
+The approver notes where each conversation's history ends. The form in which a shard is out of reach is [fixed](bug-28-link-during-an-outage.md#a-link-now-waits-for-every-shard).
 
-**The attempt.** The approver was made to ask until every shard had answered. With one shard out of reach, the approval then failed as unreachable. That shows no history as new, but it failed bug 28's
-`a_link_that_is_approved_while_a_shard_is_down_hides_no_later_message` and the first test below, which both ask that the link succeeds. It was not kept. So the first form can be mended at the price of those links,
-and of replacing both tests. Mending it with no such price needs the store's times to end history, and a clock that is wrong would then hide new messages. That was not built, and neither was a note in parts.
+The note has room for 10,000, but not for 20,000 conversations. That needs a note in several parts. The store's times could end the history of those that are left out, as
+[after a rebuild](bug-new-rebuild-in-an-outage-hides-news.md), but a clock that is set back would then hide new messages. Neither was built.
 
-- `known_issue_history_stays_history_after_a_link_during_a_shards_outage`
-- `known_issue_a_link_tells_where_history_ends_in_twenty_thousand_conversations`, in `crates/client/src/account/change.rs`
+`known_issue_a_link_tells_where_history_ends_in_twenty_thousand_conversations`, in `crates/client/src/account/change.rs`
 
 ## A message that is saved again from far back kept two `seq`s (C6)
 
@@ -85,10 +81,7 @@ This is [fixed](bug-new-two-seqs-from-far-back.md).
 
 ## A repaired text comes out of its sender's order (P8)
 
-A message whose key is spoiled shows as a placeholder after 10 s, and its sender's later messages follow. [Its text is shown once the key is repaired](bug-29-lines-that-were-never-written.md), under the same id.
-Holding the later messages back would keep the order, but a hostile member could then silence an honest one, in all conversations, until someone repairs the key.
-
-`known_issue_a_repaired_message_keeps_its_place_in_its_senders_order`
+This is [fixed](bug-new-repaired-text-out-of-order.md).
 
 ## Edges that break no promise
 

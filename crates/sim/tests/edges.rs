@@ -142,8 +142,7 @@ fn known_issue_a_contact_that_holds_an_overtaken_replacement_of_shares_can_still
 }
 
 #[test]
-#[should_panic(expected = "history is shown as new")]
-fn known_issue_history_stays_history_after_a_link_during_a_shards_outage() {
+fn history_stays_history_after_a_link_during_a_shards_outage() {
     let (mut world, [ada, bob, _], chat) = club(7);
     let (tablet, code) = world.offer("ada");
     [ada, tablet].into_iter().for_each(|who| world.crash(who));
@@ -161,17 +160,19 @@ fn known_issue_history_stays_history_after_a_link_during_a_shards_outage() {
         _ => Verdict::Pass,
     });
     world.restart(ada);
-    assert_eq!(world.change(&[ada], Command::Approve { code }), ChangeStatus::Done);
+    let approval = Command::Approve { code };
+    let early = world.call(ada, approval.clone());
     world.release();
+    assert_eq!(world.change(&[ada], approval), ChangeStatus::Done);
     world.say(bob, "club", "new");
     world.restart(tablet);
     assert_eq!(world.texts(tablet, "club"), ["old", "new"]);
     assert_eq!(world.shown(tablet), ["new"], "history is shown as new");
+    assert!(early.is_err_and(|it| it.is_passing()));
 }
 
 #[test]
-#[should_panic(expected = "the repaired text is out of order")]
-fn known_issue_a_repaired_message_keeps_its_place_in_its_senders_order() {
+fn a_repaired_text_is_marked_and_its_message_keeps_its_place_in_its_senders_order() {
     let (mut world, [ada, bob, cyd], _) = club(8);
     let (victim, mut rng) = (world.keys(cyd).0, world.rng.clone());
     world.set_online(cyd, false);
@@ -189,23 +190,31 @@ fn known_issue_a_repaired_message_keeps_its_place_in_its_senders_order() {
     });
     world.say(ada, "club", "spoiler");
     world.release();
-    world.say(bob, "club", "first");
-    world.say(bob, "@cyd", "second");
+    let first = world.say(bob, "club", "first").id;
+    let second = world.say(bob, "@cyd", "second").id;
     [ada, bob].into_iter().for_each(|who| world.crash(who));
     world.set_online(cyd, true);
     world.run_for(11_000);
     let inbox = |world: &mut World| {
         let read = world.chat(cyd, ChatCommand::Inbox { after: 0, limit: 9 });
         let ChatReply::Messages(all) = read else { panic!("no inbox") };
-        Vec::from_iter(all.iter().filter_map(|it| it.content.text().map(str::to_owned)))
+        Vec::from_iter(all.into_iter().filter(|it| it.from == "bob"))
     };
     // A reader takes what there is before the repair.
     inbox(&mut world);
     world.restart(bob);
     world.run_for(20_000);
-    let texts = inbox(&mut world);
-    let place = |text| texts.iter().position(|it| it == text).expect("it is shown");
-    assert!(place("first") < place("second"), "the repaired text is out of order");
+    let (repairs, new): (Vec<_>, Vec<_>) =
+        inbox(&mut world).into_iter().partition(|it| it.is_repair);
+    assert_eq!(
+        Vec::from_iter(repairs.iter().map(|it| (it.id, it.content.text()))),
+        [(first, Some("first"))]
+    );
+    assert_eq!(
+        Vec::from_iter(new.iter().map(|it| it.id)),
+        [first, second],
+        "the repaired text is out of order"
+    );
 }
 
 #[test]

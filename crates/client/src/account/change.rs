@@ -16,8 +16,8 @@ use crate::{ChangeStatus, Error, ProposalInfo, RemovalPreview, Reply};
 
 /// How often a change is made afresh because the account moved under it.
 pub(super) const MAX_REMAKES: u32 = 3;
-/// How many calls a new device's grant may spend on finding where conversations stand.
-const MAX_HEAD_CALLS: u32 = 24;
+/// How many answers in a row may lack a shard before a link is given up, if its time has not run out.
+const MAX_SILENT_CALLS: u32 = 600;
 /// A missing offer is asked for this often and this far apart, so that its device can post it again.
 const OFFER_RETRIES: u32 = 6;
 const OFFER_PAUSE_MS: u64 = 500;
@@ -438,17 +438,21 @@ fn fit_heads(note: &mut Note, hashes: &Hashes, room_bytes: usize) {
     }
 }
 
-/// Finds where each of the account's conversations stands. If some shard stays out of reach, this
-/// device's own heads stand in there. They may be low, which shows history as news, and hides nothing.
+/// Finds where each of the account's conversations stands. It fails if some shard stays out of reach,
+/// since a guess would show that shard's history as news, or hide news as history.
 fn find_heads(
     mut heads: Heads,
     cursor: Bytes,
-    calls: u32,
+    silent_calls: u32,
     then: impl FnOnce(Vec<(ChatId, u64)>, Hashes) -> Flow + Send + 'static,
 ) -> Flow {
     call(Request::Moved { cursor, backlog_after_ms: None }, move |env, answer| {
         let Answer::Moved(moved) = answer else { return Err(unexpected()) };
+        *env.at_deadline = Err(if moved.complete { Error::Unreachable } else { out_of_reach() });
         let pause_ms = if moved.heads.is_empty() && !moved.complete { 100 } else { 0 };
+        // New messages in conversations that are listed already bring the end no nearer.
+        let has_gained = moved.heads.iter().any(|head| !heads.latest.contains_key(&head.chat));
+        let silent_calls = if has_gained { 0 } else { silent_calls + 1 };
         heads.latest.extend(moved.heads.iter().map(|head| (head.chat, head.seq)));
         heads.muted.extend(moved.muted.iter().map(|head| (head.chat, head.seq)));
         let all = moved.heads.iter().chain(&moved.muted);
@@ -462,20 +466,17 @@ fn find_heads(
                 listed.dedup();
                 return then(listed, heads.hashes);
             }
-            _ if calls >= MAX_HEAD_CALLS => {
-                let mut known = BTreeMap::new();
-                for (chat, end) in env.cx.known_heads() {
-                    known.insert(chat, end.seq);
-                    heads.hashes.entry((chat, end.seq)).or_insert(end.hash);
-                }
-                known.extend(heads.muted.into_iter().chain(heads.latest));
-                return then(without_first_heads(known), heads.hashes);
-            }
+            _ if silent_calls >= MAX_SILENT_CALLS => return Err(out_of_reach()),
             None if moved.complete => heads.first = Some(heads.latest.clone()),
             _ => {}
         }
-        sleep(pause_ms, move |_| find_heads(heads, moved.cursor, calls + 1, then))
+        sleep(pause_ms, move |_| find_heads(heads, moved.cursor, silent_calls, then))
     })
+}
+
+fn out_of_reach() -> Error {
+    let why = "part of the cluster is out of reach, so the new device could not tell old messages from new ones; approve it again later";
+    Error::Unavailable(why.into())
 }
 
 /// Answers for a change that is in the journal.

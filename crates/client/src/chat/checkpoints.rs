@@ -50,11 +50,6 @@ impl Checkpoints {
         Self { first: last, last, ..Self::default() }
     }
 
-    /// The latest that is linked.
-    pub fn last(&self) -> Checkpoint {
-        self.last
-    }
-
     /// The highest `seq` that was seen.
     pub fn reach(&self) -> u64 {
         self.loose.last_key_value().map_or(0, |(it, _)| it.seq).max(self.last.seq)

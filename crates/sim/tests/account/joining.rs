@@ -286,8 +286,11 @@ fn a_link_that_is_approved_while_a_shard_is_down_hides_no_later_message() {
         }
         Verdict::Pass
     });
-    assert_eq!(world.change(&[ada], Command::Approve { code }), ChangeStatus::Done);
+    let approval = Command::Approve { code };
+    let early = world.call(ada, approval.clone());
+    assert!(early.is_err_and(|it| it.is_passing() && it.to_string().contains("out of reach")));
     world.release();
+    assert_eq!(world.change(&[ada], approval), ChangeStatus::Done);
     ["up", "down"].into_iter().for_each(|chat| _ = world.say(bob, chat, chat));
 
     world.restart(tablet);

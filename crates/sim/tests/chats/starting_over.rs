@@ -421,8 +421,10 @@ fn messages_in_the_places_of_lost_history_are_news_in_a_conversation_that_was_ou
         }
         Verdict::Pass
     });
-    world.change(&[bob], Command::Approve { code });
+    let approval = Command::Approve { code };
+    assert!(world.call(bob, approval.clone()).is_err_and(|it| it.is_passing()));
     world.release();
+    world.change(&[bob], approval);
     world.roll_back(disks);
     let texts = numbered(8);
     say_all(&mut world, ada, "club", &texts);

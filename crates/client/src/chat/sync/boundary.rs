@@ -13,23 +13,13 @@ use std::collections::BTreeMap;
 use lanternpost_wire::{ChatId, Checkpoint, Head};
 
 use crate::Ctx;
-use crate::chat::common::tables::Table;
 use crate::chat::common::watchers::Topic;
-use crate::chat::log::Log;
 use crate::chat::schedule::Scheduler;
 use crate::ctx::NotedHead;
 
 /// How long the first heads wait for a shard that is out of reach. After that, the others go ahead,
 /// and all the history on that shard is overlap.
 const PATIENCE_MS: u64 = 1_000;
-
-impl Ctx {
-    /// How far this device knows each conversation to have come, without asking.
-    pub(crate) fn known_heads(&self) -> BTreeMap<ChatId, Checkpoint> {
-        let end = |log: &Log| (log.chat, Log::load(&self.db, log.chat, None).checkpoints.last());
-        Table::Logs.all::<Log>(&self.db).iter().map(end).collect()
-    }
-}
 
 /// They are kept only until the boundary is known.
 #[derive(Default)]

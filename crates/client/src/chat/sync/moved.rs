@@ -196,7 +196,7 @@ impl Heads {
         let Moved { heads, cursor, complete, backlog, muted } = match answer {
             Ok(Answer::Moved(moved)) if resets == self.resets => moved,
             _ => {
-                self.is_late = true;
+                self.is_late |= answer.is_err();
                 return self.retry.back_off(cx, 1, MAX_RETRY_MS);
             }
         };
