@@ -25,7 +25,7 @@ now the end of the era. Random stories found a second form: the return came afte
 With only those rules, a departure also beat a return that had followed it, whenever some device had seen only the departure. The dates would tell after one rollback, but a device can't know that there was only one.
 So a repeated departure now names its first entry, by seven bytes of that hash. A device that saw a return from that very departure keeps the return, and repeats it. A device that holds another lost departure keeps that.
 
-The mode `restores` was given rollbacks for a trial, to any earlier disks. These are the stories that failed. None had a message read by someone whom its sender had seen go, or changes repeated without end.
+The mode `restores` was given rollbacks for a trial, to any earlier disks. These are the stories that failed. None failed because a message was read by someone whom its sender had seen go.
 
 | Stories | Without the hash | With it |
 |---|---|---|
