@@ -79,6 +79,10 @@ or a status in that moment rightly says so. A fast machine is no safer, since it
 | `health_tells_alive_from_in_reach_of_a_majority` and `a_cluster_with_fewer_nodes_than_replicas_is_not_healthy_but_waiting_ends` | By reading | Every node knows each shard to be led by its first home. |
 | The tests that judge one status from `status_from` | By reading | That status also has a leader for every shard. |
 
+**A table that was not in use.** `a_bad_block_among_a_replicas_keys_costs_none_of_its_history` failed twice in about 40 runs, as the node found no damage. The test flips a bit in the largest table file of a stopped node.
+A stop in mid-compaction leaves that compaction's output, which is the largest, and which the next start rightly deletes. A listing at that line showed such a file in 1 of 30 runs.
+The test now picks the largest of the tables that outlast the opening of a copy of the folder. No assertion changed.
+
 **A script that is run just after it is written** can be busy, if another test starts a process in between. `silent_sockets_neither_use_up_the_open_files_nor_keep_others_out` now has a child process write it. A process that is being started also holds
 every lock of its parent, so the test of a salvage no longer runs `cp` beside tests that close a disk and open it again. Neither failure was ever seen.
 

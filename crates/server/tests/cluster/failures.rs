@@ -144,7 +144,15 @@ fn a_bad_block_among_a_replicas_keys_costs_none_of_its_history() {
     let history = || lanternpost_server::bytes_under(&state.join("history"));
     wait_until("the history is flushed", || history() > 6_000_000);
     cluster.stop(0).unwrap();
+    // A stop may leave a table that is not in use, as of a compaction. Opening a copy deletes those.
+    let copy = tempfile::tempdir().unwrap();
+    let mut cp = std::process::Command::new("cp");
+    cp.arg("-R").arg(cluster.nodes()[0].data.join(".")).arg(copy.path());
+    assert!(cp.status().unwrap().success());
+    drop(lanternpost_replica::Disk::open(copy.path()).unwrap());
     let tables = state.join("tree/tables").read_dir().unwrap().map(|it| it.unwrap().path());
+    let in_use = copy.path().join("state/tree/tables");
+    let tables = tables.filter(|path| in_use.join(path.file_name().unwrap()).exists());
     // The largest table begins with the accounts' keys, and ends with the index of history.
     let table = tables.max_by_key(|path| path.metadata().unwrap().len()).unwrap();
     let mut bytes = std::fs::read(&table).unwrap();
