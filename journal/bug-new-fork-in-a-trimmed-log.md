@@ -21,5 +21,9 @@ These other ways were only thought through.
 **The tests.** `a_backup_reports_a_fork_in_a_trimmed_log_if_only_its_log_has_a_lost_message` was expected to fail until now. `a_backup_reports_a_fork_in_a_trimmed_log_that_has_lost_no_message_but_a_block`
 loses no record at all. `a_shard_knows_every_moment_that_it_has_been_through_and_none_of_another_history` covers the trail's pages, and the store's tests compare its keys between replicas that flush, restart and undo at different times.
 
+**Attempts to break it.** An independent model tester found a false alarm that the fix had brought in, on real processes. A restore raises a shard's count of commands with no command, so the trail had nothing at that
+place. A backup whose cut lay there, since the shard had been idle, was later told of a fork. A place with no step now counts as passed, because every history of the shard shares it.
+`a_backup_that_began_right_after_a_restore_reports_no_fork_in_logs_that_were_trimmed_since` fails without that.
+
 **What it cost.** A shard stores four more bytes for each command, for good, and rewrites a key of up to 1 KiB at each flush. Beginning a copy may read one key from the disk on the node's core. The manifest of a backup
 and the order that asks for a copy have new fields. Earlier data and backups are read as before.

@@ -98,9 +98,13 @@ impl Trail {
     }
 
     /// Whether it has `moment`, which must be of a command that has been applied.
+    ///
+    /// A place with no step was reached by no hashed command, as at the start of a restored shard. All of
+    /// the shard's histories share such a place.
     pub fn has(&self, moment: Moment, kv: &Kv) -> bool {
         let (page, at, step) = moment.step();
         let steps = self.pages.get(&page).cloned().or_else(|| page_key(page).get(kv));
-        steps.and_then(|steps| steps.get(at).copied()).unwrap_or_default() == step
+        let kept = steps.and_then(|steps| steps.get(at).copied()).unwrap_or_default();
+        kept == step || kept == Step::default()
     }
 }

@@ -729,3 +729,31 @@ fn a_backup_that_returns_to_trimmed_logs_reports_no_fork_where_there_is_none() {
         assert!(backup.before_fork().is_none(), "seed {seed}");
     }
 }
+
+#[test]
+fn a_backup_that_began_right_after_a_restore_reports_no_fork_in_logs_that_were_trimmed_since() {
+    let mut setup = lanternpost_sim::Setup::default();
+    (setup.tuning.flush_every_ms, setup.tuning.retain_log_bytes) = (200, 0);
+    let mut world = World::with(1, setup);
+    let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+    world.say(ada, "@bob", "before");
+    [ada, bob].into_iter().for_each(|who| world.crash(who));
+    let backup = world.back_up();
+    world.restore(&backup);
+    world.run_for(8_000);
+    let folder = world.back_up();
+    world.restart(bob);
+    for node in [1, 2, 3] {
+        (0..4).for_each(|_| _ = world.say(bob, "@ada", "new"));
+        world.run_for(1_000);
+        world.kill_node(node);
+        world.start_node(node);
+        world.run_for(3_000);
+    }
+    let copies = folder.copies();
+    world.start_following(Some(folder));
+    assert!(world.run_until(30_000, |world| world.is_followed()));
+    let backup = world.backup_so_far();
+    assert!(backup.copies() > copies, "the logs were not trimmed");
+    assert!(backup.before_fork().is_none(), "a fork was reported");
+}
