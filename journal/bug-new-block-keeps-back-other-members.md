@@ -45,7 +45,7 @@ These ran in the simulator. The case that floods an account on real processes wa
 
 ## The fix for those two
 A group is now told of a block before the entry that adds the blocker, where it used to be told afterwards. It mutes as it adds, so the addition is no longer pushed. The
-[turns of stances](bug-new-older-stance-at-the-cluster.md) keep that word from undoing a later unblock, which made a second check needless.
+[turns of stances](bug-new-older-stance-at-the-cluster.md) keep that word from undoing a later unblock.
 
 We had guessed that this push was the whole cause, but the test still failed. A device expects whatever was pushed to it, here its own leaving, to be listed by its next sync, and
 suspects a loss of data otherwise. So every answer to `Moved` now names the muted conversations that it leaves out, and that is enough for the device.
@@ -56,5 +56,14 @@ the others' messages, the blocker's devices fetch nothing, and the addition seem
 `a_blocked_account_cannot_bring_one_back_into_a_group_that_another_has_answered` and `a_running_device_fetches_nothing_of_a_group_that_is_muted_as_it_is_added` were expected to fail until now.
 The first now expects the addition to be refused, and checks that it works after an unblock.
 
-The cost is that this refusal lets the admin infer the block. If a restore loses a return to a group, and the member has since blocked the admin, the admin can't put it back until the block ends.
+The cost is that this refusal lets the admin infer the block.
 A leaving under 0.2.0 was not recorded as one, so it takes one more. While someone stays in a group in which others write, their devices still fetch and hide a blocked member's messages.
+
+## Two bugs that this fix caused
+An independent model tester found both, on real processes.
+
+- **A group that was made during an unblock stayed muted.** The gateway read the block before it recorded the request, so an unblock in between did not know of the group, and nothing outranked the old block there.
+  We had dropped the second check as needless. The gateway now asks again after the recording, and tells the group only that answer. It costs a read for each blocker.
+  The test is `a_group_that_is_made_during_an_unblock_is_not_left_muted`.
+- **A return that a restore had lost never came back,** if the member had blocked the admin since. We had listed that as a cost, but the member missed all that the others wrote. Only a leaving of the present era counts now,
+  so after a restore a pest can add someone once more. The test is `a_return_that_a_restore_has_lost_comes_back_although_the_admin_is_blocked_by_then`.

@@ -268,3 +268,50 @@ fn a_turn_after_a_restore_is_later_than_any_before_it() {
     world.run_for(8_000);
     assert!(Some(take_turn(&mut world, bob)) > before);
 }
+
+#[test]
+fn a_group_that_is_made_during_an_unblock_is_not_left_muted() {
+    for seed in 0..30 {
+        let (mut world, ada, bob) = ada_and_bob(100 + seed);
+        set_stance(&mut world, bob, ada, Stance::Blocked);
+        let (account, stance) = (world.keys(ada).0, Stance::Stranger);
+        // Every shard then knows both, so each group asks for bob's leave only once.
+        (0..30).for_each(|number| _ = world.create_group(ada, &format!("old{number}"), &["bob"]));
+        let mut tickets = Vec::new();
+        for number in 0..30 {
+            let (title, people) = (format!("g{number}"), vec![Person::Name("bob".into())]);
+            tickets
+                .push(world.start(ada, Command::Chat(ChatCommand::CreateGroup { title, people })));
+            if number == seed {
+                tickets
+                    .push(world.start(bob, Command::SetStance { account, stance, turn: u64::MAX }));
+            }
+            world.run_for(1);
+        }
+        tickets.into_iter().for_each(|ticket| _ = world.finish(ticket).unwrap());
+        (0..30).for_each(|number| _ = world.say(ada, &format!("g{number}"), "hello"));
+        world.sync(bob);
+        assert_eq!(world.shown(bob).len(), 30, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_return_that_a_restore_has_lost_comes_back_although_the_admin_is_blocked_by_then() {
+    let (mut world, [ada, bob, cyd], club) = club(14);
+    world.say(cyd, &club, "before");
+    leave(&mut world, bob, &club);
+    world.sync(ada);
+    let backup = world.back_up();
+    add_bob(&mut world, ada, &club);
+    [bob, cyd].into_iter().for_each(|who| world.sync(who));
+    let (account, stance) = (world.keys(ada).0, Stance::Blocked);
+    world.crash(ada);
+    world.restore(&backup);
+    world.run_for(8_000);
+    world.call(bob, Command::SetStance { account, stance, turn: u64::MAX }).unwrap();
+    world.restart(ada);
+    world.run_for(8_000);
+    world.say(cyd, &club, "after");
+    world.sync(bob);
+    assert_eq!(world.shown(bob), ["before", "after"]);
+}

@@ -1,6 +1,6 @@
 //! Plans that keep strangers' and blocked accounts' conversations from crowding an account.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use lanternpost_identity::AccountId;
 use lanternpost_store::{Command, Consent, GroupRequest, Outcome, Query, Verdict};
@@ -11,8 +11,6 @@ use crate::router::{Freshness, unavailable};
 
 /// Each full list takes a question for every group on it, so this bounds what a refusal costs.
 const FULL_LISTS_AT_ONCE: usize = 16;
-
-type Blocks = BTreeMap<AccountId, Taken>;
 
 /// An account that brings others into a conversation.
 #[derive(Clone, Copy)]
@@ -25,27 +23,38 @@ pub(crate) struct Adder {
 impl Adder {
     /// Takes `append`, which adds `accounts`, once the group knows which of them block the adder.
     pub fn add(self, accounts: &[AccountId], append: Step) -> Planned {
-        self.ask(accounts, move |blocks| {
-            let tell = |(account, taken)| tell(account, (self.chat, false), taken);
-            before(blocks.into_iter().map(tell).collect(), |_| {
-                append.with_result(|result| answer(result?))
+        let Self { account: from, chat, at_ms } = self;
+        self.ask(accounts, move |blockers| {
+            // An unblock that came before the request was recorded has not reached this group.
+            let ask = |&account| {
+                Step::current(Query::GroupRequest(GroupRequest { account, from, chat, at_ms }))
+            };
+            before(blockers.iter().map(ask).collect(), move |verdicts| {
+                let tell = |(account, verdict)| match verdict {
+                    Outcome::Verdict(Verdict::Blocked(it), _) => {
+                        Some(tell(account, (chat, false), it))
+                    }
+                    _ => None,
+                };
+                let blocks = blockers.into_iter().zip(verdicts).filter_map(tell);
+                before(blocks.collect(), |_| append.with_result(|result| answer(result?)))
             })
         })
     }
 
-    /// Goes on once the shard of each of `accounts` has let it be added, with their blocks of
-    /// the adder. Safe to repeat.
+    /// Goes on once the shard of each of `accounts` has let it be added, with those that seem to
+    /// block the adder. Safe to repeat.
     pub fn ask(
         self,
         accounts: &[AccountId],
-        then: impl FnOnce(Blocks) -> Planned + Send + 'static,
+        then: impl FnOnce(BTreeSet<AccountId>) -> Planned + Send + 'static,
     ) -> Planned {
         let Self { account: from, chat, at_ms } = self;
         let needs_leave =
             |other: &&AccountId| **other != from && ChatId::direct(&from, other) != chat;
         let request = |&account| GroupRequest { account, from, chat, at_ms };
         let undecided = accounts.iter().filter(needs_leave).map(request).collect();
-        Asking { undecided, full: Vec::new(), blockers: Blocks::new(), then: Box::new(then) }
+        Asking { undecided, full: Vec::new(), blockers: BTreeSet::new(), then: Box::new(then) }
             .judge(Freshness::Any)
     }
 }
@@ -57,8 +66,8 @@ impl Adder {
 struct Asking {
     undecided: Vec<GroupRequest>,
     full: Vec<Full>,
-    blockers: Blocks,
-    then: Box<dyn FnOnce(Blocks) -> Planned + Send>,
+    blockers: BTreeSet<AccountId>,
+    then: Box<dyn FnOnce(BTreeSet<AccountId>) -> Planned + Send>,
 }
 
 /// A request that gets `denial` unless the account has answered one of `chats`.
@@ -80,8 +89,8 @@ impl Asking {
                 match verdict {
                     Verdict::Recorded => {}
                     Verdict::Room => with_room.push(request),
-                    Verdict::Blocked(taken) => {
-                        self.blockers.insert(request.account, taken);
+                    Verdict::Blocked(_) => {
+                        self.blockers.insert(request.account);
                         with_room.push(request);
                     }
                     Verdict::Full(..) if freshness == Freshness::Any => {

@@ -130,7 +130,9 @@ impl Chats {
 
         if let Some(circle) = circle.filter(|_| proposed.version > 1) {
             circle.check_unanswered(&entry, proposed.at_ms)?;
-            members.as_ref().map_or(Ok(()), |after| circle.check_returns(&entry, after, kv))?;
+            members.as_ref().map_or(Ok(()), |after| {
+                circle.check_returns(&entry, after, proposed.index >> INDEX_ERA_SHIFT, kv)
+            })?;
         }
         let mut is_screened = circle.is_some_and(Circle::is_screened);
 
@@ -237,7 +239,8 @@ impl Chats {
                 if let Some(by) = by.filter(|_| is && after.members.origin != Origin::Direct) {
                     access.later.wishes.join_group((account, chat), &by, &after.screen, kv);
                 }
-                access.later.wishes.has_quit = !is && by == Some(*account);
+                access.later.wishes.quit_in =
+                    (!is && by == Some(*account)).then_some(log.index >> INDEX_ERA_SHIFT);
                 after.screen.heed(account, access.later.wishes);
                 if is {
                     access.join(log)

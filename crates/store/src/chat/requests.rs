@@ -52,8 +52,8 @@ pub(super) struct Wishes {
     /// While it is muted, the shard's index up to which the account's devices still hear of it.
     /// That keeps the account's own messages on all of them.
     pub muted_at: Option<u64>,
-    /// Whether it ended its last stay itself.
-    pub has_quit: bool,
+    /// The era in which it ended its last stay, if it did so itself.
+    pub quit_in: Option<u64>,
 }
 
 impl Wishes {
@@ -114,8 +114,15 @@ impl Circle {
     }
 
     /// A group in which others write can't be muted. So whoever has left it is not brought back by an
-    /// account that they block.
-    pub fn check_returns(&self, entry: &Entry, after: &Members, kv: &Kv) -> Result<(), Denial> {
+    /// account that they block. A leaving of an earlier era does not count, since a restore may have
+    /// lost a return, which the admin must be able to repeat.
+    pub fn check_returns(
+        &self,
+        entry: &Entry,
+        after: &Members,
+        era: u64,
+        kv: &Kv,
+    ) -> Result<(), Denial> {
         if after.origin == Origin::Direct || self.screen.is_alone(&entry.account) {
             return Ok(());
         }
@@ -124,7 +131,7 @@ impl Circle {
                 && blocks(account, &entry.chat, &entry.account, kv)
                 && Access::key(account, &entry.chat)
                     .get::<Access>(kv)
-                    .is_some_and(|it| it.later.wishes.has_quit)
+                    .is_some_and(|it| it.later.wishes.quit_in == Some(era))
         };
         match after.list.iter().any(|member| stays_out(&member.account)) {
             true => Err(Denial::StaysOut),
