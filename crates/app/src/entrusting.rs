@@ -13,15 +13,28 @@ use crate::device::{ask, ask_chat};
 use crate::held::despite_held;
 use crate::index::{HeldShare, Index};
 use crate::note::{Note, Origin};
+use crate::turn::Turn;
 use crate::{App, Entrusted, Event, Line, Out, Outcome, ShareState, invalid};
 
 impl App {
+    /// One at a time, since each must see whom the others have given a share.
     pub(crate) async fn entrust(
         &self,
         name: &str,
         share: String,
         out: &Out,
     ) -> Result<Outcome, Error> {
+        match self.in_turn("entrust.lock", self.entrust_alone(name, share, out)).await? {
+            Turn::Done(outcome) => Ok(outcome),
+            Turn::Taken => Err(Error::Refused(
+                "another share is being entrusted from this device; try again when that has ended"
+                    .into(),
+            )),
+            Turn::GivenUp => Err(Error::Unconfirmed),
+        }
+    }
+
+    async fn entrust_alone(&self, name: &str, share: String, out: &Out) -> Result<Outcome, Error> {
         if let Ok(_) | Err(ShareError::NotEnough { have: 2.., .. }) =
             RecoverySecret::from_shares(&share)
         {
@@ -164,4 +177,30 @@ fn state(origin: Option<Origin>, owner: &Contact) -> ShareState {
 
 fn held_state(origin: Option<Origin>, owner: &Option<Contact>) -> ShareState {
     owner.as_ref().map_or(ShareState::Unknown, |owner| state(origin, owner))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_home_entrusts_one_share_at_a_time() {
+        let (home, (out, _lines)) = (tempfile::tempdir().unwrap(), Out::channel());
+        let (first, mut calls) = tokio::sync::mpsc::unbounded_channel();
+        let mut waiting = crate::model::app(home.path(), |_| Err(Error::Closed));
+        waiting.device = crate::device::Device::answered_by(home.path(), move |_| {
+            first.send(()).ok();
+            std::future::pending()
+        });
+        let shares = RecoverySecret::generate(&mut rand::rng()).split(2, 3, &mut rand::rng());
+        let [one, two, _] = shares.unwrap().try_into().unwrap();
+        let second = async {
+            calls.recv().await;
+            crate::model::app(home.path(), |_| Err(Error::Closed)).entrust("bo", two, &out).await
+        };
+        tokio::select! {
+            _ = waiting.entrust("bo", one, &out) => panic!("its device never answers"),
+            ended = second => assert!(ended.unwrap_err().to_string().contains("another share")),
+        }
+    }
 }

@@ -42,6 +42,18 @@ struct Item {
     stopped: bool,
 }
 
+impl Item {
+    /// Notes a try that has not saved it.
+    fn note(&mut self, sent: &Sent) {
+        let is_final = !sent.is_worth_repeating();
+        // The conversation knows of every earlier try, and refuses only if none can have saved it.
+        let is_settled = is_final && sent.chat.is_some();
+        self.in_doubt = sent.status == SendStatus::Unconfirmed || self.in_doubt && !is_settled;
+        (self.flying, self.stopped) = (false, is_final && !self.in_doubt);
+        self.reason.clone_from(&sent.reason);
+    }
+}
+
 impl App {
     /// Takes a message in place of its chat's draft.
     pub(crate) async fn queue(
@@ -156,13 +168,8 @@ impl App {
                 })
                 .await;
         }
-        self.change_item(id, |item| {
-            (item.flying, item.stopped) = (false, !sent.is_worth_repeating());
-            item.in_doubt |= sent.status == SendStatus::Unconfirmed;
-            item.reason.clone_from(&sent.reason);
-        })
-        .await?;
-        if sent.is_worth_repeating() {
+        let item = self.change_item(id, |item| item.note(&sent)).await?;
+        if item.is_some_and(|item| !item.stopped) {
             sleep(RETRY_PAUSE).await;
             let mut pulse = self.device.pulse();
             timeout(OFFLINE_RETRY, pulse.wait_for(|now| now.has_synced)).await.ok();
@@ -174,6 +181,7 @@ impl App {
         let (chat, text) = (self.destination(&item.chat).await?, item.text.clone());
         let mut index = self.index().await?;
         if let ChatRef::Name(name) = &chat
+            && !item.in_doubt
             && index.settings().blocks_name(name)
         {
             return Err(Error::Refused(format!("you have blocked @{name}; unblock them first")));
@@ -216,5 +224,31 @@ impl App {
             }))
         })
         .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternpost_client::ChatId;
+
+    use super::*;
+
+    #[test]
+    fn only_the_conversations_own_final_refusal_ends_a_doubt() {
+        let (id, chat) = (MessageId([1; 16]), Some(ChatId([2; 16])));
+        let (reason, flying, in_doubt, stopped, reply_to) = Default::default();
+        let (name, text) = ("g".into(), "hi".into());
+        let mut item = Item { id, chat: name, text, reply_to, reason, flying, in_doubt, stopped };
+        let denied = Sent::refused(id, &Error::Refused("not a member".into()));
+        let tries = [
+            (Sent { chat, status: SendStatus::Unconfirmed, code: None, ..denied.clone() }, true),
+            (Sent { chat, ..Sent::refused(id, &Error::Unreachable) }, true),
+            (denied.clone(), true),
+            (Sent { chat, ..denied }, false),
+        ];
+        for (sent, is_open) in tries {
+            item.note(&sent);
+            assert_eq!((item.in_doubt, item.stopped), (is_open, !is_open));
+        }
     }
 }

@@ -104,6 +104,8 @@ pub enum Command {
     Invited { account: AccountId, code: Bytes },
     /// Changes nothing. Answered `Turn`, with its own index.
     StanceTurn { account: AccountId },
+    /// As `Withdraw`, which version 0.2.0 logged, and a signature that is on its way is refused.
+    Decline { account: AccountId, by: PublicKey, proposal: ProposalId },
 }
 
 /// A question for one replica. How current the answer is depends on the caller's read barrier.
@@ -289,6 +291,7 @@ impl Placed for Command {
             | Self::Vote { caller: Caller { account, .. }, .. }
             | Self::Propose { account, .. }
             | Self::Withdraw { account, .. }
+            | Self::Decline { account, .. }
             | Self::Register { account, .. }
             | Self::Reregister { account, .. }
             | Self::Abandon { account }

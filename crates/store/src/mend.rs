@@ -47,6 +47,7 @@ impl Mend {
             | Command::Propose { .. }
             | Command::Vote { .. }
             | Command::Withdraw { .. }
+            | Command::Decline { .. }
             | Command::PutOffer { .. }
             | Command::Register { .. }
             | Command::Reregister { .. }

@@ -206,6 +206,9 @@ impl Shard {
             Command::Propose { account, by, proposal } => {
                 accounts.propose(&account, &by, *proposal, kv)?
             }
+            Command::Decline { account, by, proposal } => {
+                accounts.decline(&account, &by, &proposal, kv)?
+            }
             Command::Withdraw { account, by, proposal } => {
                 accounts.withdraw(&account, &by, &proposal, kv)?
             }

@@ -180,7 +180,7 @@ impl Node {
             }
             Request::Proposals if holder => Step::current(Query::Proposals { account }),
             Request::Withdraw(proposal) if holder => {
-                Step::Do(Command::Withdraw { account, by: key, proposal })
+                Step::Do(Command::Decline { account, by: key, proposal })
             }
             Request::Pending => Step::current(Query::Pending { caller: who, times: times? }),
             Request::Vote { devices, vote } => {

@@ -412,3 +412,44 @@ fn a_policy_that_was_given_up_does_not_undo_a_later_one_that_is_called_done() {
         assert_eq!(assert_agree(&mut world, &[phone, tablet]).grant, later, "seed {seed}");
     }
 }
+
+/// The tablet's last signature on a policy reaches the store just before, or after, it declines that.
+fn sign_and_decline(is_signed_first: bool) -> (Result<ChangeStatus, Error>, u8) {
+    let (mut world, [phone, tablet, _], _) = ada_with(60);
+    let set = || Command::SetPolicy { grant: Some(1), revoke: None };
+    let ChangeStatus::Pending(proposal) = world.change(&[phone], set()) else { panic!() };
+    let (late, seen) = std::sync::mpsc::channel();
+    world.filter(move |_, frame| match frame {
+        Frame::Up(call) if matches!(call.request, Request::Submit(_)) => {
+            late.send(call.request.clone()).expect("it listens");
+            Verdict::Drop
+        }
+        Frame::Up(call) if matches!(call.request, Request::Withdraw(_)) => Verdict::Hold,
+        _ => Verdict::Pass,
+    });
+    assert_eq!(world.call(tablet, Command::Sign(proposal)).err(), Some(Error::Unconfirmed));
+    let ((account, keys), signature) = (world.keys(tablet), seen.recv().expect("it signed"));
+    let declining = world.start(phone, Command::Decline(proposal));
+    world.run_for(500);
+    if is_signed_first {
+        assert_eq!(world.ask(1, account, &keys, signature.clone()), Ok(Answer::Done));
+    }
+    world.release();
+    let declined = change_status(world.finish(declining));
+    world.ask(1, account, &keys, signature).ok();
+    let grant = world.status(phone).grant;
+    // A proposal that has been declined can be made again.
+    assert_eq!(world.change(&[phone, tablet], set()), ChangeStatus::Done);
+    (declined, grant)
+}
+
+#[test]
+fn a_signature_that_was_given_up_does_not_complete_a_declined_proposal() {
+    assert_eq!(sign_and_decline(false), (Ok(ChangeStatus::Done), 2));
+}
+
+#[test]
+fn a_proposal_that_was_completed_meanwhile_is_not_called_declined() {
+    let (declined, grant) = sign_and_decline(true);
+    assert!(grant == 1 && matches!(declined, Err(Error::Refused(_))), "{declined:?}");
+}

@@ -12,7 +12,7 @@ mod ruling;
 use std::collections::BTreeSet;
 
 use dispute::Dispute;
-use journals::{Journals, Writing};
+use journals::{Journals, Reading, Writing};
 use lanternpost_crypto::PublicKey;
 use lanternpost_identity::{
     AccountId, Audience, DeviceId, Fact, FactSecrets, FullFact, Holders, Invalid, Journal,
@@ -22,12 +22,15 @@ use lanternpost_replica::{Kv, ShardId};
 use lanternpost_wire::limits::{MAX_SUBMITTED_FACTS, MAX_SUBMITTED_SIGNATURES};
 use lanternpost_wire::{Answer, Denial, Vote};
 use outbox::Outbox;
-use proposals::Proposals;
+use proposals::{Declined, Proposals};
 use ruling::Ruling;
 use serde::{Deserialize, Serialize};
 
 use crate::keys::Space;
 use crate::{AccountChange, Bar, Caller, Change, Origin, Standing, Times};
+
+/// How many facts may have come between a device's look at a proposal and its declining that.
+const LATELY: usize = 32;
 
 /// As [`AccountChange::bars`].
 type Bars = Vec<(DeviceId, Option<DeviceId>)>;
@@ -141,6 +144,9 @@ impl Accounts {
     ) -> Result<(Answer, Option<Change>), Denial> {
         self.journals.edited.push(*id);
         let journal = self.journals.open(id, kv);
+        if terms.is_some_and(|(_, origin)| origin == Origin::New) {
+            batch.iter().try_for_each(|full| Declined::check(&full.fact, journal, kv))?;
+        }
         let holders = journal.holders();
         let mut ruling = terms
             .map(|(times, origin)| Ruling::new(Dispute::at(times, journal, kv), times, origin));
@@ -251,9 +257,11 @@ impl Accounts {
         proposal: Proposal,
         kv: &mut Kv,
     ) -> Result<(Answer, Option<Change>), Denial> {
+        let proposed = proposal.id();
         let add =
             |all: &mut Proposals, journal: &Journal| all.add(DeviceId(by.0), proposal, journal);
         let (proposals, change) = self.edit_proposals(id, by, add, kv)?;
+        Declined::set(id, proposed, false, kv);
         Ok((Answer::Proposals(proposals.into_list()), Some(change)))
     }
 
@@ -266,6 +274,28 @@ impl Accounts {
     ) -> Result<(Answer, Option<Change>), Denial> {
         let withdraw = |all: &mut Proposals, _: &Journal| all.withdraw(DeviceId(by.0), proposal);
         Ok((Answer::Done, Some(self.edit_proposals(id, by, withdraw, kv)?.1)))
+    }
+
+    /// Either the proposal has been completed, and this is denied, or it never will be.
+    pub(crate) fn decline(
+        &mut self,
+        id: &AccountId,
+        by: &PublicKey,
+        proposal: &ProposalId,
+        kv: &mut Kv,
+    ) -> Result<(Answer, Option<Change>), Denial> {
+        let (_, journal) = self.load(id, kv)?;
+        require_holder(journal, by)?;
+        let completes = |fact| {
+            journal.fact(&Reading(kv), fact).is_some_and(|it| it.proposal_id() == Some(*proposal))
+        };
+        if journal.ids().rev().take(LATELY).any(completes) {
+            let why = "the last signature came first, so that change has been made";
+            return Err(Denial::Fact(why.into()));
+        }
+        let withdrawn = self.withdraw(id, by, proposal, kv)?;
+        Declined::set(id, *proposal, true, kv);
+        Ok(withdrawn)
     }
 
     fn edit_proposals(

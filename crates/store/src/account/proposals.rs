@@ -1,14 +1,14 @@
 //! Changes that wait at an account for more signatures.
 
 use lanternpost_identity::{
-    AccountId, DeviceId, Invalid, Journal, MAX_NOTE_BYTES, Proposal, ProposalId,
+    AccountId, DeviceId, Fact, Invalid, Journal, MAX_NOTE_BYTES, Proposal, ProposalId,
 };
 use lanternpost_replica::Kv;
 use lanternpost_wire::Denial;
 use lanternpost_wire::limits::MAX_PROPOSALS;
 use serde::{Deserialize, Serialize};
 
-use crate::keys::{Space, encode};
+use crate::keys::{Key, Space, encode};
 
 /// The most that one holder's waiting proposals take. Those of every holder then fit one frame.
 const MAX_BYTES_EACH: usize = MAX_NOTE_BYTES + 16 * 1024;
@@ -78,5 +78,41 @@ impl Proposals {
                 && !completed.contains(&proposal.id())
                 && journal.still_allows(proposal)
         });
+    }
+}
+
+/// The latest proposals that were declined and not made again. A last signature may be on its way.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Declined(Vec<ProposalId>);
+
+impl Declined {
+    const MOST: usize = 64;
+
+    fn key(account: &AccountId) -> Key {
+        Space::Proposals.of(account).and("declined")
+    }
+
+    fn load(account: &AccountId, kv: &Kv) -> Self {
+        Self::key(account).get(kv).unwrap_or_default()
+    }
+
+    pub fn set(account: &AccountId, id: ProposalId, is_declined: bool, kv: &mut Kv) {
+        let Self(mut ids) = Self::load(account, kv);
+        if ids.contains(&id) != is_declined {
+            ids.retain(|it| *it != id);
+            ids.extend(is_declined.then_some(id));
+            ids.drain(..ids.len().saturating_sub(Self::MOST));
+            Self::key(account).put(kv, &Self(ids));
+        }
+    }
+
+    /// A fact with one signer needs no proposal, so a thief can't stop it by declining one in advance.
+    pub fn check(fact: &Fact, journal: &Journal, kv: &Kv) -> Result<(), Denial> {
+        let is_open = fact.signers().count() > 1 && !journal.contains(fact.id());
+        let is_declined = |id| Self::load(&journal.account(), kv).0.contains(&id);
+        match is_open && fact.proposal_id().is_some_and(is_declined) {
+            true => Err(Denial::Fact("that proposal has been declined".into())),
+            false => Ok(()),
+        }
     }
 }
