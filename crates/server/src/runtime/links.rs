@@ -49,6 +49,14 @@ struct Wanted {
     dial_at: Option<Instant>,
 }
 
+impl Wanted {
+    /// A new address is dialled at `first`, however long a dial of an old one takes to end.
+    fn at(addrs: Vec<String>, before: Option<Self>, first: Instant) -> Self {
+        let before = before.filter(|it| addrs.iter().all(|addr| it.addrs.contains(addr)));
+        Self { addrs, dial_at: before.map_or(Some(first), |it| it.dial_at) }
+    }
+}
+
 pub(super) struct Links {
     me: NodeId,
     links: BTreeMap<NodeId, Link>,
@@ -87,9 +95,8 @@ impl Links {
             node.host().peers().into_iter().filter(|peer| peer.id != self.me)
         {
             let first = Instant::now() + if id < self.me { Duration::ZERO } else { LATE_REDIAL };
-            let dial_at = before.remove(&id).map_or(Some(first), |wanted| wanted.dial_at);
             let addrs = [addr].into_iter().chain(node.host().other_address(id).map(String::from));
-            self.wanted.insert(id, Wanted { addrs: addrs.collect(), dial_at });
+            self.wanted.insert(id, Wanted::at(addrs.collect(), before.remove(&id), first));
         }
         let members = node.host().map().into_iter().flat_map(|map| &map.nodes);
         for (&id, _) in members.filter(|(_, member)| member.state == NodeState::Removed) {
@@ -262,6 +269,14 @@ fn loses(hearers: &BTreeSet<NodeId>, refusers: &BTreeSet<NodeId>) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_new_address_is_dialled_while_a_dial_of_the_old_one_is_under_way() {
+        let now = Instant::now();
+        let dialling = || Some(Wanted { addrs: vec!["old".into()], dial_at: None });
+        assert_eq!(Wanted::at(vec!["new".into()], dialling(), now).dial_at, Some(now));
+        assert_eq!(Wanted::at(vec!["old".into()], dialling(), now).dial_at, None);
+    }
 
     #[test]
     fn however_the_peers_divide_just_one_twin_stops() {
