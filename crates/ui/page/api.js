@@ -111,7 +111,7 @@ export async function save(command) {
 }
 
 /**
- * A command's output, as the command line would print it.
+ * A command's output, as the command line would print it, and whether the command succeeded.
  * @param {unknown} command
  * @param {"text/plain" | "application/jsonl"} accept
  */
@@ -119,7 +119,7 @@ export async function printed(command, accept) {
   const init = { method: "POST", body: JSON.stringify(command), headers: { accept } };
   const text = await (await request("/api/run", init)).text();
   const end = text.lastIndexOf("\n", text.length - 2) + 1;
-  const { error } = JSON.parse(text.slice(end));
+  const { exit, error } = JSON.parse(text.slice(end));
   if (error) throw new Error(error);
-  return text.slice(0, end);
+  return { text: text.slice(0, end), isDone: exit === 0 };
 }

@@ -8,14 +8,17 @@ import { chatNamed, model, names } from "./model.js";
 
 /** @param {string} [chat] Leave it out for all conversations. */
 export function exportButtons(chat) {
-  /** @type {(file: string, accept: Parameters<typeof printed>[1]) => () => Promise<void>} */
-  const as = (file, accept) => async () =>
-    download(file, await printed({ export: { chat } }, accept));
+  /** @type {(ending: string, accept: Parameters<typeof printed>[1]) => () => Promise<void>} */
+  const as = (ending, accept) => async () => {
+    const { text, isDone } = await printed({ export: { chat } }, accept);
+    download(`lanternpost${isDone ? "" : "-incomplete"}.${ending}`, text);
+    if (!isDone) toast("This export may lack messages, because the device could not catch up.");
+  };
   return h(
     "div",
     "row",
-    button("Export as text", as("lanternpost.txt", "text/plain")),
-    button("Export as JSON", as("lanternpost.jsonl", "application/jsonl")),
+    button("Export as text", as("txt", "text/plain")),
+    button("Export as JSON", as("jsonl", "application/jsonl")),
   );
 }
 

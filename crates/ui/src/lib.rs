@@ -9,6 +9,7 @@ mod assets;
 mod strangers;
 
 use std::convert::Infallible;
+use std::future::ready;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
@@ -70,8 +71,7 @@ impl Server {
         let about = serde_json::json!({"cluster": cluster_json, "command": command, "protect": protect, "label": label});
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await?;
         let site = Site {
-            // The device follows the cluster for as long as it is open, so reads need not wait.
-            app: app.without_sync(),
+            app,
             address: listener.local_addr()?,
             token: hex::encode(rand::random::<[u8; 24]>()),
             about: about.to_string(),
@@ -146,8 +146,14 @@ async fn run(State(site): State<Arc<Site>>, headers: HeaderMap, body: Bytes) -> 
     let as_text = headers.get(header::ACCEPT).is_some_and(|accept| accept == "text/plain");
     let render = move |line: Line| (if as_text { line.to_string() } else { line.to_json() }) + "\n";
     let (out, mut lines) = Out::channel();
-    let running = tokio::spawn(async move { site.app.run(command, out).await });
-    let lines = stream::poll_fn(move |context| lines.poll_recv(context)).map(render);
+    // The device follows the cluster for as long as it is open, so reads need not wait. But an export
+    // is kept as the whole history, and has no place for news of how it was made.
+    let is_export = matches!(command, Command::Export { .. });
+    let app = if is_export { site.app.clone() } else { site.app.clone().without_sync() };
+    let running = tokio::spawn(async move { app.run(command, out).await });
+    let lines = stream::poll_fn(move |context| lines.poll_recv(context))
+        .filter(move |line| ready(!(is_export && matches!(line, Line::Event(_)))))
+        .map(render);
     let end = stream::once(async move {
         let ended = running.await.unwrap_or(Err(Error::Closed));
         let exit = ended.as_ref().map_or_else(Outcome::from, |outcome| *outcome) as u8;

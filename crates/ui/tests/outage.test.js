@@ -1,6 +1,7 @@
 // What the page keeps and says while the cluster, or the home's owner, does not answer.
 
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { after, before, test } from "node:test";
 import {
   box,
@@ -103,6 +104,27 @@ test("a message that the device has not taken is not overtaken by the next", asy
   isFailing = false;
   await message(page, "two").getByLabel("Saved").waitFor();
   assert.deepEqual(history("otto"), ["before", "one", "two"]);
+});
+
+test("an export that could not catch up says so, and has what the device holds", async () => {
+  stage.signUp("pia");
+  const page = await stage.open("pia", {}, ["--timeout", "5"]);
+  await fillDialog(page, "New chat", { "Their name": "pia" });
+  await say(page, "before");
+  await page.evaluate(() => location.assign("#/people"));
+  stage.signalNodes("SIGSTOP", 2);
+  try {
+    const [file] = await Promise.all([
+      page.waitForEvent("download"),
+      press(page, "Export as JSON"),
+    ]);
+    assert.equal(file.suggestedFilename(), "lanternpost-incomplete.jsonl");
+    await page.locator(".toast", { hasText: "may lack messages" }).waitFor();
+    const text = readFileSync(await file.path(), "utf8");
+    assert(text.includes('"text":"before"') && !text.includes('"event"'));
+  } finally {
+    stage.signalNodes("SIGCONT");
+  }
 });
 
 /** @typedef {import("playwright-core").Page} Page */
