@@ -41,3 +41,9 @@ later look can't tell what came before the link without trusting clocks. So the 
 The cost is that no device can be linked while a shard that holds one of the account's conversations has no majority. A recovery still works.
 `history_stays_history_after_a_link_during_a_shards_outage` was expected to fail until now. It and two older tests required the link to succeed in the outage. They now expect
 the refusal, approve again after the heal, and check the same messages as before.
+
+## Slow disks were enough
+
+A promise check by an independent model tester saw a device show two old messages as new. It had been linked while two of five nodes had slow disks, and no node was down. The simulator
+reproduced that in 6 of 12 seeds, with writes of 2.5 s and an approver that had been away. A shard with two such replicas gives no heads, so the approver fell back on its own, as in an outage. The refusal above
+covers it. `a_device_that_is_linked_while_two_disks_are_slow_shows_no_history_as_new` keeps four of those seeds, of which three showed old messages before.

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use lanternpost_client::{ChatEvent, Event};
+use lanternpost_client::{ChatEvent, Command, Event};
 use lanternpost_sim::{Drag, Frame, Setup, Verdict, Who, World};
 use lanternpost_wire::{FromNode, Notice};
 use rand::RngExt;
@@ -241,4 +241,38 @@ fn a_device_that_waits_to_be_approved_has_a_standby() {
     world.sign_up("ann");
     let (joiner, _) = world.offer("ann");
     assert!(world.run_until(3_000, |world| world.nodes_of(joiner).len() == 2));
+}
+
+#[test]
+fn a_device_that_is_linked_while_two_disks_are_slow_shows_no_history_as_new() {
+    for seed in 0..4 {
+        let mut world = World::with(seed, Setup { nodes: 5, shards: 20, ..Setup::default() });
+        let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+        let groups = Vec::from_iter((0..8).map(|n| format!("g{n}")));
+        groups.iter().for_each(|group| _ = world.create_group(bob, group, &["ada"]));
+        world.sync(ada);
+        world.stop(ada);
+        groups.iter().for_each(|group| _ = world.say(bob, group, "old"));
+        let (tablet, code) = world.offer("ada");
+        let slow = [1 + seed as u16, 2 + seed as u16];
+        slow.into_iter().for_each(|node| world.set_drag(node, Drag { disk_ms: 2_500, ..NONE }));
+        groups.iter().for_each(|group| _ = world.start_send(bob, group, "busy"));
+        world.run_for(2_800);
+        world.restart(ada);
+        let approval = Command::Approve { code };
+        let early = world.call(ada, approval.clone());
+        slow.into_iter().for_each(|node| world.set_drag(node, NONE));
+        world.run_for(10_000);
+        if let Err(why) = early {
+            assert!(why.is_passing(), "seed {seed}: {why}");
+            world.call(ada, approval).unwrap();
+        }
+        world.say(bob, "g0", "new");
+        world.run_for(10_000);
+        let shown = world.shown(tablet);
+        assert!(
+            shown.contains(&"new".into()) && !shown.contains(&"old".into()),
+            "seed {seed}: {shown:?}"
+        );
+    }
 }
