@@ -15,12 +15,16 @@ async fn main() -> anyhow::Result<()> {
             woken.changed().await?;
         }
         for message in unread {
-            if let Some(text) = message.content.text().filter(|_| message.account != me) {
+            let text = lanternpost_app::text_of(&message.content);
+            if let Some(text) = text.filter(|_| message.account != me) {
                 // Under one key at most one message is saved, so repeating the send is safe.
                 let key = format!("{} {}", message.device, message.id);
                 let answer = format!("You said: {text:.1000}");
                 let send = || client.send_once(message.chat.into(), key.clone(), answer[..].into());
-                while send().await?.is_worth_repeating() {
+                while match send().await {
+                    Err(error) if error.may_end() => true,
+                    sent => sent?.is_worth_repeating(),
+                } {
                     tokio::time::sleep(std::time::Duration::from_secs(1)).await;
                 }
             }

@@ -75,7 +75,7 @@ use crate::index::Index;
 pub use crate::key::{Credentials, Prompt, Protection};
 pub use crate::labels::default_label;
 pub use crate::line::*;
-pub use crate::note::Target;
+pub use crate::note::{Target, text_of};
 pub use crate::out::{Lines, Out};
 pub use crate::sending::Input;
 use crate::short_id::by_part;
@@ -244,6 +244,7 @@ impl From<&Error> for Outcome {
             | Error::Barred { .. }
             | Error::AccountLost(_)
             | Error::Refused(_)
+            | Error::Restricted(_)
             | Error::Unavailable(_) => Self::Refused,
             Error::Unreachable | Error::NotCurrent | Error::Held | Error::Unconfirmed => {
                 Self::Unconfirmed

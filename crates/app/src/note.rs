@@ -103,8 +103,30 @@ impl Note {
     }
 }
 
+/// What a text or a reply says, for a program that reads messages through the client library.
+pub fn text_of(content: &Content) -> Option<String> {
+    match Note::parse(content) {
+        Some(Note::Reply { text, .. }) => Some(text),
+        _ => content.text().map(str::to_owned),
+    }
+}
+
 impl From<Note> for Content {
     fn from(note: Note) -> Self {
         Self::App { kind: KIND, bytes: postcard::to_stdvec(&note).expect("a note fits in memory") }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn texts_and_replies_have_a_text_and_marks_have_none() {
+        let to = Target { seq: 1, id: MessageId([1; 16]) };
+        let reply = Note::Reply { to, text: "reply".into() };
+        let mark = Note::Mark { on: to, kind: MarkKind::Reaction, value: "+".into() };
+        let texts = ["text".into(), reply.into(), mark.into()].map(|content| text_of(&content));
+        assert_eq!(texts, [Some("text".into()), Some("reply".into()), None]);
     }
 }

@@ -47,29 +47,29 @@ impl App {
         mut inputs: mpsc::Receiver<Input>,
         out: Out,
     ) -> Result<Outcome, Error> {
-        let (mut worst, mut early, mut hurried) = (Outcome::Done, Vec::new(), self.clone());
-        while let Some(name) = name_to_prepare(&send) {
-            let Some(first) = inputs.recv().await else { return Ok(worst) };
-            let prepared = self.ready_name(&name, send.keep_trying).await?;
-            early.push(first);
+        let (mut worst, mut early) = (Outcome::Done, Vec::new());
+        let mut must_await_a_line = name_to_prepare(&send).is_some();
+        let (hurried, to) = loop {
+            if must_await_a_line {
+                let Some(first) = inputs.recv().await else { return Ok(worst) };
+                early.push(first);
+            }
+            let prepared = self.prepare_send(&send).await?;
             early.extend((0..inputs.len()).map_while(|_| inputs.try_recv().ok()));
             match prepared {
-                Ok(app) => {
-                    hurried = app;
-                    break;
-                }
+                Ok(ready) => break ready,
                 Err(why) => {
                     for input in early.drain(..) {
                         let why = input.map_or_else(Error::Invalid, |_| why.clone());
                         worst = report(Sent::refused(next_id(), &why), &out).await?;
                     }
+                    must_await_a_line = true;
                 }
             }
-        }
+        };
         let have_waited = early.len() as u64;
         let mut inputs = stream::iter(early).chain(stream::poll_fn(|cx| inputs.poll_recv(cx)));
-        let Send { chat, key, keep_trying, .. } = send;
-        let to = self.await_destination(&chat, key.is_some(), keep_trying).await?;
+        let Send { key, keep_trying, .. } = send;
         // A line that is tried again must not be overtaken by the next.
         let window = if keep_trying { 1 } else { PIPELINE_WINDOW };
         let mut sends = FuturesOrdered::new();
@@ -107,15 +107,10 @@ impl App {
     pub(crate) async fn send(&self, send: Send, out: &Out) -> Result<Outcome, Error> {
         let text = send.text.clone();
         let text = text.ok_or_else(|| Error::Invalid("there is no text to send".into()))?;
-        let prepared = match name_to_prepare(&send) {
-            Some(name) => self.ready_name(&name, send.keep_trying).await?,
-            None => Ok(self.clone()),
-        };
-        let app = match prepared {
-            Ok(app) => app,
+        let (app, to) = match self.prepare_send(&send).await? {
+            Ok(ready) => ready,
             Err(why) => return report(Sent::refused(next_id(), &why), out).await,
         };
-        let to = self.await_destination(&send.chat, send.key.is_some(), send.keep_trying).await?;
         report(app.submit_text(&to, text, send.key, send.keep_trying).await?, out).await
     }
 
@@ -231,8 +226,7 @@ impl App {
             let (_trying, (mut id, mut sending)) = begun?;
             loop {
                 let sent = sending.await;
-                let may_pass =
-                    sent.as_ref().map_or_else(Error::is_passing, Sent::is_worth_repeating);
+                let may_pass = sent.as_ref().map_or_else(Error::may_end, Sent::is_worth_repeating);
                 if !(keep_trying && may_pass) || self.is_removed().await {
                     return sent;
                 }
@@ -260,6 +254,24 @@ impl App {
         }
     }
 
+    /// Finds where a send goes, and gives the home to send from. The inner error is why it is refused.
+    async fn prepare_send(&self, send: &Send) -> Result<Result<(Self, Destination), Error>, Error> {
+        let app = match name_to_prepare(send) {
+            Some(name) => match self.ready_name(&name, send.keep_trying).await? {
+                Ok(app) => app,
+                Err(why) => return Ok(Err(why)),
+            },
+            None => self.clone(),
+        };
+        match self.await_destination(&send.chat, send.key.is_some(), send.keep_trying).await {
+            // Under a key, an earlier try may have saved it.
+            Err(why @ (Error::NotCurrent | Error::Unreachable)) if send.key.is_none() => {
+                Ok(Err(why))
+            }
+            to => Ok(Ok((app, to?))),
+        }
+    }
+
     /// Readies a name within a send's time, and gives the same home with what is left of that. The
     /// inner error is why the send is refused.
     async fn ready_name(
@@ -269,7 +281,7 @@ impl App {
     ) -> Result<Result<Self, Error>, Error> {
         let deadline = self.deadline();
         match self.prepare_name(name).await {
-            Err(why) if keep_trying && why.is_passing() => Ok(Ok(self.clone())),
+            Err(why) if keep_trying && why.may_end() => Ok(Ok(self.clone())),
             Err(why) if refuses_a_send(&why) || matches!(why, Error::Unavailable(_)) => {
                 Ok(Err(why))
             }
@@ -301,7 +313,7 @@ impl App {
             }
             .await
             {
-                Err(error) if keep_trying && error.is_passing() => sleep(RETRY_PAUSE).await,
+                Err(error) if keep_trying && error.may_end() => sleep(RETRY_PAUSE).await,
                 found => return found,
             }
         }
@@ -328,7 +340,13 @@ fn refuses_a_send(error: &Error) -> bool {
     use Error::*;
     matches!(
         error,
-        Removed { .. } | Barred { .. } | AccountLost(_) | Refused(_) | HomeInUse(_) | Unreachable
+        Removed { .. }
+            | Barred { .. }
+            | AccountLost(_)
+            | Refused(_)
+            | Restricted(_)
+            | HomeInUse(_)
+            | Unreachable
     )
 }
 
@@ -360,11 +378,9 @@ impl Sent {
 impl From<&Error> for Refusal {
     fn from(error: &Error) -> Self {
         match error {
-            _ if error.is_passing() => Self::Unavailable,
+            _ if error.may_end() => Self::Unavailable,
             Error::Removed { .. } => Self::Removed,
-            Error::Refused(_) | Error::Barred { .. } | Error::AccountLost(_) | Error::Upgrade => {
-                Self::Denied
-            }
+            Error::Refused(_) | Error::AccountLost(_) | Error::Upgrade => Self::Denied,
             _ => Self::Invalid,
         }
     }
@@ -383,5 +399,22 @@ impl From<SendStatus> for Outcome {
             SendStatus::Refused => Self::Refused,
             SendStatus::Unconfirmed => Self::Unconfirmed,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternpost_wire::Limit;
+
+    use super::*;
+
+    #[test]
+    fn a_refusal_that_someone_can_lift_is_worth_repeating() {
+        let is_repeated = |why| Sent::refused(next_id(), &why).is_worth_repeating();
+        assert!(is_repeated(Error::Restricted(Limit::Suspended)));
+        assert!(is_repeated(Error::Restricted(Limit::Total { bytes: 1 })));
+        assert!(is_repeated(Error::Barred { by: Default::default() }));
+        assert!(!is_repeated(Error::Refused("this account is not in the conversation".into())));
+        assert!(!is_repeated(Error::Removed { by: Vec::new() }));
     }
 }

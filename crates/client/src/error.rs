@@ -3,6 +3,7 @@
 use std::fmt::Display;
 
 use lanternpost_identity::DeviceId;
+use lanternpost_wire::Limit;
 use serde::{Deserialize, Serialize};
 
 use crate::Signer;
@@ -100,6 +101,9 @@ pub enum Error {
         "the sign-up of {0} is unfinished, and only this home has its recovery shares; repeat that sign-up, or use another home"
     )]
     SignUpUnfinished(String),
+    /// The account is suspended, or at a limit that only its operator can lift. Nothing was changed.
+    #[error("{0}")]
+    Restricted(Limit),
 }
 
 impl Error {
@@ -110,6 +114,12 @@ impl Error {
             self,
             Unavailable(_) | Unreachable | NotCurrent | Unconfirmed | HomeInUse(_) | Disk { .. }
         )
+    }
+
+    /// Whether waiting may cure it, or someone else may: an operator who lifts a restriction, or a
+    /// device that declines this one's removal.
+    pub fn may_end(&self) -> bool {
+        self.is_passing() || matches!(self, Self::Restricted(_) | Self::Barred { .. })
     }
 
     pub(crate) fn disk(path: impl Display, cause: impl Display) -> Self {
@@ -128,6 +138,6 @@ impl Error {
 impl crate::Warning {
     /// Whether it says that the account has been suspended. No message comes until it is resumed.
     pub fn is_suspension(&self) -> bool {
-        matches!(self, Self::Failed(why) if *why == Error::refused(lanternpost_wire::Limit::Suspended))
+        matches!(self, Self::Failed(Error::Restricted(Limit::Suspended)))
     }
 }

@@ -1,9 +1,9 @@
 //! A suspension delays an account's messages, hides none, and is told to its devices.
 
-use lanternpost_client::{Command, Event};
+use lanternpost_client::{Command, Event, SendStatus};
 use lanternpost_node::Inquiry;
 use lanternpost_sim::{Who, World};
-use lanternpost_store::Restriction;
+use lanternpost_store::{OwnLimits, Restriction};
 
 fn restrict(world: &mut World, who: Who, restriction: Restriction) {
     let (inquiry, via) = (Inquiry::Restrict(world.keys(who).0, restriction), world.node_ids()[0]);
@@ -48,5 +48,24 @@ fn a_running_device_is_told_of_each_suspension_once_and_is_current_after_it() {
         restrict(&mut world, ada, Restriction::Resume);
         assert_eq!(world.shown(ada).iter().filter(|text| *text == "meanwhile").count(), times);
         assert!((0..10).all(|_| world.status(ada).current));
+    }
+}
+
+#[test]
+fn a_send_that_is_refused_until_the_operator_acts_is_worth_repeating() {
+    let full = Restriction::Limits(OwnLimits { total_bytes: Some(1), ..Default::default() });
+    for (on, off) in
+        [(Restriction::Suspend, Restriction::Resume), (full, Restriction::DefaultLimits)]
+    {
+        let mut world = World::new(3, 3);
+        let [ada, _] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+        world.say(ada, "@bob", "hello");
+        restrict(&mut world, ada, on);
+        let mut sends = (0..200).map(|_| world.send(ada, "@bob", &"x".repeat(10_000)));
+        let refused = sends.find(|sent| sent.status != SendStatus::Saved).unwrap();
+        assert!(matches!(refused.status, SendStatus::Refused(_)), "{refused:?}");
+        assert!(refused.is_worth_repeating(), "{refused:?}");
+        restrict(&mut world, ada, off);
+        world.say(ada, "@bob", "again");
     }
 }

@@ -39,6 +39,20 @@ fn an_outage_has_its_own_code_and_keep_trying_outlasts_it_in_order() -> Result<(
 }
 
 #[test]
+fn each_line_is_refused_in_an_outage_although_the_device_has_yet_to_find_its_group() -> Result<()> {
+    let World { mut stage, alice, .. } = world()?;
+    let made = alice.run(&["group", "create", "club", "@bob"])?.done()?;
+    stage.cluster.kill_together(&[0, 1, 2])?;
+    std::fs::remove_dir_all(alice.dir.join("cache"))?;
+    for chat in [made.field("chat")?, "club"] {
+        let sent = alice.run_with(&["send", chat, "--lines", "--timeout", "1"], "one\ntwo\n")?;
+        assert_eq!(sent.column("code"), ["unavailable"; 2], "{sent:?}");
+        assert_eq!(sent.code, 3);
+    }
+    Ok(())
+}
+
+#[test]
 fn a_key_is_not_printed_as_refused_while_a_command_keeps_trying_it() -> Result<()> {
     let World { mut stage, alice, bob, .. } = world()?;
     alice.send("@bob", "before")?;

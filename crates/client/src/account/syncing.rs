@@ -54,7 +54,7 @@ fn check_admitted(env: &Env<'_>) -> Result<(), Error> {
         false => env.cx.shut_out().map_or(Ok(()), Err)?,
     }
     match env.cx.session.is_suspended && !env.chats.caught_up {
-        true => Err(Error::refused(Limit::Suspended)),
+        true => Err(Error::Restricted(Limit::Suspended)),
         false => Ok(()),
     }
 }

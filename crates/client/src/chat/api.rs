@@ -301,7 +301,7 @@ impl Sent {
 
     /// Whether it is not known to be saved, and the same send may succeed later.
     pub fn is_worth_repeating(&self) -> bool {
-        self.status != SendStatus::Saved && self.cause.as_ref().is_none_or(Error::is_passing)
+        self.status != SendStatus::Saved && self.cause.as_ref().is_none_or(Error::may_end)
     }
 }
 

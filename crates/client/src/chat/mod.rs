@@ -244,11 +244,14 @@ impl Chats {
             if self.scheduler.shared.has_caught_up
                 && !std::mem::replace(&mut self.has_told_suspension, true)
             {
-                cx.emit(Event::Warning(Warning::Failed(Error::refused(limit))));
+                cx.emit(Event::Warning(Warning::Failed(Error::Restricted(*limit))));
             }
             self.own_chat.give_up();
             self.scheduler.update_active(cx, |_, conversation, _| {
-                conversation.outbox.iter_mut().for_each(|it| it.deny_all(&Error::refused(limit)));
+                conversation
+                    .outbox
+                    .iter_mut()
+                    .for_each(|it| it.deny_all(&Error::Restricted(*limit)));
             });
         }
         match tag {

@@ -359,6 +359,7 @@ pub fn refusal(denial: &Denial) -> Error {
         Denial::Limit(limit) | Denial::Unwelcome { limit, .. } if limit.retry_ms().is_some() => {
             Error::Unavailable(denial.to_string())
         }
+        Denial::Limit(limit) => Error::Restricted(*limit),
         _ => Error::refused(denial),
     }
 }
