@@ -95,6 +95,8 @@ impl Node {
         let Count { ms, is_current } = self.running_time.count;
         let map = self.host.map().filter(|_| is_current).ok_or(unavailable(Outage::NoMajority))?;
         let restored_ms = u64::from(map.era as u32) * 1000 + (map.era >> ERA_SHIFT);
-        Ok(Times { now_ms: restored_ms + ms, restored_ms })
+        let now_ms = restored_ms + ms;
+        let to_unix_ms = self.clocks.unix_ms(self.now).wrapping_sub(now_ms).cast_signed();
+        Ok(Times { now_ms, restored_ms, to_unix_ms })
     }
 }

@@ -196,6 +196,8 @@ pub struct Times {
     pub now_ms: u64,
     /// Where the count began at the last restore from a backup, or 0. No two restores share one.
     pub restored_ms: u64,
+    /// What makes a Unix time of a running time. Only that compares times across a restore.
+    pub to_unix_ms: i64,
 }
 
 /// Where facts come from.

@@ -3,6 +3,7 @@
 use lanternpost_client::{ChangeStatus, Command};
 use lanternpost_sim::{Who, World};
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
+use lanternpost_wire::{Answer, Request};
 
 use crate::restores::restore;
 use crate::{ada_with, id, removal};
@@ -100,4 +101,20 @@ fn a_restore_starts_a_wait_again() {
     let backup = world.back_up();
     restore(&mut world, &backup);
     assert_left(&mut world, devices, REMOVAL_WAIT_MS);
+}
+
+#[test]
+fn a_device_that_was_put_out_has_its_vote_after_a_restore_only_if_its_three_days_were_not_over() {
+    for (before_ms, voters) in [(HOUR_MS, 3), (REMOVAL_WAIT_MS + HOUR_MS, 2)] {
+        let (mut world, [phone, _, stolen], _) = ada_with(9);
+        let (account, keys) = world.keys(stolen);
+        world.remove(&[stolen], phone);
+        let backup = world.back_up();
+        pass(&mut world, before_ms);
+        restore(&mut world, &backup);
+        let Ok(Answer::Pending(pending)) = world.ask(1, account, &keys, Request::Pending) else {
+            panic!("no answer")
+        };
+        assert_eq!(pending.voters.len(), voters);
+    }
 }

@@ -28,6 +28,17 @@ pub(super) struct Dispute {
     restored_ms: u64,
     /// Whether facts that this restore lost may yet come back (S8).
     awaits_lost_facts: bool,
+    to_unix: ToUnix,
+}
+
+/// [`Times::to_unix_ms`] when the dispute last changed. It always drifts, which is no change.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct ToUnix(i64);
+
+impl PartialEq for ToUnix {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -61,15 +72,18 @@ impl Dispute {
     /// As it stands at `times`.
     pub fn at(times: Times, journal: &Journal, kv: &Kv) -> Self {
         let mut dispute = Self::load(&journal.account(), kv);
-        dispute.close_if_over(times.now_ms);
+        let ToUnix(then_ms) = std::mem::replace(&mut dispute.to_unix, ToUnix(times.to_unix_ms));
         if times.restored_ms != 0 && times.restored_ms != dispute.restored_ms {
+            // The old count ended with its cluster, so wall clocks must say whether it was over by then.
+            let shift_ms = times.to_unix_ms.saturating_sub(then_ms);
+            dispute.close_if_over(times.restored_ms.saturating_add_signed(shift_ms));
             dispute.restored_ms = times.restored_ms;
             // An answer may be among what was lost, so every wait starts again.
             dispute.bars().for_each(|bar| bar.since_ms = times.restored_ms);
             dispute.until_ms = 0;
             dispute.await_lost_facts(&journal.holders_today(), times.restored_ms);
-            dispute.close_if_over(times.now_ms);
         }
+        dispute.close_if_over(times.now_ms);
         // The count goes back if all nodes stop before they have saved it.
         dispute.until_ms = dispute.until_ms.min(times.now_ms + REMOVAL_WAIT_MS);
         dispute.bars().for_each(|bar| bar.since_ms = bar.since_ms.min(times.now_ms));
@@ -198,7 +212,7 @@ impl Dispute {
 
     /// The recovery key has chosen the members, so no lost fact can matter more.
     pub fn overrule(&mut self) {
-        *self = Self { restored_ms: self.restored_ms, ..Self::default() };
+        *self = Self { restored_ms: self.restored_ms, to_unix: self.to_unix, ..Self::default() };
     }
 
     pub fn add_voters(&mut self, devices: impl Iterator<Item = DeviceId>) {
