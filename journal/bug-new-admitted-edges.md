@@ -61,10 +61,7 @@ The manual also named a device that was both linked and removed after the backup
 
 ## A removed device never settles an unconfirmed send (C2)
 
-Settling takes a fence, and a removed device gets no answer to one. The store would have to tell it which of its own last messages were saved. The send stays unconfirmed, which is never false,
-and the account's other devices show whether it was saved.
-
-`known_issue_a_removed_device_settles_its_unconfirmed_send`
+This is [fixed](bug-new-removed-device-never-settles.md).
 
 ## A link shows history as new (C7)
 

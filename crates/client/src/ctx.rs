@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 
 use lanternpost_crypto::SigningKey;
 use lanternpost_identity::{AccountId, DeviceId, Keyring};
-use lanternpost_wire::{ChatId, MissingCut, Request};
+use lanternpost_wire::{ChatId, ChatState, MissingCut, Request};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
@@ -50,6 +50,8 @@ pub(crate) enum Signal {
     SharesReplaced,
     /// Where history ends in each conversation. `None`: wherever they stand at the next catch-up.
     Boundary(Option<Vec<NotedHead>>),
+    /// This device is out, and the store has said how its chain ends in this conversation.
+    LastEntries(ChatId, Box<ChatState>),
     WantOwnFacts,
     /// A command, with its deadline, that had to wait until the device had joined.
     Resume(CommandId, u64, Box<Command>),
@@ -82,6 +84,8 @@ pub(crate) struct Ctx {
     pub(crate) standing: Standing,
     /// As of the latest flush or command.
     pub(crate) chats_are_current: bool,
+    /// If this device is out, the conversations in which it has unconfirmed sends to ask about.
+    pub(crate) unfenced: Vec<ChatId>,
 }
 
 /// What the account's part of the device has found out, for the other parts to read.
@@ -130,6 +134,7 @@ impl Ctx {
             awaited_groups: BTreeMap::new(),
             standing: Standing::default(),
             chats_are_current: false,
+            unfenced: Vec::new(),
         }
     }
 

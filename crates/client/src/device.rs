@@ -328,6 +328,7 @@ impl Device {
             Signal::Refresh => chats.refresh(cx),
             Signal::Journal(of) => chats.on_journal(cx, of),
             Signal::Cuts(cuts) => chats.write_cuts(cx, cuts),
+            Signal::LastEntries(chat, state) => chats.on_last_entries(cx, chat, &state),
             Signal::SharesReplaced => chats.renew_keys(cx),
             Signal::Boundary(heads) => chats.set_history_boundary(cx, heads),
         }
@@ -341,6 +342,7 @@ impl Device {
             let Self { cx, account, chats, .. } = self;
             if cx.member().is_some() {
                 chats.flush(cx);
+                cx.unfenced = if cx.removed() { chats.unfenced() } else { Vec::new() };
                 let mut groups = std::mem::take(&mut cx.awaited_groups);
                 groups.retain(|chat, was_member| chats.may_lack_changes(cx, *chat, was_member));
                 cx.awaited_groups = groups;

@@ -83,8 +83,7 @@ fn known_issue_a_send_that_was_shown_is_not_refused_after_a_restore_and_its_send
 }
 
 #[test]
-#[should_panic(expected = "the send is never settled")]
-fn known_issue_a_removed_device_settles_its_unconfirmed_send() {
+fn a_removed_device_settles_its_unconfirmed_send() {
     let (mut world, [ada, bob, _], _) = club(2);
     let laptop = world.link(&[ada]);
     let removal = Command::Remove(vec![world.keys(laptop).1.id()]);
@@ -267,4 +266,51 @@ fn known_issue_a_message_in_flight_at_a_restore_keeps_the_seq_under_which_it_was
     };
     let shown = Vec::from_iter(world.events(bob).iter().filter_map(seq));
     assert_eq!(shown, held, "it was shown under another seq");
+}
+
+#[test]
+fn a_removed_device_learns_whether_its_send_under_a_key_was_saved() {
+    for arrives in [true, false] {
+        let (mut world, [ada, bob, _], chat) = club(13);
+        let laptop = world.link(&[ada]);
+        let removal = Command::Remove(vec![world.keys(laptop).1.id()]);
+        world.say(laptop, "club", "before");
+        world.filter(move |who, frame| match frame {
+            _ if who != laptop => Verdict::Pass,
+            Frame::Up(call) if matches!(call.request, Request::Append(_)) && !arrives => {
+                Verdict::Drop
+            }
+            Frame::Down(FromNode::Notice(_), _) => Verdict::Drop,
+            Frame::Down(
+                _,
+                Some(
+                    Request::Append(_)
+                    | Request::Fence { .. }
+                    | Request::Read(_)
+                    | Request::Moved { .. },
+                ),
+            ) => Verdict::Drop,
+            _ => Verdict::Pass,
+        });
+        assert_eq!(send_under_key(&mut world, laptop, chat).status, SendStatus::Unconfirmed);
+        world.crash(laptop);
+        world.release();
+        assert_eq!(world.change(&[ada], removal), ChangeStatus::Confirmed);
+        world.say(bob, "club", "later");
+        world.filter(move |who, frame| {
+            if let Frame::Down(FromNode::Answer { result: Ok(Answer::Chat(state)), .. }, _) = frame
+            {
+                assert!(
+                    who != laptop || (state.head, &state.key, &state.reseat) == (0, &None, &None)
+                );
+            }
+            Verdict::Pass
+        });
+        world.restart(laptop);
+        assert!(world.call(laptop, Command::Sync).is_err());
+        let ends =
+            Vec::from_iter(settled(&world, laptop).iter().map(|it| *it == SendStatus::Saved));
+        assert_eq!(ends, [arrives]);
+        assert_eq!(world.texts(bob, "club").contains(&"keyed".to_owned()), arrives);
+    }
 }

@@ -58,6 +58,8 @@ pub(super) enum Purpose {
     Resubmit,
     /// This device is out, and holds a replacement of the shares that the cluster has lost.
     ReturnShares,
+    /// This device is out, and has unconfirmed sends.
+    SettleSends,
     /// The cluster has lost the facts that made this device a member.
     Rejoin,
     /// The device waits to be approved.

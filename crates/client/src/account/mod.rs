@@ -251,9 +251,17 @@ impl Account {
             self.flows.retain(|_, flow| {
                 matches!(
                     flow.purpose,
-                    Purpose::Command(_) | Purpose::Recovery(_) | Purpose::ReturnShares
+                    Purpose::Command(_)
+                        | Purpose::Recovery(_)
+                        | Purpose::ReturnShares
+                        | Purpose::SettleSends
                 )
             });
+            let is_settling = self.flows.values().any(|it| it.purpose == Purpose::SettleSends);
+            if !is_settling && !cx.unfenced.is_empty() {
+                let begin = |env: &mut Env<'_>| upkeep::settle_sends(env.cx.unfenced.clone());
+                self.start(cx, Purpose::SettleSends, u64::MAX, begin);
+            }
             if self.own.take_due(Purpose::ReturnShares, cx.now_ms) {
                 let begin =
                     |env: &mut Env<'_>| give_back::resubmit_replacement(env, |_| done(Reply::Done));

@@ -279,7 +279,7 @@ impl Own {
             Purpose::Rejoin => std::mem::take(&mut self.due.rejoin),
             Purpose::KeepOffer => std::mem::take(&mut self.due.offer),
             Purpose::FinishRemoval => self.removing,
-            Purpose::Command(_) | Purpose::Recovery(_) => false,
+            Purpose::Command(_) | Purpose::Recovery(_) | Purpose::SettleSends => false,
         }
     }
 

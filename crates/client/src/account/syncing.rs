@@ -14,7 +14,11 @@ pub(super) fn sync(env: &mut Env<'_>) -> Flow {
     synced(|env| {
         give_back::after_resubmitting(env, |env| {
             warn_of_lost_facts(env);
-            when(has_caught_up, finish_changes)
+            when(has_caught_up, |env| match env.cx.removed() {
+                // Its process may end with this sync.
+                true => when_if_soon(|env| env.cx.unfenced.is_empty(), finish_changes),
+                false => finish_changes(env),
+            })
         })
     })
 }

@@ -1,11 +1,13 @@
 //! What any member device does for its account unasked.
 
+use lanternpost_wire::{Answer, ChatId, Request};
 use rand::RngExt;
 
 use super::change::list_waiting;
-use super::flow::{Env, Flow, done, sleep, synced};
+use super::flow::{Env, Flow, done, sleep, synced, try_call};
 use super::submit::{Verdict, confirm_removals, submit};
 use super::{describe, pending};
+use crate::ctx::Signal;
 use crate::{Error, Event, Reply, Signer, Warning};
 
 /// Devices that all see the same crossed changes wait up to this long, so that one usually
@@ -78,4 +80,15 @@ pub(super) fn announce_proposals(_: &mut Env<'_>) -> Flow {
 pub(super) fn finish_waiting(env: &mut Env<'_>) -> Flow {
     env.own.waiting = true;
     pending::finish_all(env, |_| done(Reply::Done))
+}
+
+/// D6, for a device that is out. Its removal does what a fence would, so it raises no attempt.
+pub(super) fn settle_sends(mut chats: Vec<ChatId>) -> Flow {
+    let Some(chat) = chats.pop() else { return sleep(RESUBMIT_PAUSE_MS, |_| done(Reply::Done)) };
+    try_call(Request::Fence { chat, attempt: 0 }, move |env, answer| {
+        if let Ok(Answer::Chat(state)) = answer {
+            env.cx.signals.push_back(Signal::LastEntries(chat, state));
+        }
+        settle_sends(chats)
+    })
 }

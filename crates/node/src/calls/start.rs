@@ -186,6 +186,9 @@ impl Node {
             Request::Vote { devices, vote } => {
                 Step::Do(Command::Vote { caller: who, devices, vote, times: times? })
             }
+            Request::Fence { chat, .. } if user.role == Some(Role::Out) => {
+                return Ok(Start::Plan(plan::last_entries(chat, who)));
+            }
             _ if !member => return Err(not_allowed(user.role)),
 
             Request::Append(append)

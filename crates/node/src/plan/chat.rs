@@ -3,7 +3,7 @@
 use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
 use lanternpost_store::{Asker, Caller, Command, Outcome, Query};
-use lanternpost_wire::{Answer, ChatId, Denial, Failure, Limit};
+use lanternpost_wire::{Answer, ChatId, ChatState, Denial, Failure, Limit};
 
 use super::{Adder, Plan, Planned, Step, all, answer, unexpected};
 use crate::router::Freshness;
@@ -67,5 +67,29 @@ pub(crate) fn backed_up(shard: ShardId) -> Planned {
     Step::current(Query::Published { shard, accounts: Vec::new() }).then(move |_| {
         let then = |verdict| Ok(Plan::Answer(Answer::BackedUp(verdict)));
         Ok(Plan::AwaitBackup(vec![shard], Box::new(then)))
+    })
+}
+
+/// Tells a device that is out which of its last entries were saved, and nothing else. That is final
+/// once its removal is confirmed, since every shard then refuses it. Until then no attempt has ended.
+pub(crate) fn last_entries(chat: ChatId, caller: Caller) -> Planned {
+    let tell = |attempt, tip, recent| {
+        let (head, head_hash, key, reseat) = Default::default();
+        let state = ChatState { head, head_hash, tip, attempt, recent, key, reseat };
+        Ok(Plan::Answer(Answer::Chat(Box::new(state))))
+    };
+    Step::current(Query::Progress { account: caller.account }).then(move |outcome| {
+        let Outcome::Progress(progress) = outcome else { return unexpected() };
+        if progress.removing {
+            return tell(0, Default::default(), Vec::new());
+        }
+        let open = Step::current(Query::Open { chat, caller, asker: Asker::default() });
+        open.with_result(move |opened| match opened {
+            Ok(Outcome::Answer(Answer::Chat(state))) => tell(u32::MAX, state.tip, state.recent),
+            Err(Failure::Denied(Denial::NoSuchChat | Denial::NotInChat)) => {
+                tell(u32::MAX, Default::default(), Vec::new())
+            }
+            opened => opened.and_then(|_| unexpected()),
+        })
     })
 }

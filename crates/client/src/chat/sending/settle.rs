@@ -7,11 +7,13 @@
 
 use std::collections::BTreeMap;
 
+use lanternpost_crypto::Hash;
 use lanternpost_wire::{Answer, ChatId, ChatState, MessageId, Request, Saved, or_default};
 use serde::{Deserialize, Serialize};
 
 use super::Sender;
 use super::job::{Job, Task};
+use crate::chat::Chats;
 use crate::chat::api::{ChatEvent, SendStatus, Sent};
 use crate::chat::calls::{self, Purpose};
 use crate::chat::common::tables::Table;
@@ -40,12 +42,24 @@ struct Note {
     /// A change of members is only fenced: the members themselves show how it ended.
     #[serde(deserialize_with = "or_default")]
     is_change: bool,
+    /// The entry hash of one copy. If that is what was saved, its text need not be read back.
+    #[serde(deserialize_with = "or_default")]
+    copy: Option<Hash>,
 }
 
 impl Note {
     fn new(log: &Log, id: MessageId, task: &Task, after_n: u64) -> Self {
         let (text, is_change) = (task.keyed_text(), !matches!(task, Task::Message { .. }));
-        Self { chat: log.chat, id, attempt: log.attempt, after_n, text, former: None, is_change }
+        Self {
+            chat: log.chat,
+            id,
+            attempt: log.attempt,
+            after_n,
+            text,
+            former: None,
+            is_change,
+            copy: None,
+        }
     }
 }
 
@@ -139,7 +153,8 @@ pub fn note(db: &mut Db, log: &Log, job: &Job) {
 
 /// Notes that `job` may be saved anywhere in this device's chain after `after_n`.
 pub fn note_from(db: &mut Db, log: &Log, job: &Job, after_n: u64) {
-    db.put(key(log.chat, job.id), &Note::new(log, job.id, &job.task, after_n));
+    let copy = job.drafts.last().map(|draft| draft.tip.hash);
+    db.put(key(log.chat, job.id), &Note { copy, ..Note::new(log, job.id, &job.task, after_n) });
 }
 
 /// Reads a row of [`Table::Settled`].
@@ -175,6 +190,19 @@ pub fn forget(db: &mut Db, told: &[Sent]) {
         if db.get(&key).map(as_sent).as_ref() == Some(sent) {
             db.delete(key);
         }
+    }
+}
+
+impl Chats {
+    /// The conversations that have an unconfirmed send which the store must be asked about.
+    pub(crate) fn unfenced(&self) -> Vec<ChatId> {
+        let open = self.scheduler.active().filter(|(it, _)| !it.unsettled.unfenced.is_empty());
+        open.map(|(it, _)| it.chat).collect()
+    }
+
+    /// Takes what the store tells a device that is out, which is only the end of its own chain.
+    pub(crate) fn on_last_entries(&mut self, cx: &mut Ctx, chat: ChatId, state: &ChatState) {
+        self.scheduler.update(cx, chat, |cx, it, around| it.sender(around).settle_ended(cx, state));
     }
 }
 
@@ -251,7 +279,13 @@ impl Sender<'_> {
         self.unsettled.asking = false;
         self.unsettled.retry.back_off(cx, 1, MAX_RETRY_MS);
         let Ok(Answer::Chat(state)) = answer else { return };
-        let ChatState { tip, attempt, recent, .. } = &*state;
+        self.settle_ended(cx, &state);
+        self.take_state(&state);
+        self.outbox.new_round();
+    }
+
+    /// Settles the sends whose attempts have ended, as far as the store's latest ids tell.
+    fn settle_ended(&mut self, cx: &mut Ctx, ChatState { tip, attempt, recent, .. }: &ChatState) {
         let ended = self.unsettled.unfenced.extract_if(.., |_, note| note.attempt < *attempt);
         let forgotten_n = tip.n.saturating_sub(recent.len() as u64);
         for (id, note) in ended.collect::<Vec<_>>() {
@@ -264,8 +298,6 @@ impl Sender<'_> {
                 None => self.unsettled.fenced.push(id),
             }
         }
-        self.take_state(&state);
-        self.outbox.new_round();
     }
 
     /// The store saved an entry whose job has ended.
@@ -286,9 +318,12 @@ impl Sender<'_> {
         self.remember_saved(cx, saved, None);
         // Its absence from the chain says nothing until the log has been read this far.
         self.log.reach(saved.seq, 0);
-        let text = cx.db.get::<Note>(&key(self.chat, id)).and_then(|note| note.text);
+        let note = cx.db.get::<Note>(&key(self.chat, id));
+        let (text, copy) = note.map(|note| (note.text, note.copy)).unwrap_or_default();
         match self.has_text(cx, id, text) {
-            None if text.is_some() => self.unsettled.fenced.push(id),
+            None if text.is_some() && !(cx.removed() && copy == Some(saved.tip.hash)) => {
+                self.unsettled.fenced.push(id)
+            }
             is_same => self.settled(cx, id, is_same.unwrap_or(true)),
         }
     }

@@ -1,0 +1,19 @@
+# A removed device never learned how an unconfirmed send had ended
+
+## How it showed
+A model review found it, by comparing the manual with C2. A device whose send was unconfirmed was removed. The send stayed in `unsettled` for good.
+
+## The cause
+Settling takes a fence, and a removed device got no answer to one.
+
+## The fix
+A confirmed removal does what a fence does: no shard takes another entry from that device. So a node now answers its `Fence` with the ids and places of its own last entries, once the account has no unconfirmed removal.
+It writes nothing, and tells nothing of the conversation's head, key or members. The device asks by itself, and `sync` waits briefly for the answer before it says `removed`.
+
+A real fence was rejected, since a removed device could then make rows at will. A removed device can't read its message back, so the note of a send now has the hash of a copy, which shows that a text under a key is the one that was saved.
+
+## The tests
+`a_removed_device_settles_its_unconfirmed_send` in `crates/sim/tests/edges.rs` was expected to fail until now. `a_removed_device_learns_whether_its_send_under_a_key_was_saved` covers both endings, and what the device is not told.
+
+## What it cost, and what is left
+A removed device with such a send keeps asking every 2 s until its removal is confirmed. A send under a key stays unconfirmed if the saved copy is not the recorded one, or if the device had to search its whole chain for the key. That is never a false answer.
