@@ -34,7 +34,9 @@ The simulator's `skip` now adds to the running time as well as to the wall clock
 The simulator's `thieves` mode found it, in 2 seeds of 1,200. A backup held an open dispute, in which a device that a thief had put out still had its vote. After the restore, the dispute's end on the old count
 was compared with the new count, and so was long past. The device lost its vote, and the owner could not outvote the thief. Keeping every such dispute open would be wrong too: one is closed only when it is next looked at, so a thief who was
 removed a year before would vote again. A dispute now stores how its count stood to the wall clocks, and those decide whether it was over at the restore. So a clock that jumps ahead at a restore can still cost
-that one vote, as it could before, but shortens no wait. `a_device_that_was_put_out_has_its_vote_after_a_restore_only_if_its_three_days_were_not_over` shows it.
+that one vote, as it could before, and one that is behind can revive one, but neither shortens a wait. `a_device_that_was_put_out_has_its_vote_after_a_restore_only_if_its_three_days_were_not_over` shows it.
+
+Two seeds of 3,000 then revived such a vote. The simulator's `skip` moved the running time at once, but the nodes' agreed wall time only at their next vote, so for 100 ms the wall clocks seemed days behind. It now moves both.
 
 ## What it cost
 One more kind of message between nodes, each second, and one small write a minute on each node. An outage of the whole cluster lengthens a wait by its own length and up to

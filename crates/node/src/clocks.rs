@@ -40,6 +40,14 @@ impl Clocks {
         }
     }
 
+    /// Goes on as if `ms` had passed on every clock.
+    pub fn skip(&mut self, ms: u64) {
+        self.readings.values_mut().for_each(|heard| heard.unix_ms += ms);
+        for (from, to) in self.vote_ms.iter_mut().chain(&mut self.guess_ms) {
+            (*from, *to) = (*from + ms, *to + ms);
+        }
+    }
+
     /// The time by the last vote, for a peer that may have had none.
     pub fn voted_ms(&self, now: Time) -> Option<u64> {
         self.vote_ms.map(|_| self.unix_ms(now))

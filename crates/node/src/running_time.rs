@@ -61,6 +61,7 @@ impl Node {
     #[doc(hidden)]
     pub fn skip(&mut self, ms: u64) {
         self.running_time.count.ms += ms;
+        self.clocks.skip(ms);
     }
 
     /// A node that leads a shard has caught up: it has heard the counts of most of the replicas.
