@@ -125,17 +125,22 @@ impl App {
 
     async fn send_unsent_alone(&self) -> Result<(), Error> {
         let mut pulse = self.device.pulse();
-        self.change_unsent(|all| {
-            all.iter_mut().for_each(|item| item.in_doubt |= std::mem::take(&mut item.flying));
-            Ok(())
-        })
-        .await?;
+        // If the home is a copy, the original may have saved these since.
+        let inherited: BTreeSet<_> = self
+            .change_unsent(|all| {
+                all.iter_mut().for_each(|item| item.in_doubt |= std::mem::take(&mut item.flying));
+                Ok(all.iter().map(|item| item.id).collect())
+            })
+            .await?;
         let (mut busy, mut tries) = (BTreeSet::new(), FuturesUnordered::new());
         loop {
             let seen = pulse.borrow_and_update().vault;
             for Item { id, chat, stopped, .. } in self.unsent().await? {
                 if !stopped && busy.insert(chat.clone()) {
-                    tries.push(async move { self.try_unsent(id).await.map(|()| chat) });
+                    let is_inherited = inherited.contains(&id);
+                    tries.push(
+                        async move { self.try_unsent(id, is_inherited).await.map(|()| chat) },
+                    );
                 }
             }
             tokio::select! {
@@ -150,11 +155,11 @@ impl App {
     }
 
     /// Ends when the chat is ready for another try.
-    async fn try_unsent(&self, id: MessageId) -> Result<(), Error> {
+    async fn try_unsent(&self, id: MessageId, is_inherited: bool) -> Result<(), Error> {
         let Some(item) = self.change_item(id, |item| item.flying = true).await? else {
             return Ok(());
         };
-        let is_new = !item.in_doubt && item.reason.is_none();
+        let is_new = !is_inherited && !item.in_doubt && item.reason.is_none();
         let sending = async {
             let (chat, content) = self.compose(&item).await?;
             self.submit_with_id(chat, id, content, is_new).await

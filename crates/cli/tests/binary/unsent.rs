@@ -8,7 +8,7 @@ use lanternpost_app::{App, Credentials, Out};
 use serde_json::{Value, json};
 
 use crate::processes::job;
-use crate::{World, numbered, signal, watch, world};
+use crate::{World, copy, numbered, signal, watch, world};
 
 const READY: Duration = Duration::from_secs(30);
 
@@ -171,5 +171,46 @@ async fn a_suspended_page_leaves_the_sending_to_another() -> Result<()> {
     tokio::spawn(async move { app.send_unsent().await });
     let lines = bobs.until(|line| line.get("text").is_some())?;
     assert_eq!(lines[lines.len() - 1]["text"], "2");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_a_copy_of_a_home_still_has_queued_is_not_saved_again() -> Result<()> {
+    let World { stage, alice, .. } = world()?;
+    let (carol, _) = stage.sign_up("carol", "carol")?;
+    let made = alice.run(&["group", "create", "club", "@bob"])?.done()?;
+    let chat = made.field("chat")?;
+    let app = open(&alice).await?;
+    run(&app, json!({"queue": {"id": "1".repeat(32), "chat": chat, "text": "queued"}})).await?;
+    app.close().await;
+    let spare = tempfile::tempdir()?;
+    copy(&alice.dir, &spare.path().join("home"))?;
+    send_queued(&alice).await?;
+    // The store itself knows only a device's last 256 ids.
+    alice.run_with(&["send", chat, "--lines"], &numbered("later", 300).join("\n"))?.done()?;
+    // Those who have the first copy would drop a second.
+    alice.run(&["group", "add", chat, "@carol"])?.done()?;
+
+    std::fs::remove_dir_all(&alice.dir)?;
+    copy(&spare.path().join("home"), &alice.dir)?;
+    send_queued(&alice).await?;
+    alice.send(chat, "last")?;
+    assert_eq!(carol.texts(&["history", chat])?, ["last"]);
+    Ok(())
+}
+
+async fn send_queued(home: &Home) -> Result<()> {
+    let app = open(home).await?;
+    let emptied = async {
+        while run(&app, json!("unsent")).await?.iter().any(|line| line.get("text").is_some()) {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        anyhow::Ok(())
+    };
+    tokio::select! {
+        emptied = tokio::time::timeout(READY, emptied) => emptied??,
+        never = app.send_unsent() => match never {},
+    }
+    app.close().await;
     Ok(())
 }
