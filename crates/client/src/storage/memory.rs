@@ -17,6 +17,7 @@ type Blob = Box<[u8]>;
 struct Disk {
     spaces: [BTreeMap<Blob, Blob>; 2],
     commits_left: Option<u64>,
+    rows_scanned: usize,
 }
 
 impl MemoryStorage {
@@ -34,6 +35,11 @@ impl MemoryStorage {
     /// Makes the disk full after so many more commits, or with `None` frees it.
     pub fn fill_after(&self, commits: Option<u64>) {
         self.disk().commits_left = commits;
+    }
+
+    /// How many rows all scans have returned.
+    pub fn rows_scanned(&self) -> usize {
+        self.disk().rows_scanned
     }
 
     fn disk(&self) -> MutexGuard<'_, Disk> {
@@ -59,9 +65,11 @@ impl Storage for MemoryStorage {
         direction: Direction,
         limit: usize,
     ) -> Result<Rows, Error> {
-        let disk = self.disk();
+        let mut disk = self.disk();
         let rows = disk.spaces[space as usize].range::<[u8], _>(range);
-        Ok(take(rows.map(|(key, value)| (key.to_vec(), value.to_vec())), direction, limit))
+        let rows = take(rows.map(|(key, value)| (key.to_vec(), value.to_vec())), direction, limit);
+        disk.rows_scanned += rows.len();
+        Ok(rows)
     }
 
     fn commit(&mut self, space: Space, batch: Batch) -> Result<(), Error> {

@@ -1,5 +1,6 @@
-//! However many conversations a stolen device has written in, the answer to `Removal` fits a frame.
+//! Accounts with many cuts: a removal of them fits a frame, and a history of them is read in time.
 
+use lanternpost_client::Command;
 use lanternpost_identity::{Change, FullFact, Journal, Keyring, MemoryKv};
 use lanternpost_sim::{Setup, World};
 use lanternpost_store::Placed;
@@ -91,4 +92,32 @@ fn the_cuts_of_a_thief_who_wrote_in_every_shard_of_a_large_cluster_fit_a_frame()
     let answer = world.ask(1, account, &owner, Request::Removal);
     let Ok(Answer::Removal(removal)) = answer else { panic!("no answer: {answer:?}") };
     assert!(removal.cuts.len() > 10_000 && !removal.is_confirmed(), "{}", removal.cuts.len());
+}
+
+#[test]
+fn a_device_whose_link_a_restore_has_lost_does_not_read_what_waits_over_and_over() {
+    const DEVICES: usize = 12;
+    const EACH: usize = 200;
+    let mut world = World::new(1, 3);
+    let (mut ada, shares) = world.sign_up("ada");
+    world.sign_up("bob");
+    for _ in 0..DEVICES {
+        (0..EACH).for_each(|_| _ = world.say(ada, "@bob", "old"));
+        ada = world.recover(&shares);
+    }
+    let backup = world.back_up();
+    world.say(ada, "@bob", "lost");
+    let (tablet, code) = world.offer("ada");
+    world.crash(tablet);
+    world.change(&[ada], Command::Approve { code });
+    world.restore(&backup);
+    world.run_for(10_000);
+    world.sync(ada);
+
+    world.restart(tablet);
+    world.call(tablet, Command::Joined).unwrap();
+    world.sync(tablet);
+    let rows = world.storage(tablet).rows_scanned();
+    assert!(rows < 3 * DEVICES * EACH, "it has read {rows} rows");
+    assert!(world.texts(tablet, "@bob").len() >= DEVICES * EACH);
 }

@@ -73,8 +73,11 @@ impl ChainId {
 
     /// Whether a waiting entry whose `n` is at least `from` is `picked`.
     pub fn any_parked(&self, db: &Db, mut from: u64, picked: impl Fn(&Signed) -> bool) -> bool {
+        // It is asked at every look at a held chain, and the answer is mostly in the first rows.
+        let mut limit = 1;
         loop {
-            let rows = self.parked(db, from, PARKED_ROWS);
+            limit = PARKED_ROWS.min(2 * limit);
+            let rows = self.parked(db, from, limit);
             match rows.last().and_then(|last| last.stored.entry.n.checked_add(1)) {
                 Some(next) if !rows.iter().any(&picked) => from = next,
                 _ => return rows.iter().any(picked),

@@ -1,0 +1,32 @@
+# A device whose link a restore had lost took very long to catch up
+
+## How it showed
+
+A promise check by an independent model tester, on real processes and a badly overloaded machine, had a device that was linked between a backup and its restore. It was not current for 100 s, until it was removed.
+It said that it waited for its own account to finish removing a device. The record was not kept. In a second run such devices took 17 to 28 s, and others 6 to 9 s.
+
+## The trace
+
+The restore loses the places at which the device's history ends. So it can't start near the end of each conversation, and reads all of it, oldest first. The account had had dozens of devices. The messages of each
+wait for its cut, and that cut counts only once the next device's messages have been accepted. So nearly all the history is parked, and is released one device at a time. That explains the reason that it gave.
+
+The first guess was a round trip for each step, or a wait that never ends. The simulator ruled both out for that history: with 20 or 40 past devices, the device was current after 44 ms of virtual time at most, and 18 reads.
+But its processor time rose from 0.3 s to 1.6 s. A profile put over half of the device's time in one question: whether a held chain hides a message. Every page and every cut wakes all held chains, and
+the question decoded up to 256 parked entries of each, although the second mostly answers it.
+
+## The fix
+
+That question now reads two entries, and then twice as many each time.
+
+## The test
+
+`a_device_whose_link_a_restore_has_lost_does_not_read_what_waits_over_and_over`, in the simulator, has 12 past devices and 2,400 messages. The device scanned 12,236 rows before the fix, and 1,345 after.
+
+## What is not known
+
+The 100 s were not reproduced, so it is not shown that this waste and the machine's load explain all of them. Such a device still reads its whole history before it is current, so a long enough history takes more than 30 s.
+Meanwhile it can name an unfinished removal as its reason, when it is only working through finished ones.
+
+## What it cost
+
+Nothing.
