@@ -21,6 +21,7 @@ That question now reads two entries, and then twice as many each time.
 ## The test
 
 `a_device_whose_link_a_restore_has_lost_does_not_read_what_waits_over_and_over`, in the simulator, has 12 past devices and 2,400 messages. The device scanned 12,236 rows before the fix, and 1,345 after.
+With the tester's script on real processes, one run each, such a device took 3.9 s before and 2.1 s after. One that was linked before the backup took 2.0 s and 1.5 s.
 
 ## What is not known
 
