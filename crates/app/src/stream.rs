@@ -91,7 +91,10 @@ impl App {
             let catching_up = async {
                 let caught_up = reader.catch_up().await?;
                 if matches!(caught_up, Ok(()) | Err(Error::Held | Error::NotCurrent)) {
-                    told_held.update(self.held().await?, out).await?;
+                    let held = reader.drain_and_list_held().await?;
+                    if !out.is_stopped() {
+                        told_held.update(held, out).await?;
+                    }
                 }
                 Ok(caught_up)
             };
@@ -147,16 +150,20 @@ impl App {
                 () = sleep(RETRY_GAP), if reader.is_stuck || reader.withholds => {}
             }
             let now = pulse.borrow_and_update().clone();
-            match reader.drain().await {
+            let drained = match now.held != seen.held {
+                true => reader.drain_and_list_held().await.map(Some),
+                false => reader.drain().await.map(|()| None),
+            };
+            let held = match drained {
                 // The owner is suspended. Its next pulse will bring this process back here.
                 Err(Error::HomeInUse(_)) => continue,
                 drained => drained?,
-            }
+            };
             if out.is_stopped() {
                 return Ok(Outcome::Done);
             }
-            if now.held != seen.held {
-                told_held.update(self.held().await?, out).await?;
+            if let Some(held) = held {
+                told_held.update(held, out).await?;
             }
             if now.account != seen.account {
                 let status = ask!(self.device, Ask::LocalStatus, Reply::Status(it) => it).await?;
@@ -353,6 +360,12 @@ impl<'a> Reader<'a> {
             self.out.emit(Event::Removed { by: signers(by) }).await?;
         }
         ended.map(|()| Outcome::Done)
+    }
+
+    /// The list is read first, so whatever it no longer has is shown before that is told.
+    async fn drain_and_list_held(&mut self) -> Result<Vec<lanternpost_client::Held>, Error> {
+        let held = self.app.held().await?;
+        self.drain().await.map(|()| held)
     }
 
     /// Shows all that is new. The home's place moves before a line is printed, so no two processes
@@ -689,5 +702,39 @@ mod tests {
         while let Some(line) = lines.recv().await {
             assert_ne!(serde_json::to_value(line).unwrap()["event"], "ready");
         }
+    }
+
+    #[tokio::test]
+    async fn a_watch_looks_for_messages_after_it_has_learned_that_none_is_held() {
+        let asked = Arc::new(std::sync::Mutex::new(Vec::new()));
+        let (folder, noted) = (Path::new("unused"), asked.clone());
+        let device = Device::answered_by(folder, move |command| {
+            let (name, reply) = match command {
+                Ask::Sync => return std::future::ready(Err(Error::Held)),
+                Ask::Chat(ChatCommand::Held) => ("held", ChatReply::Held(Vec::new())),
+                Ask::Chat(ChatCommand::Inbox { .. }) => ("inbox", ChatReply::Messages(Vec::new())),
+                _ => return std::future::ready(Err(Error::Unreachable)),
+            };
+            noted.lock().unwrap().push(name);
+            std::future::ready(Ok(Reply::Chat(reply)))
+        });
+        let (me, index, warned, is_aside) = Default::default();
+        let app = App { device, home: folder.into(), me, index, warned, is_aside, syncs: false };
+        let (out, mut lines) = Out::channel();
+        let ready = async {
+            while let Some(line) = lines.recv().await {
+                let line = serde_json::to_value(line).unwrap();
+                assert_ne!(line["event"], "offline");
+                if line["event"] == "ready" {
+                    break;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = ready => {}
+            _ = app.watch(Resume { after: Some("start".into()) }, &out) => {}
+        }
+        assert!(asked.lock().unwrap().ends_with(&["held", "inbox"]), "{asked:?}");
     }
 }
