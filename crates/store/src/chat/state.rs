@@ -252,7 +252,10 @@ impl Access {
         let stay =
             |joined| Stay { joined, left: log.seq, left_index: log.index, left_at_ms: log.at_ms };
         self.past.extend(self.joined.take().map(stay));
-        (self.later.left_hash, self.later.left_generation) = (log.hash, log.generation);
+        // A command of version 1 leaves no hash, and must store what it did under 0.2.0.
+        if log.hash != LogHash::default() {
+            (self.later.left_hash, self.later.left_generation) = (log.hash, log.generation);
+        }
     }
 
     /// The last place that may be read, and the shard's index there.

@@ -12,4 +12,5 @@ mod people;
 mod reading;
 mod removal;
 mod sending;
+mod upgrade;
 mod world;
