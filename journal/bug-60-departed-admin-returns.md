@@ -80,3 +80,6 @@ like a sleeping device that repeats a leaving from before its account's return.
 ## Attempts to break it
 
 The fix for the first two forms was only read, beside the random stories of the mode `restores`. Nothing new was found.
+
+`GivenBack` was only read too, for a leaving that is old, signed in advance or signed by a removed device, and for one that an honest store takes and a device refuses. An honest store lets none of these through.
+A store that lies, with a member and a removed device, can put that device's account out until the next key record. It could do so before, by hiding the cut.

@@ -55,3 +55,8 @@ Such an entry still uses up its number, so nothing waits behind it. Tests: `a_st
 (`known_issue_a_store_that_lies_cannot_date_a_past_members_message_back_for_a_later_reader`). It gets the same bytes as for a message that was signed in time and delayed, so no rule over today's entries can tell the two apart.
 Some member would have to sign the tips of all that account's chains. In the removal itself, that lets a member who keeps writing outrun it, as in [bug 54](bug-54-member-outruns-the-group.md).
 In a later entry, as a cut does for a device, it would hold back every past member's messages from new devices until an admin had written it, and for good in a group whose admin is gone. Neither was built.
+
+## Attempts to break the rule on past members
+
+A model review looked for an honest message that the rule would hide, and found none. In the simulator, a message waited for another chat while its author left or was removed, with and without a new key, a restart and a return
+(`a_message_that_waits_is_shown_although_its_author_has_gone_meanwhile`). Split histories, rewinds and repaired keys were only read.

@@ -35,3 +35,9 @@ the thief then added an accomplice, and the store shows that and hides the cut. 
 be able to read it in the first history (P5), and must not in the second (P6). Only not sending is right in both. It waits for the cut, or for any member who saw the change in time.
 
 `known_issue_a_member_that_heard_of_an_unfinished_removal_before_its_devices_change_can_send` shows the wait.
+
+## Attempts to break it
+A model review found that the fix gave up more than it had to, and the simulator showed it. A store that lies showed a forged change, then the removal, and then the cut that proves the forgery. The device sealed a key to the accomplice all the same.
+A change is now trusted for having been seen in time only while no cut is known. The test is `no_one_seals_to_an_accomplice_once_the_cut_shows_that_a_change_it_had_verified_was_forged`.
+
+The argument for a store that hides the cut was only read, and it holds. So does the fix against a second change after the removal is known, which replaces the first among the unratified ones and is not trusted.

@@ -408,3 +408,51 @@ fn a_removed_devices_later_version_stops_an_account_no_longer_than_the_store_lie
     assert_eq!(world.texts(bob, "club"), ["the store is honest again"; 2]);
     assert_eq!(world.change(&[ada], Command::Rotate), lanternpost_client::ChangeStatus::Done);
 }
+
+/// Bob's messages wait behind one that cyd can't get yet, while she reads of his going.
+#[test]
+fn a_message_that_waits_is_shown_although_its_author_has_gone_meanwhile() {
+    for case in 0..16 {
+        let [is_removed, rekeys, restarts, returns] = [1, 2, 4, 8].map(|bit| case & bit > 0);
+        let (mut world, [ada, bob, cyd], chat) = club(70 + case);
+        let tablet = world.link(&[bob]);
+        let other = world.create_group(ada, "other", &["bob", "cyd"]);
+        [bob, cyd, tablet].into_iter().for_each(|who| world.sync(who));
+        world.filter(move |who, frame| match frame {
+            Frame::Down(FromNode::Notice(Notice::Entry(it)), _) if it.entry.chat == other => {
+                if who == cyd { Verdict::Hold } else { Verdict::Pass }
+            }
+            Frame::Down(_, Some(Request::Moved { .. })) if who == cyd => Verdict::Hold,
+            Frame::Down(_, Some(Request::Read(it))) if who == cyd && it.chat == other => {
+                Verdict::Hold
+            }
+            _ => Verdict::Pass,
+        });
+        world.say(bob, "other", "first");
+        world.say(bob, "club", "second");
+        world.sync(tablet);
+        match is_removed {
+            true => world.chat(ada, remove(chat, "bob")),
+            false => world.chat(tablet, ChatCommand::LeaveGroup(chat.into())),
+        };
+        if rekeys {
+            world.say(ada, "club", "he has gone");
+        }
+        if returns {
+            world.chat(ada, add(chat, "bob"));
+            world.sync(bob);
+            world.say(bob, "club", "back");
+        }
+        world.run_for(1_000);
+        assert!(!world.shown(cyd).contains(&"second".into()), "case {case}");
+        if restarts {
+            world.stop(cyd);
+            world.restart(cyd);
+            world.run_for(1_000);
+        }
+        world.release();
+        let texts = world.texts(cyd, "club");
+        assert!(texts.contains(&"second".into()), "case {case}");
+        assert_eq!(texts.contains(&"back".into()), returns, "case {case}");
+    }
+}

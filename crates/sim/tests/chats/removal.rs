@@ -162,6 +162,17 @@ fn a_sync_waits_for_the_proof_that_a_late_roster_calls_for() {
 
 #[test]
 fn no_one_seals_to_an_accomplice_that_a_removed_admin_added() {
+    refuse_the_accomplice(false);
+}
+
+#[test]
+fn no_one_seals_to_an_accomplice_once_the_cut_shows_that_a_change_it_had_verified_was_forged() {
+    refuse_the_accomplice(true);
+}
+
+/// A store that lies shows bob a forged change, either before the removal and its cut, or after the
+/// removal and with no cut.
+fn refuse_the_accomplice(is_shown_first: bool) {
     let (mut world, [ada, bob], chat) = club(6);
     let (cyd, _) = world.sign_up("cyd");
     let phone = world.link(&[ada]);
@@ -176,10 +187,22 @@ fn no_one_seals_to_an_accomplice_that_a_removed_admin_added() {
     let roster = [&first.roster[..], &[accomplice]].concat();
     let record = KeyRecord { generation: 2, roster, added: vec![accomplice.account], ..*first };
     let forged = forge(&mut world, phone, &before, |_| Body::Key(Box::new(record)));
-    withhold(&mut world, bob, |stored| matches!(stored.entry.body, Body::Cut { .. }));
+    if is_shown_first {
+        world.sync(bob);
+        push(&mut world, bob, &forged);
+    }
+    withhold(&mut world, bob, move |stored| {
+        is_shown_first || matches!(stored.entry.body, Body::Cut { .. })
+    });
     world.remove(&[ada], phone);
     world.call(bob, Command::Contact { name: "ada".into() }).expect("bob fetches her facts");
-    push(&mut world, bob, &forged);
+    if is_shown_first {
+        let mut entries = log(&mut world, ada, chat).into_iter();
+        let cut = entries.find(|it| matches!(it.entry.body, Body::Cut { .. })).expect("a cut");
+        push(&mut world, bob, &Stored { seq: forged.seq + 1, ..cut });
+    } else {
+        push(&mut world, bob, &forged);
+    }
     let Body::Key(record) = forged.entry.body.clone() else { panic!("no record") };
     let published = journal(&mut world, ada).sending_epoch().expect("settled");
     let mut seats = record.roster;

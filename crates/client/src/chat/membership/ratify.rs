@@ -2,8 +2,10 @@
 //!
 //! If that device turns out to be stolen, the thief may have seated an accomplice. So nothing is
 //! sealed to the members until the change leads to the device's cut, or another has built on it.
-//! A device that verified the change before it heard of the removal need not wait. A store that lies
-//! could have had it build on the change then, so waiting would protect nothing.
+//! A device that verified the change before it heard of the removal need not wait for the cut.
+//! A store that lies could have had it build on the change then, so waiting would protect nothing.
+
+use std::collections::BTreeSet;
 
 use lanternpost_identity::sabotage::{Rule, broken};
 use lanternpost_wire::{KeyRecord, Origin};
@@ -18,19 +20,20 @@ use crate::chat::keys::generation::Generation;
 impl MemberState {
     /// The latest change by an out device that no cut vouches for yet.
     pub fn unvouched_change(&self, cx: &mut Ctx, chains: &mut Chains) -> Option<Generation> {
-        self.unvouched_among(cx, chains, |_| true)
+        self.unvouched_but(cx, chains, &BTreeSet::new())
     }
 
-    /// The same, of those that this device first saw when it knew their authors to be out.
+    /// The same, but for those that this device verified while their authors were in.
     pub fn doubtful_change(&self, cx: &mut Ctx, chains: &mut Chains) -> Option<Generation> {
-        self.unvouched_among(cx, chains, |it| !self.roster.witnessed.contains(&it.generation))
+        self.unvouched_but(cx, chains, &self.roster.witnessed)
     }
 
-    fn unvouched_among(
+    /// The generations in `trusted` are passed over only until there is a cut to judge them by.
+    fn unvouched_but(
         &self,
         cx: &mut Ctx,
         chains: &mut Chains,
-        is_wanted: impl Fn(&UnratifiedChange) -> bool,
+        trusted: &BTreeSet<u64>,
     ) -> Option<Generation> {
         let mut earlier = &self.roster.unratified[..];
         while let Some((change, rest)) = earlier.split_last().filter(|_| !broken(Rule::D2)) {
@@ -42,7 +45,9 @@ impl MemberState {
                 continue;
             }
             if !proof::is_proved(&cx.db, self.chat, &row.hash) {
-                if is_wanted(change) {
+                if !trusted.contains(&change.generation)
+                    || chains.counting_cut(cx, &row.author).is_some()
+                {
                     return Some(row);
                 }
                 continue;
