@@ -10,10 +10,20 @@ A change to the policy in force wrote nothing, so nothing outranked the late fac
 
 ## The fix
 The store refuses a new fact by devices that would change the policy, unless every other fact that sets a policy is in its past (S1). A device that is still waiting for that answer says that another change crossed its own, and a proposal that has been crossed is no longer listed.
-Setting the policy in force now writes a fact, if this device could have completed a change: alone, or by signing a proposal that waits.
+Setting the policy in force now writes a fact, if this device can set it alone. Otherwise it asks for signatures if an earlier change may yet arrive: this device has submitted one that is neither saved nor crossed, or a restored cluster waits for lost facts.
 
 `a_policy_that_was_given_up_does_not_undo_a_later_one_that_is_called_done` covers both values on six seeds.
 
 **Cost.** Repeating `policy set` adds a fact. Of two changes that cross, the first to be saved now always wins.
 
 A replacement of the shares repeats the policy, and nothing may delay the shares. So one that is given up and arrives late is not refused by this rule.
+
+## Attempts to break it
+An independent model tester found two gaps, on real processes. The first fix asked for a signature whenever a proposal of a policy waited, and after any lone removal, where 0.2.0 said `done`. The device now goes by the facts that it has itself submitted.
+And after a restore, one device called the restored policy done, and a lost one then undid it. That now waits for signatures. The three tests follow the first one in `races.rs`.
+
+One form is open. A policy that is really written after a restore, by devices that know nothing of the lost one, has the same parents as that one, and loses to it half of the time (J5):
+`known_issue_a_policy_that_a_restore_lost_does_not_undo_one_that_was_set_since`. No code was tried, since each way that was thought through breaks another promise. The store can't refuse the lost fact, because lost removals may descend from it.
+Another rank would change the state of journals that 0.2.0 stored, and devices hold nothing that says which fact came later.
+
+A thief can't use `Resubmit` to void a policy alone (`a_thief_cannot_void_a_policy_by_calling_its_back_dated_removal_lost`). By reading, enough stolen devices to remove others can, within three days of a restore. They could remove every other device anyway.

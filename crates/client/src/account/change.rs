@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use lanternpost_identity::{
-    Change, DeviceId, Invalid, MAX_MEMBERS, MAX_NOTE_BYTES, Policy, Proposal, ProposalId,
+    Change, DeviceId, FullFact, Invalid, MAX_MEMBERS, MAX_NOTE_BYTES, Policy, Proposal, ProposalId,
 };
 use lanternpost_wire::{Answer, ChatId, Denial, LogHash, Pending, Request};
 
@@ -12,6 +12,7 @@ use super::code::{HeadHashes, LinkCode, Note};
 use super::flow::{Env, Flow, call, done, sleep, synced, synced_facts, try_call, unexpected, when};
 use super::submit::{Verdict, confirm_removals, submit};
 use super::{describe, pending};
+use crate::storage::Table;
 use crate::{ChangeStatus, Error, ProposalInfo, RemovalPreview, Reply};
 
 /// How often a change is made afresh because the account moved under it.
@@ -96,16 +97,25 @@ pub(super) fn set_policy(grant: Option<u8>, revoke: Option<u8>) -> Flow {
         if policy != old {
             return make(env, change, String::new(), 0);
         }
-        // An earlier change that was given up may be on its way, and can't follow one that is written
-        // now. If this device can't set a policy alone, it could only have completed a proposal.
-        live_proposals(move |env, proposals| {
+        // An earlier change may yet arrive: one that was given up, or one that a restore has lost. So the
+        // policy is written again. Other devices are asked to sign that only if there is cause to fear one.
+        pending::fetch(move |env, pending| {
             let cx = &mut *env.cx;
             let me = cx.standing.me.as_ref().ok_or(Error::NoAccount)?;
             let journal = cx.contacts.journal(&me.account).ok_or(Error::NotCurrent)?;
             let own = me.keyring.propose(&cx.db, journal, change.clone(), &[], &mut cx.rng);
-            let mut policies =
-                proposals.iter().filter(|it| it.change.policy().is_some()).chain([&own]);
-            match policies.any(|it| journal.signatures_missing(it, Some(me.device)) == Ok(0)) {
+            let is_guarded = pending.grants_wait_ms.is_some();
+            let is_alone =
+                !is_guarded && journal.signatures_missing(&own, Some(me.device)) == Ok(0);
+            let may_arrive = |(_, FullFact { fact, .. }): &(_, FullFact)| {
+                fact.change().and_then(Change::policy).is_some_and(|it| it != policy)
+                    && !journal.contains(fact.id())
+                    && !journal.has_policy_beside(fact.parents())
+            };
+            let is_written = is_alone
+                || is_guarded && cx.restores() > 0
+                || cx.db.scan(&Table::WholeFacts.key(), &[], usize::MAX).iter().any(may_arrive);
+            match is_written {
                 true => make(env, change, String::new(), 0),
                 false => changed(ChangeStatus::Done),
             }

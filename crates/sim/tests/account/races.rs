@@ -453,3 +453,84 @@ fn a_proposal_that_was_completed_meanwhile_is_not_called_declined() {
     let (declined, grant) = sign_and_decline(true);
     assert!(grant == 1 && matches!(declined, Err(Error::Refused(_))), "{declined:?}");
 }
+
+fn set_grant(grant: u8) -> Command {
+    Command::SetPolicy { grant: Some(grant), revoke: None }
+}
+
+#[test]
+fn the_policy_in_force_needs_no_signature_after_a_removal_or_beside_anothers_proposal() {
+    let (mut world, [phone, tablet, old], _) = ada_with(57);
+    pending(&mut world, tablet, set_grant(3));
+    assert_eq!(world.change(&[phone], set_grant(2)), ChangeStatus::Done);
+    world.remove(&[phone], old);
+    assert_eq!(world.change(&[phone], set_grant(2)), ChangeStatus::Done);
+}
+
+#[test]
+fn the_policy_in_force_is_not_done_while_this_devices_signature_of_another_may_arrive() {
+    let (mut world, [phone, tablet, laptop], _) = ada_with(58);
+    let sign = pending(&mut world, tablet, set_grant(1));
+    let (late, seen) = std::sync::mpsc::channel();
+    world.filter(move |_, frame| match frame {
+        Frame::Up(call) if matches!(call.request, Request::Submit(_)) => {
+            late.send(call.request.clone()).unwrap();
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    assert_eq!(world.call(phone, sign).err(), Some(Error::Unconfirmed));
+    world.release();
+    let sign = pending(&mut world, phone, set_grant(2));
+    assert_eq!(world.change(&[laptop], sign), ChangeStatus::Done);
+    let (account, keys) = world.keys(phone);
+    world.ask(1, account, &keys, seen.recv().unwrap()).ok();
+    assert_eq!(assert_agree(&mut world, &[phone, tablet, laptop]).grant, 2);
+}
+
+/// A restore loses a `grant` of 1, which only the first two devices know of. They are switched off.
+fn lose_a_policy(seed: u64) -> (World, [Who; 4]) {
+    let (mut world, devices @ [a, b, c, d], _) = ada_with(seed);
+    let backup = world.back_up();
+    [c, d].into_iter().for_each(|who| world.crash(who));
+    assert_eq!(world.change(&[a, b], set_grant(1)), ChangeStatus::Done);
+    [a, b].into_iter().for_each(|who| world.crash(who));
+    crate::restores::restore(&mut world, &backup);
+    [c, d].into_iter().for_each(|who| world.restart(who));
+    (world, devices)
+}
+
+#[test]
+fn one_device_does_not_call_the_restored_policy_done_while_a_lost_one_may_come_back() {
+    let (mut world, [_, _, c, _]) = lose_a_policy(59);
+    assert!(matches!(world.change(&[c], set_grant(2)), ChangeStatus::Pending(_)));
+}
+
+#[test]
+#[should_panic(expected = "a lost policy has undone a later one")]
+fn known_issue_a_policy_that_a_restore_lost_does_not_undo_one_that_was_set_since() {
+    // Which fact ranks higher depends on the seed.
+    for seed in 60..72 {
+        let (mut world, devices @ [a, b, c, d]) = lose_a_policy(seed);
+        assert_eq!(world.change(&[c, d], set_grant(3)), ChangeStatus::Done);
+        [a, b].into_iter().for_each(|who| world.restart(who));
+        world.run_for(10_000);
+        let grant = assert_agree(&mut world, &devices).grant;
+        assert_eq!(grant, 3, "a lost policy has undone a later one");
+    }
+}
+
+#[test]
+fn a_thief_cannot_void_a_policy_by_calling_its_back_dated_removal_lost() {
+    let (mut world, devices @ [a, stolen, old, _], _) = ada_with(72);
+    let mut loot = Loot::take(&mut world, stolen);
+    assert_eq!(world.change(&[a, old], set_grant(3)), ChangeStatus::Done);
+    let backup = world.back_up();
+    crate::restores::restore(&mut world, &backup);
+    let (keyring, (account, keys)) = (loot.keyring.clone(), world.keys(stolen));
+    let change = Change::remove([id(&mut world, old)]);
+    let FullFact { fact, secrets } = loot.sign(&mut world, &keyring, change);
+    let answer = world.ask(1, account, &keys, Request::Resubmit(vec![(fact, secrets)]));
+    assert!(answer.is_err_and(|why| why.to_string().contains("would also undo")));
+    assert_eq!(assert_agree(&mut world, &devices).grant, 3);
+}
