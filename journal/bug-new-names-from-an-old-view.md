@@ -13,9 +13,20 @@ Labels are settings, and the removal did not read them first. A group's name was
 A removal by anything but whole ids first has the cluster confirm the settings. A thief can hold those back, so it waits for 3 s at most. If they are not confirmed, a label that was set by a rename is refused, with the id that
 it last meant. The label under which a device was linked is signed and never changes, so it still works. `device list` now warns when it stops waiting for labels.
 
-A command that writes to a group by name first waits for one answer to `Moved`, and for the first record of each conversation that is new to the device. It reads no backlog, and does not wait for a shard that is down.
-The client crate does the same for a title.
+A command that writes to a group by name first waits for a fresh answer to `Moved`, and for the first record of each conversation that is new to the device. It reads no backlog, and waits 2 s at most for a shard that is down.
+A write by title in the client crate waits only for the first answer since the device was opened. A program that stays open asks for a fresh one with `FindGroups`.
 
 The tests are in `crates/app/src/removal/tests.rs`, with `a_title_that_a_newer_group_shares_sends_nothing_from_a_device_that_has_just_started` and `a_name_that_a_newer_group_shares_is_unclear_before_a_sync_too`.
 
-**Cost.** One more round trip for a removal by label. With the cluster out of reach, a send to a group by name takes half as long again to be refused. A name still can't be unclear because of a group on a shard that is down.
+**Cost.** One more round trip for a removal by label. One more for a write to a group by name, and 2 s while any shard is down. A name still can't be unclear because of a group on a shard that is down.
+
+## Attempts to break it
+An independent model tester broke both halves of the first fix, on real processes.
+
+Renames that waited for messages in another chat (D5) were read early, and the settings were then called current. But only blocks and contacts were folded early, so the wrong device was still removed. Labels are now folded early too, for `device list` as well.
+The test is `a_label_that_waits_for_its_turn_counts_if_its_own_device_has_set_it`.
+
+The first fix took any answer since the process began, so it did nothing while a `watch` ran the home. Waiting for the present connection's first answer would not do either, since a device that has just woken does not know that its connection is dead.
+The search now needs the answer to a question that was asked after the command. It also used to give up after half of the timeout and go by the old view, so a cluster that came back later got the text in the old group, and one that did not
+took half as long again to be called unreachable. With no answer the command now ends there. A suspended account's search ends at once.
+The tests are `a_running_device_finds_a_group_that_was_made_while_its_connection_was_dead` and `looking_for_groups_fails_while_the_cluster_is_away`.

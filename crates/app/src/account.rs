@@ -98,7 +98,13 @@ impl App {
             }
             DeviceCommand::List => {
                 // New labels come as messages. Someone with a stolen device can't wait for many.
-                if tokio::time::timeout(LABELS_WAIT, self.current_index(out)).await.is_err() {
+                let early = async {
+                    if self.syncs {
+                        tokio::time::timeout(LABELS_WAIT, self.read_settings()).await.ok();
+                    }
+                };
+                let synced = tokio::time::timeout(LABELS_WAIT, self.current_index(out));
+                if tokio::join!(early, synced).1.is_err() {
                     let message = "a device may have a newer label; `sync` reads those".into();
                     out.emit(Event::Warning { message }).await?;
                 }

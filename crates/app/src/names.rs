@@ -111,9 +111,8 @@ impl App {
             ChatRef::Name(name) => return self.check_recipient(name).await.map(|()| chat),
             ChatRef::Account(_) => return Ok(chat),
             ChatRef::Title(title) => {
-                // A newer group may have the same name. If the cluster is away, what follows says so.
-                let brief = self.device.with_timeout(self.device.timeout() / 2);
-                brief.call(Ask::Chat(ChatCommand::FindGroups)).await.ok();
+                // A newer group may have the same name.
+                self.device.call(Ask::Chat(ChatCommand::FindGroups)).await?;
                 let mut accepted = self.groups().await?;
                 accepted.retain(|(welcome, _)| *welcome >= Welcome::Known);
                 match pick(accepted, title, purpose) {

@@ -102,18 +102,18 @@ impl Index {
         }
     }
 
-    /// Folds the blocks and contacts of the own chat's messages that are not stored yet. Folding them
-    /// again later makes no difference. False if none is news.
+    /// Folds the blocks, contacts and labels of the own chat's messages that are not stored yet. Folding
+    /// them again later makes no difference. False if none is news.
     pub(crate) fn fold_early(&mut self, early: &[Message]) -> bool {
         let mut is_news = false;
         for message in early.iter().filter(|message| message.account == self.me) {
             for (seq, setting) in settings_in(message) {
-                if let Setting::Person { account, .. } = setting {
+                let is_wanted = matches!(setting, Setting::Person { .. } | Setting::Label { .. });
+                if is_wanted && setting.may_come_from(message.device) {
                     let settings = &mut Arc::make_mut(&mut self.head).settings;
-                    let latest = |it: &Settings| it.people.get(&account).map(|it| it.seq);
-                    let before = latest(settings);
-                    settings.apply((seq, message.at_ms), setting);
-                    is_news |= latest(settings) != before;
+                    let before = settings.place_of(&setting);
+                    settings.apply((seq, message.at_ms), setting.clone());
+                    is_news |= settings.place_of(&setting) != before;
                 }
             }
         }

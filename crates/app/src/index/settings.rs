@@ -69,6 +69,15 @@ impl Settings {
         }
     }
 
+    /// The place of the standing or label in force, for the account or device that `setting` is about.
+    pub(crate) fn place_of(&self, setting: &Setting) -> Option<u64> {
+        match setting {
+            Setting::Person { account, .. } => Some(self.people.get(account)?.seq),
+            Setting::Label { device, .. } => Some(self.labels.get(device)?.0),
+            Setting::Read { .. } | Setting::Accept(_) => None,
+        }
+    }
+
     /// Drops the oldest settings of any kind that has too many, so that they always fit their row.
     pub(crate) fn trim(&mut self) {
         keep_latest(&mut self.read, |[_, latest]| latest.seq);

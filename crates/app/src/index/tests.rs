@@ -101,3 +101,20 @@ async fn a_block_that_waits_for_its_turn_counts_for_every_process_until_a_later_
     index.fold(set(6, Standing::Stranger)).await.unwrap();
     assert!(!index.fold_early(&block) && !index.blocks(&account));
 }
+
+#[tokio::test]
+async fn a_label_that_waits_for_its_turn_counts_if_its_own_device_has_set_it() {
+    let home = tempfile::tempdir().unwrap();
+    let key = async || Ok(Secret::from_bytes([1; 32]));
+    let device = Device::open(home.path(), key, Duration::from_secs(600)).await.unwrap();
+    let (me, tablet, other) = (AccountId::default(), DeviceId([1; 32]), DeviceId([2; 32]));
+    let rename = |seq, device, label: &str| {
+        let note = Note::Setting(Setting::Label { device: tablet, label: label.into() });
+        Message { chat: ChatId::direct(&me, &me), device, ..message(seq, note.into()) }
+    };
+    let mut index = Index::load(device, me).await.unwrap();
+    index.fold(rename(4, tablet, "work")).await.unwrap();
+    let early = [rename(5, tablet, "kids"), rename(6, other, "forged")];
+    assert!(index.fold_early(&early) && !index.fold_early(&early));
+    assert_eq!(index.settings().label(&tablet).unwrap(), "kids");
+}

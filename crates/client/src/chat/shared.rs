@@ -28,6 +28,18 @@ pub enum Mail {
     Confirmed { chat: ChatId, other: ChatId, reach: Reach },
 }
 
+/// The questions about what has moved are numbered from 1. These are the latest of each kind.
+#[derive(Clone, Copy, Default)]
+pub struct Questions {
+    pub asked: u64,
+    /// Answered with all that the shards within reach had to say.
+    pub answered: u64,
+    /// Answered by every shard.
+    pub complete: u64,
+    /// Refused, since the account is suspended.
+    pub denied: u64,
+}
+
 pub struct Shared {
     pub history: History,
     pub last_sent: LastSent,
@@ -37,6 +49,7 @@ pub struct Shared {
     pub knows_heads: bool,
     /// Whether the store has said what moved since the device was opened, or last saw it lose data.
     pub has_heard_heads: bool,
+    pub questions: Questions,
     /// Whether the device has caught up at any time since it was opened.
     pub has_caught_up: bool,
     /// Whether the store is to be asked afresh what has moved.
@@ -62,6 +75,7 @@ impl Shared {
             mail: VecDeque::new(),
             knows_heads: false,
             has_heard_heads: false,
+            questions: Questions::default(),
             has_caught_up: false,
             wants_heads: false,
             may_send: false,

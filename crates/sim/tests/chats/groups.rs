@@ -245,3 +245,31 @@ fn a_leaving_can_be_repeated_but_a_removed_account_is_told_that_it_is_out() {
     world.sync(cyd);
     assert!(world.call(cyd, lanternpost_client::Command::Chat(leave())).is_err());
 }
+
+#[test]
+fn a_running_device_finds_a_group_that_was_made_while_its_connection_was_dead() {
+    for (seed, is_outage) in (41..45).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let (mut world, [phone, _], _) = club(seed);
+        let laptop = world.link(&[phone]);
+        world.sign_up("cyd");
+        world.sync(laptop);
+        world.drop_silently(laptop);
+        world.create_group(phone, "club", &["cyd"]);
+        for node in world.node_ids().into_iter().filter(|_| is_outage) {
+            world.kill_node(node);
+            world.after(1_000, move |world| world.start_node(node));
+        }
+        world.chat(laptop, ChatCommand::FindGroups);
+        let ChatReply::Chats(all) = world.chat(laptop, ChatCommand::List) else { panic!() };
+        assert_eq!(all.iter().filter(|it| it.title == "club").count(), 2, "seed {seed}");
+    }
+}
+
+#[test]
+fn looking_for_groups_fails_while_the_cluster_is_away() {
+    let (mut world, [ada, _], _) = club(45);
+    world.sync(ada);
+    world.node_ids().into_iter().for_each(|node| world.kill_node(node));
+    let found = world.call(ada, Command::Chat(ChatCommand::FindGroups));
+    assert_eq!(found.err(), Some(Error::Unreachable));
+}

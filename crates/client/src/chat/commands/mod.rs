@@ -5,11 +5,13 @@ mod handle;
 mod keys;
 mod names;
 mod run;
+mod search;
 
 pub use self::names::NameState;
 use self::names::{Halt, Names};
 pub use self::run::OpenCommand;
 use self::run::Runner;
+use self::search::Search;
 use crate::chat::api::{ChatCommand, ChatRef};
 use crate::chat::schedule::Scheduler;
 use crate::{Ctx, Reply};
@@ -18,6 +20,7 @@ use crate::{Ctx, Reply};
 pub struct Commands {
     /// Those that wait for a name to be looked up, or for a group to be found.
     waiting: Vec<OpenCommand>,
+    searches: Vec<Search>,
 }
 
 impl Commands {
@@ -29,6 +32,10 @@ impl Commands {
         state: NameState<'_>,
         open: OpenCommand,
     ) {
+        if matches!(open.command, ChatCommand::FindGroups) {
+            let search = Search::begin(open.id, open.deadline_ms, &mut scheduler.shared);
+            return self.searches.push(search);
+        }
         let chat = chat_of(&open.command);
         let is_behind = chat.is_some()
             && self.waiting.iter().rev().any(|earlier| chat_of(&earlier.command) == chat);
@@ -52,19 +59,23 @@ impl Commands {
         for open in std::mem::take(&mut self.waiting) {
             self.attempt(cx, scheduler, state, open);
         }
+        let names = Names { scheduler, state };
+        self.searches.retain_mut(|search| search.waits(cx, &names));
     }
 
     /// Whether a command waits for something other than a name's lookup, whose end is announced.
     pub fn are_due(&self, now_ms: u64) -> bool {
-        self.waiting.iter().any(|open| {
-            open.deadline_ms <= now_ms
-                || title_of(&open.command).is_some()
-                || matches!(open.command, ChatCommand::HoldSends | ChatCommand::FindGroups)
-        })
+        !self.searches.is_empty()
+            || self.waiting.iter().any(|open| {
+                open.deadline_ms <= now_ms
+                    || title_of(&open.command).is_some()
+                    || matches!(open.command, ChatCommand::HoldSends)
+            })
     }
 
     pub fn next_deadline_ms(&self) -> Option<u64> {
-        self.waiting.iter().map(|open| open.deadline_ms).min()
+        let searches = self.searches.iter().map(|search| search.due_ms);
+        self.waiting.iter().map(|open| open.deadline_ms).chain(searches).min()
     }
 }
 

@@ -186,9 +186,9 @@ impl Runner<'_> {
                     chat,
                 ))
             }
-            ChatCommand::ReadOwnChat { .. } => unreachable!("it waits elsewhere"),
-            ChatCommand::FindGroups if self.names.may_lack_groups() => return Err(Halt::Lookup),
-            ChatCommand::FindGroups => ChatReply::Done,
+            ChatCommand::ReadOwnChat { .. } | ChatCommand::FindGroups => {
+                unreachable!("it waits elsewhere")
+            }
             ChatCommand::Backlogs => ChatReply::Backlogs(self.names.scheduler.backlogs().collect()),
             ChatCommand::Held => {
                 let active = self.names.scheduler.active();

@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use lanternpost_wire::{Answer, ChatId, Moved, Request, or_default};
+use lanternpost_wire::{Answer, ChatId, Denial, Limit, Moved, Request, or_default};
 use serde::{Deserialize, Serialize};
 
 use super::boundary::FirstHeads;
-use crate::chat::calls::Tag;
+use crate::chat::calls::{self, Tag};
 use crate::chat::common::tables::Table;
 use crate::chat::common::timing::{Alarm, Retry};
 use crate::chat::conversation::Baseline;
@@ -180,6 +180,7 @@ impl Heads {
             let after_ms = if self.cursor.is_empty() { u64::MAX } else { self.latest_ms };
             let backlog_after_ms = self.knows_boundary.then_some(after_ms);
             let request = Request::Moved { cursor: self.cursor.clone(), backlog_after_ms };
+            scheduler.shared.questions.asked += 1;
             cx.request(Tag::Moved { resets: self.resets }, request);
         }
     }
@@ -197,6 +198,9 @@ impl Heads {
             Ok(Answer::Moved(moved)) if resets == self.resets => moved,
             _ => {
                 self.is_late |= answer.is_err();
+                if matches!(calls::denial(&answer), Some(Denial::Limit(Limit::Suspended))) {
+                    scheduler.shared.questions.denied = scheduler.shared.questions.asked;
+                }
                 return self.retry.back_off(cx, 1, MAX_RETRY_MS);
             }
         };
@@ -204,7 +208,12 @@ impl Heads {
             return self.reset(cx, scheduler);
         }
         scheduler.shared.has_heard_heads = true;
+        let questions = &mut scheduler.shared.questions;
+        if complete && !self.first_heads.is_taking {
+            (questions.answered, questions.complete) = (questions.asked, questions.asked);
+        }
         if heads.is_empty() && !complete {
+            questions.answered = questions.asked;
             self.retry.back_off(cx, 1, MAX_RETRY_MS);
         }
         let is_bounding = !self.first_heads.is_taking && !self.knows_boundary;

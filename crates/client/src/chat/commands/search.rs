@@ -1,0 +1,56 @@
+//! Looking for new groups before a name is taken to mean an old one.
+//!
+//! Only a question that is asked after the command will do, since a connection can be dead unnoticed.
+
+use super::names::Names;
+use crate::chat::api::ChatReply;
+use crate::chat::shared::Shared;
+use crate::{CommandId, Ctx, Error, Reply};
+
+/// How long a shard that gives no answer is waited for. A failover takes less.
+const SHARD_PATIENCE_MS: u64 = 2_000;
+
+/// A [`FindGroups`](crate::ChatCommand::FindGroups) that has yet to be answered.
+pub struct Search {
+    id: CommandId,
+    deadline_ms: u64,
+    /// It needs the answer to a later `Moved` than this one.
+    too_early: u64,
+    /// When the first such answer came.
+    heard_ms: Option<u64>,
+    /// When it stops waiting for what it lacks.
+    pub due_ms: u64,
+}
+
+impl Search {
+    pub fn begin(id: CommandId, deadline_ms: u64, shared: &mut Shared) -> Self {
+        shared.wants_heads = true;
+        let too_early = shared.questions.asked;
+        Self { id, deadline_ms, too_early, heard_ms: None, due_ms: deadline_ms }
+    }
+
+    /// Answers the command, or says that it still waits.
+    pub fn waits(&mut self, cx: &mut Ctx, names: &Names<'_>) -> bool {
+        let questions = names.scheduler.shared.questions;
+        let has_heads = questions.complete > self.too_early;
+        if questions.answered > self.too_early {
+            let heard_ms = *self.heard_ms.get_or_insert(cx.now_ms);
+            let half_ms = self.deadline_ms.saturating_sub(heard_ms) / 2;
+            self.due_ms =
+                heard_ms + if has_heads { half_ms } else { half_ms.min(SHARD_PATIENCE_MS) };
+        }
+        // A device that may read nothing learns the cause from its next command.
+        let is_hopeless =
+            cx.removed() || cx.shut_out().is_some() || questions.denied > self.too_early;
+        let is_over = is_hopeless || has_heads && !names.may_lack_groups();
+        if !is_over && cx.now_ms < self.due_ms {
+            return true;
+        }
+        let reply = match is_over || self.heard_ms.is_some() {
+            true => Ok(Reply::Chat(ChatReply::Done)),
+            false => Err(Error::Unreachable),
+        };
+        cx.reply(self.id, reply);
+        false
+    }
+}
