@@ -117,9 +117,21 @@ fn an_old_leaving_cannot_be_given_back_once_its_account_has_returned() {
 /// She removes the members and adds eve, and either she or eve adds bob again.
 #[test]
 fn a_departed_admin_gains_nothing_by_removing_the_members_and_having_one_added_again() {
-    for is_by_guest in [false, true] {
+    for (is_by_guest, is_awake) in [(false, false), (true, false), (false, true), (true, true)] {
         let (mut world, [ada, bob, cyd, eve], chat, backup) = admin_leaves(6);
-        restore(&mut world, &backup, &[ada, bob, cyd]);
+        if is_awake {
+            // Bob sees it all, and can't give the leaving back, as if version 0.2.0 had written it.
+            on_appends(&mut world, bob, Verdict::Pass, |append| {
+                if matches!(append.entry.body, Body::GivenBack { .. }) {
+                    std::sync::Arc::make_mut(&mut append.entry).signature = Default::default();
+                }
+                true
+            });
+            restore(&mut world, &backup, &[ada, cyd]);
+            assert!(matches!(world.send(bob, "club", "early").status, SendStatus::Refused(_)));
+        } else {
+            restore(&mut world, &backup, &[ada, bob, cyd]);
+        }
         world.rebuild(ada);
         world.sync(ada);
         ["bob", "cyd"].into_iter().for_each(|name| _ = world.chat(ada, remove(chat, name)));
@@ -132,7 +144,11 @@ fn a_departed_admin_gains_nothing_by_removing_the_members_and_having_one_added_a
             world.sync(eve);
             world.chat(eve, add(chat, "bob"));
         }
-        wake(&mut world, bob);
+        if !is_awake {
+            world.restart(bob);
+        }
+        world.sync(bob);
+        world.run_for(2_000);
         for _ in 0..2 {
             let status = world.send(bob, "club", "secret").status;
             assert!(!reads(&mut world, eve, "secret"), "the departed admin's guest reads on");
