@@ -20,3 +20,8 @@ An end for each shard would need no clock either, but it says nothing about the 
 ## What it cost
 `Welcome` has one more field. Such a conversation loads oldest first, so its new messages wait for its history. If most nodes' clocks are set back during a late search, a message that is
 dated before its start is still taken for history. Nothing else at the store says when an entry came, so no device can do better without showing old messages as new.
+
+## A bug that this fix caused
+The simulator found it, in seed 930292 of `cluster`. The node of the sign-in gave a time 157 ms behind, so a message that had been shown just before the cache was lost counted as news again.
+The line is now drawn 2 s after the sign-in, which is how far a node's clock may stray. So a message from the first 2 s of a late search can be history, as one that comes during a smooth search can.
+Two clocks that stray in opposite directions can still repeat a message. The test is `a_rebuild_in_an_outage_shows_nothing_again_although_its_node_is_a_little_slow`.

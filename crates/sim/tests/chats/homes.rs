@@ -370,3 +370,27 @@ fn an_inbox_that_is_refilled_in_another_order_has_other_trails() {
         "the place looks the same, though another message precedes it"
     );
 }
+
+#[test]
+fn a_rebuild_in_an_outage_shows_nothing_again_although_its_node_is_a_little_slow() {
+    let (mut world, [ada, bob], _) = club(32);
+    world.say(ada, "club", "old");
+    world.sync(bob);
+    world.filter(|_, frame| {
+        match frame {
+            Frame::Down(FromNode::Answer { result: Ok(Answer::Welcome(it)), .. }, _) => {
+                it.now_ms -= 1_500
+            }
+            Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(it)), .. }, _) => {
+                it.complete = false
+            }
+            _ => {}
+        }
+        Verdict::Pass
+    });
+    world.rebuild(bob);
+    world.run_for(3_000);
+    world.release();
+    assert_eq!(world.texts(bob, "club"), ["old"]);
+    assert_eq!(world.shown(bob), ["old"]);
+}

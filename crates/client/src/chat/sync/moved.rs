@@ -21,6 +21,8 @@ use crate::ctx::NotedHead;
 use crate::storage::Db;
 use crate::{Ctx, Event, Lost, Warning};
 
+/// How far a node's clock may be from the others' before it goes by theirs.
+const CLOCK_ERROR_MS: u64 = 2_000;
 const MAX_RETRY_MS: u64 = 2_000;
 
 /// A device's position in the store as a whole.
@@ -35,7 +37,7 @@ pub struct Heads {
     /// When the store took the latest entry that was heard of. It only guesses where a backlog begins.
     #[serde(deserialize_with = "or_default")]
     pub latest_ms: u64,
-    /// The cluster's time when the device first looked for the end of history.
+    /// A time that is after all that the store had when the device first looked for the end of history.
     #[serde(deserialize_with = "or_default")]
     began_ms: Option<u64>,
     /// Whether that search has met a shard that is out of reach, or has been interrupted.
@@ -165,7 +167,7 @@ impl Heads {
     pub fn ask(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler, alarm: &mut Alarm) {
         if self.round == Round::Due && alarm.is_due(cx, self.retry.due_ms) {
             if !self.knows_boundary && self.began_ms.is_none() {
-                self.began_ms = Some(cx.standing.signed_in_ms);
+                self.began_ms = Some(cx.standing.signed_in_ms.saturating_add(CLOCK_ERROR_MS));
                 self.save(&mut cx.db);
             }
             // Bare heads are given to a suspended account too, so they vouch for no pushes.
