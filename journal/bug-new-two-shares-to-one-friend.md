@@ -2,7 +2,7 @@
 
 ## How it showed
 
-An independent model tester found it on real processes. Two `shares entrust` commands for one friend, started together on one home, both exited 0 in 12 of 12 tries. That friend could then recover the account alone.
+An independent model tester found it on real processes. Two `shares entrust` commands for one friend, started together on one home or on two, both exited 0 in 12 of 12 tries. That friend could then recover the account alone.
 
 ## Cause
 
@@ -10,8 +10,11 @@ The command looks whom shares have been given to, and then sends. Nothing kept a
 
 ## Fix
 
-A home entrusts one share at a time, under a lock, and refuses another meanwhile. `a_home_entrusts_one_share_at_a_time` shows it.
+The command first says in the account's own chat which share it is about to send to whom. That chat has one order, and only the first share of a set that it names for a friend may go.
+Our first fix was a lock on the home. Another tester showed that it left the race between two devices, and it is gone.
 
-## What is left
+**Cost.** One more message, and a reading of the own chat. If the send then fails, that friend can be given only the same share until the set is replaced.
 
-Two devices that entrust to one friend within the same moment can still both succeed, since the look and the send go to different conversations, and the store can read neither.
+## Tests
+
+`of_two_devices_that_have_sent_nothing_yet_only_one_may_give_a_friend_a_share`. In the tester's race on real processes, only one of each pair now exits 0.

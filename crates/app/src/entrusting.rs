@@ -7,34 +7,26 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lanternpost_client::{ChatCommand, ChatId, ChatRef, Command as Ask, Contact, Error, Reply};
 use lanternpost_crypto::{RecoverySecret, ShareError};
+use lanternpost_identity::AccountId;
 
 use crate::account::bare;
 use crate::device::{ask, ask_chat};
 use crate::held::despite_held;
 use crate::index::{HeldShare, Index};
-use crate::note::{Note, Origin};
-use crate::turn::Turn;
+use crate::note::{Note, Origin, Setting};
+use crate::people::settings_in;
 use crate::{App, Entrusted, Event, Line, Out, Outcome, ShareState, invalid};
 
+/// How many messages are read at once.
+const BATCH: usize = 512;
+
 impl App {
-    /// One at a time, since each must see whom the others have given a share.
     pub(crate) async fn entrust(
         &self,
         name: &str,
         share: String,
         out: &Out,
     ) -> Result<Outcome, Error> {
-        match self.in_turn("entrust.lock", self.entrust_alone(name, share, out)).await? {
-            Turn::Done(outcome) => Ok(outcome),
-            Turn::Taken => Err(Error::Refused(
-                "another share is being entrusted from this device; try again when that has ended"
-                    .into(),
-            )),
-            Turn::GivenUp => Err(Error::Unconfirmed),
-        }
-    }
-
-    async fn entrust_alone(&self, name: &str, share: String, out: &Out) -> Result<Outcome, Error> {
         if let Ok(_) | Err(ShareError::NotEnough { have: 2.., .. }) =
             RecoverySecret::from_shares(&share)
         {
@@ -44,11 +36,7 @@ impl App {
         }
         let number = RecoverySecret::header_of(&share).map_err(invalid)?.number;
         // Another device may have given this friend a share.
-        despite_held(self.catch_up(out).await)?;
-        let account = self.me().await?.account;
-        if self.held().await?.iter().any(|held| held.chat == ChatId::direct(&account, &account)) {
-            return Err(Error::Held);
-        }
+        self.read_own_chat(out).await?;
         let index = self.index().await?;
         let (keeper, me) = (self.look_up(name, &index).await?, self.own_contact(&index).await?);
         if keeper.account == me.account {
@@ -81,8 +69,50 @@ impl App {
         let plaintext = share.split_whitespace().collect::<Vec<_>>().join(" ").into();
         let seal = Ask::SealFor { name, plaintext };
         let sealed = ask!(self.device, seal, Reply::Bytes(sealed) => sealed).await?;
+        self.claim(keeper.account, origin, out).await?;
         let note = Note::Entrusted { keeper: keeper.account, sealed, origin };
         self.send_note(ChatRef::Account(keeper.account), note, out).await
+    }
+
+    async fn read_own_chat(&self, out: &Out) -> Result<(), Error> {
+        despite_held(self.catch_up(out).await)?;
+        let account = self.me().await?.account;
+        let own = ChatId::direct(&account, &account);
+        if self.held().await?.iter().any(|held| held.chat == own) {
+            Err(Error::Held)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Another command may be giving `keeper` a share just now. The first to say so in the own chat wins.
+    async fn claim(&self, keeper: AccountId, origin: Origin, out: &Out) -> Result<(), Error> {
+        self.store(Setting::Entrusting { keeper, origin }).await?;
+        self.read_own_chat(out).await?;
+        let (me, mut after) = (self.me().await?.account, 0);
+        loop {
+            let read = ChatCommand::History { chat: me.into(), after, limit: BATCH };
+            let messages = ask_chat!(self.device, read => Messages).await?;
+            after = messages.last().ok_or(Error::NotCurrent)?.seq;
+            let first =
+                messages.iter().flat_map(settings_in).find_map(|(_, setting)| match setting {
+                    Setting::Entrusting { keeper: to, origin: it }
+                        if (to, it.key) == (keeper, origin.key) =>
+                    {
+                        Some(it.number)
+                    }
+                    _ => None,
+                });
+            match first {
+                Some(number) if number == origin.number => return Ok(()),
+                Some(number) => {
+                    return Err(Error::Refused(format!(
+                        "they may already have been sent share {number}, and a second could give them the account; give them that one, or choose someone else"
+                    )));
+                }
+                None => {}
+            }
+        }
     }
 
     pub(crate) async fn list_entrusted(&self, out: &Out) -> Result<Outcome, Error> {
@@ -181,26 +211,62 @@ fn held_state(origin: Option<Origin>, owner: &Option<Contact>) -> ShareState {
 
 #[cfg(test)]
 mod tests {
+    use std::path::Path;
+    use std::sync::{Arc, Mutex};
+
+    use lanternpost_client::{ChatReply, DeviceId, Message, SendStatus, Sent};
+
     use super::*;
 
+    /// A device of an account whose own chat is `log`.
+    fn device(log: &Arc<Mutex<Vec<Message>>>) -> App {
+        let (log, me) = (log.clone(), AccountId([1; 32]));
+        crate::model::app(Path::new("unused"), move |command| {
+            let (mut log, chat) = (log.lock().unwrap(), ChatId::direct(&me, &me));
+            let command = match command {
+                Ask::Chat(command) => command,
+                Ask::Sync => return Ok(Reply::Done),
+                _ => return Err(Error::Unreachable),
+            };
+            Ok(Reply::Chat(match command {
+                ChatCommand::SendNew { id, content, .. } => {
+                    let seq = log.len() as u64 + 1;
+                    log.push(Message {
+                        id,
+                        chat,
+                        seq,
+                        account: me,
+                        from: "ada".into(),
+                        device: DeviceId::default(),
+                        n: seq,
+                        at_ms: 0,
+                        content,
+                        position: 0,
+                        former_seqs: Vec::new(),
+                        is_repair: false,
+                        trail: Default::default(),
+                    });
+                    ChatReply::Sent(Sent { id, chat, status: SendStatus::Saved, cause: None })
+                }
+                ChatCommand::History { after, .. } => {
+                    ChatReply::Messages(log[after as usize..].iter().take(1).cloned().collect())
+                }
+                ChatCommand::Held => ChatReply::Held(Vec::new()),
+                _ => return Err(Error::Unreachable),
+            }))
+        })
+    }
+
     #[tokio::test]
-    async fn a_home_entrusts_one_share_at_a_time() {
-        let (home, (out, _lines)) = (tempfile::tempdir().unwrap(), Out::channel());
-        let (first, mut calls) = tokio::sync::mpsc::unbounded_channel();
-        let mut waiting = crate::model::app(home.path(), |_| Err(Error::Closed));
-        waiting.device = crate::device::Device::answered_by(home.path(), move |_| {
-            first.send(()).ok();
-            std::future::pending()
-        });
-        let shares = RecoverySecret::generate(&mut rand::rng()).split(2, 3, &mut rand::rng());
-        let [one, two, _] = shares.unwrap().try_into().unwrap();
-        let second = async {
-            calls.recv().await;
-            crate::model::app(home.path(), |_| Err(Error::Closed)).entrust("bo", two, &out).await
-        };
-        tokio::select! {
-            _ = waiting.entrust("bo", one, &out) => panic!("its device never answers"),
-            ended = second => assert!(ended.unwrap_err().to_string().contains("another share")),
+    async fn of_two_devices_that_have_sent_nothing_yet_only_one_may_give_a_friend_a_share() {
+        let (log, (out, _lines)) = (Arc::default(), Out::channel());
+        let [phone, laptop] = [(); 2].map(|()| device(&log));
+        let [bo, cy] = [2, 3].map(|byte| AccountId([byte; 32]));
+        let share = |key, number| Origin { key: DeviceId([key; 32]), number };
+        assert_eq!(phone.claim(bo, share(1, 1), &out).await, Ok(()));
+        assert!(matches!(laptop.claim(bo, share(1, 2), &out).await, Err(Error::Refused(_))));
+        for (keeper, origin) in [(bo, share(1, 1)), (cy, share(1, 2)), (bo, share(2, 2))] {
+            assert_eq!(laptop.claim(keeper, origin, &out).await, Ok(()));
         }
     }
 }

@@ -81,10 +81,25 @@ pub(crate) enum MarkKind {
 /// Sent to the account's conversation with itself, so every device, and any recovered one, has it.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Setting {
-    Read { chat: ChatId, seq: u64 },
+    Read {
+        chat: ChatId,
+        seq: u64,
+    },
     Accept(ChatId),
-    Person { account: AccountId, name: String, standing: Standing },
-    Label { device: DeviceId, label: String },
+    Person {
+        account: AccountId,
+        name: String,
+        standing: Standing,
+    },
+    Label {
+        device: DeviceId,
+        label: String,
+    },
+    /// This share is about to be sent to `keeper`.
+    Entrusting {
+        keeper: AccountId,
+        origin: Origin,
+    },
 }
 
 impl Setting {

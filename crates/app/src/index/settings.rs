@@ -50,6 +50,7 @@ impl Settings {
                 *highest = max_by_key(*highest, mark, |it| (it.up_to, it.at_ms));
                 *latest = max_by_key(*latest, mark, |it| (it.seq, it.up_to, it.at_ms));
             }
+            Setting::Entrusting { .. } => {}
             Setting::Accept(chat) => {
                 let latest = self.accepted.entry(chat).or_default();
                 *latest = seq.max(*latest);
@@ -74,7 +75,7 @@ impl Settings {
         match setting {
             Setting::Person { account, .. } => Some(self.people.get(account)?.seq),
             Setting::Label { device, .. } => Some(self.labels.get(device)?.0),
-            Setting::Read { .. } | Setting::Accept(_) => None,
+            Setting::Read { .. } | Setting::Accept(_) | Setting::Entrusting { .. } => None,
         }
     }
 
