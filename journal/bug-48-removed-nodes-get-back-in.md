@@ -39,13 +39,11 @@ the current nodes for retired ones: see [bug 5](bug-05-old-nodes-outlive-a-resto
 Every node had the key that made invitations, and the same key makes the receipts that bring a lost account back without one.
 
 Invitations are now signed by the authority, whose certificate every node has had since 0.2.0, so no key had to be handed out. A code of the old kind works until a node has been removed or the cluster restored.
-After that no one can tell it from a forgery. The store keeps each account's invitation, and puts it in the receipt for its first fact, which only its own devices get. Once a node has been retired, a lost account must bring that invitation,
-and claims it again, so one code still makes one account. A new key at each removal was the other option. It would have voided every open invitation and every receipt.
+After that no one can tell it from a forgery. The store keeps each account's invitation, and puts it in the receipt for its first fact, which only its own devices get. A lost account claims it again as it returns. A new key at each removal was the other option. It would have voided every open invitation and every receipt.
 
-`a_removed_node_can_make_no_invitation` was expected to fail before. `crates/sim/tests/invitations.rs` has the old codes, the forged receipts, and a lost account that returns late from a linked device.
+`a_removed_node_can_make_no_invitation` was expected to fail before. `crates/sim/tests/invitations.rs` has the old codes, and a lost account that returns late from a linked device.
 
-A code now has about 195 characters in place of 48, a sign-up takes one more command and one more signature check, and a receipt is one byte longer. An account with no signed invitation that a restore has lost, and that returns after the three days,
-is refused until the operator opens sign-up for it. Its device says so and keeps trying.
+A code now has about 195 characters in place of 48, a sign-up takes one more command and one more signature check, and a receipt is one byte longer.
 
 ## Still open
 **A node that is in the cluster can change its list of nodes.** We tried having the map's leader refuse every request
@@ -59,8 +57,9 @@ No check at the receiver can close that. Take three keepers of the map, A, B and
 Let B's key be stolen, and the link between A and C be slow. A then sees just what it would see if C were dead and B honest, so it must agree to give C up. C sees the same of A, and the thief has two maps, each without an honest node.
 To tolerate one liar takes four replicas and another consensus, for every shard. An operator's signature on removals alone would only change the word in the map from `removed` to `dead`.
 
-**For three days after a restore, an old node's key can make accounts,** by forging receipts. An account that was made under 0.2.0, with one of its codes, or while sign-up was open has nothing but a receipt to return with, and every old node
-could have issued that. The restored cluster can't tell the two apart, and we would rather admit an account, which can be suspended, than lose one.
-`known_issue_an_old_nodes_receipt_makes_no_account_just_after_a_restore` shows it. The authority and the operator's credentials can't be replaced.
+**A removed or old node's key can make accounts,** by forging receipts. We tried making a lost account bring its signed invitation once a node had been retired. That
+[stranded real accounts](bug-new-lost-account-cannot-return.md), and we undid it. An account that was made under 0.2.0, with one of its codes, or while sign-up was open has nothing but a receipt to return with, and every old node
+could have issued that. The cluster can't tell the two apart, and we would rather admit an account, which can be suspended, than lose one.
+`known_issue_a_removed_nodes_receipt_makes_no_account` and `known_issue_an_old_nodes_receipt_makes_no_account_after_a_restore` show it. The authority and the operator's credentials can't be replaced.
 
 A device that has not connected since a removal can't know of it.

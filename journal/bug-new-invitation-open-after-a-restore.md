@@ -22,6 +22,7 @@ Two older tests had a stranger take a lost account's name with that account's ow
 ## What it cost
 After a restore, people who have not yet used their invitations need new ones. `cluster invite` asks the nodes for the era, which takes up to 2 s if one is silent. With none in reach it goes by the folder,
 unless a restore is waiting for its nodes. Disks that are put back with no restore keep their era, so a code that was used since is open again until its account returns.
+The cluster is then in the state of one where the code was never used, so no check can tell. `known_issue_an_invitation_stays_used_after_all_disks_are_put_back` shows it.
 
 ## What else we tried
 Six sign-ups and a revocation raced for one code three times, and exactly one won each time. A code survived a taken name and a

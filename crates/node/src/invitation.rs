@@ -127,7 +127,7 @@ impl Invitation {
 }
 
 /// Whether the shared key may be on a disk that is no longer the cluster's.
-pub(crate) fn has_retired_any(retired: &Retired) -> bool {
+fn has_retired_any(retired: &Retired) -> bool {
     retired.era != 0 || !retired.nodes.is_empty()
 }
 

@@ -9,7 +9,6 @@ use lanternpost_wire::{
 
 use super::{Plan, Planned, Step, all, answer, each, unexpected};
 use crate::allowance::{Change, Payer};
-use crate::invitation::has_retired_any;
 use crate::{Config, Invitation, receipt, router::Freshness};
 
 /// The most missing cuts that one answer lists, which take under half a frame. The rest come once
@@ -81,7 +80,7 @@ pub(crate) fn give_back(
     lost: LostFact,
     member: Option<Caller>,
     times: Times,
-    (config, retired): (&Config, &Retired),
+    (config, _): (&Config, &Retired),
 ) -> Planned {
     let LostFact { fact, secrets, receipt } = lost;
     receipt::check(&config.receipt_key, &fact, &receipt)?;
@@ -95,29 +94,16 @@ pub(crate) fn give_back(
         let genuine = Invitation::decode(keys, receipt.1.clone())?;
         (genuine.era.is_some() && genuine.is_for(&keys.shared, name)).then_some(genuine)
     });
-    // A retired node can make receipts too. But an account that never had a signed invitation has
-    // nothing else to show, so it gets the days after a restore.
-    let needs_invitation = config.invitation_key.is_some()
-        && has_retired_any(retired)
-        && !times.is_soon_after_restore();
     let name = Claim::Name(name.to_owned());
     let receipt =
         Receipt(receipt.0, invitation.as_ref().map(|it| it.code.clone()).unwrap_or_default());
-    let go_on = move |is_invited: bool| {
-        if is_invited || !needs_invitation {
-            return bring_back(name, LostFact { fact, secrets, receipt }, times);
-        }
-        // A device that is unsure offers its first fact even if the account is there.
-        Step::current(Query::Shards { account }).with_result(|found| match found {
-            Ok(_) => Ok(Plan::Answer(Answer::Done)),
-            Err(Failure::Denied(_)) => Err(Denial::Invitation.into()),
-            Err(failure) => Err(failure),
-        })
-    };
-    let Some(invitation) = invitation else { return go_on(false) };
+    // The receipt is enough, although a retired node can make one. An account of version 0.2.0 has
+    // nothing else to show, and any account's invitation may have been used again since.
+    let go_on = move || bring_back(name, LostFact { fact, secrets, receipt }, times);
+    let Some(invitation) = invitation else { return go_on() };
     let claim = Command::Claim { claim: Claim::Invitation(invitation.id), account };
     Step::Do(claim).with_result(|claimed| match claimed {
-        Ok(_) | Err(Failure::Denied(_)) => go_on(claimed.is_ok()),
+        Ok(_) | Err(Failure::Denied(_)) => go_on(),
         Err(failure) => Err(failure),
     })
 }
