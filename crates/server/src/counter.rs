@@ -22,6 +22,7 @@ use crate::settings::Settings;
 const MEMORY: &str = "/dev/shm";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const JOINED: &str = "joined";
+const SHELVED: &str = "counter";
 const JOINED_TEXT: &str =
     "This node has been in a cluster, so it founds no other, even with an empty data folder.\n";
 /// Several of the pauses between two dials of a peer.
@@ -103,6 +104,29 @@ pub(crate) fn forget(dir: &Path) -> Result<()> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         removed => Ok(removed?),
     }
+}
+
+/// Moves the counter of a node that is not running into its folder, so that a copy of the folder
+/// has the count that goes with its data.
+pub(crate) fn shelve(dir: &Path) -> Result<()> {
+    let path = path(dir, &Settings::load(dir)?)?;
+    fs::write(
+        dir.join(SHELVED),
+        [path.as_os_str().as_encoded_bytes(), &fs::read(&path)?].concat(),
+    )?;
+    Ok(fs::remove_file(path)?)
+}
+
+/// Undoes [`shelve`], unless the machine has rebooted or the node has run since.
+pub(crate) fn unshelve(dir: &Path) -> Result<()> {
+    let (shelved, path) = (fs::read(dir.join(SHELVED))?, path(dir, &Settings::load(dir)?)?);
+    fs::remove_file(dir.join(SHELVED))?;
+    if let Some(count) = shelved.strip_prefix(path.as_os_str().as_encoded_bytes())
+        && !path.exists()
+    {
+        open_own(&path)?.write_all_at(count, 0)?;
+    }
+    Ok(())
 }
 
 /// The boot is part of the name, in case something keeps that folder across reboots.

@@ -193,6 +193,10 @@ impl LocalCluster {
         }
         cluster.heal()?;
         cluster.find_outsiders();
+        for index in 0..cluster.nodes.len() {
+            // Without its counter, a node starts as after a reboot.
+            crate::counter::unshelve(&cluster.node_dir(index)).ok();
+        }
         Ok(cluster)
     }
 
@@ -414,15 +418,13 @@ impl LocalCluster {
     }
 }
 
-/// Leaves nothing behind in the machine's memory, unless the cluster lasts.
+/// Leaves nothing behind in the machine's memory.
 impl Drop for LocalCluster {
     fn drop(&mut self) {
         self.processes.clear();
-        if self.options.lasts {
-            return;
-        }
+        let end = if self.options.lasts { crate::counter::shelve } else { crate::counter::forget };
         for index in (0..self.nodes.len()).filter(|index| !self.outsiders.contains(index)) {
-            crate::counter::forget(&self.node_dir(index)).ok();
+            end(&self.node_dir(index)).ok();
         }
     }
 }
@@ -434,4 +436,34 @@ fn name(index: usize) -> String {
 fn site(options: &LocalOptions, index: usize, ports: &mut Ports) -> Result<Site> {
     let zone = index.checked_rem(options.zones).map(|zone| format!("z{}", zone + 1));
     Ok(Site { name: name(index), addr: ports.take()?, zone: zone.unwrap_or_default() })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{counter, settings::Settings};
+
+    #[test]
+    fn a_copy_of_a_stopped_clusters_folder_has_its_own_counts() -> Result<()> {
+        let top = tempfile::tempdir()?;
+        let options =
+            |lasts| LocalOptions { lasts, ..LocalOptions::new("unused", top.path().to_owned(), 1) };
+        let dir = top.path().join(name(0));
+        let counter = || counter::open(&dir, &Settings::load(&dir)?, START_TIMEOUT);
+        let first = LocalCluster::found(options(true))?;
+        first.publish()?;
+        counter()?.counter.write(b"one")?;
+        drop(first);
+        let paths = fs::read_dir(&dir)?.flatten().map(|entry| entry.path());
+        let copy = Vec::from_iter(paths.filter_map(|path| Some((fs::read(&path).ok()?, path))));
+
+        let second = LocalCluster::reopen(options(true))?;
+        assert_eq!(counter()?.counter.read(), b"one");
+        counter()?.counter.write(b"two")?;
+        drop(second);
+        copy.into_iter().try_for_each(|(bytes, path)| fs::write(path, bytes))?;
+        let _third = LocalCluster::reopen(options(false))?;
+        assert_eq!(counter()?.counter.read(), b"one");
+        Ok(())
+    }
 }
