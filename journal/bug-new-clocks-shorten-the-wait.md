@@ -38,6 +38,19 @@ that one vote, as it could before, and one that is behind can revive one, but ne
 
 Two seeds of 3,000 then revived such a vote. The simulator's `skip` moved the running time at once, but the nodes' agreed wall time only at their next vote, so for 100 ms the wall clocks seemed days behind. It now moves both.
 
+`known_issue_a_device_that_was_put_out_has_its_vote_after_a_restore_whatever_the_clocks_say` shows the vote that a wrong clock still costs.
+
+## Attempts to break it
+An independent model tester, on real processes, had one node shorten a wait in three ways, since all take the highest count.
+
+A node that was frozen through an outage counted all of it as it woke, and so did one whose steady clock jumped. A step of 30 s or more is now not counted. The node then takes its peers' count, and
+uses none for 3 s, since what it had heard before the pause is stale. `a_node_that_is_frozen_in_an_outage_does_not_count_it` failed before.
+
+After `trust-disk` on a node that had been off, a node that came back brought the days that the first had missed. A count now has a generation, which `trust-disk` raises, and a later generation replaces an earlier one.
+Having a running node merely ignore saved counts would fail once both restart. `a_node_that_returns_after_trust_disk_shortens_no_wait` failed before.
+
+An outage can still count for up to a minute, and a wait that began before `trust-disk` can grow by what the trusted nodes had missed.
+
 ## What it cost
 One more kind of message between nodes, each second, and one small write a minute on each node. An outage of the whole cluster lengthens a wait by its own length and up to
 a minute. A node that has not caught up refuses changes to accounts as unavailable, and devices try again. A cluster that was restored under 0.2.0 has no count, so

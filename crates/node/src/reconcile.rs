@@ -44,6 +44,7 @@ impl Node {
     /// As [`Host::trust_disk`](lanternpost_replica::Host::trust_disk), and mends what that can break.
     pub fn trust_disk(&mut self, gone: &[NodeId]) {
         self.host.trust_disk(gone);
+        self.running_time.begin_generation(self.now.unix_ms);
         self.reconciling.to_leap.extend(0..self.shard_count());
     }
 
@@ -103,7 +104,7 @@ impl Check {
         Step::current(Query::Standings { shard: at, after }).then(move |outcome| {
             let Outcome::Standings(held) = outcome else { return unexpected() };
             let Some(&(last, _)) = held.last() else { return self.claims(None) };
-            let home = |(account, _): &(AccountId, u64)| account.shard(self.shards);
+            let home = |(account, _): &(AccountId, _)| account.shard(self.shards);
             let asks = held.chunk_by(|a, b| home(a) == home(b)).map(|held| {
                 Step::current(Query::Astray { shard: home(&held[0]), at, held: held.into() })
             });

@@ -12,6 +12,8 @@ use crate::{Node, links::PeerMessage, router::unavailable};
 const TOLERANCE_MS: u64 = 1_000;
 /// A node that knows no leader for this long stops counting, since no owner could answer.
 const OUTAGE_MS: u64 = 30_000;
+/// After a pause, what a node had heard before it is stale, and it may believe that it still leads.
+const WAKING_MS: u64 = 3_000;
 const TELL_EVERY_MS: u64 = 1_000;
 /// So much is lost if all nodes stop, which lengthens a wait.
 const SAVE_EVERY_MS: u64 = 60_000;
@@ -19,6 +21,9 @@ const SAVE_EVERY_MS: u64 = 60_000;
 /// One node's count.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Count {
+    /// It rises at each `trust-disk`, whose nodes may be behind those that return later. A count of
+    /// a later generation replaces any other, so that theirs shortens no wait.
+    generation: u64,
     ms: u64,
     /// Whether it has caught up since the node's start or last outage. Only then does it run, or
     /// get used: a wait that began at a count which is behind would end early.
@@ -32,27 +37,49 @@ pub(crate) struct RunningTime {
     counted_at_ms: u64,
     /// The steady time at which it last knew a leader for some shard.
     served_at_ms: u64,
+    /// The steady time before which its count can't become current.
+    awake_at_ms: u64,
     tell_at_ms: u64,
-    saved_ms: u64,
+    /// The generation and the count that are on disk.
+    saved: (u64, u64),
 }
 
 impl RunningTime {
-    pub fn from_saved(ms: u64) -> Self {
-        Self { count: Count { ms, is_current: false }, saved_ms: ms, ..Self::default() }
+    pub fn from_saved(saved @ (generation, ms): (u64, u64)) -> Self {
+        Self { count: Count { generation, ms, is_current: false }, saved, ..Self::default() }
     }
 
     pub fn advance(&mut self, steady_ms: u64) {
         let passed_ms = steady_ms - std::mem::replace(&mut self.counted_at_ms, steady_ms);
-        if self.count.is_current {
+        if !self.count.is_current {
+            return;
+        }
+        if passed_ms < OUTAGE_MS {
             self.count.ms += passed_ms;
+        } else {
+            // It was frozen, or its clock has jumped. Only its peers know if the cluster has served.
+            (self.count.is_current, self.awake_at_ms) = (false, steady_ms + WAKING_MS);
         }
     }
 
+    fn is_awake(&self) -> bool {
+        self.counted_at_ms >= self.awake_at_ms
+    }
+
     pub fn hear(&mut self, heard: Count) {
-        if heard.ms > self.count.ms + TOLERANCE_MS {
-            self.count.ms = heard.ms;
+        if heard.generation < self.count.generation {
+            return;
         }
-        self.count.is_current |= heard.is_current;
+        if heard.generation > self.count.generation || heard.ms > self.count.ms + TOLERANCE_MS {
+            (self.count.generation, self.count.ms) = (heard.generation, heard.ms);
+        }
+        self.count.is_current |= heard.is_current && self.is_awake();
+    }
+
+    /// The wall clock keeps two nodes that are trusted apart from drawing the same number.
+    pub fn begin_generation(&mut self, unix_ms: u64) {
+        self.count.generation = unix_ms.max(self.count.generation + 1);
+        self.tell_at_ms = 0;
     }
 }
 
@@ -68,7 +95,7 @@ impl Node {
     pub(crate) fn note_leader(&mut self, leader: NodeId) {
         let time = &mut self.running_time;
         time.served_at_ms = self.now.steady_ms;
-        if leader == self.config.me && !time.count.is_current {
+        if leader == self.config.me && !time.count.is_current && time.is_awake() {
             (time.count.is_current, time.tell_at_ms) = (true, 0);
         }
     }
@@ -85,15 +112,16 @@ impl Node {
             time.tell_at_ms = self.now.steady_ms + TELL_EVERY_MS;
             self.links.send_to_peers(&PeerMessage::RunningTime(time.count));
         }
-        if time.count.ms >= time.saved_ms + SAVE_EVERY_MS {
-            time.saved_ms = time.count.ms;
-            self.host.save_running_time(time.saved_ms);
+        let Count { generation, ms, .. } = time.count;
+        if (generation, ms) >= (time.saved.0, time.saved.1 + SAVE_EVERY_MS) {
+            time.saved = (generation, ms);
+            self.host.save_running_time(time.saved);
         }
     }
 
     /// A restored cluster counts on from a time that tells its era from every other.
     pub(crate) fn times(&self) -> Result<Times, Failure> {
-        let Count { ms, is_current } = self.running_time.count;
+        let Count { ms, is_current, .. } = self.running_time.count;
         let map = self.host.map().filter(|_| is_current).ok_or(unavailable(Outage::NoMajority))?;
         let restored_ms = u64::from(map.era as u32) * 1000 + (map.era >> ERA_SHIFT);
         let now_ms = restored_ms + ms;

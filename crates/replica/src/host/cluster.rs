@@ -63,15 +63,15 @@ impl<M: Machine> Host<M> {
         self.cx.cluster.as_ref().map(|(charter, _)| charter.id)
     }
 
-    /// Records how long the cluster has served. A backup does not carry that.
-    pub fn save_running_time(&mut self, ms: u64) {
-        self.cx.ops.push(LogOp::Put(NODE_SLOT, RUNNING_TIME_KEY, stored::encode(&ms)));
+    /// Records how long the cluster has served, after that count's generation. A backup does not carry that.
+    pub fn save_running_time(&mut self, count: (u64, u64)) {
+        self.cx.ops.push(LogOp::Put(NODE_SLOT, RUNNING_TIME_KEY, stored::encode(&count)));
     }
 
-    /// That record, or 0.
-    pub fn saved_running_time(&self) -> u64 {
+    /// That record, or zeros.
+    pub fn saved_running_time(&self) -> (u64, u64) {
         let saved = self.cx.disk.log.get(NODE_SLOT, RUNNING_TIME_KEY);
-        saved.and_then(|bytes| stored::decode(&bytes).ok()).unwrap_or(0)
+        saved.and_then(|bytes| stored::decode(&bytes).ok()).unwrap_or_default()
     }
 
     /// Whether a call from `peer`, which is of this era and of `cluster`, shows that this node's

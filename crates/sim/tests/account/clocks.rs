@@ -118,3 +118,70 @@ fn a_device_that_was_put_out_has_its_vote_after_a_restore_only_if_its_three_days
         assert_eq!(pending.voters.len(), voters);
     }
 }
+
+/// How long the thief has yet to wait.
+fn left_ms(world: &mut World, [_, _, stolen]: [Who; 3]) -> u64 {
+    let (account, keys) = world.keys(stolen);
+    let Ok(Answer::Pending(pending)) = world.ask(1, account, &keys, Request::Pending) else {
+        panic!("no answer")
+    };
+    pending.removals.iter().filter_map(|it| it.wait_ms).min().expect("a removal waits")
+}
+
+#[test]
+fn a_node_that_is_frozen_in_an_outage_does_not_count_it() {
+    let (mut world, devices, _) = ada_with(9);
+    bar_the_others(&mut world, devices);
+    world.set_frozen(1, true);
+    [2, 3].into_iter().for_each(|node| world.kill_node(node));
+    world.run_for(300_000);
+    world.set_frozen(1, false);
+    [2, 3].into_iter().for_each(|node| world.start_node(node));
+    world.run_for(10_000);
+    assert!(left_ms(&mut world, devices) > REMOVAL_WAIT_MS - 60_000, "the outage was counted");
+}
+
+#[test]
+fn a_node_that_was_frozen_while_the_others_served_catches_up() {
+    let (mut world, devices, _) = ada_with(9);
+    bar_the_others(&mut world, devices);
+    world.set_frozen(1, true);
+    world.run_for(120_000);
+    world.set_frozen(1, false);
+    world.run_for(10_000);
+    let spent_ms = REMOVAL_WAIT_MS - left_ms(&mut world, devices);
+    assert!((125_000..150_000).contains(&spent_ms), "{spent_ms}");
+}
+
+#[test]
+fn a_node_that_returns_after_trust_disk_shortens_no_wait() {
+    let (mut world, devices, _) = ada_with(9);
+    world.kill_node(1);
+    world.run_for(3_000);
+    pass(&mut world, REMOVAL_WAIT_MS);
+    [2, 3].into_iter().for_each(|node| world.kill_node(node));
+    world.start_node(1);
+    world.run_for(3_000);
+    world.operate(1, |node| node.trust_disk(&[2, 3]));
+    world.run_for(20_000);
+    bar_the_others(&mut world, devices);
+    world.kill_node(1);
+    [1, 2].into_iter().for_each(|node| world.start_node(node));
+    world.run_for(20_000);
+    assert_left(&mut world, devices, REMOVAL_WAIT_MS);
+}
+
+#[test]
+#[should_panic(expected = "a wrong clock took a vote away")]
+fn known_issue_a_device_that_was_put_out_has_its_vote_after_a_restore_whatever_the_clocks_say() {
+    let (mut world, [phone, _, stolen], _) = ada_with(9);
+    let (account, keys) = world.keys(stolen);
+    world.remove(&[stolen], phone);
+    let backup = world.back_up();
+    skew_all(&mut world, REMOVAL_WAIT_MS + HOUR_MS);
+    restore(&mut world, &backup);
+    let Ok(Answer::Pending(pending)) = world.ask(1, account, &keys, Request::Pending) else {
+        panic!("no answer")
+    };
+    assert_eq!(pending.voters.len(), 3, "a wrong clock took a vote away");
+}
