@@ -116,7 +116,7 @@ fn put_back<T>(world: &mut World, meanwhile: impl FnOnce(&mut World) -> T) -> T 
 }
 
 fn sign_up_and_leave(world: &mut World, code: &str) -> Who {
-    let ada = sign_up(world, "ada", code).unwrap();
+    let ada = sign_up(world, "ada", code).expect("the code is good");
     world.crash(ada);
     ada
 }
