@@ -59,6 +59,24 @@ so bug 31 stays fixed. A thief can make the same claim, but needs as many signat
 
 No fix is possible for a fact with no receipt that misses today's threshold. A thief with that many devices can sign the very same bytes today, so whatever takes the one takes the other.
 
+## A lone removal with no receipt
+
+An independent model tester found this on real processes. One device had removed another under 0.2.0, and a restore lost that. S7 took it for a new removal, and made it wait for a second vote.
+No device that held it could give one, since it took the target to be out already. `shares use` built on the waiting fact, and failed too. So the account could neither send nor receive for three days.
+
+The store now knows who says that a fact was lost. A member that is not barred, and that the removal leaves in, thereby votes for it. The recovery key's word counts as a receipt, and
+a recovery on a device that holds lost facts signs in with that key to give them back.
+
+A thief gains nothing. Its own word is a vote that it could cast anyway, and an honest device resubmits only what the cluster had admitted under 0.2.0, where a removal was final at once.
+A removal that has a receipt never goes this way, since its target may still have a vote.
+
+`a_lost_removal_with_no_receipt_comes_back_from_a_second_device_that_holds_it` and `the_shares_bring_back_a_lost_removal_with_no_receipt_on_the_device_that_holds_it` fail without the fix.
+
+**Cost.** The command in the Raft log names the holder.
+
+If only the author holds the removal, it bars its target at once, and then takes another device's signature, the shares or three days. Until then the author is not current. No fix is possible: a thief can sign
+the same bytes after the restore, and would put the owner out before the owner's lost facts were back. The test is `known_issue_a_lost_removal_with_no_receipt_comes_back_at_once_from_its_author_alone`.
+
 ## What is left
 
 That attempt does not reach a late removal whose author is out if the account's `revoke` is 2 or more, or if the removal would void another

@@ -11,8 +11,8 @@ Each step of a change had to remember to replace the answer for the deadline, an
 
 ## The fix
 A flow now notes for itself that a call which changes the account has been answered, or lost on the way. From then on it ends as unconfirmed where it would have been unreachable. The app does the same after it has saved a
-setting or made a recovery. A leaving that the store refuses because the account has already left counts as done, and goes on to its confirmation.
+setting or made a recovery. A leaving that is repeated counts as done, and goes on to its confirmation. That was [too wide at first](bug-new-old-leaving-confirmed.md).
 
 Tests: `a_change_that_the_cluster_has_taken_is_not_called_unreachable` and `a_leaving_can_be_repeated_but_a_removed_account_is_told_that_it_is_out`.
 
-**Cost.** Leaving a group twice now succeeds, where it used to be refused.
+**Cost.** None that users see.

@@ -209,8 +209,8 @@ pub enum Origin {
     Lost,
     /// As `Lost`, and they come from this device of the account.
     Vouched(DeviceId),
-    /// A holder says that the cluster has held them, and has no receipts.
-    Claimed,
+    /// This holder says that the cluster has held them, and has no receipts.
+    Claimed(DeviceId),
 }
 
 impl Origin {

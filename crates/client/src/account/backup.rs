@@ -3,6 +3,7 @@
 use lanternpost_wire::{Answer, BackedUp, ChatId, Request};
 
 use super::flow::{Env, Flow, call, done, unexpected, when};
+use crate::storage::Table;
 use crate::{ChangeStatus, Error, Reply};
 
 impl From<BackedUp> for ChangeStatus {
@@ -25,7 +26,10 @@ fn ask(env: &mut Env<'_>, chat: ChatId) -> Flow {
     call(Request::BackedUp(chat), move |env, answer| match answer {
         // A restore has come in between, and may have lost the change.
         Answer::BackedUp(_) if env.cx.standing.cluster_era != era => Err(Error::Unconfirmed),
-        Answer::BackedUp(backed_up) => done(Reply::Change(backed_up.into())),
+        Answer::BackedUp(backed_up) => {
+            env.cx.db.delete(Table::Leaving.key().bytes(&chat.0));
+            done(Reply::Change(backed_up.into()))
+        }
         _ => Err(unexpected()),
     })
 }

@@ -194,9 +194,12 @@ fn resubmit_each(
     })
 }
 
-/// Only a device that is signed in can tell the cluster that these are not new.
+/// Only a device that is signed in can tell the cluster that these are not new. That is also its vote
+/// for their removals, which one with a receipt must not get: its target may still have an answer.
 fn without_receipts(env: &Env<'_>, facts: Vec<(Fact, FactSecrets)>) -> Request {
-    match env.own.can_ask(env.cx, &Request::Pending) {
+    let removes = |fact: &Fact| fact.change().is_some_and(|change| !change.removed().is_empty());
+    let is_open = |(fact, _): &(Fact, _)| removes(fact) && env.cx.receipt(fact.id()).is_some();
+    match env.own.can_ask(env.cx, &Request::Pending) && !facts.iter().any(is_open) {
         true => Request::Resubmit(facts),
         false => Request::Submit(facts),
     }

@@ -55,10 +55,23 @@ fn find_account(keys: HolderKeys, label: String) -> Flow {
                 env.own.recovery = Some(Acting::new(env.cx, keyring.clone()));
             }
         }
-        signed_in(env, |env| {
-            resubmit(env, |_| synced_facts(|env| take_over(env, keyring, label, 0)))
-        })
+        give_back_and_take_over(env, keyring, label)
     })
+}
+
+/// A recovery builds on all the facts that are held. The cluster takes some lost ones only from the
+/// recovery key (S8).
+fn give_back_and_take_over(env: &mut Env<'_>, keyring: Keyring, label: String) -> Flow {
+    let go_on = |env: &mut Env<'_>| {
+        if env.own.recovery.is_some() || env.cx.standing.out || !env.own.holds_lost_facts(env.cx) {
+            return take_over(env, keyring, label, 0);
+        }
+        check_holder(env, &keyring)?;
+        env.own.sign_out(env.cx);
+        env.own.recovery = Some(Acting::new(env.cx, keyring.clone()));
+        give_back_and_take_over(env, keyring, label)
+    };
+    signed_in(env, |env| resubmit(env, |_| synced_facts(go_on)))
 }
 
 fn unknown_shares() -> Error {

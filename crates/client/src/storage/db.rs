@@ -92,6 +92,8 @@ pub(crate) enum Table {
     Runs = 20,
     /// The conversations that the user has accepted on this device.
     Accepted = 21,
+    /// By chat: a leaving that this device has made, and has not yet called confirmed.
+    Leaving = 22,
 }
 
 impl Table {

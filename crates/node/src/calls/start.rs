@@ -173,7 +173,8 @@ impl Node {
                 return Ok(Start::Plan(plan::submit(account, facts, times?, Origin::New)));
             }
             Request::Resubmit(facts) if holder => {
-                return Ok(Start::Plan(plan::submit(account, facts, times?, Origin::Claimed)));
+                let origin = Origin::Claimed(who.device);
+                return Ok(Start::Plan(plan::submit(account, facts, times?, origin)));
             }
             Request::Propose(proposal) if holder => {
                 Step::Do(Command::Propose { account, by: key, proposal })

@@ -1,6 +1,6 @@
 //! Lost facts that meet what the account has done since the restore.
 
-use lanternpost_client::{ChangeStatus, Command, Event, SendStatus, Warning};
+use lanternpost_client::{ChangeInfo, ChangeStatus, Command, Event, Reply, SendStatus, Warning};
 use lanternpost_identity::FactId;
 use lanternpost_sim::{Backup, Frame, Verdict, Who, World};
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
@@ -552,6 +552,88 @@ fn a_late_lost_removal_with_no_receipt_comes_back_once_the_policy_is_as_it_was()
     world.run_for(30_000);
     assert_eq!(change_status(world.call(sleeper, Command::Rotate)), Ok(ChangeStatus::Done));
     assert_agree(&mut world, &[phone, sleeper, tablet, laptop]);
+}
+
+/// A restore loses the first device's removal of the second. No one has a receipt, as under version
+/// 0.2.0, and all are switched off. Also returns a contact that holds the removal, and the shares.
+fn lose_a_removal_with_no_receipt<const N: usize>(
+    seed: u64,
+) -> (World, [Who; N], Who, Vec<String>) {
+    let (mut world, devices, shares) = ada_with::<N>(seed);
+    let (bob, _) = world.sign_up("bob");
+    world.say(devices[0], "@bob", "kept");
+    let backup = world.back_up();
+    world.filter(|_, frame| {
+        if let Frame::Down(FromNode::Answer { result: Ok(Answer::Facts(page)), .. }, _) = frame {
+            page.receipts.clear();
+        }
+        Verdict::Pass
+    });
+    world.remove(&devices[..1], devices[1]);
+    world.say(devices[0], "@bob", "lost");
+    world.run_for(2_000);
+    world.release();
+    devices.into_iter().chain([bob]).for_each(|who| world.crash(who));
+    restore(&mut world, &backup);
+    (world, devices, bob, shares)
+}
+
+#[test]
+fn a_lost_removal_with_no_receipt_comes_back_from_a_second_device_that_holds_it() {
+    let (mut world, [phone, stolen, tablet], bob, _) = lose_a_removal_with_no_receipt(40);
+    [tablet, phone, bob].into_iter().for_each(|who| world.restart(who));
+    world.run_for(10_000);
+    assert_agree(&mut world, &[phone, tablet]);
+    assert_removal_holds(&mut world, stolen, phone, bob);
+}
+
+#[test]
+fn a_lost_removal_with_no_receipt_gets_no_vote_from_its_target_nor_two_from_its_author() {
+    let (mut world, [thief, phone, tablet], ..) = lose_a_removal_with_no_receipt(41);
+    [thief, phone].into_iter().for_each(|who| world.restart(who));
+    let remove = removal(&mut world, thief);
+    world.call(phone, remove).ok();
+    world.run_for(10_000);
+    world.rebuild(tablet);
+    let Ok(Reply::Proposals(waiting)) = world.call(tablet, Command::Proposals) else { panic!() };
+    let of_phone = ChangeInfo::Remove(vec![id(&mut world, phone)]);
+    let signers = waiting.into_iter().find(|it| it.change == of_phone).map(|it| it.signed_by);
+    assert_eq!(signers, Some(vec![id(&mut world, thief)]));
+}
+
+#[test]
+fn the_shares_bring_back_a_lost_removal_with_no_receipt_on_the_device_that_holds_it() {
+    for sets_policy in [false, true] {
+        let (mut world, [phone, stolen], bob, shares) = lose_a_removal_with_no_receipt(42);
+        if sets_policy {
+            world.rebuild(stolen);
+            world.change(&[stolen], Command::SetPolicy { grant: None, revoke: Some(2) });
+        }
+        [phone, bob].into_iter().for_each(|who| world.restart(who));
+        world.run_for(10_000);
+        let recovered = world.call(phone, Command::Recover { shares, label: "phone".into() });
+        assert!(recovered.is_ok(), "{recovered:?}");
+        assert_removal_holds(&mut world, stolen, phone, bob);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the phone can't change its account")]
+fn known_issue_a_lost_removal_with_no_receipt_comes_back_at_once_from_its_author_alone() {
+    let (mut world, [phone, _], ..) = lose_a_removal_with_no_receipt(43);
+    world.restart(phone);
+    world.run_for(30_000);
+    let rotated = change_status(world.call(phone, Command::Rotate));
+    assert_eq!(rotated, Ok(ChangeStatus::Done), "the phone can't change its account");
+}
+
+#[test]
+fn a_lost_removal_with_no_receipt_comes_back_from_its_author_alone_after_the_wait() {
+    let (mut world, [phone, stolen], bob, _) = lose_a_removal_with_no_receipt(43);
+    [phone, bob].into_iter().for_each(|who| world.restart(who));
+    world.run_for(30_000);
+    wait_out(&mut world, phone);
+    assert_removal_holds(&mut world, stolen, phone, bob);
 }
 
 /// A restore loses the phone's replacement of the shares, which only a contact holds now. Returns

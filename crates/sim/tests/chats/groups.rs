@@ -235,11 +235,12 @@ fn a_title_that_a_newer_group_shares_sends_nothing_from_a_device_that_has_just_s
 #[test]
 fn a_leaving_can_be_repeated_but_a_removed_account_is_told_that_it_is_out() {
     let (mut world, [ada, bob, cyd], chat) = club(41);
-    let tablet = world.link(&[bob]);
     let leave = || ChatCommand::LeaveGroup(chat.into());
-    for who in [bob, bob, tablet] {
-        world.sync(who);
-        world.chat(who, leave());
+    for _ in 0..3 {
+        world.sync(bob);
+        world.chat(bob, leave());
+        world.crash(bob);
+        world.restart(bob);
     }
     world.chat(ada, remove(chat, "cyd"));
     world.sync(cyd);
@@ -272,4 +273,40 @@ fn looking_for_groups_fails_while_the_cluster_is_away() {
     world.node_ids().into_iter().for_each(|node| world.kill_node(node));
     let found = world.call(ada, Command::Chat(ChatCommand::FindGroups));
     assert_eq!(found.err(), Some(Error::Unreachable));
+}
+
+#[test]
+fn an_old_leaving_does_not_pass_for_one_that_follows_a_lost_joining() {
+    use lanternpost_client::Command;
+    // Nothing announces a rollback, so a leaving that is still unconfirmed is then resumed.
+    for (is_restore, is_confirmed, is_same_device) in [
+        (true, true, true),
+        (true, false, true),
+        (true, true, false),
+        (false, true, true),
+        (false, false, false),
+    ] {
+        let (mut world, [ada, bob], chat) = club(42);
+        let tablet = world.link(&[bob]);
+        let leave = || ChatCommand::LeaveGroup(chat.into());
+        world.chat(bob, leave());
+        if is_confirmed {
+            world.call(bob, Command::ConfirmGroup(chat)).expect("it is confirmed");
+        }
+        world.run_for(500);
+        [bob, tablet].into_iter().for_each(|who| world.crash(who));
+        let (backup, disks) = (world.back_up(), world.copy_disks());
+        world.chat(ada, add(chat, "bob"));
+        world.run_for(500);
+        world.crash(ada);
+        match is_restore {
+            true => world.restore(&backup),
+            false => world.roll_back(disks),
+        }
+        world.run_for(8_000);
+        let who = if is_same_device { bob } else { tablet };
+        world.restart(who);
+        let left = world.call(who, Command::Confirmed(leave()));
+        assert!(left.is_err(), "{is_restore} {is_confirmed} {is_same_device}: {left:?}");
+    }
 }

@@ -75,7 +75,7 @@ impl Referee for Ruling {
         let mut effect = Effect::new(fact, before, after);
         if effect.is_by_recovery_key() && today.is_ok() {
             self.obey(&effect);
-        } else if self.takes_back(&effect) {
+        } else if self.takes_back(&effect) || self.is_claimed_with_shares(&effect) {
             self.take_back(&effect);
         } else if self.is_vouched_for(&effect) {
             self.take_back_late(&effect)?;
@@ -88,6 +88,7 @@ impl Referee for Ruling {
             if overrides && self.origin == Origin::New {
                 return Err(Refusal::CrossesPolicy);
             }
+            effect.signers.extend(self.seconder(&effect));
             self.judge(&effect)?;
         }
         self.dispute.prune(&effect.after);
@@ -193,7 +194,29 @@ impl Ruling {
 
     /// A fact from version 0.2.0 has no receipt. Only its holder's word tells it from one in flight.
     fn may_be_lost(&self) -> bool {
-        self.is_restoring() || self.origin == Origin::Claimed && self.dispute.awaits_lost_facts()
+        self.is_restoring() || self.claimant().is_some() && self.dispute.awaits_lost_facts()
+    }
+
+    fn claimant(&self) -> Option<DeviceId> {
+        if let Origin::Claimed(holder) = self.origin { Some(holder) } else { None }
+    }
+
+    /// S8. The recovery key could make any such change itself, so its word is as good as a receipt.
+    fn is_claimed_with_shares(&self, effect: &Effect<'_>) -> bool {
+        let Effect { before, after, .. } = effect;
+        self.claimant().is_some_and(|it| before.recovery == Some(it) && after.recovery == Some(it))
+    }
+
+    /// S8. A member that holds a lost removal takes its targets to be out, and so can't sign another.
+    /// Bringing it back is its vote, unless it is a target itself.
+    fn seconder(&self, effect: &Effect<'_>) -> Option<DeviceId> {
+        let is_disputed = self.dispute.is_open() && !named(effect.fact).is_empty();
+        self.claimant().filter(|member| {
+            is_disputed
+                && self.is_trusted(*member, effect)
+                && effect.after.members.contains(member)
+                && !effect.signers.contains(member)
+        })
     }
 
     /// A device that one voter adds alone gets no vote.

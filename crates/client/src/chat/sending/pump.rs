@@ -12,6 +12,7 @@ use crate::chat::api::{ChatReply, SendStatus, Sent};
 use crate::chat::calls::{self, Purpose, SentCopy};
 use crate::chat::common::timing::Retry;
 use crate::chat::repair::members::ReplayStep;
+use crate::storage::Table;
 use crate::{CommandId, Ctx, Error, Reply};
 
 /// The most sends that wait in one conversation.
@@ -144,12 +145,8 @@ impl Sender<'_> {
         if matches!(&outcome, Outcome::Refused(why) if self.may_be_saved(cx, &job, why)) {
             self.doubt(cx, job.id, &job.task);
         }
-        // A leaving that is repeated goes on to its confirmation, as a removal does.
-        let is_out =
-            matches!(&outcome, Outcome::Refused(why) if *why == refusal(&Denial::NotInChat));
-        let has_left = || self.members.roster.left_at(&cx.me().account).is_some();
-        if job.task == Task::Leave && is_out && has_left() {
-            outcome = Outcome::Done;
+        if job.task == Task::Leave {
+            outcome = self.finish_leaving(cx, outcome);
         }
         if self.unsettled.contains(job.id) && !matches!(outcome, Outcome::Done) {
             // An earlier send under this id may still turn out to be saved.
@@ -173,6 +170,20 @@ impl Sender<'_> {
         for command in job.commands {
             cx.reply(command, reply.clone().map(Reply::Chat));
         }
+    }
+
+    /// A repeat resumes this device's unconfirmed leaving. No other leaving will do, since the store
+    /// may have lost a later joining, which the admin will put back.
+    fn finish_leaving(&self, cx: &mut Ctx, outcome: Outcome) -> Outcome {
+        let (key, roster) = (Table::Leaving.key().bytes(&self.chat.0), &self.members.roster);
+        let stay = (cx.era(), roster.joined_by(u64::MAX));
+        let Outcome::Refused(why) = &outcome else {
+            cx.db.put(key, &stay);
+            return outcome;
+        };
+        let has_left =
+            *why == refusal(&Denial::NotInChat) && roster.left_at(&cx.me().account).is_some();
+        if has_left && cx.db.get(&key) == Some(stay) { Outcome::Done } else { outcome }
     }
 
     /// Sends what the window allows of the jobs that this round has not sent.
