@@ -27,6 +27,7 @@ With the tester's script on real processes, one run each, such a device took 3.9
 
 The 100 s were not reproduced, so it is not shown that this waste and the machine's load explain all of them. Such a device still reads its whole history before it is current, so a long enough history takes more than 30 s.
 Meanwhile it can name an unfinished removal as its reason, when it is only working through finished ones.
+`known_issue_a_device_whose_link_a_restore_has_lost_shows_news_before_it_has_all_history` shows the wait: while one old page is kept from it, such a device shows no new message, and one that was linked as usual does.
 
 ## What it cost
 

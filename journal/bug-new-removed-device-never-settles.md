@@ -17,3 +17,4 @@ A real fence was rejected, since a removed device could then make rows at will. 
 
 ## What it cost, and what is left
 A removed device with such a send keeps asking every 2 s until its removal is confirmed. A send under a key stays unconfirmed if the saved copy is not the recorded one, or if the device had to search its whole chain for the key. That is never a false answer.
+Only the first copy of an attempt is recorded, so it is enough that the group's key changes during the send: `known_issue_a_removed_device_settles_a_send_under_a_key_that_it_had_to_encrypt_again`.

@@ -737,4 +737,74 @@ mod tests {
         }
         assert!(asked.lock().unwrap().ends_with(&["held", "inbox"]), "{asked:?}");
     }
+
+    #[tokio::test]
+    async fn a_repaired_text_is_printed_as_an_event_and_not_as_a_second_message() {
+        let message = |seq: u8, position, content| Message {
+            id: MessageId([seq; 16]),
+            chat: ChatId::default(),
+            seq: seq.into(),
+            account: AccountId([2; 32]),
+            from: "bob".into(),
+            device: DeviceId::default(),
+            n: seq.into(),
+            at_ms: 0,
+            content,
+            position,
+            former_seqs: Vec::new(),
+            trail: 0,
+            is_repair: false,
+        };
+        let inbox = [
+            message(1, 1, Content::Unreadable),
+            message(2, 2, "second".into()),
+            Message { is_repair: true, ..message(1, 3, "first".into()) },
+        ];
+        let app = crate::model::app(Path::new("unused"), move |command| {
+            let since = |after| inbox.iter().filter(move |it| it.position > after).cloned();
+            Ok(Reply::Chat(match command {
+                Ask::Sync => return Ok(Reply::Done),
+                Ask::Chat(ChatCommand::Era) => ChatReply::Era(0),
+                Ask::Chat(ChatCommand::Backlogs) => ChatReply::Backlogs(Vec::new()),
+                Ask::Chat(ChatCommand::Held) => ChatReply::Held(Vec::new()),
+                Ask::Chat(ChatCommand::Inbox { after, .. }) => {
+                    ChatReply::Messages(since(after).collect())
+                }
+                Ask::Chat(ChatCommand::Recorded { after, .. }) => {
+                    ChatReply::Recorded(since(after).map(|it| (it.position, it)).collect())
+                }
+                Ask::Chat(ChatCommand::History { .. }) => ChatReply::Messages(Vec::new()),
+                Ask::Chat(ChatCommand::ReadOwnChat { .. }) => {
+                    let (early, inbox) = (Vec::new(), 3);
+                    ChatReply::OwnChat(lanternpost_client::OwnChatRead {
+                        is_current: true,
+                        is_held: false,
+                        early,
+                        inbox,
+                    })
+                }
+                Ask::Chat(ChatCommand::Info(_)) => return Err(Error::NotFound("chat".into())),
+                Ask::Chat(ChatCommand::Settled) => ChatReply::Unsettled(Vec::new()),
+                Ask::Chat(ChatCommand::List) => ChatReply::Chats(Vec::new()),
+                _ => return Err(Error::Unreachable),
+            }))
+        });
+        let (out, mut lines) = Out::channel();
+        let printed = async {
+            let mut printed = Vec::new();
+            while printed.len() < 3 {
+                let line = serde_json::to_value(lines.recv().await).unwrap();
+                printed.extend(line.get("id").is_some().then_some(line));
+            }
+            printed
+        };
+        let printed = tokio::select! {
+            biased;
+            printed = printed => printed,
+            ended = app.watch(Resume { after: Some("start".into()) }, &out) => panic!("{:?}", ended.err()),
+        };
+        assert!(printed[0].get("text").is_none() && printed[1]["text"] == "second", "{printed:?}");
+        assert!(printed[2]["event"] == "repaired" && printed[2]["value"] == "first", "{printed:?}");
+        assert_eq!(printed[2]["target"], printed[0]["id"]);
+    }
 }

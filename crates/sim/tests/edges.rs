@@ -314,3 +314,33 @@ fn a_removed_device_learns_whether_its_send_under_a_key_was_saved() {
         assert_eq!(world.texts(bob, "club").contains(&"keyed".to_owned()), arrives);
     }
 }
+
+#[test]
+#[should_panic(expected = "the send is never settled")]
+fn known_issue_a_removed_device_settles_a_send_under_a_key_that_it_had_to_encrypt_again() {
+    let (mut world, [ada, bob, _], chat) = club(14);
+    let laptop = world.link(&[ada]);
+    let removal = Command::Remove(vec![world.keys(laptop).1.id()]);
+    world.say(laptop, "club", "before");
+    let mut is_deaf = false;
+    world.filter(move |who, frame| match frame {
+        _ if who != laptop => Verdict::Pass,
+        Frame::Down(FromNode::Notice(_), _) => Verdict::Drop,
+        Frame::Down(FromNode::Answer { result, .. }, _) => {
+            is_deaf |= matches!(result, Ok(Answer::Saved(_)));
+            if is_deaf { Verdict::Drop } else { Verdict::Pass }
+        }
+        _ => Verdict::Pass,
+    });
+    // The laptop misses the new key, so the store refuses its first copy.
+    let people = vec![Person::Name("cyd".into())];
+    world.chat(ada, ChatCommand::RemoveFromGroup { chat: chat.into(), people });
+    assert_eq!(send_under_key(&mut world, laptop, chat).status, SendStatus::Unconfirmed);
+    assert_eq!(world.shown(bob), ["before", "keyed"]);
+    world.crash(laptop);
+    world.release();
+    assert_eq!(world.change(&[ada], removal), ChangeStatus::Confirmed);
+    world.restart(laptop);
+    world.run_for(30_000);
+    assert_eq!(settled(&world, laptop), [SendStatus::Saved], "the send is never settled");
+}

@@ -2,10 +2,10 @@
 
 use lanternpost_client::Command;
 use lanternpost_identity::{Change, FullFact, Journal, Keyring, MemoryKv};
-use lanternpost_sim::{Setup, World};
+use lanternpost_sim::{Frame, Setup, Verdict, World};
 use lanternpost_store::Placed;
 use lanternpost_wire::{
-    Answer, Append, Body, ChatId, ENTRY_VERSION, Entry, KeyRecord, Origin, Request, Seat,
+    Answer, Append, Body, ChatId, ENTRY_VERSION, Entry, FromNode, KeyRecord, Origin, Request, Seat,
 };
 
 const GROUPS_PER_SHARD: usize = 128;
@@ -120,4 +120,45 @@ fn a_device_whose_link_a_restore_has_lost_does_not_read_what_waits_over_and_over
     let rows = world.storage(tablet).rows_scanned();
     assert!(rows < 3 * DEVICES * EACH, "it has read {rows} rows");
     assert!(world.texts(tablet, "@bob").len() >= DEVICES * EACH);
+}
+
+/// Whether a new device shows a new message while an early message of its account's history can't reach it.
+fn shows_news_without_history(is_link_lost: bool) -> bool {
+    let mut world = World::new(2, 3);
+    let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+    (0..5_000).for_each(|_| _ = world.say(ada, "@bob", "old"));
+    let backup = world.back_up();
+    world.say(ada, "@bob", "later");
+    let (tablet, code) = world.offer("ada");
+    world.crash(tablet);
+    world.change(&[ada], Command::Approve { code });
+    if is_link_lost {
+        world.restore(&backup);
+        world.run_for(10_000);
+        world.sync(ada);
+    }
+    world.filter(move |who, frame| match frame {
+        Frame::Down(FromNode::Answer { result: Ok(Answer::Page(page)), .. }, _)
+            if who == tablet && page.entries.iter().any(|it| it.seq == 50) =>
+        {
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    world.restart(tablet);
+    world.call(tablet, Command::Joined).expect("it joins");
+    world.run_for(2_000);
+    world.say(bob, "@ada", "new");
+    let is_shown = |world: &mut World| world.shown(tablet).contains(&"new".to_owned());
+    let is_early = world.run_until(30_000, is_shown);
+    world.release();
+    assert!(world.run_until(30_000, is_shown));
+    is_early
+}
+
+#[test]
+#[should_panic(expected = "it waits for its whole history")]
+fn known_issue_a_device_whose_link_a_restore_has_lost_shows_news_before_it_has_all_history() {
+    assert!(shows_news_without_history(false));
+    assert!(shows_news_without_history(true), "it waits for its whole history");
 }

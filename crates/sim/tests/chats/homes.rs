@@ -394,3 +394,58 @@ fn a_rebuild_in_an_outage_shows_nothing_again_although_its_node_is_a_little_slow
     assert_eq!(world.texts(bob, "club"), ["old"]);
     assert_eq!(world.shown(bob), ["old"]);
 }
+
+/// Bob is rebuilt while the club's shard is down. After `wait_ms` ada writes there, with every
+/// node's clock set back by `back_ms`.
+fn assert_news_is_shown_after_a_rebuild_in_an_outage(wait_ms: u64, back_ms: i64) {
+    let (mut world, [ada, bob], club) = club(33);
+    world.say(ada, "club", "old");
+    world.sync(bob);
+    lose_shard(&mut world, vec![bob], club);
+    world.rebuild(bob);
+    world.run_for(200);
+    world.node_ids().into_iter().for_each(|node| world.skew_clock(node, -back_ms));
+    world.run_for(wait_ms);
+    world.say(ada, "club", "new");
+    world.run_for(5_000);
+    world.release();
+    assert_eq!(world.texts(bob, "club"), ["old", "new"]);
+    assert_eq!(world.shown(bob), ["old", "new"], "news was taken for history");
+}
+
+#[test]
+fn a_rebuild_in_an_outage_shows_what_is_sent_three_seconds_later() {
+    assert_news_is_shown_after_a_rebuild_in_an_outage(3_000, 0);
+}
+
+#[test]
+#[should_panic(expected = "news was taken for history")]
+fn known_issue_a_rebuild_in_an_outage_shows_what_is_sent_a_second_later() {
+    assert_news_is_shown_after_a_rebuild_in_an_outage(1_000, 0);
+}
+
+#[test]
+#[should_panic(expected = "news was taken for history")]
+fn known_issue_a_rebuild_in_an_outage_shows_what_is_sent_after_the_clocks_were_set_back() {
+    assert_news_is_shown_after_a_rebuild_in_an_outage(3_000, 60_000);
+}
+
+#[test]
+#[should_panic(expected = "a message was shown again")]
+fn known_issue_a_rebuild_in_an_outage_shows_nothing_again_although_two_clocks_stray_apart() {
+    let (mut world, [ada, bob], club) = club(34);
+    let set_clocks = |world: &mut World, skew_ms| {
+        world.node_ids().into_iter().for_each(|node| world.skew_clock(node, skew_ms));
+        world.run_for(10);
+    };
+    set_clocks(&mut world, 1_500);
+    world.say(ada, "club", "old");
+    world.sync(bob);
+    set_clocks(&mut world, -1_500);
+    lose_shard(&mut world, vec![bob], club);
+    world.rebuild(bob);
+    world.run_for(3_000);
+    world.release();
+    assert_eq!(world.texts(bob, "club"), ["old"]);
+    assert_eq!(world.shown(bob), ["old"], "a message was shown again");
+}

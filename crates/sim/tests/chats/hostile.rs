@@ -456,3 +456,21 @@ fn a_message_that_waits_is_shown_although_its_author_has_gone_meanwhile() {
         assert_eq!(texts.contains(&"back".into()), returns, "case {case}");
     }
 }
+
+#[test]
+#[should_panic(expected = "its reader goes on without a saved setting")]
+fn known_issue_a_store_that_withholds_part_of_the_own_chat_cannot_hide_a_block() {
+    let (mut world, [ada]) = people(14);
+    let tablet = world.link(&[ada]);
+    world.say(ada, "@ada", "first");
+    world.sync(tablet);
+    world.crash(tablet);
+    let block = world.say(ada, "@ada", "a setting").id;
+    world.say(ada, "@ada", "last");
+    withhold(&mut world, tablet, move |stored| stored.entry.id == block);
+    world.restart(tablet);
+    world.run_for(5_000);
+    let read = world.chat(tablet, ChatCommand::ReadOwnChat { anew: true });
+    let lanternpost_client::ChatReply::OwnChat(read) = read else { panic!("no own chat") };
+    assert!(!read.is_current && !read.is_held, "its reader goes on without a saved setting");
+}

@@ -182,3 +182,70 @@ fn known_issue_a_group_carries_on_although_only_a_later_member_saw_its_admin_add
         "the group stays silent"
     );
 }
+
+fn assert_the_group_carries_on(world: &mut World, who: Who) {
+    world.run_for(30_000);
+    let status = world.send(who, "club", "hello").status;
+    assert_eq!(status, SendStatus::Saved, "the group stays silent");
+}
+
+#[test]
+#[should_panic(expected = "the group stays silent")]
+fn known_issue_a_group_carries_on_although_its_admins_lost_leaving_was_written_by_0_2_0() {
+    let (mut world, [ada, bob, _], chat) = club(8);
+    let backup = world.back_up();
+    world.set_online(ada, false);
+    let before = log(&mut world, bob, chat);
+    let entry = forge(&mut world, ada, &before, |_| Body::Leave).entry;
+    let (seals, hints, key_record) = Default::default();
+    let append = Append { attempt: 0, entry, seals, hints, key_record };
+    ask_as(&mut world, ada, Request::Append(append));
+    assert_eq!(members(&mut world, bob, chat), "bob cyd");
+    restore(&mut world, &backup, &[ada]);
+    assert_the_group_carries_on(&mut world, bob);
+}
+
+#[test]
+#[should_panic(expected = "the group stays silent")]
+fn known_issue_a_group_carries_on_although_its_departed_admin_wrote_a_key_after_the_restore() {
+    let (mut world, [ada, bob, cyd, _], _, backup) = admin_leaves(9);
+    restore(&mut world, &backup, &[ada, bob, cyd]);
+    // With no cache, her device knows nothing of her leaving.
+    world.rebuild(ada);
+    world.sync(ada);
+    world.change(&[ada], lanternpost_client::Command::Rotate);
+    world.say(ada, "club", "under a new key");
+    world.crash(ada);
+    [bob, cyd].into_iter().for_each(|who| wake(&mut world, who));
+    assert_the_group_carries_on(&mut world, bob);
+}
+
+#[test]
+#[should_panic(expected = "the group stays silent")]
+fn known_issue_a_group_carries_on_although_a_rollback_has_lost_its_admins_leaving() {
+    let (mut world, [ada, bob, cyd], chat) = club(10);
+    let disks = world.copy_disks();
+    world.chat(ada, leave(chat));
+    [bob, cyd].into_iter().for_each(|who| world.sync(who));
+    world.crash(ada);
+    world.roll_back(disks);
+    assert_the_group_carries_on(&mut world, bob);
+}
+
+#[test]
+fn someone_whose_joining_a_rollback_has_lost_is_not_falsely_told_that_it_has_left() {
+    let (mut world, [ada, _], chat) = club(40);
+    let (cyd, _) = world.sign_up("cyd");
+    let disks = world.copy_disks();
+    world.chat(ada, add(chat, "cyd"));
+    world.sync(cyd);
+    world.crash(ada);
+    world.roll_back(disks);
+    world.sync(cyd);
+    let left = world.call(cyd, lanternpost_client::Command::Chat(leave(chat)));
+    let is_true = |why: String| why.contains("once a device of the group's admin connects");
+    assert!(left.clone().is_err_and(|why| is_true(why.to_string())), "{left:?}");
+    wake(&mut world, ada);
+    world.say(cyd, "club", "back");
+    assert!(reads(&mut world, ada, "back"));
+}

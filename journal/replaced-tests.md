@@ -1,0 +1,48 @@
+# Tests that were replaced, and whether each is as strict
+
+A fault test may be replaced only if it was wrong, and only by one as strict. A model that wrote none of the changes read every line that was removed from a test, a checker or the simulator between `38ab242` and `2d38caa`.
+It also ran the old `crates/sim/tests/edges.rs`, unchanged, against the new code. The other verdicts are from reading.
+
+## Made strict again
+
+| Test | What was lost | What was done |
+|---|---|---|
+| `someone_whose_joining_a_rollback_has_lost_is_told_what_brings_it_back` | Its predecessor also checked that a leaving is refused, with the true reason. Nothing called for dropping that. | `someone_whose_joining_a_rollback_has_lost_is_not_falsely_told_that_it_has_left` checks it. |
+| `a_repaired_text_is_marked_and_its_message_keeps_its_place_in_its_senders_order` | It asks for less, and the old test still fails. That one wanted the text before the sender's next message, which [no design can give](bug-new-repaired-text-out-of-order.md), so it was wrong. But the new one stops at the library's mark, and nothing checked what is printed. | `a_repaired_text_is_printed_as_an_event_and_not_as_a_second_message` checks the three lines of `watch`. |
+
+## Looser, because the old test was wrong
+
+| Test or rule | Verdict |
+|---|---|
+| The simulator's `skip` moves the nodes' running time and their agreed time. | It stands for time that passes, so every clock must move. With only some moved, each skip was an unplanned clock fault for 100 ms. No seed, limit or check changed. But what seeds 922121 and 922929 met is real where clocks are wrong at a restore, and stays [a known issue](bug-new-clocks-shorten-the-wait.md). |
+| `the_first_look_at_an_idle_node_finds_its_hung_disk` | It waits for the status that it demanded at once. Nothing promises that no shard is between leaders at one instant. The values are the same, and every earlier status is now judged too. |
+| `status_from`, the two health tests that wait for the last hand-over, and the first probe of `check local` | The same reason, with every assertion kept. They no longer notice a shard that lacks a leader for a while just after `cluster wait`, but do notice one that stays so. |
+| `new_conversations_have_a_rate_and_old_ones_go_on` has one node. | The limits already said that nodes report use after the fact, so exactly six was never promised for a device that moves. Two tests in the simulator demand six on three nodes. |
+| A link during a shard's outage, in `edges.rs`, `joining.rs` and `starting_over.rs` | The approval is now refused, and the old test stops there. Each expects a passing error, approves again, and keeps its assertions. That costs availability, and shows nothing false. |
+| A barred send has the code `unavailable`, not `denied`. | An intended change, since a bar can end. The exit code and the reason are still checked, and the manual of 0.2.0 named neither code. |
+
+## As strict, or stricter
+
+| Test or rule | Verdict |
+|---|---|
+| The two tests of a departed admin's guest | The old ones now stop at their premise, since the leaving is given back and the early send is saved. The new one has both orders, with the member asleep or unable to give it back, and also demands a refusal that names the guest. |
+| `after_the_admins_leaving_is_lost`, `dana_is_lost`, `a_restore_that_knows_of_no_earlier_one_is_not_stopped_by_their_nodes` | Each only sets up again a premise that a fix had removed. No assertion changed. |
+| `a_late_lost_removal_with_no_receipt_comes_back_once_the_policy_is_as_it_was` | It moved to after the three days, because within them the removal now comes back at once, which another test demands. |
+| `a_rebuilt_device_reads_what_it_can_while_a_shard_is_out_of_reach_and_keeps_order` | It had expected a new message to be hidden, which was the bug. |
+| `a_removed_devices_later_version_stops_an_account_no_longer_than_the_store_lies` | Stricter: the exact refusal, nothing written, and no spare try afterwards. |
+| `a_change_that_is_overtaken_and_then_killed_leaves_the_later_stance` | Stricter, since no sync comes before the verdict. Its model has the turns built in, so `a_stance_that_arrives_late_gives_way_to_that_of_a_later_turn` is what checks the real nodes. |
+| `a_backup_that_was_started_again_takes_no_lagging_replica_for_a_fork`, and the archive's tests | The callback that they used is gone with the guess that it fed. The first is handed the node's verdict, so the simulator's `forks.rs` is what checks that verdict, both ways. |
+| `a_removed_node_can_make_no_invitation` | It builds the only code that such a key can still make, and now checks the reason too. |
+| `a_blocked_account_cannot_bring_one_back_into_a_group_that_another_has_answered`, `a_block_that_cannot_be_verified_yet_is_waited_for`, `a_leaving_must_name_the_current_generation`, `no_one_seals_to_an_accomplice_that_a_removed_admin_added` | The old assertions, and more. |
+| The bad block, the silent sockets, the salvage, and the choice of ports | Only the setting up changed. |
+| The simulator's audit, ledger and backup | They follow the new kinds of entry and request. A leaving that is given back ends a membership, as any other does. |
+
+## Tests that were expected to fail, and are gone
+
+Of 23, 13 are now plain tests with their old assertion, or more. The old tests of a joining, a removed device's send and clocks that jump were run unchanged, and no longer fail.
+Six are in the tables above: the repaired text, the link, the two guests, the lagging replica and the removed node's invitation. Four were fixed only in part, and each has a narrower test that is expected to fail:
+
+- `known_issue_a_member_that_heard_of_an_unfinished_removal_before_its_devices_change_can_send`
+- `known_issue_a_store_that_lies_cannot_date_a_past_members_message_back_for_a_later_reader`
+- `known_issue_a_group_carries_on_although_only_a_later_member_saw_its_admin_add_someone_and_leave`
+- `known_issue_a_restore_from_an_old_folder_and_another_old_backup_counts_the_restore_before_it`
