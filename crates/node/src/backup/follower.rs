@@ -65,7 +65,7 @@ pub enum Action {
     /// The shard has lost entries that the folder has, and will be copied again. Keep the cut that
     /// was last saved apart from those to come, since nothing else may have them.
     Forked(ShardId),
-    /// The goal is reached. With [`Goal::Follow`], removals wait for the backup from now on.
+    /// The folder has a cut in which no shard is behind. With [`Goal::Follow`], removals wait for it.
     Ready,
     /// The cluster has been restored since the folder was begun, so the folder can't be extended.
     Outdated,
@@ -456,7 +456,8 @@ impl Follower {
             self.actions
                 .push_back(Action::Save { catalog: self.catalog.clone(), is_current: is_cut });
         }
-        let is_ready = is_cut && (self.goal == Goal::Once || self.round.follows);
+        let is_whole = is_cut && self.leaderless.is_empty();
+        let is_ready = is_whole && (self.goal == Goal::Once || self.round.follows);
         if is_ready && !std::mem::replace(&mut self.is_ready, true) {
             self.actions.push_back(Action::Ready);
         }

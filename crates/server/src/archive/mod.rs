@@ -160,8 +160,10 @@ pub(crate) struct Backup {
 pub struct BackupSummary {
     /// The size of the files that a restore would read.
     pub bytes: u64,
-    /// When it last held all that the cluster had saved, in Unix time.
+    /// When its cut was saved, in Unix time by the clock of the machine that took it.
     pub taken_at_s: u64,
+    /// How many entries of the shards' logs its cut covers. This orders two backups without a clock.
+    pub entries: u64,
     /// Shards that had no leader then, so that their last entries may be missing.
     pub shards_behind: Vec<ShardId>,
 }
@@ -235,6 +237,7 @@ impl Backup {
         BackupSummary {
             bytes: copied + self.manifest.log.bytes_from(&self.dir, self.first_log()),
             taken_at_s: self.manifest.taken_at_s,
+            entries: self.cut.points.iter().map(|point| point.until).sum(),
             shards_behind: self.cut.behind.clone(),
         }
     }

@@ -65,6 +65,16 @@ fn written(dir: &Path) -> Writer {
 }
 
 #[test]
+fn the_folder_with_the_later_cut_counts_more_entries_although_it_was_saved_first() {
+    let (near, far) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    written(near.path());
+    let mut writer = open(far.path()).unwrap();
+    copy(&mut writer, 1, &[b"a"]);
+    cut_through(&mut writer, 1);
+    assert_eq!([near, far].map(|dir| verify_backup(dir.path()).unwrap().entries), [8, 5]);
+}
+
+#[test]
 fn any_changed_or_missing_byte_of_any_file_is_found() {
     let dir = tempfile::tempdir().unwrap();
     let mut writer = written(dir.path());

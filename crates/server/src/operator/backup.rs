@@ -120,11 +120,11 @@ impl Operator {
             tell,
         };
         let now_ms = || started.elapsed().as_millis() as u64;
-        let (mut is_ready, mut is_behind) = (false, false);
+        let (mut has_cut, mut is_behind) = (false, false);
         loop {
             while let Some(action) = driver.follower.next_action(now_ms()) {
-                is_ready |= matches!(action, Action::Ready);
-                if is_ready && goal == Goal::Once {
+                has_cut |= matches!(action, Action::Save { is_current: true, .. });
+                if matches!(action, Action::Ready) && goal == Goal::Once {
                     return Ok(());
                 }
                 driver.act(action)?;
@@ -136,7 +136,7 @@ impl Operator {
                     driver.trouble()
                 );
             }
-            let lags = if is_ready { driver.cut.elapsed() >= LATE } else { is_stuck };
+            let lags = if has_cut { driver.cut.elapsed() >= LATE } else { is_stuck };
             if std::mem::replace(&mut is_behind, lags) != lags {
                 let event = if lags {
                     BackupEvent::Behind(driver.trouble())

@@ -49,12 +49,18 @@ fn a_leader_that_may_have_been_replaced_gives_no_cut() {
 fn round(era: u64, kept_note: bool) -> Vec<Action> {
     let nodes = BTreeMap::from([1, 2].map(|node| (node, String::new())));
     let mut follower = Follower::new(1, Goal::Once, catalog(&[1]), nodes);
+    round_of(&mut follower, 0, 1, era, kept_note)
+}
+
+/// A round in which the first `shards` have a leader.
+fn round_of(follower: &mut Follower, now_ms: u64, shards: u16, era: u64, kept_note: bool) -> Vec<Action> {
     let mut rest = Vec::new();
-    while let Some(action) = follower.next_action(0) {
+    while let Some(action) = follower.next_action(now_ms) {
         match action {
             Action::Ask(node, Ask::Mark(Marker { round, .. })) => {
                 let cluster = Some(Cluster { era, version: 0, nodes: Vec::new() });
-                let note = Note { node, round, commits: vec![commit(5, node == 1)], cluster };
+                let commits = (0..shards).map(|shard| Commit { shard, ..commit(5, node == 1) });
+                let note = Note { node, round, commits: commits.collect(), cluster };
                 follower.answered(node, Answer::Marked(note));
             }
             Action::Ask(node, Ask::Fetch(Fetch { round, .. })) => {
@@ -75,6 +81,18 @@ fn round(era: u64, kept_note: bool) -> Vec<Action> {
 fn the_note_of_a_node_that_restarted_in_the_round_does_not_count() {
     assert!(matches!(round(7, true)[..], [Action::Save { is_current: true, .. }, Action::Ready]));
     assert!(round(7, false).is_empty());
+}
+
+#[test]
+fn a_follower_that_starts_while_a_shard_has_no_leader_is_ready_only_once_it_has_one() {
+    let nodes = BTreeMap::from([1, 2].map(|node| (node, String::new())));
+    let catalog = leaving_one_behind(catalog(&[1, 2])).catalog;
+    let mut follower = Follower::new(2, Goal::Follow, catalog, nodes);
+    round_of(&mut follower, 0, 1, 7, true);
+    let actions = round_of(&mut follower, FAILOVER_MS, 1, 7, true);
+    assert!(matches!(actions[..], [Action::Save { is_current: true, .. }]), "{actions:?}");
+    let actions = round_of(&mut follower, 2 * FAILOVER_MS, 2, 7, true);
+    assert!(matches!(actions[..], [Action::Save { is_current: true, .. }, Action::Ready]));
 }
 
 #[test]
