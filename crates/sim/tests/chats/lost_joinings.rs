@@ -90,6 +90,9 @@ fn someone_whose_joining_a_rollback_has_lost_is_told_what_brings_it_back() {
     let is_true = |why: &str| why.contains("once a device of the group's admin connects");
     let status = club.world.send(club.cyd, "club", "hello").status;
     assert!(matches!(&status, SendStatus::Refused(why) if is_true(why)), "{status:?}");
+    let leaving = lanternpost_client::Command::Chat(ChatCommand::LeaveGroup(club.chat.into()));
+    let left = club.world.call(club.cyd, leaving);
+    assert!(left.clone().is_err_and(|why| is_true(&why.to_string())), "{left:?}");
     [club.ada, club.tablet].into_iter().for_each(|who| club.wake(who));
     club.assert_cyd_is_in(true);
 }
@@ -147,6 +150,27 @@ fn a_removal_after_a_rollback_outlasts_a_second_loss_and_a_device_that_slept_thr
         }
         club.wake(club.tablet);
         [club.ada, club.cyd].into_iter().for_each(|who| club.wake(who));
+        club.assert_cyd_is_in(false);
+    }
+}
+
+/// The tablet knows only the first joining, whose place is higher than those of all later changes.
+#[test]
+fn a_second_removal_after_a_rollback_outlasts_a_restore_and_a_device_that_slept_through_both() {
+    for has_the_joining in [false, true] {
+        let mut club = Club::new(11);
+        let before = club.world.back_up();
+        club.change_late(club.tablet, add);
+        let after = club.world.back_up();
+        club.world.crash(club.tablet);
+        club.roll_back();
+        club.world.run_for(10_000);
+        for change in [remove, add, remove] {
+            club.world.chat(club.ada, change(club.chat, "cyd"));
+            club.world.run_for(500);
+        }
+        club.world.restore(if has_the_joining { &after } else { &before });
+        club.wake(club.tablet);
         club.assert_cyd_is_in(false);
     }
 }
@@ -225,4 +249,40 @@ fn known_issue_a_second_return_outlasts_a_rollback_although_a_device_saw_only_th
     club.roll_back();
     club.wake(club.tablet);
     club.assert_cyd_is_in(true);
+}
+
+/// Bob's device hears of the leaving before it has read the joining, and then becomes the admin.
+#[test]
+fn a_leaving_that_overtakes_its_joining_after_a_rollback_is_not_undone() {
+    let mut club = Club::new(12);
+    club.change_late(club.ada, add);
+    club.change_late(club.ada, remove);
+    club.roll_back();
+    let Club { world, chat, ada, bob, cyd, .. } = &mut club;
+    let (chat, ada, bob, cyd) = (*chat, *ada, *bob, *cyd);
+    world.run_for(20_000);
+    world.filter(move |who, frame| match frame {
+        Frame::Down(FromNode::Notice(Notice::Entry(stored)), _)
+            if who == bob && matches!(stored.entry.body, Body::Key(_)) =>
+        {
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    world.chat(ada, add(chat, "cyd"));
+    world.sync(cyd);
+    for who in [cyd, ada] {
+        world.chat(who, ChatCommand::LeaveGroup(chat.into()));
+        world.run_for(500);
+    }
+    world.crash(cyd);
+    world.release();
+    world.run_for(10_000);
+    let ChatReply::Info(info) = world.chat(bob, ChatCommand::Info(chat.into())) else {
+        panic!("no info")
+    };
+    assert_eq!(Vec::from_iter(info.members.iter().map(|it| &it.name)), ["bob"]);
+    let adds_cyd =
+        |it: &&Stored| matches!(&it.entry.body, Body::Key(record) if record.added.len() == 1);
+    assert_eq!(log(world, bob, chat).iter().filter(adds_cyd).count(), 1, "the joining is repeated");
 }

@@ -108,6 +108,11 @@ impl Change {
         TAGGED | self.tag.unwrap_or(0)
     }
 
+    /// Whether the same reading of the log showed it at a later place.
+    fn is_logged_after(&self, (reading, seq): (u64, u64)) -> bool {
+        self.logged.0 == reading && self.logged.1 > seq && self.logged.1 < AS_GUEST
+    }
+
     /// The date for a question or an answer. After a rollback, a return can have a lower date than the
     /// departure that it follows.
     pub fn date_to_tell(&self) -> u64 {
@@ -476,10 +481,13 @@ impl Ledger {
             _ => {}
         }
         match held.filter(|it| is_new && is_of_this_era && self.may_be_reused(it, change.date)) {
-            // It keeps the higher date, so that it still beats that joining after a restore.
+            // It keeps the highest date, so that it still beats every earlier joining after a restore.
             Some(held) if change.is_out => {
-                self.replace(db, Some(held), Change { date: change.date.max(held.date), ..change });
+                let date = change.date.max(held.date_to_tell());
+                self.replace(db, Some(held), Change { date, ..change });
             }
+            // A leaving that was pushed can be counted ahead of the joining that it ends.
+            Some(held) if held.is_out && held.is_logged_after(change.logged) => {}
             Some(held) if !is_repeat => self.replace(db, Some(held), change),
             _ => self.offer(db, change),
         }
