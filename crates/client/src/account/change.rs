@@ -6,9 +6,11 @@ use bytes::Bytes;
 use lanternpost_identity::{
     Change, DeviceId, FullFact, Invalid, MAX_MEMBERS, MAX_NOTE_BYTES, Policy, Proposal, ProposalId,
 };
-use lanternpost_wire::{Answer, ChatId, Denial, LogHash, Pending, Request};
+use lanternpost_wire::{
+    Answer, ChatId, Denial, End, Filter, LogHash, Pending, Read, Request, Stored,
+};
 
-use super::code::{HeadHashes, LinkCode, Note};
+use super::code::{HeadHashes, LinkCode, Note, Rungs};
 use super::flow::{Env, Flow, call, done, sleep, synced, synced_facts, try_call, unexpected, when};
 use super::submit::{Verdict, confirm_removals, submit};
 use super::{describe, pending};
@@ -24,6 +26,10 @@ const OFFER_RETRIES: u32 = 6;
 const OFFER_PAUSE_MS: u64 = 500;
 /// Room in a note for everything but the heads.
 const NOTE_MARGIN_BYTES: usize = 128;
+/// A link notes the checkpoints of so many last entries, in so many of the conversations that were
+/// written in last. Those are what a rollback loses first.
+const RUNG_ENTRIES: u32 = 256;
+const RUNG_CHATS: usize = 32;
 
 pub(super) fn approve(code: &str) -> Flow {
     fetch_offer(LinkCode::parse(code)?, OFFER_RETRIES)
@@ -347,14 +353,16 @@ fn complete(env: &mut Env<'_>, proposal: Proposal, remakes: Option<u32>) -> Flow
     }
     let label = Note::decode(env.cx.keyring().proposal_note(&env.cx.db, &proposal)).label;
     if proposal.change.device().is_none() {
-        return author(proposal, Note::default(), Hashes::new(), remakes);
+        return author(proposal, Note::default(), Default::default(), remakes);
     }
-    find_heads(Heads::default(), Bytes::new(), 0, move |heads, hashes| {
-        author(proposal, Note { label, heads: Some(heads) }, hashes, remakes)
+    find_heads(Heads::default(), Bytes::new(), 0, move |heads, hashes, recent| {
+        find_rungs(recent, Rungs::new(), move |rungs| {
+            author(proposal, Note { label, heads: Some(heads) }, (hashes, rungs), remakes)
+        })
     })
 }
 
-fn author(proposal: Proposal, note: Note, hashes: Hashes, remakes: Option<u32>) -> Flow {
+fn author(proposal: Proposal, note: Note, hashes: (Hashes, Rungs), remakes: Option<u32>) -> Flow {
     let removes = !proposal.change.removed().is_empty();
     let is_ready = move |env: &Env<'_>| {
         env.own.has_all_secrets(env.cx) || (removes && env.own.is_backlogged_since(0))
@@ -366,14 +374,15 @@ fn author_now(
     env: &mut Env<'_>,
     proposal: Proposal,
     mut note: Note,
-    hashes: Hashes,
+    (hashes, mut rungs): (Hashes, Rungs),
     remakes: Option<u32>,
 ) -> Flow {
     fit_heads(&mut note, &hashes, MAX_NOTE_BYTES - NOTE_MARGIN_BYTES);
+    fit_rungs(&note, &hashes, &mut rungs, MAX_NOTE_BYTES - NOTE_MARGIN_BYTES);
     let cx = &mut *env.cx;
     let me = cx.standing.me.as_ref().ok_or(Error::NoAccount)?;
     let journal = cx.contacts.journal(&me.account).ok_or(Error::NotCurrent)?;
-    let bytes = note.encode_with_hashes(cx.now_ms, hashes_of(&note, &hashes));
+    let bytes = note.encode_with_rungs(cx.now_ms, hashes_of(&note, &hashes), &rungs);
     let full = me.keyring.author(&cx.db, journal, &proposal, &bytes, &mut cx.rng)?;
     let (signers, leaves) =
         (full.fact.signers().count(), proposal.change.removed().contains(&me.device));
@@ -419,6 +428,8 @@ struct Heads {
     /// These get no first head, which would have the new device fetch their history.
     muted: BTreeMap<ChatId, u64>,
     hashes: Hashes,
+    /// When the store took each conversation's last entry.
+    at_ms: BTreeMap<ChatId, u64>,
 }
 
 /// Lists heads that may leave some history to be shown as news. Any message may then follow news
@@ -454,7 +465,7 @@ fn find_heads(
     mut heads: Heads,
     cursor: Bytes,
     silent_calls: u32,
-    then: impl FnOnce(Vec<(ChatId, u64)>, Hashes) -> Flow + Send + 'static,
+    then: impl FnOnce(Vec<(ChatId, u64)>, Hashes, Vec<(ChatId, u64)>) -> Flow + Send + 'static,
 ) -> Flow {
     call(Request::Moved { cursor, backlog_after_ms: None }, move |env, answer| {
         let Answer::Moved(moved) = answer else { return Err(unexpected()) };
@@ -466,15 +477,19 @@ fn find_heads(
         heads.latest.extend(moved.heads.iter().map(|head| (head.chat, head.seq)));
         heads.muted.extend(moved.muted.iter().map(|head| (head.chat, head.seq)));
         let all = moved.heads.iter().chain(&moved.muted);
+        heads.at_ms.extend(all.clone().map(|head| (head.chat, head.at_ms)));
         heads.hashes.extend(all.map(|head| ((head.chat, head.seq), head.hash)));
         match &heads.first {
             Some(first) if moved.complete => {
                 let both =
                     |(chat, seq)| [(chat, first.get(&chat).copied().unwrap_or(0)), (chat, seq)];
                 let all: BTreeMap<_, _> = heads.muted.into_iter().chain(heads.latest).collect();
+                let mut recent = Vec::from_iter(all.clone());
+                recent.sort_by_key(|(chat, _)| heads.at_ms.get(chat));
+                let recent = recent.split_off(recent.len().saturating_sub(RUNG_CHATS));
                 let mut listed: Vec<_> = all.into_iter().flat_map(both).collect();
                 listed.dedup();
-                return then(listed, heads.hashes);
+                return then(listed, heads.hashes, recent);
             }
             _ if silent_calls >= MAX_SILENT_CALLS => return Err(out_of_reach()),
             None if moved.complete => heads.first = Some(heads.latest.clone()),
@@ -482,6 +497,34 @@ fn find_heads(
         }
         sleep(pause_ms, move |_| find_heads(heads, moved.cursor, silent_calls, then))
     })
+}
+
+/// Reads the checkpoints just below each of `heads`, from the last to the first. If a rollback loses a
+/// head, they tell the new device which entries are still history.
+fn find_rungs(
+    mut heads: Vec<(ChatId, u64)>,
+    mut rungs: Rungs,
+    then: impl FnOnce(Rungs) -> Flow + Send + 'static,
+) -> Flow {
+    let Some((chat, head)) = heads.pop() else { return then(rungs) };
+    let (from, filter, limit) = (End::Newest, Filter::All, RUNG_ENTRIES);
+    let read = Read { chat, after: 0, until: u64::MAX, from, filter, limit };
+    try_call(Request::Read(read), move |_, answer| {
+        if let Ok(Answer::Page(page)) = answer {
+            let below = page.entries.iter().map(Stored::checkpoint).filter(|it| it.seq < head);
+            rungs.push((chat, below.filter(|it| it.hash != LogHash::default()).collect()));
+        }
+        find_rungs(heads, rungs, then)
+    })
+}
+
+/// Keeps the rungs of listed conversations, as far as the heads have left room for them.
+fn fit_rungs(note: &Note, hashes: &Hashes, rungs: &mut Rungs, room_bytes: usize) {
+    let is_listed = |chat: &ChatId| note.heads.iter().flatten().any(|head| head.0 == *chat);
+    rungs.retain(|(chat, rungs)| !rungs.is_empty() && is_listed(chat));
+    while note.encode_with_rungs(0, hashes_of(note, hashes), rungs).len() > room_bytes
+        && rungs.pop().is_some()
+    {}
 }
 
 fn out_of_reach() -> Error {

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use data_encoding::{Encoding, Specification};
 use lanternpost_crypto::{CryptoRng, Hash, RecoverySecret, Secret};
 use lanternpost_identity::{AccountId, Enrolment};
-use lanternpost_wire::{ChatId, LogHash, OfferId};
+use lanternpost_wire::{ChatId, Checkpoint, LogHash, OfferId};
 use serde::{Deserialize, Serialize};
 
 use super::payload;
@@ -64,6 +64,9 @@ pub(super) struct Details {
 /// What follows the [`Details`] of a link: the running hash at each of the note's heads. A first
 /// head may have none.
 pub(super) type HeadHashes = Vec<Option<LogHash>>;
+
+/// What may follow those: for some conversations, the checkpoints just below the head.
+pub(super) type Rungs = Vec<(ChatId, Vec<Checkpoint>)>;
 
 impl LinkCode {
     /// A new code for `offer`, and what to leave at the cluster.
@@ -129,6 +132,20 @@ impl Note {
         payload::encode(&(self, Details { at_ms: Some(now_ms), ..Details::default() }, hashes))
     }
 
+    /// The same, with rungs.
+    pub(super) fn encode_with_rungs(
+        &self,
+        now_ms: u64,
+        hashes: HeadHashes,
+        rungs: &Rungs,
+    ) -> Bytes {
+        if rungs.is_empty() {
+            return self.encode_with_hashes(now_ms, hashes);
+        }
+        let details = Details { at_ms: Some(now_ms), ..Details::default() };
+        payload::encode(&(self, details, hashes, rungs))
+    }
+
     /// For a fact that brings in a recovery key.
     pub(super) fn encode_with_shares(
         &self,
@@ -145,28 +162,33 @@ impl Note {
         Self::decode_with_details(bytes).0
     }
 
-    /// The heads of a fact's note, with their hashes.
+    /// The heads of a fact's note, with their hashes, and then its rungs.
     pub(super) fn decode_heads(bytes: Option<Vec<u8>>) -> Option<Vec<NotedHead>> {
-        let (note, _, hashes) = Self::decode_whole(bytes);
+        let (note, _, hashes, rungs) = Self::decode_whole(bytes);
         let hashes = hashes.into_iter().chain(std::iter::repeat(None));
         let heads = note.heads?.into_iter().zip(hashes);
-        Some(heads.map(|((chat, seq), hash)| NotedHead { chat, seq, hash }).collect())
+        let rungs = rungs.into_iter().flat_map(|(chat, rungs)| {
+            rungs.into_iter().map(move |rung| ((chat, rung.seq), Some(rung.hash)))
+        });
+        Some(heads.chain(rungs).map(|((chat, seq), hash)| NotedHead { chat, seq, hash }).collect())
     }
 
     pub(super) fn decode_with_details(bytes: Option<Vec<u8>>) -> (Self, Details) {
-        let (note, details, _) = Self::decode_whole(bytes);
+        let (note, details, ..) = Self::decode_whole(bytes);
         (note, details)
     }
 
     /// Version 0.2 wrote the set alone, or nothing. Details are always longer than a set.
-    fn decode_whole(bytes: Option<Vec<u8>>) -> (Self, Details, HeadHashes) {
+    fn decode_whole(bytes: Option<Vec<u8>>) -> (Self, Details, HeadHashes, Rungs) {
         let bytes = bytes.unwrap_or_default();
         let with_set = |(note, set)| (note, Details { set: Some(set), ..Details::default() });
         let unhashed = payload::decode(&bytes)
             .map(with_set)
             .or_else(|| payload::decode(&bytes))
             .or_else(|| Some((payload::decode(&bytes)?, Details::default())));
-        let whole = unhashed.map(|(note, details)| (note, details, Vec::new()));
+        let hashed = unhashed.map(|(note, details)| (note, details, Vec::new()));
+        let hashed = hashed.or_else(|| payload::decode(&bytes));
+        let whole = hashed.map(|(note, details, hashes)| (note, details, hashes, Vec::new()));
         whole.or_else(|| payload::decode(&bytes)).unwrap_or_default()
     }
 }
@@ -196,6 +218,8 @@ mod tests {
         assert_eq!(read(payload::encode(&(&note, [0u8; 3]))), (None, Some([0; 3])));
         assert_eq!(read(note.encode_at(0)), (Some(0), None));
         assert_eq!(read(note.encode_with_hashes(0, vec![None])), (Some(0), None));
+        let rungs = vec![(ChatId([1; _]), vec![Checkpoint::default()])];
+        assert_eq!(read(note.encode_with_rungs(0, vec![None], &rungs)), (Some(0), None));
     }
 
     #[test]

@@ -30,6 +30,9 @@ pub struct Checkpoints {
     is_doubted_anew: bool,
     #[serde(skip)]
     recent: VecDeque<Checkpoint>,
+    /// While a fork is being narrowed down, the rungs that may be the last to stand, lowest first.
+    #[serde(skip)]
+    rungs: Option<Vec<Checkpoint>>,
 }
 
 /// The store's word on [`Checkpoints::question`].
@@ -41,6 +44,14 @@ pub enum Verdict {
         common: u64,
         lost: u64,
     },
+}
+
+/// Each checkpoint of a question, and whether the store has it.
+fn answers(
+    question: &[Checkpoint],
+    checked: &Checked,
+) -> impl Iterator<Item = (Checkpoint, bool)> + Clone {
+    question.iter().copied().zip(checked.held.iter().copied().chain(std::iter::repeat(false)))
 }
 
 impl Checkpoints {
@@ -132,23 +143,48 @@ impl Checkpoints {
     pub fn question(&mut self) -> Vec<Checkpoint> {
         self.is_doubted_anew = false;
         let all = [self.last, self.first].into_iter().chain(self.loose.keys().copied());
-        all.filter(|it| it.seq > 0).collect()
+        let rungs = self.rungs.as_deref().unwrap_or_default();
+        let room = MAX_LOOSE - self.loose.len();
+        let rungs = rungs.iter().step_by(rungs.len().div_ceil(room.max(1)).max(1)).take(room);
+        all.chain(rungs.copied()).filter(|it| it.seq > 0).collect()
+    }
+
+    /// After a fork, says whether to ask again, since a rung above `common` may stand. Rungs are
+    /// checkpoints in history that the device may never have read, and `noted` gives them.
+    pub fn narrow(
+        &mut self,
+        (question, checked): (&[Checkpoint], &Checked),
+        common: u64,
+        noted: impl FnOnce() -> Vec<Checkpoint>,
+    ) -> bool {
+        let lost = answers(question, checked).filter(|(_, held)| !held).map(|(it, _)| it.seq);
+        let lost = lost.filter(|seq| *seq > common).min().unwrap_or(0);
+        let rungs = self.rungs.get_or_insert_with(noted);
+        rungs.retain(|it| (common..lost).contains(&it.seq));
+        // With room for two, every answer leaves fewer.
+        let is_open = rungs.iter().any(|it| it.seq > common) && self.loose.len() + 2 <= MAX_LOOSE;
+        if is_open {
+            self.doubt();
+        }
+        is_open
     }
 
     /// Takes the answer to `question`. After a fork the log is to be rewound, and these with it.
     pub fn answer(&mut self, question: &[Checkpoint], checked: &Checked) -> Verdict {
-        let answers = question.iter().zip(checked.held.iter().chain(std::iter::repeat(&false)));
-        if let Some(lost) = answers.clone().filter(|(_, held)| !**held).map(|(it, _)| it.seq).max()
+        let answers = answers(question, checked);
+        if let Some(lost) = answers.clone().filter(|(_, held)| !held).map(|(it, _)| it.seq).max()
             && !broken(Rule::D10)
         {
             // A loose one that stands may be from after the fork.
-            let stands = answers.filter(|(it, held)| **held && !self.is_loose(**it));
+            let is_rung = |it| self.rungs.iter().flatten().any(|rung| *rung == it);
+            let stands =
+                answers.filter(|(it, held)| *held && (!self.is_loose(*it) || is_rung(*it)));
             return Verdict::Forked {
                 common: stands.map(|(it, _)| it.seq).max().unwrap_or(0),
                 lost,
             };
         }
-        self.is_doubted = self.is_doubted_anew;
+        (self.is_doubted, self.rungs) = (self.is_doubted_anew, None);
         if self.last.seq == 0 || question.contains(&self.last) {
             let mut all = [question, &[checked.head]].concat();
             all.sort_unstable();

@@ -128,8 +128,9 @@ impl Log {
 
     /// Replaces the end of history, which stays true only while the store uses no `seq` twice.
     pub fn reset_boundary(&mut self, db: &mut Db, boundary: Option<u64>) {
+        let old = self.boundary.unwrap_or(0).saturating_sub(self.overlap);
         (self.boundary, self.overlap) = (boundary, 0);
-        db.delete(Table::Overlaps.of(self.chat));
+        self.doubt_history(db, old);
     }
 
     /// Above `seq`, what lies within history may be news, and so keeps its turn.

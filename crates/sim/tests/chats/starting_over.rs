@@ -340,14 +340,14 @@ fn messages_in_the_places_of_history_that_a_new_device_never_saw_are_news() {
     }
 }
 
-/// A rollback loses the last five messages before a link, and the new device has yet to load any.
-fn link_in_what_a_rollback_loses(seed: u64, skew_ms: i64) -> Vec<String> {
+/// A rollback loses the last messages before a link, and the new device has yet to load any.
+fn link_in_what_a_rollback_loses(seed: u64, lost: usize, skew_ms: i64) -> Vec<String> {
     let (mut world, [ada, bob, cyd], _) = club(seed);
     say_all(&mut world, ada, "club", &["old".to_owned()]);
     world.sync(cyd);
     world.stop(cyd);
     let disks = world.copy_disks();
-    say_all(&mut world, ada, "club", &numbered(5));
+    say_all(&mut world, ada, "club", &numbered(lost));
     let laptop = link_without_history(&mut world, bob, u64::MAX);
     world.run_for(200);
     [ada, bob, laptop].into_iter().for_each(|who| world.crash(who));
@@ -362,14 +362,43 @@ fn link_in_what_a_rollback_loses(seed: u64, skew_ms: i64) -> Vec<String> {
 }
 
 #[test]
+fn history_stays_history_on_a_device_whose_link_a_rollback_has_lost() {
+    for lost in [5, 1, 2, 62, 63, 64, 100, 101, 254, 255] {
+        assert_eq!(link_in_what_a_rollback_loses(43, lost, 0), ["new"], "{lost} were lost");
+    }
+}
+
+#[test]
 #[should_panic(expected = "history is shown as new")]
-fn known_issue_history_stays_history_on_a_device_whose_link_a_rollback_has_lost() {
-    assert_eq!(link_in_what_a_rollback_loses(43, 0), ["new"], "history is shown as new");
+fn known_issue_history_stays_history_although_a_rollback_has_lost_a_link_and_300_messages() {
+    assert_eq!(link_in_what_a_rollback_loses(43, 300, 0), ["new"], "history is shown as new");
+}
+
+/// The device first connects when the log has grown again, by less or more than was lost.
+#[test]
+fn a_device_that_first_connects_after_a_rollback_shows_just_what_was_written_since() {
+    for (lost, written) in [(3, 0), (3, 1), (3, 3), (3, 9), (90, 40), (90, 120)] {
+        let (mut world, [ada, bob], _) = club(46);
+        say_all(&mut world, ada, "club", &vec!["kept".to_owned(); 300]);
+        let disks = world.copy_disks();
+        say_all(&mut world, ada, "club", &vec!["lost".to_owned(); lost]);
+        let (laptop, code) = world.offer("bob");
+        world.crash(laptop);
+        world.change(&[bob], Command::Approve { code });
+        world.roll_back(disks);
+        say_all(&mut world, ada, "club", &numbered(written));
+        world.sync(bob);
+        world.restart(laptop);
+        world.call(laptop, Command::Joined).expect("it joins");
+        world.sync(laptop);
+        assert_eq!(world.shown(laptop), numbered(written), "{lost} were lost");
+        assert_eq!(world.texts(laptop, "club").len(), 300 + written);
+    }
 }
 
 #[test]
 fn a_device_whose_link_a_rollback_has_lost_misses_no_news_although_the_clocks_went_back() {
-    let shown = link_in_what_a_rollback_loses(43, -60_000);
+    let shown = link_in_what_a_rollback_loses(43, 5, -60_000);
     assert_eq!(shown.last().map(String::as_str), Some("new"));
 }
 

@@ -93,6 +93,8 @@ pub enum Table {
     Leavings = 111,
     /// By chat: whom this device knew as members when an admin who had departed removed its account.
     Ousted = 112,
+    /// By chat: the checkpoints just below the end of history, as this device's link noted them.
+    Rungs = 131,
 }
 
 impl Table {

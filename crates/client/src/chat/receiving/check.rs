@@ -4,6 +4,7 @@ use lanternpost_wire::{Answer, Checkpoint, Request};
 
 use crate::chat::calls::{self, Purpose};
 use crate::chat::checkpoints::Verdict;
+use crate::chat::common::tables::Table;
 use crate::chat::common::timing::{Alarm, Retry};
 use crate::chat::common::tracked::Tracked;
 use crate::chat::log::Log;
@@ -64,6 +65,12 @@ impl Check {
         self.has_failed = answer.is_err();
         let Ok(Answer::Checked(checked)) = answer else { return None };
         let verdict = log.checkpoints.answer(question, &checked);
+        let rungs = || cx.db.get(&Table::Rungs.of(log.chat)).unwrap_or_default();
+        if let Verdict::Forked { common, .. } = verdict
+            && log.checkpoints.narrow((question, &checked), common, rungs)
+        {
+            return None;
+        }
         if verdict == Verdict::Stands {
             (self.passed, self.retry) = (serial, Retry::default());
         }

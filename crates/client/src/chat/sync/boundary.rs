@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use lanternpost_wire::{ChatId, Checkpoint, Head};
 
 use crate::Ctx;
+use crate::chat::common::tables::Table;
 use crate::chat::common::watchers::Topic;
 use crate::chat::schedule::Scheduler;
 use crate::ctx::NotedHead;
@@ -49,16 +50,25 @@ impl FirstHeads {
 
     /// Takes both heads from the device that linked this one. A conversation that moved between
     /// the first and the second is listed with both. The second is its first checkpoint, so the device
-    /// notices if the store has other entries in those places by now (D10).
+    /// notices if the store has other entries in those places by now (D10). Any places that follow it
+    /// in the list are *rungs*: earlier checkpoints, which then show how much of the history stands.
     pub fn take_both(
         &mut self,
         cx: &mut Ctx,
         scheduler: &mut Scheduler,
         mut heads: Vec<NotedHead>,
     ) {
-        heads.sort_unstable_by_key(|head| (head.chat, head.seq));
+        heads.sort_by_key(|head| head.chat);
         for listed in heads.chunk_by(|a, b| a.chat == b.chat) {
-            let NotedHead { chat, seq, hash } = listed[listed.len() - 1];
+            let second = (0..listed.len()).max_by_key(|at| listed[*at].seq).unwrap_or(0);
+            let NotedHead { chat, seq, hash } = listed[second];
+            let rung = |it: &NotedHead| Some(Checkpoint { seq: it.seq, hash: it.hash? });
+            let mut rungs: Vec<_> = listed[second + 1..].iter().filter_map(rung).collect();
+            rungs.sort_unstable();
+            rungs.dedup_by_key(|rung| rung.seq);
+            if !rungs.is_empty() {
+                cx.db.put(Table::Rungs.of(chat), &rungs);
+            }
             self.heads.insert(chat, listed[0].seq);
             match hash.map(|hash| Checkpoint { seq, hash }) {
                 Some(end) if listed[0].seq == 0 => self.bound_unlisted(cx, scheduler, chat, end),

@@ -53,7 +53,13 @@ fn round(era: u64, kept_note: bool) -> Vec<Action> {
 }
 
 /// A round in which the first `shards` have a leader.
-fn round_of(follower: &mut Follower, now_ms: u64, shards: u16, era: u64, kept_note: bool) -> Vec<Action> {
+fn round_of(
+    follower: &mut Follower,
+    now_ms: u64,
+    shards: u16,
+    era: u64,
+    kept_note: bool,
+) -> Vec<Action> {
     let mut rest = Vec::new();
     while let Some(action) = follower.next_action(now_ms) {
         match action {
