@@ -43,18 +43,29 @@ The last two forms at first remained for three kinds of head, which now have has
 `messages_in_the_places_of_lost_history_are_news_in_a_conversation_that_was_muted` and `..._that_was_out_of_reach` failed before this, each with four messages never shown. A note now holds about a fifth fewer conversations.
 A link that was approved under 0.2.0 has no hashes, so the forms remain if its device first connects after both the upgrade and a rollback.
 
+## History that was shown as new
+
+If a rollback lost the place at which a device's history ends, and the device had not loaded that history, it showed what was left of that conversation as new. That could also come after later messages of the same
+sender elsewhere. An independent model tester found it, on real processes, and counted 1,966 and 3,484 such messages in two runs.
+
+**The fix.** The device that completes a link reads the last 256 entries of the 32 conversations that were written in last, and notes their checkpoints. These are *rungs*. When the new device finds a fork, it asks the store
+about a sample of the rungs, and then about those between the last that stands and the first that doesn't. Its history ends at the highest that stands. That is exact, and uses no clock. A rung that stands is an entry from before the
+link, so no news can be hidden. One wrong guess on the way: a checkpoint that the device has just heard as a head doesn't count as common, and after a rollback that head is often the very rung that is sought. So a rung counts even then.
+
+`history_stays_history_on_a_device_whose_link_a_rollback_has_lost` and `a_device_that_first_connects_after_a_rollback_shows_just_what_was_written_since` both failed before it.
+
+**The cost.** A link makes up to 32 more reads, one after another, of at most 512 KiB each. Its note grows by 9 to 13 bytes a rung, so by up to about 100 KiB, and the new device keeps them. After a fork it asks two or three times instead of once.
+
 ## What is left: history that is shown as new
 
-If a rollback loses the place at which a device's history ends, and the device had not loaded that history, it shows what is left of that conversation as new. That can also come after later messages of the same
-sender elsewhere. A check from outside counted 1,966 and 3,484 such messages in two runs.
-`known_issue_history_stays_history_on_a_device_whose_link_a_rollback_has_lost` shows it.
+The old behaviour remains where no rung stands: if 256 or more entries of a conversation are lost, or a page's worth of bytes; in the 33rd most recent conversation and beyond; and on a device that was recovered or rebuilt, which has no note.
+`known_issue_history_stays_history_although_a_rollback_has_lost_a_link_and_300_messages` shows the first.
 
-**The attempt.** The device was made to keep its line through a rollback, and to take an entry below it for history if the store had dated it no later than the head that the device first heard of. That test then passed, and five others
+**An earlier attempt.** The device was made to keep its line through a rollback, and to take an entry below it for history if the store had dated it no later than the head that the device first heard of. That test then passed, and five others
 failed, each with new messages that were never shown. In three, the device had first heard of a head after the rollback, which a time in the note would mend. In the other two the nodes' clocks had gone back, as they do with a
 snapshot of a machine. One is `a_device_whose_link_a_rollback_has_lost_misses_no_news_although_the_clocks_went_back`. A message that is never announced is worse than an old one that is, so the change was undone.
 
-[Nothing but the times](log-hashes.md#history-that-a-device-never-saw) tells a kept entry from one that was written anew. A ladder of older checkpoints in the note would bound the number of such messages with no clock, at a read for each
-rung and conversation. It would not bring it to none, and was not built.
+[Nothing but the times](log-hashes.md#history-that-a-device-never-saw) tells a kept entry from one that was written anew. That is so below the lowest rung.
 
 Two more ways were thought through, and not built. Going by the times only while the device's own clock vouches for the nodes' would pass both tests. But a machine that is put back has a slow clock only until it is corrected,
 so the messages of those first moments would still be hidden. The exact way needs no clock: each new leader logs a random tag, the note names each shard's last few tags, and history ends where the last of them that survives does. That takes

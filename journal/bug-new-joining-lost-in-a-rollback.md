@@ -50,5 +50,18 @@ The cache keeps up to nine more bytes for each change, and a stamp's date has a 
 A device remembers only the last departure before a return. So if a rollback loses two departures and two returns of one account, and a device of the admin's or of that account saw only the first departure, it is out until the
 admin adds it again. `known_issue_a_second_return_outlasts_a_rollback_although_a_device_saw_only_the_first_removal` shows it. Remembering every departure would mend that, and was not built.
 
-Departures and returns in different lost logs have no order that a device can know, so there the departure wins. Of the seven stories above that still fail, six end with someone out who was last added; they were not traced. In the
+Departures and returns in different lost logs have no order that a device can know, so there the departure wins. Of the seven stories above that still fail, six end with someone out who was last added. In the
 seventh, after five rollbacks, a member refuses to send because it holds a lost departure.
+
+## Attempts to break it
+
+A model review asked whether the fix can bring back someone who was removed or who left. It found two ways, and both are fixed.
+
+| Form | Cause | Fix | Test |
+|---|---|---|---|
+| After a rollback, someone joins and leaves. A device that was pushed the leaving before it had read the joining later becomes the admin, and adds them again. In a random story they then read a message. | "Each new change overrides" went by the order of counting, which is not that of the log. The fix above had brought this in. | A joining does not override a departure that is later in the same log. | `a_leaving_that_overtakes_its_joining_after_a_rollback_is_not_undone` |
+| A joining is lost in a rollback and repeated. The member is removed, added and removed again. After a restore, a device that knew only the first joining brings them back for good. | Only the first removal kept the joining's higher date. | A departure keeps the highest date of the whole run of changes. | `a_second_removal_after_a_rollback_outlasts_a_restore_and_a_device_that_slept_through_both` |
+
+The replaced test of what a member is told had lost its check that a leaving is refused with the same reason. That is back.
+
+Twelve scripted stories in which one rollback loses a removal and the next the return all ended right, whichever device slept, and from when.

@@ -309,6 +309,8 @@ fn after_a_long_chain(count: usize) -> (World, Who) {
     say_all(&mut world, ada, "club", &numbered(count));
     let laptop = world.link(&[ada]);
     world.remove(&[laptop], ada);
+    // For half a second a node may give out ada's facts without the removal, and those call for no proof.
+    world.run_for(1_000);
     (world, bob)
 }
 

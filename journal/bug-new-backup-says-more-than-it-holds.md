@@ -1,0 +1,20 @@
+# A backup said more of itself than was true
+
+An independent model tester found both of these, on real processes.
+
+## `ready` while a shard was missing
+
+A follower was started again on its folder while some shards had no leader. It printed `ready`, which says that the folder holds all that is saved. A restore from there lacked a message that had been saved before it started.
+
+Cuts go on without a shard that has no leader, and any cut counted as ready. Now only a cut with all shards does, and until then the follower reports `behind`.
+`a_follower_that_starts_while_a_shard_has_no_leader_is_ready_only_once_it_has_one` shows it. The cost is that whatever waits for `ready` waits until every shard has a leader.
+
+## Two folders of one age
+
+With two followers, a removal waits only for the first that has it, and the manual said to restore from the folder that `cluster verify` calls the newest. One follower was 250 ms away. Both folders had the same age in 9 of 13 tries, and a
+restore from the far one let a removed device send.
+
+The age is in whole seconds, by each follower's own clock, and counts from when the cut was saved. So `verify` now also gives `entries`, the sum of the shards' positions in the cut, and the manual says to go by that.
+In the tester's case the near folder had more in 8 of 8 tries. `the_folder_with_the_later_cut_counts_more_entries_although_it_was_saved_first` is the test.
+
+Two cuts whose markers crossed on the way can each hold entries that the other lacks, and no single number orders those. Nodes pass markers on at once, so that takes two rounds within a delay between nodes. It has no test.
