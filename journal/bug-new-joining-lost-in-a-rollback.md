@@ -65,3 +65,14 @@ A model review asked whether the fix can bring back someone who was removed or w
 The replaced test of what a member is told had lost its check that a leaving is refused with the same reason. That is back.
 
 Twelve scripted stories in which one rollback loses a removal and the next the return all ended right, whichever device slept, and from when.
+
+Six of the 800 trial stories still fail, each with someone out who was last added. Their traces show these forms. In all of them the departure wins, and the admin can add the member again.
+
+| Form | Test |
+|---|---|
+| Several returns are lost. | The one named above |
+| A return follows a rollback, and the disks that had the removal are then put back. | `known_issue_a_return_after_a_rollback_outlasts_putting_back_the_disks_that_had_the_removal` |
+| A return follows a rollback, at a lower place than the removal. After a restore, a device that saw only the removal goes by the dates. | `known_issue_a_return_after_a_rollback_outlasts_a_restore_and_a_device_that_saw_only_the_removal` |
+
+Three of the six were matched to these forms by the order of their events alone. Repeating such a return with a date above the removal's was considered and not built: it would also beat a later removal by a device that never saw the first.
+The story in which a member refused to send passes now, but its timing has changed, so that form may remain. It has no test.

@@ -286,3 +286,38 @@ fn a_leaving_that_overtakes_its_joining_after_a_rollback_is_not_undone() {
         |it: &&Stored| matches!(&it.entry.body, Body::Key(record) if record.added.len() == 1);
     assert_eq!(log(world, bob, chat).iter().filter(adds_cyd).count(), 1, "the joining is repeated");
 }
+
+/// The return follows a rollback, and so has a lower place than the removal before it.
+fn return_below_a_lost_removal(seed: u64, before_the_loss: impl FnOnce(&mut Club)) -> Club {
+    let mut club = Club::new(seed);
+    club.change_late(club.ada, add);
+    club.change_late(club.ada, remove);
+    before_the_loss(&mut club);
+    club.roll_back();
+    club.world.run_for(10_000);
+    club.world.chat(club.ada, add(club.chat, "cyd"));
+    club.world.run_for(500);
+    club
+}
+
+#[test]
+#[should_panic(expected = "a change is undone")]
+fn known_issue_a_return_after_a_rollback_outlasts_putting_back_the_disks_that_had_the_removal() {
+    let mut disks = Vec::new();
+    let mut club = return_below_a_lost_removal(13, |club| disks = club.world.copy_disks());
+    club.disks = disks;
+    club.roll_back();
+    club.world.run_for(10_000);
+    club.assert_cyd_is_in(true);
+}
+
+#[test]
+#[should_panic(expected = "a change is undone")]
+fn known_issue_a_return_after_a_rollback_outlasts_a_restore_and_a_device_that_saw_only_the_removal()
+{
+    let mut club = return_below_a_lost_removal(14, |club| club.world.crash(club.tablet));
+    let backup = club.world.back_up();
+    club.world.restore(&backup);
+    club.wake(club.tablet);
+    club.assert_cyd_is_in(true);
+}
