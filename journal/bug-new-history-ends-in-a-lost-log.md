@@ -53,12 +53,15 @@ about a sample of the rungs, and then about those between the last that stands a
 link, so no news can be hidden. One wrong guess on the way: a checkpoint that the device has just heard as a head doesn't count as common, and after a rollback that head is often the very rung that is sought. So a rung counts even then.
 
 `history_stays_history_on_a_device_whose_link_a_rollback_has_lost` and `a_device_that_first_connects_after_a_rollback_shows_just_what_was_written_since` both failed before it.
+The outside check then ran on five real nodes with rollbacks, and no history was shown as new.
+
+The first version broke another promise, and the simulator found it: the approver could say that it was current while such a page held a message that its conversation had not heard of. Each of those reads now makes it catch up.
 
 **The cost.** A link makes up to 32 more reads, one after another, of at most 512 KiB each. Its note grows by 9 to 13 bytes a rung, so by up to about 100 KiB, and the new device keeps them. After a fork it asks two or three times instead of once.
 
 ## What is left: history that is shown as new
 
-The old behaviour remains where no rung stands: if 256 or more entries of a conversation are lost, or a page's worth of bytes; in the 33rd most recent conversation and beyond; and on a device that was recovered or rebuilt, which has no note.
+The old behaviour remains where no rung stands: if 256 or more entries of a conversation are lost, or a page's worth of bytes; in the 33rd most recent conversation and beyond; in a muted one, which is not read; and on a device that was recovered or rebuilt, which has no note.
 `known_issue_history_stays_history_although_a_rollback_has_lost_a_link_and_300_messages` shows the first.
 
 **An earlier attempt.** The device was made to keep its line through a rollback, and to take an entry below it for history if the store had dated it no later than the head that the device first heard of. That test then passed, and five others

@@ -55,12 +55,15 @@ seventh, after five rollbacks, a member refuses to send because it holds a lost 
 
 ## Attempts to break it
 
-A model review asked whether the fix can bring back someone who was removed or who left. It found two ways, and both are fixed.
+A model review asked whether the fix can bring back someone who was removed or who left. It found two ways, and an independent model tester found a third, on real processes. All are fixed.
 
 | Form | Cause | Fix | Test |
 |---|---|---|---|
 | After a rollback, someone joins and leaves. A device that was pushed the leaving before it had read the joining later becomes the admin, and adds them again. In a random story they then read a message. | "Each new change overrides" went by the order of counting, which is not that of the log. The fix above had brought this in. | A joining does not override a departure that is later in the same log. | `a_leaving_that_overtakes_its_joining_after_a_rollback_is_not_undone` |
 | A joining is lost in a rollback and repeated. The member is removed, added and removed again. After a restore, a device that knew only the first joining brings them back for good. | Only the first removal kept the joining's higher date. | A departure keeps the highest date of the whole run of changes. | `a_second_removal_after_a_rollback_outlasts_a_restore_and_a_device_that_slept_through_both` |
+| The admin's other device held nothing that was lost, so it saw no rollback. It removed the member, which had nothing to write. The first device then repeated the joining. | Such a removal was noted only on a device that had seen a loss. The fix above had brought this in. | It is always noted. A joining that is repeated in its own era shows that there was a rollback, and the device then writes the removal. | `a_removal_outlasts_the_repeat_of_a_joining_that_its_device_never_saw` |
+
+In the third form the member is seated from the repeat until the removing device is connected, and reads what others send meanwhile. The same is so after a restore.
 
 The replaced test of what a member is told had lost its check that a leaving is refused with the same reason. That is back.
 

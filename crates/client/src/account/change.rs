@@ -14,6 +14,7 @@ use super::code::{HeadHashes, LinkCode, Note, Rungs};
 use super::flow::{Env, Flow, call, done, sleep, synced, synced_facts, try_call, unexpected, when};
 use super::submit::{Verdict, confirm_removals, submit};
 use super::{describe, pending};
+use crate::ctx::Signal;
 use crate::storage::Table;
 use crate::{ChangeStatus, Error, ProposalInfo, RemovalPreview, Reply};
 
@@ -483,8 +484,9 @@ fn find_heads(
             Some(first) if moved.complete => {
                 let both =
                     |(chat, seq)| [(chat, first.get(&chat).copied().unwrap_or(0)), (chat, seq)];
+                let mut recent = Vec::from_iter(heads.latest.clone());
+                recent.retain(|(chat, _)| !heads.muted.contains_key(chat));
                 let all: BTreeMap<_, _> = heads.muted.into_iter().chain(heads.latest).collect();
-                let mut recent = Vec::from_iter(all.clone());
                 recent.sort_by_key(|(chat, _)| heads.at_ms.get(chat));
                 let recent = recent.split_off(recent.len().saturating_sub(RUNG_CHATS));
                 let mut listed: Vec<_> = all.into_iter().flat_map(both).collect();
@@ -509,7 +511,9 @@ fn find_rungs(
     let Some((chat, head)) = heads.pop() else { return then(rungs) };
     let (from, filter, limit) = (End::Newest, Filter::All, RUNG_ENTRIES);
     let read = Read { chat, after: 0, until: u64::MAX, from, filter, limit };
-    try_call(Request::Read(read), move |_, answer| {
+    try_call(Request::Read(read), move |env, answer| {
+        // The page may have messages that the conversation has yet to hear of.
+        env.cx.signals.push_back(Signal::Refresh);
         if let Ok(Answer::Page(page)) = answer {
             let below = page.entries.iter().map(Stored::checkpoint).filter(|it| it.seq < head);
             rungs.push((chat, below.filter(|it| it.hash != LogHash::default()).collect()));

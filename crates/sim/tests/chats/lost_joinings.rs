@@ -175,6 +175,35 @@ fn a_second_removal_after_a_rollback_outlasts_a_restore_and_a_device_that_slept_
     }
 }
 
+/// The tablet held nothing that was lost, so it sees no rollback, and its removal has nothing to write.
+#[test]
+fn a_removal_outlasts_the_repeat_of_a_joining_that_its_device_never_saw() {
+    for (is_a_return, is_awake) in [(false, true), (false, false), (true, true), (true, false)] {
+        let mut club = Club::new(15);
+        if is_a_return {
+            [add, remove].into_iter().for_each(|change| club.change_late(club.ada, change));
+            club.disks = club.world.copy_disks();
+        }
+        club.world.sync(club.tablet);
+        club.world.crash(club.tablet);
+        club.change_late(club.ada, add);
+        club.world.crash(club.ada);
+        club.roll_back();
+        club.wake(club.tablet);
+        club.world.chat(club.tablet, remove(club.chat, "cyd"));
+        if !is_awake {
+            club.world.stop(club.tablet);
+        }
+        club.wake(club.ada);
+        if !is_awake {
+            club.wake(club.tablet);
+        }
+        club.assert_cyd_is_in(false);
+        club.world.chat(club.ada, add(club.chat, "cyd"));
+        club.assert_cyd_is_in(true);
+    }
+}
+
 #[test]
 fn a_member_who_slept_through_a_lost_return_takes_the_admins_word() {
     let mut club = Club::new(6);

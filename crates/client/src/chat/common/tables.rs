@@ -95,6 +95,8 @@ pub enum Table {
     Ousted = 112,
     /// By chat: the checkpoints just below the end of history, as this device's link noted them.
     Rungs = 131,
+    /// By chat: present once a repeated joining has seated someone whom the user had kept out.
+    Defied = 132,
 }
 
 impl Table {

@@ -299,6 +299,11 @@ impl Ledger {
         self.has_rolled_back && change.date >> ERA_SHIFT == seq >> ERA_SHIFT
     }
 
+    /// Whether a repeated joining has ever seated someone whom the user had kept out.
+    pub fn is_defied(self, db: &Db) -> bool {
+        db.get::<()>(&Table::Defied.of(self.chat)).is_some()
+    }
+
     pub fn is_asked(self, change: &Change) -> bool {
         change.asked_in == Some(self.reading)
     }
@@ -472,6 +477,12 @@ impl Ledger {
                 if !change.is_out && is_logged {
                     let departed = Some(held.date).filter(|date| *date < change.date);
                     return self.put(db, Change { departed, tag: held.tag, ..change });
+                }
+                // Only a rollback has a joining repeated in its own era, though this device may have
+                // seen none. The user's removal, which then had nothing to write, is the later.
+                if !change.is_out && held.logged.1 == u64::MAX {
+                    db.put(Table::Defied.of(self.chat), &());
+                    return self.put(db, Change { date: held.date.max(seq), ..held });
                 }
                 // The lost departure may be later than this change, so it has to stay.
                 if !is_logged && self.may_be_reused(&held, seq) {

@@ -59,12 +59,10 @@ impl MemberState {
     }
 
     /// The user has removed accounts that are not in the group. If their lost joinings have yet to
-    /// be replayed, they now never are.
+    /// be replayed, this device never does that, and removes them if another does. It may not know of the loss.
     pub fn keep_out(&self, cx: &mut Ctx, log: &Log, accounts: &[AccountId]) {
-        if self.last_members(&cx.db).is_some() {
-            let (ledger, date) = (self.ledger(), log.head.max(cx.restores() << ERA_SHIFT));
-            accounts.iter().for_each(|&account| ledger.count_departure(&mut cx.db, account, date));
-        }
+        let (ledger, date) = (self.ledger(), log.head.max(cx.restores() << ERA_SHIFT));
+        accounts.iter().for_each(|&account| ledger.count_departure(&mut cx.db, account, date));
     }
 
     /// The store has saved the user's change at `seq`, and a rewind keeps it from being verified yet.

@@ -99,11 +99,13 @@ impl Replay {
         self.progress.is_none()
     }
 
-    /// The members or the ledger have changed. That matters only in a group that has been rewound.
+    /// The members or the ledger have changed. That matters only in a group that has lost entries.
     pub fn reconsider(&mut self, db: &mut Db, members: &MemberState) {
         if let Some(progress) = &mut self.progress {
             progress.is_examined = false;
-        } else if members.last_members(db).is_some_and(|it| it.origin != Origin::Direct) {
+        } else if members.last_members(db).is_some_and(|it| it.origin != Origin::Direct)
+            || members.ledger().is_defied(db)
+        {
             db.put(Table::Replays.of(self.chat), &Row { chat: self.chat, obstacle: None });
             self.progress = Some(Box::default());
         }
