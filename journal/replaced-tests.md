@@ -1,6 +1,6 @@
 # Tests that were replaced, and whether each is as strict
 
-A fault test may be replaced only if it was wrong, and only by one as strict. A model that wrote none of the changes read every line that was removed from a test, a checker or the simulator between `38ab242` and `2d38caa`.
+A fault test may be replaced only if it was wrong, and only by one as strict. A model that wrote none of the changes read every line that was removed from a test, a checker or the simulator between `38ab242` and `8f38cda`.
 It also ran the old `crates/sim/tests/edges.rs`, unchanged, against the new code. The other verdicts are from reading.
 
 ## Made strict again
@@ -20,6 +20,11 @@ It also ran the old `crates/sim/tests/edges.rs`, unchanged, against the new code
 | `new_conversations_have_a_rate_and_old_ones_go_on` has one node. | The limits already said that nodes report use after the fact, so exactly six was never promised for a device that moves. Two tests in the simulator demand six on three nodes. |
 | A link during a shard's outage, in `edges.rs`, `joining.rs` and `starting_over.rs` | The approval is now refused, and the old test stops there. Each expects a passing error, approves again, and keeps its assertions. That costs availability, and shows nothing false. |
 | A barred send has the code `unavailable`, not `denied`. | An intended change, since a bar can end. The exit code and the reason are still checked, and the manual of 0.2.0 named neither code. |
+| `a_leaving_can_be_repeated_but_a_removed_account_is_told_that_it_is_out` no longer repeats it from another device. | Allowing that had confirmed a leaving that was never written. The test was new, and the refusal is now demanded by `an_old_leaving_does_not_pass_for_one_that_follows_a_lost_joining`. |
+
+## Looser, because a fix was undone
+
+`a_removed_nodes_receipt_makes_no_account` was right, and is now expected to fail. Its fix [stranded real accounts](bug-new-lost-account-cannot-return.md), which is worse. The bug is as open as it was in 0.2.0.
 
 ## As strict, or stricter
 
@@ -34,15 +39,17 @@ It also ran the old `crates/sim/tests/edges.rs`, unchanged, against the new code
 | `a_backup_that_was_started_again_takes_no_lagging_replica_for_a_fork`, and the archive's tests | The callback that they used is gone with the guess that it fed. The first is handed the node's verdict, so the simulator's `forks.rs` is what checks that verdict, both ways. |
 | `a_removed_node_can_make_no_invitation` | It builds the only code that such a key can still make, and now checks the reason too. |
 | `a_blocked_account_cannot_bring_one_back_into_a_group_that_another_has_answered`, `a_block_that_cannot_be_verified_yet_is_waited_for`, `a_leaving_must_name_the_current_generation`, `no_one_seals_to_an_accomplice_that_a_removed_admin_added` | The old assertions, and more. |
+| `a_home_entrusts_one_share_at_a_time` | It tested a lock that is gone. Its successor demands the same between two devices, though in turn and not at once. |
 | The bad block, the silent sockets, the salvage, and the choice of ports | Only the setting up changed. |
 | The simulator's audit, ledger and backup | They follow the new kinds of entry and request. A leaving that is given back ends a membership, as any other does. |
 
 ## Tests that were expected to fail, and are gone
 
-Of 23, 13 are now plain tests with their old assertion, or more. The old tests of a joining, a removed device's send and clocks that jump were run unchanged, and no longer fail.
-Six are in the tables above: the repaired text, the link, the two guests, the lagging replica and the removed node's invitation. Four were fixed only in part, and each has a narrower test that is expected to fail:
+Of 24, 13 are now plain tests with their old assertion, or more. The old tests of a joining, a removed device's send and clocks that jump were run unchanged, and no longer fail.
+Six are in the tables above: the repaired text, the link, the two guests, the lagging replica and the removed node's invitation. Five were fixed only in part, and each has a narrower test that is expected to fail:
 
 - `known_issue_a_member_that_heard_of_an_unfinished_removal_before_its_devices_change_can_send`
 - `known_issue_a_store_that_lies_cannot_date_a_past_members_message_back_for_a_later_reader`
 - `known_issue_a_group_carries_on_although_only_a_later_member_saw_its_admin_add_someone_and_leave`
 - `known_issue_a_restore_from_an_old_folder_and_another_old_backup_counts_the_restore_before_it`
+- `known_issue_history_stays_history_although_a_rollback_has_lost_a_link_and_300_messages`
