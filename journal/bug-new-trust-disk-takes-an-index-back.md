@@ -39,3 +39,6 @@ for each node that was given the word, at most.
 ## What remains
 Until the checks have run, which takes seconds in a small cluster, the second form holds, a stranger who takes a free name keeps it, and a removal can be confirmed before a shard whose registration was lost has heard of it. That shard is told when its check comes, and
 the account's devices are made to sign in again, so that they write the cuts. A node that stops before the shards have leapt forgets the word; the others have it too, and `trust-disk` can be repeated.
+
+`known_issue_a_name_whose_claim_was_lost_is_never_free` shows the seconds in which a stranger can take a name, before the shards have reconciled.
+`known_issue_a_removal_waits_for_a_shard_whose_registration_was_lost` shows the removal. That form lasts for as long as the other shard is down, since only that shard knows of the conversation.

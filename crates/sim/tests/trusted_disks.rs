@@ -1,6 +1,6 @@
 //! What follows `trust-disk` when a shard has lost the end of its log, and others have not.
 
-use lanternpost_client::{ChangeStatus, Command, Error, SendStatus, SignUp};
+use lanternpost_client::{ChangeStatus, Command, Error, Reply, SendStatus, SignUp};
 use lanternpost_replica::{Admin, ShardId};
 use lanternpost_sim::{Setup, Who, World};
 use lanternpost_store::{Claim, Placed};
@@ -47,6 +47,16 @@ fn spared_by(lost: ShardId) -> impl Fn(&World, ShardId) -> bool {
 /// Has `shard` go on from a replica that missed all that `meanwhile` did.
 fn lose_end<T>(world: &mut World, shard: ShardId, meanwhile: impl FnOnce(&mut World) -> T) -> T {
     let homes = homes(world, shard);
+    let result = go_back(world, shard, meanwhile);
+    assert!(world.run_until(20_000, |world| world.is_serving()));
+    homes[1..].iter().for_each(|node| world.admin(homes[0], Admin::Remove(*node)));
+    world.run_for(20_000);
+    result
+}
+
+/// As `lose_end`, up to the operator's word.
+fn go_back<T>(world: &mut World, shard: ShardId, meanwhile: impl FnOnce(&mut World) -> T) -> T {
+    let homes = homes(world, shard);
     let (late, gone) = (homes[0], homes[1..].to_vec());
     world.kill_node(late);
     world.run_for(3_000);
@@ -55,13 +65,11 @@ fn lose_end<T>(world: &mut World, shard: ShardId, meanwhile: impl FnOnce(&mut Wo
     gone.iter().for_each(|node| world.kill_node(*node));
     world.start_node(late);
     world.run_for(3_000);
+    let gone = Vec::from_iter(world.node_ids().into_iter().filter(|id| world.node(*id).is_none()));
     for id in world.node_ids() {
         let gone = gone.clone();
         world.operate(id, move |node| node.trust_disk(&gone));
     }
-    assert!(world.run_until(20_000, |world| world.is_serving()));
-    gone.iter().for_each(|node| world.admin(late, Admin::Remove(*node)));
-    world.run_for(20_000);
     result
 }
 
@@ -171,4 +179,72 @@ fn an_account_keeps_a_name_whose_claim_was_lost() {
         }
     }
     assert!(spared > 0);
+}
+
+#[test]
+fn a_bar_that_its_accounts_shard_has_lost_is_lifted_on_other_shards() {
+    for seed in 0..3 {
+        let mut world = cluster(seed);
+        let bob = world.sign_up("bob").0;
+        let phone = world.link(&[bob]);
+        let tablet = world.link(&[bob, phone]);
+        let lost = shard_of(&mut world, bob);
+        let club = group(&mut world, bob, &[], spared_by(lost));
+        world.say(phone, &club, "before");
+        // After one removal by a single device, the next one has to wait.
+        world.remove(&[bob], tablet);
+        let remove = Command::Remove(vec![world.keys(phone).1.id()]);
+        lose_end(&mut world, lost, |world| {
+            assert!(matches!(world.change(&[bob], remove), ChangeStatus::Pending(_)));
+        });
+        world.restart(phone);
+        world.run_for(5_000);
+        assert_eq!(world.send(phone, &club, "afterwards").status, SendStatus::Saved, "seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a stranger took the name")]
+fn known_issue_a_name_whose_claim_was_lost_is_never_free() {
+    let mut world = cluster(1);
+    let lost = 3;
+    let names = (0..).map(|number| format!("ada{number}"));
+    let names = names.filter(|name| Claim::Name(name.clone()).shard(SHARDS) == lost).take(8);
+    let is_spared = Vec::from_iter((0..SHARDS).map(|shard| spared_by(lost)(&world, shard)));
+    let (stranger, name) = go_back(&mut world, lost, |world| {
+        let people = Vec::from_iter(names.map(|name| (world.sign_up(&name).0, name)));
+        let mut spared =
+            people.into_iter().filter(|it| is_spared[usize::from(shard_of(world, it.0))]);
+        let (_, name) = spared.next().expect("an account is spared");
+        (world.add_device(), name)
+    });
+    let outcome = world.call(stranger, Command::SignUp(SignUp::new(&name, "")));
+    assert!(outcome.is_err(), "a stranger took the name");
+}
+
+#[test]
+#[should_panic(expected = "confirmed while a shard had not heard")]
+fn known_issue_a_removal_waits_for_a_shard_whose_registration_was_lost() {
+    let mut world = World::with(0, Setup { nodes: 12, shards: SHARDS, ..Setup::default() });
+    let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+    let phone = world.link(&[bob]);
+    let lost = shard_of(&mut world, bob);
+    let own = homes(&world, lost);
+    let is_apart =
+        |world: &World, shard| homes(world, shard).iter().all(|node| !own.contains(node));
+    go_back(&mut world, lost, |world| {
+        let title = group(world, ada, &["bob"], is_apart);
+        world.sync(phone);
+        let club = world.say(phone, &title, "before").chat;
+        // It stays down, so it can't say that it has a conversation of Bob's.
+        let shard = club.shard(SHARDS);
+        homes(world, shard).into_iter().for_each(|node| world.kill_node(node));
+    });
+    world.run_for(10_000);
+    let remove = Command::Remove(vec![world.keys(phone).1.id()]);
+    let status = world.call(bob, remove);
+    assert!(
+        !matches!(status, Ok(Reply::Change(it)) if it.is_confirmed()),
+        "confirmed while a shard had not heard"
+    );
 }

@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::keys::or_default;
 use crate::{
-    AccountLimits, Asker, Bar, Claim, Consent, GroupRequest, Placed, Restriction, ShardCursor,
-    Standing, Usage,
+    AccountLimits, Asker, Bar, Claim, Consent, GroupRequest, HeldStanding, Placed, Restriction,
+    ShardCursor, Standing, Usage,
 };
 
 /// The first byte of every command that is proposed.
@@ -96,8 +96,8 @@ pub enum Command {
     Revive { account: AccountId },
     /// Has `shard` [leap](crate::Leap), since it or another may have lost the end of its log.
     Leap { shard: ShardId },
-    /// Shard `at` holds the account's standing of index `held`, and is to be told of all later ones.
-    Reconcile { account: AccountId, at: ShardId, held: u64 },
+    /// Shard `at` holds this standing of the account, and is to be told of all later ones.
+    Reconcile { account: AccountId, at: ShardId, held: HeldStanding },
     /// The standings at `shard` have been reconciled since it leapt `by` so much.
     Reconciled { shard: ShardId, by: u64 },
     /// Keeps the invitation that `account` is about to be made with, for its devices' receipts.
@@ -169,7 +169,7 @@ pub enum Query {
     /// The next few standings that `shard` holds. Answered [`Outcome::Standings`](crate::Outcome::Standings).
     Standings { shard: ShardId, after: Option<AccountId> },
     /// Which of these standings, held at `at`, need a `Reconcile`. Answered likewise.
-    Astray { shard: ShardId, at: ShardId, held: Vec<(AccountId, u64)> },
+    Astray { shard: ShardId, at: ShardId, held: Vec<(AccountId, HeldStanding)> },
     /// Answered [`Outcome::Profile`](crate::Outcome::Profile).
     Profile { account: AccountId },
     /// Answered [`Outcome::Verdict`](crate::Outcome::Verdict).

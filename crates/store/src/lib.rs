@@ -34,6 +34,6 @@ pub use outcome::{
 };
 pub use placement::{Claim, Placed};
 pub use quota::{AccountLimits, OwnLimits, Quota, Restriction, Usage};
-pub use reconcile::Leap;
+pub use reconcile::{HeldStanding, Leap};
 pub use shard::{Config, Shard};
 pub use strangers::{GroupRequest, Verdict};

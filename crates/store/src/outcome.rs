@@ -11,7 +11,7 @@ use lanternpost_wire::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Bar, Command, Quota, ShardCursor, Verdict};
+use crate::{Bar, Command, HeldStanding, Quota, ShardCursor, Verdict};
 
 /// A shard's answer to a gateway.
 pub type Reply = Result<Outcome, Denial>;
@@ -55,7 +55,7 @@ pub enum Outcome {
     /// What accounts have used and may use.
     Quotas(Vec<(AccountId, Quota)>),
     /// Accounts, in rising order, each with the index of its standing.
-    Standings(Vec<(AccountId, u64)>),
+    Standings(Vec<(AccountId, HeldStanding)>),
     /// An account, for an operator.
     Profile {
         /// Its name.

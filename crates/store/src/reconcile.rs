@@ -6,6 +6,7 @@
 //! registration or a change that the other has.
 
 use bytes::Bytes;
+use lanternpost_crypto::Hash;
 use lanternpost_identity::AccountId;
 use lanternpost_replica::{INDEX_ERA_SHIFT, Kv};
 use serde::{Deserialize, Serialize};
@@ -46,14 +47,30 @@ impl Leap {
     }
 }
 
-/// The next few accounts that have a standing at this shard, each with its index. That is given as 0
-/// if a cut is missing, which the shard may have lost, so that the removal is finished again.
-pub(crate) fn standings(after: Option<&AccountId>, kv: &Kv) -> Vec<(AccountId, u64)> {
+/// A standing in brief, as a shard of the account's conversations holds it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeldStanding {
+    /// Its index, or 0 if a cut is missing, which the shard may have lost. The removal is then
+    /// finished again.
+    pub index: u64,
+    /// A digest of its epoch and members.
+    pub digest: Hash,
+}
+
+pub(crate) fn digest(standing: &Standing) -> Hash {
+    let content = lanternpost_wire::to_bytes(&(standing.epoch, &standing.devices));
+    Hash::of("lanternpost 1 standing digest", &[&content])
+}
+
+/// The next few accounts that have a standing at this shard.
+pub(crate) fn standings(after: Option<&AccountId>, kv: &Kv) -> Vec<(AccountId, HeldStanding)> {
     let page = Space::Standing.key().page(kv, after.map(|it| &it.0[..]), PAGE).into_iter();
     let held = |(mut key, value): (Suffix, Bytes)| {
         let account = AccountId(key.take());
         let is_cut = Space::Uncut.of(account).page(kv, None, 1).is_empty();
-        (account, if is_cut { decode::<Standing>(&value).index } else { 0 })
+        let standing: Standing = decode(&value);
+        let index = if is_cut { standing.index } else { 0 };
+        (account, HeldStanding { index, digest: digest(&standing) })
     };
     page.map(held).collect()
 }

@@ -10,8 +10,8 @@ use crate::chat::{self, Chats, Proposed};
 use crate::keys::Space;
 use crate::log_hash::Trail;
 use crate::{
-    Applied, Asker, Change, Command, Commit, Leap, Moment, Outcome, Query, Telling, Work,
-    directory, hash_command, offers, quota, reconcile, runs, strangers,
+    Applied, Asker, Change, Command, Commit, HeldStanding, Leap, Moment, Outcome, Query, Telling,
+    Work, directory, hash_command, offers, quota, reconcile, runs, strangers,
 };
 
 /// The version of the layout of keys, values and history records.
@@ -232,10 +232,10 @@ impl Shard {
             }
             Command::Reconcile { account, at, held } => {
                 // The shard has lost a leap too.
-                if held > account_index {
-                    self.leap.further(held - index, kv);
+                if held.index > account_index {
+                    self.leap.further(held.index - index, kv);
                 }
-                (Answer::Done, accounts.reconcile(&account, (at, held), kv))
+                (Answer::Done, accounts.reconcile(&account, (at, held), index + self.leap.by, kv))
             }
             Command::Reconciled { by, .. } => {
                 self.leap.reconciled(by, kv);
@@ -317,8 +317,8 @@ impl Shard {
                 Outcome::Standings(reconcile::standings(after.as_ref(), kv))
             }
             Query::Astray { at, held, .. } => {
-                let is_astray = |(id, held): &(_, u64)| {
-                    Accounts::is_astray(id, (*at, *held), account_index, kv)
+                let is_astray = |(id, held): &(_, HeldStanding)| {
+                    Accounts::is_astray(id, (*at, held.index), account_index, kv)
                 };
                 Outcome::Standings(held.iter().copied().filter(is_astray).collect())
             }

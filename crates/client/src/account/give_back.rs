@@ -209,7 +209,6 @@ fn without_receipts(env: &Env<'_>, facts: Vec<(Fact, FactSecrets)>) -> Request {
 fn report_loss(env: &mut Env<'_>, denial: Denial) {
     let lost = Error::AccountLost(match denial {
         Denial::NameTaken => "another account has taken its name since; this device keeps its messages, so sign up under another name in a new home, and tell your contacts".into(),
-        Denial::Invitation => "it was made with no invitation of version 0.3 or later that it could return with; ask the operator to open sign-up until this device has synced".into(),
         denial => denial.to_string(),
     });
     if env.cx.standing.lost.replace(lost.clone()).is_none() {

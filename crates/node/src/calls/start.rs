@@ -123,12 +123,7 @@ impl Node {
             }
             Request::GiveBack(lost) => {
                 let member = self.member(caller);
-                Start::Plan(plan::give_back(
-                    *lost,
-                    member,
-                    self.times()?,
-                    (&self.config, &self.addresses.nodes.retired),
-                ))
+                Start::Plan(plan::give_back(*lost, member, self.times()?, &self.config))
             }
             request => return self.signed_in_work(caller, request, hash, shards),
         })

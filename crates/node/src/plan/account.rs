@@ -80,7 +80,7 @@ pub(crate) fn give_back(
     lost: LostFact,
     member: Option<Caller>,
     times: Times,
-    (config, _): (&Config, &Retired),
+    config: &Config,
 ) -> Planned {
     let LostFact { fact, secrets, receipt } = lost;
     receipt::check(&config.receipt_key, &fact, &receipt)?;

@@ -4,7 +4,8 @@ use lanternpost_identity::AccountId;
 use lanternpost_replica::{Kv, ShardId};
 
 use super::{Account, Accounts};
-use crate::Change;
+use crate::reconcile::digest;
+use crate::{Change, HeldStanding};
 
 impl Accounts {
     /// Whether [`Accounts::reconcile`] may have anything to do, at a shard that has come to `index`.
@@ -15,20 +16,27 @@ impl Accounts {
         kv: &Kv,
     ) -> bool {
         held > index
-            || !Account::load(id, kv).is_ok_and(|it| it.shards.contains(&at) && it.index <= held)
+            || !Account::load(id, kv).is_ok_and(|it| it.shards.contains(&at) && it.index == held)
     }
 
-    /// Shard `at` holds the account's standing of index `held`. One that is ahead of the account
-    /// stays, as after a restore: devices give back the facts behind it.
+    /// Shard `at` holds this standing of the account, whose own shard has come to `index`. One with
+    /// facts that the account lacks stays, as after a restore: devices give those back.
     pub(crate) fn reconcile(
         &mut self,
         id: &AccountId,
-        (at, held): (ShardId, u64),
+        (at, standing): (ShardId, HeldStanding),
+        index: u64,
         kv: &mut Kv,
     ) -> Option<Change> {
         let was_registered = Account::load(id, kv).is_ok_and(|it| it.shards.contains(&at));
         self.reregister(id, at, kv);
         let (mut account, journal) = (Account::load(id, kv).ok()?, self.journals.open(id, kv));
+        let held = standing.index;
+        // If it is ahead with the same members and epoch, bars have changed, and no one gives that back.
+        if account.index < held && standing.digest == digest(&account.standing(journal)) {
+            account.index = index;
+            account.save(id, kv);
+        }
         if account.index > held {
             self.outbox.publish(*id, account.standing(journal), &account.shards, kv);
         }
