@@ -47,7 +47,7 @@ mod wait;
 use lanternpost_identity::AccountId;
 use lanternpost_identity::sabotage::{Rule, broken};
 use lanternpost_wire::{
-    Answer, ChatId, Denial, ERA_SHIFT, Failure, Limit, MessageId, MissingCut, Stored,
+    Answer, ChatId, ChatState, Denial, ERA_SHIFT, Failure, Limit, MessageId, MissingCut, Stored,
 };
 
 use self::api::{ChatCommand, SendStatus, Sent};
@@ -150,6 +150,17 @@ impl Chats {
     #[cfg(feature = "testing")]
     pub(crate) fn secrets(&self, cx: &Ctx) -> Vec<lanternpost_crypto::Secret> {
         keys::generation::all_keys(&cx.db)
+    }
+
+    /// The conversations that have an unconfirmed send which the store must be asked about.
+    pub(crate) fn unfenced(&self) -> Vec<ChatId> {
+        let open = self.scheduler.active().filter(|(it, _)| it.unsettled.has_unfenced());
+        open.map(|(it, _)| it.chat).collect()
+    }
+
+    /// Takes what the store tells a device that is out, which is only the end of its own chain.
+    pub(crate) fn on_last_entries(&mut self, cx: &mut Ctx, chat: ChatId, state: &ChatState) {
+        self.scheduler.update(cx, chat, |cx, it, around| it.sender(around).settle_ended(cx, state));
     }
 
     pub(crate) fn on_online(&mut self, cx: &mut Ctx) {

@@ -13,7 +13,6 @@ use serde::{Deserialize, Serialize};
 
 use super::Sender;
 use super::job::{Job, Task};
-use crate::chat::Chats;
 use crate::chat::api::{ChatEvent, SendStatus, Sent};
 use crate::chat::calls::{self, Purpose};
 use crate::chat::common::tables::Table;
@@ -78,6 +77,10 @@ impl Unsettled {
     pub fn resume(&mut self, db: &Db, chat: ChatId) {
         let notes = Table::Unsettled.all_of::<Note>(db, chat);
         self.unfenced = notes.into_iter().map(|note| (note.id, note)).collect();
+    }
+
+    pub fn has_unfenced(&self) -> bool {
+        !self.unfenced.is_empty()
     }
 
     pub fn rewind(&mut self) {
@@ -193,19 +196,6 @@ pub fn forget(db: &mut Db, told: &[Sent]) {
     }
 }
 
-impl Chats {
-    /// The conversations that have an unconfirmed send which the store must be asked about.
-    pub(crate) fn unfenced(&self) -> Vec<ChatId> {
-        let open = self.scheduler.active().filter(|(it, _)| !it.unsettled.unfenced.is_empty());
-        open.map(|(it, _)| it.chat).collect()
-    }
-
-    /// Takes what the store tells a device that is out, which is only the end of its own chain.
-    pub(crate) fn on_last_entries(&mut self, cx: &mut Ctx, chat: ChatId, state: &ChatState) {
-        self.scheduler.update(cx, chat, |cx, it, around| it.sender(around).settle_ended(cx, state));
-    }
-}
-
 impl Sender<'_> {
     /// A noted job has left the outbox.
     pub(super) fn close_note(&mut self, cx: &mut Ctx, id: MessageId, is_unconfirmed: bool) {
@@ -285,7 +275,11 @@ impl Sender<'_> {
     }
 
     /// Settles the sends whose attempts have ended, as far as the store's latest ids tell.
-    fn settle_ended(&mut self, cx: &mut Ctx, ChatState { tip, attempt, recent, .. }: &ChatState) {
+    pub fn settle_ended(
+        &mut self,
+        cx: &mut Ctx,
+        ChatState { tip, attempt, recent, .. }: &ChatState,
+    ) {
         let ended = self.unsettled.unfenced.extract_if(.., |_, note| note.attempt < *attempt);
         let forgotten_n = tip.n.saturating_sub(recent.len() as u64);
         for (id, note) in ended.collect::<Vec<_>>() {
