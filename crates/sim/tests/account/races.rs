@@ -454,6 +454,29 @@ fn a_proposal_that_was_completed_meanwhile_is_not_called_declined() {
     assert!(grant == 1 && matches!(declined, Err(Error::Refused(_))), "{declined:?}");
 }
 
+#[test]
+fn a_signature_that_was_given_up_does_not_bring_back_a_declined_proposal() {
+    let (mut world, [phone, tablet, laptop, _], _) = ada_with(61);
+    world.change(&[phone, tablet], set_grant(3));
+    let ChangeStatus::Pending(proposal) = world.change(&[phone], set_grant(1)) else { panic!() };
+    let (late, seen) = std::sync::mpsc::channel();
+    world.filter(move |_, frame| match frame {
+        Frame::Up(call) if matches!(call.request, Request::Propose(_)) => {
+            late.send(call.request.clone()).expect("it listens");
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    assert_eq!(world.call(tablet, Command::Sign(proposal)).err(), Some(Error::Unconfirmed));
+    world.release();
+    assert_eq!(world.change(&[tablet], Command::Decline(proposal)), ChangeStatus::Done);
+    let (account, keys) = world.keys(tablet);
+    world.ask(1, account, &keys, seen.recv().expect("it signed")).ok();
+    let signed = change_status(world.call(laptop, Command::Sign(proposal)));
+    assert!(matches!(signed, Err(Error::NotFound(_))), "{signed:?}");
+    assert_eq!(world.change(&[phone, tablet, laptop], set_grant(1)), ChangeStatus::Done);
+}
+
 fn set_grant(grant: u8) -> Command {
     Command::SetPolicy { grant: Some(grant), revoke: None }
 }

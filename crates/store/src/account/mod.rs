@@ -257,11 +257,12 @@ impl Accounts {
         proposal: Proposal,
         kv: &mut Kv,
     ) -> Result<(Answer, Option<Change>), Denial> {
+        Declined::check_copy(id, &proposal, kv)?;
         let proposed = proposal.id();
         let add =
             |all: &mut Proposals, journal: &Journal| all.add(DeviceId(by.0), proposal, journal);
         let (proposals, change) = self.edit_proposals(id, by, add, kv)?;
-        Declined::set(id, proposed, false, kv);
+        Declined::remove(id, proposed, kv);
         Ok((Answer::Proposals(proposals.into_list()), Some(change)))
     }
 
@@ -293,8 +294,11 @@ impl Accounts {
             let why = "the last signature came first, so that change has been made";
             return Err(Denial::Fact(why.into()));
         }
+        let held = Proposals::load(id, kv).into_list().into_iter().find(|it| it.id() == *proposal);
         let withdrawn = self.withdraw(id, by, proposal, kv)?;
-        Declined::set(id, *proposal, true, kv);
+        // A target could otherwise propose its own removal, and decline it just before each signature.
+        let held = held.filter(|it| !it.change.removed().contains(&DeviceId(by.0)));
+        Declined::add(id, *proposal, held.as_ref(), kv);
         Ok(withdrawn)
     }
 

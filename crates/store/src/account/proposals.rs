@@ -1,5 +1,6 @@
 //! Changes that wait at an account for more signatures.
 
+use lanternpost_crypto::Hash;
 use lanternpost_identity::{
     AccountId, DeviceId, Fact, Invalid, Journal, MAX_NOTE_BYTES, Proposal, ProposalId,
 };
@@ -81,9 +82,9 @@ impl Proposals {
     }
 }
 
-/// The latest proposals that were declined and not made again. A last signature may be on its way.
+/// The latest proposals that were declined and not made again. A signature may be on its way.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Declined(Vec<ProposalId>);
+pub(super) struct Declined(Vec<(ProposalId, Option<Hash>)>);
 
 impl Declined {
     const MOST: usize = 64;
@@ -96,21 +97,44 @@ impl Declined {
         Self::key(account).get(kv).unwrap_or_default()
     }
 
-    pub fn set(account: &AccountId, id: ProposalId, is_declined: bool, kv: &mut Kv) {
-        let Self(mut ids) = Self::load(account, kv);
-        if ids.contains(&id) != is_declined {
-            ids.retain(|it| *it != id);
-            ids.extend(is_declined.then_some(id));
-            ids.drain(..ids.len().saturating_sub(Self::MOST));
-            Self::key(account).put(kv, &Self(ids));
+    /// Later copies of `held` are refused too.
+    pub fn add(account: &AccountId, id: ProposalId, held: Option<&Proposal>, kv: &mut Kv) {
+        let Self(mut all) = Self::load(account, kv);
+        if all.iter().all(|(it, _)| *it != id) {
+            all.push((id, held.and_then(Self::mark)));
+            all.drain(..all.len().saturating_sub(Self::MOST));
+            Self::key(account).put(kv, &Self(all));
         }
+    }
+
+    pub fn remove(account: &AccountId, id: ProposalId, kv: &mut Kv) {
+        let Self(mut all) = Self::load(account, kv);
+        if all.extract_if(.., |(it, _)| *it == id).count() > 0 {
+            Self::key(account).put(kv, &Self(all));
+        }
+    }
+
+    /// Signers pass the note on as it is, and a proposal that is made again has it encrypted afresh.
+    fn mark(proposal: &Proposal) -> Option<Hash> {
+        let note = Some(&proposal.note).filter(|note| !note.is_empty())?;
+        Some(Hash::of("lanternpost 1 declined proposal", &[note]))
+    }
+
+    /// Refuses a signature that was added before the proposal was declined.
+    pub fn check_copy(account: &AccountId, copy: &Proposal, kv: &Kv) -> Result<(), Denial> {
+        let entry = (copy.id(), Self::mark(copy));
+        Self::refuse_if(entry.1.is_some() && Self::load(account, kv).0.contains(&entry))
     }
 
     /// A fact with one signer needs no proposal, so a thief can't stop it by declining one in advance.
     pub fn check(fact: &Fact, journal: &Journal, kv: &Kv) -> Result<(), Denial> {
         let is_open = fact.signers().count() > 1 && !journal.contains(fact.id());
-        let is_declined = |id| Self::load(&journal.account(), kv).0.contains(&id);
-        match is_open && fact.proposal_id().is_some_and(is_declined) {
+        let is_declined = |id| Self::load(&journal.account(), kv).0.iter().any(|it| it.0 == id);
+        Self::refuse_if(is_open && fact.proposal_id().is_some_and(is_declined))
+    }
+
+    fn refuse_if(is_declined: bool) -> Result<(), Denial> {
+        match is_declined {
             true => Err(Denial::Fact("that proposal has been declined".into())),
             false => Ok(()),
         }
