@@ -23,11 +23,12 @@ dated before its start is still taken for history. Nothing else at the store say
 
 ## A bug that this fix caused
 The simulator found it, in seed 930292 of `cluster`. The node of the sign-in gave a time 157 ms behind, so a message that had been shown just before the cache was lost counted as news again.
-The line is now drawn 2 s after the sign-in, which is how far a node's clock may stray. So a message from the first 2 s of a late search can be history, as one that comes during a smooth search can.
-Two clocks that stray in opposite directions can still repeat a message. The test is `a_rebuild_in_an_outage_shows_nothing_again_although_its_node_is_a_little_slow`.
+The test is `a_rebuild_in_an_outage_shows_nothing_again_although_its_node_is_a_little_slow`.
+
+We first drew the line 2 s after the sign-in, which is how far a node's clock may stray. That was worse: an independent model tester and a model review both found that it hid the messages of those 2 s, with no clock wrong.
+The line now lies at the sign-in, or just after the latest head of the first answer if that is later. `a_rebuild_in_an_outage_shows_what_is_sent_a_second_later` is the test.
 
 ## What is left
-A model review showed all three edges in the simulator. The first needs no wrong clock, and came with the 2 s. A message that is taken for history is in `history`, but no `watch` or `sync` prints it.
-- `known_issue_a_rebuild_in_an_outage_shows_what_is_sent_a_second_later`
+Both edges need a wrong clock. A slow one can repeat a message that the silent shard took in the moments before the cache was lost. A message that is taken for history is in `history`, but no `watch` or `sync` prints it.
 - `known_issue_a_rebuild_in_an_outage_shows_what_is_sent_after_the_clocks_were_set_back`
 - `known_issue_a_rebuild_in_an_outage_shows_nothing_again_although_two_clocks_stray_apart`

@@ -18,3 +18,7 @@ A real fence was rejected, since a removed device could then make rows at will. 
 ## What it cost, and what is left
 A removed device with such a send keeps asking every 2 s until its removal is confirmed. A send under a key stays unconfirmed if the saved copy is not the recorded one, or if the device had to search its whole chain for the key. That is never a false answer.
 Only the first copy of an attempt is recorded, so it is enough that the group's key changes during the send: `known_issue_a_removed_device_settles_a_send_under_a_key_that_it_had_to_encrypt_again`.
+
+## Attempts to break it
+An independent model tester found that only the `sync` that first heard of the removal waited for the answer. If `status` or `send` had heard first, every later `sync` ended at once.
+Each now waits: `a_later_sync_settles_the_send_of_a_device_that_already_knows_of_its_removal`.

@@ -96,6 +96,26 @@ fn a_removed_device_settles_its_unconfirmed_send() {
 }
 
 #[test]
+fn a_later_sync_settles_the_send_of_a_device_that_already_knows_of_its_removal() {
+    let (mut world, [ada, bob, _], _) = club(2);
+    let laptop = world.link(&[ada]);
+    let removal = Command::Remove(vec![world.keys(laptop).1.id()]);
+    leave_unconfirmed(&mut world, laptop, bob);
+    assert_eq!(world.change(&[ada], removal), ChangeStatus::Confirmed);
+    world.filter(|_, frame| match frame {
+        Frame::Up(call) if matches!(call.request, Request::Fence { .. }) => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    world.restart(laptop);
+    assert!(world.status(laptop).removed);
+    world.crash(laptop);
+    world.release();
+    world.restart(laptop);
+    assert!(world.call(laptop, Command::Sync).is_err());
+    assert_eq!(settled(&world, laptop), [SendStatus::Saved], "the sync ended first");
+}
+
+#[test]
 #[should_panic(expected = "a key that was saved is refused")]
 fn known_issue_a_key_that_another_running_copy_of_the_home_has_saved_is_not_refused() {
     let (mut world, [ada, bob, _], chat) = club(3);

@@ -360,6 +360,7 @@ fn begin(env: &mut Env<'_>, command: Command) -> Flow {
         Command::Proposals => change::list_proposals(),
         Command::Sign(proposal) => change::sign(proposal),
         Command::Decline(proposal) => change::decline(proposal),
+        Command::Sync if env.cx.removed() => syncing::settle_and_end(),
         _ if env.cx.standing.out => Err(env.denied(Denial::Removed)),
         Command::Joined => {
             let me = env.cx.me();

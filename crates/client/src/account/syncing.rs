@@ -2,7 +2,7 @@
 
 use lanternpost_wire::{Denial, Limit};
 
-use super::flow::{Env, Flow, done, synced, synced_if_possible, when, when_if_soon};
+use super::flow::{Env, Flow, done, sleep, synced, synced_if_possible, when, when_if_soon};
 use super::{describe, give_back, pending, submit};
 use crate::ctx::Signal;
 use crate::{Error, Event, Reply, Warning};
@@ -15,11 +15,19 @@ pub(super) fn sync(env: &mut Env<'_>) -> Flow {
         give_back::after_resubmitting(env, |env| {
             warn_of_lost_facts(env);
             when(has_caught_up, |env| match env.cx.removed() {
-                // Its process may end with this sync.
-                true => when_if_soon(|env| env.cx.unfenced.is_empty(), finish_changes),
+                true => settle_and_end(),
                 false => finish_changes(env),
             })
         })
+    })
+}
+
+/// The process of a device that is out may end with this sync, so it first asks how its sends ended.
+pub(super) fn settle_and_end() -> Flow {
+    let removed = |env: &mut Env<'_>| Err(env.denied(Denial::Removed));
+    sleep(0, move |env| {
+        *env.at_deadline = Err(env.denied(Denial::Removed));
+        when_if_soon(|env| env.cx.unfenced.is_empty(), removed)
     })
 }
 

@@ -419,8 +419,7 @@ fn a_rebuild_in_an_outage_shows_what_is_sent_three_seconds_later() {
 }
 
 #[test]
-#[should_panic(expected = "news was taken for history")]
-fn known_issue_a_rebuild_in_an_outage_shows_what_is_sent_a_second_later() {
+fn a_rebuild_in_an_outage_shows_what_is_sent_a_second_later() {
     assert_news_is_shown_after_a_rebuild_in_an_outage(1_000, 0);
 }
 

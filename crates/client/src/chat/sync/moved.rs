@@ -21,8 +21,6 @@ use crate::ctx::NotedHead;
 use crate::storage::Db;
 use crate::{Ctx, Event, Lost, Warning};
 
-/// How far a node's clock may be from the others' before it goes by theirs.
-const CLOCK_ERROR_MS: u64 = 2_000;
 const MAX_RETRY_MS: u64 = 2_000;
 
 /// A device's position in the store as a whole.
@@ -167,7 +165,7 @@ impl Heads {
     pub fn ask(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler, alarm: &mut Alarm) {
         if self.round == Round::Due && alarm.is_due(cx, self.retry.due_ms) {
             if !self.knows_boundary && self.began_ms.is_none() {
-                self.began_ms = Some(cx.standing.signed_in_ms.saturating_add(CLOCK_ERROR_MS));
+                self.began_ms = Some(cx.standing.signed_in_ms);
                 self.save(&mut cx.db);
             }
             // Bare heads are given to a suspended account too, so they vouch for no pushes.
@@ -223,6 +221,12 @@ impl Heads {
             for head in heads.iter().chain(&muted) {
                 self.first_heads.spare_news(cx, scheduler, head, began_ms);
             }
+        }
+        // What is listed on time is history, although the clock of the sign-in may have been slow.
+        if !self.knows_boundary && !self.is_late {
+            let after_ms = heads.iter().chain(&muted).map(|head| head.at_ms.saturating_add(1));
+            self.began_ms = self.began_ms.max(after_ms.max());
+            self.save(&mut cx.db);
         }
         self.is_late |= !complete;
         for head in &heads {
