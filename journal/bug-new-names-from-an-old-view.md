@@ -30,3 +30,5 @@ The first fix took any answer since the process began, so it did nothing while a
 The search now needs the answer to a question that was asked after the command. It also used to give up after half of the timeout and go by the old view, so a cluster that came back later got the text in the old group, and one that did not
 took half as long again to be called unreachable. With no answer the command now ends there. A suspended account's search ends at once.
 The tests are `a_running_device_finds_a_group_that_was_made_while_its_connection_was_dead` and `looking_for_groups_fails_while_the_cluster_is_away`.
+
+An independent model tester found one more cost. While the account's own shard is down, no list of its groups can be had, so a write by name is refused although one by id is saved. We kept the refusal, since the name may mean another group by then.

@@ -25,7 +25,8 @@ pub(super) fn sync(env: &mut Env<'_>) -> Flow {
 /// The process of a device that is out may end with this sync, so it first asks how its sends ended.
 pub(super) fn settle_and_end() -> Flow {
     let removed = |env: &mut Env<'_>| Err(env.denied(Denial::Removed));
-    sleep(0, move |env| {
+    // A device that has just been opened lists those sends at its first flush.
+    sleep(1, move |env| {
         *env.at_deadline = Err(env.denied(Denial::Removed));
         when_if_soon(|env| env.cx.unfenced.is_empty(), removed)
     })
