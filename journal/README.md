@@ -100,6 +100,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Fuzzing past the signatures](fuzzing.md)
 - [An independent check of the promises](independent-check.md)
 - [Checking the promises from outside](promise-checks.md)
+- [Are the replaced tests as strict?](replaced-tests.md)
 - [Model review of the protocol code](model-review-protocol.md)
 - [Model review: what the code assumes of its libraries](model-review-libraries.md)
 - [A model review of storage and consensus](model-review-storage.md)
@@ -216,38 +217,78 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - 79: [A gateway took an old answer for a new one](bug-79-stale-answers-at-a-gateway.md)
 
 ### Found while fixing and checking those
+- [News of the account went untold](bug-new-account-news-untold.md)
 - [Edges that the manual admitted, and that no test showed](bug-new-admitted-edges.md)
+- [A backup said more of itself than was true](bug-new-backup-says-more-than-it-holds.md)
 - [One flipped bit in an inventory made a sound backup impossible to restore](bug-new-bad-inventory-stops-a-restore.md)
 - [A barred device could still write facts](bug-new-barred-device-writes-facts.md)
+- [Blocking whoever added you hid a whole group](bug-new-block-hides-a-live-group.md)
 - [Blocking a group's founder kept back the other members' messages](bug-new-block-keeps-back-other-members.md)
 - [A block muted a group that a linked device had written in](bug-new-block-mutes-an-answered-group.md)
+- [The example bots skipped messages](bug-new-bot-gives-up-in-a-suspension.md)
 - [A device can never send again in a conversation, after several restores](bug-new-chain-ends-in-a-lost-log.md)
 - [The check took a dying node for a live one](bug-new-check-takes-a-dying-node-for-a-live-one.md)
+- [Wrong clocks cut short the three days in which an owner can answer](bug-new-clocks-shorten-the-wait.md)
+- [A contact offered a lost fact only once, and then never wrote to that account again](bug-new-contact-offers-a-fact-once.md)
+- [A home that was put back saved the page's queued messages again](bug-new-copied-home-sends-its-queue-again.md)
 - [A node that could take no copy held up the copies to others](bug-new-copy-held-up-by-another.md)
 - [Damaged replicas waited for each other for ever](bug-new-damaged-replicas-wait-for-each-other.md)
+- [A declined proposal was made after all](bug-new-declined-proposal-lands.md)
+- [`dev` could not start again after one node's data was wiped](bug-new-dev-counts-its-end-as-a-reboot.md)
 - [An account could not read or write after facts had come back without their secrets](bug-new-epoch-shut-after-a-refill.md)
 - [Facts that a contact gave back stay without their secrets](bug-new-facts-stay-without-secrets.md)
 - [A follower counted a sound fellow as missing for good](bug-new-follower-misses-a-return.md)
 - [A follower whose folder was replaced by a copy spoiled it, and said that it kept up](bug-new-follower-writes-past-a-replaced-folder.md)
 - [A key that had been saved was refused on a device that may not read](bug-new-forgotten-key-refused-when-shut-out.md)
+- [A backup dropped what only it had, after a fork in a trimmed log](bug-new-fork-in-a-trimmed-log.md)
 - [Guests could hold up a device's own changes](bug-new-guests-spend-a-holders-rate.md)
 - [A new device goes by an end of history that the store has lost](bug-new-history-ends-in-a-lost-log.md)
 - [After a restore, one invitation can make a second account](bug-new-invitation-open-after-a-restore.md)
+- [A rollback lost a joining for good](bug-new-joining-lost-in-a-rollback.md)
 - [A key's repair waited because of answers that had been of no use](bug-new-key-repair-waits-for-useless-answers.md)
 - [A fellow that was behind made the only current replicas give themselves up](bug-new-lagging-fellow-costs-replicas.md)
 - [A backup took a lagging replica for a fork](bug-new-lagging-replica-taken-for-a-fork.md)
+- [A change of policy that was given up undid a later one](bug-new-late-policy-undoes-a-later-one.md)
+- [An account passes its limit while its shard is slow](bug-new-limit-passed-behind-a-slow-shard.md)
+- [A send to a group ended with no answer in an outage](bug-new-lines-unanswered-in-an-outage.md)
+- [A lost account with no signed invitation could never return](bug-new-lost-account-cannot-return.md)
 - [A block that a restore lost undid a later unblock](bug-new-lost-block-undoes-an-unblock.md)
 - [A removal from a group is called confirmed after a restore has lost it](bug-new-lost-group-removal-confirmed.md)
 - [A joining that a rollback has lost is said to come back by itself](bug-new-lost-joining-false-remedy.md)
+- [A device whose link a restore had lost took very long to catch up](bug-new-lost-link-catches-up-slowly.md)
+- [A one-to-one message from the time of a block was never printed](bug-new-message-lost-to-an-ended-block.md)
 - [`sync` never printed a message that moved while it waited](bug-new-moved-message-never-printed.md)
 - [A muted conversation's history was shown as news after a link or a rebuild](bug-new-muted-history-shown-as-news.md)
+- [A label or a group's name was read from an old view](bug-new-names-from-an-old-view.md)
+- [A new key was left unconfirmed in a group that the account had left](bug-new-new-key-unconfirmed-after-leaving.md)
+- [An old leaving was confirmed in place of a new one](bug-new-old-leaving-confirmed.md)
 - [Two changes at once left the cluster with the older stance](bug-new-older-stance-at-the-cluster.md)
 - [A killed sender left a file in `overdue/` for good](bug-new-overdue-drafts-stay.md)
+- ["Keep the old ones" erased shares that were in force](bug-new-page-drops-shares-in-force.md)
+- [The page's export was incomplete, and did not say so](bug-new-page-export-incomplete.md)
+- [The page saved two messages in the wrong order](bug-new-page-reorders-unsent.md)
+- [The page called a refused message unconfirmed for ever](bug-new-page-stays-unconfirmed.md)
 - [A copy that was being pieced together could go on for ever](bug-new-pieced-copy-never-ends.md)
+- [A stopped cluster's ports went to another test](bug-new-ports-taken-between-runs.md)
+- [A bot's position was accepted by a home that had been put back](bug-new-position-outlives-a-put-back.md)
 - [A power cut during a promotion needed an operator](bug-new-power-cut-during-promotion.md)
+- [A slow disk had a replica rebuilt that could have been repaired](bug-new-probes-cause-a-rebuild.md)
+- [A device that was rebuilt or recovered in an outage hid later messages](bug-new-rebuild-in-an-outage-hides-news.md)
+- [`watch` said `released` before the message that had been held](bug-new-released-before-its-message.md)
+- [A removed device never learned how an unconfirmed send had ended](bug-new-removed-device-never-settles.md)
+- [A repaired message was printed again, after its sender's later ones](bug-new-repaired-text-out-of-order.md)
+- [A leaving that was replayed after an upgrade stored other bytes](bug-new-replayed-leaving-differs.md)
+- [A `watch` that was being stopped said `ready` with messages unshown](bug-new-stopped-watch-says-ready.md)
 - [A suspended account's send was slow to be refused](bug-new-suspended-send-waits.md)
+- [A suspension hid later messages from a recovered device, and went untold](bug-new-suspension-hides-messages.md)
+- [Two nodes that swapped addresses had no link for ten seconds](bug-new-swapped-nodes-wait-ten-seconds.md)
 - [One test's sockets used up the open files of another test's node](bug-new-test-leaks-sockets.md)
 - [A write to the tree that ran out of space could destroy its manifest, and kept its half-written tables](bug-new-tree-write-out-of-space.md)
+- [A bar that `trust-disk` lost stayed on other shards](bug-new-trust-disk-leaves-a-bar.md)
+- [`trust-disk` let a replica that had been replaced go on alone](bug-new-trust-disk-picks-a-replaced-replica.md)
+- [After `trust-disk`, what was saved later went astray](bug-new-trust-disk-takes-an-index-back.md)
 - [Tuning in the wrong unit stopped rebuilds, with no word of the cause](bug-new-tuning-in-the-wrong-unit.md)
 - [A message that was saved again from far back had two `seq`s](bug-new-two-seqs-from-far-back.md)
+- [Two shares went to one friend](bug-new-two-shares-to-one-friend.md)
+- [A command said that nothing was changed after it had made its change](bug-new-unreachable-after-a-change.md)
 - [A `watch` that was catching up ended behind a slow owner](bug-new-watch-ends-behind-a-slow-owner.md)

@@ -16,7 +16,7 @@ An independent model tester found two forms on real processes, with no fault.
 They go back, a page at a time, to the last change that has been told, or to this device's own joining. After a line that can't be printed, nothing later is recorded as told, since it would end that search early.
 
 A proposal leaves the list as soon as this device sees it gone, whether in `sync`, `watch` or `proposal list`, or declines it. A proposal that ends and is made again between two looks is not told again:
-to this device it has been waiting all along, which is what it was told.
+to this device it has been waiting all along, which is what it was told. A second tester reported that as a bug, and we left it.
 
 **Cost.** A device whose cache is rebuilt prints all changes since it joined, and not just the last 200.
 

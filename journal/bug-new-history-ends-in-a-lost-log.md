@@ -81,3 +81,11 @@ eight messages followed. In all 144 runs the device had shown each of them once,
 (`lifting_a_block_shows_a_new_device_all_that_was_written_since_it_drew_its_line` keeps 27). A device that was off during a restore fetched the muted messages before the block ended, which is the cost named above.
 
 A home that 0.2.0 wrote blocked a contact and approved a link. The new device had the whole history after the block, and showed none of it as new. Such a home's own heads, which stand in for a shard that is down, were only checked by reading.
+
+## Attempts to break it
+
+An independent model tester found that the reads made `device approve` time out at a round trip of 300 ms, or at 1 Mbit/s. No read now begins more than 1 s after the first, so a line with a round trip of over 30 ms gets rungs for fewer conversations.
+`a_link_on_a_slow_line_does_without_the_rungs_that_it_has_no_time_for` fails without that, and the tester's script passes. One page can still take the whole timeout below about 400 kbit/s, where a longer `--timeout` is needed.
+
+The last check from outside found a form that is open, with no fix tried. The copied disks hold a message's first attempt, and the cluster went on to save its second. After the rollback the first stands, above every rung:
+`known_issue_a_message_in_flight_when_the_disks_were_copied_is_history_to_a_later_link`.

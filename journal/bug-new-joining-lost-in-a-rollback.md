@@ -79,3 +79,6 @@ Six of the 800 trial stories still fail, each with someone out who was last adde
 
 Three of the six were matched to these forms by the order of their events alone. Repeating such a return with a date above the removal's was considered and not built: it would also beat a later removal by a device that never saw the first.
 The story in which a member refused to send passes now, but its timing has changed, so that form may remain. It has no test.
+
+An independent model tester found one more form, which the fix for an undone removal caused. A removal of someone who is not a member writes nothing, so after a rollback its device can't tell whether it came before or after a repeated joining.
+It takes the safe side, and puts them out. We kept the fix, since a confirmed removal that is undone is worse: `known_issue_a_joining_outlasts_a_rollback_and_an_earlier_removal_that_had_nothing_to_write`.

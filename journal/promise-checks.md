@@ -162,3 +162,25 @@ So until that member's next change, it would miss a joining that the disks kept 
 | Seed 3401, where the joiner's devices hold one planted message of that time, and not the rest | P5 and C1 held | P5, C1 and others broken |
 
 The true record of seed 3401 has no export within those seconds, since devices export only at the end of a run. So there the judge compares what the joiner read and wrote, and lists of members only in the planted copies.
+
+## The runs with independent testers
+
+Model testers that wrote no product code ran these with the unchanged check, but for the two at `8a65c36`, which an author ran with correction b. The load average was between 50 and 240.
+
+| Commit | Seed | Nodes | Faults | Saved | Shown | Broken | Why |
+|---|---|---|---|---|---|---|---|
+| `38ab242` | 9301 | 3 | `all` | 65,045 | 651,918 | C1 C6 C7 P4 P5 P10 P11 | C6: 4. C7: 9. P4: [a lost link](bug-new-lost-link-catches-up-slowly.md), traced in part. The rest: [a lost joining](bug-new-joining-lost-in-a-rollback.md) |
+| `38ab242` | 9502 | 5 | `all` | 42,992 | 430,040 | C6 C7 C8 P8 | C6: 4. C7, P8: 9. C8: [lines in an outage](bug-new-lines-unanswered-in-an-outage.md) |
+| `38ab242` | 9517 | 5 | No `roll_back_all` | 35,900 | 297,562 | W1 | A position from before a home was put back |
+| `8a65c36` | 7101 | 3 | `all` | Not noted | Not noted | C6 | 4 |
+| `8a65c36` | 7102 | 5 | `all` | Not noted | Not noted | C4 C6 P4 | C6: 4. The rest were the check's own: it took "already has 12 devices" for an approval |
+| `b2bc98e` | 61103 | 3 | `all` | 32,085 | 286,027 | C6 | 4 |
+| `b2bc98e` | 61105 | 5 | `all` | 47,668 | 463,195 | C6 C7 | C6: 4. C7: [two messages in flight](bug-new-history-ends-in-a-lost-log.md#attempts-to-break-it) |
+| `b2bc98e` | 61113 | 3 | No `roll_back_all` | 61,064 | 561,812 | None | |
+
+P9 was exercised only in seed 61105, and held. Of the scripted cases, 107 of the 110 held at `38ab242`: bug 68's failed, and two could not be judged. With those two adapted and two new ones, all 112 held at `8a65c36` and at `b2bc98e`.
+
+At `38ab242` a tester also ran a copy with more faults: power cuts on ext4, slow, hung and full disks, flipped bits, overlapping faults, replaced nodes, and one and five replicas.
+Six runs (seeds 9511, 9312, 9514, 9615, 9116 and 9313) lost no saved message. Seed 9511 broke C7, by a link while two disks were slow, which is fixed. Seed 9312 broke P2, C1 and O2 through two faults of that copy, and was not repeated.
+
+Most of what the testers found came from reading the code and trying one thing, and not from these runs. Their first hour gave 29 reports. Each later round tried the fixes of the one before, and each found bugs that those had caused.

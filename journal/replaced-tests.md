@@ -53,3 +53,16 @@ Six are in the tables above: the repaired text, the link, the two guests, the la
 - `known_issue_a_group_carries_on_although_only_a_later_member_saw_its_admin_add_someone_and_leave`
 - `known_issue_a_restore_from_an_old_folder_and_another_old_backup_counts_the_restore_before_it`
 - `known_issue_history_stays_history_although_a_rollback_has_lost_a_link_and_300_messages`
+
+## Later changes
+
+Other models read these, and did not run them.
+
+| Test | Verdict |
+|---|---|
+| `after_a_long_chain` waits 1 s. | The old one was wrong, and this is as strict. |
+| `lose_end` | As strict. |
+| `a_leaving_can_be_repeated_but_a_removed_account_is_told_that_it_is_out` | The dropped case was wrong. A check that the second device is refused was missing, and has been added. |
+| `a_removed_nodes_receipt_makes_no_account` became a known issue. | **Weaker, and the old one was right.** Its fix was undone, because it stranded lost accounts. |
+| `what_a_thief_used_up_stops_neither_its_removal_nor_the_owner` has the nodes report first. | **Weaker.** [Two tests in the simulator](bug-new-limit-passed-behind-a-slow-shard.md) were then added for what it lost. No second model has read those. |
+| `an_operator_lists_limits_and_suspends_accounts`, and the test of `dev`'s counters | Stricter. |

@@ -88,3 +88,6 @@ The first runs found three things.
   that device connects, and the script lets it sync first.
 
 All five scenarios were played again at `9c295cc` and at `3a70611`, and lost nothing.
+
+An independent model tester repeated the five scenarios at `b2bc98e`. Unchanged, each stopped where it uses an invitation of 0.2.0 after a node's removal, which the changelog's step 7 now rules out.
+With that one step changed to demand the refusal, all five passed, with 1,831 to 3,448 saved messages each.

@@ -106,12 +106,12 @@ pub(crate) fn forget(dir: &Path) -> Result<()> {
     }
 }
 
-/// Moves the counter of a node that is not running into its folder, so that a copy of the folder
-/// has the count that goes with its data.
+/// Moves the counter of a node that is not running to a file beside its folder. A copy of the
+/// cluster's folder then has the counts that go with its data, and a copy of one node's has not.
 pub(crate) fn shelve(dir: &Path) -> Result<()> {
     let path = path(dir, &Settings::load(dir)?)?;
     fs::write(
-        dir.join(SHELVED),
+        dir.with_extension(SHELVED),
         [path.as_os_str().as_encoded_bytes(), &fs::read(&path)?].concat(),
     )?;
     Ok(fs::remove_file(path)?)
@@ -119,8 +119,9 @@ pub(crate) fn shelve(dir: &Path) -> Result<()> {
 
 /// Undoes [`shelve`], unless the machine has rebooted or the node has run since.
 pub(crate) fn unshelve(dir: &Path) -> Result<()> {
-    let (shelved, path) = (fs::read(dir.join(SHELVED))?, path(dir, &Settings::load(dir)?)?);
-    fs::remove_file(dir.join(SHELVED))?;
+    let (shelved, path) =
+        (fs::read(dir.with_extension(SHELVED))?, path(dir, &Settings::load(dir)?)?);
+    fs::remove_file(dir.with_extension(SHELVED))?;
     if let Some(count) = shelved.strip_prefix(path.as_os_str().as_encoded_bytes())
         && !path.exists()
     {

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use lanternpost_client::{ChatCommand, Command, Person, SendStatus};
 use lanternpost_node::AccountLimits;
-use lanternpost_sim::{Who, World};
+use lanternpost_sim::{Drag, Who, World};
+use lanternpost_store::Placed;
 
 /// Five at once, and a sixth since the debt falls below the burst the moment after it has reached it.
 const MOST_CHATS: usize = 6;
@@ -56,4 +57,48 @@ fn a_device_gains_no_conversation_by_moving_once_its_use_is_reported() {
         gateways.insert(world.nodes_of(pest)[0]);
     }
     assert_eq!((made, gateways.len()), (MOST_CHATS, 3));
+}
+
+/// How many bytes the owner saves once another device, on another node, has used up the account's 2 MiB.
+/// Meanwhile the leader of the account's shard sends all `delay_ms` late.
+fn saved_past_the_total(seed: u64, delay_ms: u64) -> usize {
+    let mut world = World::new(seed, 3);
+    let limits = AccountLimits { total_bytes: 2 << 20, ..Default::default() };
+    for node in world.node_ids() {
+        world.operate(node, move |node| node.set_account_limits(limits));
+    }
+    let (owner, _) = (world.sign_up("owner").0, world.sign_up("friend"));
+    let other = world.link(&[owner]);
+    let shard = world.keys(owner).0.shard(lanternpost_sim::Setup::default().shards);
+    let slow = world.leader(shard).expect("it has a leader");
+    for (who, gateway) in [(other, slow), (owner, slow % 3 + 1)] {
+        (1..=3).for_each(|node| world.set_reachable(node, node == gateway));
+        world.disconnect(who);
+        world.say(who, "@friend", "hello");
+        (1..=3).for_each(|node| world.set_reachable(node, true));
+    }
+    let text = "x".repeat(60_000);
+    let fill = |world: &mut World, who| {
+        (0..70)
+            .take_while(|_| world.send(who, "@friend", &text).status == SendStatus::Saved)
+            .count()
+    };
+    assert!(fill(&mut world, other) < 70);
+    world.set_drag(slow, Drag { delay_ms, ..Drag::default() });
+    fill(&mut world, owner) * text.len()
+}
+
+#[test]
+fn nodes_share_what_an_account_has_stored() {
+    for seed in 1..=6 {
+        assert!(saved_past_the_total(seed, 0) <= 512 << 10, "seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the limit is passed by too much")]
+fn known_issue_a_limit_holds_while_the_accounts_shard_is_slow() {
+    for seed in 1..=6 {
+        assert!(saved_past_the_total(seed, 250) <= 1 << 20, "the limit is passed by too much");
+    }
 }

@@ -31,6 +31,8 @@ const NOTE_MARGIN_BYTES: usize = 128;
 /// written in last. Those are what a rollback loses first.
 const RUNG_ENTRIES: u32 = 256;
 const RUNG_CHATS: usize = 32;
+/// No read of rungs begins later than this after the first, since a link works without them.
+const RUNGS_MS: u64 = 1_000;
 
 pub(super) fn approve(code: &str) -> Flow {
     fetch_offer(LinkCode::parse(code)?, OFFER_RETRIES)
@@ -357,8 +359,10 @@ fn complete(env: &mut Env<'_>, proposal: Proposal, remakes: Option<u32>) -> Flow
         return author(proposal, Note::default(), Default::default(), remakes);
     }
     find_heads(Heads::default(), Bytes::new(), 0, move |heads, hashes, recent| {
-        find_rungs(recent, Rungs::new(), move |rungs| {
-            author(proposal, Note { label, heads: Some(heads) }, (hashes, rungs), remakes)
+        sleep(0, move |env| {
+            find_rungs(recent, Rungs::new(), env.cx.now_ms + RUNGS_MS, move |rungs| {
+                author(proposal, Note { label, heads: Some(heads) }, (hashes, rungs), remakes)
+            })
         })
     })
 }
@@ -506,6 +510,7 @@ fn find_heads(
 fn find_rungs(
     mut heads: Vec<(ChatId, u64)>,
     mut rungs: Rungs,
+    until_ms: u64,
     then: impl FnOnce(Rungs) -> Flow + Send + 'static,
 ) -> Flow {
     let Some((chat, head)) = heads.pop() else { return then(rungs) };
@@ -518,7 +523,10 @@ fn find_rungs(
             let below = page.entries.iter().map(Stored::checkpoint).filter(|it| it.seq < head);
             rungs.push((chat, below.filter(|it| it.hash != LogHash::default()).collect()));
         }
-        find_rungs(heads, rungs, then)
+        if env.cx.now_ms >= until_ms {
+            heads.clear();
+        }
+        find_rungs(heads, rungs, until_ms, then)
     })
 }
 

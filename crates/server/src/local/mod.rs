@@ -52,6 +52,9 @@ pub struct LocalOptions {
     pub cpus: Vec<usize>,
     /// Whether signing up takes an invitation.
     pub invitations: bool,
+    // It lets a resumed cluster's nodes vouch for their disks, which has no figure. It is off because
+    // most local clusters are thrown away. Turn it on for one that is kept, as `dev` does. See
+    // journal/bug-new-dev-counts-its-end-as-a-reboot.md.
     /// Whether it is meant to be resumed. If not, its end counts as a reboot of every node's machine.
     pub lasts: bool,
     /// Each node's bounds.
@@ -454,15 +457,25 @@ mod tests {
         first.publish()?;
         counter()?.counter.write(b"one")?;
         drop(first);
-        let paths = fs::read_dir(&dir)?.flatten().map(|entry| entry.path());
-        let copy = Vec::from_iter(paths.filter_map(|path| Some((fs::read(&path).ok()?, path))));
+        let copy = |dir: &Path| -> Result<Vec<_>> {
+            let paths = fs::read_dir(dir)?.flatten().map(|entry| entry.path());
+            Ok(paths.filter_map(|path| Some((fs::read(&path).ok()?, path))).collect())
+        };
+        let put_back = |copy: Vec<(Vec<u8>, PathBuf)>| {
+            copy.into_iter().try_for_each(|(bytes, path)| fs::write(path, bytes))
+        };
+        let (of_node, of_cluster) = (copy(&dir)?, copy(top.path())?);
 
         let second = LocalCluster::reopen(options(true))?;
         assert_eq!(counter()?.counter.read(), b"one");
         counter()?.counter.write(b"two")?;
         drop(second);
-        copy.into_iter().try_for_each(|(bytes, path)| fs::write(path, bytes))?;
-        let _third = LocalCluster::reopen(options(false))?;
+        put_back(of_node)?;
+        let third = LocalCluster::reopen(options(true))?;
+        assert_eq!(counter()?.counter.read(), b"two");
+        drop(third);
+        put_back(of_cluster)?;
+        let _fourth = LocalCluster::reopen(options(false))?;
         assert_eq!(counter()?.counter.read(), b"one");
         Ok(())
     }

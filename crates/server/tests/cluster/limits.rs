@@ -168,6 +168,10 @@ fn what_a_thief_used_up_stops_neither_its_removal_nor_the_owner() {
         let stolen = town.link("owner", &owner);
         let group = town.group(&owner, "friend").unwrap();
         assert_says(town.fill(&stolen, "@friend", 4 << 20).1, &[named]);
+        // The owner's node hears of the thief's use in the answer to a report of its own.
+        town.operate("account show owner");
+        town.say(&owner, "@owner", "something to report");
+        town.operate("account show owner");
         assert_says(town.fill(&owner, "@friend", 1 << 20).1, &[named]);
 
         town.wait(owner.client.remove_from_group(group.into(), vec!["friend".parse().unwrap()]));
@@ -295,7 +299,7 @@ fn an_operator_lists_limits_and_suspends_accounts() {
     wait_until("the suspension holds", || town.say(&bob, "@bob", "hi") != SendStatus::Saved);
     assert_says(town.say(&bob, "@ann", "hi"), &["Refused", "suspended"]);
     assert_eq!(town.say(&ann, "@bob", "meanwhile"), SendStatus::Saved);
-    assert_says(town.runtime.block_on(bob.client.sync()), &["suspended"]);
+    assert_says(town.runtime.block_on(bob.client.sync()).unwrap_err().to_string(), &["suspended"]);
     assert!(!bob.shown().contains(&"meanwhile".into()));
     town.operate("account resume bob");
     wait_until("what it missed is shown", || bob.shown().contains(&"meanwhile".into()));

@@ -236,12 +236,15 @@ fn a_title_that_a_newer_group_shares_sends_nothing_from_a_device_that_has_just_s
 fn a_leaving_can_be_repeated_but_a_removed_account_is_told_that_it_is_out() {
     let (mut world, [ada, bob, cyd], chat) = club(41);
     let leave = || ChatCommand::LeaveGroup(chat.into());
+    let laptop = world.link(&[bob]);
     for _ in 0..3 {
         world.sync(bob);
         world.chat(bob, leave());
         world.crash(bob);
         world.restart(bob);
     }
+    world.sync(laptop);
+    assert!(world.call(laptop, lanternpost_client::Command::Chat(leave())).is_err());
     world.chat(ada, remove(chat, "cyd"));
     world.sync(cyd);
     assert!(world.call(cyd, lanternpost_client::Command::Chat(leave())).is_err());

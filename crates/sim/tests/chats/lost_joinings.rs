@@ -350,3 +350,17 @@ fn known_issue_a_return_after_a_rollback_outlasts_a_restore_and_a_device_that_sa
     club.wake(club.tablet);
     club.assert_cyd_is_in(true);
 }
+
+#[test]
+#[should_panic(expected = "a change is undone")]
+fn known_issue_a_joining_outlasts_a_rollback_and_an_earlier_removal_that_had_nothing_to_write() {
+    let mut club = Club::new(16);
+    club.world.chat(club.tablet, remove(club.chat, "cyd"));
+    club.world.crash(club.tablet);
+    club.disks = club.world.copy_disks();
+    club.change_late(club.ada, add);
+    club.roll_back();
+    club.world.run_for(10_000);
+    club.wake(club.tablet);
+    club.assert_cyd_is_in(true);
+}

@@ -518,3 +518,57 @@ fn lifting_a_block_shows_a_new_device_all_that_was_written_since_it_drew_its_lin
         }
     }
 }
+
+#[test]
+fn a_link_on_a_slow_line_does_without_the_rungs_that_it_has_no_time_for() {
+    let (mut world, [ada, bob], _) = club(48);
+    for number in 0..32 {
+        let chat = world.create_group(bob, &format!("g{number}"), &["ada"]);
+        world.say(bob, &chat.to_string(), "hello");
+    }
+    world.sync(ada);
+    world.sync(bob);
+    let (_, code) = world.offer("bob");
+    world.timeout_ms = 10_000;
+    let approving = world.start(bob, Command::Approve { code });
+    for _ in 0..12 {
+        world.filter(move |who, frame| match frame {
+            Frame::Down(_, Some(Request::Read(_))) if who == bob => Verdict::Hold,
+            _ => Verdict::Pass,
+        });
+        world.run_for(900);
+        world.release();
+    }
+    assert!(world.finish(approving).is_ok());
+}
+
+#[test]
+#[should_panic(expected = "history is shown as new")]
+fn known_issue_a_message_in_flight_when_the_disks_were_copied_is_history_to_a_later_link() {
+    let (mut world, [ada, bob], _) = club(49);
+    world.say(ada, "club", "old");
+    // The copy gets the first attempt. The cluster goes on without that, and saves the second.
+    world.crash(bob);
+    let before = world.copy_disks();
+    let send = |world: &mut World| {
+        let (chat, key) = (ChatRef::Title("club".into()), Some("key".to_owned()));
+        world.chat(ada, ChatCommand::Send { chat, content: "in flight".into(), key });
+        world.run_for(500);
+    };
+    send(&mut world);
+    let disks = world.copy_disks();
+    world.roll_back(before);
+    world.run_for(10_000);
+    send(&mut world);
+    world.restart(bob);
+    world.run_for(10_000);
+    let (laptop, code) = world.offer("bob");
+    world.crash(laptop);
+    world.change(&[bob], Command::Approve { code });
+    world.roll_back(disks);
+    world.run_for(10_000);
+    world.restart(laptop);
+    world.run_for(20_000);
+    assert_eq!(world.texts(laptop, "club"), ["old", "in flight"]);
+    assert!(world.shown(laptop).is_empty(), "history is shown as new");
+}
