@@ -263,6 +263,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [A new key was left unconfirmed in a group that the account had left](bug-new-new-key-unconfirmed-after-leaving.md)
 - [An old leaving was confirmed in place of a new one](bug-new-old-leaving-confirmed.md)
 - [Two changes at once left the cluster with the older stance](bug-new-older-stance-at-the-cluster.md)
+- [`watch` said `online` before it had caught up](bug-new-online-before-caught-up.md)
 - [A killed sender left a file in `overdue/` for good](bug-new-overdue-drafts-stay.md)
 - ["Keep the old ones" erased shares that were in force](bug-new-page-drops-shares-in-force.md)
 - [The page's export was incomplete, and did not say so](bug-new-page-export-incomplete.md)

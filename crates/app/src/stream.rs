@@ -137,6 +137,8 @@ impl App {
     ) -> Result<Outcome, Error> {
         let out = reader.out;
         let (mut lost_at, mut offline, mut barred_by) = (None, false, None);
+        // Whether messages have waited for the blocks since it was last online.
+        let mut has_waited = false;
         loop {
             let overdue = lost_at.unwrap_or_else(Instant::now) + OFFLINE_AFTER;
             tokio::select! {
@@ -147,7 +149,7 @@ impl App {
                     out.emit(Event::Offline).await?;
                 }
                 changed = pulse.changed() => changed.map_err(|_| Error::Closed)?,
-                () = sleep(RETRY_GAP), if reader.is_stuck || reader.withholds => {}
+                () = sleep(RETRY_GAP), if reader.is_stuck || reader.withholds || has_waited => {}
             }
             let now = pulse.borrow_and_update().clone();
             let drained = match now.held != seen.held {
@@ -180,7 +182,23 @@ impl App {
                 self.give_back(out).await?;
             }
             self.warn(out).await?;
-            let is_online = now.has_synced && !reader.is_stuck;
+            let mut is_online = now.has_synced && !reader.is_stuck;
+            has_waited |= reader.is_stuck;
+            // The connection may have lasted all along, so only a sync shows that nothing is missing.
+            if is_online && offline && has_waited {
+                let caught_up = async {
+                    if !matches!(reader.catch_up().await?, Ok(()) | Err(Error::Held)) {
+                        return Ok(false);
+                    }
+                    told_held.update(reader.drain_and_list_held().await?, out).await?;
+                    Ok(!reader.is_stuck && !out.is_stopped())
+                };
+                is_online = match caught_up.await {
+                    Err(Error::HomeInUse(_)) => false,
+                    caught_up => caught_up?,
+                };
+            }
+            has_waited &= !is_online;
             lost_at = if is_online { None } else { lost_at.or(Some(Instant::now())) };
             if is_online && std::mem::take(&mut offline) {
                 out.emit(Event::Online).await?;
@@ -736,6 +754,79 @@ mod tests {
             _ = app.watch(Resume { after: Some("start".into()) }, &out) => {}
         }
         assert!(asked.lock().unwrap().ends_with(&["held", "inbox"]), "{asked:?}");
+    }
+
+    #[tokio::test]
+    async fn a_watch_that_has_waited_for_the_blocks_is_online_only_once_it_has_synced() {
+        let message = |seq: u8| Message {
+            id: MessageId([seq; 16]),
+            chat: ChatId::default(),
+            seq: seq.into(),
+            account: AccountId([2; 32]),
+            from: "bob".into(),
+            device: DeviceId::default(),
+            n: seq.into(),
+            at_ms: 0,
+            content: "text".into(),
+            position: seq.into(),
+            former_seqs: Vec::new(),
+            trail: 0,
+            is_repair: false,
+        };
+        // The second message's push is lost, so only a sync fetches it.
+        let (is_healed, has_synced) = (Arc::new(AtomicBool::new(false)), AtomicBool::new(false));
+        let heal = is_healed.clone();
+        let app = crate::model::app(Path::new("unused"), move |command| {
+            let last = 1 + u8::from(has_synced.load(Ordering::Relaxed));
+            let since = |after| (1..=last).map(message).filter(move |it| it.position > after);
+            Ok(Reply::Chat(match command {
+                Ask::Sync => {
+                    has_synced.store(true, Ordering::Relaxed);
+                    return Ok(Reply::Done);
+                }
+                Ask::Chat(ChatCommand::Era) => ChatReply::Era(0),
+                Ask::Chat(ChatCommand::Backlogs) => ChatReply::Backlogs(Vec::new()),
+                Ask::Chat(ChatCommand::Held) => ChatReply::Held(Vec::new()),
+                Ask::Chat(ChatCommand::Inbox { after, .. }) => {
+                    ChatReply::Messages(since(after).collect())
+                }
+                Ask::Chat(ChatCommand::Recorded { after, .. }) => {
+                    ChatReply::Recorded(since(after).map(|it| (it.position, it)).collect())
+                }
+                Ask::Chat(ChatCommand::History { .. }) => ChatReply::Messages(Vec::new()),
+                Ask::Chat(ChatCommand::ReadOwnChat { .. }) => {
+                    ChatReply::OwnChat(lanternpost_client::OwnChatRead {
+                        is_current: is_healed.load(Ordering::Relaxed),
+                        is_held: false,
+                        early: Vec::new(),
+                        inbox: last.into(),
+                    })
+                }
+                Ask::Chat(ChatCommand::Info(_)) => return Err(Error::NotFound("chat".into())),
+                Ask::Chat(ChatCommand::List) => ChatReply::Chats(Vec::new()),
+                _ => return Err(Error::Unreachable),
+            }))
+        });
+        let (out, mut lines) = Out::channel();
+        let seen = Pulse { has_synced: true, caught_up: true, ..Pulse::default() };
+        let (beat, pulse) = watch::channel(seen.clone());
+        beat.send_modify(|it| it.chats += 1);
+        let reader = Reader::new(&app, Resume { after: Some("start".into()) }, &out).await.unwrap();
+        let shown_when_online = async {
+            let mut shown = 0;
+            loop {
+                let line = serde_json::to_value(lines.recv().await).unwrap();
+                heal.fetch_or(line["event"] == "offline", Ordering::Relaxed);
+                shown += usize::from(line.get("id").is_some());
+                if line["event"] == "online" {
+                    return shown;
+                }
+            }
+        };
+        tokio::select! {
+            shown = shown_when_online => assert_eq!(shown, 2),
+            ended = app.watch_on(reader, (pulse, seen), ToldHeld::default()) => panic!("{:?}", ended.err()),
+        }
     }
 
     #[tokio::test]
