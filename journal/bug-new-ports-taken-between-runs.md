@@ -32,3 +32,6 @@ With them, all 90 cluster tests and all 109 tests of the binary passed, while th
 
 A model that did not write this change read it, and found the tests as strict: none lost an assertion, a limit or a step. A new claim is bound before it can be joined, so it still excludes every other.
 The ranges of `dev` and of the check no longer meet, even for the second port of a pair. The suites were then repeated with the change, and no port was refused.
+
+At `dcf8e11`, one small fix before `53d1cd1`, the suites of the command line, the server, the lab and the browser each passed 10 of 10 repeats, and so did `check restore` and `check mishaps`.
+`check local` passed 9 of 10. The failure was a bug in `watch`, and with its fix that check passed 10 of 10. At a load average over 125, `check local` and `check restore` have broken their limit of 2 s.

@@ -178,6 +178,8 @@ Model testers that wrote no product code ran these with the unchanged check, but
 | `b2bc98e` | 61105 | 5 | `all` | 47,668 | 463,195 | C6 C7 | C6: 4. C7: [two messages in flight](bug-new-history-ends-in-a-lost-log.md#attempts-to-break-it) |
 | `b2bc98e` | 61113 | 3 | No `roll_back_all` | 61,064 | 561,812 | None | |
 
+After three more small fixes, at `53d1cd1`, an author ran seed 8801 on three nodes, with churn and five kinds of fault. It saved 8,793 messages and broke no promise, and all 112 cases held.
+
 P9 was exercised only in seed 61105, and held. Of the scripted cases, 107 of the 110 held at `38ab242`: bug 68's failed, and two could not be judged. With those two adapted and two new ones, all 112 held at `8a65c36` and at `b2bc98e`.
 
 At `38ab242` a tester also ran a copy with more faults: power cuts on ext4, slow, hung and full disks, flipped bits, overlapping faults, replaced nodes, and one and five replicas.

@@ -92,5 +92,7 @@ def same_state_and_keys(story: Story) -> Iterator[str]:
         for name, status in poll.statuses.items():
             if sorted(status.get("members", [])) != members:
                 yield f"{name} at {poll.t:.2f} has members {status.get('members')}, not {members}"
+            if not status.get("key_check"):
+                yield f"{name} at {poll.t:.2f} has no safe key"
             if status.get("barred_by"):
                 yield f"{name} is barred at {poll.t:.2f}, which no live device asked for"

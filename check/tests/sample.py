@@ -73,6 +73,11 @@ class Sample:
         status = {"epoch": 1, "root": "r", "key_check": "k", "members": ["ann.0", "ann.1"]}
         self.events.append(Polled(8, "ann", {"ann.0": status, "ann.1": {**status, **changes}}))
 
+    def poll_unsettled(self) -> None:
+        """Ann's devices agree in all, but have no safe key."""
+        status = {"epoch": 1, "root": "r", "key_check": None, "members": ["ann.0", "ann.1"]}
+        self.events.append(Polled(8, "ann", {"ann.0": status, "ann.1": status}))
+
     def broken(self) -> set[str]:
         story = Story(self.events)
         return {judgement.__name__ for judgement in JUDGEMENTS if any(judgement(story))}

@@ -248,6 +248,7 @@ FAULTS: list[tuple[str, list[Step]]] = [
     ("outsiders_stay_out", [history("cat.0", "one")]),
     ("outsiders_stay_out", [send("saved", home="cat.0", chat="x")]),
     ("same_state_and_keys", [lambda sample: sample.poll(key_check="other")]),
+    ("same_state_and_keys", [lambda sample: sample.poll_unsettled()]),
     ("same_state_and_keys", [lambda sample: sample.poll(members=["ann.0"])]),
     ("agree_in_time", [unshow("three"), show(61, "bob.0", "three")]),
     ("agree_in_time", [add(Mark(2, "fault"), Mark(3, "healed")), send("refused")]),

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lanternpost_client::{ChatEvent, Event, Message, Secrets, SendStatus};
 use lanternpost_identity::{Journal, Keyring};
 use lanternpost_store::SavedEntry;
-use lanternpost_wire::Body;
+use lanternpost_wire::{Body, Stored};
 
 use super::audit::{Logs, Truth, key_record};
 use super::ledger::Actor;
@@ -15,6 +15,24 @@ use crate::SendOrder;
 /// Which send a message is, by its text.
 pub(super) fn send_number(message: &Message) -> Option<usize> {
     message.content.text()?.strip_prefix('m')?.parse().ok()
+}
+
+/// Entries that are written while a group has no members, such as cuts, are given to no reader.
+/// Only those may be missing.
+fn first_after_a_gap(log: &BTreeMap<u64, Stored>, restored_at: u64) -> Option<u64> {
+    let (mut last, mut members) = (0, BTreeSet::new());
+    for (&seq, stored) in log {
+        let follows = seq == last + 1 || (last <= restored_at && seq - 1 == restored_at);
+        if !follows && (last == 0 || !members.is_empty()) {
+            return Some(seq);
+        }
+        if let Some(record) = key_record(&stored.entry) {
+            members = record.roster.iter().map(|seat| seat.account).collect();
+        }
+        members.retain(|member| stored.entry.leaver() != Some(*member));
+        last = seq;
+    }
+    None
 }
 
 impl Run {
@@ -81,10 +99,8 @@ impl Run {
         for (chat, log) in &truth.logs {
             let restored_at =
                 if self.is_restored { 1 << lanternpost_wire::ERA_SHIFT } else { u64::MAX };
-            let before = log.range(..=restored_at).count() as u64;
-            let after = (1..=log.len() as u64 - before).map(|place| restored_at + place);
-            if !log.keys().copied().eq((1..=before).chain(after)) && self.everyone_can_read(log) {
-                return Err(format!("P1: a log has a gap: {chat:?}"));
+            if let Some(seq) = first_after_a_gap(log, restored_at) {
+                return Err(format!("P1: a log has a gap: {chat:?}, before {seq}"));
             }
             let messages =
                 log.values().filter(|stored| matches!(stored.entry.body, Body::Message { .. }));
@@ -124,11 +140,6 @@ impl Run {
             self.check_members_open(person, truth)?;
         }
         Ok(())
-    }
-
-    /// Entries written when a group had no members left, such as cuts, are given to no reader.
-    fn everyone_can_read(&self, log: &BTreeMap<u64, lanternpost_wire::Stored>) -> bool {
-        !log.values().any(|stored| stored.entry.body.leaves_by().is_some())
     }
 
     /// P5, P11: from the stored facts alone, each member opens every epoch that a key was sealed to.
@@ -224,5 +235,35 @@ impl Run {
                 of_saved.len() as u64;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternpost_client::{ChatCommand, ChatRef, Command};
+
+    use super::*;
+    use crate::World;
+    use crate::run::audit::logs_of;
+
+    #[test]
+    fn a_gap_is_noticed_although_someone_has_left() {
+        let mut world = World::new(1, 1);
+        let [ada, bob, _] = ["ada", "bob", "cyd"].map(|name| world.sign_up(name).0);
+        let chat = world.create_group(ada, "three", &["bob", "cyd"]);
+        world.run_for(1_000);
+        let leave = ChatCommand::LeaveGroup(ChatRef::Id(chat));
+        world.call(bob, Command::Chat(leave)).unwrap();
+        for text in ["one", "two"] {
+            assert_eq!(world.send(ada, &chat.to_string(), text).status, SendStatus::Saved);
+        }
+        let (account, keys) = world.keys(ada);
+        let log = logs_of(&mut world, account, &keys).unwrap().remove(&chat).unwrap();
+        let mut log: BTreeMap<_, _> = log.into_iter().map(|stored| (stored.seq, stored)).collect();
+        assert_eq!(first_after_a_gap(&log, u64::MAX), None);
+
+        let last = *log.keys().last().unwrap();
+        log.remove(&(last - 1));
+        assert_eq!(first_after_a_gap(&log, u64::MAX), Some(last));
     }
 }
