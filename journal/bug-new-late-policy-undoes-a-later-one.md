@@ -22,8 +22,27 @@ A replacement of the shares repeats the policy, and nothing may delay the shares
 An independent model tester found two gaps, on real processes. The first fix asked for a signature whenever a proposal of a policy waited, and after any lone removal, where 0.2.0 said `done`. The device now goes by the facts that it has itself submitted.
 And after a restore, one device called the restored policy done, and a lost one then undid it. That now waits for signatures. The three tests follow the first one in `races.rs`.
 
-One form is open. A policy that is really written after a restore, by devices that know nothing of the lost one, has the same parents as that one, and loses to it half of the time (J5):
-`known_issue_a_policy_that_a_restore_lost_does_not_undo_one_that_was_set_since`. No code was tried, since each way that was thought through breaks another promise. The store can't refuse the lost fact, because lost removals may descend from it.
-Another rank would change the state of journals that 0.2.0 stored, and devices hold nothing that says which fact came later.
+## A policy that a restore has lost
+A policy that is really written after a restore, by devices that know nothing of the lost one, has the same parents as that one, and lost to it half of the time (J5). It always lost if the lost branch was longer.
+The store can't refuse the lost fact, because lost removals may descend from it. This was first left open, on the wrong guess that devices hold nothing that says which fact came later. They know how often the cluster has been restored.
+
+The last signer now writes that count into the fact, and policies are compared by it before their rank. A fact inherits the highest count in its past, so a descendant still always wins. A count of 0 is left out, so every fact and checkpoint
+of 0.2.0 has the bytes and the state that it had. A false count gains nothing that a chain of rotations would not.
+
+| Option | Why not |
+|---|---|
+| Put the count into the change | A proposal that the backup holds would be completed with the old count. |
+| Raise the fact's depth | The epoch's number, which users see, would jump. |
+| Have devices set the later policy again | The lost one would hold meanwhile, and may ask for more signatures than those devices have. |
+
+Setting the policy in force was also called done with no fact once the three days were over, although a member can give a lost one back at any time. It is now written if no policy has been set since the last restore.
+
+`a_policy_that_a_restore_lost_does_not_undo_one_that_was_set_since` was expected to fail before. `the_restored_policy_is_signed_once_however_late_and_then_outlasts_a_longer_lost_branch` covers the late case,
+and the journal's property tests now draw counts, and compare with the reference.
+
+**Cost.** One byte in such a fact. After each restore, the first `policy set` needs its signatures even if it changes nothing.
+
+The count tells only of restores. If every disk is put back with no `cluster restore`, two policies still go by rank: `known_issue_a_policy_that_a_rollback_lost_does_not_undo_one_that_was_set_since`.
+Devices that never saw the lost fact are then in the very state of devices whose cluster lost nothing. Only a clock could order the two, and a fast one would let a given-up policy beat later ones.
 
 A thief can't use `Resubmit` to void a policy alone (`a_thief_cannot_void_a_policy_by_calling_its_back_dated_removal_lost`). By reading, enough stolen devices to remove others can, within three days of a restore. They could remove every other device anyway.

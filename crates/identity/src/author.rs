@@ -5,7 +5,7 @@
 
 use lanternpost_crypto::{CryptoRng, KemPublic, Secret};
 
-use crate::fact::{Body, Header};
+use crate::fact::{self, Body, Header};
 use crate::keyring::{SEAL, epoch_kem, link_key, note_key};
 use crate::kv::Overlay;
 use crate::sabotage::{Rule, broken};
@@ -41,7 +41,7 @@ pub fn create_account(
         attestations: Vec::new(),
         note: Vec::new(),
     };
-    complete(device, proposal, &holders, &[], note, rng)
+    complete(device, proposal, &holders, &[], note, 0, rng)
 }
 
 impl Keyring {
@@ -92,6 +92,20 @@ impl Keyring {
         note: &[u8],
         rng: &mut (impl CryptoRng + ?Sized),
     ) -> Result<FullFact, Invalid> {
+        self.author_after(0, kv, journal, proposal, note, rng)
+    }
+
+    /// As [`author`](Self::author), in a cluster that has been restored so often. A policy then
+    /// outranks any that those restores have lost (J5).
+    pub fn author_after(
+        &self,
+        restores: u8,
+        kv: &(impl Kv + ?Sized),
+        journal: &Journal,
+        proposal: &Proposal,
+        note: &[u8],
+        rng: &mut (impl CryptoRng + ?Sized),
+    ) -> Result<FullFact, Invalid> {
         if proposal.account != journal.account() {
             return Err(Invalid::WrongAccount);
         }
@@ -111,7 +125,7 @@ impl Keyring {
             self.unreached(kv, journal, &journal.positions_of(&proposal.parents)?, &[]).to_link;
         // Only a flood of junk links gets here. The oldest matter most; the next fact links the rest.
         older.drain(..older.len().saturating_sub(if broken(Rule::K1) { 0 } else { MAX_LINKS }));
-        complete(self.keys(), proposal, &holders, &older, note, rng)
+        complete(self.keys(), proposal, &holders, &older, note, restores, rng)
     }
 
     /// Proposes and completes, on today's heads, a change that this holder can sign alone.
@@ -176,6 +190,7 @@ fn complete(
     holders: &[(DeviceId, KemPublic)],
     older: &[(EpochId, Secret)],
     note: &[u8],
+    restores: u8,
     rng: &mut (impl CryptoRng + ?Sized),
 ) -> Result<FullFact, Invalid> {
     let secret = Secret::generate(rng);
@@ -200,5 +215,8 @@ fn complete(
     let Proposal { account, parents, change, attestations, .. } = proposal;
     let header = Header { version: FACT_VERSION, account, parents, author: author.id() };
     let body = Body { change, attestations, epoch_key, secrets: secrets.hash() };
-    Ok(FullFact { fact: Fact::sign_bytes(crate::encode(&(header, body)), author)?, secrets })
+    Ok(FullFact {
+        fact: Fact::sign_bytes(fact::encode(&header, &body, restores), author)?,
+        secrets,
+    })
 }

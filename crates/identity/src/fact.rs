@@ -46,6 +46,14 @@ pub(crate) struct Body {
     pub secrets: Hash,
 }
 
+/// The bytes of a fact. A count of restores follows a policy that devices set, unless it is 0.
+pub(crate) fn encode(header: &Header, body: &Body, restores: u8) -> Vec<u8> {
+    let is_counted = matches!(body.change, Change::PolicyChanged { recovery: None, .. });
+    let mut bytes = crate::encode(&(header, body));
+    bytes.extend((is_counted && restores > 0).then_some(restores));
+    bytes
+}
+
 /// A signed change to an account, without the seals, links and note. Clones share their bytes.
 ///
 /// Decoding accepts only the canonical encoding, and checks no signature: a
@@ -59,6 +67,7 @@ struct Parsed {
     id: FactId,
     header: Header,
     body: Option<Body>,
+    restores: u8,
     verdict: OnceLock<Result<(), Invalid>>,
 }
 
@@ -91,6 +100,12 @@ impl Fact {
     /// What it says. `None` for a fact of an unknown version.
     pub fn change(&self) -> Option<&Change> {
         self.body().map(|body| &body.change)
+    }
+
+    /// How often the cluster had been restored when devices set this policy (J5). It is 0 for any
+    /// other change.
+    pub fn restores(&self) -> u8 {
+        self.0.restores
     }
 
     /// The account's name, if this is its first fact.
@@ -175,16 +190,20 @@ impl Fact {
     fn parse(bytes: Vec<u8>, signature: Signature) -> Result<Self, Invalid> {
         let (header, rest) =
             postcard::take_from_bytes::<Header>(&bytes).map_err(|_| Invalid::Malformed)?;
-        let body = match header.version {
+        let (body, restores) = match header.version {
             0 => return Err(Invalid::Malformed),
-            FACT_VERSION => Some(postcard::from_bytes(rest).map_err(|_| Invalid::Malformed)?),
-            _ => None,
+            FACT_VERSION => {
+                let (body, rest) =
+                    postcard::take_from_bytes(rest).map_err(|_| Invalid::Malformed)?;
+                (Some(body), rest.first().copied().unwrap_or(0))
+            }
+            _ => (None, 0),
         };
-        if body.as_ref().is_some_and(|body: &Body| crate::encode(&(&header, body)) != bytes) {
+        if body.as_ref().is_some_and(|body| encode(&header, body, restores) != bytes) {
             return Err(Invalid::Malformed);
         }
-        let id = id_of(&bytes);
-        Ok(Self(Arc::new(Parsed { bytes, signature, id, header, body, verdict: OnceLock::new() })))
+        let (id, verdict) = (id_of(&bytes), OnceLock::new());
+        Ok(Self(Arc::new(Parsed { bytes, signature, id, header, body, restores, verdict })))
     }
 }
 

@@ -122,7 +122,7 @@ pub(super) fn set_policy(grant: Option<u8>, revoke: Option<u8>) -> Flow {
                     && !journal.has_policy_beside(fact.parents())
             };
             let is_written = is_alone
-                || is_guarded && cx.restores() > 0
+                || u64::from(journal.restores()) < cx.restores()
                 || cx.db.scan(&Table::WholeFacts.key(), &[], usize::MAX).iter().any(may_arrive);
             match is_written {
                 true => make(env, change, String::new(), 0),
@@ -388,7 +388,9 @@ fn author_now(
     let me = cx.standing.me.as_ref().ok_or(Error::NoAccount)?;
     let journal = cx.contacts.journal(&me.account).ok_or(Error::NotCurrent)?;
     let bytes = note.encode_with_rungs(cx.now_ms, hashes_of(&note, &hashes), &rungs);
-    let full = me.keyring.author(&cx.db, journal, &proposal, &bytes, &mut cx.rng)?;
+    let restores = cx.restores().try_into().unwrap_or(u8::MAX);
+    let full =
+        me.keyring.author_after(restores, &cx.db, journal, &proposal, &bytes, &mut cx.rng)?;
     let (signers, leaves) =
         (full.fact.signers().count(), proposal.change.removed().contains(&me.device));
     // A device that is out can't learn how its removal ends. The others see it through.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use std::collections::HashSet;
 
-use super::view::{Effect, Role, Seat, View};
+use super::view::{Effect, Role, Seat, Setting, View};
 use super::{Journal, Positions, Record, Seats};
 use crate::{Change, DeviceId, Fact, FactId, Invalid, MAX_MEMBERS, Proposal};
 
@@ -71,7 +71,12 @@ impl Journal {
         let tips = &self.view_of(&parents).tips;
         let past: HashSet<_> = tips.iter().flat_map(|tip| self.effects_behind(*tip, 0)).collect();
         let mut effects = (0..).zip(&self.records).filter(|(at, _)| !past.contains(at));
-        effects.any(|(_, record)| record.effect.as_ref().is_some_and(|it| it.policy.is_some()))
+        effects.any(|(_, record)| record.effect.iter().any(|it| it.setting.policy().is_some()))
+    }
+
+    /// How often the cluster had been restored when devices last set a policy.
+    pub fn restores(&self) -> u8 {
+        self.restores_in(&self.summary.today)
     }
 
     /// This journal as `removal` would leave it. `None` if it removes no one.
@@ -109,7 +114,7 @@ impl Journal {
             }
             return Err(Invalid::UnknownVersion);
         };
-        self.judge_change(fact.id(), parents, change, &signers)
+        self.judge_change((fact.id(), fact.restores()), parents, change, &signers)
     }
 
     /// The holders after `change`, each with the fact that enrolled it (`None` for this one).
@@ -119,8 +124,12 @@ impl Journal {
         change: &Change,
         signers: &[DeviceId],
     ) -> Result<Vec<(DeviceId, Option<FactId>)>, Invalid> {
-        let record =
-            self.judge_change(FactId::default(), self.positions_of(parents)?, change, signers)?;
+        let record = self.judge_change(
+            (FactId::default(), 0),
+            self.positions_of(parents)?,
+            change,
+            signers,
+        )?;
         let old = record.view.holders.iter().filter(|seat| seat.grant != self.end());
         let old = old.map(|seat| (self.key(*seat), Some(self.id_at(seat.grant))));
         let mut holders: Vec<_> =
@@ -131,7 +140,7 @@ impl Journal {
 
     fn judge_change(
         &self,
-        id: FactId,
+        (id, restores): (FactId, u8),
         parents: Positions,
         change: &Change,
         signers: &[DeviceId],
@@ -141,7 +150,7 @@ impl Journal {
             after: past.tips.clone(),
             device: change.device().map(Into::into),
             recovery: change.recovery().map(Into::into),
-            policy: change.policy(),
+            setting: Setting::new(change.policy(), restores.max(self.restores_in(&past))),
             ..Effect::default()
         };
         let mut author = Seat { grant: self.end(), role: Role::Device };

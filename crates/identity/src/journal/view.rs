@@ -52,8 +52,39 @@ pub(super) struct Effect {
     pub need: u8,
     pub device: Option<Grant>,
     pub recovery: Option<Grant>,
-    pub policy: Option<Policy>,
+    pub setting: Setting,
     pub revokes: Seats,
+}
+
+/// What a fact means for the policy. The first two are stored as version 0.2.0 stored an option.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) enum Setting {
+    #[default]
+    Keeps,
+    Sets(Policy),
+    /// With the highest count of restores in the fact and its past.
+    AfterRestores(Option<Policy>, u8),
+}
+
+impl Setting {
+    pub fn new(policy: Option<Policy>, restores: u8) -> Self {
+        match restores {
+            0 => policy.map_or(Self::Keeps, Self::Sets),
+            _ => Self::AfterRestores(policy, restores),
+        }
+    }
+
+    pub fn policy(self) -> Option<Policy> {
+        match self {
+            Self::Keeps => None,
+            Self::Sets(policy) => Some(policy),
+            Self::AfterRestores(policy, _) => policy,
+        }
+    }
+
+    fn restores(self) -> u8 {
+        if let Self::AfterRestores(_, restores) = self { restores } else { 0 }
+    }
 }
 
 impl Effect {
@@ -120,7 +151,7 @@ impl Journal {
         assemble(
             smallvec::smallvec![self.end()],
             holders.collect(),
-            effect.policy.unwrap_or(past.policy),
+            effect.setting.policy().unwrap_or(past.policy),
             revocations,
         )
     }
@@ -146,22 +177,34 @@ impl Journal {
         let mut best_policy = None;
         for &at in window {
             let effect = self.effect(at);
-            if effect.policy.is_none() && effect.device.is_none() {
+            let policy = effect.setting.policy();
+            if policy.is_none() && effect.device.is_none() {
                 continue;
             }
             let sound =
                 effect.signers.iter().filter(|signer| replay.is_sound(**signer, at)).count();
             if sound >= effect.need.into() || broken(Rule::J4) {
                 effect.grants(at).for_each(|(seat, _)| replay.history(seat).in_force.push(seat));
-                best_policy = best_policy.max(effect.policy.map(|_| (self.rank(at), at)));
+                let rank = (effect.setting.restores(), self.rank(at));
+                best_policy = best_policy.max(policy.map(|_| (rank, at)));
             }
         }
         let unrevoked = replay.keys.values().filter(|history| history.revoked_by.is_empty());
         let seats = unrevoked
             .filter_map(|history| history.in_force.iter().max_by_key(|seat| self.rank(seat.grant)));
         let holders = seats.map(|seat| (*seat, self.grant(*seat))).collect();
-        let policy = best_policy.and_then(|(_, at)| self.effect(at).policy).unwrap_or(base.policy);
-        assemble(tips, holders, policy, base.revocations + revoking.len() as u32)
+        let policy = best_policy.and_then(|(_, at)| self.effect(at).setting.policy());
+        assemble(
+            tips,
+            holders,
+            policy.unwrap_or(base.policy),
+            base.revocations + revoking.len() as u32,
+        )
+    }
+
+    /// The highest count of restores among the facts behind `view`.
+    pub(super) fn restores_in(&self, view: &View) -> u8 {
+        view.tips.iter().map(|tip| self.effect(*tip).setting.restores()).max().unwrap_or(0)
     }
 
     /// `from` and the facts with effects in its past, back as far as position `floor`.

@@ -96,7 +96,16 @@ impl Schedule {
             signers.retain(|signer| *signer != anyone);
             signers.push(anyone);
         }
-        forge::fact(*account, &parents, change, &signers, rng.random())
+        let is_counted = matches!(change, Change::PolicyChanged { recovery: None, .. });
+        let salt: u64 = rng.random();
+        let fact = forge::fact(*account, &parents, change, &signers, salt);
+        match [0, 0, 1, 2][salt as usize % 4] {
+            restores @ 1.. if is_counted => {
+                Fact::sign_bytes([fact.bytes(), &[restores]].concat(), signers[0])
+                    .expect("it parses")
+            }
+            _ => fact,
+        }
     }
 
     pub fn journal(&self, facts: &[Fact]) -> Journal {

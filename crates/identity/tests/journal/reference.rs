@@ -97,6 +97,10 @@ impl Reference {
         (self.0[&id].depth, id)
     }
 
+    fn restores(&self, valid: &Valid) -> u8 {
+        valid.past.iter().map(|id| self.0[id].fact.restores()).fold(valid.fact.restores(), u8::max)
+    }
+
     /// J3 to J5.
     pub fn reduce(&self, set: &Set) -> State {
         let mut ranked: Vec<_> = set.iter().map(|id| &self.0[id]).collect();
@@ -128,8 +132,9 @@ impl Reference {
             recovery: holders(Change::recovery),
             policy: in_force
                 .iter()
-                .rev()
-                .find_map(|valid| valid.change().policy())
+                .filter(|valid| valid.change().policy().is_some())
+                .max_by_key(|valid| (self.restores(valid), self.rank(valid.fact.id())))
+                .and_then(|valid| valid.change().policy())
                 .expect("the first fact has one"),
             joined: ranked.iter().flat_map(|valid| valid.grants()).collect(),
         }

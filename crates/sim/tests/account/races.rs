@@ -530,8 +530,7 @@ fn one_device_does_not_call_the_restored_policy_done_while_a_lost_one_may_come_b
 }
 
 #[test]
-#[should_panic(expected = "a lost policy has undone a later one")]
-fn known_issue_a_policy_that_a_restore_lost_does_not_undo_one_that_was_set_since() {
+fn a_policy_that_a_restore_lost_does_not_undo_one_that_was_set_since() {
     // Which fact ranks higher depends on the seed.
     for seed in 60..72 {
         let (mut world, devices @ [a, b, c, d]) = lose_a_policy(seed);
@@ -541,6 +540,51 @@ fn known_issue_a_policy_that_a_restore_lost_does_not_undo_one_that_was_set_since
         let grant = assert_agree(&mut world, &devices).grant;
         assert_eq!(grant, 3, "a lost policy has undone a later one");
     }
+}
+
+#[test]
+fn the_restored_policy_is_signed_once_however_late_and_then_outlasts_a_longer_lost_branch() {
+    let (mut world, devices @ [a, b, c, d], _) = ada_with(73);
+    let backup = world.back_up();
+    [c, d].into_iter().for_each(|who| world.crash(who));
+    (0..3).for_each(|_| _ = world.change(&[a], Command::Rotate));
+    assert_eq!(world.change(&[a, b], set_grant(1)), ChangeStatus::Done);
+    [a, b].into_iter().for_each(|who| world.crash(who));
+    crate::restores::restore(&mut world, &backup);
+    world.skip(2 * lanternpost_wire::limits::REMOVAL_WAIT_MS);
+    [c, d].into_iter().for_each(|who| world.restart(who));
+    let sign = pending(&mut world, c, set_grant(2));
+    assert_eq!(world.change(&[d], sign), ChangeStatus::Done);
+    assert_eq!(world.change(&[c], set_grant(2)), ChangeStatus::Done);
+    [a, b].into_iter().for_each(|who| world.restart(who));
+    world.run_for(10_000);
+    assert_eq!(assert_agree(&mut world, &devices).grant, 2);
+}
+
+#[test]
+#[should_panic(expected = "a lost policy has undone a later one")]
+fn known_issue_a_policy_that_a_rollback_lost_does_not_undo_one_that_was_set_since() {
+    let (mut world, devices @ [a, b, c, d], _) = ada_with(75);
+    let disks = world.copy_disks();
+    [c, d].into_iter().for_each(|who| world.crash(who));
+    world.change(&[a], Command::Rotate);
+    assert_eq!(world.change(&[a, b], set_grant(1)), ChangeStatus::Done);
+    [a, b].into_iter().for_each(|who| world.crash(who));
+    world.roll_back(disks);
+    [c, d].into_iter().for_each(|who| world.restart(who));
+    assert_eq!(world.change(&[c, d], set_grant(3)), ChangeStatus::Done);
+    [a, b].into_iter().for_each(|who| world.restart(who));
+    world.run_for(10_000);
+    assert_eq!(assert_agree(&mut world, &devices).grant, 3, "a lost policy has undone a later one");
+}
+
+#[test]
+fn a_lost_policy_comes_back_if_none_was_set_since() {
+    let (mut world, devices @ [a, b, c, _]) = lose_a_policy(74);
+    (0..3).for_each(|_| _ = world.change(&[c], Command::Rotate));
+    [a, b].into_iter().for_each(|who| world.restart(who));
+    world.run_for(10_000);
+    assert_eq!(assert_agree(&mut world, &devices).grant, 1);
 }
 
 #[test]
