@@ -77,17 +77,21 @@ A removal that has a receipt never goes this way, since its target may still hav
 If only the author holds the removal, it bars its target at once, and then takes another device's signature, the shares or three days. Until then the author is not current. No fix is possible: a thief can sign
 the same bytes after the restore, and would put the owner out before the owner's lost facts were back. The test is `known_issue_a_lost_removal_with_no_receipt_comes_back_at_once_from_its_author_alone`.
 
+## Where one member's word is less than the policy asks for
+
+That fix did not reach a late removal whose author is out if the account's `revoke` is 2 or more, or if the removal would void another device or a policy. Taking it at once would let a thief spend a kept receipt.
+It now counts as the vote of the member who brings it. Its targets are barred at once, and go out when a second device agrees or after three days. Meanwhile they can answer, and the others can outvote that member.
+A thief gains less than it had, since a kept removal whose author is still a member is admitted at once.
+
+`a_late_lost_removal_whose_author_is_out_comes_back_although_it_voids_a_device` was expected to fail before. So was `a_late_lost_removal_whose_author_is_out_comes_back_where_removals_take_two`, which asked for the removal
+at once. It now asks for the bar at once, and for the removal after a second device or the wait. `the_other_devices_can_outvote_one_that_brings_a_kept_removal_where_removals_take_two` covers the thief.
+
+**Cost.** The device that holds such a removal is not current until then.
+
 ## What is left
 
-That attempt does not reach a late removal whose author is out if the account's `revoke` is 2 or more, or if the removal would void another
-device. One member's word is then less than the policy asks for, and taking it would let a thief spend a kept receipt. A fact that was
-fetched from version 0.2.0 has no receipt, and is refused if it misses today's threshold. A device that holds any of these says that it is not
-current, and can't change the account until other devices have made the same change.
-Each form has its test:
-
-- `known_issue_a_late_lost_removal_whose_author_is_out_comes_back_where_removals_take_two`
-- `known_issue_a_late_lost_removal_whose_author_is_out_comes_back_although_it_voids_a_device`
-- `known_issue_a_lost_removal_with_no_receipt_comes_back_where_removals_now_take_two`, which passes if the device is left its receipts
+A fact that was fetched from version 0.2.0 has no receipt, and is refused if it misses today's threshold. As shown above, no fix is possible. The test is
+`known_issue_a_lost_removal_with_no_receipt_comes_back_where_removals_now_take_two`, which passes if the device is left its receipts.
 
 ## Attempts to break it
 

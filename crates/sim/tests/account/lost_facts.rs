@@ -251,8 +251,7 @@ fn as_a_second_lone_removal_it_bars_at_once_and_then_takes_a_second_device_or_th
 }
 
 #[test]
-#[should_panic(expected = "the sleeper can't change its account")]
-fn known_issue_a_late_lost_removal_whose_author_is_out_comes_back_although_it_voids_a_device() {
+fn a_late_lost_removal_whose_author_is_out_comes_back_although_it_voids_a_device() {
     let (mut world, [sleeper, old, tablet, laptop]) = remove_the_author_of_a_lost_removal(24);
     world.skip(2 * REMOVAL_WAIT_MS);
     world.run_for(2_000);
@@ -294,15 +293,41 @@ fn known_issue_a_lost_removal_with_no_receipt_comes_back_where_removals_now_take
 }
 
 #[test]
-#[should_panic(expected = "the sleeper can't change its account")]
-fn known_issue_a_late_lost_removal_whose_author_is_out_comes_back_where_removals_take_two() {
-    let (mut world, [sleeper, _, tablet, laptop]) = remove_the_author_of_a_lost_removal(21);
+fn a_late_lost_removal_whose_author_is_out_comes_back_where_removals_take_two() {
+    for waits in [false, true] {
+        let (mut world, [sleeper, old, tablet, laptop]) = bring_back_where_removals_take_two();
+        if waits {
+            world.skip(REMOVAL_WAIT_MS);
+        } else {
+            world.remove(&[tablet, laptop], old);
+        }
+        world.run_for(30_000);
+        let rotated = change_status(world.call(sleeper, Command::Rotate));
+        assert_eq!(rotated, Ok(ChangeStatus::Done), "the sleeper can't change its account");
+        assert_eq!(assert_agree(&mut world, &[sleeper, tablet, laptop]).revoke, 2);
+    }
+}
+
+#[test]
+fn the_other_devices_can_outvote_one_that_brings_a_kept_removal_where_removals_take_two() {
+    let (mut world, [sleeper, old, tablet, laptop]) = bring_back_where_removals_take_two();
+    world.remove(&[tablet, laptop], sleeper);
+    world.skip(2 * REMOVAL_WAIT_MS);
+    world.run_for(30_000);
+    assert_eq!(world.status(old).barred_by, None);
+    assert_agree(&mut world, &[old, tablet, laptop]);
+}
+
+/// The sleeper's word bars the old device at once, and does not put it out.
+fn bring_back_where_removals_take_two() -> (World, [Who; 4]) {
+    let (mut world, all @ [sleeper, old, tablet, laptop]) = remove_the_author_of_a_lost_removal(21);
     let stricter = Command::SetPolicy { grant: None, revoke: Some(2) };
     assert_eq!(world.change(&[tablet, laptop], stricter), ChangeStatus::Done);
     world.restart(sleeper);
     world.run_for(30_000);
-    let rotated = change_status(world.call(sleeper, Command::Rotate));
-    assert_eq!(rotated, Ok(ChangeStatus::Done), "the sleeper can't change its account");
+    let status = world.status(old);
+    assert_eq!((status.barred_by, status.removed), (Some(id(&mut world, sleeper)), false));
+    (world, all)
 }
 
 fn restore_and_wait(world: &mut World, backup: &Backup) {

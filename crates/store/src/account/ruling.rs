@@ -81,7 +81,7 @@ impl Referee for Ruling {
             self.take_back_late(&effect)?;
         } else if let Some(member) = self.adopter(&effect) {
             effect.signers = vec![member];
-            self.judge(&effect)?;
+            self.adopt(&effect)?;
         } else {
             today?;
             let overrides = crosses_policy && effect.before.policy != effect.after.policy;
@@ -140,13 +140,21 @@ impl Ruling {
         self.voucher(effect).is_some() && self.is_trusted(effect.fact.author(), effect)
     }
 
-    /// S8. A late removal whose author is out counts as that of the member who brings it, if that
-    /// member could ask for the same alone.
+    /// S8. A late removal whose author is out counts as that of the member who brings it.
     fn adopter(&self, effect: &Effect<'_>) -> Option<DeviceId> {
-        let is_plain =
-            !effect.targets.is_empty() && !effect.voids() && effect.joined().count() == 0;
+        let is_removal = !effect.targets.is_empty() && effect.joined().count() == 0;
         let is_out = !effect.before.members.contains(&effect.fact.author());
-        self.voucher(effect).filter(|_| is_plain && is_out && effect.before.policy.revoke == 1)
+        self.voucher(effect).filter(|_| is_removal && is_out)
+    }
+
+    /// If that member could not ask for the same alone, its word is only a vote, which the targets
+    /// have three days to answer.
+    fn adopt(&mut self, effect: &Effect<'_>) -> Result<(), Refusal> {
+        match effect.voids() || effect.before.policy.revoke > 1 {
+            true if effect.after.members.is_empty() => Err(Refusal::LastDevice),
+            true => self.judge_further_removal(effect),
+            false => self.judge(effect),
+        }
     }
 
     /// The member who has brought the fact, if its word counts. It never does for a new recovery key.
