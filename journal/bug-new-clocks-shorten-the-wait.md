@@ -33,12 +33,24 @@ The simulator's `skip` now adds to the running time as well as to the wall clock
 ## A bug that the fix caused
 The simulator's `thieves` mode found it, in 2 seeds of 1,200. A backup held an open dispute, in which a device that a thief had put out still had its vote. After the restore, the dispute's end on the old count
 was compared with the new count, and so was long past. The device lost its vote, and the owner could not outvote the thief. Keeping every such dispute open would be wrong too: one is closed only when it is next looked at, so a thief who was
-removed a year before would vote again. A dispute now stores how its count stood to the wall clocks, and those decide whether it was over at the restore. So a clock that jumps ahead at a restore can still cost
-that one vote, as it could before, and one that is behind can revive one, but neither shortens a wait. `a_device_that_was_put_out_has_its_vote_after_a_restore_only_if_its_three_days_were_not_over` shows it.
+removed a year before would vote again. The first remedy had the wall clocks decide whether a dispute was over at the restore. So a clock that jumped ahead could still cost
+that one vote, and one that was behind could revive one. `a_device_that_was_put_out_has_its_vote_after_a_restore_only_if_its_three_days_were_not_over` shows it.
 
 Two seeds of 3,000 then revived such a vote. The simulator's `skip` moved the running time at once, but the nodes' agreed wall time only at their next vote, so for 100 ms the wall clocks seemed days behind. It now moves both.
 
-`known_issue_a_device_that_was_put_out_has_its_vote_after_a_restore_whatever_the_clocks_say` shows the vote that a wrong clock still costs.
+## The vote no longer rests on a clock
+Those wall clocks were wrong even when they were right. A cluster that died an hour after a thief had put a device out, and was restored four days later, took that device's vote away, although it had never served in between.
+
+While one of its disputes may be open, a shard's leader now writes the running time into the log, once a minute and at the dispute's end. So a backup says by itself which disputes were over. One that was not starts again at the restore, as every bar's wait does.
+The objection to ticks above does not hold here: they stop with the last dispute, and no wait is measured by them.
+
+Nothing in a backup says whether the cluster went on serving after it. A device therefore has its vote again if the backup was made within its three days, however late the restore comes. That is the safer side.
+Such a vote bars no one, and helps a thief only beside a second stolen device, while a vote that is dropped lets one stolen device tie with the owner.
+
+`a_device_that_was_put_out_has_its_vote_after_a_restore_whatever_the_clocks_say` was expected to fail before. `a_clock_that_is_behind_at_a_restore_revives_no_vote` and `an_outage_before_a_restore_takes_no_vote_away` are new.
+The older test let the three days pass after the backup, which no restored cluster can tell from a clock that is ahead. They now pass before it, and the test also covers two restores in a row.
+
+**Cost.** One command a minute in a shard that has an open dispute, and one small row.
 
 ## Attempts to break it
 An independent model tester, on real processes, had one node shorten a wait in three ways, since all take the highest count.

@@ -36,9 +36,21 @@ The five in `crates/sim/tests/trusted_disks.rs`. Each fails if the shards are no
 Three commands, two queries, a key in each shard, and a field in two messages between nodes. After `trust-disk`, every connected device syncs, and every standing and account in the cluster is read once
 for each node that was given the word, at most.
 
-## What remains
-Until the checks have run, which takes seconds in a small cluster, the second form holds, a stranger who takes a free name keeps it, and a removal can be confirmed before a shard whose registration was lost has heard of it. That shard is told when its check comes, and
-the account's devices are made to sign in again, so that they write the cuts. A node that stops before the shards have leapt forgets the word; the others have it too, and `trust-disk` can be repeated.
+## The time before the checks have run
+At first a stranger who took a free name in that time kept it, and a removal could be confirmed before a shard whose registration was lost had heard of it. That lasted seconds, or for as long as the other shard was down,
+since only that shard knew of the name or the conversation.
 
-`known_issue_a_name_whose_claim_was_lost_is_never_free` shows the seconds in which a stranger can take a name, before the shards have reconciled.
-`known_issue_a_removal_waits_for_a_shard_whose_registration_was_lost` shows the removal. That form lasts for as long as the other shard is down, since only that shard knows of the conversation.
+A shard that has leapt is now *in doubt* until its leader has seen every shard finish its check. Meanwhile it gives out no free name, does not say that a name or a set of shares has no account, and calls no removal confirmed and no bar told.
+The removal itself takes effect at once, wherever the shard can tell of it. An account that returns with its receipt takes its name without waiting.
+
+A shard that has not leapt yet would look as if it had finished. So a leap carries a number for the operator's word, and a shard in doubt passes that on to any that has a lower one. That also makes the word outlast the nodes that were given it.
+
+| Option | Why not |
+|---|---|
+| Have each shard fetch what it may have lost | Every shard would read every account of the cluster. |
+| Doubt only where entries were lost | No node knows which shards those are. |
+| Take the name back from the stranger later | Contacts would have pinned it to the stranger by then. |
+
+`a_name_whose_claim_was_lost_is_never_free` and `a_removal_waits_for_a_shard_whose_registration_was_lost` were expected to fail before. Each now also checks that the wait ends.
+
+**Cost.** Two commands and a query. After `trust-disk`, sign-ups and the confirmation of removals wait in the whole cluster until every shard has served and been checked. If a shard has lost all its replicas, that takes a restore.

@@ -1,11 +1,13 @@
 //! What follows an operator's word that the disks will do: every shard leaps, and then its leader has
-//! the standings that it holds, and its accounts' claims, checked. See [`lanternpost_store::Leap`].
+//! the standings that it holds, and its accounts' claims, checked, and waits for the other shards to do
+//! the same. See [`lanternpost_store::Leap`]. A leader also tells its shard the time, if that asks.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
-use lanternpost_store::{Claim, Command, Outcome, Placed, Query};
+use lanternpost_store::{Claim, Command, Leap, Outcome, Placed, Query};
 use lanternpost_wire::{Answer, Failure, NodeId};
 
 use crate::Node;
@@ -19,6 +21,8 @@ const PAUSE_MS: u64 = 500;
 pub(crate) struct Reconciling {
     /// The shards that this node has yet to make leap.
     to_leap: BTreeSet<ShardId>,
+    /// As in [`Command::Leap`].
+    word: u64,
     /// When the next attempt may begin, which is never while one is under way.
     due_ms: BTreeMap<Errand, u64>,
 }
@@ -27,6 +31,8 @@ pub(crate) struct Reconciling {
 pub(crate) enum Errand {
     Leap(ShardId),
     Check(ShardId),
+    Assure(ShardId),
+    Tick(ShardId),
 }
 
 impl Reconciling {
@@ -44,7 +50,7 @@ impl Node {
     /// As [`Host::trust_disk`](lanternpost_replica::Host::trust_disk), and mends what that can break.
     pub fn trust_disk(&mut self, gone: &[NodeId]) {
         self.host.trust_disk(gone);
-        self.running_time.begin_generation(self.now.unix_ms);
+        self.reconciling.word = self.running_time.begin_generation(self.now.unix_ms);
         self.reconciling.to_leap.extend(0..self.shard_count());
     }
 
@@ -56,26 +62,38 @@ impl Node {
     pub(crate) fn leap_first(&mut self, shard: ShardId) {
         if self.reconciling.to_leap.contains(&shard) {
             // If it is refused or lost, the errand makes up for it.
-            self.host.propose(shard, Command::Leap { shard }.encode()).ok();
+            let word = self.reconciling.word;
+            self.host.propose(shard, Command::Leap { shard, word }.encode()).ok();
         }
     }
 
     pub(crate) fn sweep_reconciling(&mut self) {
-        let shards = self.shard_count();
+        let (shards, times) = (self.shard_count(), self.times().ok());
         for shard in 0..shards {
             let leader = self.host.leader(shard);
             if leader.is_some() && self.reconciling.to_leap.contains(&shard) {
-                self.run_errand(Errand::Leap(shard), || Step::Do(Command::Leap { shard }).last());
+                let leap = Command::Leap { shard, word: self.reconciling.word };
+                self.run_errand(Errand::Leap(shard), || Step::Do(leap).last());
             }
-            let Some(leap) = self.host.read(shard, |machine, _| machine.leap()) else { continue };
+            let state = self.host.read(shard, |machine, _| (machine.leap(), machine.watch()));
+            let Some((leap, watch)) = state else { continue };
             // Reconciling can leave a debt without any change to tell of it.
             if leap.by > 0 {
                 self.outbox.may_owe(shard);
             }
             self.feed.note_leap(shard, leap.by, &mut self.links);
-            if leap.is_unreconciled && leader == Some(self.config.me) {
+            if leader != Some(self.config.me) {
+                continue;
+            }
+            if leap.is_unreconciled {
                 let check = Check { shard, shards, by: leap.by, has_failed: false };
                 self.run_errand(Errand::Check(shard), || check.page(None));
+            } else if leap.is_in_doubt {
+                self.run_errand(Errand::Assure(shard), || assure(shard, leap, 0..shards));
+            }
+            if let Some(times) = times.filter(|times| watch.is_due(*times)) {
+                let tick = Command::Tick { shard, times };
+                self.run_errand(Errand::Tick(shard), || Step::Do(tick).last());
             }
         }
     }
@@ -87,6 +105,23 @@ impl Node {
             self.run_plan(Owner::Reconciling(errand), plan());
         }
     }
+}
+
+/// Ends the doubt of `shard` once all `others` have been checked since its `leap`. One that has not
+/// had the operator's word is given it, since the nodes that had it may have stopped.
+fn assure(shard: ShardId, leap: Leap, mut others: Range<ShardId>) -> Planned {
+    let Some(other) = others.next() else {
+        return Step::Do(Command::Assured { shard, by: leap.by }).last();
+    };
+    Step::current(Query::Leap { shard: other }).then(move |outcome| match outcome {
+        Outcome::Leap(its) if its.word < leap.word => {
+            Step::Do(Command::Leap { shard: other, word: leap.word })
+                .then(move |_| assure(shard, leap, other..others.end))
+        }
+        Outcome::Leap(its) if its.is_unreconciled => Err(Failure::Unknown),
+        Outcome::Leap(_) => assure(shard, leap, others),
+        _ => unexpected(),
+    })
 }
 
 /// One pass over a shard's standings and accounts. It goes on past a shard that is down, and is then repeated.
@@ -137,13 +172,11 @@ impl Check {
                 }
                 let finds = claims.iter().map(|(it, _)| Step::current(Query::Find(it.clone())));
                 each(finds.collect(), move |owners| {
-                    let check = self.after(&owners);
-                    let is_free =
-                        |(_, owner): &(_, StepResult)| matches!(owner, Err(Failure::Denied(_)));
+                    let is_free = |(_, owner): &(_, StepResult)| owner.is_err();
                     let free = claims.into_iter().zip(owners).filter(is_free);
                     let steps = free
-                        .map(|((claim, account), _)| Step::Do(Command::Claim { claim, account }));
-                    each(steps.collect(), move |results| check.after(&results).claims(Some(last)))
+                        .map(|((claim, account), _)| Step::Do(Command::Reclaim { claim, account }));
+                    each(steps.collect(), move |results| self.after(&results).claims(Some(last)))
                 })
             })
         })

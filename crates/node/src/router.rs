@@ -79,7 +79,7 @@ pub(crate) struct Router<W> {
 pub(crate) fn unavailable(why: Outage) -> Failure {
     let retry_ms = match why {
         Outage::NoMajority => 100,
-        Outage::Overloaded | Outage::RateLimited | Outage::Limit(_) => 250,
+        Outage::Overloaded | Outage::RateLimited | Outage::Limit(_) | Outage::InDoubt => 250,
         Outage::DiskFull | Outage::TooManyConnections => 1000,
     };
     Failure::Unavailable { why, retry_ms }
@@ -152,6 +152,7 @@ impl<W> Router<W> {
         let current = pending.task.barrier() != Barrier::Without;
         let result = match ended {
             Ended::Frame(frame) => Ok(Got::Frame(frame)),
+            Ended::Reply(Ok(Outcome::InDoubt)) => Err(unavailable(Outage::InDoubt)),
             Ended::Reply(Ok(outcome)) => Ok(Got::Outcome { outcome, current }),
             Ended::Reply(Err(denial)) if current => Err(denial.into()),
             Ended::Reply(Err(_)) => {

@@ -77,9 +77,10 @@ impl RunningTime {
     }
 
     /// The wall clock keeps two nodes that are trusted apart from drawing the same number.
-    pub fn begin_generation(&mut self, unix_ms: u64) {
+    pub fn begin_generation(&mut self, unix_ms: u64) -> u64 {
         self.count.generation = unix_ms.max(self.count.generation + 1);
         self.tell_at_ms = 0;
+        self.count.generation
     }
 }
 
@@ -124,8 +125,6 @@ impl Node {
         let Count { ms, is_current, .. } = self.running_time.count;
         let map = self.host.map().filter(|_| is_current).ok_or(unavailable(Outage::NoMajority))?;
         let restored_ms = u64::from(map.era as u32) * 1000 + (map.era >> ERA_SHIFT);
-        let now_ms = restored_ms + ms;
-        let to_unix_ms = self.clocks.unix_ms(self.now).wrapping_sub(now_ms).cast_signed();
-        Ok(Times { now_ms, restored_ms, to_unix_ms })
+        Ok(Times { now_ms: restored_ms + ms, restored_ms })
     }
 }

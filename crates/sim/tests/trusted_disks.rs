@@ -65,12 +65,16 @@ fn go_back<T>(world: &mut World, shard: ShardId, meanwhile: impl FnOnce(&mut Wor
     gone.iter().for_each(|node| world.kill_node(*node));
     world.start_node(late);
     world.run_for(3_000);
+    give_word(world);
+    result
+}
+
+fn give_word(world: &mut World) {
     let gone = Vec::from_iter(world.node_ids().into_iter().filter(|id| world.node(*id).is_none()));
     for id in world.node_ids() {
         let gone = gone.clone();
         world.operate(id, move |node| node.trust_disk(&gone));
     }
-    result
 }
 
 fn fill(world: &mut World, who: Who, chat: &str) {
@@ -204,8 +208,7 @@ fn a_bar_that_its_accounts_shard_has_lost_is_lifted_on_other_shards() {
 }
 
 #[test]
-#[should_panic(expected = "a stranger took the name")]
-fn known_issue_a_name_whose_claim_was_lost_is_never_free() {
+fn a_name_whose_claim_was_lost_is_never_free() {
     let mut world = cluster(1);
     let lost = 3;
     let names = (0..).map(|number| format!("ada{number}"));
@@ -219,12 +222,12 @@ fn known_issue_a_name_whose_claim_was_lost_is_never_free() {
         (world.add_device(), name)
     });
     let outcome = world.call(stranger, Command::SignUp(SignUp::new(&name, "")));
-    assert!(outcome.is_err(), "a stranger took the name");
+    assert_eq!(outcome.err(), Some(Error::NameTaken(name)), "a stranger took the name");
+    world.sign_up("newcomer");
 }
 
 #[test]
-#[should_panic(expected = "confirmed while a shard had not heard")]
-fn known_issue_a_removal_waits_for_a_shard_whose_registration_was_lost() {
+fn a_removal_waits_for_a_shard_whose_registration_was_lost() {
     let mut world = World::with(0, Setup { nodes: 12, shards: SHARDS, ..Setup::default() });
     let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
     let phone = world.link(&[bob]);
@@ -232,13 +235,14 @@ fn known_issue_a_removal_waits_for_a_shard_whose_registration_was_lost() {
     let own = homes(&world, lost);
     let is_apart =
         |world: &World, shard| homes(world, shard).iter().all(|node| !own.contains(node));
-    go_back(&mut world, lost, |world| {
+    let down = go_back(&mut world, lost, |world| {
         let title = group(world, ada, &["bob"], is_apart);
         world.sync(phone);
         let club = world.say(phone, &title, "before").chat;
         // It stays down, so it can't say that it has a conversation of Bob's.
         let shard = club.shard(SHARDS);
         homes(world, shard).into_iter().for_each(|node| world.kill_node(node));
+        homes(world, shard)
     });
     world.run_for(10_000);
     let remove = Command::Remove(vec![world.keys(phone).1.id()]);
@@ -247,4 +251,10 @@ fn known_issue_a_removal_waits_for_a_shard_whose_registration_was_lost() {
         !matches!(status, Ok(Reply::Change(it)) if it.is_confirmed()),
         "confirmed while a shard had not heard"
     );
+    down.into_iter().for_each(|node| world.start_node(node));
+    world.run_for(3_000);
+    // Some shards have only one replica left, on a node that was down when the word was given.
+    give_word(&mut world);
+    assert!(world.run_until(20_000, |world| world.is_serving()));
+    assert_eq!(world.change(&[bob], Command::ConfirmRemovals), ChangeStatus::Confirmed);
 }

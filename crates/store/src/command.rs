@@ -37,7 +37,8 @@ pub enum Command {
     Append { append: Append, hash: Hash, voucher: u64, at_ms: u64 },
     /// Raises a device's attempt number. Answered `Chat`, even if the conversation has no entry.
     Fence { chat: ChatId, caller: Caller, voucher: u64, attempt: u32 },
-    /// Gives `claim` to `account`, unless another has it. Safe to repeat.
+    /// Gives `claim` to `account`, unless another has it. Safe to repeat. A free name may be answered
+    /// [`Outcome::InDoubt`](crate::Outcome::InDoubt).
     Claim { claim: Claim, account: AccountId },
     /// Creates the account that `fact` founds. Safe to repeat.
     Create { account: AccountId, fact: Box<Fact>, secrets: Box<FactSecrets> },
@@ -95,7 +96,8 @@ pub enum Command {
     /// Undoes `Abandon`, for an account that a receipt shows to have been created and lost.
     Revive { account: AccountId },
     /// Has `shard` [leap](crate::Leap), since it or another may have lost the end of its log.
-    Leap { shard: ShardId },
+    /// `word` stands for the operator's `trust-disk`, and is higher for a later one.
+    Leap { shard: ShardId, word: u64 },
     /// Shard `at` holds this standing of the account, and is to be told of all later ones.
     Reconcile { account: AccountId, at: ShardId, held: HeldStanding },
     /// The standings at `shard` have been reconciled since it leapt `by` so much.
@@ -106,6 +108,12 @@ pub enum Command {
     StanceTurn { account: AccountId },
     /// As `Withdraw`, which version 0.2.0 logged, and a signature that is on its way is refused.
     Decline { account: AccountId, by: PublicKey, proposal: ProposalId },
+    /// As `Claim`, for an account that has had it before. It is never in doubt.
+    Reclaim { claim: Claim, account: AccountId },
+    /// Every shard has been reconciled since `shard` leapt `by` so much.
+    Assured { shard: ShardId, by: u64 },
+    /// Tells `shard` the time, which its [`Watch`](crate::Watch) asks for.
+    Tick { shard: ShardId, times: Times },
 }
 
 /// A question for one replica. How current the answer is depends on the caller's read barrier.
@@ -119,7 +127,7 @@ pub enum Query {
     MemberAt { account: AccountId, device: DeviceId, epoch: EpochId },
     /// Answered [`Outcome::HeldFacts`](crate::Outcome::HeldFacts).
     HeldFacts { account: AccountId, ids: Vec<FactId> },
-    /// Answered `Account`.
+    /// Answered `Account`, or [`Outcome::InDoubt`](crate::Outcome::InDoubt).
     Find(Claim),
     /// Answered `Offer`.
     GetOffer { id: OfferId },
@@ -178,6 +186,8 @@ pub enum Query {
     IsAnswered { chat: ChatId, account: AccountId },
     /// Answered `Accounts`.
     Acquaintances { account: AccountId, after: Option<AccountId> },
+    /// Answered [`Outcome::Leap`](crate::Outcome::Leap).
+    Leap { shard: ShardId },
 }
 
 /// A signed-in member device.
@@ -196,8 +206,6 @@ pub struct Times {
     pub now_ms: u64,
     /// Where the count began at the last restore from a backup, or 0. No two restores share one.
     pub restored_ms: u64,
-    /// What makes a Unix time of a running time. Only that compares times across a restore.
-    pub to_unix_ms: i64,
 }
 
 /// Where facts come from.
@@ -277,14 +285,18 @@ impl Placed for Command {
             Self::Fence { chat, .. } => chat.shard(shards),
             Self::BeginRun { caller, .. } => caller.account.shard(shards),
             Self::Consent { chat, .. } => chat.shard(shards),
-            Self::Charge { shard, .. } | Self::Leap { shard } | Self::Reconciled { shard, .. } => {
-                *shard
-            }
+            Self::Charge { shard, .. }
+            | Self::Leap { shard, .. }
+            | Self::Reconciled { shard, .. }
+            | Self::Assured { shard, .. }
+            | Self::Tick { shard, .. } => *shard,
             Self::GroupRequest { request, .. } => request.account.shard(shards),
             Self::Restrict { account, .. }
             | Self::SetStance { account, .. }
             | Self::StanceTurn { account } => account.shard(shards),
-            Self::Claim { claim, .. } | Self::Release { claim, .. } => claim.shard(shards),
+            Self::Claim { claim, .. }
+            | Self::Reclaim { claim, .. }
+            | Self::Release { claim, .. } => claim.shard(shards),
             Self::PutOffer { id, .. } | Self::ReserveOffer { id, .. } => id.shard(shards),
             Self::SetStandings { shard, .. } | Self::Told { shard, .. } => *shard,
             Self::Create { account, .. }
@@ -310,6 +322,7 @@ impl Placed for Query {
         match self {
             Self::Find(claim) => claim.shard(shards),
             Self::Quotas { shard, .. }
+            | Self::Leap { shard }
             | Self::Standings { shard, .. }
             | Self::Astray { shard, .. } => *shard,
             Self::Profile { account } => account.shard(shards),

@@ -58,6 +58,8 @@ pub(crate) enum Space {
     Dispute = 30,
     /// Account: its devices that are barred for now, as this shard's conversations know them.
     Bars = 31,
+    /// Nothing: how far the running time had come, for disputes.
+    Served = 32,
     /// Account: what it has used, and its own limits.
     Quota = 40,
     /// Account, another account: its stance on that one, and that one's open group requests.

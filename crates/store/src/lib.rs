@@ -20,6 +20,7 @@ mod placement;
 mod quota;
 mod reconcile;
 mod runs;
+mod served;
 mod shard;
 mod strangers;
 
@@ -35,5 +36,6 @@ pub use outcome::{
 pub use placement::{Claim, Placed};
 pub use quota::{AccountLimits, OwnLimits, Quota, Restriction, Usage};
 pub use reconcile::{HeldStanding, Leap};
+pub use served::Watch;
 pub use shard::{Config, Shard};
 pub use strangers::{GroupRequest, Verdict};

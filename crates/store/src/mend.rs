@@ -38,7 +38,9 @@ impl Mend {
                 after(claims.map(|claim| Command::Claim { claim, account }).collect())
             }
             Command::Told { at, .. } => dropped(behind.contains(&at)),
-            Command::Confirmed { .. } | Command::Reconciled { .. } => dropped(true),
+            Command::Confirmed { .. } | Command::Reconciled { .. } | Command::Assured { .. } => {
+                dropped(true)
+            }
             // These rest on nothing elsewhere, or on facts, which only devices can give back.
             Command::Append { .. }
             | Command::Fence { .. }
@@ -55,6 +57,8 @@ impl Mend {
             | Command::Revive { .. }
             | Command::Invited { .. }
             | Command::Leap { .. }
+            | Command::Reclaim { .. }
+            | Command::Tick { .. }
             | Command::Reconcile { .. }
             | Command::Release { .. }
             | Command::Charge { .. }

@@ -11,7 +11,7 @@ use lanternpost_wire::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Bar, Command, HeldStanding, Quota, ShardCursor, Verdict};
+use crate::{Bar, Command, HeldStanding, Leap, Quota, ShardCursor, Verdict};
 
 /// A shard's answer to a gateway.
 pub type Reply = Result<Outcome, Denial>;
@@ -56,6 +56,10 @@ pub enum Outcome {
     Quotas(Vec<(AccountId, Quota)>),
     /// Accounts, in rising order, each with the index of its standing.
     Standings(Vec<(AccountId, HeldStanding)>),
+    /// How far the shard has leapt.
+    Leap(Leap),
+    /// No one has the claim, but the shard [may have lost it](Leap::is_in_doubt). Nothing was changed.
+    InDoubt,
     /// An account, for an operator.
     Profile {
         /// Its name.
@@ -113,7 +117,8 @@ pub struct Progress {
     pub removing: bool,
     /// Whether the account has no sending epoch.
     pub unsettled: bool,
-    /// How many shards have not acknowledged its last standing.
+    /// How many shards have not acknowledged its last standing. During a removal, one more stands for
+    /// any whose registration [may have been lost](Leap::is_in_doubt).
     pub untold: u32,
     /// As [`Outcome::Shards`].
     pub shards: Vec<ShardId>,

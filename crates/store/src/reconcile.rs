@@ -3,7 +3,8 @@
 //! An account's changes are told apart by their shard's index, which such a loss takes back. So the
 //! shard *leaps*: from then on it adds a large number to the index that it gives accounts. Then it
 //! has each standing that it holds checked at the account's shard, since either may have lost a
-//! registration or a change that the other has.
+//! registration or a change that the other has. Until every shard has done so, this one is *in
+//! doubt*: it may lack a claim or a registration, and says nothing that rests on having them all.
 
 use bytes::Bytes;
 use lanternpost_crypto::Hash;
@@ -11,8 +12,9 @@ use lanternpost_identity::AccountId;
 use lanternpost_replica::{INDEX_ERA_SHIFT, Kv};
 use serde::{Deserialize, Serialize};
 
-use crate::Standing;
+use crate::directory::find;
 use crate::keys::{Space, Suffix, decode};
+use crate::{Claim, Standing};
 
 /// More commands than a shard can have lost.
 const LEAP: u64 = 1 << 32;
@@ -27,6 +29,10 @@ pub struct Leap {
     pub by: u64,
     /// Whether its standings have yet to be checked since.
     pub is_unreconciled: bool,
+    /// Whether another shard may have yet to bring a claim or a registration that this one has lost.
+    pub is_in_doubt: bool,
+    /// The latest word of the operator's that it has leapt for.
+    pub word: u64,
 }
 
 impl Leap {
@@ -34,10 +40,28 @@ impl Leap {
         Space::Leap.key().get(kv).unwrap_or_default()
     }
 
+    /// Leaps, unless it has just done so for the same `word`.
+    pub(crate) fn obey(&mut self, word: u64, kv: &mut Kv) {
+        if word != self.word {
+            self.word = self.word.max(word);
+            self.further(0, kv);
+        }
+    }
+
     /// Leaps, and also past `ahead`, by which a standing is known to be ahead of the shard's index.
     pub(crate) fn further(&mut self, ahead: u64, kv: &mut Kv) {
         let by = self.by.max(ahead).saturating_add(LEAP).min(MOST);
-        *self = Self { by, is_unreconciled: true };
+        *self = Self { by, is_unreconciled: true, is_in_doubt: true, word: self.word };
+        Space::Leap.key().put(kv, self);
+    }
+
+    /// Whether `claim` is free here, and yet an account may have it.
+    pub(crate) fn doubts(&self, claim: &Claim, kv: &Kv) -> bool {
+        self.is_in_doubt && !matches!(claim, Claim::Invitation(_)) && find(claim, kv).is_err()
+    }
+
+    pub(crate) fn assured(&mut self, by: u64, kv: &mut Kv) {
+        self.is_in_doubt &= self.by != by;
         Space::Leap.key().put(kv, self);
     }
 

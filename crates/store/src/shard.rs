@@ -1,7 +1,7 @@
 //! The state machine: passes each command and query to the part that holds its subject.
 
 use bytes::Bytes;
-use lanternpost_identity::FullFact;
+use lanternpost_identity::{AccountId, FullFact};
 use lanternpost_replica::{INDEX_ERA_SHIFT, Kv, Machine, ShardId};
 use lanternpost_wire::{Answer, Denial, LogHash};
 
@@ -9,9 +9,10 @@ use crate::account::{self, Accounts};
 use crate::chat::{self, Chats, Proposed};
 use crate::keys::Space;
 use crate::log_hash::Trail;
+use crate::served::{Served, Watch};
 use crate::{
-    Applied, Asker, Change, Command, Commit, HeldStanding, Leap, Moment, Outcome, Query, Telling,
-    Work, directory, hash_command, offers, quota, reconcile, runs, strangers,
+    Applied, Asker, Change, Claim, Command, Commit, HeldStanding, Leap, Moment, Outcome, Query,
+    Telling, Times, Work, directory, hash_command, offers, quota, reconcile, runs, strangers,
 };
 
 /// The version of the layout of keys, values and history records.
@@ -36,8 +37,9 @@ pub struct Shard {
     applied: u64,
     log_hash: LogHash,
     leap: Leap,
-    /// Those three, as of the last command that can't be undone.
-    kept: (u64, LogHash, Leap),
+    watch: Watch,
+    /// Those four, as of the last command that can't be undone.
+    kept: (u64, LogHash, Leap, Watch),
     flushed_hash: LogHash,
     trail: Trail,
     accounts: Accounts,
@@ -53,13 +55,14 @@ impl Machine for Shard {
         assert!(format == FORMAT, "shard {id} is stored in format {format}: upgrade this node");
         let chats = Chats::new(config.cache_bytes, kv);
         let log_hash = Space::LogHash.key().get(kv).unwrap_or_default();
-        let leap = Leap::load(kv);
+        let (leap, watch) = (Leap::load(kv), Served::load(kv).watch);
         Self {
             id,
             applied,
             log_hash,
             leap,
-            kept: (applied, log_hash, leap),
+            watch,
+            kept: (applied, log_hash, leap, watch),
             flushed_hash: log_hash,
             trail: Trail::open(applied, kv),
             accounts: Accounts::open(kv),
@@ -89,13 +92,13 @@ impl Machine for Shard {
     }
 
     fn keep(&mut self, kv: &mut Kv) {
-        self.kept = (self.applied, self.log_hash, self.leap);
+        self.kept = (self.applied, self.log_hash, self.leap, self.watch);
         self.accounts.keep();
         self.chats.keep(kv);
     }
 
     fn undo(&mut self) {
-        (self.applied, self.log_hash, self.leap) = self.kept;
+        (self.applied, self.log_hash, self.leap, self.watch) = self.kept;
         self.trail.undo(self.applied);
         self.accounts.undo();
         self.chats.undo(self.applied);
@@ -139,6 +142,18 @@ impl Shard {
     /// How far it has leapt.
     pub fn leap(&self) -> Leap {
         self.leap
+    }
+
+    /// For how long it wants to be told the time.
+    pub fn watch(&self) -> Watch {
+        self.watch
+    }
+
+    /// Has the time watched for as long as the account's dispute lasts.
+    fn watch_dispute(&mut self, account: &AccountId, times: Times, kv: &mut Kv) {
+        if let Some(until_ms) = account::dispute_ends_ms(account, times, kv) {
+            self.watch = Served::note(times, until_ms, kv);
+        }
     }
 
     /// The index as accounts know it.
@@ -187,7 +202,14 @@ impl Shard {
             Command::BeginRun { caller, after, run } => {
                 (Answer::Run(runs::begin(&caller, after, run, kv)), None)
             }
-            Command::Claim { claim, account } => done(directory::claim(&claim, &account, kv)?),
+            Command::Claim { claim: claim @ Claim::Name(_), .. }
+                if self.leap.doubts(&claim, kv) =>
+            {
+                return Ok((Work::Ready(Ok(Outcome::InDoubt)), None));
+            }
+            Command::Claim { claim, account } | Command::Reclaim { claim, account } => {
+                done(directory::claim(&claim, &account, kv)?)
+            }
             Command::Create { account, fact, secrets } => accounts.create(
                 &account,
                 FullFact { fact: *fact, secrets: *secrets },
@@ -198,10 +220,20 @@ impl Shard {
                 accounts.submit(&account, facts, None, account_index, kv)?
             }
             Command::Admit { account, facts, times, origin } => {
-                accounts.submit(&account, facts, Some((times, origin)), account_index, kv)?
+                let terms = Some((times, origin));
+                let result = accounts.submit(&account, facts, terms, account_index, kv)?;
+                self.watch_dispute(&account, times, kv);
+                result
             }
             Command::Vote { caller, devices, vote, times } => {
-                accounts.vote(&caller, (&devices, vote), (times, account_index), kv)?
+                let result =
+                    accounts.vote(&caller, (&devices, vote), (times, account_index), kv)?;
+                self.watch_dispute(&caller.account, times, kv);
+                result
+            }
+            Command::Tick { times, .. } => {
+                self.watch = Served::note(times, 0, kv);
+                (Answer::Done, None)
             }
             Command::Propose { account, by, proposal } => {
                 accounts.propose(&account, &by, *proposal, kv)?
@@ -226,8 +258,12 @@ impl Shard {
                 accounts.reregister(&account, at, kv);
                 (Answer::Done, None)
             }
-            Command::Leap { .. } => {
-                self.leap.further(0, kv);
+            Command::Assured { by, .. } => {
+                self.leap.assured(by, kv);
+                (Answer::Done, None)
+            }
+            Command::Leap { word, .. } => {
+                self.leap.obey(word, kv);
                 (Answer::Done, None)
             }
             Command::Reconcile { account, at, held } => {
@@ -311,6 +347,8 @@ impl Shard {
             Query::HeldFacts { account, ids } => {
                 Outcome::HeldFacts(accounts.held_facts(account, ids, kv)?)
             }
+            Query::Leap { .. } => Outcome::Leap(self.leap),
+            Query::Find(claim) if self.leap.doubts(claim, kv) => Outcome::InDoubt,
             Query::Find(claim) => Outcome::Answer(Answer::Account(directory::find(claim, kv)?)),
             Query::Quotas { after, .. } => Outcome::Quotas(quota::page(after.as_ref(), kv)),
             Query::Standings { after, .. } => {

@@ -45,6 +45,9 @@ pub enum Outage {
     /// The account is past a limit, and may soon be within it.
     #[error("{0}")]
     Limit(Limit),
+    /// After `trust-disk`, the shards have yet to tell each other what they may have lost.
+    #[error("the store may have lost this name, and can't tell until all its shards are in reach")]
+    InDoubt,
 }
 
 /// Why the store will not do what was asked.

@@ -4,7 +4,7 @@ use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, Fact, FactSecrets, Invalid};
 use lanternpost_store::{Caller, Claim, Command, Origin, Outcome, Placed, Progress, Query, Times};
 use lanternpost_wire::{
-    Answer, Denial, Failure, LostFact, OfferId, Receipt, Removal, Retired, Role, SignUp,
+    Answer, Denial, Failure, LostFact, OfferId, Outage, Receipt, Removal, Retired, Role, SignUp,
 };
 
 use super::{Plan, Planned, Step, all, answer, each, unexpected};
@@ -41,7 +41,7 @@ pub(crate) fn sign_up(sign_up: SignUp, config: &Config, retired: &Retired, now_m
         vacate(invitation.clone(), account, used, move || {
             vacate(Some(name.clone()), account, Denial::NameTaken, move || {
                 all(invitation.map(claim).into_iter().collect(), move |_| {
-                    create(name, fact, secrets, receipt)
+                    create(Command::Claim { claim: name, account }, fact, secrets, receipt)
                 })
             })
         })
@@ -63,10 +63,10 @@ pub(crate) fn revoke(id: Hash) -> Planned {
     })
 }
 
-fn create(name: Claim, fact: Fact, secrets: FactSecrets, receipt: Receipt) -> Planned {
+fn create(take_name: Command, fact: Fact, secrets: FactSecrets, receipt: Receipt) -> Planned {
     let account = fact.account();
-    let claims = [name].into_iter().chain(Claim::recovery_in(&fact));
-    let claims = claims.map(|claim| Command::Claim { claim, account });
+    let recovery = Claim::recovery_in(&fact).map(|claim| Command::Claim { claim, account });
+    let claims = [take_name].into_iter().chain(recovery);
     let invited = Some(receipt.1.clone()).filter(|code| !code.is_empty());
     let invited = invited.map(|code| Command::Invited { account, code });
     let claims = claims.chain(invited).map(Step::Do).collect();
@@ -114,13 +114,15 @@ fn bring_back(name: Claim, lost: LostFact, times: Times) -> Planned {
     Step::current(Query::Find(name.clone())).with_result(move |owner| {
         // If its name outlasted it, whoever took that has had it abandoned as a sign-up that stopped.
         let (claim, revive) = (name.clone(), Step::Do(Command::Revive { account }));
-        let create = move || revive.then(move |_| create(name, fact, secrets, receipt));
+        let take_name = Command::Reclaim { claim: name, account };
+        let create = move || revive.then(move |_| create(take_name, fact, secrets, receipt));
         match owner {
             Ok(Outcome::Answer(Answer::Account(owner)))
                 if owner != account && times.is_soon_after_restore() =>
             {
                 Step::Do(Command::Release { claim, account: owner }).then(|_| create())
             }
+            Err(Failure::Unavailable { why: Outage::InDoubt, .. }) => create(),
             _ => vacate(Some(claim), account, Denial::NameTaken, create),
         }
     })

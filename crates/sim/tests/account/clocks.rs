@@ -103,20 +103,58 @@ fn a_restore_starts_a_wait_again() {
     assert_left(&mut world, devices, REMOVAL_WAIT_MS);
 }
 
+/// The voters of an account in which one of three devices has put out another, once `meanwhile` is over.
+fn voters_after(meanwhile: impl FnOnce(&mut World)) -> usize {
+    let (mut world, [phone, _, stolen], _) = ada_with(9);
+    let (account, keys) = world.keys(stolen);
+    world.remove(&[stolen], phone);
+    meanwhile(&mut world);
+    let Ok(Answer::Pending(pending)) = world.ask(1, account, &keys, Request::Pending) else {
+        panic!("no answer")
+    };
+    pending.voters.len()
+}
+
+fn pass_and_restore(world: &mut World, ms: u64) {
+    pass(world, ms);
+    let backup = world.back_up();
+    restore(world, &backup);
+}
+
 #[test]
 fn a_device_that_was_put_out_has_its_vote_after_a_restore_only_if_its_three_days_were_not_over() {
-    for (before_ms, voters) in [(HOUR_MS, 3), (REMOVAL_WAIT_MS + HOUR_MS, 2)] {
-        let (mut world, [phone, _, stolen], _) = ada_with(9);
-        let (account, keys) = world.keys(stolen);
-        world.remove(&[stolen], phone);
-        let backup = world.back_up();
-        pass(&mut world, before_ms);
-        restore(&mut world, &backup);
-        let Ok(Answer::Pending(pending)) = world.ask(1, account, &keys, Request::Pending) else {
-            panic!("no answer")
+    let (within_ms, past_ms) = (REMOVAL_WAIT_MS - HOUR_MS, REMOVAL_WAIT_MS + HOUR_MS);
+    assert_eq!(voters_after(|world| pass_and_restore(world, within_ms)), 3);
+    assert_eq!(voters_after(|world| pass_and_restore(world, past_ms)), 2);
+    for (between_ms, voters) in [(within_ms, 3), (past_ms, 2)] {
+        let twice = |world: &mut World| {
+            [within_ms, between_ms].into_iter().for_each(|ms| pass_and_restore(world, ms));
         };
-        assert_eq!(pending.voters.len(), voters);
+        assert_eq!(voters_after(twice), voters);
     }
+}
+
+#[test]
+fn an_outage_before_a_restore_takes_no_vote_away() {
+    let voters = voters_after(|world| {
+        let backup = world.back_up();
+        world.node_ids().into_iter().for_each(|node| world.cut_power(node));
+        pass(world, REMOVAL_WAIT_MS + HOUR_MS);
+        restore(world, &backup);
+    });
+    assert_eq!(voters, 3);
+}
+
+#[test]
+fn a_clock_that_is_behind_at_a_restore_revives_no_vote() {
+    let voters = voters_after(|world| {
+        pass(world, REMOVAL_WAIT_MS + HOUR_MS);
+        let backup = world.back_up();
+        let behind_ms = -REMOVAL_WAIT_MS.cast_signed();
+        world.node_ids().into_iter().for_each(|node| world.skew_clock(node, behind_ms));
+        restore(world, &backup);
+    });
+    assert_eq!(voters, 2);
 }
 
 /// How long the thief has yet to wait.
@@ -172,8 +210,7 @@ fn a_node_that_returns_after_trust_disk_shortens_no_wait() {
 }
 
 #[test]
-#[should_panic(expected = "a wrong clock took a vote away")]
-fn known_issue_a_device_that_was_put_out_has_its_vote_after_a_restore_whatever_the_clocks_say() {
+fn a_device_that_was_put_out_has_its_vote_after_a_restore_whatever_the_clocks_say() {
     let (mut world, [phone, _, stolen], _) = ada_with(9);
     let (account, keys) = world.keys(stolen);
     world.remove(&[stolen], phone);

@@ -11,8 +11,9 @@ use lanternpost_wire::{Pending, PendingRemoval};
 use serde::{Deserialize, Serialize};
 
 use super::Bars;
-use crate::Times;
 use crate::keys::Space;
+use crate::served::Served;
+use crate::{Leap, Times};
 
 /// Open until `until_ms`, and for as long after as any device is barred.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -28,17 +29,6 @@ pub(super) struct Dispute {
     restored_ms: u64,
     /// Whether facts that this restore lost may yet come back (S8).
     awaits_lost_facts: bool,
-    to_unix: ToUnix,
-}
-
-/// [`Times::to_unix_ms`] when the dispute last changed. It always drifts, which is no change.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-struct ToUnix(i64);
-
-impl PartialEq for ToUnix {
-    fn eq(&self, _: &Self) -> bool {
-        true
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -72,11 +62,10 @@ impl Dispute {
     /// As it stands at `times`.
     pub fn at(times: Times, journal: &Journal, kv: &Kv) -> Self {
         let mut dispute = Self::load(&journal.account(), kv);
-        let ToUnix(then_ms) = std::mem::replace(&mut dispute.to_unix, ToUnix(times.to_unix_ms));
         if times.restored_ms != 0 && times.restored_ms != dispute.restored_ms {
-            // The old count ended with its cluster, so wall clocks must say whether it was over by then.
-            let shift_ms = times.to_unix_ms.saturating_sub(then_ms);
-            dispute.close_if_over(times.restored_ms.saturating_add_signed(shift_ms));
+            if Served::load(kv).has_outlasted((dispute.restored_ms, dispute.until_ms), times) {
+                dispute.close_if_over(dispute.until_ms);
+            }
             dispute.restored_ms = times.restored_ms;
             // An answer may be among what was lost, so every wait starts again.
             dispute.bars().for_each(|bar| bar.since_ms = times.restored_ms);
@@ -106,6 +95,10 @@ impl Dispute {
 
     pub fn is_open(&self) -> bool {
         !self.voters.is_empty()
+    }
+
+    pub fn ends_ms(&self, times: Times) -> Option<u64> {
+        (self.is_open() && self.restored_ms == times.restored_ms).then_some(self.until_ms)
     }
 
     pub fn awaits_lost_facts(&self) -> bool {
@@ -212,7 +205,7 @@ impl Dispute {
 
     /// The recovery key has chosen the members, so no lost fact can matter more.
     pub fn overrule(&mut self) {
-        *self = Self { restored_ms: self.restored_ms, to_unix: self.to_unix, ..Self::default() };
+        *self = Self { restored_ms: self.restored_ms, ..Self::default() };
     }
 
     pub fn add_voters(&mut self, devices: impl Iterator<Item = DeviceId>) {
@@ -249,8 +242,8 @@ impl Dispute {
         self.removals.retain(|removal| !removal.signers.is_empty());
     }
 
-    pub fn note_told(&mut self) {
-        self.bars().for_each(|bar| bar.is_told = true);
+    pub fn note_told(&mut self, is_told: bool) {
+        self.bars().for_each(|bar| bar.is_told = is_told);
     }
 
     pub fn close_if_over(&mut self, now_ms: u64) {
@@ -259,12 +252,13 @@ impl Dispute {
         }
     }
 
-    pub fn describe(&self, now_ms: u64) -> Pending {
+    pub fn describe(&self, now_ms: u64, kv: &Kv) -> Pending {
+        let is_told = |bar: Bar| bar.is_told && !Leap::load(kv).is_in_doubt;
         let removals = self.removals.iter().map(|removal| PendingRemoval {
             device: removal.device,
             signed_by: removal.signers.clone(),
-            is_barred: removal.bar.is_some_and(|bar| bar.is_told),
-            is_being_barred: removal.bar.is_some_and(|bar| !bar.is_told),
+            is_barred: removal.bar.is_some_and(is_told),
+            is_being_barred: removal.bar.is_some_and(|bar| !is_told(bar)),
             wait_ms: self.wait_ms(removal, now_ms),
         });
         Pending {

@@ -247,7 +247,7 @@ impl Accounts {
             note_if_told(&self.outbox, id, kv);
             dispute = Dispute::load(id, kv);
         }
-        Ok((Answer::Pending(dispute.describe(times.now_ms)), change))
+        Ok((Answer::Pending(dispute.describe(times.now_ms, kv)), change))
     }
 
     pub(crate) fn propose(
@@ -367,11 +367,16 @@ pub(crate) fn bars(id: &AccountId, standing: &Standing, kv: &Kv) -> Vec<Bar> {
     standing.devices.iter().filter_map(bar).collect()
 }
 
+/// When the account's dispute is to end, if one is open on the present count.
+pub(crate) fn dispute_ends_ms(id: &AccountId, times: Times, kv: &Kv) -> Option<u64> {
+    Dispute::load(id, kv).ends_ms(times)
+}
+
 /// Once no shard is owed a standing, every bar holds everywhere.
 fn note_if_told(outbox: &Outbox, id: &AccountId, kv: &mut Kv) {
     if outbox.untold(id) == 0 {
         let mut dispute = Dispute::load(id, kv);
-        dispute.note_told();
+        dispute.note_told(true);
         dispute.save(id, kv);
     }
 }

@@ -11,7 +11,7 @@ use super::journals::Reading;
 use super::proposals::Proposals;
 use super::{Account, Accounts, Dispute, require_holder};
 use crate::keys::{Space, encode};
-use crate::{Caller, Progress, Quota, Session, Times, runs};
+use crate::{Caller, Leap, Progress, Quota, Session, Times, runs};
 
 impl Accounts {
     pub(crate) fn session(
@@ -118,6 +118,7 @@ impl Accounts {
         let (facts, unsettled) =
             (journal.len() as u64, journal.sending_epoch().is_none() || !is_published);
         let (index, removing, out) = (account.index, account.is_removing(), journal.out_digest());
+        let untold = untold + u32::from(removing && Leap::load(kv).is_in_doubt);
         Ok(Progress { index, facts, out, removing, unsettled, untold, shards: account.shards })
     }
 
@@ -137,7 +138,7 @@ impl Accounts {
         if !dispute.has_voter(who.device) {
             require_holder(journal, &who.device.key())?;
         }
-        Ok(Answer::Pending(dispute.describe(times.now_ms)))
+        Ok(Answer::Pending(dispute.describe(times.now_ms, kv)))
     }
 
     pub(crate) fn shards(id: &AccountId, kv: &Kv) -> Result<Vec<ShardId>, Denial> {

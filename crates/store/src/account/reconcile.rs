@@ -3,7 +3,7 @@
 use lanternpost_identity::AccountId;
 use lanternpost_replica::{Kv, ShardId};
 
-use super::{Account, Accounts};
+use super::{Account, Accounts, Dispute};
 use crate::reconcile::digest;
 use crate::{Change, HeldStanding};
 
@@ -39,6 +39,9 @@ impl Accounts {
         }
         if account.index > held {
             self.outbox.publish(*id, account.standing(journal), &account.shards, kv);
+            let mut dispute = Dispute::load(id, kv);
+            dispute.note_told(false);
+            dispute.save(id, kv);
         }
         // A removal that the shard has missed needs its cuts there, so it is to be finished again.
         let has_missed_removal = account.removal_index > held;
