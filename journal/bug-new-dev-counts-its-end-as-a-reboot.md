@@ -16,6 +16,7 @@ A local cluster deleted its nodes' counters as it ended, which is right for a te
 An independent model tester found that a stopped folder which was put back from a copy no longer started: the counters in `/dev/shm` were ahead of every disk. `dev` now moves each counter to a file beside its node's folder as it stops,
 and back as it starts, so a copy has the counts that go with its data. `a_copy_of_a_stopped_clusters_folder_has_its_own_counts` shows it.
 The file was first inside the node's folder. Another tester put back two of the three folders, which then went unnoticed and lost saved messages.
+The same test puts back one node's folder, and fails if the file is inside it.
 
 ## What it cost
 A small file for each node. If `dev` was killed, its counters stay in `/dev/shm`, so a copy that is put back then is still taken for an old disk until the machine reboots.

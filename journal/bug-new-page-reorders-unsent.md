@@ -17,4 +17,5 @@ The rest of that chat waits. Discarding always tells the device, and fails if th
 
 ## Tests
 
-"a message that the device has not taken is not overtaken by the next", in the browser, fails without the fix. The change to discarding has no test of its own.
+"a message that the device has not taken is not overtaken by the next", in the browser, fails without the fix. So does "a message whose hand-over got no answer is discarded only once the device has heard",
+which runs the page's list on a model of the device, with no browser.

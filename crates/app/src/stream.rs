@@ -12,7 +12,7 @@ use lanternpost_client::{
     Sent, Warning,
 };
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use self::aside::{Aside, is_one_to_one};
 use crate::device::{Pulse, ask, ask_chat};
@@ -86,7 +86,7 @@ impl App {
         let mut reader = Reader::new(self, from, out).await?;
         let mut pulse = self.device.pulse();
         let seen = pulse.borrow_and_update().clone();
-        let mut told_held = ToldHeld::default();
+        let (mut told_held, mut offline) = (ToldHeld::default(), false);
         loop {
             let catching_up = async {
                 let caught_up = reader.catch_up().await?;
@@ -98,7 +98,7 @@ impl App {
                 }
                 Ok(caught_up)
             };
-            let caught_up = match catching_up.await {
+            let caught_up = match self.telling_offline(catching_up, &mut offline, out).await {
                 // The owner is slow or suspended. Each try waits for it anew.
                 Err(Error::HomeInUse(_)) | Ok(Err(Error::HomeInUse(_))) => continue,
                 caught_up => caught_up?,
@@ -108,7 +108,11 @@ impl App {
                 Ok(()) | Err(Error::Held) if out.is_stopped() => return Ok(Outcome::Done),
                 Ok(()) | Err(Error::Held) => break,
                 Err(Error::Closed) => return Ok(Outcome::Done),
-                Err(Error::NotCurrent | Error::Unreachable) => out.emit(Event::Offline).await?,
+                Err(Error::NotCurrent | Error::Unreachable) if offline => {}
+                Err(Error::NotCurrent | Error::Unreachable) => {
+                    offline = true;
+                    out.emit(Event::Offline).await?;
+                }
                 Err(error) => return reader.end(Err(error)).await,
             }
         }
@@ -126,6 +130,31 @@ impl App {
             watching.await
         };
         tokio::join!(watching, news.keep_telling(told_at)).0
+    }
+
+    /// Awaits `work`, and meanwhile says `offline` if no node is in reach, unless that `is_told`.
+    async fn telling_offline<T>(
+        &self,
+        work: impl Future<Output = Result<T, Error>>,
+        is_told: &mut bool,
+        out: &Out,
+    ) -> Result<T, Error> {
+        let mut pulse = self.device.pulse();
+        let telling = async {
+            while !*is_told && pulse.wait_for(|now| !now.is_connected).await.is_ok() {
+                let connected = pulse.wait_for(|now| now.is_connected).map(drop);
+                if timeout(OFFLINE_AFTER, connected).await.is_err() {
+                    out.emit(Event::Offline).await?;
+                    *is_told = true;
+                }
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            ended = work => ended,
+            failed = telling => failed,
+        }
     }
 
     /// The part of `watch` that follows `ready`.
@@ -754,6 +783,53 @@ mod tests {
             _ = app.watch(Resume { after: Some("start".into()) }, &out) => {}
         }
         assert!(asked.lock().unwrap().ends_with(&["held", "inbox"]), "{asked:?}");
+    }
+
+    #[tokio::test]
+    async fn a_watch_that_starts_in_an_outage_says_so_once_and_before_its_sync_gives_up() {
+        let (folder, told) = (Path::new("unused"), tokio_util::sync::CancellationToken::new());
+        let (heard, syncs) = (told.clone(), std::sync::atomic::AtomicUsize::new(0));
+        let device = Device::answered_by(folder, move |command| {
+            let is_sync = matches!(command, Ask::Sync);
+            let (heard, earlier) =
+                (heard.clone(), syncs.fetch_add(is_sync.into(), Ordering::Relaxed));
+            async move {
+                Ok(Reply::Chat(match command {
+                    Ask::Sync if earlier < 2 => {
+                        let is_told =
+                            timeout(Duration::from_secs(60), heard.cancelled()).await.is_ok();
+                        return Err(if is_told { Error::NotCurrent } else { Error::Closed });
+                    }
+                    Ask::Sync => return Err(Error::Held),
+                    Ask::Chat(ChatCommand::Held) => ChatReply::Held(Vec::new()),
+                    Ask::Chat(ChatCommand::Backlogs) => ChatReply::Backlogs(Vec::new()),
+                    Ask::Chat(ChatCommand::Inbox { .. }) => ChatReply::Messages(Vec::new()),
+                    _ => return Err(Error::Unreachable),
+                }))
+            }
+        });
+        let (me, index, warned, is_aside) = Default::default();
+        let app = App { device, home: folder.into(), me, index, warned, is_aside, syncs: false };
+        let (out, mut lines) = Out::channel();
+        let offline_until_ready = async {
+            let mut offline = 0;
+            loop {
+                let line = serde_json::to_value(lines.recv().await).unwrap();
+                match line["event"].as_str() {
+                    Some("offline") => {
+                        offline += 1;
+                        told.cancel();
+                    }
+                    Some("ready") => return offline,
+                    _ => {}
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            offline = offline_until_ready => assert_eq!(offline, 1),
+            ended = app.watch(Resume { after: Some("start".into()) }, &out) => panic!("it was not said: {:?}", ended.err()),
+        }
     }
 
     #[tokio::test]

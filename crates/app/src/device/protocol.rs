@@ -73,6 +73,8 @@ pub(crate) struct Pulse {
     pub vault: u64,
     /// Differs whenever what is held back may have changed.
     pub held: u64,
+    /// Whether the device is signed in at a node.
+    pub is_connected: bool,
     /// Whether the device has caught up since it connected, but for what it holds back.
     pub has_synced: bool,
     /// Whether it still is.
@@ -106,6 +108,7 @@ impl Pulse {
             }
             Event::Behind => (self.caught_up, self.current) = (false, false),
             Event::Online { .. } | Event::Offline => {
+                self.is_connected = matches!(event, Event::Online { .. });
                 (self.has_synced, self.caught_up, self.current) = (false, false, false)
             }
             Event::Warning(warning) => {
