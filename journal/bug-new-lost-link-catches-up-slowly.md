@@ -23,12 +23,23 @@ That question now reads two entries, and then twice as many each time.
 `a_device_whose_link_a_restore_has_lost_does_not_read_what_waits_over_and_over`, in the simulator, has 12 past devices and 2,400 messages. The device scanned 12,236 rows before the fix, and 1,345 after.
 With the tester's script on real processes, one run each, such a device took 3.9 s before and 2.1 s after. One that was linked before the backup took 2.0 s and 1.5 s.
 
-## What is not known
+## The wait for all history
 
-The 100 s were not reproduced, so it is not shown that this waste and the machine's load explain all of them. Such a device still reads its whole history before it is current, so a long enough history takes more than 30 s.
-Meanwhile it can name an unfinished removal as its reason, when it is only working through finished ones.
-`known_issue_a_device_whose_link_a_restore_has_lost_shows_news_before_it_has_all_history` shows the wait: while one old page is kept from it, such a device shows no new message, and one that was linked as usual does.
+The 100 s were not reproduced, so it is not shown that this waste and the machine's load explain all of them. But such a device also showed no new message until it had read its whole history, where one
+that was linked as usual reads the end first. The rewind had dropped the split between the two, and had put all history in doubt, in case the restore hid a rollback.
+
+A device that is still loading its history now splits it again after a rewind, at the end of what is certain to be old:
+
+| The loss | What is old |
+|---|---|
+| A restore, before the device first heard of the log | All that is left below the end of history. It holds no time from before the restore, so the doubt could change nothing. |
+| Any other | All up to the highest [rung](bug-new-history-ends-in-a-lost-log.md) that stands. |
+
+`a_device_whose_link_a_restore_has_lost_shows_news_before_it_has_all_history` and `a_device_whose_link_a_rollback_has_lost_shows_news_before_it_has_all_history` keep one old page from the device. Both failed before.
+
+Such a device is now like any other. Every new device is *current* only once it has all its history. Every device that has itself seen a part of a log that is then lost reads that conversation
+[again from its start](log-hashes.md#a-rewind-reads-the-conversation-from-its-start), unless a rung stands and it was still loading. Splitting there too was rejected: a restore can hide a rollback, whose messages would then be shown late, and out of order.
 
 ## What it cost
 
-Nothing.
+One more number for each conversation in the cache.

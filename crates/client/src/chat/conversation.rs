@@ -157,7 +157,7 @@ impl Conversation {
         }
         self.send(cx, around);
         if self.log.wants_rewind {
-            self.rewind(cx, around.shared, u64::MAX, None);
+            self.rewind(cx, around.shared, (u64::MAX, 0), None);
         }
         if cx.online() {
             while self.replay_members(cx, around) {
@@ -308,10 +308,10 @@ impl Conversation {
         // No checkpoint would show it, unless this device has seen the log reach that far.
         let reach = self.log.checkpoints.reach().max(head.seq);
         if self.log.rewinds == 0 && self.log.boundary > Some(reach) {
-            self.rewind(cx, shared, 0, self.log.boundary);
+            self.rewind(cx, shared, (0, head.seq), self.log.boundary);
         }
         if self.log.boundary.is_some() && self.log.boundary_ms == 0 {
-            self.log.boundary_ms = head.at_ms;
+            (self.log.boundary_ms, self.log.boundary_restores) = (head.at_ms, cx.restores());
         }
         if head.seq < seen.max(self.log.listed) {
             self.log.checkpoints.doubt();
@@ -397,7 +397,7 @@ impl Conversation {
         head: Checkpoint,
     ) {
         if let Verdict::Forked { common, lost } = verdict {
-            self.rewind(cx, around.shared, common, Some(lost));
+            self.rewind(cx, around.shared, (common, head.seq), Some(lost));
             self.log.checkpoints.see_head(head);
             // The rewind has dropped any push that came after that head was read.
             self.log.checkpoints.doubt();
@@ -408,9 +408,11 @@ impl Conversation {
         self.receiver(around).announce_advance();
     }
 
-    /// Reads the log again from its start. It is the same up to `common`, and the store has lost it
-    /// up to `lost`. Messages that are held stay, and their ids keep them from showing twice.
-    fn rewind(&mut self, cx: &mut Ctx, shared: &mut Shared, common: u64, lost: Option<u64>) {
+    /// Reads the log again from its start. It is the same up to `common` and reaches `head`, and the
+    /// store has lost it up to `lost`. Messages that are held stay, and their ids keep them from
+    /// showing twice.
+    fn rewind(&mut self, cx: &mut Ctx, shared: &mut Shared, (common, head): (u64, u64), lost: Option<u64>) {
+        let was_split = !self.log.is_read(Lane::Backfill);
         // Only after a restore is no `seq` used again.
         let restores = lost.unwrap_or(self.log.head) >> ERA_SHIFT;
         let is_rollback = lost.is_some() && restores >= cx.restores();
@@ -425,12 +427,17 @@ impl Conversation {
         self.chains.rewind(&mut cx.db);
         self.holds.rewind(&mut cx.db, self.chat);
         self.log.rewind(is_rollback);
+        // Only a time from before a restore can show a rollback that the restore hides.
+        let has_time = self.log.boundary_ms > 0 && self.log.boundary_restores < cx.restores();
         if lost.is_none() {
             self.log.checkpoints.doubt();
         } else if is_rollback && self.log.boundary > Some(common) {
             self.log.reset_boundary(&mut cx.db, Some(common));
-        } else {
+        } else if is_rollback || has_time || !was_split {
             self.log.doubt_history(&mut cx.db, common);
+        }
+        if was_split {
+            self.log.split_history(head);
         }
         (self.fetch, self.id_search) = (Fetch::default(), None);
         self.outbox.iter_mut().for_each(|outbox| outbox.rewind());

@@ -67,6 +67,9 @@ pub struct Log {
     /// If the boundary was found late, the time from which entries below it are news too.
     #[serde(deserialize_with = "or_default")]
     pub news_ms: Option<u64>,
+    /// The cluster's count of restores when `boundary_ms` was heard.
+    #[serde(deserialize_with = "or_default")]
+    pub boundary_restores: u64,
     /// How many of the last entries of history may follow news elsewhere. Stored apart.
     #[serde(skip)]
     overlap: u64,
@@ -119,6 +122,7 @@ impl Log {
             overlap,
             boundary_ms: self.boundary_ms,
             news_ms: self.news_ms,
+            boundary_restores: self.boundary_restores,
             has_lost_own: self.has_lost_own,
             rewinds: self.rewinds + 1,
             rollbacks: self.rollbacks + u64::from(is_rollback),
@@ -161,11 +165,17 @@ impl Log {
     pub fn set_boundary(&mut self, db: &mut Db, old: u64, boundary: u64) {
         let old = old.min(boundary);
         (self.boundary, self.overlap) = (Some(boundary), boundary - old);
-        self.split = if old > UNSPLIT_ENTRIES { old - RECENT_ENTRIES } else { 0 };
-        self.cursors = [self.split, 0];
+        self.split_history(boundary);
         if self.overlap > 0 {
             db.put(Table::Overlaps.of(self.chat), &(self.chat, self.overlap));
         }
+    }
+
+    /// Leaves most of a long old history to the backfill, in an unread log that reaches `head`.
+    pub fn split_history(&mut self, head: u64) {
+        let old = self.boundary.unwrap_or(0).saturating_sub(self.overlap).min(head);
+        self.split = if old > UNSPLIT_ENTRIES { old - RECENT_ENTRIES } else { 0 };
+        self.cursors = [self.split, 0];
     }
 
     /// Whether an entry is history. A restore that follows a rollback hides it, so once the log has

@@ -122,21 +122,26 @@ fn a_device_whose_link_a_restore_has_lost_does_not_read_what_waits_over_and_over
     assert!(world.texts(tablet, "@bob").len() >= DEVICES * EACH);
 }
 
-/// Whether a new device shows a new message while an early message of its account's history can't reach it.
-fn shows_news_without_history(is_link_lost: bool) -> bool {
+/// Whether a new device shows a new message while an early message of its account's history can't
+/// reach it. The store has lost the last `lost` messages before the link, and has `written` more since.
+fn shows_news_without_history(loss: &str, lost: usize, written: usize) -> bool {
     let mut world = World::new(2, 3);
     let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
-    (0..5_000).for_each(|_| _ = world.say(ada, "@bob", "old"));
-    let backup = world.back_up();
-    world.say(ada, "@bob", "later");
+    (0..2_200).for_each(|_| _ = world.say(ada, "@bob", "old"));
+    let (backup, disks) = (world.back_up(), world.copy_disks());
+    (0..lost).for_each(|_| _ = world.say(ada, "@bob", "later"));
     let (tablet, code) = world.offer("ada");
     world.crash(tablet);
     world.change(&[ada], Command::Approve { code });
-    if is_link_lost {
-        world.restore(&backup);
-        world.run_for(10_000);
-        world.sync(ada);
+    match loss {
+        "restore" => world.restore(&backup),
+        "rollback" => world.roll_back(disks),
+        _ => {}
     }
+    world.run_for(10_000);
+    world.sync(ada);
+    let mut news = Vec::from_iter((0..written).map(|at| at.to_string()));
+    news.iter().for_each(|text| _ = world.say(ada, "@bob", text));
     world.filter(move |who, frame| match frame {
         Frame::Down(FromNode::Answer { result: Ok(Answer::Page(page)), .. }, _)
             if who == tablet && page.entries.iter().any(|it| it.seq == 50) =>
@@ -149,16 +154,26 @@ fn shows_news_without_history(is_link_lost: bool) -> bool {
     world.call(tablet, Command::Joined).expect("it joins");
     world.run_for(2_000);
     world.say(bob, "@ada", "new");
-    let is_shown = |world: &mut World| world.shown(tablet).contains(&"new".to_owned());
-    let is_early = world.run_until(30_000, is_shown);
+    news.push("new".into());
+    let is_early = world.run_until(30_000, |world| world.shown(tablet) == news);
     world.release();
-    assert!(world.run_until(30_000, is_shown));
+    world.run_for(30_000);
+    world.sync(tablet);
+    assert_eq!(world.shown(tablet), news);
+    assert_eq!(world.texts(tablet, "@bob").iter().filter(|it| *it == "old").count(), 2_200);
     is_early
 }
 
 #[test]
-#[should_panic(expected = "it waits for its whole history")]
-fn known_issue_a_device_whose_link_a_restore_has_lost_shows_news_before_it_has_all_history() {
-    assert!(shows_news_without_history(false));
-    assert!(shows_news_without_history(true), "it waits for its whole history");
+fn a_device_whose_link_a_restore_has_lost_shows_news_before_it_has_all_history() {
+    assert!(shows_news_without_history("none", 1, 0));
+    for (lost, written) in [(1, 0), (1, 3), (300, 0), (300, 3)] {
+        let is_early = shows_news_without_history("restore", lost, written);
+        assert!(is_early, "it waits for its whole history: {lost} lost, {written} written");
+    }
+}
+
+#[test]
+fn a_device_whose_link_a_rollback_has_lost_shows_news_before_it_has_all_history() {
+    assert!(shows_news_without_history("rollback", 5, 8), "it waits for its whole history");
 }
