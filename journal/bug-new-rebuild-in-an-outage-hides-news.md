@@ -28,6 +28,12 @@ The test is `a_rebuild_in_an_outage_shows_nothing_again_although_its_node_is_a_l
 We first drew the line 2 s after the sign-in, which is how far a node's clock may stray. That was worse: an independent model tester and a model review both found that it hid the messages of those 2 s, with no clock wrong.
 The line now lies at the sign-in, or just after the latest head of the first answer if that is later. `a_rebuild_in_an_outage_shows_what_is_sent_a_second_later` is the test.
 
+## One wrong clock was enough
+The simulator found two more, in seeds 21827 and 22736 of `cluster`. In one a message was shown again. In the other some were taken for history, and a later one then overtook an earlier one.
+A node whose clock the others had overruled gave the time of their last readings, which stood still until the next vote. It was 950 ms behind in the first seed, and dated the entries of over 100 ms alike in the second.
+The readings and the vote now run on by the node's steady clock, so it is behind only by the delay of a link. Both seeds pass, and it costs nothing.
+`a_node_whose_clock_is_overruled_keeps_pace_with_the_others` found a message dated 162 ms wrong without that.
+
 ## What is left
 Both edges need a wrong clock. A slow one can repeat a message that the silent shard took in the moments before the cache was lost. A message that is taken for history is in `history`, but no `watch` or `sync` prints it.
 - `known_issue_a_rebuild_in_an_outage_shows_what_is_sent_after_the_clocks_were_set_back`

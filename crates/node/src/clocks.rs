@@ -63,8 +63,9 @@ impl Clocks {
     pub fn sweep(&mut self, now: Time, nodes: usize) {
         self.nodes = nodes;
         self.readings.retain(|_, heard| now.steady_ms <= heard.steady_ms + READING_LASTS_MS);
-        let mut times: Vec<u64> =
-            self.readings.values().chain([&now]).map(|heard| heard.unix_ms).collect();
+        let run_on =
+            |heard: &Time| heard.unix_ms.saturating_add(now.steady_ms.saturating_sub(heard.steady_ms));
+        let mut times: Vec<u64> = self.readings.values().chain([&now]).map(run_on).collect();
         times.sort_unstable();
         let most_of = |count: usize| {
             let mut spans = times.windows(count / 2 + 1).map(|span| (span[0], span[count / 2]));
@@ -83,7 +84,8 @@ impl Clocks {
 
     /// This node's own time, unless most clocks say that it is ahead, or that it is behind.
     pub fn unix_ms(&self, now: Time) -> u64 {
-        let bounds_ms = self.vote_ms.or(self.guess_ms);
+        let run_on = |ms: u64| ms.saturating_add(now.steady_ms.saturating_sub(self.swept_ms));
+        let bounds_ms = self.vote_ms.or(self.guess_ms).map(|(from, to)| (run_on(from), run_on(to)));
         let agreed_ms = bounds_ms.map_or(now.unix_ms, |(from, to)| now.unix_ms.clamp(from, to));
         if agreed_ms.abs_diff(now.unix_ms) > TOLERANCE_MS { agreed_ms } else { now.unix_ms }
     }

@@ -24,6 +24,24 @@ fn one_nodes_clock_does_not_date_a_message() {
     }
 }
 
+/// A device that is rebuilt in an outage tells history from news by these labels.
+#[test]
+fn a_node_whose_clock_is_overruled_keeps_pace_with_the_others() {
+    let (mut world, [ada, _]) = people(1);
+    let offset_ms = last_label_ms(&mut world, ada) - world.now_ms();
+    for (node, skew_ms) in (1..=3).flat_map(|node| [(node, YEAR_MS), (node, -YEAR_MS)]) {
+        world.skew_clock(node, skew_ms);
+        for _ in 0..30 {
+            world.run_for(13);
+            let label_ms = last_label_ms(&mut world, ada);
+            let error_ms = label_ms.abs_diff(world.now_ms() + offset_ms);
+            assert!(error_ms < 30, "a message is dated {error_ms} ms wrong");
+        }
+        world.skew_clock(node, 0);
+        world.run_for(500);
+    }
+}
+
 #[test]
 fn a_node_that_restarts_beside_one_peer_goes_by_that_peers_vote() {
     for (skewed, absent) in [(1, 2), (2, 3), (3, 1)] {
