@@ -63,8 +63,9 @@ impl Clocks {
     pub fn sweep(&mut self, now: Time, nodes: usize) {
         self.nodes = nodes;
         self.readings.retain(|_, heard| now.steady_ms <= heard.steady_ms + READING_LASTS_MS);
-        let run_on =
-            |heard: &Time| heard.unix_ms.saturating_add(now.steady_ms.saturating_sub(heard.steady_ms));
+        let run_on = |heard: &Time| {
+            heard.unix_ms.saturating_add(now.steady_ms.saturating_sub(heard.steady_ms))
+        };
         let mut times: Vec<u64> = self.readings.values().chain([&now]).map(run_on).collect();
         times.sort_unstable();
         let most_of = |count: usize| {

@@ -411,7 +411,13 @@ impl Conversation {
     /// Reads the log again from its start. It is the same up to `common` and reaches `head`, and the
     /// store has lost it up to `lost`. Messages that are held stay, and their ids keep them from
     /// showing twice.
-    fn rewind(&mut self, cx: &mut Ctx, shared: &mut Shared, (common, head): (u64, u64), lost: Option<u64>) {
+    fn rewind(
+        &mut self,
+        cx: &mut Ctx,
+        shared: &mut Shared,
+        (common, head): (u64, u64),
+        lost: Option<u64>,
+    ) {
         let was_split = !self.log.is_read(Lane::Backfill);
         // Only after a restore is no `seq` used again.
         let restores = lost.unwrap_or(self.log.head) >> ERA_SHIFT;
