@@ -64,5 +64,5 @@ Other models read these, and did not run them.
 | `lose_end` | As strict. |
 | `a_leaving_can_be_repeated_but_a_removed_account_is_told_that_it_is_out` | The dropped case was wrong. A check that the second device is refused was missing, and has been added. |
 | `a_removed_nodes_receipt_makes_no_account` became a known issue. | **Weaker, and the old one was right.** Its fix was undone, because it stranded lost accounts. |
-| `what_a_thief_used_up_stops_neither_its_removal_nor_the_owner` has the nodes report first. | **Weaker.** [Two tests in the simulator](bug-new-limit-passed-behind-a-slow-shard.md) were then added for what it lost. No second model has read those. |
+| `what_a_thief_used_up_stops_neither_its_removal_nor_the_owner` has the nodes report first. | **Weaker.** The old test is back, since [its bug is fixed](bug-new-limit-passed-behind-a-slow-shard.md). |
 | `an_operator_lists_limits_and_suspends_accounts`, and the test of `dev`'s counters | Stricter. |

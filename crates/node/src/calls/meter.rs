@@ -1,9 +1,10 @@
-//! Holds each account to its quota, without making a call wait for the account's shard.
+//! Holds each account to its quota, without asking the account's shard about each call.
 //!
 //! A gateway judges by its copy of the quota, which comes with a sign-in. It reports what was used
-//! afterwards, and the answer brings in what the account has used at other gateways.
+//! afterwards, and the answer brings in what the account has used at other gateways. Calls wait
+//! only if they outrun those answers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 use lanternpost_identity::AccountId;
@@ -12,8 +13,8 @@ use lanternpost_store::{AccountLimits, Command, Outcome, Placed, Quota, Usage};
 use lanternpost_wire::{Answer, Body, Denial, Failure, Limit, Outage, Request, Role};
 
 use super::{Caller, Waiter};
-use crate::Node;
 use crate::plan::{Step, StepResult};
+use crate::{Checked, ConnId, Node};
 
 /// The most that waits for its shard's turn to be reported. A small limit lowers it to a sixteenth.
 const UNREPORTED_BYTES: u64 = 256 << 10;
@@ -51,8 +52,19 @@ struct Tab {
     /// Of calls that are still open.
     pending: Usage,
     unreported: Usage,
-    is_reporting: bool,
+    open_reports: usize,
+    /// Whether the last report was given up, so that no call waits for the next.
+    is_cut_off: bool,
     is_listed: bool,
+}
+
+/// What a shard is being told that some accounts have used.
+#[derive(Debug)]
+pub(crate) struct Report {
+    number: u64,
+    shard: ShardId,
+    usage: Vec<(AccountId, Usage)>,
+    is_repeated: bool,
 }
 
 #[derive(Debug, Default)]
@@ -62,7 +74,8 @@ pub(crate) struct Meter {
     /// Those to look at when their shard has its turn.
     listed: BTreeMap<ShardId, Vec<AccountId>>,
     last_turn: (ShardId, u64),
-    open_reports: usize,
+    last_report: u64,
+    open_reports: BTreeSet<u64>,
 }
 
 /// How the limits treat a call.
@@ -113,6 +126,21 @@ impl Node {
     /// Sets the limits of an account that has none of its own.
     pub fn set_account_limits(&mut self, defaults: AccountLimits) {
         self.meter.defaults = defaults;
+    }
+
+    /// Whether `call` must wait for the answer to a report, because the next one is already due.
+    pub(super) fn outruns_reports(&self, conn: ConnId, call: &Checked) -> bool {
+        let outruns = || {
+            let user = self.sessions.by_conn.get(&conn)?.user.as_ref()?;
+            let tab = self.meter.tabs.get(&user.account)?;
+            let is_awaited = tab.open_reports > 0 && !tab.is_cut_off;
+            if !is_awaited || !self.is_report_due(&user.account) {
+                return None;
+            }
+            let (class, usage) = classify(call.request.as_ref().ok()?, user.role?, call.bytes);
+            Some(class == Class::Limited && !usage.is_empty())
+        };
+        outruns().unwrap_or(false)
     }
 
     /// Refuses a call of `bytes` that is past a limit. Otherwise it gives `caller` its bill.
@@ -199,15 +227,11 @@ impl Node {
             return;
         }
         tab.unreported.add(usage);
-        let mut limits = self.meter.defaults;
         let local = self.sessions.by_account.get_mut(&account);
         if let Some(Known { quota, .. }) = local.and_then(|local| local.quota.as_mut()) {
-            quota.charge(usage, &limits, now_ms);
-            limits = quota.limits(&limits);
+            quota.charge(usage, &self.meter.defaults, now_ms);
         }
-        if is_due(tab.unreported, &limits) {
-            self.report(account.shard(shards), &[account]);
-        }
+        self.report_if_due(account.shard(shards), account);
     }
 
     /// Takes an account's quota from its shard, unless the copy here is newer.
@@ -240,81 +264,104 @@ impl Node {
         if self.now.steady_ms >= at_ms + TURN_MS {
             let shard = (last + 1) % shards;
             self.meter.last_turn = (shard, self.now.steady_ms);
-            self.report_listed(shard);
+            self.report_listed(shard, |tab| tab.open_reports == 0);
         }
     }
 
-    /// Starts reporting all that accounts have used here.
-    pub fn report_usage(&mut self) {
+    /// Starts reporting all that accounts have used here. Returns a mark for [`Node::has_reported`].
+    pub fn report_usage(&mut self) -> u64 {
         let shards: Vec<_> = self.meter.listed.keys().copied().collect();
-        shards.into_iter().for_each(|shard| self.report_listed(shard));
+        shards.into_iter().for_each(|shard| self.report_listed(shard, |_| true));
+        self.meter.last_report
     }
 
-    /// Whether a report awaits its answer.
-    pub fn is_reporting_usage(&self) -> bool {
-        self.meter.open_reports > 0
+    /// Whether every report up to `mark` has been answered or given up. Later ones don't count.
+    pub fn has_reported(&self, mark: u64) -> bool {
+        self.meter.open_reports.first().is_none_or(|first| *first > mark)
     }
 
-    /// Reports those that have something to report, and forgets those that have been idle.
-    fn report_listed(&mut self, shard: ShardId) {
+    /// Reports the tabs that are `picked`, and forgets those that have been idle.
+    fn report_listed(&mut self, shard: ShardId, picked: fn(&Tab) -> bool) {
         let Some(mut accounts) = self.meter.listed.remove(&shard) else { return };
         let tabs = &mut self.meter.tabs;
         accounts.retain(|account| {
             let is_busy = |tab: &Tab| {
-                tab.is_reporting || !tab.unreported.is_empty() || !tab.pending.is_empty()
+                tab.open_reports > 0 || !tab.unreported.is_empty() || !tab.pending.is_empty()
             };
             tabs.get(account).is_some_and(is_busy) || tabs.remove(account).is_none()
         });
-        accounts.chunks(REPORT_ACCOUNTS).for_each(|some| self.report(shard, some));
+        let due = accounts.iter().filter(|account| tabs.get(account).is_some_and(picked));
+        let due: Vec<_> = due.copied().collect();
+        due.chunks(REPORT_ACCOUNTS).for_each(|some| self.report(shard, some));
         self.meter.listed.extend((!accounts.is_empty()).then_some((shard, accounts)));
     }
 
+    /// Whether the account has used too much here to wait for its shard's turn.
+    fn is_report_due(&self, account: &AccountId) -> bool {
+        let Some(Tab { unreported, .. }) = self.meter.tabs.get(account) else { return false };
+        let defaults = self.meter.defaults;
+        let limits = self.known_quota(account).map_or(defaults, |it| it.quota.limits(&defaults));
+        let bytes = UNREPORTED_BYTES.min(limits.burst_bytes.min(limits.total_bytes) / 16);
+        unreported.bytes > bytes || unreported.chats > UNREPORTED_CHATS.min(limits.burst_chats / 16)
+    }
+
+    fn report_if_due(&mut self, shard: ShardId, account: AccountId) {
+        let is_free = self.meter.tabs.get(&account).is_some_and(|tab| tab.open_reports == 0);
+        if is_free && self.is_report_due(&account) {
+            self.report(shard, &[account]);
+        }
+    }
+
     fn report(&mut self, shard: ShardId, accounts: &[AccountId]) {
-        let Ok(shards) = self.shards() else { return };
         let take = |account: &AccountId| {
             let tab = self.meter.tabs.get_mut(account)?;
-            (!tab.is_reporting && !tab.unreported.is_empty()).then(|| {
-                tab.is_reporting = true;
+            (!tab.unreported.is_empty()).then(|| {
+                tab.open_reports += 1;
                 (*account, std::mem::take(&mut tab.unreported))
             })
         };
         let usage: Vec<_> = accounts.iter().filter_map(take).collect();
         if !usage.is_empty() {
-            let (defaults, at_ms) = (self.meter.defaults, self.clocks.unix_ms(self.now));
-            let charge = Command::Charge { shard, usage: usage.clone(), defaults, at_ms };
-            self.meter.open_reports += 1;
-            self.route(Step::Do(charge).task(shards), Waiter::Report(shard, usage));
+            self.meter.last_report += 1;
+            let number = self.meter.last_report;
+            self.meter.open_reports.insert(number);
+            self.send_report(Report { number, shard, usage, is_repeated: false });
         }
     }
 
-    /// A report whose fate is unknown is dropped: counting too little harms no one's chats.
-    pub(super) fn reported(
-        &mut self,
-        shard: ShardId,
-        usage: Vec<(AccountId, Usage)>,
-        result: StepResult,
-    ) {
-        self.meter.open_reports -= 1;
-        for (account, usage) in usage {
-            let Some(tab) = self.meter.tabs.get_mut(&account) else { continue };
-            tab.is_reporting = false;
-            if let Err(Failure::Unavailable { .. }) = result {
-                tab.unreported.add(usage);
+    fn send_report(&mut self, report: Report) {
+        let shards = self.shards().expect("calls have been served, so there is a map");
+        let (defaults, at_ms) = (self.meter.defaults, self.clocks.unix_ms(self.now));
+        let (shard, usage) = (report.shard, report.usage.clone());
+        let charge = Command::Charge { shard, usage, defaults, at_ms };
+        self.route(Step::Do(charge).task(shards), Waiter::Report(report));
+    }
+
+    pub(super) fn reported(&mut self, mut report: Report, result: StepResult) {
+        // What may have been counted is not counted again: too little harms no one's chats.
+        if !matches!(result, Err(Failure::Unavailable { .. })) {
+            report.usage.iter_mut().for_each(|(_, usage)| *usage = Usage::default());
+        }
+        // One failure may be a failover. Only a second shows the shard to be out of reach.
+        if result.is_err() && !report.is_repeated {
+            return self.send_report(Report { is_repeated: true, ..report });
+        }
+        self.meter.open_reports.remove(&report.number);
+        for (account, usage) in &report.usage {
+            let Some(tab) = self.meter.tabs.get_mut(account) else { continue };
+            tab.open_reports -= 1;
+            tab.is_cut_off = result.is_err();
+            tab.unreported.add(*usage);
+        }
+        if let Ok(Outcome::Quotas(quotas)) = result {
+            for (account, quota) in quotas {
+                self.learn_quota(&account, quota);
+                self.report_if_due(report.shard, account);
             }
         }
-        let Ok(Outcome::Quotas(quotas)) = result else { return };
-        for (account, quota) in quotas {
-            self.learn_quota(&account, quota);
-            let limits = quota.limits(&self.meter.defaults);
-            if self.meter.tabs.get(&account).is_some_and(|tab| is_due(tab.unreported, &limits)) {
-                self.report(shard, &[account]);
-            }
+        for (account, _) in report.usage {
+            let conns = Vec::from_iter(self.sessions.of(&account).map(|(conn, _)| conn));
+            conns.into_iter().for_each(|conn| self.resume(conn));
         }
     }
-}
-
-/// Whether this is too much to wait for its shard's turn.
-fn is_due(unreported: Usage, limits: &AccountLimits) -> bool {
-    let bytes = UNREPORTED_BYTES.min(limits.burst_bytes.min(limits.total_bytes) / 16);
-    unreported.bytes > bytes || unreported.chats > UNREPORTED_CHATS.min(limits.burst_chats / 16)
 }

@@ -75,8 +75,8 @@ pub(crate) enum Waiter {
         whose: Whose,
         epoch: EpochId,
     },
-    /// The meter, which has told this shard what these accounts have used.
-    Report(lanternpost_replica::ShardId, Vec<(AccountId, lanternpost_store::Usage)>),
+    /// The meter.
+    Report(meter::Report),
 }
 
 /// Who waits for a plan.
@@ -122,7 +122,7 @@ impl Node {
         self.offer(conn, call);
     }
 
-    /// Starts the call, unless it must wait for a check on its session or for an earlier call.
+    /// Starts the call, unless it must wait for a check on its session, a report or an earlier call.
     fn offer(&mut self, conn: ConnId, call: Checked) {
         let Some(session) = self.sessions.by_conn.get(&conn) else { return };
         let kind = kind(&call);
@@ -131,7 +131,9 @@ impl Node {
             earlier == kind || earlier == Kind::Session || kind == Kind::Session
         };
         let ready = kind == Kind::Open
-            || (!session.waiting.iter().any(goes_first) && self.session_allows(conn, kind, &call));
+            || (!session.waiting.iter().any(goes_first)
+                && self.session_allows(conn, kind, &call)
+                && !self.outruns_reports(conn, &call));
         if ready {
             self.start_in_turn(conn, call);
         } else if let Some(session) = self.sessions.by_conn.get_mut(&conn) {
@@ -161,7 +163,7 @@ impl Node {
         }
     }
 
-    /// Offers the calls that waited, now that a check has ended.
+    /// Offers the calls that waited, now that a check or a report has ended.
     fn resume(&mut self, conn: ConnId) {
         let waiting = self
             .sessions

@@ -20,7 +20,6 @@ use crate::control::{MAX_LINE_BYTES, Order, Reply, Report};
 
 /// An operator who says nothing for this long is gone, and what is pinned for them is let go.
 const PATIENCE: Duration = Duration::from_secs(600);
-const USAGE_LOOKS: usize = 50;
 
 /// Serves a connection that has proved to be an operator's.
 pub(super) async fn serve(shared: Arc<Shared>, tls: TlsStream<TcpStream>) -> Result<()> {
@@ -56,14 +55,8 @@ async fn obey(shared: &Shared, order: Order, backup: &mut Backup) -> Result<Repl
         Order::Report => return Ok(Reply::Report(Box::new(report(shared).await?))),
         Order::Inquire(inquiries) => return inquire(shared, inquiries).await,
         Order::ReportUsage => {
-            visit(shared, Node::report_usage).await?;
-            // A busy node always has some report open, but those that were just begun end by then.
-            for _ in 0..USAGE_LOOKS {
-                if !visit(shared, |node| node.is_reporting_usage()).await? {
-                    break;
-                }
-                tokio::time::sleep(Duration::from_millis(10)).await;
-            }
+            let mark = visit(shared, Node::report_usage).await?;
+            wait_until(shared, move |node| node.has_reported(mark)).await?;
         }
         Order::Change(change) => {
             let (answer, answered) = oneshot::channel();
@@ -114,8 +107,15 @@ pub(super) async fn visit<R: Send + 'static>(
 /// Returns once the disk has taken a write, or is known not to.
 pub(super) async fn probe_disk(shared: &Shared) -> Result<()> {
     let probe = visit(shared, |node| node.host_mut().probe_disk()).await?;
+    wait_until(shared, move |node| node.host().has_probed(probe)).await
+}
+
+async fn wait_until(
+    shared: &Shared,
+    is_done: impl Fn(&mut Node) -> bool + Copy + Send + 'static,
+) -> Result<()> {
     let mut pause = Duration::from_millis(1);
-    while !visit(shared, move |node| node.host().has_probed(probe)).await? {
+    while !visit(shared, is_done).await? {
         tokio::time::sleep(pause).await;
         pause = (2 * pause).min(Duration::from_millis(50));
     }

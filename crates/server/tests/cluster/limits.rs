@@ -168,10 +168,6 @@ fn what_a_thief_used_up_stops_neither_its_removal_nor_the_owner() {
         let stolen = town.link("owner", &owner);
         let group = town.group(&owner, "friend").unwrap();
         assert_says(town.fill(&stolen, "@friend", 4 << 20).1, &[named]);
-        // The owner's node hears of the thief's use in the answer to a report of its own.
-        town.operate("account show owner");
-        town.say(&owner, "@owner", "something to report");
-        town.operate("account show owner");
         assert_says(town.fill(&owner, "@friend", 1 << 20).1, &[named]);
 
         town.wait(owner.client.remove_from_group(group.into(), vec!["friend".parse().unwrap()]));
