@@ -7,7 +7,7 @@ use rand::RngExt;
 use super::Host;
 use crate::context::Trust;
 use crate::disk::LogOp;
-use crate::frame::{Answer, Item};
+use crate::frame::{Answer, Item, VERSION};
 use crate::incarnation::{Fences, Incarnation};
 use crate::outside::Count;
 use crate::stored::{
@@ -75,6 +75,25 @@ impl<M: Machine> Host<M> {
         }
         self.cx.trust = Some(Trust { gone, until_ms: self.cx.now_ms + TRUST_MS });
         self.ask_anew();
+    }
+
+    /// The latest incarnation that it knows of each other node, for [`Host::hear_fences`].
+    pub fn fences(&self) -> Vec<u8> {
+        let fences = (VERSION, self.cluster_id(), &self.cx.incarnations.others);
+        postcard::to_extend(&fences, Vec::new()).expect("fences always serialise")
+    }
+
+    /// Takes in what a peer would say first on a link, unless that is of another version or cluster.
+    ///
+    /// Nodes that an operator has given up are a majority until they hear of it, so a node that has
+    /// been away should be given this by every peer in reach before it acts.
+    pub fn hear_fences(&mut self, fences: &[u8]) {
+        if let Ok((VERSION, Some(cluster), fences)) = postcard::from_bytes(fences)
+            && self.cluster_id() == Some(cluster)
+            && !self.storage.has_failed()
+        {
+            self.take_fences(fences);
+        }
     }
 
     /// Refuses another node's disk, and otherwise marks it as this one's.

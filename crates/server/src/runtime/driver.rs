@@ -1,8 +1,8 @@
 //! The core thread: it feeds the node all that has arrived, advances it once, and carries out the result.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, bail};
@@ -54,6 +54,8 @@ pub(super) struct Driver {
     faults: Faults,
     bad_link: BadLink,
     presence: Presence,
+    /// The fences that looks bring from peers.
+    fences: (mpsc::Sender<Vec<u8>>, mpsc::Receiver<Vec<u8>>),
     stop_at: Option<Instant>,
 }
 
@@ -73,6 +75,7 @@ impl Driver {
             faults: Faults::default(),
             bad_link: BadLink::default(),
             presence: Presence::default(),
+            fences: mpsc::channel(),
             stop_at: None,
             shared,
             node,
@@ -110,6 +113,7 @@ impl Driver {
                     bail!(crate::counter::twin(&self.shared.settings.node.name));
                 }
                 self.links.tend(&mut self.node, now);
+                self.shared.standing.note_fences(&self.node);
                 round = pace.round(self.node.stats().saved, now);
                 self.node.host_mut().set_busy(pace.is_saturated());
                 self.shared.round_us.store(round.as_micros() as u64, Relaxed);
@@ -146,15 +150,17 @@ impl Driver {
         }
     }
 
-    /// Asked before any output, so that an old node that returns after a restore saves nothing.
+    /// Asked before any output, so that a node that returns after a restore or `trust-disk` saves nothing.
     fn must_end(&mut self) -> bool {
         let begin_look = || {
-            let look = self.links.look_for_a_restore(&self.node);
+            let look = self.links.look_around(&self.node, &self.fences.0);
             move |wait| look.ends_within(wait)
         };
         let is_outdated = || self.shared.standing.is_outdated();
         let is_to_stop = || is_outdated() || self.shared.is_signalled.load(Relaxed);
-        !self.presence.catch_up(begin_look, is_to_stop) || is_outdated()
+        let has_caught_up = self.presence.catch_up(begin_look, is_to_stop);
+        self.fences.1.try_iter().for_each(|fences| self.node.host_mut().hear_fences(&fences));
+        !has_caught_up || is_outdated()
     }
 
     fn steady_ms(&self, now: Instant) -> u64 {

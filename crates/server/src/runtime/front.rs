@@ -42,6 +42,8 @@ const WAITING_PER_ADDRESS: usize = 16_384;
 const REMOVED: NodeId = 0;
 /// What a node says in place of its cluster's number, until it has one.
 const NO_CLUSTER: u64 = u64::MAX;
+/// Enough for every number that a node can have.
+const MAX_FENCES_BYTES: u64 = 2 << 20;
 
 /// For each peer, a connection that waits for the other of its link, with the number that it gave.
 ///
@@ -219,7 +221,7 @@ async fn greet(
             if Holder::Operator.is_behind(tls.get_ref().1) {
                 return Ok(Some(tls));
             }
-            orders::refuse(&mut tls).await?;
+            orders::answer_other(shared, &mut tls).await?;
         }
         Some(PEER_PROTOCOL) => {
             let caller = node_behind(tls.get_ref().1).context("it has no node's certificate")?;
@@ -308,9 +310,9 @@ fn keep_alive(socket: &TcpStream) -> io::Result<()> {
     Ok(sockopt::set_tcp_keepidle(socket, KEEP_ALIVE)?)
 }
 
-/// A look for a restore. Dropping it gives up the addresses that have yet to answer.
+/// A look at what the node has missed. Dropping it gives up the addresses that have yet to answer.
 pub(super) struct Look {
-    _tasks: JoinSet<io::Result<usize>>,
+    _tasks: JoinSet<io::Result<()>>,
     /// Each task holds a sender.
     ended: mpsc::Receiver<()>,
 }
@@ -369,20 +371,27 @@ impl Dialler {
     }
 
     /// Looks at the certificate at each of these addresses, in case a restore has put a new node there.
-    /// It needs no node's core meanwhile.
-    pub fn look_at(&self, own: Own, peers: impl Iterator<Item = (NodeId, String)>) -> Look {
+    /// Each peer's fences go to `heard`. It needs no node's core meanwhile.
+    pub fn look_at(
+        &self,
+        own: Own,
+        peers: impl Iterator<Item = (NodeId, String)>,
+        heard: &mpsc::Sender<Vec<u8>>,
+    ) -> Look {
         let (mut tasks, (under_way, ended)) = (JoinSet::new(), mpsc::channel());
         for (peer, addr) in peers {
             let (Self { shared, looker, .. }, under_way) = (self.clone(), under_way.clone());
+            let heard = heard.clone();
             let look = async move {
                 let _under_way = under_way;
                 let greet = |socket| looker.connect(Holder::AnyNode.name(), socket);
                 let mut tls = lanternpost_dial::direct(&addr, greet).await?;
                 own.check_callee(&shared, peer, &addr, node_behind(tls.get_ref().1))?;
-                // Hanging up sooner would count there as a failed handshake.
                 tls.write_all(b"\n").await?;
                 tls.flush().await?;
-                tls.read_to_end(&mut Vec::new()).await
+                let mut fences = Vec::new();
+                tls.take(MAX_FENCES_BYTES).read_to_end(&mut fences).await?;
+                heard.send(fences).map_err(io::Error::other)
             };
             tasks.spawn_on(look, &self.front);
         }

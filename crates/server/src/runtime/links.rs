@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -105,12 +106,12 @@ impl Links {
         }
     }
 
-    /// Begins to find out whether a restore has replaced the node's cluster.
-    pub fn look_for_a_restore(&self, node: &Node) -> Look {
+    /// Begins to find out whether a restore has replaced the node's cluster, and what its peers have fenced.
+    pub fn look_around(&self, node: &Node, heard: &Sender<Vec<u8>>) -> Look {
         let own = Own::by_map(node);
         let peers = self.wanted.iter().filter(|(peer, _)| !self.deaf_to.contains(peer));
         let addrs = peers.flat_map(|(peer, it)| it.addrs.iter().map(|addr| (*peer, addr.clone())));
-        self.dialler.look_at(own, addrs.filter(|_| own.cluster.is_some()))
+        self.dialler.look_at(own, addrs.filter(|_| own.cluster.is_some()), heard)
     }
 
     /// Takes on a new connection, in place of any older one that has gone quiet.

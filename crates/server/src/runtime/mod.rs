@@ -158,7 +158,7 @@ fn serve(dir: &Path) -> Result<()> {
         sockets: Arc::new(Semaphore::new(sockets)),
         peers_fd: RawFd::try_from(seats + (files - sockets) / 2).unwrap_or(0),
         halves: front::Halves::default(),
-        standing: standing::Standing::new(&credentials),
+        standing: standing::Standing::new(&credentials, &node),
         is_signalled: AtomicBool::new(false),
         stopping: AtomicBool::new(false),
         has_caught_up: AtomicBool::new(false),

@@ -17,6 +17,7 @@ use tokio_rustls::server::TlsStream;
 use super::backup::Backup;
 use super::{Input, Shared, stranded};
 use crate::control::{MAX_LINE_BYTES, Order, Reply, Report};
+use crate::pki::node_behind;
 
 /// An operator who says nothing for this long is gone, and what is pinned for them is let go.
 const PATIENCE: Duration = Duration::from_secs(600);
@@ -39,9 +40,18 @@ pub(super) async fn serve(shared: Arc<Shared>, tls: TlsStream<TcpStream>) -> Res
     }
 }
 
-pub(super) async fn refuse(tls: &mut TlsStream<TcpStream>) -> io::Result<()> {
+/// Answers a caller that is no operator. A node's empty line is a look, and all else is refused.
+pub(super) async fn answer_other(
+    shared: &Shared,
+    tls: &mut TlsStream<TcpStream>,
+) -> io::Result<()> {
     // Closing with the order unread would reset the connection, and lose the answer.
-    BufReader::new(&mut *tls).take(4096).read_line(&mut String::new()).await?;
+    let mut line = String::new();
+    BufReader::new(&mut *tls).take(4096).read_line(&mut line).await?;
+    if line == "\n" && node_behind(tls.get_ref().1).is_some() {
+        tls.write_all(&shared.standing.fences()).await?;
+        return tls.shutdown().await;
+    }
     send(tls, &Reply::Failed("this needs the operator's credentials".into())).await
 }
 

@@ -5,7 +5,7 @@
 
 use std::io;
 use std::path::Path;
-use std::sync::OnceLock;
+use std::sync::{Mutex, OnceLock, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -32,11 +32,22 @@ pub(super) struct Standing {
     era: Option<u64>,
     /// Why what this node saves would be lost, once that is known.
     outdated: OnceLock<String>,
+    /// What a peer that looks is told. The core may be looking too, so it leaves this here.
+    fences: Mutex<Vec<u8>>,
 }
 
 impl Standing {
-    pub fn new(credentials: &Credentials) -> Self {
-        Self { era: credentials.era(), outdated: OnceLock::new() }
+    pub fn new(credentials: &Credentials, node: &Node) -> Self {
+        let fences = node.host().fences().into();
+        Self { era: credentials.era(), outdated: OnceLock::new(), fences }
+    }
+
+    pub fn fences(&self) -> Vec<u8> {
+        self.fences.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    pub fn note_fences(&self, node: &Node) {
+        *self.fences.lock().unwrap_or_else(PoisonError::into_inner) = node.host().fences();
     }
 
     pub fn is_outdated(&self) -> bool {

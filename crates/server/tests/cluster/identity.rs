@@ -165,3 +165,17 @@ fn shards_go_on_without_nodes_that_are_gone_for_good() {
     people.all_send();
     people.check(&cluster.cluster_file());
 }
+
+#[test]
+fn a_majority_that_was_given_up_learns_so_at_its_start_without_a_link() {
+    let mut cluster = Cluster::new(3);
+    cluster.wait_settled(PATIENCE).unwrap();
+    cluster.kill_together(&[0, 1]).unwrap();
+    let status = cluster.wait_for_status("no node hears the two", |status| {
+        status.evidence().concat().matches("out of reach;").count() == 2
+    });
+    cluster.cut_one_way(&[0, 1], &[2]).unwrap();
+    cluster.operator().trust_disks(&status).unwrap();
+    (0..2).for_each(|index| cluster.restart(index).unwrap());
+    (0..2).for_each(|index| wait_for_trouble(&cluster, index, "its disk is an old one"));
+}

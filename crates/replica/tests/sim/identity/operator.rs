@@ -26,6 +26,56 @@ fn nodes_that_were_given_up_and_come_back_do_not_go_on_by_themselves() {
     world.settle();
 }
 
+/// Nodes 1 and 2 are given up, and return while node 3 is away. Those that are `told` get its fences.
+fn return_after_being_given_up(seed: u64, told: &[NodeId]) {
+    let mut world = World::serving(seed, 3, 2, 3);
+    world.load = 0.0;
+    world.settle();
+    [1, 2].into_iter().for_each(|id| world.kill(id));
+    world.run(500);
+    world.trust_disks(&[1, 2]);
+    world.run_until(2_000, |world| world.host(3).status().leaderless == 0);
+    world.run(500);
+    let fences = world.host(3).fences();
+    world.kill(3);
+    [1, 2].into_iter().for_each(|id| world.start(id));
+    told.iter().for_each(|id| world.host(*id).hear_fences(&fences));
+    world.load = 0.2;
+    assert!(!saves(&mut world), "nodes that were given up saved a command");
+    world.start(3);
+    world.settle();
+}
+
+#[test]
+fn a_majority_that_was_given_up_saves_nothing_once_it_has_a_survivors_fences() {
+    for (seed, told) in (0..6).zip([&[1, 2][..], &[1], &[2]].into_iter().cycle()) {
+        return_after_being_given_up(seed, told);
+    }
+}
+
+#[test]
+#[should_panic(expected = "nodes that were given up saved a command")]
+fn known_issue_a_majority_that_was_given_up_and_reaches_no_survivor_saves_nothing() {
+    return_after_being_given_up(0, &[]);
+}
+
+#[test]
+fn fences_change_nothing_after_a_plain_restart_or_in_another_cluster() {
+    let mut other = World::serving(2, 3, 2, 3);
+    [1, 2].into_iter().for_each(|id| other.kill(id));
+    other.run(500);
+    other.trust_disks(&[1, 2]);
+    other.run(10);
+    let mut world = World::serving(1, 3, 2, 3);
+    let heard = [world.host(3).fences(), other.host(3).fences(), b"{}".to_vec()];
+    (1..=3).for_each(|id| world.kill(id));
+    for id in [1, 2] {
+        world.start(id);
+        heard.iter().for_each(|fences| world.host(id).hear_fences(fences));
+    }
+    assert!(saves(&mut world));
+}
+
 #[test]
 fn a_node_that_was_given_up_does_not_bring_lost_entries_back() {
     for (seed, old_disks) in (0..6).zip([&[1, 2][..], &[1]].into_iter().cycle()) {
