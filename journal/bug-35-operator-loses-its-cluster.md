@@ -53,3 +53,6 @@ must choose a higher count than it would itself have chosen at any earlier momen
 clock, and it has 255 values, since stored read marks hold it in one byte. A wider number would not help if the clock is wrong,
 by [the argument for rollbacks](bug-38-two-seqs.md#what-no-design-can-do). Refusing would refuse every restore in which no old node
 answers, which is all of them.
+
+A second look found two ideas that the argument leaves room for, and both only narrow the bug. A count that also rises each month would last 21 years, but the likely case is two restores within hours,
+and a clock that is far ahead would use up every count at once. A random step would have to be large to make a repeat rare, which leaves a handful of restores, and half the time the later restore would get the lower count. Neither was built.

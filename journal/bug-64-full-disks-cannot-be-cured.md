@@ -32,7 +32,7 @@ hands a shard over with the help of full voters only if the map has moved that s
 Up to 4 MiB of a full disk's 16 MiB reserve goes to the log. Heartbeats and claims each have one more byte.
 
 ## What remains
-The first node to fill falls behind, and can't take a copy. If one of the other two then dies, the shard serves no reads until
+The first node to fill falls behind, and can't take a copy. If one of the other two then dies with a command under way, the shard serves no reads until
 that node is back or there is room.
 `known_issue_a_shard_serves_reads_with_one_node_dead_and_one_full_and_far_behind` shows it. Nothing is lost. Three cures were worked
 through on paper, and none was built.
@@ -46,8 +46,17 @@ through on paper, and none was built.
 Some such wait is unavoidable while the full node has no room for the entries. Call the dead leader A, the sound follower B and the full one C, and let B's last entry be *e*.
 B can't tell a run in which A stored *e* and confirmed it from one in which A sent *e* and lost power before storing it. If B serves reads without *e*, it is stale in the first run. If it
 serves them with *e*, then in the second run *e* has been shown while only B has it. Should B die and A return, A and C must wait, or else take back what was shown. So in one of two states, each with
-one node dead and one full, the shard must wait. The last cure only chooses the other state, and would show what a single disk holds. The argument does not cover a B whose whole log is known to be committed,
-as in an idle shard. It could serve reads, and that special case was not built.
+one node dead and one full, the shard must wait. The last cure only chooses the other state, and would show what a single disk holds.
+
+## An idle shard serves reads
+That argument does not cover a B whose whole log is known to be committed, as in an idle shard. A leader's log holds every committed entry. So if the only entry that it has not applied is its
+own first one, which is empty, its state is current. Such a leader now serves while its claim says that the disks are full, in which state it refuses every command. `raft-rs` drops a read's
+barrier until the leader has committed in its own term, so the replica puts the request into Raft's queue itself. The round of heartbeats and its majority are still Raft's.
+
+It does not serve so while a voter's node is up without its replica. A damaged replica comes back for its vote only when no one serves, and with it the shard can take commands again.
+
+`an_idle_shard_serves_reads_with_one_node_dead_and_one_full_and_far_behind` fails without it. `a_leader_that_cannot_commit_serves_no_reads_that_lack_a_saved_command` kills the leader in each of the first 32 ms
+after a load. It costs nothing in other states. If B restarts or must be elected a second time meanwhile, the shard waits as before.
 
 ## Attempts to break it
 A model review added low space, on one node and on all at once, to the simulator's random faults, and reran the three cases on real

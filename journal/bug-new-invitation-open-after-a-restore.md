@@ -24,6 +24,16 @@ After a restore, people who have not yet used their invitations need new ones. `
 unless a restore is waiting for its nodes. Disks that are put back with no restore keep their era, so a code that was used since is open again until its account returns.
 The cluster is then in the state of one where the code was never used, so no check can tell. `known_issue_an_invitation_stays_used_after_all_disks_are_put_back` shows it.
 
+## A second look at rollbacks
+We looked for anything outside the disks that could tell the two states apart, and built none of these.
+
+| Witness | Why not |
+|---|---|
+| The count of writes in each machine's memory | It already does: the nodes wait for an operator. What is left is a rollback with a reboot, which [is a power cut to every node](incarnations.md#what-no-design-can-detect). |
+| End all invitations whenever all nodes have rebooted | Every power cut would void them. And `invite` works with no running cluster, so a code could not say which side of the reboot it is from. |
+| The operator's folder | It hears of a use only if someone lists the invitations in between, and the nodes never ask it. |
+| The account's devices | They do claim it again, as soon as one connects. No one else knows of the use. |
+
 ## What else we tried
 Six sign-ups and a revocation raced for one code three times, and exactly one won each time. A code survived a taken name and a
 wrong one. A suspension outlasted a kill of all nodes and a recovery, and what was sent meanwhile arrived after `resume`. Limits

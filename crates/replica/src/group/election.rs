@@ -72,6 +72,20 @@ impl<M: Machine> Group<M> {
             && self.raft.raft.lead_transferee.is_none()
     }
 
+    /// Whether it has applied all that earlier terms can have committed, although its own first entry
+    /// is not: that entry is the only one left, and a leader's log holds every committed entry.
+    ///
+    /// A fellow that is up without its replica must see no one serve, or it would not bring that back.
+    fn has_applied_its_past(&self, cx: &Context<M>) -> bool {
+        let (last, voters) = (self.last(), &self.applied.members.voters);
+        let mut fellows = voters.iter().filter(|id| **id != self.record.id).peekable();
+        (last.term, last.index) == (self.term(), self.applied.at.index + 1)
+            && self.applied.at.term < self.term()
+            && self.shard() != MAP_GROUP
+            && fellows.peek().is_some()
+            && fellows.all(|id| self.fellow(cx, *id).is_some() || !cx.is_up(node_of(*id)))
+    }
+
     /// Why a serving leader can't take a write now, if it can't.
     pub(crate) fn write_refusal(&self, cx: &Context<M>) -> Option<Refusal> {
         // The map is how full disks get more nodes.
@@ -139,13 +153,18 @@ impl<M: Machine> Group<M> {
         if std::mem::replace(&mut self.election.awaited_fellow, awaits_fellow) != awaits_fellow {
             cx.report(self.shard(), Event::Reset { shard: self.shard() });
         }
-        let claim = (self.is_leader() && has_majority).then(|| Claim {
-            shard: self.shard(),
-            term,
-            serving: self.is_in_charge() && !awaits_fellow,
-            whole: heard >= cx.homes(self.shard()).len(),
-            disks_full: self.voters_heard(cx, |peer| !peer.beat.disk_full)
-                < majority + usize::from(cx.disk_full),
+        let claim = (self.is_leader() && has_majority).then(|| {
+            let disks_full = self.voters_heard(cx, |peer| !peer.beat.disk_full)
+                < majority + usize::from(cx.disk_full);
+            // Full disks may never take its first entry. It takes no commands then anyway.
+            let is_current = self.is_in_charge() || disks_full && self.has_applied_its_past(cx);
+            Claim {
+                shard: self.shard(),
+                term,
+                serving: is_current && !awaits_fellow,
+                whole: heard >= cx.homes(self.shard()).len(),
+                disks_full,
+            }
         });
         cx.news |= std::mem::replace(&mut self.election.claim, claim) != claim;
         if self.is_leader() {
@@ -307,6 +326,7 @@ impl<M: Machine> Group<M> {
     pub(crate) fn hand_over(&mut self, cx: &mut Context<M>) -> bool {
         let homes = cx.homes(self.shard());
         if !self.is_serving()
+            || !self.is_in_charge()
             || cx.now_ms < self.election.hand_over_ms
             || homes.first() == Some(&cx.me()) && !cx.should_not_lead()
         {

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::mem::take;
 
 use raft::ReadState;
+use raft::eraftpb::{Entry, Message};
 
 use super::Group;
 use crate::context::Context;
@@ -125,7 +126,7 @@ impl<M: Machine> Group<M> {
         if !self.is_serving() {
             return self.fail(cx, tokens, Fate::Never);
         }
-        self.raft.read_index(first.0.to_be_bytes().into());
+        self.confirm_leader(first.0.to_be_bytes().into());
         let deadline_ms = cx.now_ms + cx.config.tuning.request_timeout_ms;
         self.requests.barriers.push_back(Barrier {
             tokens,
@@ -133,6 +134,20 @@ impl<M: Machine> Group<M> {
             index: None,
             deadline_ms,
         });
+    }
+
+    /// Starts the round of heartbeats called `name`.
+    fn confirm_leader(&mut self, name: Vec<u8>) {
+        let raft = &mut self.raft.raft;
+        if raft.commit_to_current_term() {
+            return self.raft.read_index(name);
+        }
+        // Raft would drop the request, for fear that its commit index is behind. It serves only
+        // because that is not so, and the round is Raft's own.
+        let entries = vec![Entry { data: name.into(), ..Entry::default() }].into();
+        let (index, id) = (raft.raft_log.committed, raft.id);
+        raft.read_only.add_request(index, Message { entries, ..Message::default() }, id);
+        raft.bcast_heartbeat();
     }
 
     pub(super) fn settle_barriers(&mut self, cx: &mut Context<M>, confirmed: Vec<ReadState>) {

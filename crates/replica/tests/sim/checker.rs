@@ -15,6 +15,7 @@ pub struct Checker {
     /// The last command that each node saw applied under its own token, per shard.
     last_saved: BTreeMap<(NodeId, ShardId), u64>,
     pub saved: u64,
+    pub reads: u64,
 }
 
 pub enum Open {
@@ -74,5 +75,6 @@ impl Checker {
             panic!("a wrong token")
         };
         assert!(applied.is_none_or(|applied| applied >= least), "lost commands: a stale read");
+        self.reads += 1;
     }
 }

@@ -102,6 +102,53 @@ fn a_full_node_that_is_far_behind_keeps_most_of_its_reserve() {
     assert!(taken > 0 && taken * 20_000 < 5 << 20, "it took {taken} commands");
 }
 
+/// Node 3 is full and far behind. The load ends, and the leader dies `idle_ms` later. Returns the third.
+fn lose_leader_beside_a_full_node(seed: u64, idle_ms: u64) -> (World, NodeId) {
+    let mut world = filled(seed, 1, &[3]);
+    world.run(3_000);
+    world.load = 0.0;
+    world.run(idle_ms);
+    let leader = world.host(1).leader(0).unwrap();
+    world.kill(leader);
+    world.run(5_000);
+    (world, 3 - leader)
+}
+
+#[test]
+fn an_idle_shard_serves_reads_with_one_node_dead_and_one_full_and_far_behind() {
+    for seed in 0..8 {
+        let (mut world, left) = lose_leader_beside_a_full_node(seed, 500);
+        assert!(world.host(3).applied(0) < Some(world.checker.length(0)));
+        assert_eq!(world.host(3).leader(0), Some(left), "the shard serves no reads");
+        assert_eq!(world.propose(left, 0), Err(Refusal::DiskFull));
+        let reads = world.checker.reads;
+        world.barrier(left, 0).unwrap();
+        world.run(100);
+        assert_eq!(world.checker.reads, reads + 1);
+
+        match seed % 2 {
+            0 => world.start(3 - left),
+            _ => world.node(3).disk.set_free_bytes(None),
+        }
+        let saved = world.checker.saved;
+        world.load = 0.2;
+        world.run_until(10_000, |world| world.checker.saved > saved);
+    }
+}
+
+#[test]
+fn a_leader_that_cannot_commit_serves_no_reads_that_lack_a_saved_command() {
+    let mut waits = 0;
+    for seed in 0..32 {
+        let (mut world, left) = lose_leader_beside_a_full_node(seed, seed);
+        match world.host(left).leader(0) {
+            Some(_) => assert_eq!(world.host(left).applied(0), Some(world.checker.length(0))),
+            None => waits += 1,
+        }
+    }
+    assert!(waits > 0, "no leader died with a command under way");
+}
+
 #[test]
 #[should_panic(expected = "the shard serves no reads")]
 fn known_issue_a_shard_serves_reads_with_one_node_dead_and_one_full_and_far_behind() {
