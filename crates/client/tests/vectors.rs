@@ -43,6 +43,7 @@ fn vectors() -> Value {
         roster: roster.clone(),
         added: Vec::new(),
         removed: Vec::new(),
+        restated: Vec::new(),
         commitment: cipher::commitment(&key, &roster_digest),
         previous: Some(previous.clone()),
         info: info.clone(),

@@ -121,6 +121,7 @@ pub(crate) fn script() -> Vec<Append> {
                 .collect(),
             added: added.to_vec(),
             removed: removed.to_vec(),
+            restated: Vec::new(),
             commitment: Hash::default(),
             previous: None,
             info: Bytes::new(),

@@ -212,8 +212,8 @@ fn append_within_limits(Append { entry, seals, hints, .. }: &Append) -> Result<(
             0
         }
         Body::Key(record) => {
-            let lists = [record.roster.len(), record.added.len(), record.removed.len()];
-            if lists.iter().any(|&len| len > MAX_GROUP_ACCOUNTS) {
+            let lists = [&record.added, &record.removed, &record.restated].map(Vec::len);
+            if lists.into_iter().chain([record.roster.len()]).any(|len| len > MAX_GROUP_ACCOUNTS) {
                 return Err(Denial::GroupFull);
             }
             let link_bytes = record.previous.as_ref().map_or(0, |link| link.len());

@@ -171,6 +171,7 @@ impl Bench {
             roster: accounts.map(seat).into(),
             added: accounts.into(),
             removed: Vec::new(),
+            restated: Vec::new(),
             commitment: Hash::default(),
             previous: None,
             info: Bytes::new(),

@@ -188,6 +188,7 @@ impl Body {
 
 /// Starts a generation of a conversation's channel key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "RecordFields", into = "RecordFields")]
 pub struct KeyRecord {
     /// From 1, with no gaps.
     pub generation: u64,
@@ -199,12 +200,48 @@ pub struct KeyRecord {
     pub added: Vec<AccountId>,
     /// Accounts that an admin removes.
     pub removed: Vec<AccountId>,
+    /// Accounts that an admin's user added although they were in, or removed although they were out.
+    /// That changes nothing here, but it overrides an earlier change which the store has lost.
+    pub restated: Vec<AccountId>,
     /// A one-way digest of the channel key.
     pub commitment: Hash,
     /// The previous generation's key under this one. Absent when someone joins.
     pub previous: Option<Bytes>,
     /// The title and the like, under this generation's key.
     pub info: Bytes,
+}
+
+/// A key record as it is encoded.
+type RecordFields = (u64, Origin, Vec<Seat>, Vec<AccountId>, Vec<AccountId>, Hash, Extras, Bytes);
+
+/// A key record's optional fields. Version 0.2.0 stored the first two.
+#[derive(Serialize, Deserialize)]
+enum Extras {
+    Neither,
+    Previous(Bytes),
+    Restated(Option<Bytes>, Vec<AccountId>),
+}
+
+impl From<RecordFields> for KeyRecord {
+    fn from(fields: RecordFields) -> Self {
+        let (generation, origin, roster, added, removed, commitment, extras, info) = fields;
+        let (previous, restated) = match extras {
+            Extras::Neither => (None, Vec::new()),
+            Extras::Previous(previous) => (Some(previous), Vec::new()),
+            Extras::Restated(previous, restated) => (previous, restated),
+        };
+        Self { generation, origin, roster, added, removed, restated, commitment, previous, info }
+    }
+}
+
+impl From<KeyRecord> for RecordFields {
+    fn from(it: KeyRecord) -> Self {
+        let extras = match it.restated.is_empty() {
+            true => it.previous.map_or(Extras::Neither, Extras::Previous),
+            false => Extras::Restated(it.previous, it.restated),
+        };
+        (it.generation, it.origin, it.roster, it.added, it.removed, it.commitment, extras, it.info)
+    }
 }
 
 /// What kind of conversation this is.

@@ -96,6 +96,7 @@ impl Conversation {
             roster: roster.collect(),
             added: accounts.to_vec(),
             removed: Vec::new(),
+            restated: Vec::new(),
             commitment: Hash::default(),
             previous: None,
             info: vec![0; 1 + CIPHER_BYTES].into(),

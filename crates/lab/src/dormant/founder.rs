@@ -132,6 +132,7 @@ impl Founder {
             roster,
             added,
             removed: Vec::new(),
+            restated: Vec::new(),
             commitment: cipher::commitment(&key, &digest),
             previous: None,
             info: channel.encrypt_title(&key, title, rng),

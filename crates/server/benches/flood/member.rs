@@ -90,6 +90,7 @@ pub async fn found(dialler: &Dialler, group: usize, dues: Vec<Dues>) -> Vec<Memb
         roster: members.iter().map(seat).collect(),
         added: accounts.clone(),
         removed: Vec::new(),
+        restated: Vec::new(),
         commitment: Hash::default(),
         previous: None,
         info: Default::default(),

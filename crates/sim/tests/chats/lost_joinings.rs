@@ -268,8 +268,7 @@ fn a_return_that_is_repeated_over_one_removal_does_not_undo_a_later_one() {
 }
 
 #[test]
-#[should_panic(expected = "a change is undone")]
-fn known_issue_a_second_return_outlasts_a_rollback_although_a_device_saw_only_the_first_removal() {
+fn a_second_return_outlasts_a_rollback_although_a_device_saw_only_the_first_removal() {
     let mut club = Club::new(10);
     club.change_late(club.ada, add);
     club.change_late(club.ada, remove);
@@ -330,8 +329,7 @@ fn return_below_a_lost_removal(seed: u64, before_the_loss: impl FnOnce(&mut Club
 }
 
 #[test]
-#[should_panic(expected = "a change is undone")]
-fn known_issue_a_return_after_a_rollback_outlasts_putting_back_the_disks_that_had_the_removal() {
+fn a_return_after_a_rollback_outlasts_putting_back_the_disks_that_had_the_removal() {
     let mut disks = Vec::new();
     let mut club = return_below_a_lost_removal(13, |club| disks = club.world.copy_disks());
     club.disks = disks;
@@ -341,8 +339,7 @@ fn known_issue_a_return_after_a_rollback_outlasts_putting_back_the_disks_that_ha
 }
 
 #[test]
-#[should_panic(expected = "a change is undone")]
-fn known_issue_a_return_after_a_rollback_outlasts_a_restore_and_a_device_that_saw_only_the_removal()
+fn a_return_after_a_rollback_outlasts_a_restore_and_a_device_that_saw_only_the_removal()
 {
     let mut club = return_below_a_lost_removal(14, |club| club.world.crash(club.tablet));
     let backup = club.world.back_up();
@@ -352,8 +349,7 @@ fn known_issue_a_return_after_a_rollback_outlasts_a_restore_and_a_device_that_sa
 }
 
 #[test]
-#[should_panic(expected = "a change is undone")]
-fn known_issue_a_joining_outlasts_a_rollback_and_an_earlier_removal_that_had_nothing_to_write() {
+fn a_joining_outlasts_a_rollback_and_an_earlier_removal_that_had_nothing_to_write() {
     let mut club = Club::new(16);
     club.world.chat(club.tablet, remove(club.chat, "cyd"));
     club.world.crash(club.tablet);
@@ -362,5 +358,55 @@ fn known_issue_a_joining_outlasts_a_rollback_and_an_earlier_removal_that_had_not
     club.roll_back();
     club.world.run_for(10_000);
     club.wake(club.tablet);
+    club.assert_cyd_is_in(true);
+}
+
+/// Cyd is seated only because her leaving was lost, so the admin's `add` changes no member.
+#[test]
+fn an_add_that_changes_no_one_outlasts_the_repeat_of_an_earlier_leaving() {
+    for (is_restore, is_lost_too) in [(false, false), (true, false), (true, true)] {
+        let mut club = Club::new(17);
+        club.world.chat(club.ada, add(club.chat, "cyd"));
+        club.disks = club.world.copy_disks();
+        let backup = club.world.back_up();
+        [club.ada, club.tablet].into_iter().for_each(|who| club.world.crash(who));
+        club.change_late(club.cyd, |chat, _| ChatCommand::LeaveGroup(chat.into()));
+        club.world.crash(club.cyd);
+        if is_restore {
+            club.world.restore(&backup);
+        } else {
+            club.roll_back();
+        }
+        club.wake(club.ada);
+        club.world.chat(club.ada, add(club.chat, "cyd"));
+        if is_lost_too {
+            club.world.run_for(500);
+            club.world.restore(&backup);
+        }
+        [club.cyd, club.tablet].into_iter().for_each(|who| club.wake(who));
+        club.assert_cyd_is_in(true);
+    }
+}
+
+/// Cyd's device hears of no joining and sees no rollback, so it takes her second command for a repeat.
+#[test]
+fn a_leaving_that_is_confirmed_at_its_repeat_outlasts_a_joining_that_a_rollback_had_lost() {
+    let mut club = Club::new(18);
+    let leave = ChatCommand::LeaveGroup(club.chat.into());
+    club.world.chat(club.ada, add(club.chat, "cyd"));
+    club.world.sync(club.cyd);
+    club.world.chat(club.cyd, leave.clone());
+    club.world.run_for(500);
+    club.world.crash(club.cyd);
+    club.disks = club.world.copy_disks();
+    club.change_late(club.ada, add);
+    [club.ada, club.tablet].into_iter().for_each(|who| club.world.crash(who));
+    club.roll_back();
+    club.wake(club.cyd);
+    let left = club.world.call(club.cyd, lanternpost_client::Command::Confirmed(leave));
+    left.expect("it is confirmed");
+    [club.ada, club.tablet].into_iter().for_each(|who| club.wake(who));
+    club.assert_cyd_is_in(false);
+    club.world.chat(club.ada, add(club.chat, "cyd"));
     club.assert_cyd_is_in(true);
 }

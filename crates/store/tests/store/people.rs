@@ -247,6 +247,7 @@ pub fn first_key(world: &mut World, chat: ChatId, origin: Origin, accounts: &[Ac
         roster: members.iter().map(|m| seat(world, chat, m.account, m.admin)).collect(),
         added: accounts.to_vec(),
         removed: Vec::new(),
+        restated: Vec::new(),
         commitment: Hash::default(),
         previous: None,
         info: Vec::new().into(),

@@ -95,8 +95,12 @@ pub enum Table {
     Ousted = 112,
     /// By chat: the checkpoints just below the end of history, as this device's link noted them.
     Rungs = 131,
-    /// By chat: present once a repeated joining has seated someone whom the user had kept out.
+    /// By chat: present once a repeated joining has seated this account after its user's last leaving.
     Defied = 132,
+    /// By chat, account and tag: how many of `Returns` came before that departure was seen.
+    Departures = 171,
+    /// By chat and account: how many joinings are known to have followed all its departures till then.
+    Returns = 172,
 }
 
 impl Table {

@@ -8,7 +8,8 @@
 //! is about the admin, its successor answers, since a restore may have brought a departed admin back.
 //!
 //! A rollback does use a `seq` again, so a device that has seen one can't go by dates in that era.
-//! There each new entry wins, except that a repeated joining never undoes a lost departure.
+//! There each new entry wins, except that a repeated joining never undoes a lost departure. And in any
+//! era, a departure that the device has seen [ended](super::departures) by a return stays ended.
 
 use std::collections::BTreeSet;
 
@@ -17,6 +18,7 @@ use lanternpost_identity::AccountId;
 use lanternpost_wire::{ChatId, ERA_SHIFT, KeyRecord, MessageId, SignedLeaving, or_default};
 use serde::{Deserialize, Serialize};
 
+use super::departures::Departures;
 use crate::Ctx;
 use crate::chat::common::facts::AuthorStatus;
 use crate::chat::common::tables::Table;
@@ -30,11 +32,13 @@ const LONG_AGO: u64 = 1;
 /// Stands for the `seq` of the departure of a guest: someone whom only a departed admin has let in.
 const AS_GUEST: u64 = u64::MAX - 1;
 
-/// Set in the date of a departure that is repeated after a rollback. The other bits are its [`Tag`].
-const TAGGED: u64 = 0xff << 56;
+/// Stands for [`StampKind::Repeat`] in a stamp that has a tag.
+const TAGGED_REPEAT: u8 = 0xfc;
+/// The highest date that such a stamp has room for.
+const MAX_TAGGED_DATE: u64 = (1 << 48) - 1;
 
-/// Names a departure where its date can't: seven bytes of its first entry's hash.
-type Tag = Option<u64>;
+/// Names a departure where its date can't: four bytes of its first entry's hash.
+pub type Tag = Option<u32>;
 
 /// An account's latest joining or departure. Of two with one date, a departure is the later.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -50,9 +54,9 @@ pub struct Change {
     asked_in: Option<u64>,
     /// The date of the departure before it, if it is a return.
     departed: Option<u64>,
-    /// Of this departure, or of the one before this return.
+    /// Of this departure, or of one that this return is known to have ended.
     #[serde(deserialize_with = "or_default")]
-    tag: Tag,
+    pub tag: Tag,
 }
 
 /// What an entry's id says of a change of members.
@@ -62,6 +66,8 @@ pub struct Stamp {
     /// The seat in the entry's roster that a question or an answer is about.
     pub seat: u16,
     pub date: u64,
+    /// That of the [`Change`] which the entry repeats.
+    pub tag: Tag,
 }
 
 /// The numbers are part of the protocol.
@@ -103,11 +109,6 @@ pub struct Ledger {
 }
 
 impl Change {
-    /// The date with which a departure is repeated after a rollback. It counts as the new entry's place.
-    pub fn tagged_date(&self) -> u64 {
-        TAGGED | self.tag.unwrap_or(0)
-    }
-
     /// Whether the same reading of the log showed it at a later place.
     fn is_logged_after(&self, (reading, seq): (u64, u64)) -> bool {
         self.logged.0 == reading && self.logged.1 > seq && self.logged.1 < AS_GUEST
@@ -123,19 +124,30 @@ impl Change {
 
 impl Stamp {
     pub fn id(self, random: [u8; 2]) -> MessageId {
-        let (kind, seat, date) =
-            ([self.kind as u8], self.seat.to_be_bytes(), self.date.to_be_bytes());
-        let bytes = [&STAMPED[..], &kind, &seat, &random, &date].concat();
+        let bytes = match self.tag {
+            Some(tag) => {
+                let date = self.date.min(MAX_TAGGED_DATE).to_be_bytes();
+                [&STAMPED[..], &[TAGGED_REPEAT], &tag.to_be_bytes(), &random, &date[2..]].concat()
+            }
+            None => {
+                let (seat, date) = (self.seat.to_be_bytes(), self.date.to_be_bytes());
+                [&STAMPED[..], &[self.kind as u8], &seat, &random, &date].concat()
+            }
+        };
         MessageId(std::array::from_fn(|at| bytes[at]))
     }
 
     /// That of the entry at `seq`, which can't speak of anything later.
     pub fn of(id: MessageId, seq: u64) -> Option<Self> {
-        let &[kind, high, low, ..] = id.0.strip_prefix(&STAMPED)? else { return None };
+        let &[kind, a, b, c, d, ..] = id.0.strip_prefix(&STAMPED)? else { return None };
+        let date = u128::from_be_bytes(id.0) as u64;
+        if kind == TAGGED_REPEAT {
+            let (date, tag) = (seq.min(date & MAX_TAGGED_DATE), u32::from_be_bytes([a, b, c, d]));
+            return Some(Self { kind: StampKind::Repeat, seat: 0, date, tag: Some(tag) });
+        }
         let kinds = [StampKind::Repeat, StampKind::Question, StampKind::Answer];
         let kind = kinds.into_iter().find(|known| *known as u8 == kind)?;
-        let date = seq.min(u128::from_be_bytes(id.0) as u64);
-        Some(Self { kind, seat: u16::from_be_bytes([high, low]), date })
+        Some(Self { kind, seat: u16::from_be_bytes([a, b]), date: seq.min(date), tag: None })
     }
 }
 
@@ -146,8 +158,15 @@ pub fn has_counted(db: &Db, chat: ChatId, hash: &Hash) -> bool {
 
 /// The tag of the departures in the entry with this hash.
 fn tag_of(hash: &Hash, known: Option<Dated>) -> Tag {
-    let own = u64::from_be_bytes(std::array::from_fn(|at| hash.0[at])) & !TAGGED;
+    let own = u32::from_be_bytes(std::array::from_fn(|at| hash.0[at]));
     known.and_then(|known| known.tag).or(Some(own))
+}
+
+/// Those whom `record` restates as members and as gone, if its `author` is the admin.
+fn restated(record: &KeyRecord, author: &AccountId) -> (Vec<AccountId>, Vec<AccountId>) {
+    let is_admin = record.roster.iter().any(|seat| seat.admin && seat.account == *author);
+    let seated: BTreeSet<_> = record.roster.iter().map(|seat| &seat.account).collect();
+    record.restated.iter().filter(|_| is_admin).partition(|account| seated.contains(account))
 }
 
 fn date_key(chat: ChatId, hash: &Hash) -> Key {
@@ -161,13 +180,12 @@ impl Ledger {
 
     /// Notes the date of a key record or leaving, if its id says that it is a repeat.
     pub fn note_repeat(self, db: &mut Db, id: MessageId, hash: &Hash, seq: u64) {
-        if let Some(Stamp { kind: StampKind::Repeat, date, .. }) = Stamp::of(id, u64::MAX)
+        if let Some(Stamp { kind: StampKind::Repeat, date, tag, .. }) = Stamp::of(id, seq)
             && db.get::<Dated>(&date_key(self.chat, hash)).is_none()
         {
-            let tag = (date > TAGGED).then_some(date & !TAGGED);
             db.put(
                 date_key(self.chat, hash),
-                &Dated { date: date.min(seq), is_counted: false, tag },
+                &Dated { date, is_counted: false, tag },
             );
         }
     }
@@ -180,14 +198,10 @@ impl Ledger {
         changes
     }
 
-    /// Counts a verified change of members, which `joins` if it lets this account, `me`, in.
-    pub fn count_record(
-        self,
-        db: &mut Db,
-        row: &Generation,
-        record: &KeyRecord,
-        (me, joins): (AccountId, bool),
-    ) {
+    /// Counts a verified change of members, which `joins` if it lets this account in.
+    pub fn count_record(self, cx: &mut Ctx, row: &Generation, record: &KeyRecord, joins: bool) {
+        let (me, is_present_era) = (cx.me().account, row.seq >> ERA_SHIFT >= cx.restores());
+        let (is_sound, db) = (row.author.status(cx) == AuthorStatus::Member, &mut cx.db);
         let known = self.count(db, &row.hash, row.seq);
         let date = known.map_or(row.seq, |known| known.date);
         let is_new = known.is_none_or(|known| !known.is_counted);
@@ -199,14 +213,23 @@ impl Ledger {
             self.join(db, record, row.seq, is_new);
         }
         let is_usurper = is_new && !joins && self.is_back_by_loss(db, &row.author.account, row.seq);
-        for (accounts, is_out) in [(&record.added, false), (&record.removed, true)] {
-            for (rank, &account) in accounts.iter().enumerate() {
-                if is_usurper && !is_out {
-                    continue;
-                }
-                let change = self.new_change((date, row.seq), is_out, rank, account);
-                self.take(db, Change { tag: tag_of(&row.hash, known), ..change }, known);
+        let (seated, absent) = restated(record, &row.author.account);
+        // As with an answer, nothing but its author's word shows that such a joining is sound.
+        let seated = if is_new && is_sound && !joins { seated } else { Vec::new() };
+        let (added, removed) = (record.added.iter().chain(&seated), &record.removed);
+        for (rank, &account) in added.filter(|_| !is_usurper).enumerate() {
+            // A restore can bring back a log from before the departure that this device holds.
+            let is_latest = is_present_era
+                || self.latest(db, &account).is_none_or(|it| it.logged.0 == self.reading);
+            let change = self.new_change((date, row.seq), false, rank, account);
+            self.take(db, change, known);
+            if known.is_none() && is_latest {
+                self.end_departures(db, change);
             }
+        }
+        for (rank, &account) in removed.iter().chain(&absent).enumerate() {
+            let change = self.new_change((date, row.seq), true, rank, account);
+            self.take(db, Change { tag: tag_of(&row.hash, known), ..change }, known);
         }
         guests.into_iter().for_each(|guest| self.put(db, guest));
     }
@@ -289,7 +312,9 @@ impl Ledger {
     pub fn count_saved(self, db: &mut Db, seq: u64, added: &[AccountId], removed: &[AccountId]) {
         for (accounts, is_out) in [(added, false), (removed, true)] {
             for (rank, &account) in accounts.iter().enumerate() {
-                self.take(db, self.new_change((seq, seq), is_out, rank, account), None);
+                let change = self.new_change((seq, seq), is_out, rank, account);
+                self.take(db, change, None);
+                self.end_departures(db, change);
             }
         }
     }
@@ -299,7 +324,7 @@ impl Ledger {
         self.has_rolled_back && change.date >> ERA_SHIFT == seq >> ERA_SHIFT
     }
 
-    /// Whether a repeated joining has ever seated someone whom the user had kept out.
+    /// Whether a repeated joining has ever seated this account after its user's last leaving.
     pub fn is_defied(self, db: &Db) -> bool {
         db.get::<()>(&Table::Defied.of(self.chat)).is_some()
     }
@@ -371,10 +396,9 @@ impl Ledger {
         let date = known.map_or(seq, |known| known.date);
         let change = self.new_change((date, seq), true, 0, account);
         self.take(db, Change { tag: tag_of(hash, known), ..change }, known);
-        if let Some(signed) =
-            signed.filter(|_| self.latest(db, &account).is_some_and(|it| it.date == date))
-        {
-            db.put(Table::Leavings.of(self.chat).bytes(&account.0), &(date, signed));
+        let is_this = |it: &Change| it.is_out && it.tag == tag_of(hash, known);
+        if let Some((signed, held)) = signed.zip(self.latest(db, &account).filter(is_this)) {
+            db.put(Table::Leavings.of(self.chat).bytes(&account.0), &(held.date, signed));
         }
     }
 
@@ -459,6 +483,47 @@ impl Ledger {
 
     /// Takes the change of an entry, given what was `known` of that entry.
     fn take(self, db: &mut Db, change: Change, known: Option<Dated>) {
+        let departures = Departures::of(self.chat, change.account);
+        let named = known.and_then(|it| it.tag);
+        match (self.latest(db, &change.account), change.tag) {
+            // The repeat of this return will say so, to devices that hold only that departure.
+            (Some(held), Some(tag))
+                if !held.is_out && known.is_some() && departures.is_ended(db, tag) =>
+            {
+                self.put(db, Change { tag: Some(tag), ..held })
+            }
+            (Some(held), None)
+                if held.is_out
+                    && held.tag.is_some_and(|tag| named == Some(tag))
+                    && known.is_some_and(|it| !it.is_counted) =>
+            {
+                self.return_from(db, held, change)
+            }
+            _ => self.weigh(db, change, known),
+        }
+        if let Some(tag) = change.tag
+            && self.latest(db, &change.account).is_some_and(|it| it.is_out)
+        {
+            departures.note(db, tag);
+        }
+    }
+
+    /// Takes a repeated joining whose author knows it to be later than the `held` departure.
+    fn return_from(self, db: &mut Db, held: Change, change: Change) {
+        held.tag.into_iter().for_each(|tag| Departures::of(self.chat, held.account).end(db, tag));
+        self.replace(db, Some(held), Change { tag: held.tag, ..change });
+    }
+
+    /// If `change` is the latest joining, it was made after every departure that has been seen.
+    fn end_departures(self, db: &mut Db, change: Change) {
+        let held = self.latest(db, &change.account);
+        if held.is_some_and(|it| !it.is_out && it.logged == change.logged) {
+            Departures::of(self.chat, change.account).end_all(db);
+        }
+    }
+
+    /// Decides between the held change and `change` by their places, their dates and their kinds.
+    fn weigh(self, db: &mut Db, change: Change, known: Option<Dated>) {
         let (is_new, is_repeat) = (known.is_none_or(|it| !it.is_counted), known.is_some());
         let (reading, seq) = change.logged;
         // A repeat from before a restore is of an earlier era than its own place.
@@ -466,20 +531,18 @@ impl Ledger {
         let held = self.latest(db, &change.account);
         let repeated = known.and_then(|it| it.tag).filter(|_| change.is_out);
         match held {
-            // It is one that this device knows, and may know a return from.
-            Some(held) if repeated.is_some() && held.tag == repeated => {
-                let logged = if held.is_out { change.logged } else { held.logged };
-                return self.put(db, Change { logged, ..held });
+            // It is the one that this device holds.
+            Some(held) if held.is_out && held.tag == repeated && is_of_this_era && repeated.is_some() => {
+                return self.put(db, Change { logged: change.logged, ..held });
             }
             Some(held) if held.is_out && is_new && is_repeat && is_of_this_era => {
                 let is_logged = held.logged.0 == reading && held.logged.1 < seq;
                 // Its author has read that departure, and knows the joining to be later.
                 if !change.is_out && is_logged {
-                    let departed = Some(held.date).filter(|date| *date < change.date);
-                    return self.put(db, Change { departed, tag: held.tag, ..change });
+                    return self.return_from(db, held, change);
                 }
                 // Only a rollback has a joining repeated in its own era, though this device may have
-                // seen none. The user's removal, which then had nothing to write, is the later.
+                // seen none. The user's leaving, which then had nothing to write, is the later.
                 if !change.is_out && held.logged.1 == u64::MAX {
                     db.put(Table::Defied.of(self.chat), &());
                     return self.put(db, Change { date: held.date.max(seq), ..held });
@@ -514,7 +577,8 @@ impl Ledger {
 
     fn replace(self, db: &mut Db, held: Option<Change>, change: Change) {
         let departed = held.and_then(|it| if it.is_out { Some(it.date) } else { it.departed });
-        let tag = if change.is_out { change.tag } else { held.and_then(|it| it.tag) };
+        let ended = held.filter(|it| !it.is_out && !change.is_out).and_then(|it| it.tag);
+        let tag = change.tag.or(ended);
         self.put(db, Change { departed, tag, ..change });
     }
 

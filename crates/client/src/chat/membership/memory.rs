@@ -3,7 +3,7 @@
 use lanternpost_crypto::Hash;
 use lanternpost_identity::AccountId;
 use lanternpost_identity::sabotage::{Rule, broken};
-use lanternpost_wire::{ERA_SHIFT, Members, Origin};
+use lanternpost_wire::{Members, Origin};
 use serde::{Deserialize, Serialize};
 
 use super::MemberState;
@@ -58,11 +58,11 @@ impl MemberState {
         changes
     }
 
-    /// The user has removed accounts that are not in the group. If their lost joinings have yet to
-    /// be replayed, this device never does that, and removes them if another does. It may not know of the loss.
-    pub fn keep_out(&self, cx: &mut Ctx, log: &Log, accounts: &[AccountId]) {
-        let (ledger, date) = (self.ledger(), log.head.max(cx.restores() << ERA_SHIFT));
-        accounts.iter().for_each(|&account| ledger.count_departure(&mut cx.db, account, date));
+    /// The user has repeated a leaving, and an account that is out can write nothing. A rollback may
+    /// have lost a joining in between, so the device leaves again if that is repeated.
+    pub fn stay_out(&self, cx: &mut Ctx, log: &Log) {
+        let me = cx.me().account;
+        self.ledger().count_departure(&mut cx.db, me, log.head);
     }
 
     /// The store has saved the user's change at `seq`, and a rewind keeps it from being verified yet.

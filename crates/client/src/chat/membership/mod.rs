@@ -2,8 +2,9 @@
 //!
 //! The members are stated by key records and leavings. `verify` follows those in order and moves
 //! the `roster` on. A device that joins late has to start somewhere: `joining` and
-//! `succession` say what it may believe. `ledger` and `memory` keep what must outlast a restore.
+//! `succession` say what it may believe. `ledger`, `departures` and `memory` keep what must outlast a restore.
 
+mod departures;
 mod joining;
 pub mod ledger;
 mod memory;

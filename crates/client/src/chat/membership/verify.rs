@@ -197,8 +197,9 @@ impl MemberState {
         } else if !self.is_next(candidate) {
             return Err(Wait::Record);
         }
-        if record.origin != Origin::Direct && record.added.len() + record.removed.len() > 0 {
-            self.ledger().count_record(&mut cx.db, row, record, (me, joins));
+        let named = record.added.len() + record.removed.len() + record.restated.len();
+        if record.origin != Origin::Direct && named > 0 {
+            self.ledger().count_record(cx, row, record, joins);
             self.is_ledger_changed = true;
         }
         let is_sound = row.author.status(cx) == AuthorStatus::Member;

@@ -12,7 +12,7 @@ use crate::chat::common::tables::Table;
 use crate::chat::common::timing::{Alarm, Retry};
 use crate::chat::log::Log;
 use crate::chat::membership::MemberState;
-use crate::chat::membership::ledger::{Change, Stamp, StampKind};
+use crate::chat::membership::ledger::{Change, Stamp, StampKind, Tag};
 use crate::storage::Db;
 use crate::{Ctx, Event, Warning};
 
@@ -26,7 +26,8 @@ const MAX_NAMES: usize = 5;
 /// One entry, which repeats changes of one date, or asks or answers about one.
 #[derive(Clone, PartialEq, Eq)]
 pub struct ReplayStep {
-    date: u64,
+    /// The date, and the tag of a repeat.
+    when: (u64, Tag),
     pub act: Act,
     pub accounts: Vec<AccountId>,
 }
@@ -80,7 +81,7 @@ impl ReplayStep {
             Act::Answer { seat } => (StampKind::Answer, seat),
             _ => (StampKind::Repeat, 0),
         };
-        Stamp { kind, seat, date: self.date }
+        Stamp { kind, seat, date: self.when.0, tag: self.when.1 }
     }
 }
 
@@ -230,25 +231,25 @@ impl Progress {
     ) -> Option<ReplayStep> {
         let me = cx.me().account;
         let (ledger, now) = (members.ledger(), cx.restores() << ERA_SHIFT);
-        // After a rollback, a departure's own date can't say which joinings it follows.
-        let date_of = |change: &Change| match change.is_out && ledger.may_be_reused(change, now) {
-            true => change.tagged_date(),
-            false => change.date,
+        // After a rollback, a departure's own date can't say which joinings it follows, so it takes its new place.
+        let when_of = |change: &Change| match change.is_out && ledger.may_be_reused(change, now) {
+            true => (u64::MAX, change.tag),
+            false => (change.date, change.tag),
         };
         let own = lost.iter().find(|change| change.account == me);
         let alone =
-            |act| own.map(|own| ReplayStep { date: date_of(own), act, accounts: Vec::new() });
+            |act| own.map(|own| ReplayStep { when: when_of(own), act, accounts: Vec::new() });
         let of_others = |act: Act| {
             let changes = lost.iter().filter(|change| {
                 change.account != me
                     && change.is_out == (act == Act::Remove)
                     && (change.is_out || !self.failed.contains(&change.account))
             });
-            let date = date_of(changes.clone().next()?);
-            let accounts = changes.take_while(|it| date_of(it) == date).map(|it| it.account);
+            let when = when_of(changes.clone().next()?);
+            let accounts = changes.take_while(|it| when_of(it) == when).map(|it| it.account);
             let most = self.most_accounts.unwrap_or(usize::MAX);
             let accounts = accounts.take(most).collect();
-            Some(ReplayStep { date, act, accounts })
+            Some(ReplayStep { when, act, accounts })
         };
         let Some(present) = members.roster.members(u64::MAX) else {
             let origin = members.last_members(&cx.db)?.origin;
@@ -274,7 +275,7 @@ impl Progress {
             due.find_map(|change| {
                 let seat = present.list.iter().position(|it| it.account == change.account)? as u16;
                 let act = if change.is_out { Act::Ask { seat } } else { Act::Answer { seat } };
-                Some(ReplayStep { date: change.date_to_tell(), act, accounts: Vec::new() })
+                Some(ReplayStep { when: (change.date_to_tell(), None), act, accounts: Vec::new() })
             })
         })
     }
@@ -298,7 +299,7 @@ impl Progress {
                     && it.follows(members.roster.last_joining)
             })?;
             let act = Act::GiveBack(Box::new(leaving));
-            Some(ReplayStep { date: change.date, act, accounts: vec![change.account] })
+            Some(ReplayStep { when: (change.date, None), act, accounts: vec![change.account] })
         };
         let admin = present.list.iter().find(|member| member.admin)?.account;
         let of_admin = step(lost.iter().find(|change| change.account == admin)?)?;

@@ -26,6 +26,13 @@ struct Plan {
     members: Members,
     added: Vec<AccountId>,
     removed: Vec<AccountId>,
+    restated: Vec<AccountId>,
+}
+
+impl Plan {
+    fn keeping(members: Members) -> Self {
+        Self { members, added: Vec::new(), removed: Vec::new(), restated: Vec::new() }
+    }
 }
 
 impl Sender<'_> {
@@ -52,7 +59,7 @@ impl Sender<'_> {
     fn reseat(&mut self, cx: &mut Ctx) -> Result<Parts, Stop> {
         let roster = &self.members.roster;
         let members = roster.members(u64::MAX).ok_or(Denial::NoSuchChat)?;
-        self.record(cx, Plan { members, added: Vec::new(), removed: Vec::new() })
+        self.record(cx, Plan::keeping(members))
     }
 
     /// As [`rekey`](Self::rekey), but only if the store says that the generation is stale.
@@ -74,6 +81,7 @@ impl Sender<'_> {
     ///
     /// If the user `is_asking`, there is a record even if it all has. An earlier change that was given
     /// up, on any device, may be on its way to the store and would undo this one, but can't follow it.
+    /// The record names the rest too, so that no repeat of a lost change undoes that (D7).
     pub(super) fn change(
         &mut self,
         cx: &mut Ctx,
@@ -85,8 +93,8 @@ impl Sender<'_> {
         let roster = &self.members.roster;
         let before = roster.members(u64::MAX).ok_or(Denial::NoSuchChat)?;
         let present: BTreeSet<_> = before.list.iter().map(|member| member.account).collect();
-        added.retain(|account| !present.contains(account));
-        let absent: Vec<_> = removed.extract_if(.., |account| !present.contains(account)).collect();
+        let mut restated: Vec<_> = added.extract_if(.., |it| present.contains(it)).collect();
+        restated.extend(removed.extract_if(.., |it| !present.contains(it)));
         let is_admin = before.get(&cx.me().account).is_some_and(|me| me.admin);
         let after = before.changed(&cx.me().account, &added, &removed);
         // No answer that the change is needless, or is not allowed, rests on an old view of the members.
@@ -99,15 +107,11 @@ impl Sender<'_> {
             }
         }
         let members = after?;
-        let parts = match members != before || is_asking {
-            true => Some(self.record(cx, Plan { members, added, removed })?),
-            false => None,
-        };
-        // Only now, since a removal that ends in an error must have no effect.
-        if is_admin {
-            self.members.keep_out(cx, self.log, &absent);
+        if members == before && !is_asking {
+            return Err(Stop::Needless);
         }
-        parts.ok_or(Stop::Needless)
+        restated.retain(|account| is_asking && is_admin && *account != cx.me().account);
+        self.record(cx, Plan { members, added, removed, restated })
     }
 
     /// The entry for `step`, unless the group has changed so that it is no longer the next.
@@ -144,7 +148,7 @@ impl Sender<'_> {
         added: Vec<AccountId>,
     ) -> Result<Parts, Stop> {
         let members = Members::founded(origin, &cx.me().account, &added)?;
-        self.record(cx, Plan { members, added, removed: Vec::new() })
+        self.record(cx, Plan { added, ..Plan::keeping(members) })
     }
 
     fn record(&mut self, cx: &mut Ctx, plan: Plan) -> Result<Parts, Stop> {
@@ -185,6 +189,7 @@ impl Sender<'_> {
             roster,
             added: plan.added,
             removed: plan.removed,
+            restated: plan.restated,
             commitment: cipher::commitment(&key, &roster_digest),
             previous: earlier.map(|earlier| channel.link(&key, &earlier, &mut cx.rng)),
             info: channel.encrypt_title(&key, title.map_or("", String::as_str), &mut cx.rng),

@@ -183,7 +183,11 @@ impl Sender<'_> {
         };
         let has_left =
             *why == refusal(&Denial::NotInChat) && roster.left_at(&cx.me().account).is_some();
-        if has_left && cx.db.get(&key) == Some(stay) { Outcome::Done } else { outcome }
+        if !has_left || cx.db.get(&key) != Some(stay) {
+            return outcome;
+        }
+        self.members.stay_out(cx, self.log);
+        Outcome::Done
     }
 
     /// Sends what the window allows of the jobs that this round has not sent.
