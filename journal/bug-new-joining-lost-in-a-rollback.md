@@ -45,14 +45,6 @@ They are in `crates/sim/tests/chats/lost_joinings.rs`. `a_joining_outlasts_a_rol
 
 The cache keeps up to nine more bytes for each change, and a stamp's date has a new meaning. As after a restore, someone whose joining and removal were both lost can be seated again by a device that saw only the joining, until one that saw the removal connects. Members who saw it send nothing meanwhile.
 
-## What is left
-
-A device remembers only the last departure before a return. So if a rollback loses two departures and two returns of one account, and a device of the admin's or of that account saw only the first departure, it is out until the
-admin adds it again. `known_issue_a_second_return_outlasts_a_rollback_although_a_device_saw_only_the_first_removal` shows it. Remembering every departure would mend that, and was not built.
-
-Departures and returns in different lost logs have no order that a device can know, so there the departure wins. Of the seven stories above that still fail, six end with someone out who was last added. In the
-seventh, after five rollbacks, a member refuses to send because it holds a lost departure.
-
 ## Attempts to break it
 
 A model review asked whether the fix can bring back someone who was removed or who left. It found two ways, and an independent model tester found a third, on real processes. All are fixed.
@@ -69,16 +61,42 @@ The replaced test of what a member is told had lost its check that a leaving is 
 
 Twelve scripted stories in which one rollback loses a removal and the next the return all ended right, whichever device slept, and from when.
 
-Six of the 800 trial stories still fail, each with someone out who was last added. Their traces show these forms. In all of them the departure wins, and the admin can add the member again.
+Six of the 800 trial stories still failed, each with someone out who was last added. Their traces show these forms. The second fix, below, mends them.
 
 | Form | Test |
 |---|---|
-| Several returns are lost. | The one named above |
-| A return follows a rollback, and the disks that had the removal are then put back. | `known_issue_a_return_after_a_rollback_outlasts_putting_back_the_disks_that_had_the_removal` |
-| A return follows a rollback, at a lower place than the removal. After a restore, a device that saw only the removal goes by the dates. | `known_issue_a_return_after_a_rollback_outlasts_a_restore_and_a_device_that_saw_only_the_removal` |
+| Several returns are lost. | `a_second_return_outlasts_a_rollback_although_a_device_saw_only_the_first_removal` |
+| A return follows a rollback, and the disks that had the removal are then put back. | `a_return_after_a_rollback_outlasts_putting_back_the_disks_that_had_the_removal` |
+| A return follows a rollback, at a lower place than the removal. After a restore, a device that saw only the removal goes by the dates. | `a_return_after_a_rollback_outlasts_a_restore_and_a_device_that_saw_only_the_removal` |
 
 Three of the six were matched to these forms by the order of their events alone. Repeating such a return with a date above the removal's was considered and not built: it would also beat a later removal by a device that never saw the first.
 The story in which a member refused to send passes now, but its timing has changed, so that form may remain. It has no test.
 
 An independent model tester found one more form, which the fix for an undone removal caused. A removal of someone who is not a member writes nothing, so after a rollback its device can't tell whether it came before or after a repeated joining.
-It takes the safe side, and puts them out. We kept the fix, since a confirmed removal that is undone is worse: `known_issue_a_joining_outlasts_a_rollback_and_an_earlier_removal_that_had_nothing_to_write`.
+It takes the safe side, and puts them out. We kept the fix, since a confirmed removal that is undone is worse: `a_joining_outlasts_a_rollback_and_an_earlier_removal_that_had_nothing_to_write`.
+
+## The second fix
+
+The forms above had two causes, and so had one more that the same tester found: an `add` of someone who was seated only because their leaving was lost was undone by the repeat of that leaving.
+
+**A change that changed no one was not in the log.** It wrote a key record, but one that named nobody, so no other device could tell what it came before or after. The record now *restates* those accounts, and every device counts that
+as it does any change. The removing device no longer keeps a private note. A member who is removed in this way is not seated again even for a moment.
+
+**A device remembered one departure, and only after a rollback.** It now keeps the tag of each departure, and whether a joining that it saw being made has ended it. An ended departure never wins again, in any era.
+The repeat of a return names the departure that it ended, so a device that holds just that one gives way. A later removal has another tag, so this has not the flaw of raising the return's date.
+A joining that wins only by its date ends nothing, since its date may be from a lost log.
+
+| Considered | Verdict |
+|---|---|
+| Date changes by the store's clock | It orders all changes, but clocks that go back with the disks would undo a confirmed removal. |
+| Let `added` and `removed` name accounts that they don't change | No new field, but those lists also decide consent, rate limits and who may vouch for a change. |
+
+The four tests above that were expected to fail now pass, and `an_add_that_changes_no_one_outlasts_the_repeat_of_an_earlier_leaving` is new. Of 1,500 trial stories, 500 of each kind in the first table, one fails.
+
+**Cost.** A key record has one more list, and those without it are encoded as before. Members learn whom the admin has removed, even if that account was never in the group. A repeat has a new kind of stamp. The cache has a small row for each departure.
+
+## What is left
+
+In the story that fails, one device of the admin's removed someone, and a rollback lost that. Another device, which never saw the removal, added them, and a second rollback lost that before the first device had read it.
+With the two changes in the other order, every device holds the same signed entries, and the removal must win. Only a clock tells the two apart, so the departure wins, and the admin can add the member again.
+The test is `known_issue_a_return_outlasts_two_rollbacks_although_no_device_saw_both_it_and_the_removal`.

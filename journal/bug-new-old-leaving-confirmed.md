@@ -18,7 +18,14 @@ Comparing the leaving's date with the era would not do, since nothing announces 
 
 **Cost.** One small row until the confirmation. The account's other devices can't resume a leaving, nor can a device after a restore or a rebuild of its cache,
 or one that was killed before the store answered. They are told that the account is not in the conversation, which is true.
-If a rollback loses a joining that followed an unconfirmed leaving, a repeat confirms that leaving, and the joining still comes after it.
+
+## After a rollback
+
+If a rollback lost a joining that followed an unconfirmed leaving, a repeat confirmed that leaving, and the admin then put the joining back. A model review read this from the code, and the simulator showed it.
+The device can't know of the joining, and can write nothing while it is out. So it notes the repeat, and leaves again if a joining is repeated in that era.
+The test is `a_leaving_that_is_confirmed_at_its_repeat_outlasts_a_joining_that_a_rollback_had_lost`.
+
+**Cost.** The account is seated until that device connects. A joining that came after the repeat, and that a rollback lost before the device saw it, is undone too. The admin can add the account again.
 
 ## The tests
 

@@ -314,7 +314,11 @@ impl Truth {
         }
         let creator = *self.creators.entry(entry.chat).or_insert(entry.account);
         let (added, gone) = match &entry.body {
-            Body::Key(record) => (record.added.clone(), record.removed.clone()),
+            Body::Key(record) => {
+                let is_in = |it: &&AccountId| record.roster.iter().any(|seat| seat.account == **it);
+                let named = record.added.iter().chain(&record.removed).chain(&record.restated);
+                named.partition::<Vec<AccountId>, _>(is_in)
+            }
             Body::Leave | Body::LeaveAt { .. } => (Vec::new(), vec![entry.account]),
             _ => return,
         };

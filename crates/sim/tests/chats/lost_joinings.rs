@@ -339,8 +339,7 @@ fn a_return_after_a_rollback_outlasts_putting_back_the_disks_that_had_the_remova
 }
 
 #[test]
-fn a_return_after_a_rollback_outlasts_a_restore_and_a_device_that_saw_only_the_removal()
-{
+fn a_return_after_a_rollback_outlasts_a_restore_and_a_device_that_saw_only_the_removal() {
     let mut club = return_below_a_lost_removal(14, |club| club.world.crash(club.tablet));
     let backup = club.world.back_up();
     club.world.restore(&backup);
@@ -408,5 +407,23 @@ fn a_leaving_that_is_confirmed_at_its_repeat_outlasts_a_joining_that_a_rollback_
     [club.ada, club.tablet].into_iter().for_each(|who| club.wake(who));
     club.assert_cyd_is_in(false);
     club.world.chat(club.ada, add(club.chat, "cyd"));
+    club.assert_cyd_is_in(true);
+}
+
+#[test]
+#[should_panic(expected = "a change is undone")]
+fn known_issue_a_return_outlasts_two_rollbacks_although_no_device_saw_both_it_and_the_removal() {
+    let mut club = Club::new(19);
+    [club.ada, club.bob, club.cyd].into_iter().for_each(|who| club.world.crash(who));
+    for change in [add, remove] {
+        club.world.chat(club.tablet, change(club.chat, "cyd"));
+    }
+    club.world.crash(club.tablet);
+    club.roll_back();
+    club.wake(club.ada);
+    club.world.chat(club.ada, add(club.chat, "cyd"));
+    club.roll_back();
+    club.world.run_for(10_000);
+    [club.tablet, club.bob, club.cyd].into_iter().for_each(|who| club.wake(who));
     club.assert_cyd_is_in(true);
 }

@@ -183,10 +183,7 @@ impl Ledger {
         if let Some(Stamp { kind: StampKind::Repeat, date, tag, .. }) = Stamp::of(id, seq)
             && db.get::<Dated>(&date_key(self.chat, hash)).is_none()
         {
-            db.put(
-                date_key(self.chat, hash),
-                &Dated { date, is_counted: false, tag },
-            );
+            db.put(date_key(self.chat, hash), &Dated { date, is_counted: false, tag });
         }
     }
 
@@ -532,7 +529,9 @@ impl Ledger {
         let repeated = known.and_then(|it| it.tag).filter(|_| change.is_out);
         match held {
             // It is the one that this device holds.
-            Some(held) if held.is_out && held.tag == repeated && is_of_this_era && repeated.is_some() => {
+            Some(held)
+                if held.is_out && held.tag == repeated && is_of_this_era && repeated.is_some() =>
+            {
                 return self.put(db, Change { logged: change.logged, ..held });
             }
             Some(held) if held.is_out && is_new && is_repeat && is_of_this_era => {
