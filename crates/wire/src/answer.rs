@@ -6,8 +6,8 @@ use lanternpost_identity::{AccountId, DeviceId, EpochId, Fact, FactId, OwnSecret
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ChatId, Checkpoint, Failure, LogHash, MessageId, NodeId, NodeList, Pending, Receipt, Run, Seat,
-    Stored, Tip,
+    ChatId, Checkpoint, Failure, LogHash, MessageId, NodeId, NodeList, Pending, Receipt, Run, Rung,
+    Seat, Stored, Tip,
 };
 
 /// A frame from a node.
@@ -106,6 +106,8 @@ pub enum Answer {
     Accounts(Vec<AccountId>),
     /// A place in the order of an account's stances.
     Turn(u64),
+    /// What a page of that conversation would hold, in rising order.
+    Rungs(ChatId, Vec<Rung>),
 }
 
 /// What a signed-in key may do.

@@ -21,6 +21,23 @@ pub struct Checkpoint {
     pub hash: LogHash,
 }
 
+/// An entry of a device's history, as far as it is needed to tell that entry from news.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rung {
+    /// Where the log has it.
+    pub at: Checkpoint,
+    /// Stands for its device and id, which every attempt to save it shares.
+    pub name: [u8; 8],
+}
+
+impl Stored {
+    /// Its rung.
+    pub fn rung(&self) -> Rung {
+        let name = Hash::of("lanternpost 1 rung", &[&self.entry.device.0, &self.entry.id.0]);
+        Rung { at: self.checkpoint(), name: LogHash::of(&name).0 }
+    }
+}
+
 /// One stretch in which a device sent messages, from a start of its process.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Run {

@@ -260,7 +260,8 @@ impl Read {
     /// Whether a live message may be waiting for it: it is of key records, or fills a small gap.
     pub fn is_short(&self) -> bool {
         const GAP_ENTRIES: u64 = 4;
-        self.filter != Filter::All || self.until.saturating_sub(self.after) <= GAP_ENTRIES
+        !matches!(self.filter, Filter::All | Filter::Rungs)
+            || self.until.saturating_sub(self.after) <= GAP_ENTRIES
     }
 }
 
@@ -284,4 +285,7 @@ pub enum Filter {
     /// admin's last record, and the leavings after it. These may be from before the account joined.
     /// They are read oldest first, and `limit` does not apply.
     Succession,
+    /// Everything, but only a [`Rung`](crate::Rung) of each entry, from a replica that is current.
+    /// Answered `Rungs`.
+    Rungs,
 }

@@ -68,7 +68,11 @@ impl Node {
         let task = Task {
             shard: query.shard(shards),
             work: Work::Page { query, call: caller.id, barrier: Barrier::Without },
-            freshness: Freshness::Any,
+            // Nothing fetches the rungs that a replica which is behind would leave out.
+            freshness: match read.filter {
+                lanternpost_wire::Filter::Rungs => Freshness::Current,
+                _ => Freshness::Any,
+            },
         };
         let work = (task, Waiter::Call(caller));
         let has_joined = self.router.scheduler.join_read(reader, self.now.steady_ms, work);

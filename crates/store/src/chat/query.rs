@@ -5,8 +5,8 @@ use std::borrow::Cow;
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_replica::Kv;
 use lanternpost_wire::{
-    Answer, ChainPlace, ChatId, ChatState, Checked, Checkpoint, Denial, MissingCut, Proof, Read,
-    Tip,
+    Answer, ChainPlace, ChatId, ChatState, Checked, Checkpoint, Denial, Filter, MissingCut, Proof,
+    Read, Stored, Tip,
 };
 
 use super::Chats;
@@ -26,7 +26,15 @@ impl Chats {
         let (log, access) = self.authorise(account, &read.chat, kv)?;
         let (ranges, (_, head)) = (access.ranges(&log), access.head(read.chat, &log));
         let mut reader = Reader::new(kv, &self.authors, read.chat, log.shelf, *account);
-        Ok(ReadJob::new(move || Ok(answer(Answer::Page(reader.page(&read, &ranges, head)?)))))
+        Ok(ReadJob::new(move || {
+            let page = reader.page(&read, &ranges, head)?;
+            Ok(answer(match read.filter {
+                Filter::Rungs => {
+                    Answer::Rungs(read.chat, page.entries.iter().map(Stored::rung).collect())
+                }
+                _ => Answer::Page(page),
+            }))
+        }))
     }
 
     pub(crate) fn open(&self, chat: &ChatId, who: &Caller, kv: &Kv) -> Result<ReadJob, Denial> {
