@@ -75,11 +75,14 @@ pub(crate) fn open(dir: &Path, settings: &Settings, patience: Duration) -> Resul
         }
     }
     let joined = dir.join(JOINED);
+    // Only the tokens of `cluster init` begin at 1.
+    let needs_backup = settings.first_number() > 1;
+    // Version 0.2.0 wrote no `joined_at`, and no note of having been in a cluster.
+    let may_have_joined = settings.joined_at.is_none() && !needs_backup;
     Ok(Outside {
         authority: authority(dir)?,
-        has_joined: joined.exists(),
-        // Only the tokens of `cluster init` begin at 1.
-        needs_backup: settings.first_number() > 1,
+        has_joined: joined.exists() || may_have_joined,
+        needs_backup,
         found_after_ms: FOUND_AFTER_MS,
         counter: Arc::new(SharedMemory { file: file.ok(), joined, note_joining: Once::new() }),
     })

@@ -192,6 +192,8 @@ impl LocalCluster {
             let (dir, argv) = (cluster.node_dir(index), cluster.argv(index));
             let node = &mut cluster.nodes[index];
             (node.data, node.log, node.argv) = (dir.join("data"), dir.join("node.log"), argv);
+            // A restore into its folder gives a node another number.
+            node.id = Settings::load(&dir).map_or(node.id, |settings| settings.node.id);
             node.removed |= cluster.operator.has_removed(node.id)?;
         }
         cluster.heal()?;

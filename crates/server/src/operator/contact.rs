@@ -216,7 +216,8 @@ mod tests {
 
     #[test]
     fn a_token_that_is_made_again_leaves_the_first_in_the_folder_until_the_founders_have_met() {
-        let (dir, site) = (tempfile::tempdir().unwrap(), "a=127.0.0.1:1".parse().unwrap());
+        let (dir, mut ports) = (tempfile::tempdir().unwrap(), crate::Ports::default());
+        let site = format!("a={}", ports.take().unwrap()).parse().unwrap();
         let (dir, plan) = (dir.path(), Plan { shards: 2, replicas: 1, invitations: false });
         let (operator, tokens) = Operator::init(dir, plan, std::slice::from_ref(&site)).unwrap();
         let founding = || {

@@ -205,10 +205,11 @@ impl Operator {
     pub fn token(&self, site: &Site) -> Result<Token> {
         let _lock = lock(&self.dir)?;
         let mut roster = self.roster()?;
+        // Another copy of this folder may have added nodes or restored, so the cluster has the last
+        // word. A node that the folder knows gets its token even while none answers.
+        let contact = self.contact(&mut roster);
+        self.save(&roster)?;
         if roster.restore.is_some() || roster.at(site)?.is_none() {
-            // Another copy of this folder may have added nodes, so the cluster has the last word.
-            let contact = self.contact(&mut roster);
-            self.save(&roster)?;
             let founded = contact.and_then(|contact| {
                 ensure!(contact.map.is_some(), "the cluster's founders have not met yet");
                 Ok(contact.status(&roster))
@@ -240,7 +241,7 @@ impl Operator {
 
     /// Whether a node has been removed, as far as this folder has heard.
     pub(crate) fn has_removed(&self, node: NodeId) -> Result<bool> {
-        Ok(self.roster()?.current().all(|other| other.id != node))
+        Ok(self.roster()?.removed.contains(&node))
     }
 
     /// Returns tokens for nodes that found the cluster anew from `backup`. Once they have, all

@@ -419,6 +419,41 @@ fn the_operator_keeps_the_cluster_through_a_restore_that_is_given_up_or_that_it_
 }
 
 #[test]
+fn an_old_copy_of_the_folder_makes_no_token_for_a_node_from_before_a_restore() {
+    let (mut cluster, shell) = (Cluster::new(1), Shell::new());
+    back_up(&cluster, &cluster.backup_dir());
+    let old = copy_operator(&cluster, &shell.path("old"));
+    cluster.kill(0).unwrap();
+    let new = cluster.restore().unwrap()[0];
+    cluster.wait_ready(PATIENCE).unwrap();
+    // The restored node has another name, and has taken the old one's address.
+    let refusal = old.token(&site("n1", &cluster.nodes()[0].addr)).map(|token| token.node);
+    let refusal = refusal.unwrap_err().to_string();
+    assert!(refusal.contains(&cluster.nodes()[new].name), "{refusal}");
+}
+
+#[test]
+fn a_local_cluster_resumes_a_node_that_a_restore_has_given_another_number() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut options = lanternpost_server::LocalOptions::new(PROGRAM, dir.path(), 1);
+    (options.shards, options.replicas) = (2, 1);
+    let mut cluster = lanternpost_server::LocalCluster::start(options.clone()).unwrap();
+    cluster.operator().back_up(&cluster.backup_dir(), &mut |_| Ok(())).unwrap();
+    cluster.kill(0).unwrap();
+    let new = cluster.restore().unwrap()[0];
+    cluster.wait_ready(PATIENCE).unwrap();
+    cluster.stop_all().unwrap();
+    let _ports = lanternpost_server::Ports::of(cluster.nodes());
+    let mut nodes = cluster.nodes().to_vec();
+    drop(cluster);
+    // The list is as a restore by hand leaves it, with the number of the folder's earlier node.
+    nodes[new].id = nodes[0].id;
+    fs::write(dir.path().join("nodes.json"), serde_json::to_vec(&nodes).unwrap()).unwrap();
+    let mut cluster = lanternpost_server::LocalCluster::start(options).unwrap();
+    assert!(cluster.is_running(new));
+}
+
+#[test]
 fn a_local_cluster_resumes_without_a_node_that_the_operator_removed() {
     let dir = tempfile::tempdir().unwrap();
     let mut options = lanternpost_server::LocalOptions::new(PROGRAM, dir.path(), 2);

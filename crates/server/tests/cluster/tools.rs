@@ -103,8 +103,8 @@ fn passes_strict_checks(node: &Path) -> bool {
 
 #[test]
 fn strict_clients_accept_a_new_certificate_and_an_old_one_once_it_is_renewed() {
-    let shell = Shell::new();
-    shell.run("cluster init a=127.0.0.1");
+    let (shell, addr) = (Shell::new(), crate::commands::free_addr());
+    shell.run(&format!("cluster init a={addr}"));
     shell.run("node join operator/a.token --dir a --no-run");
     assert!(passes_strict_checks(&shell.path("a")));
 
@@ -117,7 +117,7 @@ fn strict_clients_accept_a_new_certificate_and_an_old_one_once_it_is_renewed() {
     std::fs::write(shell.path("a/tls.crt"), old.pem()).unwrap();
     assert!(!passes_strict_checks(&shell.path("a")));
 
-    shell.run("cluster token a=127.0.0.1");
+    shell.run(&format!("cluster token a={addr}"));
     shell.run("node join operator/a.token --dir a --no-run");
     assert!(passes_strict_checks(&shell.path("a")));
 }

@@ -1,18 +1,24 @@
-//! Setting up in the wrong folder, twice, or with other options. No node runs, and none is dialled.
+//! Setting up in the wrong folder, twice, or with other options. No node runs.
 
 use std::collections::BTreeMap;
+use std::sync::LazyLock;
+use std::time::Duration;
 
 use tempfile::TempDir;
 
 use super::*;
 use crate::archive::Backup;
 use crate::token::Restore;
-use crate::{Operator, Plan, Site};
+use crate::{Operator, Plan, Ports, Site};
 
 const PLAN: Plan = Plan { shards: 2, replicas: 1, invitations: false };
 
 fn site() -> Site {
-    "a=127.0.0.1:1/east".parse().unwrap()
+    static CLAIMED: LazyLock<(String, Ports)> = LazyLock::new(|| {
+        let mut ports = Ports::default();
+        (ports.take().unwrap(), ports)
+    });
+    format!("a={}/east", CLAIMED.0).parse().unwrap()
 }
 
 fn init() -> (TempDir, Operator, Token) {
@@ -111,12 +117,27 @@ fn a_first_token_that_was_kept_founds_only_on_the_operators_word() {
         Token { made_s: token.made_s - FRESH_S - 1, ..token.clone() }.to_string().parse().unwrap()
     };
     let [new, other, late] = ["new", "other", "late"].map(|name| root.path().join(name));
-    assert_fails(join(&new, &aged(&first), &Joining::default()), "cluster token a=127.0.0.1:1");
+    assert_fails(join(&new, &aged(&first), &Joining::default()), "cluster token a=127.0.0.1:");
     assert!(files_in(&new).is_empty());
     join(&other, &aged(&operator.token(&site()).unwrap()), &Joining::default()).unwrap();
     join(&late, &aged(&first), &Joining { found: true, ..Default::default() }).unwrap();
     // A machine that repeats its command at each start goes on working.
     join(&late, &aged(&first), &Joining::default()).unwrap();
+}
+
+#[test]
+fn a_folder_from_0_2_0_founds_nothing_although_its_data_folder_is_empty() {
+    let (root, _, token) = init();
+    let node = root.path().join("node");
+    join(&node, &token, &Joining::default()).unwrap();
+    let may_found = |settings: Settings| {
+        let outside = counter::open(&node, &settings, Duration::from_secs(60)).unwrap();
+        counter::forget(&node).unwrap();
+        !outside.has_joined
+    };
+    let settings = Settings::load(&node).unwrap();
+    assert!(may_found(settings.clone()));
+    assert!(!may_found(Settings { joined_at: None, ..settings }));
 }
 
 #[test]
