@@ -442,15 +442,19 @@ fn a_local_cluster_resumes_a_node_that_a_restore_has_given_another_number() {
     cluster.kill(0).unwrap();
     let new = cluster.restore().unwrap()[0];
     cluster.wait_ready(PATIENCE).unwrap();
-    cluster.stop_all().unwrap();
     let _ports = lanternpost_server::Ports::of(cluster.nodes());
-    let mut nodes = cluster.nodes().to_vec();
-    drop(cluster);
-    // The list is as a restore by hand leaves it, with the number of the folder's earlier node.
-    nodes[new].id = nodes[0].id;
-    fs::write(dir.path().join("nodes.json"), serde_json::to_vec(&nodes).unwrap()).unwrap();
-    let mut cluster = lanternpost_server::LocalCluster::start(options).unwrap();
-    assert!(cluster.is_running(new));
+    // The operator's folder hears of the restored node only after the first round.
+    for _ in 0..2 {
+        cluster.stop_all().unwrap();
+        let mut nodes = cluster.nodes().to_vec();
+        drop(cluster);
+        // The list is as a restore by hand leaves it, with the number of the folder's earlier node.
+        nodes[new].id = nodes[0].id;
+        fs::write(dir.path().join("nodes.json"), serde_json::to_vec(&nodes).unwrap()).unwrap();
+        cluster = lanternpost_server::LocalCluster::start(options.clone()).unwrap();
+        assert!(cluster.is_running(new));
+        cluster.operator().wait_settled(PATIENCE).unwrap();
+    }
 }
 
 #[test]
