@@ -93,6 +93,10 @@ at once. It now asks for the bar at once, and for the removal after a second dev
 A fact that was fetched from version 0.2.0 has no receipt, and is refused if it misses today's threshold. As shown above, no fix is possible. The test is
 `known_issue_a_lost_removal_with_no_receipt_comes_back_where_removals_now_take_two`, which passes if the device is left its receipts.
 
+A late removal also stays out if its target has signed a policy since the restore and has then been removed again. All that it would still do is undo that policy. It bars no one, so no one would be asked to answer a vote, and
+one member with a kept receipt could weaken the policy unseen. It comes back once the policy has been changed again by devices that it leaves in.
+The test is `known_issue_a_late_lost_removal_comes_back_although_all_that_it_still_does_is_void_a_policy`.
+
 ## Attempts to break it
 
 The simulator's mode `aftermath` was written for this: links, removals, policies and new shares, with one-off backups, lost caches, node faults and stolen devices that come first.

@@ -18,6 +18,10 @@ They go back, a page at a time, to the last change that has been told, or to thi
 A proposal leaves the list as soon as this device sees it gone, whether in `sync`, `watch` or `proposal list`, or declines it. A proposal that ends and is made again between two looks is not told again:
 to this device it has been waiting all along, which is what it was told. A second tester reported that as a bug, and we left it.
 
+A model review found two cases in which that reason fails. If this device had signed the proposal, it had been told nothing, and was still not told when the same proposal came to need its signature again. And a decline with no answer left it on the list.
+A proposal that this device has signed is now never on the list, and signing or declining takes it off however the command ends
+(`a_proposal_that_this_device_had_signed_is_told_when_it_is_made_again_between_two_syncs`).
+
 **Cost.** A device whose cache is rebuilt prints all changes since it joined, and not just the last 200.
 
 ## Tests

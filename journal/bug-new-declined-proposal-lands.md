@@ -23,6 +23,18 @@ It does not if the decliner is a target, who could otherwise decline its own pro
 
 **Cost.** One small row for an account that has declined something, and up to 32 reads for a decline.
 
+## Three more forms
+
+A model review suspected these, and the simulator confirmed each.
+
+**A decline that had no answer could not be repeated.** If it had arrived, the proposal was no longer listed, so the repeat exited 1, and a new device was never told. The device now notes a decline until it is answered, and repeats it from that note.
+It is refused if a fact since then has made the change. The command line also remembers the last id, so that a part of it still works. The tests are `an_unconfirmed_decline_can_be_repeated_and_still_tells_the_new_device`,
+`a_repeated_decline_of_a_lone_removal_is_done_unless_that_has_been_made` and `an_unconfirmed_decline_can_be_repeated_by_a_part_of_the_id_and_ends_what_was_told`.
+
+**Making a proposal again erased the hash of its first note.** After a second decline, a signature from the first round listed it again. The hash now stays (`a_late_signature_does_not_list_a_proposal_that_has_been_declined_twice`).
+
+**A late signature listed a removal that had been made.** Devices now list no removal whose targets are all out, and signing one only confirms it (`a_late_signature_does_not_list_a_removal_that_has_been_made`).
+
 ## Tests
 
 `a_signature_that_was_given_up_does_not_complete_a_declined_proposal`, `a_signature_that_was_given_up_does_not_bring_back_a_declined_proposal` and `a_proposal_that_was_completed_meanwhile_is_not_called_declined`, in the simulator.

@@ -12,10 +12,15 @@ Dropping the prepared shares deleted their row without looking at it, and the di
 ## Fix
 
 The page names the shares that it drops. That succeeds only if they are still the prepared ones and no confirmation of them is unanswered.
-The row lists each unanswered confirmation, with a digest of the shares that it would replace, so one tab's failure can't clear another's doubt. No other set is prepared while such a confirmation could still land.
+The row lists each unanswered confirmation, with the recovery key that it would replace, so one tab's failure can't clear another's doubt. No other set is prepared while such a confirmation could still land.
 After a failed confirmation, the dialog says that both sets must be kept, and loses the button.
 
 **Cost.** After an unanswered confirmation, the only way on is to confirm again.
+
+## A bug that the fix caused
+
+A model review found it. If a confirmation never landed and `shares replace` then put a third set in force, the doubt stayed. The page could not drop the prepared set, and the shares that it was to replace no longer confirmed it.
+The doubt now ends once the cluster's current answer shows a key that is neither the prepared one nor one that was to be replaced. `shares_whose_confirmation_was_overtaken_by_a_third_set_can_be_dropped` shows it.
 
 ## Tests
 

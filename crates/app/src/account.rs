@@ -5,10 +5,14 @@ use lanternpost_identity::ProposalId;
 use lanternpost_wire::ClusterFile;
 
 use crate::device::ask;
+use crate::index::Row;
 use crate::{
     App, DeviceCommand, Event, Joining, Line, Link, Out, Outcome, Progress, ProposalCommand,
     Protection, Signup, Status, by_part, signers,
 };
+
+/// The proposal that was last declined here. A repeat may name it by a part of its id.
+const DECLINING: &[u8] = b"declining";
 
 /// How long `link` waits. Its code stays good after that.
 const APPROVAL_WAIT: std::time::Duration = std::time::Duration::from_secs(24 * 60 * 60);
@@ -143,15 +147,23 @@ impl App {
             ProposalCommand::Sign { id } => (id, Ask::Sign),
             ProposalCommand::Decline { id } => (id, Ask::Decline),
         };
+        let declines = matches!(act(ProposalId::default()), Ask::Decline(_));
         let id = match id.parse::<ProposalId>() {
             Ok(id) => id,
-            Err(_) => by_part("proposal", &id, list().await?.iter().map(|it| it.proposal))?,
+            Err(_) => {
+                let (_, last) = Row::read::<Option<ProposalId>>(&self.device, DECLINING).await?;
+                let listed = list().await?.into_iter().map(|it| it.proposal);
+                by_part("proposal", &id, listed.chain(last.filter(|_| declines)))?
+            }
         };
-        let outcome = self.change(act(id), out).await?;
-        if matches!(act(id), Ask::Decline(_)) {
-            self.note_ended_proposals(|ended| *ended == id).await.ok();
+        if declines {
+            let note = |last: &mut Option<ProposalId>| Ok(last.replace(id));
+            Row::update(&self.device, DECLINING, note).await?;
         }
-        Ok(outcome)
+        let outcome = self.change(act(id), out).await;
+        // Even a call with no answer may have ended it.
+        self.note_ended_proposals(|ended| *ended == id).await.ok();
+        outcome
     }
 
     pub(crate) async fn change(&self, change: Ask, out: &Out) -> Result<Outcome, Error> {

@@ -115,11 +115,11 @@ impl News<'_> {
 
     async fn tell_proposals(&self) -> Result<(), Error> {
         let (device, me) = (&self.app.device, self.app.me().await?.device);
-        let all = self.wait(ask!(device, Ask::Proposals, Reply::Proposals(all) => all)).await?;
+        let mut all = self.wait(ask!(device, Ask::Proposals, Reply::Proposals(all) => all)).await?;
+        // If one of these lacks this device's signature later, it has been made again.
+        all.retain(|it| !it.signed_by.contains(&me));
         self.app.note_ended_proposals(|id| all.iter().all(|it| it.proposal != *id)).await?;
-        let all = all.into_iter().map(|it| {
-            (it.proposal, (!it.signed_by.contains(&me)).then(|| Event::Proposal(it.into())))
-        });
+        let all = all.into_iter().map(|it| (it.proposal, Some(Event::Proposal(it.into()))));
         self.print(all.collect(), |told| &mut told.proposals).await
     }
 

@@ -15,13 +15,13 @@ impl From<&ProposalInfo> for Waiting {
 /// Without this, someone who has signed on a second device could not tell why that changed nothing.
 fn exclude(info: &ProposalInfo) -> String {
     let ids: Vec<_> = info.non_voters.iter().map(|device| format!("{device:.8}")).collect();
-    let them = match ids.len() {
+    let was = match ids.len() {
         0 => return String::new(),
-        1 => "it",
-        _ => "them",
+        1 => "it was",
+        _ => "they were",
     };
     format!(
-        " For now a signature by {} does not count, because one device alone linked {them} soon after a restore or a removal. Sign on your other devices.",
+        " For now a signature by {} does not count, because {was} not in the account when a restore or a removal began the present wait. Sign on your other devices.",
         ids.join(" or ")
     )
 }

@@ -7,7 +7,8 @@ use std::path::Path;
 use std::sync::atomic::Ordering;
 
 use lanternpost_client::{ChangeStatus, Command as Ask, Error, Quorum, Reply, SharesInfo, Warning};
-use lanternpost_crypto::{Hash, MAX_SHARES, RecoverySecret};
+use lanternpost_crypto::{MAX_SHARES, RecoverySecret};
+use lanternpost_identity::{DeviceId, HolderKeys};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
@@ -37,12 +38,12 @@ type Replacing = Option<([u8; 32], Quorum)>;
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Prepared {
     shares: Vec<String>,
-    /// For each confirmation that has had no answer, a digest of the shares that it would replace.
-    in_doubt: Vec<Hash>,
+    /// For each confirmation that has had no answer, the recovery key that it would replace.
+    in_doubt: Vec<DeviceId>,
 }
 
-fn digest(shares: &str) -> Result<Hash, Error> {
-    Ok(RecoverySecret::from_shares(shares).map_err(invalid)?.seed().commitment("replaced shares"))
+fn key_of(shares: &str) -> Result<DeviceId, Error> {
+    Ok(HolderKeys::recovery(&RecoverySecret::from_shares(shares).map_err(invalid)?).id())
 }
 
 /// An empty file beside `path`, which is to take that name.
@@ -256,7 +257,7 @@ impl App {
 
     /// Makes new shares, and changes nothing yet.
     async fn prepare(&self, asked: Option<Quorum>, old: String) -> Result<Outcome, Error> {
-        let in_force = digest(&old)?;
+        let in_force = key_of(&old)?;
         self.device.call(Ask::CheckShare(old.clone())).await?;
         let Quorum { need, of } = self.next_quorum(asked, &old).await?;
         let split = RecoverySecret::generate(&mut rand::rng()).split(need, of, &mut rand::rng());
@@ -276,6 +277,7 @@ impl App {
         if status.is_ok_and(|status| status.removed) {
             return Ok(Outcome::Done);
         }
+        self.end_overtaken_doubt().await?;
         let (_, prepared) = Row::read::<Prepared>(&self.device, PREPARED).await?;
         let doubtful = (!prepared.in_doubt.is_empty()).then_some(ShareState::Unknown);
         let sets = [
@@ -288,9 +290,28 @@ impl App {
         Ok(Outcome::Done)
     }
 
+    /// A confirmation that had no answer can't land any more once a third set of shares is in force.
+    async fn end_overtaken_doubt(&self) -> Result<(), Error> {
+        let (mut row, mut prepared) = Row::read::<Prepared>(&self.device, PREPARED).await?;
+        if prepared.in_doubt.is_empty() {
+            return Ok(());
+        }
+        let status = ask!(self.device, Ask::Status, Reply::Status(it) => it).await;
+        if !status.is_ok_and(|status| status.account_current) {
+            return Ok(());
+        }
+        let new = key_of(&prepared.shares.join("\n"))?;
+        let is_third = |key| key != new && !prepared.in_doubt.contains(&key);
+        if self.shares_info().await?.key.is_some_and(is_third) {
+            prepared.in_doubt.clear();
+            row.replace(&self.device, &prepared, Vec::new()).await?;
+        }
+        Ok(())
+    }
+
     /// Puts prepared shares in force, now that the user has saved them.
     async fn confirm(&self, old: String, new: Vec<String>, out: &Out) -> Result<Outcome, Error> {
-        let replaced = digest(&old)?;
+        let replaced = key_of(&old)?;
         let doubt = |prepared: &mut Prepared| {
             if prepared.shares != new {
                 return Err(invalid(CHANGED_ELSEWHERE));
@@ -334,6 +355,7 @@ impl App {
 
     /// Succeeds only if `shares` can never come into force, since the user will not keep them.
     async fn abandon(&self, shares: Vec<String>) -> Result<Outcome, Error> {
+        self.end_overtaken_doubt().await?;
         let (row, prepared) = Row::read::<Prepared>(&self.device, PREPARED).await?;
         if prepared.shares == shares && !prepared.in_doubt.is_empty() {
             return Err(invalid(MAY_BE_IN_FORCE));

@@ -266,6 +266,8 @@ impl Quorum {
 pub struct SharesInfo {
     /// How many there are. `None` for shares that were made before version 0.3.
     pub quorum: Option<Quorum>,
+    /// The recovery key in force, as far as this device knows.
+    pub key: Option<DeviceId>,
     /// The shares, if this device made them and they have yet to be [shown](crate::Config::hold_shares).
     pub unshown: Vec<String>,
 }
@@ -397,8 +399,8 @@ pub struct ProposalInfo {
     pub bars: bool,
     /// How long until it is made without further signatures, if it ever is.
     pub wait_ms: Option<u64>,
-    /// Members whose signatures don't count for it. One device alone linked them, within three days
-    /// of a restore or of a removal by a single device.
+    /// Members whose signatures don't count for it. They were not in the account when a restore, or
+    /// a removal by a single device, began the present wait.
     pub non_voters: Vec<DeviceId>,
 }
 

@@ -11,6 +11,7 @@ const OTHER: DeviceId = DeviceId([7; 32]);
 struct Account {
     changes: Vec<ChangeInfo>,
     is_proposed: bool,
+    is_signed_here: bool,
 }
 
 impl Account {
@@ -30,7 +31,7 @@ impl Account {
         let proposal = ProposalInfo {
             proposal: ProposalId([9; 32]),
             change: ChangeInfo::Remove(vec![DeviceId([8; 32])]),
-            signed_by: vec![OTHER],
+            signed_by: vec![if self.is_signed_here { DeviceId::default() } else { OTHER }],
             needs: 1,
             voids: Vec::new(),
             bars: true,
@@ -93,4 +94,37 @@ async fn a_proposal_that_has_ended_is_told_again_when_it_is_made_again() {
         account.lock().unwrap().is_proposed = is_proposed;
         assert_eq!(told(&app, usize::MAX).await, lines);
     }
+}
+
+#[tokio::test]
+async fn a_proposal_that_this_device_had_signed_is_told_when_it_is_made_again_between_two_syncs() {
+    let account = Arc::new(Mutex::new(Account { is_proposed: true, ..Account::default() }));
+    let (app, _home) = app_of(&account);
+    for (is_signed_here, lines) in [(true, 0), (false, 1), (true, 0), (false, 1), (false, 0)] {
+        account.lock().unwrap().is_signed_here = is_signed_here;
+        assert_eq!(told(&app, usize::MAX).await, lines);
+    }
+}
+
+#[tokio::test]
+async fn an_unconfirmed_decline_can_be_repeated_by_a_part_of_the_id_and_ends_what_was_told() {
+    let account = Arc::new(Mutex::new(Account { is_proposed: true, ..Account::default() }));
+    let (seen, home) = (account.clone(), tempfile::tempdir().unwrap());
+    let app = model::app(home.path(), move |command| {
+        let mut account = seen.lock().unwrap();
+        match command {
+            Ask::Decline(_) => {
+                account.is_proposed = false;
+                Err(Error::Unconfirmed)
+            }
+            command => Ok(account.answer(command)),
+        }
+    });
+    assert_eq!(told(&app, usize::MAX).await, 1);
+    for _ in 0..2 {
+        let decline = crate::ProposalCommand::Decline { id: "0909".into() };
+        assert_eq!(app.manage_proposals(decline, &Out::channel().0).await, Err(Error::Unconfirmed));
+    }
+    account.lock().unwrap().is_proposed = true;
+    assert_eq!(told(&app, usize::MAX).await, 1);
 }

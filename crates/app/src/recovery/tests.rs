@@ -1,3 +1,6 @@
+use std::sync::{Arc, Mutex};
+
+use lanternpost_client::Status;
 use lanternpost_crypto::ShareError;
 
 use super::*;
@@ -62,4 +65,45 @@ async fn shares_whose_confirmation_never_left_can_be_dropped() {
     assert_eq!(app.confirm(old, new.clone(), &out).await, Err(Error::Unreachable));
     assert_eq!(app.abandon(new).await, Ok(Outcome::Done));
     assert!(kept(&app).await.is_empty());
+}
+
+#[tokio::test]
+async fn shares_whose_confirmation_was_overtaken_by_a_third_set_can_be_dropped() {
+    let account = Arc::new(Mutex::new((None, true)));
+    let seen = account.clone();
+    let app = model::app(Path::new("unused"), move |command| {
+        let (key, account_current) = *seen.lock().unwrap();
+        match command {
+            Ask::CheckShare(_) => Ok(Reply::ShareChecked(true)),
+            Ask::Shares => Ok(Reply::SharesInfo(SharesInfo { quorum: None, key, unshown: vec![] })),
+            Ask::Status => Ok(Reply::Status(Status {
+                account: Default::default(),
+                device: Default::default(),
+                name: "ada".into(),
+                epoch: 0,
+                root: Default::default(),
+                members: Vec::new(),
+                key_check: None,
+                grant: 2,
+                revoke: 1,
+                current: account_current,
+                account_current,
+                removed: false,
+                removed_by: Vec::new(),
+                barred_by: None,
+                removing: false,
+            })),
+            _ => Err(Error::Unconfirmed),
+        }
+    });
+    let (old, third, (out, _lines)) = (new_set(), new_set(), Out::channel());
+    app.prepare(Some(Quorum::default()), old.clone()).await.unwrap();
+    let new = kept(&app).await;
+    assert_eq!(app.confirm(old.clone(), new.clone(), &out).await, Err(Error::Unconfirmed));
+    for (in_force, is_current) in [(&old, true), (&new.join("\n"), true), (&third, false)] {
+        *account.lock().unwrap() = (key_of(in_force).ok(), is_current);
+        assert_eq!(app.abandon(new.clone()).await, Err(invalid(MAY_BE_IN_FORCE)));
+    }
+    *account.lock().unwrap() = (key_of(&third).ok(), true);
+    assert_eq!(app.abandon(new).await, Ok(Outcome::Done));
 }

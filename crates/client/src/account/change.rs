@@ -1,15 +1,19 @@
 //! Changes that a member device makes: proposing, signing and completing them.
 
+mod decline;
+
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use lanternpost_identity::{
-    Change, DeviceId, FullFact, Invalid, MAX_MEMBERS, MAX_NOTE_BYTES, Policy, Proposal, ProposalId,
+    Change, DeviceId, FullFact, Invalid, Journal, MAX_MEMBERS, MAX_NOTE_BYTES, Policy, Proposal,
+    ProposalId,
 };
 use lanternpost_wire::{
     Answer, ChatId, Denial, End, Filter, LogHash, Pending, Read, Request, Stored,
 };
 
+pub(super) use self::decline::decline;
 use super::code::{HeadHashes, LinkCode, Note, Rungs};
 use super::flow::{Env, Flow, call, done, sleep, synced, synced_facts, try_call, unexpected, when};
 use super::submit::{Verdict, confirm_removals, submit};
@@ -139,7 +143,7 @@ pub(super) fn sign(id: ProposalId) -> Flow {
             return synced_facts(move |env| remove_known(env, devices));
         }
         match proposals.into_iter().find(|proposal| proposal.id() == id) {
-            Some(stale) if env.journal()?.would_change_policy(&stale) => {
+            Some(stale) if env.journal()?.would_change_policy(&stale) || is_spent(env, &stale) => {
                 remove_known(env, stale.change.removed().to_vec())
             }
             Some(proposal) => advance(env, proposal, None),
@@ -161,21 +165,6 @@ pub(super) fn sign(id: ProposalId) -> Flow {
     })
 }
 
-pub(super) fn decline(id: ProposalId) -> Flow {
-    all_waiting(move |env, proposals, pending| {
-        if let Some(devices) = pending::targets(env, &pending, id) {
-            return pending::withdraw(env, &pending, devices);
-        }
-        let proposal =
-            proposals.iter().find(|it| it.id() == id).ok_or_else(|| not_waiting(env, id))?;
-        let newcomer = proposal.change.device().map(|device| device.id);
-        call(Request::Withdraw(id), move |env, _| match newcomer {
-            Some(device) => super::declined::tell(env, device, || changed(ChangeStatus::Done)),
-            None => changed(ChangeStatus::Done),
-        })
-    })
-}
-
 fn not_waiting(env: &Env<'_>, id: ProposalId) -> Error {
     if env.journal().is_ok_and(|journal| journal.members().len() >= MAX_MEMBERS) {
         return Error::refused(format!(
@@ -184,6 +173,13 @@ fn not_waiting(env: &Env<'_>, id: ProposalId) -> Error {
         ));
     }
     Error::NotFound(format!("no proposal {id} is waiting; list the proposals to see which are"))
+}
+
+/// Whether all that it would remove are out. A late signature can list such a removal again.
+fn is_spent(env: &Env<'_>, proposal: &Proposal) -> bool {
+    let targets = proposal.change.removed();
+    let are_out = |journal: &Journal| targets.iter().all(|device| journal.is_out(*device));
+    !targets.is_empty() && env.journal().is_ok_and(are_out)
 }
 
 pub(super) fn list_proposals() -> Flow {
@@ -200,7 +196,8 @@ pub(super) fn list_waiting(
         }
         let journal = env.journal()?;
         let mut all = pending::describe(journal.account(), &pending);
-        all.extend(proposals.iter().filter_map(|it| describe::proposal(env.cx, journal, it)));
+        let open = proposals.iter().filter(|it| !is_spent(env, it));
+        all.extend(open.filter_map(|it| describe::proposal(env.cx, journal, it)));
         let members = journal.members();
         all.iter_mut().for_each(|info| pending::note_non_voters(info, &pending, &members));
         then(env, all)

@@ -40,12 +40,12 @@ fn count(
 pub(super) fn tell(
     env: &Env<'_>,
     device: DeviceId,
-    then: impl FnOnce() -> Flow + Send + 'static,
+    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
 ) -> Flow {
     let account = env.cx.me().account;
     count((account, device), 0, move |_, number| {
         let id = mark(account, device, number.min(MAX_MARKS));
-        call(Request::PutOffer { id, ciphertext: Bytes::new() }, |_, _| then())
+        call(Request::PutOffer { id, ciphertext: Bytes::new() }, |env, _| then(env))
     })
 }
 

@@ -180,20 +180,29 @@ fn review_approvals(env: &mut Env<'_>, links: &[Proposal]) -> Result<(), Error> 
     Ok(())
 }
 
-pub(super) fn withdraw(env: &Env<'_>, pending: &Pending, devices: Vec<DeviceId>) -> Flow {
-    let (me, first) = (env.cx.me().device, devices.first().copied());
-    let is_signed = move |pending: &Pending| {
-        pending.removals.iter().any(|it| Some(it.device) == first && it.signed_by.contains(&me))
-    };
-    if !is_signed(pending) {
-        return Err(Error::refused(
-            "only a device that asked for this removal can take it back; if you did not ask for it, remove that device",
-        ));
-    }
-    call(Request::Vote { devices, vote: Vote::Withdraw }, move |_, answer| {
-        match is_signed(&take(answer)?) {
+fn has_voted(env: &Env<'_>, pending: &Pending, devices: &[DeviceId]) -> bool {
+    let me = env.cx.me().device;
+    pending.removals.iter().any(|it| devices.contains(&it.device) && it.signed_by.contains(&me))
+}
+
+pub(super) fn check_own_vote(
+    env: &Env<'_>,
+    pending: &Pending,
+    devices: &[DeviceId],
+) -> Result<(), Error> {
+    let why = "only a device that asked for this removal can take it back; if you did not ask for it, remove that device";
+    has_voted(env, pending, devices).then_some(()).ok_or_else(|| Error::refused(why))
+}
+
+/// Takes back this device's vote against `devices`.
+pub(super) fn withdraw(
+    devices: Vec<DeviceId>,
+    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
+) -> Flow {
+    call(Request::Vote { devices: devices.clone(), vote: Vote::Withdraw }, move |env, answer| {
+        match has_voted(env, &take(answer)?, &devices) {
             true => Err(Error::refused("enough devices have signed this removal, so it is final")),
-            false => changed(ChangeStatus::Done),
+            false => then(env),
         }
     })
 }

@@ -82,7 +82,8 @@ fn renew_keys() -> Flow {
 pub(super) fn describe(env: &Env<'_>) -> Flow {
     let unshown = unshown(env).filter(|it| !env.cx.standing.out && is_in_force(env, it));
     let unshown = unshown.unwrap_or_default();
-    done(Reply::SharesInfo(SharesInfo { quorum: noted(env)?.quorum, unshown }))
+    let (quorum, key) = (noted(env)?.quorum, env.journal()?.recovery_key());
+    done(Reply::SharesInfo(SharesInfo { quorum, key, unshown }))
 }
 
 /// Erases the vault's shares if they are these.

@@ -78,6 +78,8 @@ pub(crate) enum Table {
     Refill = 11,
     /// The devices that this one has approved, and that still wait for another signature.
     Approvals = 12,
+    /// By proposal: a decline that has had no answer.
+    Declining = 27,
     /// The account that each name was first seen with. The cluster can't be trusted to give it back.
     Pins = 10,
     /// The application's own, for what the cluster can't give back.

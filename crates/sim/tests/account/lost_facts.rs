@@ -265,6 +265,32 @@ fn a_late_lost_removal_whose_author_is_out_comes_back_although_it_voids_a_device
     assert_agree(&mut world, &[sleeper, tablet, laptop]);
 }
 
+#[test]
+#[should_panic(expected = "the sleeper can't change its account")]
+fn known_issue_a_late_lost_removal_comes_back_although_all_that_it_still_does_is_void_a_policy() {
+    bring_back_past_a_policy(false);
+}
+
+#[test]
+fn a_late_lost_removal_that_would_void_a_policy_comes_back_once_that_is_set_again() {
+    bring_back_past_a_policy(true);
+}
+
+fn bring_back_past_a_policy(is_set_again: bool) {
+    let (mut world, [sleeper, old, tablet, laptop]) = remove_the_author_of_a_lost_removal(27);
+    world.change(&[old, tablet], Command::SetPolicy { grant: None, revoke: Some(2) });
+    world.remove(&[tablet, laptop], old);
+    if is_set_again {
+        world.change(&[tablet, laptop], Command::SetPolicy { grant: Some(3), revoke: None });
+    }
+    world.restart(sleeper);
+    world.run_for(30_000);
+    world.skip(2 * REMOVAL_WAIT_MS);
+    world.run_for(30_000);
+    let rotated = change_status(world.call(sleeper, Command::Rotate));
+    assert_eq!(rotated, Ok(ChangeStatus::Done), "the sleeper can't change its account");
+}
+
 /// The sleeper is given no receipts, as by version 0.2.0.
 #[test]
 #[should_panic(expected = "the sleeper can't change its account")]

@@ -1,7 +1,7 @@
 //! Changes that cross, and a thief who signs on old views.
 
 use lanternpost_client::{ChangeStatus, Command, Error, Quorum, Reply, Secrets};
-use lanternpost_identity::{Change, FullFact, HolderKeys, Journal, Keyring, MemoryKv};
+use lanternpost_identity::{Change, FullFact, HolderKeys, Journal, Keyring, MemoryKv, ProposalId};
 use lanternpost_sim::{Frame, Verdict, Who, World};
 use lanternpost_wire::{Answer, FromNode, Notice, Request};
 
@@ -475,6 +475,94 @@ fn a_signature_that_was_given_up_does_not_bring_back_a_declined_proposal() {
     let signed = change_status(world.call(laptop, Command::Sign(proposal)));
     assert!(matches!(signed, Err(Error::NotFound(_))), "{signed:?}");
     assert_eq!(world.change(&[phone, tablet, laptop], set_grant(1)), ChangeStatus::Done);
+}
+
+/// Has `who` run `command`, whose proposal is kept from the store. Returns that.
+fn give_up_a_signature(world: &mut World, who: Who, command: Command) -> Request {
+    let (late, seen) = std::sync::mpsc::channel();
+    world.filter(move |_, frame| match frame {
+        Frame::Up(call) if matches!(call.request, Request::Propose(_)) => {
+            late.send(call.request.clone()).expect("it listens");
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    assert_eq!(world.call(who, command).err(), Some(Error::Unconfirmed));
+    world.release();
+    seen.recv().expect("it signed")
+}
+
+fn assert_lists_nothing_after(world: &mut World, who: Who, late: Request) {
+    let (account, keys) = world.keys(who);
+    world.ask(1, account, &keys, late).ok();
+    let Ok(Reply::Proposals(listed)) = world.call(who, Command::Proposals) else { panic!() };
+    assert!(listed.is_empty(), "it is listed again");
+}
+
+#[test]
+fn a_late_signature_does_not_list_a_removal_that_has_been_made() {
+    let (mut world, [phone, tablet, laptop, desk, old], _) = ada_with(62);
+    world.change(&[phone, tablet], Command::SetPolicy { grant: Some(3), revoke: Some(3) });
+    let remove = removal(&mut world, old);
+    let sign = pending(&mut world, phone, remove);
+    let late = give_up_a_signature(&mut world, tablet, sign.clone());
+    assert_eq!(world.change(&[laptop, desk], sign), ChangeStatus::Confirmed);
+    assert_lists_nothing_after(&mut world, tablet, late);
+}
+
+#[test]
+fn a_late_signature_does_not_list_a_proposal_that_has_been_declined_twice() {
+    let (mut world, [phone, tablet, laptop, _], _) = ada_with(63);
+    world.change(&[phone, tablet], set_grant(3));
+    let ChangeStatus::Pending(proposal) = world.change(&[phone], set_grant(1)) else { panic!() };
+    let late = give_up_a_signature(&mut world, tablet, Command::Sign(proposal));
+    world.change(&[laptop], Command::Decline(proposal));
+    assert_eq!(world.change(&[phone], set_grant(1)), ChangeStatus::Pending(proposal));
+    world.change(&[laptop], Command::Decline(proposal));
+    assert_lists_nothing_after(&mut world, tablet, late);
+}
+
+/// Has `who` decline `proposal`, and get no answer. The call itself arrives if `is_heard`.
+fn decline_unconfirmed(world: &mut World, who: Who, proposal: ProposalId, is_heard: bool) {
+    let mut is_cut = false;
+    world.filter(move |whose, frame| {
+        let declines = matches!(frame, Frame::Up(call) if matches!(call.request, Request::Withdraw(_) | Request::Vote { .. }));
+        is_cut |= declines;
+        if is_cut && whose == who && !(declines && is_heard) { Verdict::Drop } else { Verdict::Pass }
+    });
+    assert_eq!(world.call(who, Command::Decline(proposal)).err(), Some(Error::Unconfirmed));
+    world.release();
+    world.restart(who);
+}
+
+#[test]
+fn an_unconfirmed_decline_can_be_repeated_and_still_tells_the_new_device() {
+    let (mut world, [phone, tablet, _], _) = ada_with(64);
+    let (new, code) = world.offer("ada");
+    let ChangeStatus::Pending(proposal) = world.change(&[phone], Command::Approve { code }) else {
+        panic!()
+    };
+    decline_unconfirmed(&mut world, tablet, proposal, true);
+    assert_eq!(world.change(&[tablet], Command::Decline(proposal)), ChangeStatus::Done);
+    assert!(matches!(world.call(new, Command::Joined), Err(Error::Refused(_))));
+}
+
+#[test]
+fn a_repeated_decline_of_a_lone_removal_is_done_unless_that_has_been_made() {
+    for is_heard in [true, false] {
+        let (mut world, [phone, tablet, a, b], _) = ada_with(65);
+        let remove = Command::Remove(vec![id(&mut world, a), id(&mut world, b)]);
+        let ChangeStatus::Pending(proposal) = world.change(&[phone], remove) else { panic!() };
+        decline_unconfirmed(&mut world, phone, proposal, is_heard);
+        if !is_heard {
+            world.change(&[tablet], Command::Sign(proposal));
+        }
+        let repeated = change_status(world.call(phone, Command::Decline(proposal)));
+        match is_heard {
+            true => assert_eq!(repeated, Ok(ChangeStatus::Done)),
+            false => assert!(matches!(repeated, Err(Error::Refused(_))), "{repeated:?}"),
+        }
+    }
 }
 
 fn set_grant(grant: u8) -> Command {

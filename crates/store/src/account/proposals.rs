@@ -82,9 +82,17 @@ impl Proposals {
     }
 }
 
-/// The latest proposals that were declined and not made again. A signature may be on its way.
+/// The latest proposals that were declined. A signature may be on its way.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Declined(Vec<(ProposalId, Option<Hash>)>);
+pub(super) struct Declined(Vec<Decline>);
+
+#[derive(Serialize, Deserialize)]
+struct Decline {
+    id: ProposalId,
+    mark: Option<Hash>,
+    /// Whether the proposal has not been made again since.
+    stands: bool,
+}
 
 impl Declined {
     const MOST: usize = 64;
@@ -100,8 +108,8 @@ impl Declined {
     /// Later copies of `held` are refused too.
     pub fn add(account: &AccountId, id: ProposalId, held: Option<&Proposal>, kv: &mut Kv) {
         let Self(mut all) = Self::load(account, kv);
-        if all.iter().all(|(it, _)| *it != id) {
-            all.push((id, held.and_then(Self::mark)));
+        if !all.iter().any(|it| it.stands && it.id == id) {
+            all.push(Decline { id, mark: held.and_then(Self::mark), stands: true });
             all.drain(..all.len().saturating_sub(Self::MOST));
             Self::key(account).put(kv, &Self(all));
         }
@@ -109,7 +117,8 @@ impl Declined {
 
     pub fn remove(account: &AccountId, id: ProposalId, kv: &mut Kv) {
         let Self(mut all) = Self::load(account, kv);
-        if all.extract_if(.., |(it, _)| *it == id).count() > 0 {
+        if let Some(decline) = all.iter_mut().find(|it| it.stands && it.id == id) {
+            decline.stands = false;
             Self::key(account).put(kv, &Self(all));
         }
     }
@@ -122,14 +131,16 @@ impl Declined {
 
     /// Refuses a signature that was added before the proposal was declined.
     pub fn check_copy(account: &AccountId, copy: &Proposal, kv: &Kv) -> Result<(), Denial> {
-        let entry = (copy.id(), Self::mark(copy));
-        Self::refuse_if(entry.1.is_some() && Self::load(account, kv).0.contains(&entry))
+        let (id, mark) = (copy.id(), Self::mark(copy));
+        let is_same = |it: &Decline| (it.id, it.mark) == (id, mark);
+        Self::refuse_if(mark.is_some() && Self::load(account, kv).0.iter().any(is_same))
     }
 
     /// A fact with one signer needs no proposal, so a thief can't stop it by declining one in advance.
     pub fn check(fact: &Fact, journal: &Journal, kv: &Kv) -> Result<(), Denial> {
         let is_open = fact.signers().count() > 1 && !journal.contains(fact.id());
-        let is_declined = |id| Self::load(&journal.account(), kv).0.iter().any(|it| it.0 == id);
+        let is_declined =
+            |id| Self::load(&journal.account(), kv).0.iter().any(|it| it.stands && it.id == id);
         Self::refuse_if(is_open && fact.proposal_id().is_some_and(is_declined))
     }
 

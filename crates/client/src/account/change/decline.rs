@@ -1,0 +1,73 @@
+//! Turning a proposal down, in a way that can be repeated until it has been answered.
+
+use lanternpost_identity::{Change, DeviceId, Fact, ProposalId};
+use lanternpost_wire::Request;
+use serde::{Deserialize, Serialize};
+
+use super::{all_waiting, changed, not_waiting};
+use crate::account::flow::{Env, Flow, call, synced_facts};
+use crate::account::{declined, pending};
+use crate::storage::{Key, Table};
+use crate::{ChangeStatus, Error};
+
+/// A decline that has had no answer. If it has arrived, its proposal is no longer listed.
+#[derive(Clone, Serialize, Deserialize)]
+struct Declining {
+    /// How many facts the device held when it began.
+    facts: usize,
+    newcomer: Option<DeviceId>,
+    /// The targets, if it takes back a vote.
+    voted_against: Vec<DeviceId>,
+}
+
+fn key(id: ProposalId) -> Key {
+    Table::Declining.key().bytes(&id.0)
+}
+
+pub(in crate::account) fn decline(id: ProposalId) -> Flow {
+    all_waiting(move |env, proposals, pending| {
+        let facts = env.journal()?.len();
+        if let Some(devices) = pending::targets(env, &pending, id) {
+            let declining = Declining { facts, newcomer: None, voted_against: devices.clone() };
+            pending::check_own_vote(env, &pending, &devices)?;
+            env.cx.db.put(key(id), &declining);
+            return pending::withdraw(devices, move |env| end(env, id));
+        }
+        if let Some(proposal) = proposals.iter().find(|it| it.id() == id) {
+            let newcomer = proposal.change.device().map(|device| device.id);
+            env.cx.db.put(key(id), &Declining { facts, newcomer, voted_against: Vec::new() });
+            return withdraw(id, newcomer);
+        }
+        let earlier = env.cx.db.get(&key(id)).ok_or_else(|| not_waiting(env, id))?;
+        synced_facts(move |env| repeat(env, id, earlier))
+    })
+}
+
+fn repeat(env: &mut Env<'_>, id: ProposalId, earlier: Declining) -> Flow {
+    let Declining { facts, newcomer, voted_against } = earlier;
+    let journal = env.journal()?;
+    let makes_it = |fact: Fact| {
+        let removed = fact.change().map(Change::removed).unwrap_or_default();
+        fact.proposal_id() == Some(id) || removed.iter().any(|it| voted_against.contains(it))
+    };
+    if journal.ids().skip(facts).filter_map(|it| journal.fact(&env.cx.db, it)).any(makes_it) {
+        env.cx.db.delete(key(id));
+        return Err(Error::refused("the last signature came first, so that change has been made"));
+    }
+    match voted_against.is_empty() {
+        true => withdraw(id, newcomer),
+        false => pending::withdraw(voted_against, move |env| end(env, id)),
+    }
+}
+
+fn withdraw(id: ProposalId, newcomer: Option<DeviceId>) -> Flow {
+    call(Request::Withdraw(id), move |env, _| match newcomer {
+        Some(device) => declined::tell(env, device, move |env| end(env, id)),
+        None => end(env, id),
+    })
+}
+
+fn end(env: &mut Env<'_>, id: ProposalId) -> Flow {
+    env.cx.db.delete(key(id));
+    changed(ChangeStatus::Done)
+}
