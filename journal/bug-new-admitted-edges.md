@@ -18,10 +18,9 @@ A send that is still running is saved again, but the note of an unconfirmed one 
 | The same, and the admin removes the sender before it wakes. | **Still refused,** since the store takes nothing more from it. |
 
 It was not kept. It narrows the fault, but a sender that can't save again has no true answer among saved and refused. The count of restores also misses a rollback, and notes do not record the order
-in which several sends would have to be repeated. Every send would write its text to the vault. A whole fix needs a third ending, which says that a restore has made the outcome unknowable. That changes C2 and every interface, and was not built.
+in which several sends would have to be repeated. Every send would write its text to the vault.
 
-- `known_issue_a_send_that_was_shown_is_not_refused_after_a_restore`
-- `known_issue_a_send_that_was_shown_is_not_refused_after_a_restore_and_its_senders_removal`
+This is now [fixed with a third ending](bug-new-shown-send-called-refused.md), but for one form after a rollback.
 
 ## A departed admin adds the members again after a restore (B3, G1)
 

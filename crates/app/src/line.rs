@@ -443,7 +443,9 @@ impl From<lanternpost_client::Sent> for Sent {
         let (status, reason) = match sent.status {
             Ended::Saved => (SendStatus::Saved, None),
             Ended::Refused(reason) => (SendStatus::Refused, Some(reason)),
-            Ended::Unconfirmed => (SendStatus::Unconfirmed, None),
+            Ended::Unconfirmed => {
+                (SendStatus::Unconfirmed, sent.cause.as_ref().map(ToString::to_string))
+            }
         };
         let cause = sent.cause.as_ref().map_or(Refusal::Unavailable, Refusal::from);
         let code = reason.is_some().then_some(cause);

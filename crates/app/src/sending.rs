@@ -371,7 +371,7 @@ impl Sent {
 
     /// Whether the same send might yet be saved.
     pub(crate) fn is_worth_repeating(&self) -> bool {
-        self.status == SendStatus::Unconfirmed || self.code == Some(Refusal::Unavailable)
+        self.status != SendStatus::Saved && self.code.is_none_or(|it| it == Refusal::Unavailable)
     }
 }
 

@@ -174,6 +174,11 @@ impl Display for Event {
                     .try_for_each(|it| write!(f, "\n    {} in {}", Short(it.id), it.chat))
             }
             Self::Linked { name, .. } => write!(f, "this device now belongs to @{}", Safe(name)),
+            Self::Settled(Sent { id, status: SendStatus::Unconfirmed, .. }) => write!(
+                f,
+                "this device can never learn whether {} was saved, so others may have seen it",
+                Short(*id)
+            ),
             Self::Settled(sent) => write!(f, "an unconfirmed send has ended: {sent}"),
             Self::Edited(it) => {
                 write!(f, "{} edited {}: {}", Safe(&it.from), Short(it.target), Block(&it.value))
@@ -305,6 +310,10 @@ impl Display for Sent {
             (SendStatus::Saved, _) => write!(f, "{} saved", Short(self.id)),
             (SendStatus::Refused, reason) => {
                 write!(f, "{} refused: {}", Short(self.id), Safe(reason))
+            }
+            (SendStatus::Unconfirmed, reason) if !reason.is_empty() => {
+                let id = Short(self.id);
+                write!(f, "{id} unconfirmed: an earlier try may have been seen; {}", Safe(reason))
             }
             (SendStatus::Unconfirmed, _) => {
                 write!(f, "{} unconfirmed; `lanternpost sync` will say how it ends", Short(self.id))

@@ -53,22 +53,96 @@ fn settled(world: &World, who: Who) -> Vec<SendStatus> {
 }
 
 #[test]
-#[should_panic(expected = "a message that was shown is called refused")]
-fn known_issue_a_send_that_was_shown_is_not_refused_after_a_restore() {
+fn a_send_that_was_shown_is_not_refused_after_a_restore() {
     let (mut world, [ada, bob, _], _) = club(1);
     let backup = world.back_up();
     leave_unconfirmed(&mut world, ada, bob);
     restore(&mut world, &backup);
     world.restart(ada);
     world.run_for(30_000);
-    let ends = settled(&world, ada);
-    assert_eq!(ends.len(), 1);
-    assert_eq!(ends[0], SendStatus::Saved, "a message that was shown is called refused");
+    assert_eq!(settled(&world, ada), [SendStatus::Unconfirmed]);
+    assert!(
+        matches!(world.chat(ada, ChatCommand::Unsettled), ChatReply::Unsettled(it) if it.is_empty())
+    );
+
+    // A send that began after the restore can still be called refused.
+    world.say(ada, "club", "after");
+    world.filter(|_, frame| match frame {
+        Frame::Up(call) if matches!(call.request, Request::Append(_)) => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    assert_eq!(world.send(ada, "club", "never").status, SendStatus::Unconfirmed);
+    world.run_for(5_000);
+    assert!(matches!(settled(&world, ada).last(), Some(SendStatus::Refused(_))));
+}
+
+#[test]
+fn a_key_whose_first_try_a_restore_may_have_lost_is_saved_again_or_never_refused() {
+    for is_removed in [false, true] {
+        let (mut world, [ada, bob, cyd], chat) = club(15);
+        world.say(bob, "club", "before");
+        let backup = world.back_up();
+        world.filter(move |who, frame| match frame {
+            Frame::Down(..) if who == bob => Verdict::Drop,
+            _ => Verdict::Pass,
+        });
+        assert_eq!(send_under_key(&mut world, bob, chat).status, SendStatus::Unconfirmed);
+        assert_eq!(world.shown(cyd), ["before", "keyed"]);
+        world.crash(bob);
+        world.release();
+        restore(&mut world, &backup);
+        if is_removed {
+            let people = vec![Person::Name("bob".into())];
+            world.chat(ada, ChatCommand::RemoveFromGroup { chat: chat.into(), people });
+        }
+        world.restart(bob);
+        world.run_for(30_000);
+        world.chat(bob, ChatCommand::TakeSettled);
+        let sent = send_under_key(&mut world, bob, chat);
+        let expected = if is_removed { SendStatus::Unconfirmed } else { SendStatus::Saved };
+        assert_eq!((&sent.status, sent.is_worth_repeating()), (&expected, false));
+        world.run_for(5_000);
+        assert!(settled(&world, bob).iter().all(|end| *end == SendStatus::Unconfirmed));
+        assert_eq!(world.shown(cyd), ["before", "keyed"]);
+    }
+}
+
+/// How a send that was shown ends after a rollback, which may lose its sender's message before it too.
+fn end_after_a_rollback(loses_more: bool) -> Vec<SendStatus> {
+    let (mut world, [ada, bob, _], _) = club(16);
+    let earlier = world.copy_disks();
+    world.say(ada, "club", "before");
+    world.run_for(1_000);
+    let later = world.copy_disks();
+    world.sync(ada);
+    world.filter(move |who, frame| match frame {
+        Frame::Down(..) if who == ada => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    assert_eq!(world.send(ada, "club", "in doubt").status, SendStatus::Unconfirmed);
+    assert_eq!(world.shown(bob), ["before", "in doubt"]);
+    world.crash(ada);
+    world.release();
+    world.roll_back(if loses_more { earlier } else { later });
+    world.restart(ada);
+    world.run_for(30_000);
+    settled(&world, ada)
+}
+
+#[test]
+fn a_send_that_was_shown_is_not_refused_after_a_rollback_that_lost_the_one_before_it() {
+    assert_eq!(end_after_a_rollback(true), [SendStatus::Unconfirmed]);
 }
 
 #[test]
 #[should_panic(expected = "a message that was shown is called refused")]
-fn known_issue_a_send_that_was_shown_is_not_refused_after_a_restore_and_its_senders_removal() {
+fn known_issue_a_send_that_was_shown_is_not_refused_after_a_rollback_that_lost_nothing_else() {
+    let ends = end_after_a_rollback(false);
+    assert_eq!(ends, [SendStatus::Unconfirmed], "a message that was shown is called refused");
+}
+
+#[test]
+fn a_send_that_was_shown_is_not_refused_after_a_restore_and_its_senders_removal() {
     let (mut world, [ada, bob, cyd], chat) = club(11);
     let backup = world.back_up();
     leave_unconfirmed(&mut world, bob, cyd);
@@ -77,9 +151,7 @@ fn known_issue_a_send_that_was_shown_is_not_refused_after_a_restore_and_its_send
     world.chat(ada, ChatCommand::RemoveFromGroup { chat: chat.into(), people });
     world.restart(bob);
     world.run_for(30_000);
-    let ends = settled(&world, bob);
-    let is_refused = ends.iter().any(|end| matches!(end, SendStatus::Refused(_)));
-    assert!(!is_refused, "a message that was shown is called refused");
+    assert_eq!(settled(&world, bob), [SendStatus::Unconfirmed]);
 }
 
 #[test]
@@ -336,8 +408,24 @@ fn a_removed_device_learns_whether_its_send_under_a_key_was_saved() {
 }
 
 #[test]
-#[should_panic(expected = "the send is never settled")]
-fn known_issue_a_removed_device_settles_a_send_under_a_key_that_it_had_to_encrypt_again() {
+fn a_removed_device_that_cannot_search_its_chain_for_a_key_says_that_it_will_never_know() {
+    let (mut world, [ada, _, _], chat) = club(17);
+    let laptop = world.link(&[ada]);
+    let removal = Command::Remove(vec![world.keys(laptop).1.id()]);
+    world.say(laptop, "club", "before");
+    world.crash(laptop);
+    assert_eq!(world.change(&[ada], removal), ChangeStatus::Confirmed);
+    world.restart(laptop);
+    assert_eq!(send_under_key(&mut world, laptop, chat).status, SendStatus::Unconfirmed);
+    world.run_for(30_000);
+    assert_eq!(settled(&world, laptop), [SendStatus::Unconfirmed], "the send is never settled");
+    assert!(
+        matches!(world.chat(laptop, ChatCommand::Unsettled), ChatReply::Unsettled(it) if it.is_empty())
+    );
+}
+
+#[test]
+fn a_removed_device_settles_a_send_under_a_key_that_it_had_to_encrypt_again() {
     let (mut world, [ada, bob, _], chat) = club(14);
     let laptop = world.link(&[ada]);
     let removal = Command::Remove(vec![world.keys(laptop).1.id()]);

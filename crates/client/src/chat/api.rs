@@ -210,7 +210,8 @@ pub enum ChatEvent {
     History(Message),
     /// A message that was reported as [`Content::Unreadable`] has had its key repaired.
     Repaired(Message),
-    /// An unconfirmed send has ended, as saved or as refused.
+    /// An unconfirmed send has ended, as saved or as refused. It ends as unconfirmed if nothing can
+    /// show which, as when the cluster has lost data since.
     Settled {
         /// The message.
         id: MessageId,
@@ -286,7 +287,8 @@ pub struct Sent {
     pub chat: ChatId,
     /// What became of it.
     pub status: SendStatus,
-    /// Why it was refused, unless that is only that it was not saved before its deadline.
+    /// Why it was refused, unless that is only that it was not saved before its deadline. An
+    /// unconfirmed send has one if this try was refused, and an earlier try's end can't be known.
     pub cause: Option<Error>,
 }
 
@@ -312,7 +314,7 @@ pub enum SendStatus {
     Saved,
     /// It will never appear. The text names the cause.
     Refused(String),
-    /// It may or may not have been saved. [`ChatEvent::Settled`] will say which.
+    /// It may or may not have been saved. [`ChatEvent::Settled`] will say which, if that can be known.
     Unconfirmed,
 }
 

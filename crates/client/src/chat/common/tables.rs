@@ -101,13 +101,17 @@ pub enum Table {
     Departures = 171,
     /// By chat and account: how many joinings are known to have followed all its departures till then.
     Returns = 172,
+    /// In the vault, by chat and id: a send has ended with no way to tell whether it was saved.
+    Unknowable = 150,
 }
 
 impl Table {
     pub fn key(self) -> Key {
         use Table::*;
-        let in_vault =
-            matches!(self, Unsettled | Settled | ToldRefused | LastSent | LastSentReaders);
+        let in_vault = matches!(
+            self,
+            Unsettled | Settled | ToldRefused | Unknowable | LastSent | LastSentReaders
+        );
         Key::new(if in_vault { Space::Vault } else { Space::Cache }, self as u8)
     }
 

@@ -60,8 +60,8 @@ impl Sender<'_> {
             };
         }
         self.expire(cx);
+        self.settle_from_chain(cx);
         if cx.online() {
-            self.settle_from_chain(cx);
             if !self.unsettled.is_fencing() && !self.log.checkpoints.are_doubted() {
                 self.pump(cx);
                 self.outbox.ahead = None;

@@ -93,6 +93,7 @@ impl Sender<'_> {
                 || job.id_taken_at.is_some()
                 || may_be_a_copy && !cx.runs.allow_sending()
                 || settle::was_saved(&cx.db, self.chat, job.id)
+                || settle::is_unknowable(&cx.db, self.chat, job.id)
                 || !knows_its_keys && self.has_unread_entries(cx))
     }
 
@@ -126,7 +127,7 @@ impl Sender<'_> {
             Some(known) if known.digest != Some(text) => return Err(other_text()),
             Some(known) if known.is_in(self.log) && !self.unsettled.contains(job.id) => {
                 (job.maybe, job.noted) = (true, Some(self.log.attempt));
-                settle::note_from(&mut cx.db, self.log, job, 0);
+                settle::note_repeat(cx, self.log, job);
             }
             _ => {}
         }

@@ -142,7 +142,12 @@ impl Sender<'_> {
     /// Tells the callers of a job that has left the outbox.
     pub fn finish(&mut self, cx: &mut Ctx, job: Job, mut outcome: Outcome) {
         let chat = self.chat;
-        if matches!(&outcome, Outcome::Refused(why) if self.may_be_saved(cx, &job, why)) {
+        let mut cause = None;
+        if let Outcome::Refused(why) = &outcome
+            && self.may_be_saved(cx, &job, why)
+        {
+            // No repeat will ever be refused, so its caller must learn here whether one is of use.
+            cause = settle::is_unknowable(&cx.db, chat, job.id).then(|| why.clone());
             self.doubt(cx, job.id, &job.task);
         }
         if job.task == Task::Leave {
@@ -158,7 +163,7 @@ impl Sender<'_> {
         if matches!(job.task, Task::Message { keyed: true, .. }) {
             settle::supersede(&mut cx.db, chat, job.id);
         }
-        let sent = |status| Ok(ChatReply::Sent(Sent::new(job.id, chat, status)));
+        let sent = |status| Ok(ChatReply::Sent(Sent { id: job.id, chat, status, cause }));
         let reply = match (outcome, job.is_message()) {
             (Outcome::Done, true) => sent(SendStatus::Saved),
             (Outcome::Refused(why), true) => Ok(ChatReply::Sent(Sent::refused(job.id, chat, why))),
@@ -271,8 +276,9 @@ impl Sender<'_> {
         let (round, job) = (self.outbox.round, &mut self.outbox.jobs[index]);
         let mut append = draft.append.clone();
         append.attempt = self.log.attempt;
-        if job.task.needs_note() && job.noted != Some(append.attempt) {
-            settle::note(&mut cx.db, self.log, job);
+        let has_other_copies = job.drafts.len() > 1 && job.task.keyed_text().is_some();
+        if job.task.needs_note() && job.noted != Some(append.attempt) || has_other_copies {
+            settle::note(cx, self.log, job);
             job.noted = Some(append.attempt);
         }
         (job.round, job.flying) = (round, job.flying + 1);

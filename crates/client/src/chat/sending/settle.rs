@@ -3,7 +3,8 @@
 //! Before a message or a change of members first leaves, the vault notes its id.
 //! The note goes once the outcome of
 //! every copy is certain. To settle, the device fences, after which no copy can be admitted, and
-//! then looks for the id in its own chain.
+//! then looks for the id in its own chain. A store that has lost data since can't say that a
+//! message was never saved, so such a send ends as unconfirmed for good.
 
 use std::collections::BTreeMap;
 
@@ -24,7 +25,7 @@ use crate::{Ctx, Event, Lost};
 
 const MAX_RETRY_MS: u64 = 2_000;
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct Note {
     chat: ChatId,
     id: MessageId,
@@ -41,13 +42,32 @@ struct Note {
     /// A change of members is only fenced: the members themselves show how it ended.
     #[serde(deserialize_with = "or_default")]
     is_change: bool,
-    /// The entry hash of one copy. If that is what was saved, its text need not be read back.
+    /// The entry hashes of its copies. If one of them was saved, its text need not be read back.
     #[serde(deserialize_with = "or_default")]
-    copy: Option<Hash>,
+    copies: Vec<Hash>,
+    /// The cluster's restores and the log's rollbacks before the first copy left.
+    #[serde(deserialize_with = "or_default")]
+    losses: (u64, u64),
+}
+
+/// What became of an unconfirmed send.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Finding {
+    Saved,
+    /// The store does not have it, and never will.
+    Absent,
+    /// Nothing will ever show whether it was saved.
+    Unknowable,
+}
+
+impl Finding {
+    fn of(is_saved: bool) -> Self {
+        if is_saved { Self::Saved } else { Self::Absent }
+    }
 }
 
 impl Note {
-    fn new(log: &Log, id: MessageId, task: &Task, after_n: u64) -> Self {
+    fn new(cx: &Ctx, log: &Log, id: MessageId, task: &Task, after_n: u64) -> Self {
         let (text, is_change) = (task.keyed_text(), !matches!(task, Task::Message { .. }));
         Self {
             chat: log.chat,
@@ -57,7 +77,8 @@ impl Note {
             text,
             former: None,
             is_change,
-            copy: None,
+            copies: Vec::new(),
+            losses: (cx.restores(), log.rollbacks),
         }
     }
 }
@@ -112,7 +133,7 @@ impl Unsettled {
 pub fn tell_settled(db: &mut Db) -> Vec<Sent> {
     let settled: Vec<_> = Table::Settled.all(db).into_iter().map(as_sent).collect();
     for Sent { id, chat, status, .. } in &settled {
-        if *status != SendStatus::Saved && told_refused(db, *id).is_none() {
+        if matches!(status, SendStatus::Refused(_)) && told_refused(db, *id).is_none() {
             db.put(Table::ToldRefused.key().bytes(&id.0), &(id, chat, status));
         }
     }
@@ -127,6 +148,11 @@ pub fn told_refused(db: &Db, id: MessageId) -> Option<Sent> {
 pub fn was_saved(db: &Db, chat: ChatId, id: MessageId) -> bool {
     let settled = db.get(&Table::Settled.of(chat).bytes(&id.0)).map(as_sent);
     settled.is_some_and(|sent| sent.status == SendStatus::Saved)
+}
+
+/// Whether a send under `id` has ended with no way to tell if it was saved.
+pub fn is_unknowable(db: &Db, chat: ChatId, id: MessageId) -> bool {
+    db.get::<()>(&Table::Unknowable.of(chat).bytes(&id.0)).is_some()
 }
 
 /// Settles a send that was given up before its conversation was found, and so never left.
@@ -149,15 +175,21 @@ fn key(chat: ChatId, id: MessageId) -> Key {
 }
 
 /// Notes that a copy of `job` is about to leave.
-pub fn note(db: &mut Db, log: &Log, job: &Job) {
-    let earlier = job.noted.and_then(|_| db.get::<Note>(&key(log.chat, job.id)));
-    note_from(db, log, job, earlier.map_or(log.tip.n, |note| note.after_n.min(log.tip.n)));
+pub fn note(cx: &mut Ctx, log: &Log, job: &Job) {
+    let mut note = Note::new(cx, log, job.id, &job.task, log.tip.n);
+    if let Some(earlier) = job.noted.and_then(|_| cx.db.get::<Note>(&key(log.chat, job.id))) {
+        (note.after_n, note.losses) = (earlier.after_n.min(log.tip.n), earlier.losses);
+    }
+    if note.text.is_some() {
+        note.copies = job.drafts.iter().map(|draft| draft.tip.hash).collect();
+    }
+    cx.db.put(key(log.chat, job.id), &note);
 }
 
-/// Notes that `job` may be saved anywhere in this device's chain after `after_n`.
-pub fn note_from(db: &mut Db, log: &Log, job: &Job, after_n: u64) {
-    let copy = job.drafts.last().map(|draft| draft.tip.hash);
-    db.put(key(log.chat, job.id), &Note { copy, ..Note::new(log, job.id, &job.task, after_n) });
+/// Notes that `job` may be saved anywhere in this device's chain.
+pub fn note_repeat(cx: &mut Ctx, log: &Log, job: &Job) {
+    let note = Note::new(cx, log, job.id, &job.task, 0);
+    cx.db.put(key(log.chat, job.id), &note);
 }
 
 /// Reads a row of [`Table::Settled`].
@@ -223,15 +255,16 @@ impl Sender<'_> {
     /// Has the message `id` settled, which may be anywhere in this device's chain or nowhere.
     pub fn doubt(&mut self, cx: &mut Ctx, id: MessageId, task: &Task) {
         if !self.unsettled.contains(id) {
-            let note = Note { former: task.former_id(), ..Note::new(self.log, id, task, 0) };
+            let note = Note { former: task.former_id(), ..Note::new(cx, self.log, id, task, 0) };
             cx.db.put(key(self.chat, id), &note);
             self.unsettled.unfenced.insert(id, note);
         }
     }
 
-    /// Settles the fenced sends, once this device's chain has been read back.
+    /// Settles the fenced sends, once this device's chain has been read back. A device that is out
+    /// reads no more, and has only its cache to go by.
     pub(super) fn settle_from_chain(&mut self, cx: &mut Ctx) {
-        if !self.unsettled.asking && self.has_read_own_chain(cx) {
+        if cx.removed() || cx.online() && !self.unsettled.asking && self.has_read_own_chain(cx) {
             for id in std::mem::take(&mut self.unsettled.fenced) {
                 let note = cx.db.get::<Note>(&key(self.chat, id));
                 let (text, former) = note.map(|it| (it.text, it.former)).unwrap_or_default();
@@ -246,7 +279,12 @@ impl Sender<'_> {
                             )
                     })
                 });
-                self.settled(cx, id, saved);
+                let is_unread = !saved && cx.removed();
+                self.settled(
+                    cx,
+                    id,
+                    if is_unread { Finding::Unknowable } else { Finding::of(saved) },
+                );
             }
         }
     }
@@ -286,8 +324,10 @@ impl Sender<'_> {
             match recent.iter().find(|(other, _)| *other == id) {
                 _ if note.is_change => cx.db.delete(key(self.chat, id)),
                 Some((_, saved)) => self.settle_saved(cx, id, saved),
+                // The store has lost the entry before it.
+                None if tip.n < note.after_n => self.settled(cx, id, Finding::Unknowable),
                 None if forgotten_n <= note.after_n && note.former.is_none() => {
-                    self.settled(cx, id, false)
+                    self.settled(cx, id, Finding::Absent)
                 }
                 None => self.unsettled.fenced.push(id),
             }
@@ -313,12 +353,12 @@ impl Sender<'_> {
         // Its absence from the chain says nothing until the log has been read this far.
         self.log.reach(saved.seq, 0);
         let note = cx.db.get::<Note>(&key(self.chat, id));
-        let (text, copy) = note.map(|note| (note.text, note.copy)).unwrap_or_default();
+        let (text, copies) = note.map(|note| (note.text, note.copies)).unwrap_or_default();
         match self.has_text(cx, id, text) {
-            None if text.is_some() && !(cx.removed() && copy == Some(saved.tip.hash)) => {
+            None if text.is_some() && !(cx.removed() && copies.contains(&saved.tip.hash)) => {
                 self.unsettled.fenced.push(id)
             }
-            is_same => self.settled(cx, id, is_same.unwrap_or(true)),
+            is_same => self.settled(cx, id, Finding::of(is_same.unwrap_or(true))),
         }
     }
 
@@ -328,8 +368,32 @@ impl Sender<'_> {
         Some(text.is_none_or(|text| known.digest == Some(text)))
     }
 
-    fn settled(&self, cx: &mut Ctx, id: MessageId, saved: bool) {
-        let status = if saved { SendStatus::Saved } else { too_late() };
+    /// Whether the store may have saved the message `id`, shown it, and lost it since.
+    fn may_be_lost(&self, cx: &Ctx, id: MessageId) -> bool {
+        let Some(Note { text, losses: (restores, rollbacks), .. }) = cx.db.get(&key(self.chat, id))
+        else {
+            return false;
+        };
+        match OwnText::load(&cx.db, self.log, id) {
+            Some(known) => text.is_none() || known.digest == text,
+            None => {
+                restores < cx.restores()
+                    || rollbacks < self.log.rollbacks
+                    || is_unknowable(&cx.db, self.chat, id)
+            }
+        }
+    }
+
+    fn settled(&self, cx: &mut Ctx, id: MessageId, finding: Finding) {
+        let saved = finding == Finding::Saved;
+        let status = match finding {
+            Finding::Saved => SendStatus::Saved,
+            Finding::Absent if !self.may_be_lost(cx, id) => too_late(),
+            Finding::Absent | Finding::Unknowable => {
+                cx.db.put(Table::Unknowable.of(self.chat).bytes(&id.0), &());
+                SendStatus::Unconfirmed
+            }
+        };
         let (chat, repeat) = (self.chat, self.outbox.jobs.iter().find(|job| job.id == id));
         if repeat.is_none_or(|job| job.noted.is_none()) {
             cx.db.delete(key(chat, id));

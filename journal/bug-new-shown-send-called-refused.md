@@ -1,0 +1,36 @@
+# After a restore, a send that others had seen ended as refused
+
+## How it showed
+A model review found it, by comparing the manual with P2 and C2. A message was saved and shown, its answer was lost, and a restore then lost the message. Its sender settled it as refused.
+
+## The cause
+The device took "the store does not have it" for "the store never had it". [Saving it again](bug-new-admitted-edges.md) was tried first, and failed for a sender that could no longer write there.
+
+## The fix
+A send has a third ending. It is settled as *unconfirmed* if the store lacks it and may have lost it, which any of these shows:
+
+- The cluster has been restored, or the log has been found rolled back, since the first copy left. The note in the vault has both counts. A note from 0.2.0 counts as older than any restore.
+- The device's chain now ends before the place where the message was to go.
+- The device has itself seen the message in the log.
+
+The vault keeps the id. A later try under it, by a key, `--keep-trying` or the page, may save the message, and readers that had it do not show it again. If that try is refused, it is called unconfirmed,
+with the refusal's code and reason, so that `--keep-trying` still stops when trying is of no use.
+
+I used the status that exists, and added no `unknown`. Every program already has to handle `unconfirmed`, and no `match` on `SendStatus` breaks.
+
+## The tests
+In `crates/sim/tests/edges.rs`, the first two were expected to fail until now.
+
+- `a_send_that_was_shown_is_not_refused_after_a_restore`, which also shows that a later send is still refused
+- `a_send_that_was_shown_is_not_refused_after_a_restore_and_its_senders_removal`
+- `a_key_whose_first_try_a_restore_may_have_lost_is_saved_again_or_never_refused`
+- `a_send_that_was_shown_is_not_refused_after_a_rollback_that_lost_the_one_before_it`
+
+## What it cost
+A `settled` event can have a third status. A send that was in doubt across a restore ends so even if it never reached the cluster. Each such id takes a row in the vault for good.
+
+## What is left
+Every disk may be put back, with no `cluster restore`, to a moment just before the message. If the sender finds nothing else missing before it settles, the send is still called refused.
+The sender's home and every disk then hold what they would hold had the message been lost on its way to the cluster, where P2 demands the refusal. Only a reader that showed it could tell the two apart, and a refusal can't wait for every reader.
+
+`known_issue_a_send_that_was_shown_is_not_refused_after_a_rollback_that_lost_nothing_else`
