@@ -153,7 +153,12 @@ pub enum Command {
     Queue { id: MessageId, chat: String, text: String, reply_to: Option<Target> },
     /// Drops a message that is kept.
     #[command(skip)]
-    Discard { id: MessageId },
+    Discard {
+        id: MessageId,
+        /// The user takes it for unsaved, so it stays if a try may have saved it.
+        #[serde(default)]
+        unless_in_doubt: bool,
+    },
     /// Replaces a chat's draft.
     #[command(skip)]
     KeepDraft { chat: String, draft: Draft },

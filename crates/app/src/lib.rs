@@ -173,7 +173,9 @@ impl App {
             Command::Queue { id, chat, text, reply_to } => {
                 self.queue(id, chat, text, reply_to).await
             }
-            Command::Discard { id } => self.discard(id, out).await,
+            Command::Discard { id, unless_in_doubt } => {
+                self.discard(id, unless_in_doubt, out).await
+            }
             Command::KeepDraft { chat, draft } => self.keep_draft(&chat, draft).await,
             Command::Drafts => self.list_drafts(out).await,
             Command::Sync(from) => self.sync(from, out).await,

@@ -80,6 +80,9 @@ impl App {
     }
 
     pub(crate) async fn list_unsent(&self, out: &Out) -> Result<Outcome, Error> {
+        if self.unsent().await?.iter().any(|item| item.flying) {
+            self.in_turn(LOCK_FILE, self.take_over_unsent()).await?;
+        }
         let (mut index, mut stalled) = (self.index().await?, BTreeSet::new());
         for item in self.unsent().await? {
             if !item.stopped && (item.in_doubt || item.reason.is_some()) {
@@ -99,10 +102,19 @@ impl App {
     }
 
     /// Waits for a try that is under way, since the user must hear if that one saves it.
-    pub(crate) async fn discard(&self, id: MessageId, out: &Out) -> Result<Outcome, Error> {
+    pub(crate) async fn discard(
+        &self,
+        id: MessageId,
+        unless_in_doubt: bool,
+        out: &Out,
+    ) -> Result<Outcome, Error> {
         let mut pulse = self.device.pulse();
         loop {
             let take = |all: &mut Vec<Item>| match all.iter().position(|item| item.id == id) {
+                Some(at) if unless_in_doubt && all[at].in_doubt => Err(Error::Refused(
+                    "a try got no answer meanwhile, so it may have been saved; it has been kept"
+                        .into(),
+                )),
                 Some(at) => Ok((!all[at].flying).then(|| all.remove(at))),
                 None => Err(Error::NotFound("it has been saved or discarded meanwhile".into())),
             };
@@ -123,15 +135,19 @@ impl App {
         }
     }
 
+    /// For whoever has the turn: a try that is still noted has died with its process. Gives all ids.
+    async fn take_over_unsent(&self) -> Result<BTreeSet<MessageId>, Error> {
+        self.change_unsent(|all| {
+            all.iter_mut().for_each(|item| item.in_doubt |= std::mem::take(&mut item.flying));
+            Ok(all.iter().map(|item| item.id).collect())
+        })
+        .await
+    }
+
     async fn send_unsent_alone(&self) -> Result<(), Error> {
         let mut pulse = self.device.pulse();
         // If the home is a copy, the original may have saved these since.
-        let inherited: BTreeSet<_> = self
-            .change_unsent(|all| {
-                all.iter_mut().for_each(|item| item.in_doubt |= std::mem::take(&mut item.flying));
-                Ok(all.iter().map(|item| item.id).collect())
-            })
-            .await?;
+        let inherited = self.take_over_unsent().await?;
         let (mut busy, mut tries) = (BTreeSet::new(), FuturesUnordered::new());
         loop {
             let seen = pulse.borrow_and_update().vault;
@@ -234,9 +250,49 @@ impl App {
 
 #[cfg(test)]
 mod tests {
-    use lanternpost_client::ChatId;
+    use lanternpost_client::{ChatCommand, ChatId, ChatReply, Command, Reply};
 
     use super::*;
+
+    /// An app with a waiting message, whose next try has left.
+    async fn with_a_retry(home: &std::path::Path, id: MessageId) -> App {
+        let app = crate::model::app(home, |command| match command {
+            Command::Chat(ChatCommand::Era) => Ok(Reply::Chat(ChatReply::Era(0))),
+            Command::Chat(ChatCommand::Recorded { .. }) => {
+                Ok(Reply::Chat(ChatReply::Recorded(Vec::new())))
+            }
+            _ => Err(Error::Unreachable),
+        });
+        app.queue(id, "g".into(), "pay 100".into(), None).await.unwrap();
+        let refused = Sent::refused(id, &Error::Unreachable);
+        app.change_item(id, |item| item.note(&refused)).await.unwrap();
+        app.change_item(id, |item| item.flying = true).await.unwrap();
+        app
+    }
+
+    #[tokio::test]
+    async fn a_waiting_message_is_not_discarded_unasked_once_a_try_may_have_saved_it() {
+        let (home, id) = (tempfile::tempdir().unwrap(), MessageId([1; 16]));
+        let (app, (out, _lines)) = (with_a_retry(home.path(), id).await, Out::channel());
+        let (status, chat, code, reason) = (SendStatus::Unconfirmed, None, None, None);
+        let sent = Sent { id, chat, status, code, reason };
+        app.change_item(id, |item| item.note(&sent)).await.unwrap();
+        assert!(app.discard(id, true, &out).await.is_err());
+        assert_eq!(app.unsent_ids().await, Ok(vec![id]));
+        assert!(app.discard(id, false, &out).await.is_ok());
+        assert_eq!(app.unsent_ids().await, Ok(Vec::new()));
+    }
+
+    #[tokio::test]
+    async fn a_message_whose_retry_died_with_its_process_is_listed_as_unconfirmed() {
+        let (home, id) = (tempfile::tempdir().unwrap(), MessageId([1; 16]));
+        let (app, (out, mut lines)) = (with_a_retry(home.path(), id).await, Out::channel());
+        let (listed, line) = tokio::join!(app.list_unsent(&out), async {
+            timeout(OFFLINE_RETRY, lines.recv()).await
+        });
+        listed.unwrap();
+        assert_eq!(serde_json::to_value(line.unwrap()).unwrap()["status"], "unconfirmed");
+    }
 
     #[test]
     fn only_the_conversations_own_final_refusal_ends_a_doubt() {

@@ -100,14 +100,17 @@ export async function one(command) {
 export const NOT_BACKED_UP = "The cluster’s backup has stopped, so a restore could undo this.";
 
 /**
- * Runs a command that sends something, and throws unless it was saved.
+ * Runs a command that sends something, and throws unless it was saved. Returns its warnings.
  * @param {unknown} command
  */
 export async function save(command) {
-  /** @type {import("./types").Sent} */
-  const sent = await one(command);
-  if (sent.status !== "saved")
-    throw new Error(sent.reason ?? "Not confirmed yet. It may still arrive.");
+  /** @type {(import("./types").Sent & {event?: string, message: string})[]} */
+  const lines = [];
+  await stream(command, (/** @type {(typeof lines)[0]} */ line) => lines.push(line));
+  const sent = lines.find((line) => line.event !== "warning");
+  if (sent?.status !== "saved")
+    throw new Error(sent?.reason ?? "Not confirmed yet. It may still arrive.");
+  return lines.filter((line) => line.event === "warning").map((line) => line.message);
 }
 
 /**

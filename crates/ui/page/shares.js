@@ -127,7 +127,8 @@ export function useShares(done) {
 export function entrustShare() {
   const [name, share] = [input(), sharesInput()];
   const act = async () => {
-    await save({ shares: { entrust: { name: name.value, share: share.value } } });
+    const warned = await save({ shares: { entrust: { name: name.value, share: share.value } } });
+    for (const warning of warned) toast(warning);
     toast("They now keep that share, on all their devices.");
   };
   const hint = "Only they can read it. Your own devices cannot.";

@@ -6,6 +6,8 @@ import { all, NoAnswer, request, Unreachable } from "./api.js";
 /** @typedef {import("./types").Unsent} Unsent */
 
 const RETRY_MS = 2000;
+/** How many of a chat's latest messages are searched for one that has just been saved. */
+const RECENT = 200;
 
 /** @type {Draft} */
 export const NO_DRAFT = { text: "", reply_to: null, edit: null };
@@ -144,19 +146,39 @@ async function handOver() {
   await storeDrafts();
 }
 
-/** @param {Unsent} item */
-export async function discard({ id }) {
+/**
+ * Whether the device still keeps a message, or has saved it lately.
+ * @param {Unsent} item
+ */
+async function isOnDevice({ id, chat }) {
+  const waiting = await all("unsent");
+  // A chat may not exist before its first message.
+  const history = await all({ history: { chat, last: RECENT } }).catch((error) => {
+    if (error instanceof NoAnswer || error instanceof Unreachable) throw error;
+    return [];
+  });
+  return [...waiting, ...history].some((it) => it.id === id);
+}
+
+/**
+ * Fails if the message may have been saved, unless the user has been shown that.
+ * @param {Unsent} item
+ */
+export async function discard(item) {
+  const { id } = item;
+  const command = { discard: { id, unless_in_doubt: item.status !== "unconfirmed" } };
   const isKept = await inTurn(async () => {
     const isKept = !handing.some((it) => it.id === id) || kept.some((it) => it.id === id);
     // A hand-over that failed may have reached the device all the same.
     if (!isKept) {
-      await all({ discard: { id } }).catch((error) => {
-        if (error instanceof NoAnswer || error instanceof Unreachable) throw error;
+      await all(command).catch(async (error) => {
+        const isSilent = error instanceof NoAnswer || error instanceof Unreachable;
+        if (isSilent || (await isOnDevice(item))) throw error;
       });
     }
-    handing = handing.filter((item) => item.id !== id);
+    handing = handing.filter((it) => it.id !== id);
     return isKept;
   });
-  if (isKept) await all({ discard: { id } });
+  if (isKept) await all(command);
   await loadUnsent();
 }

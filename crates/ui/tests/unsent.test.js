@@ -5,15 +5,20 @@ import { test } from "node:test";
 
 /** @type {Map<string, unknown>} The messages that the device keeps. */
 const kept = new Map();
+/** @type {unknown[]} */
+const history = [];
 let isAnswering = true;
+let isInDoubt = false;
 
-/** @param {{queue?: {id: string}, discard?: {id: string}} | string} command */
+/** @param {{queue?: {id: string}, discard?: {id: string, unless_in_doubt?: boolean}, history?: unknown} | string} command */
 function run(command) {
   if (typeof command === "string") return command === "unsent" ? [...kept.values()] : [];
   // A stalled device takes a message, and its answer comes too late.
   if (command.queue) kept.set(command.queue.id, command.queue);
   if (!isAnswering) return [{ error: "no answer", exit: 4 }];
-  if (command.discard) kept.delete(command.discard.id);
+  if (command.history) return history;
+  if (command.discard?.unless_in_doubt && isInDoubt) return [{ error: "in doubt", exit: 1 }];
+  if (command.discard && !kept.delete(command.discard.id)) return [{ error: "gone", exit: 1 }];
   return [];
 }
 
@@ -33,7 +38,8 @@ const { discard, keepDraft, sendDraft, unsent, unsentEvents, NO_DRAFT } = await 
   "../page/unsent.js"
 );
 
-test("a message whose hand-over got no answer is discarded only once the device has heard", async () => {
+/** Sends a message whose hand-over gets no answer. */
+async function sendUnkept() {
   isAnswering = false;
   keepDraft("club", { ...NO_DRAFT, text: "regret" });
   sendDraft("club");
@@ -41,11 +47,26 @@ test("a message whose hand-over got no answer is discarded only once the device 
   const [item] = unsent();
   assert.equal(item?.status, "unkept");
   assert.equal(kept.size, 1);
+  return item;
+}
 
+test("a message whose hand-over got no answer is discarded only once the device has heard", async () => {
+  const item = await sendUnkept();
   await assert.rejects(discard(item), /no answer/);
   assert.deepEqual(unsent(), [item]);
 
   isAnswering = true;
   await discard(item);
   assert.deepEqual([kept.size, unsent()], [0, []]);
+});
+
+test("a message that is shown as unsaved is not discarded if it may have been saved", async () => {
+  const item = await sendUnkept();
+  [isAnswering, isInDoubt] = [true, true];
+  await assert.rejects(discard(item), /in doubt/);
+
+  isInDoubt = false;
+  history.push(item);
+  kept.clear();
+  await assert.rejects(discard(item), /gone/);
 });
