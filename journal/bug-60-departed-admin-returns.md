@@ -45,7 +45,7 @@ The hard part is to tell a lost leaving from an old one of someone who has retur
 |---|---|
 | Its `n` is beyond its author's chain at the store. | It stays so for ever once it has been given back, so it could be used again after a return. |
 | Its generation is no lower than that of the admin's last key record. | A restore uses generations again. |
-| **The same, and it signs the `seq` of its key record, which is no lower either.** | Chosen. Every return takes an admin's record, and a restore uses no `seq` again. A rollback does, so the store also asks that the admin's last record is from before the latest restore. |
+| **The same, and it signs the `seq` of its key record, which is no lower either.** | Chosen. Every return takes an admin's record, and a restore uses no `seq` again. A rollback does, so the store also asks that the admin's last record is from before the latest restore, or that the account has never departed in this log. |
 
 The leaving is on no chain, so no cut can vouch for it, and a new device must still accept it after its author has been removed. It therefore counts unless its author was out at the epoch of its account's seat.
 Its own epoch is ignored, since no store has checked that, and an unknown one would hold up every reader. A shard hears of no link, so the gateway fetches the account's devices first.
@@ -66,13 +66,39 @@ The tests of both forms are in `crates/sim/tests/chats/lost_leavings.rs`. The tw
 
 **Cost.** A leaving has one more field, and there is a new kind of entry. A device keeps about 250 bytes for each account that has left a group. A group's row at the store has up to a few bytes more.
 
+## A leaving that a rollback lost
+
+After a rollback, an old leaving can have higher numbers than a later return, so the store took none back. But an account that has never departed in this log has not returned in it either, so the store now takes its leaving.
+That works once at most. The tests are `a_group_carries_on_although_a_rollback_has_lost_its_admins_leaving`, which fails without the fix, and `a_leaving_that_a_rollback_has_lost_cannot_be_given_back_once_its_account_has_returned`.
+
+**Cost.** If a rollback loses a leaving and the return after it, a member can put that account out once, as after a restore. An admin who saw the return repeats it.
+
+## Groups that had changed admins, with every device online
+
+The mode `restores` did not check the members of a group whose creator had left. With that check, 84 of 1,000 stories failed. The simulator thus found these forms, which are fixed.
+
+| Form | Fix | Test |
+|---|---|---|
+| Someone saw a member go, and was out when that member returned. The member is now the admin and adds them. They ask, but have no successor to answer, and never send. | The admin answers for itself too. A device takes that answer if this admin added it after the departure, and has not removed it first. Such an admin could have seated a witness of its own anyway. | `someone_whom_the_admin_adds_takes_its_word_for_a_return_that_they_missed` |
+| A lost joining is repeated by the successor, and after another restore by the admin who had made it. The joiner had forgotten that admin, and took no record. | It remembers everyone who has let it in. | `a_lost_joining_is_taken_from_whoever_made_it_although_another_admin_has_repeated_it_since` |
+
+Two smaller faults were mended on the way. A joiner that finds a departed member back in its roster keeps that departure's date, so it can answer about it later. And after a leaving and a return, a group's `added_by` named whoever had added the account the first time.
+
 ## What is left
 
-The leaving can't be given back if version 0.2.0 wrote it, if a rollback lost it, or if the admin has written a key record since the restore. Nothing signed then shows it to be later than the admin's stay.
-The tests are `known_issue_a_group_carries_on_although_its_admins_lost_leaving_was_written_by_0_2_0`, `known_issue_a_group_carries_on_although_a_rollback_has_lost_its_admins_leaving`
-and `known_issue_a_group_carries_on_although_its_departed_admin_wrote_a_key_after_the_restore`.
+The leaving can't be given back if version 0.2.0 wrote it, if a rollback lost it and the log has an earlier departure of that account, or if the admin has written a key record since the restore. Nothing signed then shows it to be later than the admin's stay.
+The tests are `known_issue_a_group_carries_on_although_its_admins_lost_leaving_was_written_by_0_2_0` and `known_issue_a_group_carries_on_although_its_departed_admin_wrote_a_key_after_the_restore`.
 And if the admin's other changes were lost too, and its successor saw none of that, a later member waits: giving the leaving back would lose those changes for good
 (`known_issue_a_group_carries_on_although_only_a_later_member_saw_its_admin_add_someone_and_leave`). The members' sends are then refused with the reason, and they can start another group.
+
+An attempt to take the leaving back after the admin's new key failed. The store went by the last record that added anyone, as members do, and the test passed. But random stories showed that no one could join afterwards: a joiner is shown only each admin's
+last record, and so must ask that the leaving is no older than that. Without that check, a store that lies could use any old leaving to hand the admin's post on. Every record would have to sign the place of the last joining, which was not built.
+
+Only the present admin can repeat a joining, and only one that it has seen. So a joining is lost if whoever made it is not the admin again, as when they repeat their own leaving first, and no later admin saw it
+(`known_issue_a_joining_outlasts_a_restore_although_whoever_made_it_has_left_too`). A past admin can likewise repeat a removal, not knowing of the return that followed. Letting any member repeat a joining would let any member add anyone.
+And someone whose whole stay a restore has lost takes no record from an admin who neither added them before nor was a member with them at the end, since a store that lies could offer them a past admin's
+(`known_issue_someone_whose_stay_a_restore_has_lost_can_be_added_by_an_admin_who_is_new_to_them`). A member who saw the admin go also waits if the successor slept through that admin's return.
+About 5 in 100 stories still fail if groups whose creator has left are checked, so the mode still does not check their members.
 
 A device that never saw the admin go can't know any of this.
 

@@ -1,7 +1,7 @@
 //! A restore loses an admin's leaving (D7).
 
 use lanternpost_sim::Backup;
-use lanternpost_wire::{Denial, SignedLeaving};
+use lanternpost_wire::{Answer, Denial, Failure, SignedLeaving};
 
 use super::restores::{leave, members, reads, restore, wake};
 use super::*;
@@ -81,6 +81,14 @@ fn a_leaving_comes_back_from_a_device_that_had_never_written_and_outlasts_its_re
     assert_eq!(members(&mut world, bob, chat), "bob");
 }
 
+/// What the store answers if `who` sends the entry of `lie`.
+fn offer(world: &mut World, who: Who, lie: &Stored) -> Result<Answer, Failure> {
+    let (entry, (seals, hints, key_record)) = (lie.entry.clone(), Default::default());
+    let append = Request::Append(Append { attempt: 0, entry, seals, hints, key_record });
+    let (account, keys) = world.keys(who);
+    world.ask(1, account, &keys, append)
+}
+
 #[test]
 fn an_old_leaving_cannot_be_given_back_once_its_account_has_returned() {
     let (mut world, [ada, bob], chat) = club(5);
@@ -103,10 +111,7 @@ fn an_old_leaving_cannot_be_given_back_once_its_account_has_returned() {
     assert!(leaving.follows((generation, 0)));
     let body = Body::GivenBack { generation, leaving: leaving.into() };
     let lie = forge(&mut world, bob, &before, |_| body);
-    let (entry, (seals, hints, key_record)) = (lie.entry.clone(), Default::default());
-    let append = Request::Append(Append { attempt: 0, entry, seals, hints, key_record });
-    let (account, keys) = world.keys(bob);
-    assert_eq!(world.ask(1, account, &keys, append), Err(Denial::NotAdmin.into()));
+    assert_eq!(offer(&mut world, bob, &lie), Err(Denial::NotAdmin.into()));
     // Nor does a device take it from a store that lies.
     push(&mut world, ada, &Stored { seq: before.last().unwrap().seq + 1, ..lie });
     let info = world.chat(ada, ChatCommand::Info(chat.into()));
@@ -221,8 +226,7 @@ fn known_issue_a_group_carries_on_although_its_departed_admin_wrote_a_key_after_
 }
 
 #[test]
-#[should_panic(expected = "the group stays silent")]
-fn known_issue_a_group_carries_on_although_a_rollback_has_lost_its_admins_leaving() {
+fn a_group_carries_on_although_a_rollback_has_lost_its_admins_leaving() {
     let (mut world, [ada, bob, cyd], chat) = club(10);
     let disks = world.copy_disks();
     world.chat(ada, leave(chat));
@@ -230,6 +234,12 @@ fn known_issue_a_group_carries_on_although_a_rollback_has_lost_its_admins_leavin
     world.crash(ada);
     world.roll_back(disks);
     assert_the_group_carries_on(&mut world, bob);
+    let (eve, _) = world.sign_up("eve");
+    world.chat(bob, add(chat, "eve"));
+    assert_the_group_carries_on(&mut world, eve);
+    wake(&mut world, ada);
+    assert!(!reads(&mut world, ada, "hello"));
+    assert_eq!(members(&mut world, cyd, chat), "bob cyd eve");
 }
 
 #[test]
@@ -248,4 +258,103 @@ fn someone_whose_joining_a_rollback_has_lost_is_not_falsely_told_that_it_has_lef
     wake(&mut world, ada);
     world.say(cyd, "club", "back");
     assert!(reads(&mut world, ada, "back"));
+}
+
+#[test]
+fn a_leaving_that_a_rollback_has_lost_cannot_be_given_back_once_its_account_has_returned() {
+    let (mut world, [ada, bob], chat) = club(11);
+    let disks = world.copy_disks();
+    // So that the leaving names a later generation and place than any after the rollback.
+    for _ in 0..5 {
+        world.change(&[ada], lanternpost_client::Command::Rotate);
+        world.say(bob, "club", "hello");
+    }
+    world.chat(ada, leave(chat));
+    let leaving = SignedLeaving::of(&log(&mut world, bob, chat).pop().unwrap().entry).unwrap();
+    world.roll_back(disks);
+    world.run_for(10_000);
+    world.chat(bob, add(chat, "ada"));
+
+    let before = log(&mut world, bob, chat);
+    let generation =
+        before.iter().filter(|it| matches!(it.entry.body, Body::Key(_))).count() as u64;
+    assert!(leaving.follows((generation, before.len() as u64)));
+    let body = Body::GivenBack { generation, leaving: leaving.into() };
+    let lie = forge(&mut world, bob, &before, |_| body);
+    assert_eq!(offer(&mut world, bob, &lie), Err(Denial::NotAdmin.into()));
+}
+
+/// Cyd is out while bob returns. He then is the admin, and has no successor to speak for him.
+#[test]
+fn someone_whom_the_admin_adds_takes_its_word_for_a_return_that_they_missed() {
+    let (mut world, [ada, bob, cyd], chat) = club(12);
+    let backup = world.back_up();
+    world.chat(bob, leave(chat));
+    world.sync(cyd);
+    world.chat(cyd, leave(chat));
+    world.chat(ada, add(chat, "bob"));
+    world.sync(bob);
+    restore(&mut world, &backup, &[]);
+    world.run_for(5_000);
+    world.chat(ada, leave(chat));
+    world.chat(bob, add(chat, "cyd"));
+    assert_the_group_carries_on(&mut world, cyd);
+    assert!(reads(&mut world, bob, "hello"));
+}
+
+/// The first backup has ada add eve again, and the second has ada as the admin once more.
+#[test]
+fn a_lost_joining_is_taken_from_whoever_made_it_although_another_admin_has_repeated_it_since() {
+    let (mut world, [ada, bob], chat) = club(13);
+    let (eve, _) = world.sign_up("eve");
+    let backup = world.back_up();
+    world.chat(ada, add(chat, "eve"));
+    world.chat(ada, leave(chat));
+    [bob, eve].into_iter().for_each(|who| world.sync(who));
+    restore(&mut world, &backup, &[ada]);
+    world.run_for(5_000);
+    world.say(eve, "club", "added by bob");
+    restore(&mut world, &backup, &[bob]);
+    wake(&mut world, ada);
+    world.run_for(5_000);
+    wake(&mut world, bob);
+    assert_the_group_carries_on(&mut world, eve);
+}
+
+/// Bob repeats his leaving before ada has repeated hers, so he is never the admin again.
+#[test]
+#[should_panic(expected = "the group stays silent")]
+fn known_issue_a_joining_outlasts_a_restore_although_whoever_made_it_has_left_too() {
+    let (mut world, [ada, bob, cyd], chat) = club(14);
+    let (eve, _) = world.sign_up("eve");
+    let backup = world.back_up();
+    world.crash(cyd);
+    world.chat(ada, leave(chat));
+    world.sync(bob);
+    world.rebuild(bob);
+    world.chat(bob, add(chat, "eve"));
+    world.sync(eve);
+    world.chat(bob, leave(chat));
+    restore(&mut world, &backup, &[ada]);
+    world.run_for(5_000);
+    [ada, cyd].into_iter().for_each(|who| wake(&mut world, who));
+    assert_the_group_carries_on(&mut world, eve);
+}
+
+/// Eve can't tell cyd from a past admin whom a store that lies has brought back.
+#[test]
+#[should_panic(expected = "the group stays silent")]
+fn known_issue_someone_whose_stay_a_restore_has_lost_can_be_added_by_an_admin_who_is_new_to_them() {
+    let (mut world, [ada], chat) = club(15);
+    let [cyd, eve] = ["cyd", "eve"].map(|name| world.sign_up(name).0);
+    let backup = world.back_up();
+    world.chat(ada, add(chat, "eve"));
+    world.chat(ada, remove(chat, "eve"));
+    world.sync(eve);
+    restore(&mut world, &backup, &[]);
+    world.chat(ada, add(chat, "cyd"));
+    world.chat(ada, leave(chat));
+    world.sync(cyd);
+    world.chat(cyd, add(chat, "eve"));
+    assert_the_group_carries_on(&mut world, eve);
 }

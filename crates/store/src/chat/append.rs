@@ -86,10 +86,11 @@ impl Chats {
         if let Body::GivenBack { leaving, .. } = &entry.body {
             let author = Asker { device: leaving.device, voucher: 0 };
             let is_barred = self.bars.check(&leaving.account, author, proposed.index).is_err();
-            // A rollback uses a `seq` again, so only a restore shows the leaving to be the later.
+            // A rollback uses a `seq` again, so only a restore shows a leaving to be later than a return.
             let is_restored =
                 before.last_by_admin().1 >> ERA_SHIFT < proposed.index >> INDEX_ERA_SHIFT;
-            if is_barred || !is_restored {
+            let access = Access::key(&leaving.account, &chat).get::<Access>(kv);
+            if is_barred || !is_restored && access.is_none_or(|it| it.left_at().is_some()) {
                 return Err(Denial::NotAdmin);
             }
         }
@@ -131,7 +132,8 @@ impl Chats {
         if let Some(circle) = circle.filter(|_| proposed.version > 1) {
             circle.check_unanswered(&entry, proposed.at_ms)?;
             members.as_ref().map_or(Ok(()), |after| {
-                circle.check_returns(&entry, after, proposed.index >> INDEX_ERA_SHIFT, kv)
+                let reader = Reader::new(kv, &self.authors, chat, before.shelf, who.account);
+                circle.check_returns(&entry, after, proposed.index >> INDEX_ERA_SHIFT, reader, kv)
             })?;
         }
         let mut is_screened = circle.is_some_and(Circle::is_screened);
@@ -239,8 +241,6 @@ impl Chats {
                 if let Some(by) = by.filter(|_| is && after.members.origin != Origin::Direct) {
                     access.later.wishes.join_group((account, chat), &by, &after.screen, kv);
                 }
-                access.later.wishes.quit_in =
-                    (!is && by == Some(*account)).then_some(log.index >> INDEX_ERA_SHIFT);
                 after.screen.heed(account, access.later.wishes);
                 if is {
                     access.join(log)

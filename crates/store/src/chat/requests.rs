@@ -10,12 +10,13 @@ use lanternpost_identity::AccountId;
 use lanternpost_replica::Kv;
 use lanternpost_wire::limits::UNANSWERED_BYTES_PER_DAY;
 use lanternpost_wire::{
-    Body, ChatId, Denial, Entry, Limit, Members, Origin, Stance, Taken, account_prefix,
+    Body, ChatId, Denial, ERA_SHIFT, Entry, Limit, Members, Origin, Stance, Taken, account_prefix,
 };
 use serde::{Deserialize, Serialize};
 
 use super::Chats;
 use super::moved::Commit;
+use super::reader::Reader;
 use super::standing::writing_devices;
 use super::state::{Access, Circle};
 use crate::Change;
@@ -52,8 +53,6 @@ pub(super) struct Wishes {
     /// While it is muted, the shard's index up to which the account's devices still hear of it.
     /// That keeps the account's own messages on all of them.
     pub muted_at: Option<u64>,
-    /// The era in which it ended its last stay, if it did so itself.
-    pub quit_in: Option<u64>,
 }
 
 impl Wishes {
@@ -121,17 +120,21 @@ impl Circle {
         entry: &Entry,
         after: &Members,
         era: u64,
+        mut reader: Reader,
         kv: &Kv,
     ) -> Result<(), Denial> {
         if after.origin == Origin::Direct || self.screen.is_alone(&entry.account) {
             return Ok(());
         }
-        let stays_out = |account: &AccountId| {
+        let mut has_quit = |account: &AccountId| {
+            let access = Access::key(account, &entry.chat).get::<Access>(kv);
+            let left = access.and_then(|it| it.left_at()).filter(|seq| seq >> ERA_SHIFT == era);
+            left.is_some_and(|seq| reader.entry(seq).is_ok_and(|it| it.entry.account == *account))
+        };
+        let mut stays_out = |account: &AccountId| {
             !self.holds(account)
                 && blocks(account, &entry.chat, &entry.account, kv)
-                && Access::key(account, &entry.chat)
-                    .get::<Access>(kv)
-                    .is_some_and(|it| it.later.wishes.quit_in == Some(era))
+                && has_quit(account)
         };
         match after.list.iter().any(|member| stays_out(&member.account)) {
             true => Err(Denial::StaysOut),

@@ -237,6 +237,11 @@ impl Access {
         self.joined.is_none() && self.past.is_empty()
     }
 
+    /// The place of the entry that ended its last stay.
+    pub fn left_at(&self) -> Option<u64> {
+        self.past.last().map(|stay| stay.left)
+    }
+
     /// Counts a membership that has ended as having moved at `index`.
     pub fn touch(&mut self, index: u64) {
         self.past.last_mut().into_iter().for_each(|stay| stay.left_index = index);

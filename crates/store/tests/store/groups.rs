@@ -1,9 +1,9 @@
 //! S5, and who writes the key in a large group.
 
 use lanternpost_identity::Change;
-use lanternpost_store::{self as store, Placed};
+use lanternpost_store::{self as store, Consent, Placed};
 use lanternpost_wire::limits::MAX_INFO_BYTES;
-use lanternpost_wire::{Body, Denial, Filter, Read, StaleReason};
+use lanternpost_wire::{Body, Denial, Filter, Read, StaleReason, Stance, Taken};
 
 use crate::people::{Person, group, saved, stale};
 use crate::world::{SHARDS, World, everything};
@@ -193,4 +193,24 @@ fn someone_who_has_left_is_not_told_how_often_the_key_has_changed() {
 #[test]
 fn someone_who_left_under_0_2_0_is_not_told_how_often_the_key_has_changed() {
     assert_eq!(told_after_leaving(false).generation, 1, "later keys were counted");
+}
+
+#[test]
+fn a_blocked_admin_cannot_bring_back_someone_who_left_under_version_0_2_0() {
+    let w = &mut World::new(90);
+    w.is_before_upgrade = true;
+    let [ann, bob, cy] = [(); 3].map(|()| Person::new(w, 1));
+    let [mut a, mut b, _] = group(w, [&ann, &bob, &cy]);
+    saved(b.write(w, Body::Leave));
+    a.rekey(w, &[], &[cy.id]);
+    w.is_before_upgrade = false;
+    for account in [bob.id, cy.id] {
+        let consent = Consent::Stance(Taken { other: ann.id, stance: Stance::Blocked, turn: 1 });
+        let (chat, is_direct) = (a.chat, false);
+        w.apply(store::Command::Consent { chat, is_direct, account, consent }).unwrap();
+    }
+    let add = a.next_key(w, &[bob.id], &[]);
+    assert_eq!(a.write(w, add), Err(Denial::StaysOut));
+    // Someone who was removed has not chosen to be out.
+    a.rekey(w, &[cy.id], &[]);
 }

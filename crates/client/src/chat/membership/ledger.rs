@@ -19,6 +19,7 @@ use lanternpost_wire::{ChatId, ERA_SHIFT, KeyRecord, MessageId, SignedLeaving, o
 use serde::{Deserialize, Serialize};
 
 use super::departures::Departures;
+use super::roster::Roster;
 use crate::Ctx;
 use crate::chat::common::facts::AuthorStatus;
 use crate::chat::common::tables::Table;
@@ -331,7 +332,13 @@ impl Ledger {
     }
 
     /// Takes a question or an answer from the id of a verified record, with the date that it claims.
-    pub fn hear(self, cx: &mut Ctx, stamp: Stamp, row: &Generation, record: &KeyRecord) {
+    pub fn hear(
+        self,
+        cx: &mut Ctx,
+        stamp: Stamp,
+        (row, record): (&Generation, &KeyRecord),
+        roster: &Roster,
+    ) {
         let me = cx.me().account;
         let (is_sound, db) = (row.author.status(cx) == AuthorStatus::Member, &mut cx.db);
         let seat = record.roster.get(usize::from(stamp.seat));
@@ -340,6 +347,14 @@ impl Ledger {
         let witness = record.roster.iter().find(|seat| seat.admin != is_of_admin);
         let is_witness = witness.is_some_and(|seat| seat.account == row.author.account)
             && !self.is_back_by_loss(db, &row.author.account, row.seq);
+        // An admin that has let this account in since could have seated any witness first.
+        let is_inviter = roster.added_by(db, self.chat, &me) == Some(change.account)
+            && roster.joined_by(row.seq) > Some(change.date)
+            && db.get::<BTreeSet<AccountId>>(&Table::Ousted.of(self.chat)).is_none();
+        let is_witness = is_witness
+            || is_of_admin
+                && row.author.account == change.account
+                && (is_inviter || change.account == me && !change.is_out);
         let is_reused = self.may_be_reused(&change, row.seq);
         // What a rollback has lost can have a date above the end of the log. An answer that is read
         // again may have been overtaken since, by a departure with a lower date.
@@ -448,7 +463,10 @@ impl Ledger {
                 (reading, place) if reading == self.reading => place < seq,
                 _ => is_news && !change.is_out,
             };
-            if is_overridden {
+            if is_overridden && change.is_out {
+                let joining = self.new_change((LONG_AGO, seq), false, 0, change.account);
+                self.replace(db, Some(change), joining);
+            } else if is_overridden {
                 self.forget(db, &change.account);
             } else {
                 self.put(db, Change { asked_in: None, ..change });

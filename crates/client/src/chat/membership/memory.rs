@@ -1,9 +1,11 @@
 //! What a device remembers of a conversation's members while it reads the log afresh.
 
+use std::collections::BTreeSet;
+
 use lanternpost_crypto::Hash;
 use lanternpost_identity::AccountId;
 use lanternpost_identity::sabotage::{Rule, broken};
-use lanternpost_wire::{Members, Origin};
+use lanternpost_wire::{Members, Origin, or_default};
 use serde::{Deserialize, Serialize};
 
 use super::MemberState;
@@ -24,6 +26,9 @@ use crate::storage::Db;
 struct KnownAdmins {
     first: Hash,
     admins: Vec<AccountId>,
+    /// The authors of such records in all readings of the log. An older backup can make any the admin.
+    #[serde(deserialize_with = "or_default")]
+    adders: BTreeSet<AccountId>,
 }
 
 impl MemberState {
@@ -94,7 +99,7 @@ impl MemberState {
             || ledger::has_counted(&cx.db, self.chat, &row.hash)
             || cx.db.get::<KnownAdmins>(&Table::KnownAdmins.of(self.chat)).is_none_or(|known| {
                 known.first == row.hash
-                    || known.admins.contains(&row.author.account)
+                    || known.admins.iter().chain(&known.adders).any(|it| *it == row.author.account)
                         && row.author.status(cx) == AuthorStatus::Member
             })
     }
@@ -102,9 +107,11 @@ impl MemberState {
     fn keep_known_admins(&self, db: &mut Db) {
         let first = self.record(db, self.roster.first);
         if let Some((first, members)) = first.zip(self.roster.members(u64::MAX)) {
-            let members = members.list.iter().map(|member| member.account);
-            let admins = members.chain([first.author.account]).collect();
-            db.put(Table::KnownAdmins.of(self.chat), &KnownAdmins { first: first.hash, admins });
+            let key = Table::KnownAdmins.of(self.chat);
+            let mut adders = db.get::<KnownAdmins>(&key).map(|it| it.adders).unwrap_or_default();
+            adders.insert(first.author.account);
+            let admins = members.list.iter().map(|member| member.account).collect();
+            db.put(key, &KnownAdmins { first: first.hash, admins, adders });
         }
     }
 

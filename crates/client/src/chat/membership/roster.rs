@@ -57,6 +57,9 @@ pub struct Roster {
     /// The generation and `seq` of the latest record that added anyone.
     #[serde(deserialize_with = "or_default")]
     pub last_joining: (u64, u64),
+    /// The generation of this account's latest return, or 0.
+    #[serde(deserialize_with = "or_default")]
+    rejoined: u64,
     /// The seated accounts, in order.
     #[serde(skip)]
     pub accounts: Arc<[AccountId]>,
@@ -193,6 +196,8 @@ impl Roster {
             true => *self.since.get(me).unwrap_or(&self.first),
             false => self.former.get(me)?.last()?.0,
         };
+        // An account that leaves and returns sees no roster without itself.
+        let generation = generation.max(self.rejoined);
         Some(Generation::load(db, Channel { chat, generation })?.author.account)
     }
 
@@ -274,6 +279,7 @@ impl Roster {
             *left = left_at.unwrap_or(if stays { u64::MAX } else { seq });
         }
         if stays && self.spans.last().is_none_or(|span| span.1 != u64::MAX) {
+            self.rejoined = if self.spans.is_empty() { 0 } else { generation };
             // A founder sees every chain from its start, wherever the store says the record is.
             self.spans.push((if generation == 1 { 1 } else { seq }, u64::MAX));
         }

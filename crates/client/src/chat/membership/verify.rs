@@ -91,7 +91,7 @@ impl MemberState {
             self.apply(cx, evidence, Candidate { row: &row, record })?;
             if let Some(stamp) = Stamp::of(id, u64::MAX).filter(|_| record.origin != Origin::Direct)
             {
-                self.ledger().hear(cx, stamp, &row, record);
+                self.ledger().hear(cx, stamp, (&row, record), &self.roster);
                 self.is_ledger_changed = true;
             }
             evidence.keys.verified(&mut cx.db, generation);

@@ -262,11 +262,12 @@ impl Progress {
         let given_back = || self.give_back(cx, members, &present, lost);
         change.or_else(given_back).or_else(|| alone(Act::Leave)).or_else(|| {
             let changes = ledger.changes(&cx.db);
-            // The admin answers for the others, and its successor for the admin.
+            // The admin answers for the others, and its successor for the admin. The admin answers
+            // for itself too, to those whom it has added.
             let is_witness = |change: &Change| {
                 let is_of_admin = present.get(&change.account).is_some_and(|it| it.admin);
                 let witness = present.list.iter().find(|it| it.admin != is_of_admin);
-                witness.is_some_and(|it| it.account == me)
+                is_admin || witness.is_some_and(|it| it.account == me)
             };
             let mut due = changes.iter().filter(|change| match change.is_out {
                 false => ledger.is_asked(change) && is_witness(change),
@@ -290,12 +291,11 @@ impl Progress {
         present: &Members,
         lost: &[Change],
     ) -> Option<ReplayStep> {
-        let (me, ledger, now) = (cx.me().account, members.ledger(), cx.restores() << ERA_SHIFT);
+        let (me, ledger) = (cx.me().account, members.ledger());
         let step = |change: &Change| {
             let leaving = ledger.signed_leaving(&cx.db, change).filter(|it| {
                 it.account != me
                     && !self.failed.contains(&it.account)
-                    && !ledger.may_be_reused(change, now)
                     && it.follows(members.roster.last_joining)
             })?;
             let act = Act::GiveBack(Box::new(leaving));
