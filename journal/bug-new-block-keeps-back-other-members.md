@@ -57,7 +57,7 @@ the others' messages, the blocker's devices fetch nothing, and the addition seem
 The first now expects the addition to be refused, and checks that it works after an unblock.
 
 The cost is that this refusal lets the admin infer the block.
-A leaving under 0.2.0 was not recorded as one, so it takes one more. While someone stays in a group in which others write, their devices still fetch and hide a blocked member's messages.
+While someone stays in a group in which others write, their devices still fetch and hide a blocked member's messages.
 
 ## Two bugs that this fix caused
 An independent model tester found both, on real processes.
@@ -67,3 +67,7 @@ An independent model tester found both, on real processes.
   The test is `a_group_that_is_made_during_an_unblock_is_not_left_muted`.
 - **A return that a restore had lost never came back,** if the member had blocked the admin since. We had listed that as a cost, but the member missed all that the others wrote. Only a leaving of the present era counts now,
   so after a restore a pest can add someone once more. The test is `a_return_that_a_restore_has_lost_comes_back_although_the_admin_is_blocked_by_then`.
+
+## A leaving from before the upgrade
+An independent model tester noted that a blocked admin could add someone who had left under 0.2.0, and a test of the store confirmed it. The store kept a mark for each leaving, which 0.2.0 had not written.
+It now reads the entry that ended the stay, so the mark is gone. That costs one read of history for each blocker who is added again. The test is `a_blocked_admin_cannot_bring_back_someone_who_left_under_version_0_2_0`.

@@ -321,24 +321,24 @@ fn a_lost_joining_is_taken_from_whoever_made_it_although_another_admin_has_repea
     assert_the_group_carries_on(&mut world, eve);
 }
 
-/// Bob repeats his leaving before ada has repeated hers, so he is never the admin again.
+/// Ada repeats a removal, not knowing of the return. Bob repeats his leaving before she has repeated
+/// hers, so he is never the admin again.
 #[test]
 #[should_panic(expected = "the group stays silent")]
 fn known_issue_a_joining_outlasts_a_restore_although_whoever_made_it_has_left_too() {
     let (mut world, [ada, bob, cyd], chat) = club(14);
-    let (eve, _) = world.sign_up("eve");
     let backup = world.back_up();
-    world.crash(cyd);
+    world.chat(ada, remove(chat, "cyd"));
     world.chat(ada, leave(chat));
-    world.sync(bob);
-    world.rebuild(bob);
-    world.chat(bob, add(chat, "eve"));
-    world.sync(eve);
+    world.chat(bob, add(chat, "cyd"));
     world.chat(bob, leave(chat));
-    restore(&mut world, &backup, &[ada]);
+    world.sync(cyd);
+    on_appends(&mut world, ada, Verdict::Drop, |it| it.entry.leaver().is_some());
+    restore(&mut world, &backup, &[bob, cyd]);
     world.run_for(5_000);
-    [ada, cyd].into_iter().for_each(|who| wake(&mut world, who));
-    assert_the_group_carries_on(&mut world, eve);
+    [bob, cyd].into_iter().for_each(|who| wake(&mut world, who));
+    world.filter(|_, _| Verdict::Pass);
+    assert_the_group_carries_on(&mut world, cyd);
 }
 
 /// Eve can't tell cyd from a past admin whom a store that lies has brought back.
