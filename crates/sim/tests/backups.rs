@@ -1,6 +1,6 @@
 //! A backup that follows, at the moments that its guards are for.
 
-use lanternpost_client::{ChangeStatus, ChatCommand, Command, Error, Person};
+use lanternpost_client::{ChangeStatus, ChatCommand, Command, Error, Person, Reply};
 use lanternpost_identity::AccountId;
 use lanternpost_node::backup::{Lag, STOPPED_MS};
 use lanternpost_replica::ShardId;
@@ -501,4 +501,84 @@ fn a_backup_ends_and_is_whole_however_far_its_nodes_are() {
         let reader = world.recover(&shares);
         assert_eq!(world.texts(reader, "@bob"), ["before"], "{delays_ms:?}");
     }
+}
+
+/// Two followers begin a round within moments, and one of them is far from the node of a busy
+/// conversation. Ada removes a device in between. Gives the folders of the near and the far one.
+fn two_cuts_around_a_removal(is_busy_node_cut_off: bool) -> (World, Who, [Backup; 2]) {
+    let mut world = world(1, 1);
+    let sign_up_at = |world: &mut World, name: &str, node: NodeId| {
+        world.node_ids().into_iter().for_each(|it| world.set_reachable(it, it == node));
+        let found = (0..).find_map(|n| {
+            let who = world.sign_up(&format!("{name}{n}")).0;
+            let account = world.keys(who).0;
+            let homes = [home(world, &account), world.leader(ChatId::direct(&account, &account).shard(SHARDS))?];
+            if homes != [node; 2] {
+                world.stop(who);
+            }
+            (homes == [node; 2]).then(|| (who, format!("@{name}{n}")))
+        });
+        found.expect("there is no end of names")
+    };
+    let (bob, to_self) = sign_up_at(&mut world, "bob", 3);
+    world.say(bob, &to_self, "hello");
+    world.stop(bob);
+    let (ada, _) = sign_up_at(&mut world, "ada", 1);
+    let phone = world.link(&[ada]);
+    let device = world.keys(phone).1.id();
+    world.stop(phone);
+    world.crash(ada);
+    // Each connects to the node of its shards.
+    for (who, node) in [(bob, 3), (ada, 1)] {
+        world.set_reachable(node, true);
+        world.restart(who);
+    }
+    world.run_for(10_000);
+    world.say(bob, &to_self, "again");
+    let [near, far] = [(); 2].map(|()| {
+        world.follow();
+        world.stop_following()
+    });
+
+    // The near one's second round begins 35 ms after the far one's first.
+    world.start_following(near);
+    let stop_near = world.set_follower_aside();
+    world.run_for(165);
+    [1, 2].into_iter().for_each(|node| world.set_blocked(node, 3, is_busy_node_cut_off));
+    world.delay_backups(3, 290);
+    let began_ms = world.now_ms();
+    world.start_following(far);
+    world.delay_backups(3, 0);
+    world.run_for(5);
+    let status = world.call(ada, Command::Remove(vec![device]));
+    assert!(matches!(status, Ok(Reply::Change(ChangeStatus::Confirmed))), "{status:?}");
+    let near = stop_near(&mut world);
+    (0..50).for_each(|_| _ = world.start_send(bob, &to_self, "busy"));
+    assert!(world.run_until(1_000, |world| world.backup_so_far().cut_ms() >= began_ms));
+    let far = world.stop_following().expect("it follows");
+    [1, 2].into_iter().for_each(|node| world.set_blocked(node, 3, false));
+    world.node_ids().into_iter().for_each(|node| world.set_reachable(node, true));
+    [ada, bob].into_iter().for_each(|who| world.crash(who));
+    (world, phone, [near, far])
+}
+
+fn assert_the_larger_count_has_the_removal(is_busy_node_cut_off: bool) {
+    let (mut world, phone, folders) = two_cuts_around_a_removal(is_busy_node_cut_off);
+    assert!(folders.iter().all(|folder| folder.behind().is_empty()));
+    eprintln!("{:?}", folders.each_ref().map(|it| (it.entries(), it.cut_ms())));
+    world.restore(folders.iter().max_by_key(|folder| folder.entries()).expect("there are two"));
+    world.run_for(3_000);
+    world.restart(phone);
+    let synced = world.call(phone, Command::Sync);
+    assert!(matches!(synced, Err(Error::Removed { .. })), "a confirmed removal is undone");
+}
+
+#[test]
+fn of_two_followers_the_one_with_more_entries_has_every_confirmed_removal() {
+    assert_the_larger_count_has_the_removal(false);
+}
+
+#[test]
+fn known_issue_the_folder_with_more_entries_has_a_confirmed_removal_although_two_markers_crossed() {
+    assert_the_larger_count_has_the_removal(true);
 }

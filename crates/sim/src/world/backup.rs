@@ -39,6 +39,11 @@ impl Backup {
         self.catalog.cut.as_ref().map_or(&[], |cut| &cut.behind)
     }
 
+    /// The sum of the shards' positions in its cut, as `cluster verify` gives it.
+    pub fn entries(&self) -> u64 {
+        self.catalog.cut.iter().flat_map(|cut| &cut.points).map(|point| point.until).sum()
+    }
+
     /// What it was when a shard was first found to have lost entries.
     pub fn before_fork(&self) -> Option<&Self> {
         self.before_fork.as_deref()
@@ -132,6 +137,13 @@ impl World {
         self.note(format_args!("the follower is killed"));
         let run = self.backups.following.take()?;
         Some(self.backups.running.remove(&run)?.folder)
+    }
+
+    /// Makes room for a second follower. The first runs on until the function that is returned kills
+    /// it, and gives its folder.
+    pub fn set_follower_aside(&mut self) -> impl FnOnce(&mut Self) -> Backup + use<> {
+        let run = self.backups.following.take().expect("a backup follows");
+        move |world| world.backups.running.remove(&run).expect("it is running").folder
     }
 
     /// Sets how much longer backups' questions take to reach a node.
