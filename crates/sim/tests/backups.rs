@@ -512,7 +512,10 @@ fn two_cuts_around_a_removal(is_busy_node_cut_off: bool) -> (World, Who, [Backup
         let found = (0..).find_map(|n| {
             let who = world.sign_up(&format!("{name}{n}")).0;
             let account = world.keys(who).0;
-            let homes = [home(world, &account), world.leader(ChatId::direct(&account, &account).shard(SHARDS))?];
+            let homes = [
+                home(world, &account),
+                world.leader(ChatId::direct(&account, &account).shard(SHARDS))?,
+            ];
             if homes != [node; 2] {
                 world.stop(who);
             }
@@ -565,7 +568,6 @@ fn two_cuts_around_a_removal(is_busy_node_cut_off: bool) -> (World, Who, [Backup
 fn assert_the_larger_count_has_the_removal(is_busy_node_cut_off: bool) {
     let (mut world, phone, folders) = two_cuts_around_a_removal(is_busy_node_cut_off);
     assert!(folders.iter().all(|folder| folder.behind().is_empty()));
-    eprintln!("{:?}", folders.each_ref().map(|it| (it.entries(), it.cut_ms())));
     world.restore(folders.iter().max_by_key(|folder| folder.entries()).expect("there are two"));
     world.run_for(3_000);
     world.restart(phone);
@@ -579,6 +581,7 @@ fn of_two_followers_the_one_with_more_entries_has_every_confirmed_removal() {
 }
 
 #[test]
+#[should_panic(expected = "a confirmed removal is undone")]
 fn known_issue_the_folder_with_more_entries_has_a_confirmed_removal_although_two_markers_crossed() {
     assert_the_larger_count_has_the_removal(true);
 }

@@ -2,41 +2,24 @@
 
 mod decline;
 
-use std::collections::BTreeMap;
-
-use bytes::Bytes;
 use lanternpost_identity::{
-    Change, DeviceId, FullFact, Invalid, Journal, MAX_MEMBERS, MAX_NOTE_BYTES, Policy, Proposal,
-    ProposalId,
+    Change, DeviceId, FullFact, Invalid, Journal, MAX_MEMBERS, Policy, Proposal, ProposalId,
 };
-use lanternpost_wire::{
-    Answer, ChatId, Denial, End, Filter, LogHash, Pending, Read, Request, Stored,
-};
+use lanternpost_wire::{Answer, Denial, Pending, Request};
 
 pub(super) use self::decline::decline;
-use super::code::{HeadHashes, LinkCode, Note, Rungs};
+use super::code::{Ends, LinkCode, Note};
 use super::flow::{Env, Flow, call, done, sleep, synced, synced_facts, try_call, unexpected, when};
 use super::submit::{Verdict, confirm_removals, submit};
-use super::{describe, pending};
-use crate::ctx::Signal;
+use super::{describe, link_note, pending};
 use crate::storage::Table;
 use crate::{ChangeStatus, Error, ProposalInfo, RemovalPreview, Reply};
 
 /// How often a change is made afresh because the account moved under it.
 pub(super) const MAX_REMAKES: u32 = 3;
-/// How many answers in a row may lack a shard before a link is given up, if its time has not run out.
-const MAX_SILENT_CALLS: u32 = 600;
 /// A missing offer is asked for this often and this far apart, so that its device can post it again.
 const OFFER_RETRIES: u32 = 6;
 const OFFER_PAUSE_MS: u64 = 500;
-/// Room in a note for everything but the heads.
-const NOTE_MARGIN_BYTES: usize = 128;
-/// A link notes the checkpoints of so many last entries, in so many of the conversations that were
-/// written in last. Those are what a rollback loses first.
-const RUNG_ENTRIES: u32 = 256;
-const RUNG_CHATS: usize = 32;
-/// No read of rungs begins later than this after the first, since a link works without them.
-const RUNGS_MS: u64 = 1_000;
 
 pub(super) fn approve(code: &str) -> Flow {
     fetch_offer(LinkCode::parse(code)?, OFFER_RETRIES)
@@ -355,36 +338,28 @@ fn complete(env: &mut Env<'_>, proposal: Proposal, remakes: Option<u32>) -> Flow
     if proposal.change.device().is_none() {
         return author(proposal, Note::default(), Default::default(), remakes);
     }
-    find_heads(Heads::default(), Bytes::new(), 0, move |heads, hashes, recent| {
-        sleep(0, move |env| {
-            find_rungs(recent, Rungs::new(), env.cx.now_ms + RUNGS_MS, move |rungs| {
-                author(proposal, Note { label, heads: Some(heads) }, (hashes, rungs), remakes)
-            })
-        })
-    })
+    link_note::write(label, move |note, ends| author(proposal, note, ends, remakes))
 }
 
-fn author(proposal: Proposal, note: Note, hashes: (Hashes, Rungs), remakes: Option<u32>) -> Flow {
+fn author(proposal: Proposal, note: Note, ends: Ends, remakes: Option<u32>) -> Flow {
     let removes = !proposal.change.removed().is_empty();
     let is_ready = move |env: &Env<'_>| {
         env.own.has_all_secrets(env.cx) || (removes && env.own.is_backlogged_since(0))
     };
-    when(is_ready, move |env| author_now(env, proposal, note, hashes, remakes))
+    when(is_ready, move |env| author_now(env, proposal, note, ends, remakes))
 }
 
 fn author_now(
     env: &mut Env<'_>,
     proposal: Proposal,
-    mut note: Note,
-    (hashes, mut rungs): (Hashes, Rungs),
+    note: Note,
+    ends: Ends,
     remakes: Option<u32>,
 ) -> Flow {
-    fit_heads(&mut note, &hashes, MAX_NOTE_BYTES - NOTE_MARGIN_BYTES);
-    fit_rungs(&note, &hashes, &mut rungs, MAX_NOTE_BYTES - NOTE_MARGIN_BYTES);
     let cx = &mut *env.cx;
     let me = cx.standing.me.as_ref().ok_or(Error::NoAccount)?;
     let journal = cx.contacts.journal(&me.account).ok_or(Error::NotCurrent)?;
-    let bytes = note.encode_with_rungs(cx.now_ms, hashes_of(&note, &hashes), &rungs);
+    let bytes = note.encode_with_ends(cx.now_ms, &ends);
     let restores = cx.restores().try_into().unwrap_or(u8::MAX);
     let full =
         me.keyring.author_after(restores, &cx.db, journal, &proposal, &bytes, &mut cx.rng)?;
@@ -420,129 +395,6 @@ fn author_now(
     })
 }
 
-/// A conversation's running hash at a `seq`.
-type Hashes = BTreeMap<(ChatId, u64), LogHash>;
-
-/// Where conversations stand. It is asked twice over, for the reason that `chat::boundary` gives.
-#[derive(Default)]
-struct Heads {
-    /// What the first complete round found.
-    first: Option<BTreeMap<ChatId, u64>>,
-    latest: BTreeMap<ChatId, u64>,
-    /// These get no first head, which would have the new device fetch their history.
-    muted: BTreeMap<ChatId, u64>,
-    hashes: Hashes,
-    /// When the store took each conversation's last entry.
-    at_ms: BTreeMap<ChatId, u64>,
-}
-
-/// Lists heads that may leave some history to be shown as news. Any message may then follow news
-/// elsewhere, so all the first heads are 0.
-fn without_first_heads(heads: impl IntoIterator<Item = (ChatId, u64)>) -> Vec<(ChatId, u64)> {
-    heads.into_iter().filter(|(_, seq)| *seq > 0).flat_map(|head| [(head.0, 0), head]).collect()
-}
-
-fn hashes_of(note: &Note, hashes: &Hashes) -> HeadHashes {
-    note.heads.iter().flatten().map(|head| hashes.get(head).copied()).collect()
-}
-
-/// Leaves out the shortest conversations until `note` fits with its hashes. All their messages will
-/// be news.
-fn fit_heads(note: &mut Note, hashes: &Hashes, room_bytes: usize) {
-    let fits =
-        |note: &Note| note.encode_with_hashes(0, hashes_of(note, hashes)).len() <= room_bytes;
-    if fits(note) {
-        return;
-    }
-    let latest: BTreeMap<_, _> = note.heads.iter().flatten().copied().collect();
-    let mut kept: Vec<_> = latest.into_iter().collect();
-    kept.sort_by_key(|(_, seq)| std::cmp::Reverse(*seq));
-    while !fits(note) && !kept.is_empty() {
-        kept.truncate(kept.len() * 15 / 16);
-        note.heads = Some(without_first_heads(kept.iter().copied()));
-    }
-}
-
-/// Finds where each of the account's conversations stands. It fails if some shard stays out of reach,
-/// since a guess would show that shard's history as news, or hide news as history.
-fn find_heads(
-    mut heads: Heads,
-    cursor: Bytes,
-    silent_calls: u32,
-    then: impl FnOnce(Vec<(ChatId, u64)>, Hashes, Vec<(ChatId, u64)>) -> Flow + Send + 'static,
-) -> Flow {
-    call(Request::Moved { cursor, backlog_after_ms: None }, move |env, answer| {
-        let Answer::Moved(moved) = answer else { return Err(unexpected()) };
-        *env.at_deadline = Err(if moved.complete { Error::Unreachable } else { out_of_reach() });
-        let pause_ms = if moved.heads.is_empty() && !moved.complete { 100 } else { 0 };
-        // New messages in conversations that are listed already bring the end no nearer.
-        let has_gained = moved.heads.iter().any(|head| !heads.latest.contains_key(&head.chat));
-        let silent_calls = if has_gained { 0 } else { silent_calls + 1 };
-        heads.latest.extend(moved.heads.iter().map(|head| (head.chat, head.seq)));
-        heads.muted.extend(moved.muted.iter().map(|head| (head.chat, head.seq)));
-        let all = moved.heads.iter().chain(&moved.muted);
-        heads.at_ms.extend(all.clone().map(|head| (head.chat, head.at_ms)));
-        heads.hashes.extend(all.map(|head| ((head.chat, head.seq), head.hash)));
-        match &heads.first {
-            Some(first) if moved.complete => {
-                let both =
-                    |(chat, seq)| [(chat, first.get(&chat).copied().unwrap_or(0)), (chat, seq)];
-                let mut recent = Vec::from_iter(heads.latest.clone());
-                recent.retain(|(chat, _)| !heads.muted.contains_key(chat));
-                let all: BTreeMap<_, _> = heads.muted.into_iter().chain(heads.latest).collect();
-                recent.sort_by_key(|(chat, _)| heads.at_ms.get(chat));
-                let recent = recent.split_off(recent.len().saturating_sub(RUNG_CHATS));
-                let mut listed: Vec<_> = all.into_iter().flat_map(both).collect();
-                listed.dedup();
-                return then(listed, heads.hashes, recent);
-            }
-            _ if silent_calls >= MAX_SILENT_CALLS => return Err(out_of_reach()),
-            None if moved.complete => heads.first = Some(heads.latest.clone()),
-            _ => {}
-        }
-        sleep(pause_ms, move |_| find_heads(heads, moved.cursor, silent_calls, then))
-    })
-}
-
-/// Reads the checkpoints just below each of `heads`, from the last to the first. If a rollback loses a
-/// head, they tell the new device which entries are still history.
-fn find_rungs(
-    mut heads: Vec<(ChatId, u64)>,
-    mut rungs: Rungs,
-    until_ms: u64,
-    then: impl FnOnce(Rungs) -> Flow + Send + 'static,
-) -> Flow {
-    let Some((chat, head)) = heads.pop() else { return then(rungs) };
-    let (from, filter, limit) = (End::Newest, Filter::All, RUNG_ENTRIES);
-    let read = Read { chat, after: 0, until: u64::MAX, from, filter, limit };
-    try_call(Request::Read(read), move |env, answer| {
-        // The page may have messages that the conversation has yet to hear of.
-        env.cx.signals.push_back(Signal::Refresh);
-        if let Ok(Answer::Page(page)) = answer {
-            let below = page.entries.iter().map(Stored::checkpoint).filter(|it| it.seq < head);
-            rungs.push((chat, below.filter(|it| it.hash != LogHash::default()).collect()));
-        }
-        if env.cx.now_ms >= until_ms {
-            heads.clear();
-        }
-        find_rungs(heads, rungs, until_ms, then)
-    })
-}
-
-/// Keeps the rungs of listed conversations, as far as the heads have left room for them.
-fn fit_rungs(note: &Note, hashes: &Hashes, rungs: &mut Rungs, room_bytes: usize) {
-    let is_listed = |chat: &ChatId| note.heads.iter().flatten().any(|head| head.0 == *chat);
-    rungs.retain(|(chat, rungs)| !rungs.is_empty() && is_listed(chat));
-    while note.encode_with_rungs(0, hashes_of(note, hashes), rungs).len() > room_bytes
-        && rungs.pop().is_some()
-    {}
-}
-
-fn out_of_reach() -> Error {
-    let why = "part of the cluster is out of reach, so the new device could not tell old messages from new ones; approve it again later";
-    Error::Unavailable(why.into())
-}
-
 /// Answers for a change that is in the journal.
 pub(super) fn conclude(env: &mut Env<'_>, removes: bool) -> Flow {
     if !removes {
@@ -554,34 +406,4 @@ pub(super) fn conclude(env: &mut Env<'_>, removes: bool) -> Flow {
 
 pub(super) fn changed(status: ChangeStatus) -> Flow {
     done(Reply::Change(status))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_note_that_is_too_long_keeps_the_heads_of_the_longest_conversations() {
-        let head = |at: u8| (ChatId([at; _]), u64::from(at));
-        let mut note = Note { label: "phone".into(), heads: Some((1..=200).map(head).collect()) };
-        let hashes = (1..=200).map(|at| (head(at), LogHash::default())).collect();
-        fit_heads(&mut note, &hashes, 1_000);
-        let heads = note.heads.clone().unwrap();
-        let bytes = note.encode_with_hashes(0, hashes_of(&note, &hashes));
-        assert!((800..=1_000).contains(&bytes.len()));
-        let read = Note::decode_heads(Some(bytes.into())).unwrap();
-        assert!(read.iter().all(|head| head.seq == 0 || head.hash.is_some()));
-        assert_eq!(heads[..4], [(head(200).0, 0), head(200), (head(199).0, 0), head(199)]);
-    }
-
-    #[test]
-    #[should_panic(expected = "their history will be shown as new")]
-    fn known_issue_a_link_tells_where_history_ends_in_twenty_thousand_conversations() {
-        let heads = Vec::from_iter((0..20_000u128).map(|at| (ChatId(at.to_le_bytes()), 1)));
-        let hashes = heads.iter().map(|head| (*head, LogHash::default())).collect();
-        let mut note = Note { label: "phone".into(), heads: Some(heads.clone()) };
-        fit_heads(&mut note, &hashes, MAX_NOTE_BYTES - NOTE_MARGIN_BYTES);
-        let kept = note.heads.iter().flatten().filter(|(_, seq)| *seq > 0).count();
-        assert_eq!(kept, heads.len(), "their history will be shown as new");
-    }
 }

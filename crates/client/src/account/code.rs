@@ -4,13 +4,14 @@
 //! its screen shows. The code is a hash of the offer, so even someone who has seen it can't make it
 //! stand for another device. The device's consent names one account, so only that one can add it.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
 use bytes::Bytes;
 use data_encoding::{Encoding, Specification};
 use lanternpost_crypto::{CryptoRng, Hash, RecoverySecret, Secret};
-use lanternpost_identity::{AccountId, Enrolment};
-use lanternpost_wire::{ChatId, Checkpoint, LogHash, OfferId};
+use lanternpost_identity::{AccountId, Enrolment, FactId};
+use lanternpost_wire::{ChatId, LogHash, OfferId, Rung};
 use serde::{Deserialize, Serialize};
 
 use super::payload;
@@ -61,12 +62,18 @@ pub(super) struct Details {
     pub(super) quorum: Option<Quorum>,
 }
 
-/// What follows the [`Details`] of a link: the running hash at each of the note's heads. A first
-/// head may have none.
-pub(super) type HeadHashes = Vec<Option<LogHash>>;
+type Rungs = BTreeMap<ChatId, Vec<Rung>>;
 
-/// What may follow those: for some conversations, the checkpoints just below the head.
-pub(super) type Rungs = Vec<(ChatId, Vec<Checkpoint>)>;
+/// What follows the [`Details`] of a link, or of a fact that holds a part of a link's heads.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Ends {
+    /// The running hash at each of the note's heads. A first head may have none.
+    pub(super) hashes: Vec<Option<LogHash>>,
+    /// The last entries of some conversations.
+    pub(super) rungs: Rungs,
+    /// The facts whose notes have the heads for which this one had no room.
+    pub(super) parts: Vec<FactId>,
+}
 
 impl LinkCode {
     /// A new code for `offer`, and what to leave at the cluster.
@@ -124,26 +131,12 @@ impl Note {
         payload::encode(&(self, Details { at_ms: Some(now_ms), ..Details::default() }))
     }
 
-    /// For a fact that links a device.
-    pub(super) fn encode_with_hashes(&self, now_ms: u64, hashes: HeadHashes) -> Bytes {
-        if hashes.is_empty() {
+    /// For a fact that may link a device.
+    pub(super) fn encode_with_ends(&self, now_ms: u64, ends: &Ends) -> Bytes {
+        if ends.hashes.is_empty() && ends.parts.is_empty() {
             return self.encode_at(now_ms);
         }
-        payload::encode(&(self, Details { at_ms: Some(now_ms), ..Details::default() }, hashes))
-    }
-
-    /// The same, with rungs.
-    pub(super) fn encode_with_rungs(
-        &self,
-        now_ms: u64,
-        hashes: HeadHashes,
-        rungs: &Rungs,
-    ) -> Bytes {
-        if rungs.is_empty() {
-            return self.encode_with_hashes(now_ms, hashes);
-        }
-        let details = Details { at_ms: Some(now_ms), ..Details::default() };
-        payload::encode(&(self, details, hashes, rungs))
+        payload::encode(&(self, Details { at_ms: Some(now_ms), ..Details::default() }, ends))
     }
 
     /// For a fact that brings in a recovery key.
@@ -162,15 +155,28 @@ impl Note {
         Self::decode_with_details(bytes).0
     }
 
-    /// The heads of a fact's note, with their hashes, and then its rungs.
-    pub(super) fn decode_heads(bytes: Option<Vec<u8>>) -> Option<Vec<NotedHead>> {
-        let (note, _, hashes, rungs) = Self::decode_whole(bytes);
-        let hashes = hashes.into_iter().chain(std::iter::repeat(None));
-        let heads = note.heads?.into_iter().zip(hashes);
-        let rungs = rungs.into_iter().flat_map(|(chat, rungs)| {
-            rungs.into_iter().map(move |rung| ((chat, rung.seq), Some(rung.hash)))
-        });
-        Some(heads.chain(rungs).map(|((chat, seq), hash)| NotedHead { chat, seq, hash }).collect())
+    /// The heads of the note of `link` and of its parts, with their hashes and rungs.
+    pub(super) fn decode_heads(
+        link: FactId,
+        note_of: impl Fn(FactId) -> Option<Vec<u8>>,
+    ) -> Option<(Vec<NotedHead>, Rungs)> {
+        let (note, _, Ends { hashes, rungs, parts }) = Self::decode_whole(note_of(link));
+        let listed = |heads: Vec<_>, hashes: Vec<_>| {
+            heads.into_iter().zip(hashes.into_iter().chain(std::iter::repeat(None)))
+        };
+        let (mut all, mut is_whole) = (Vec::from_iter(listed(note.heads?, hashes)), true);
+        for part in BTreeSet::from_iter(parts) {
+            let (note, _, ends) = Self::decode_whole(note_of(part));
+            is_whole &= note.heads.is_some();
+            all.extend(listed(note.heads.unwrap_or_default(), ends.hashes));
+        }
+        // The history of a part that is lost will be news, which any message may follow. So all the
+        // first heads are then 0.
+        if !is_whole {
+            all.extend(Vec::from_iter(all.iter().map(|((chat, _), _)| ((*chat, 0), None))));
+        }
+        let noted = |((chat, seq), hash)| NotedHead { chat, seq, hash };
+        Some((all.into_iter().map(noted).collect(), rungs))
     }
 
     pub(super) fn decode_with_details(bytes: Option<Vec<u8>>) -> (Self, Details) {
@@ -179,16 +185,14 @@ impl Note {
     }
 
     /// Version 0.2 wrote the set alone, or nothing. Details are always longer than a set.
-    fn decode_whole(bytes: Option<Vec<u8>>) -> (Self, Details, HeadHashes, Rungs) {
+    fn decode_whole(bytes: Option<Vec<u8>>) -> (Self, Details, Ends) {
         let bytes = bytes.unwrap_or_default();
         let with_set = |(note, set)| (note, Details { set: Some(set), ..Details::default() });
         let unhashed = payload::decode(&bytes)
             .map(with_set)
             .or_else(|| payload::decode(&bytes))
             .or_else(|| Some((payload::decode(&bytes)?, Details::default())));
-        let hashed = unhashed.map(|(note, details)| (note, details, Vec::new()));
-        let hashed = hashed.or_else(|| payload::decode(&bytes));
-        let whole = hashed.map(|(note, details, hashes)| (note, details, hashes, Vec::new()));
+        let whole = unhashed.map(|(note, details)| (note, details, Ends::default()));
         whole.or_else(|| payload::decode(&bytes)).unwrap_or_default()
     }
 }
@@ -217,9 +221,8 @@ mod tests {
         assert_eq!(read(note.encode()), (None, None));
         assert_eq!(read(payload::encode(&(&note, [0u8; 3]))), (None, Some([0; 3])));
         assert_eq!(read(note.encode_at(0)), (Some(0), None));
-        assert_eq!(read(note.encode_with_hashes(0, vec![None])), (Some(0), None));
-        let rungs = vec![(ChatId([1; _]), vec![Checkpoint::default()])];
-        assert_eq!(read(note.encode_with_rungs(0, vec![None], &rungs)), (Some(0), None));
+        let ends = Ends { hashes: vec![None], ..Ends::default() };
+        assert_eq!(read(note.encode_with_ends(0, &ends)), (Some(0), None));
     }
 
     #[test]

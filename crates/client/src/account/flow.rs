@@ -18,11 +18,13 @@ const GIVE_UP_MS: u64 = 1_500;
 
 pub(super) type Flow = Result<Step, Error>;
 type Then<T> = Box<dyn FnOnce(&mut Env<'_>, T) -> Flow + Send>;
+type Answers = Vec<Result<Answer, Lost>>;
 type Condition = Box<dyn Fn(&Env<'_>) -> bool + Send>;
 
 pub(super) enum Step {
     Done(Box<Reply>),
     Call(Box<Request>, Then<Result<Answer, Denial>>),
+    Calls(Vec<Request>, Then<Answers>),
     Sleep(u64, Then<()>),
     Sync {
         must: bool,
@@ -79,6 +81,10 @@ pub(super) struct Running {
 
 enum Wait {
     Call(Call),
+    /// To send these side by side.
+    Calls(Vec<Request>, Then<Answers>),
+    /// For so many answers in all.
+    Answers(usize, Answers, Then<Answers>),
     Until(u64, Then<()>),
     /// For this round of syncing to end current, or to give up on it from the given time on.
     Round(u64, Option<u64>, Then<()>),
@@ -115,6 +121,14 @@ pub(super) fn call(
         Ok(answer) => then(env, answer),
         Err(denial) => Err(env.denied(denial)),
     })
+}
+
+/// Makes calls that change nothing, side by side and only once, and hands on how they ended, in any order.
+pub(super) fn call_each(
+    requests: Vec<Request>,
+    then: impl FnOnce(&mut Env<'_>, Answers) -> Flow + Send + 'static,
+) -> Flow {
+    Ok(Step::Calls(requests, Box::new(then)))
 }
 
 pub(super) fn sleep(
@@ -253,6 +267,10 @@ impl Running {
                 self.has_acted |= call.has_acted(&answer);
                 call.answered(env, answer)
             }
+            (Wake::Answer(answer), Some(Wait::Answers(count, mut answers, then))) => {
+                answers.push(answer);
+                Wait::Answers(count, answers, then).check(env, id, expired)
+            }
             (Wake::Name(found), Some(Wait::Name(_, then))) => {
                 Next::Run(found.and_then(|account| then(env, account)))
             }
@@ -313,6 +331,7 @@ impl Wait {
             Step::Call(request, then) => {
                 Self::Call(Call { request, then, send_ms: Some(0), failures: 0 })
             }
+            Step::Calls(requests, then) => Self::Calls(requests, then),
             Step::Both(..) => unreachable!("the runner takes this step itself"),
             Step::Sleep(pause_ms, then) => Self::Until(now_ms + pause_ms, then),
             Step::Sync { must, then } => {
@@ -358,6 +377,18 @@ impl Wait {
                     );
                 }
                 Next::Wait(Self::Call(call))
+            }
+            Self::Calls(requests, then)
+                if !expired && requests.iter().all(|it| env.own.can_ask(env.cx, it)) =>
+            {
+                let wait = Self::Answers(requests.len(), Vec::new(), then);
+                for request in requests {
+                    env.cx.session.call(now_ms, ctx::Tag::Account(Tag::Flow(id)), request);
+                }
+                wait.check(env, id, expired)
+            }
+            Self::Answers(count, answers, then) if answers.len() == count => {
+                Next::Run(then(env, answers))
             }
             wait => Next::Wait(wait),
         }

@@ -9,6 +9,7 @@ mod describe;
 mod enrol;
 mod flow;
 mod give_back;
+mod link_note;
 mod own;
 mod payload;
 mod pending;

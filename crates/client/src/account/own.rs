@@ -15,7 +15,7 @@ use lanternpost_wire::{Answer, Denial, Facts, Failure, NodeId, Request, Role, Si
 use serde::{Deserialize, Serialize};
 
 use super::acting::{Acting, View};
-use super::code::{LinkCode, Note};
+use super::code::LinkCode;
 use super::flow::Purpose;
 use super::profile::{Profile, Stage};
 use super::submit::whole_key;
@@ -564,8 +564,9 @@ impl Own {
             && (member || out)
         {
             let grant = journal.device(device).filter(|_| code.is_some());
-            let note = grant.and_then(|grant| keyring.note(&cx.db, grant.added_in));
-            self.join(cx, account, Note::decode_heads(note));
+            let link = grant.map(|grant| grant.added_in);
+            let heads = link.and_then(|link| super::link_note::read(&mut cx.db, &keyring, link));
+            self.join(cx, account, heads);
             was_out = false;
         }
         self.current = self.vouched;

@@ -62,6 +62,8 @@ pub enum Purpose {
         question: Vec<Checkpoint>,
         serial: u64,
     },
+    /// To learn the last entries of the history that ends there.
+    Rungs(Checkpoint),
     Register,
     Append(SentCopy),
     Fence,

@@ -27,6 +27,7 @@ use crate::chat::sending::own_ids::IdSearch;
 use crate::chat::sending::settle::Unsettled;
 use crate::chat::sending::{SavedJob, Sender};
 use crate::chat::shared::{Mail, Shared};
+use crate::chat::sync::rungs;
 use crate::chat::wait::Waiter;
 use crate::storage::Db;
 use crate::{Ctx, Event, Lost};
@@ -199,6 +200,7 @@ impl Conversation {
                 Purpose::Page { .. }
                 | Purpose::Control { .. }
                 | Purpose::Probe(..)
+                | Purpose::Rungs(_)
                 | Purpose::OwnIds { .. } => {
                     return;
                 }
@@ -246,6 +248,11 @@ impl Conversation {
                     self.check.on_answer(cx, &mut self.log, (&question, serial), answer)
                 {
                     self.on_verdict(cx, around, verdict, head);
+                }
+            }
+            Purpose::Rungs(end) => {
+                if let Ok(Answer::Rungs(_, found)) = answer {
+                    rungs::keep(&mut cx.db, self.chat, end, found);
                 }
             }
             Purpose::Register => self.sender(around).on_register(answer),
@@ -435,9 +442,10 @@ impl Conversation {
         self.log.rewind(is_rollback);
         // Only a time from before a restore can show a rollback that the restore hides.
         let has_time = self.log.boundary_ms > 0 && self.log.boundary_restores < cx.restores();
+        let stands_on_rung = rungs::on_fork(&mut cx.db, self.chat, common);
         if lost.is_none() {
             self.log.checkpoints.doubt();
-        } else if is_rollback && self.log.boundary > Some(common) {
+        } else if (is_rollback || stands_on_rung) && self.log.boundary > Some(common) {
             self.log.reset_boundary(&mut cx.db, Some(common));
         } else if is_rollback || has_time || !was_split {
             self.log.doubt_history(&mut cx.db, common);

@@ -64,6 +64,7 @@ use self::sync::moved::Heads;
 use self::sync::own_chat::OwnChat;
 use self::sync::own_sends::FindOwnSends;
 use self::sync::renewal::Renewal;
+pub(crate) use self::sync::rungs;
 use crate::ctx::NotedHead;
 use crate::{CommandId, Ctx, Error, Event, Lost, Warning};
 

@@ -500,17 +500,16 @@ fn lift_a_block(seed: u64, is_rebuilt: bool, loss: &str, count: usize, is_on: bo
     assert!(loss == "restore" || world.shown(reader).is_empty(), "{case}");
     set_stance(&mut world, reader, ada, Stance::Stranger);
     world.sync(reader);
-    let mut shown = world.shown(reader);
-    // What a rollback leaves of history may be shown as new, which has a test of its own.
-    shown.retain(|text| loss != "rollback" || text != "kept");
-    assert_eq!(shown, texts, "{case}");
+    assert_eq!(world.shown(reader), texts, "{case}");
     let warns = |event: &Event| matches!(event, Event::Warning(Warning::StoreRestored));
     assert!(loss != "no loss" || !world.events(reader).iter().any(warns), "{case}");
 }
 
 #[test]
 fn lifting_a_block_shows_a_new_device_all_that_was_written_since_it_drew_its_line() {
-    for (seed, is_rebuilt, is_on) in [(46, false, false), (47, true, false), (49, false, true)] {
+    for (seed, is_rebuilt, is_on) in
+        [(46, false, false), (47, true, false), (48, true, false), (49, false, true)]
+    {
         for loss in ["no loss", "restore", "rollback"] {
             for count in [1, 5, 8] {
                 lift_a_block(seed, is_rebuilt, loss, count, is_on);
@@ -519,32 +518,142 @@ fn lifting_a_block_shows_a_new_device_all_that_was_written_since_it_drew_its_lin
     }
 }
 
-#[test]
-fn a_link_on_a_slow_line_does_without_the_rungs_that_it_has_no_time_for() {
-    let (mut world, [ada, bob], _) = club(48);
-    for number in 0..32 {
-        let chat = world.create_group(bob, &format!("g{number}"), &["ada"]);
-        world.say(bob, &chat.to_string(), "hello");
-    }
-    world.sync(ada);
+/// Approves a link for bob while each of his reads takes 900 ms. `meanwhile` runs once he has the heads.
+fn approve_slowly(world: &mut World, bob: Who, meanwhile: impl FnOnce(&mut World)) -> Who {
     world.sync(bob);
-    let (_, code) = world.offer("bob");
+    let (laptop, code) = world.offer("bob");
+    world.crash(laptop);
     world.timeout_ms = 10_000;
     let approving = world.start(bob, Command::Approve { code });
+    let mut meanwhile = Some(meanwhile);
     for _ in 0..12 {
         world.filter(move |who, frame| match frame {
-            Frame::Down(_, Some(Request::Read(_))) if who == bob => Verdict::Hold,
+            Frame::Up(call) if who == bob && matches!(call.request, Request::Read(_)) => {
+                Verdict::Hold
+            }
             _ => Verdict::Pass,
         });
         world.run_for(900);
+        meanwhile.take().into_iter().for_each(|meanwhile| meanwhile(world));
         world.release();
     }
     assert!(world.finish(approving).is_ok());
+    laptop
+}
+
+/// The texts that a new device shows as new once it has connected.
+fn first_shown(world: &mut World, laptop: Who) -> Vec<String> {
+    world.run_for(10_000);
+    world.restart(laptop);
+    world.call(laptop, Command::Joined).expect("it joins");
+    world.sync(laptop);
+    world.shown(laptop)
 }
 
 #[test]
-#[should_panic(expected = "history is shown as new")]
-fn known_issue_a_message_in_flight_when_the_disks_were_copied_is_history_to_a_later_link() {
+fn a_link_on_a_slow_line_ends_in_time_and_has_rungs_for_all_32_conversations() {
+    let (mut world, [_, bob], _) = club(48);
+    let group = |number| world.create_group(bob, &format!("g{number}"), &["ada"]).to_string();
+    let chats = Vec::from_iter((0..32).map(group));
+    chats.iter().for_each(|chat| _ = world.say(bob, chat, "kept"));
+    let disks = world.copy_disks();
+    chats.iter().for_each(|chat| _ = world.say(bob, chat, "lost"));
+    let laptop = approve_slowly(&mut world, bob, |_| {});
+    world.roll_back(disks);
+    assert_eq!(first_shown(&mut world, laptop), [""; 0]);
+}
+
+#[test]
+fn a_link_has_rungs_for_a_conversation_that_grows_fast_while_it_is_approved() {
+    let (mut world, [ada, bob], _) = club(50);
+    world.say(ada, "club", "kept");
+    let disks = world.copy_disks();
+    world.say(ada, "club", "lost");
+    let laptop = approve_slowly(&mut world, bob, |it| say_all(it, ada, "club", &numbered(300)));
+    world.roll_back(disks);
+    assert_eq!(first_shown(&mut world, laptop), [""; 0]);
+}
+
+/// The restore hides that places below the end of history were used again.
+#[test]
+fn a_new_device_shows_what_was_written_between_a_rollback_and_a_restore() {
+    let (mut world, [ada, bob], _) = club(51);
+    world.say(ada, "club", "kept");
+    let disks = world.copy_disks();
+    say_all(&mut world, ada, "club", &vec!["lost".to_owned(); 9]);
+    let (laptop, code) = world.offer("bob");
+    world.crash(laptop);
+    world.change(&[bob], Command::Approve { code });
+    world.roll_back(disks);
+    say_all(&mut world, ada, "club", &numbered(3));
+    let backup = world.back_up();
+    world.restore(&backup);
+    assert_eq!(first_shown(&mut world, laptop), numbered(3));
+}
+
+/// The device has the end of a long history, which is all of another sender's, and not the rest.
+#[test]
+fn history_stays_history_on_a_rebuilt_or_recovered_device_whose_line_a_rollback_has_lost() {
+    for (is_rebuilt, lost) in [(true, 5), (false, 200)] {
+        let mut world = World::new(52, 3);
+        let [(ada, _), (bob, shares)] = ["ada", "bob"].map(|name| world.sign_up(name));
+        say_all(&mut world, ada, "@bob", &numbered(2_200));
+        say_all(&mut world, bob, "@ada", &numbered(70));
+        let disks = world.copy_disks();
+        say_all(&mut world, bob, "@ada", &numbered(lost));
+        world.sync(bob);
+        let before = if is_rebuilt { world.shown(bob).len() } else { 0 };
+        world.filter(|_, frame| match frame {
+            Frame::Down(FromNode::Answer { result: Ok(Answer::Page(page)), .. }, _)
+                if page.entries.iter().any(|it| it.seq == 50) =>
+            {
+                Verdict::Drop
+            }
+            _ => Verdict::Pass,
+        });
+        let reader = if is_rebuilt {
+            world.rebuild(bob);
+            bob
+        } else {
+            let device = world.add_device();
+            _ = world.start(device, Command::Recover { shares, label: "new".into() });
+            device
+        };
+        world.run_for(2_000);
+        world.crash(reader);
+        world.release();
+        world.roll_back(disks);
+        world.run_for(10_000);
+        world.restart(reader);
+        world.run_for(20_000);
+        world.say(ada, "@bob", "new");
+        world.sync(reader);
+        assert!(world.shown(reader)[before..] == ["new"], "rebuilt: {is_rebuilt}");
+    }
+}
+
+/// Their heads take two notes.
+#[test]
+fn a_link_tells_where_history_ends_in_more_conversations_than_a_note_has_room_for() {
+    let mut world = World::new(53, 1);
+    let [bob] = ["bob"].map(|name| world.sign_up(name).0);
+    let chats = Vec::from_iter((0..10_500).map(|number| {
+        let chat = world.create_group(bob, &format!("g{number}"), &[]).to_string();
+        world.say(bob, &chat, "old");
+        chat
+    }));
+    let (laptop, code) = world.offer("bob");
+    world.crash(laptop);
+    world.change(&[bob], Command::Approve { code });
+    let ends = [0, 5_000, 10_499];
+    ends.iter().for_each(|at| _ = world.say(bob, &chats[*at], "new"));
+    let shown = first_shown(&mut world, laptop);
+    assert!(shown == ["new"; 3], "{} messages are shown as new", shown.len());
+    assert_eq!(world.texts(laptop, &chats[0]), ["old", "new"]);
+}
+
+#[test]
+fn a_message_in_flight_when_the_disks_were_copied_is_history_to_a_later_link() {
     let (mut world, [ada, bob], _) = club(49);
     world.say(ada, "club", "old");
     // The copy gets the first attempt. The cluster goes on without that, and saves the second.

@@ -12,6 +12,7 @@ use crate::chat::keys::cipher::Ratchet;
 use crate::chat::keys::generation::NoKey;
 use crate::chat::log::Lane;
 use crate::chat::repair::overtaken::Overtaken;
+use crate::chat::sync::rungs;
 use crate::chat::wait::{Wait, Waiter};
 
 /// What becomes of an entry that need not wait.
@@ -60,8 +61,9 @@ impl Receiver<'_> {
             }
         }
         if let Some(text) = text {
-            let is_overtaken = self.repair.overtaken.contains(&cx.db, stored);
-            self.shared.history.record(cx, self.log, stored, text, is_overtaken);
+            let is_history = self.repair.overtaken.contains(&cx.db, stored)
+                || rungs::is_lost_rung(&cx.db, self.log, stored);
+            self.shared.history.record(cx, self.log, stored, text, is_history);
         }
         Ok(())
     }

@@ -4,10 +4,10 @@ use lanternpost_wire::{Answer, Checkpoint, Request};
 
 use crate::chat::calls::{self, Purpose};
 use crate::chat::checkpoints::Verdict;
-use crate::chat::common::tables::Table;
 use crate::chat::common::timing::{Alarm, Retry};
 use crate::chat::common::tracked::Tracked;
 use crate::chat::log::Log;
+use crate::chat::sync::rungs;
 use crate::{Ctx, Lost};
 
 /// How long a push or a page that is on its way has to link what is loose, which saves the call.
@@ -65,7 +65,7 @@ impl Check {
         self.has_failed = answer.is_err();
         let Ok(Answer::Checked(checked)) = answer else { return None };
         let verdict = log.checkpoints.answer(question, &checked);
-        let rungs = || cx.db.get(&Table::Rungs.of(log.chat)).unwrap_or_default();
+        let rungs = || rungs::load(&cx.db, log.chat).iter().map(|rung| rung.at).collect();
         if let Verdict::Forked { common, .. } = verdict
             && log.checkpoints.narrow((question, &checked), common, rungs)
         {

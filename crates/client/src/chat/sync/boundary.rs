@@ -12,8 +12,9 @@ use std::collections::BTreeMap;
 
 use lanternpost_wire::{ChatId, Checkpoint, Head};
 
+use super::rungs;
 use crate::Ctx;
-use crate::chat::common::tables::Table;
+use crate::chat::calls::{self, Purpose};
 use crate::chat::common::watchers::Topic;
 use crate::chat::schedule::Scheduler;
 use crate::ctx::NotedHead;
@@ -30,6 +31,8 @@ pub struct FirstHeads {
     pub is_taking: bool,
     /// When the latest conversation was found.
     found_ms: u64,
+    /// Where history ends in conversations that will not have been read soon.
+    unread: Vec<Head>,
 }
 
 impl FirstHeads {
@@ -50,25 +53,16 @@ impl FirstHeads {
 
     /// Takes both heads from the device that linked this one. A conversation that moved between
     /// the first and the second is listed with both. The second is its first checkpoint, so the device
-    /// notices if the store has other entries in those places by now (D10). Any places that follow it
-    /// in the list are *rungs*: earlier checkpoints, which then show how much of the history stands.
+    /// notices if the store has other entries in those places by now (D10).
     pub fn take_both(
         &mut self,
         cx: &mut Ctx,
         scheduler: &mut Scheduler,
         mut heads: Vec<NotedHead>,
     ) {
-        heads.sort_by_key(|head| head.chat);
+        heads.sort_by_key(|head| (head.chat, head.seq));
         for listed in heads.chunk_by(|a, b| a.chat == b.chat) {
-            let second = (0..listed.len()).max_by_key(|at| listed[*at].seq).unwrap_or(0);
-            let NotedHead { chat, seq, hash } = listed[second];
-            let rung = |it: &NotedHead| Some(Checkpoint { seq: it.seq, hash: it.hash? });
-            let mut rungs: Vec<_> = listed[second + 1..].iter().filter_map(rung).collect();
-            rungs.sort_unstable();
-            rungs.dedup_by_key(|rung| rung.seq);
-            if !rungs.is_empty() {
-                cx.db.put(Table::Rungs.of(chat), &rungs);
-            }
+            let NotedHead { chat, seq, hash } = listed[listed.len() - 1];
             self.heads.insert(chat, listed[0].seq);
             match hash.map(|hash| Checkpoint { seq, hash }) {
                 Some(end) if listed[0].seq == 0 => self.bound_unlisted(cx, scheduler, chat, end),
@@ -83,7 +77,7 @@ impl FirstHeads {
 
     /// As [`bound`](Self::bound), for a conversation that may be muted. The store is not expected to
     /// list it, so `end` is compared with the log only once that is heard of.
-    pub fn bound_unlisted(
+    fn bound_unlisted(
         &mut self,
         cx: &mut Ctx,
         scheduler: &mut Scheduler,
@@ -114,8 +108,29 @@ impl FirstHeads {
         }
     }
 
+    /// Takes a second head that this device has asked for itself.
+    pub fn take_second(
+        &mut self,
+        cx: &mut Ctx,
+        scheduler: &mut Scheduler,
+        head: &Head,
+        is_muted: bool,
+    ) {
+        if scheduler.get(&cx.db, head.chat).log.boundary.is_some() {
+            return;
+        }
+        match is_muted {
+            true => self.bound_unlisted(cx, scheduler, head.chat, head.end()),
+            false => self.bound(cx, scheduler, head.chat, head.seq),
+        }
+        let log = &scheduler.get(&cx.db, head.chat).log;
+        if (is_muted || log.split > 0) && log.news_ms.is_none() {
+            self.unread.push(*head);
+        }
+    }
+
     /// Ends the history of `chat` at `seq`, unless it has an end already.
-    pub fn bound(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler, chat: ChatId, seq: u64) {
+    fn bound(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler, chat: ChatId, seq: u64) {
         if scheduler.get(&cx.db, chat).log.boundary.is_none() {
             let first = self.heads.remove(&chat).unwrap_or(0);
             scheduler.update(cx, chat, |cx, it, _| it.log.set_boundary(&mut cx.db, first, seq));
@@ -128,7 +143,10 @@ impl FirstHeads {
         for chat in scheduler.all(&cx.db) {
             self.bound(cx, scheduler, chat, 0);
         }
-        *self = Self::default();
+        for head in rungs::pick(std::mem::take(self).unread) {
+            let log = &scheduler.get(&cx.db, head.chat).log;
+            calls::call(cx, log, Purpose::Rungs(head.end()), rungs::request(&head));
+        }
         scheduler.baseline().boundary = Some(0);
     }
 }

@@ -5,3 +5,4 @@ pub mod moved;
 pub mod own_chat;
 pub mod own_sends;
 pub mod renewal;
+pub mod rungs;

@@ -231,7 +231,7 @@ impl Heads {
         self.is_late |= !complete;
         for head in &heads {
             if !self.first_heads.is_taking {
-                self.first_heads.bound(cx, scheduler, head.chat, head.seq);
+                self.first_heads.take_second(cx, scheduler, head, false);
             }
             let seen = expected.remove(&head.chat).unwrap_or(0);
             scheduler.update(cx, head.chat, |cx, it, around| {
@@ -247,7 +247,7 @@ impl Heads {
         }
         if is_bounding {
             for head in muted {
-                self.first_heads.bound_unlisted(cx, scheduler, head.chat, head.end());
+                self.first_heads.take_second(cx, scheduler, &head, true);
             }
         }
         for (chat, seen) in expected.into_iter().filter(|_| complete) {
