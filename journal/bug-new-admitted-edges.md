@@ -66,10 +66,7 @@ This is [fixed](bug-new-removed-device-never-settles.md).
 
 The approver notes where each conversation's history ends. The form in which a shard is out of reach is [fixed](bug-28-link-during-an-outage.md#a-link-now-waits-for-every-shard).
 
-The note has room for 10,000, but not for 20,000 conversations. That needs a note in several parts. The store's times could end the history of those that are left out, as
-[after a rebuild](bug-new-rebuild-in-an-outage-hides-news.md), but a clock that is set back would then hide new messages. Neither was built.
-
-`known_issue_a_link_tells_where_history_ends_in_twenty_thousand_conversations`, in `crates/client/src/account/change.rs`
+The note had room for only 10,000 conversations. That is [fixed](bug-new-link-note-is-too-short.md) too.
 
 ## A message that is saved again from far back kept two `seq`s (C6)
 

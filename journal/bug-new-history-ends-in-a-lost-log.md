@@ -61,7 +61,8 @@ The first version broke another promise, and the simulator found it: the approve
 
 ## What is left: history that is shown as new
 
-The old behaviour remains where no rung stands: if 256 or more entries of a conversation are lost, or a page's worth of bytes; in the 33rd most recent conversation and beyond; in a muted one, which is not read; and on a device that was recovered or rebuilt, which has no note.
+The old behaviour remains where no rung stands: if 256 or more entries of a conversation are lost, or a page's worth of bytes, and in the 33rd most recent conversation and beyond.
+A recovered or rebuilt device has [no rungs](#rungs-for-every-new-device) until it has found where history ends, and none for a short conversation, which it reads at once instead.
 `known_issue_history_stays_history_although_a_rollback_has_lost_a_link_and_300_messages` shows the first.
 
 **An earlier attempt.** The device was made to keep its line through a rollback, and to take an entry below it for history if the store had dated it no later than the head that the device first heard of. That test then passed, and five others
@@ -72,7 +73,9 @@ snapshot of a machine. One is `a_device_whose_link_a_rollback_has_lost_misses_no
 
 Two more ways were thought through, and not built. Going by the times only while the device's own clock vouches for the nodes' would pass both tests. But a machine that is put back has a slow clock only until it is corrected,
 so the messages of those first moments would still be hidden. The exact way needs no clock: each new leader logs a random tag, the note names each shard's last few tags, and history ends where the last of them that survives does. That takes
-a new command, a record of where each tag ends in each conversation, and a new question to the store.
+a new command, a record of where each tag ends in each conversation, and a new question to the store. It is also not safe. Machines that are put back with their memory go on under the same tag,
+so their new messages would lie in history, and be hidden. There, a run that forked at place 50 and one that forked at 70 differ in nothing that the device or the store still has, unless the device was given a hash for each place.
+So any fix that hides nothing needs a rung for every entry that may be lost. More rungs only move the limit, and a rung for every entry is the history itself.
 
 ## Attempts to break the hashes of muted heads
 
@@ -84,8 +87,26 @@ A home that 0.2.0 wrote blocked a contact and approved a link. The new device ha
 
 ## Attempts to break it
 
-An independent model tester found that the reads made `device approve` time out at a round trip of 300 ms, or at 1 Mbit/s. No read now begins more than 1 s after the first, so a line with a round trip of over 30 ms gets rungs for fewer conversations.
-`a_link_on_a_slow_line_does_without_the_rungs_that_it_has_no_time_for` fails without that, and the tester's script passes. One page can still take the whole timeout below about 400 kbit/s, where a longer `--timeout` is needed.
+An independent model tester found that the reads made `device approve` time out at a round trip of 300 ms, or at 1 Mbit/s. The reads were then given 1 s in all. The next section replaces that.
 
-The last check from outside found a form that is open, with no fix tried. The copied disks hold a message's first attempt, and the cluster went on to save its second. After the rollback the first stands, above every rung:
-`known_issue_a_message_in_flight_when_the_disks_were_copied_is_history_to_a_later_link`.
+## Rungs for every new device
+
+A model review set out to break that time limit, and tests in the simulator showed each of these.
+
+| Form | What happened | Test |
+|---|---|---|
+| Each read takes 900 ms. | After a rollback, 30 of 32 conversations showed an old message as new. | `a_link_on_a_slow_line_ends_in_time_and_has_rungs_for_all_32_conversations` |
+| 300 messages come between the heads and the read. | The page lay wholly above the head, so there were no rungs. | `a_link_has_rungs_for_a_conversation_that_grows_fast_while_it_is_approved` |
+| A restore follows the rollback, before the device connects. | It took the restore's word that no place was used twice, and **hid** three new messages. | `a_new_device_shows_what_was_written_between_a_rollback_and_a_restore` |
+| The conversation is muted. | It was not read, so it had no rungs. | `lifting_a_block_shows_a_new_device_all_that_was_written_since_it_drew_its_line`, which had excused that |
+| The device was rebuilt or recovered. | It had no rungs. | `history_stays_history_on_a_rebuilt_or_recovered_device_whose_line_a_rollback_has_lost` |
+| The copied disks hold a message's first attempt, and the cluster went on to save its second. An independent model tester found this one. | The first stood above every rung. | `a_message_in_flight_when_the_disks_were_copied_is_history_to_a_later_link` |
+
+Most had one cause: rungs were taken from whole pages, which are slow to fetch and hold messages. A read can now ask for the rungs alone, about 5 KiB for 256, from a replica that is current.
+So the approver asks for all 32 conversations at once, muted ones too, up to the head that it has noted, and there is no time limit. A recovered or rebuilt device asks the same for the conversations
+that it won't have read soon, which are the muted ones and those whose history is split. Rungs count only if the last is the end of history, so those of a log that has forked meanwhile are dropped.
+
+A rung also names its message, by 8 bytes of a hash of its device and id. One that the store has lost is history wherever it turns up again, as it is for a device that had loaded it. And while a rung stands,
+history ends there after a restore too.
+
+**The cost.** A rung takes about 18 bytes, so a link's note can grow by up to about 180 KiB. An approval waits for the rungs' shards as it does for their heads. The protocol has one more filter and one more answer.

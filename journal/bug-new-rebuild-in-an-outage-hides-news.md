@@ -35,6 +35,10 @@ The readings and the vote now run on by the node's steady clock, so it is behind
 `a_node_whose_clock_is_overruled_keeps_pace_with_the_others` found a message dated 162 ms wrong without that.
 
 ## What is left
-Both edges need a wrong clock. A slow one can repeat a message that the silent shard took in the moments before the cache was lost. A message that is taken for history is in `history`, but no `watch` or `sync` prints it.
+Both edges need a clock that no vote corrects: most nodes' at once, or one that is less than 2 s out. A slow one can repeat a message that the silent shard took in the moments before the cache was lost. A message that is taken for history is in `history`, but no `watch` or `sync` prints it.
 - `known_issue_a_rebuild_in_an_outage_shows_what_is_sent_after_the_clocks_were_set_back`
 - `known_issue_a_rebuild_in_an_outage_shows_nothing_again_although_two_clocks_stray_apart`
+
+**No fix is possible for the kind.** Let a shard be out of reach of the device's node, and go on serving others. In one run a message is saved there a second before the rebuild, by a right clock. In another it is saved a second
+after, by a clock that is 2 s slow. No word passes between the two sides meanwhile, so every node and device holds the same bytes in both runs, and the message is history in one and news in the other.
+A counter that nodes pass on in place of a time would not differ either. Only a rebuild that waits for every shard, as a link does, has no such pair of runs, and it would hide all that the healthy shards take until then.

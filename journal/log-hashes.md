@@ -139,3 +139,6 @@ head that draws a boundary. That would close it for disks that are put back, and
 
 `known_issue_a_message_is_news_although_its_sender_and_the_clocks_went_back_with_the_store` shows this corner. Writing it found [three forms that need no wrong clock](bug-new-history-ends-in-a-lost-log.md),
 which a hash in the link's note has closed. That hash can't close this one: it shows that the log has forked, and not where.
+
+[Rungs](bug-new-history-ends-in-a-lost-log.md#rungs-for-every-new-device) do show where, but the times were still consulted beside them, and hid a message after a loss of 150 entries. A model review found that.
+Now no time is consulted about skipped messages while a rung stands (`no_clock_files_a_message_as_history_while_a_rung_stands`). The corner is left only below the lowest rung.

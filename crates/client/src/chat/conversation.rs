@@ -21,13 +21,13 @@ use crate::chat::receiving::holds::Holds;
 use crate::chat::receiving::{Others, Receiver};
 use crate::chat::repair::Repair;
 use crate::chat::repair::keys::{KeyChore, Route};
+use crate::chat::rungs;
 use crate::chat::sending::job::{Outcome, Task};
 use crate::chat::sending::outbox::Outbox;
 use crate::chat::sending::own_ids::IdSearch;
 use crate::chat::sending::settle::Unsettled;
 use crate::chat::sending::{SavedJob, Sender};
 use crate::chat::shared::{Mail, Shared};
-use crate::chat::sync::rungs;
 use crate::chat::wait::Waiter;
 use crate::storage::Db;
 use crate::{Ctx, Event, Lost};
@@ -430,7 +430,8 @@ impl Conversation {
         let restores = lost.unwrap_or(self.log.head) >> ERA_SHIFT;
         let is_rollback = lost.is_some() && restores >= cx.restores();
         self.save(&mut cx.db);
-        self.repair.overtaken.keep(&mut cx.db, self.chat, restores, is_rollback);
+        let stands_on_rung = lost.is_some() && rungs::on_fork(&mut cx.db, self.chat, common);
+        self.repair.overtaken.keep(&mut cx.db, self.chat, restores, is_rollback, stands_on_rung);
         self.members.read_title(cx, &mut self.keys);
         self.remember_members(cx);
         self.members.disown_unvouched(cx, &mut self.chains);
@@ -442,7 +443,6 @@ impl Conversation {
         self.log.rewind(is_rollback);
         // Only a time from before a restore can show a rollback that the restore hides.
         let has_time = self.log.boundary_ms > 0 && self.log.boundary_restores < cx.restores();
-        let stands_on_rung = rungs::on_fork(&mut cx.db, self.chat, common);
         if lost.is_none() {
             self.log.checkpoints.doubt();
         } else if (is_rollback || stands_on_rung) && self.log.boundary > Some(common) {

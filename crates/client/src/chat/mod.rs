@@ -12,6 +12,7 @@
 //! | `common` | Tables, timers, and questions to account journals |
 //! | `checkpoints` | Whether all that was seen of a log is one log |
 //! | `log` | How far the store's log has been read |
+//! | `rungs` | How much of a new device's history a fork has left |
 //! | `chains` | Each sender's hash chain, its signatures, and its cut |
 //! | `wait`, `calls` | Why an entry waits, and why a call was made |
 //! | `keys` | Key records, and opening their keys |
@@ -38,6 +39,7 @@ mod log;
 mod membership;
 mod receiving;
 mod repair;
+pub(crate) mod rungs;
 mod schedule;
 mod sending;
 mod shared;
@@ -64,7 +66,6 @@ use self::sync::moved::Heads;
 use self::sync::own_chat::OwnChat;
 use self::sync::own_sends::FindOwnSends;
 use self::sync::renewal::Renewal;
-pub(crate) use self::sync::rungs;
 use crate::ctx::NotedHead;
 use crate::{CommandId, Ctx, Error, Event, Lost, Warning};
 

@@ -308,6 +308,30 @@ fn known_issue_a_message_is_news_although_its_sender_and_the_clocks_went_back_wi
     assert_eq!(world.shown(laptop), ["news", "after"], "a new message is filed as history");
 }
 
+/// As above, but the loss is within the rungs of the link.
+#[test]
+fn no_clock_files_a_message_as_history_while_a_rung_stands() {
+    let (mut world, [ada, bob], _) = club(7);
+    say_all(&mut world, ada, "club", &numbered(2_100));
+    world.stop(ada);
+    let (disks, home) = (world.copy_disks(), world.storage(ada).snapshot());
+    world.restart(ada);
+    say_all(&mut world, ada, "club", &numbered(150));
+    let laptop = link_without_history(&mut world, bob, 2_200);
+    world.say(ada, "club", "news");
+    world.run_for(200);
+    [ada, bob, laptop].into_iter().for_each(|who| world.stop(who));
+    world.filter(|_, _| Verdict::Pass);
+    *world.storage(ada) = home;
+    world.node_ids().into_iter().for_each(|node| world.skew_clock(node, -3_600_000));
+    world.roll_back(disks);
+    world.restart(ada);
+    world.say(ada, "club", "after");
+    world.restart(laptop);
+    world.sync(laptop);
+    assert_eq!(world.shown(laptop), ["news", "after"]);
+}
+
 /// The device that approved the link said where history ends, and the new one has yet to look.
 #[test]
 fn messages_in_the_places_of_history_that_a_new_device_never_saw_are_news() {

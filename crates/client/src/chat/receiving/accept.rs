@@ -12,7 +12,7 @@ use crate::chat::keys::cipher::Ratchet;
 use crate::chat::keys::generation::NoKey;
 use crate::chat::log::Lane;
 use crate::chat::repair::overtaken::Overtaken;
-use crate::chat::sync::rungs;
+use crate::chat::rungs;
 use crate::chat::wait::{Wait, Waiter};
 
 /// What becomes of an entry that need not wait.

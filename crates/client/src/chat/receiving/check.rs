@@ -7,7 +7,7 @@ use crate::chat::checkpoints::Verdict;
 use crate::chat::common::timing::{Alarm, Retry};
 use crate::chat::common::tracked::Tracked;
 use crate::chat::log::Log;
-use crate::chat::sync::rungs;
+use crate::chat::rungs;
 use crate::{Ctx, Lost};
 
 /// How long a push or a page that is on its way has to link what is loose, which saves the call.

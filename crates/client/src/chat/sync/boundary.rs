@@ -12,10 +12,10 @@ use std::collections::BTreeMap;
 
 use lanternpost_wire::{ChatId, Checkpoint, Head};
 
-use super::rungs;
 use crate::Ctx;
 use crate::chat::calls::{self, Purpose};
 use crate::chat::common::watchers::Topic;
+use crate::chat::rungs;
 use crate::chat::schedule::Scheduler;
 use crate::ctx::NotedHead;
 

@@ -5,4 +5,3 @@ pub mod moved;
 pub mod own_chat;
 pub mod own_sends;
 pub mod renewal;
-pub mod rungs;
