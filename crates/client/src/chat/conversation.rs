@@ -430,8 +430,9 @@ impl Conversation {
         let restores = lost.unwrap_or(self.log.head) >> ERA_SHIFT;
         let is_rollback = lost.is_some() && restores >= cx.restores();
         self.save(&mut cx.db);
-        let stands_on_rung = lost.is_some() && rungs::on_fork(&mut cx.db, self.chat, common);
-        self.repair.overtaken.keep(&mut cx.db, self.chat, restores, is_rollback, stands_on_rung);
+        let is_line_lost = self.log.boundary > Some(common);
+        let ends_at_rung = rungs::on_fork(&mut cx.db, self.chat, common) && is_line_lost;
+        self.repair.overtaken.keep(&mut cx.db, self.chat, restores, is_rollback, ends_at_rung);
         self.members.read_title(cx, &mut self.keys);
         self.remember_members(cx);
         self.members.disown_unvouched(cx, &mut self.chains);
@@ -445,7 +446,7 @@ impl Conversation {
         let has_time = self.log.boundary_ms > 0 && self.log.boundary_restores < cx.restores();
         if lost.is_none() {
             self.log.checkpoints.doubt();
-        } else if (is_rollback || stands_on_rung) && self.log.boundary > Some(common) {
+        } else if ends_at_rung || is_rollback && is_line_lost {
             self.log.reset_boundary(&mut cx.db, Some(common));
         } else if is_rollback || has_time || !was_split {
             self.log.doubt_history(&mut cx.db, common);

@@ -85,14 +85,14 @@ impl Overtaken {
     }
 
     /// Notes the keys of `chat` and what its saved live chains still skip, before they are forgotten.
-    /// If a rung stands, the end of history is exact and covers what they skip, so nothing is guessed.
+    /// If history now ends at a rung, that end is exact and covers what they skip, so nothing is guessed.
     pub fn keep(
         &mut self,
         db: &mut Db,
         chat: ChatId,
         restores: u64,
         is_rollback: bool,
-        stands_on_rung: bool,
+        ends_at_rung: bool,
     ) {
         let chains = db.scan::<Chain>(&Table::Chains.of(chat), &[], usize::MAX);
         let mut began_ms = BTreeMap::new();
@@ -111,7 +111,7 @@ impl Overtaken {
             ))
         };
         let skipped: BTreeMap<_, _> =
-            chains.into_iter().filter(|_| !stands_on_rung).filter_map(skipped).collect();
+            chains.into_iter().filter(|_| !ends_at_rung).filter_map(skipped).collect();
         if is_rollback || !skipped.is_empty() {
             let next = |(generation, _): &(u64, _)| Generation::after(db, chat, *generation);
             let rows = std::iter::successors(Generation::after(db, chat, 0), next);
