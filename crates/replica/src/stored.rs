@@ -25,6 +25,8 @@ pub(crate) const ENDS_KEY: u8 = b'e';
 pub(crate) const FOLLOWED_KEY: u8 = b'B';
 pub(crate) const RUNNING_TIME_KEY: u8 = b't';
 pub(crate) const SCRUB_KEY: u8 = b's';
+/// No slot up to this one is used again, so old state can't be taken for another shard's.
+pub(crate) const LAST_SLOT_KEY: u8 = b'l';
 /// The key of the shard that a partial copy is of, in its own slot, unless that has a replica.
 pub(crate) const PARTIAL_KEY: u8 = b'p';
 /// The key of a [`ReplicaRecord`] in its own slot.

@@ -97,6 +97,12 @@ impl<M: Machine> Group<M> {
             None if record.base.at == ORIGIN && record.base.commands == 0 => None,
             None => return Err(DiskError::Damaged("a shard's state is missing".into())),
         };
+        let is_older =
+            |it: &Checkpoint| it.at < record.base.at || it.commands < record.base.commands;
+        if flushed.as_ref().is_some_and(is_older) {
+            return Err(DiskError::Damaged("a shard's state is older than its replica".into()));
+        }
+        // A restored state has no members yet.
         let flushed = flushed
             .filter(|flushed| flushed.at > record.base.at)
             .unwrap_or_else(|| record.base.clone());

@@ -12,8 +12,8 @@ use crate::frame::Item;
 use crate::group::Group;
 use crate::job::{Outcome, Work};
 use crate::stored::{
-    self, MARK_KEY, Mark, Members, NODE_SLOT, ORIGIN, PARTIAL_KEY, REPLICA_KEY, ReplicaId,
-    ReplicaRecord,
+    self, LAST_SLOT_KEY, MARK_KEY, Mark, Members, NODE_SLOT, ORIGIN, PARTIAL_KEY, REPLICA_KEY,
+    ReplicaId, ReplicaRecord,
 };
 use crate::{DiskError, Done, Event, Job, Machine, ShardId};
 
@@ -163,7 +163,9 @@ impl<M: Machine> Host<M> {
                     .into(),
             ));
         }
-        self.storage.last_slot = logged.iter().chain(&stored).copied().max().unwrap_or(NODE_SLOT);
+        let used = self.cx.disk.log.get(NODE_SLOT, LAST_SLOT_KEY);
+        let used = used.map_or(Ok(NODE_SLOT), |bytes| stored::decode(&bytes))?;
+        self.storage.last_slot = logged.iter().chain(&stored).copied().fold(used, Slot::max);
         self.storage.flush_at_ms = self.cx.config.tuning.flush_every_ms;
         for &slot in &logged {
             if let Some(record) = self.cx.disk.log.get(slot, REPLICA_KEY) {
@@ -264,6 +266,8 @@ impl<M: Machine> Host<M> {
     }
 
     pub(super) fn discard(&mut self, slot: Slot) {
+        let used = stored::encode(&self.storage.last_slot);
+        self.cx.ops.push(LogOp::Put(NODE_SLOT, LAST_SLOT_KEY, used));
         self.cx.ops.push(LogOp::Remove(slot));
         self.storage.deferred.push_back((self.cx.next_write, Work::Erase(slot, Bytes::new())));
     }

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use crate::toy::Toy;
-use lanternpost_replica::{Config, Disk, DiskError, NodeId, Restore};
+use lanternpost_replica::{Admin, Config, Disk, DiskError, NodeId, Restore};
 use rand::RngExt;
 use tempfile::TempDir;
 
@@ -205,6 +205,60 @@ fn a_tree_without_its_manifest_keeps_its_tables() {
     fs::remove_file(data.join("state/tree/current")).unwrap();
     (0..2).for_each(|_| drop(Disk::open(&data).unwrap()));
     assert_eq!(files(&data.join("damaged/0/state/tree/tables")).len(), tables);
+}
+
+/// Four nodes, of which the last has been away for so long that its replicas were replaced.
+fn with_a_replaced_node(root: &TempDir) -> World {
+    let mut world = World::new(11, 4, 4, 3);
+    (world.command_bytes, world.load) = (300, 0.05);
+    (1..=4).for_each(|id| start(&mut world, root, id));
+    world.run(2_500);
+    world.settle();
+    world.kill(4);
+    world.run(8_000);
+    world.load = 0.0;
+    world.settle();
+    world
+}
+
+#[test]
+fn state_from_before_a_rebuild_is_not_taken_for_the_rebuilt_one() {
+    let root = TempDir::new().unwrap();
+    let mut world = with_a_replaced_node(&root);
+    let (state, away) = (folder(&root, 4).join("state"), root.path().join("away"));
+    let mut copy = std::process::Command::new("cp");
+    assert!(copy.arg("-r").args([&state, &away]).status().unwrap().success());
+    // A flush would trim the log, which gives the old state away.
+    world.config.tuning.flush_every_ms = 600_000;
+    start(&mut world, &root, 4);
+    world.run(8_000);
+    world.settle();
+    assert_eq!(world.host(4).status().shards.len(), 3);
+    world.kill(4);
+    fs::remove_dir_all(&state).unwrap();
+    fs::rename(&away, &state).unwrap();
+    start(&mut world, &root, 4);
+    world.compare_states();
+}
+
+#[test]
+fn no_slot_is_used_twice_so_that_old_state_cannot_pass_for_another_shards() {
+    let root = TempDir::new().unwrap();
+    let mut world = with_a_replaced_node(&root);
+    let slots = || -> Vec<_> {
+        let history = files(&folder(&root, 4).join("state/history"));
+        history.iter().filter_map(|file| Some(file.parent()?.to_owned())).collect()
+    };
+    let old = slots();
+    world.host(1).admin(Admin::Drain(4));
+    start(&mut world, &root, 4);
+    world.run_until(60_000, |_| slots().is_empty());
+    world.run(2_000);
+    world.kill(4);
+    start(&mut world, &root, 4);
+    world.host(1).admin(Admin::Resume(4));
+    world.run_until(60_000, |_| !slots().is_empty());
+    assert!(!old.is_empty() && slots().iter().all(|slot| !old.contains(slot)));
 }
 
 #[test]
