@@ -87,4 +87,7 @@ Each of these was run in the simulator, and undone.
 | As that, and the old shares stop at the first request. | The same test failed at its next step, since no shares worked. That breaks P10. |
 | The wait applies only if the shares have added a device since the restore, or no member builds on the replacement. | It stopped a thief with only the shares, but not one with a device from before the backup. It stopped the third story's owner too, and the simulator's `liar` seed 15 failed on that. |
 
+Two more ideas were thought through, and not built. A replacement could carry the count of restores, as [a policy now does](bug-new-late-policy-undoes-a-later-one.md). That tells devices which came first, but stories 1 and 2 have the same counts.
+Or both new keys could stay in force. Neither owner would then lack shares, but in story 1 the thief would keep a recovery key that nothing could revoke, and could remove the owner's devices for ever.
+
 Letting both replacements in was not tried. By J4 both are then void, and the account has no recovery key at all.

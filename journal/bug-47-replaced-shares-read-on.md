@@ -51,3 +51,6 @@ them takes the old shares and a node's log or memory as well. A removed device c
 
 Renewing more conversations only moves the limit, since the device may die first. A question to the store before every send would double
 the round trips, a message could still cross the replacement on its way, and a store that lies would still answer that the key is good. That was not built.
+
+Nor was a narrower idea, that a device which has been offline should catch up on a conversation before it sends there. It would delay the first send after every reconnection, and leave both the message that crosses and the keys that no one has renewed.
+A leader that refused stale entries before logging them would keep them off its disk, but not out of its memory, and the promise is against whoever holds the store.
