@@ -41,7 +41,8 @@ At first a stranger who took a free name in that time kept it, and a removal cou
 since only that shard knew of the name or the conversation.
 
 A shard that has leapt is now *in doubt* until its leader has seen every shard finish its check. Meanwhile it gives out no free name, does not say that a name or a set of shares has no account, and calls no removal confirmed and no bar told.
-The removal itself takes effect at once, wherever the shard can tell of it. An account that returns with its receipt takes its name without waiting.
+The removal itself takes effect at once, wherever the shard can tell of it. An account that returns with its receipt takes its name without waiting, and so does one whose name a restore mends
+(`a_restore_mends_the_name_of_an_account_although_its_shard_is_in_doubt`).
 
 A shard that has not leapt yet would look as if it had finished. So a leap carries a number for the operator's word, and a shard in doubt passes that on to any that has a lower one. That also makes the word outlast the nodes that were given it.
 

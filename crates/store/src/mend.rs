@@ -31,7 +31,7 @@ impl Mend {
             Command::Create { account, fact, .. } => {
                 let name = fact.name().map(|name| Claim::Name(name.to_owned()));
                 let claims = name.into_iter().chain(Claim::recovery_in(&fact));
-                after(claims.map(|claim| Command::Claim { claim, account }).collect())
+                after(claims.map(|claim| Command::Reclaim { claim, account }).collect())
             }
             Command::Submit { account, facts } | Command::Admit { account, facts, .. } => {
                 let claims = facts.iter().filter_map(|(fact, _)| Claim::recovery_in(fact));

@@ -1,12 +1,12 @@
 //! Claims and link offers.
 
-use lanternpost_crypto::{Hash, PublicKey};
-use lanternpost_identity::AccountId;
-use lanternpost_store::{Claim, Command, Query};
+use lanternpost_crypto::{Hash, PublicKey, Secret};
+use lanternpost_identity::{AccountId, FullFact, HolderKeys, Policy, create_account};
+use lanternpost_store::{Claim, Command, Mend, Outcome, Placed, Query};
 use lanternpost_wire::limits::MAX_OFFER_BYTES;
 use lanternpost_wire::{Answer, Denial, OfferId};
 
-use crate::world::World;
+use crate::world::{SHARDS, World};
 
 fn id(number: u128) -> OfferId {
     OfferId(number.to_be_bytes())
@@ -59,4 +59,18 @@ fn a_flood_evicts_the_oldest_offers_but_not_an_accounts_latest_reservation() {
         [0, 1, 2, 3, 4].map(|number| get(w, number).is_ok()),
         [false, false, true, true, true]
     );
+}
+
+#[test]
+fn a_restore_mends_the_name_of_an_account_although_its_shard_is_in_doubt() {
+    let mut w = World::new(9);
+    let [device, recovery] = [1, 2].map(|byte| HolderKeys::from(Secret::from_bytes([byte; 32])));
+    let FullFact { fact, secrets } =
+        create_account("ann", Policy::default(), &device, &recovery, &[], &mut w.rng).unwrap();
+    let (account, name) = (fact.account(), Claim::Name("ann".into()));
+    w.run(Command::Leap { shard: name.shard(SHARDS), word: 1 }).unwrap();
+    assert_eq!(w.query(Query::Find(name.clone())), Ok(Outcome::InDoubt));
+    let create = Command::Create { account, fact: fact.into(), secrets: secrets.into() };
+    Mend::of(&create.encode(), &[]).causes.into_iter().for_each(|cause| _ = w.apply(cause));
+    assert_eq!(w.ask(Query::Find(name)), Ok(Answer::Account(account)));
 }
