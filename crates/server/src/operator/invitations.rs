@@ -121,7 +121,9 @@ impl Operator {
     pub fn revoke_invitation(&self, code: &str) -> Result<()> {
         let Invitation { id, era, .. } = parse(&self.invitation_keys()?, code)?;
         // It makes no account any more, but one that the restore has lost may need it to return.
-        if era.is_some_and(|era| self.era().is_ok_and(|now| era_rank(era) < era_rank(now))) {
+        // Only the cluster can say so, since the folder may have seen a restore that was given up.
+        let map = self.contact(&mut self.roster()?)?.map;
+        if era.zip(map).is_some_and(|(era, map)| era_rank(era) < era_rank(map.era)) {
             return Ok(());
         }
         if self.desk()?.ask(Inquiry::Revoke(id))?.is_err() {
@@ -159,4 +161,24 @@ impl Operator {
 fn parse(keys: &InvitationKeys, code: &str) -> Result<Invitation> {
     Invitation::parse(keys, code)
         .context("that is not an invitation to this cluster; copy it again")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Plan, Ports};
+
+    #[test]
+    fn an_invitation_is_not_called_revoked_on_the_folders_word_that_a_restore_has_ended_it() {
+        let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::default());
+        let site = format!("a={}", ports.take().unwrap()).parse().unwrap();
+        let plan = Plan { shards: 2, replicas: 1, invitations: true };
+        let (operator, _) = Operator::init(dir.path(), plan, &[site]).unwrap();
+        let code = operator.invite(1, None, None).unwrap().remove(0).invitation;
+        let mut roster = operator.roster().unwrap();
+        roster.era = 1 << 32;
+        operator.save(&roster).unwrap();
+        let error = operator.revoke_invitation(&code).unwrap_err().to_string();
+        assert!(error.contains("no node answers"), "{error}");
+    }
 }
