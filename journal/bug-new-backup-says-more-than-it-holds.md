@@ -17,4 +17,15 @@ restore from the far one let a removed device send.
 The age is in whole seconds, by each follower's own clock, and counts from when the cut was saved. So `verify` now also gives `entries`, the sum of the shards' positions in the cut, and the manual says to go by that.
 In the tester's case the near folder had more in 8 of 8 tries. `the_folder_with_the_later_cut_counts_more_entries_although_it_was_saved_first` is the test.
 
-Two cuts whose markers crossed on the way can each hold entries that the other lacks, and no single number orders those. Nodes pass markers on at once, so that takes two rounds within a delay between nodes. It has no test.
+## Two cuts whose markers crossed
+
+Such cuts can each hold entries that the other lacks, and no single number orders those. A model review built the case in the simulator. One node is cut off from its peers, and is far from one follower. That follower's marker
+reaches the other nodes before a removal, and the lone node after 50 more messages. The near follower saves the removal, and dies. The far one's folder then counted more entries, and a restore from it undid the confirmed removal.
+
+No count can be right there, so a removal now also waits for a later cut of every other follower that is running. Either folder then has it. A follower counts as running for 8 s after its last marker, and a new run in the same folder ends the old one.
+`the_folder_with_more_entries_has_a_confirmed_removal_although_two_markers_crossed` failed before that.
+
+The first version held removals up for seconds after a node restarted, since its peers repeat the last marker of runs that have ended (`a_removal_does_not_wait_for_a_followers_earlier_run`). So a run counts only once it has reached the node itself, or
+two of its rounds have. A node that has heard just one round of a follower, and only from a peer, does not wait for it.
+
+The cost is that a removal takes as long as the slowest follower, and up to 8 s just after one of several has died, or has been replaced by one with a new folder.

@@ -581,7 +581,28 @@ fn of_two_followers_the_one_with_more_entries_has_every_confirmed_removal() {
 }
 
 #[test]
-#[should_panic(expected = "a confirmed removal is undone")]
-fn known_issue_the_folder_with_more_entries_has_a_confirmed_removal_although_two_markers_crossed() {
+fn the_folder_with_more_entries_has_a_confirmed_removal_although_two_markers_crossed() {
     assert_the_larger_count_has_the_removal(true);
+}
+
+#[test]
+fn a_removal_does_not_wait_for_a_followers_earlier_run() {
+    for restarts_node in [false, true] {
+        let mut world = world(3, 3);
+        let ada = world.sign_up("ada").0;
+        let phone = world.link(&[ada]);
+        world.follow();
+        let folder = world.stop_following();
+        world.start_following(folder);
+        world.run_for(1_000);
+        for node in world.node_ids().into_iter().filter(|_| restarts_node) {
+            world.kill_node(node);
+            world.start_node(node);
+            world.run_for(1_500);
+        }
+        let asked_ms = world.now_ms();
+        assert_eq!(remove(&mut world, ada, phone), ChangeStatus::Confirmed);
+        let took_ms = world.now_ms() - asked_ms;
+        assert!(took_ms < 1_000, "it took {took_ms} ms, with restarts: {restarts_node}");
+    }
 }

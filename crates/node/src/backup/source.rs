@@ -147,6 +147,9 @@ impl Node {
 
     fn mark(&mut self, marker: Marker) -> Note {
         let id = marker.run;
+        if marker.follows {
+            self.awaiting_backup.hear(id, self.now.steady_ms);
+        }
         self.hear_of_backups(Word::Marker(marker));
         let run = self.backups.runs.get_mut(&id).expect("it has just been heard of");
         run.is_reported = true;
@@ -163,6 +166,7 @@ impl Node {
         let has = (0..).zip(has).filter_map(|(shard, index)| Some((shard, index?)));
         self.backups.hold(reader, self.now.steady_ms).extend(has);
         if reader.goal == Goal::Follow {
+            self.awaiting_backup.hear_folder(run, reader.folder);
             self.backups.holds.remove(&None);
         }
         self.backups.keep_logs(&mut self.host);
@@ -195,6 +199,10 @@ impl Node {
                     return;
                 }
                 backups.markers += 1;
+                // A peer repeats the last marker of a run that may have ended long ago.
+                if marker.follows && before.is_some() {
+                    self.awaiting_backup.hear(marker.run, now_ms);
+                }
                 // The first round that is seen may be one that was seen before a restart.
                 let rounds = before.map_or(VecDeque::new(), |run| {
                     run.rounds.drain(..run.rounds.len().saturating_sub(ROUNDS));
@@ -207,7 +215,7 @@ impl Node {
                 {
                     let shards =
                         (0..map.placement.len() as ShardId).filter(|it| !behind.contains(it));
-                    self.awaiting_backup.saved(shards, markers, began_ms);
+                    self.awaiting_backup.saved(marker.run, shards, markers, began_ms);
                 }
                 let commits =
                     self.host.commits(|shard, rest| hash_commands(shard.log_hash(), rest));

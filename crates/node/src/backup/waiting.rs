@@ -26,10 +26,21 @@ pub struct Lag {
 pub(crate) struct Waiting<W> {
     /// For each shard: the count of markers, and the time, at which its last saved cut began here.
     saved: BTreeMap<ShardId, (u64, u64)>,
+    /// By run.
+    followers: BTreeMap<u64, Heard>,
     /// When the backup has stopped for the shards that have had no cut.
     expected_ms: u64,
     waiters: Vec<Waiter<W>>,
     is_due: bool,
+}
+
+/// What is known of one run of a follower.
+#[derive(Default)]
+struct Heard {
+    folder: Option<u64>,
+    marker_ms: u64,
+    /// The count of markers at which its last saved cut began here.
+    saved: u64,
 }
 
 struct Waiter<W> {
@@ -41,7 +52,8 @@ struct Waiter<W> {
 
 impl<W> Waiting<W> {
     pub fn new() -> Self {
-        Self { saved: BTreeMap::new(), expected_ms: 0, waiters: Vec::new(), is_due: false }
+        let (saved, followers) = Default::default();
+        Self { saved, followers, expected_ms: 0, waiters: Vec::new(), is_due: false }
     }
 
     pub fn expect_from(&mut self, now_ms: u64) {
@@ -58,7 +70,26 @@ impl<W> Waiting<W> {
         self.saved.values().map(|saved| saved.1 + STOPPED_MS).fold(self.expected_ms, u64::max)
     }
 
-    pub fn saved(&mut self, shards: impl Iterator<Item = ShardId>, markers: u64, began_ms: u64) {
+    /// A follower has begun a round.
+    pub fn hear(&mut self, run: u64, now_ms: u64) {
+        self.followers.retain(|_, heard| now_ms < heard.marker_ms + STOPPED_MS);
+        self.followers.entry(run).or_default().marker_ms = now_ms;
+    }
+
+    /// A folder has one follower at a time, so any other run of it has ended.
+    pub fn hear_folder(&mut self, run: u64, folder: u64) {
+        self.followers.retain(|other, heard| *other == run || heard.folder != Some(folder));
+        self.followers.entry(run).and_modify(|heard| heard.folder = Some(folder));
+    }
+
+    pub fn saved(
+        &mut self,
+        run: u64,
+        shards: impl Iterator<Item = ShardId>,
+        markers: u64,
+        began_ms: u64,
+    ) {
+        self.followers.entry(run).and_modify(|heard| heard.saved = markers);
         for shard in shards {
             let saved = self.saved.entry(shard).or_default();
             *saved = (markers, began_ms).max(*saved);
@@ -101,7 +132,12 @@ impl<W> Waiting<W> {
     fn verdict(&self, waiter: &Waiter<W>, now_ms: u64) -> Option<BackedUp> {
         let is_held = |shard| self.saved.get(shard).is_some_and(|saved| saved.0 > waiter.markers);
         if waiter.shards.iter().all(is_held) {
-            return Some(BackedUp::Yes);
+            // Another follower's cut may have crossed this one, and have more entries but not these.
+            let is_settled = |heard: &Heard| {
+                heard.saved > waiter.markers
+                    || now_ms >= heard.marker_ms.min(waiter.since_ms) + STOPPED_MS
+            };
+            return self.followers.values().all(is_settled).then_some(BackedUp::Yes);
         }
         let is_over = now_ms >= waiter.since_ms + STOPPED_MS
             || waiter.shards.iter().any(|shard| self.has_stopped(shard, now_ms));
