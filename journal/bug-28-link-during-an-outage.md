@@ -23,7 +23,7 @@ Waiting for the shard would also be right, but then one shard's outage would sto
 ## The tests
 
 `a_link_that_is_approved_while_a_shard_is_down_hides_no_later_message` in the simulator fails without the fix.
-`a_note_that_is_too_long_keeps_the_heads_of_the_longest_conversations` covers the shortening alone.
+The list is [no longer shortened](bug-new-link-note-is-too-short.md).
 
 ## What it cost
 
