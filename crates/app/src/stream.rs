@@ -108,7 +108,6 @@ impl App {
                 Ok(()) | Err(Error::Held) if out.is_stopped() => return Ok(Outcome::Done),
                 Ok(()) | Err(Error::Held) => break,
                 Err(Error::Closed) => return Ok(Outcome::Done),
-                Err(Error::NotCurrent | Error::Unreachable) if offline => {}
                 Err(Error::NotCurrent | Error::Unreachable) => {
                     offline = true;
                     out.emit(Event::Offline).await?;
@@ -786,7 +785,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_watch_that_starts_in_an_outage_says_so_once_and_before_its_sync_gives_up() {
+    async fn a_watch_that_starts_in_an_outage_says_so_before_its_sync_gives_up() {
         let (folder, told) = (Path::new("unused"), tokio_util::sync::CancellationToken::new());
         let (heard, syncs) = (told.clone(), std::sync::atomic::AtomicUsize::new(0));
         let device = Device::answered_by(folder, move |command| {
@@ -827,7 +826,7 @@ mod tests {
         };
         tokio::select! {
             biased;
-            offline = offline_until_ready => assert_eq!(offline, 1),
+            offline = offline_until_ready => assert_eq!(offline, 3, "at first, and after each sync that fails"),
             ended = app.watch(Resume { after: Some("start".into()) }, &out) => panic!("it was not said: {:?}", ended.err()),
         }
     }
