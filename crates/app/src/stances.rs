@@ -8,6 +8,7 @@
 //! turn knows every setting that was saved before this one.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use lanternpost_client::{AccountId, ChatCommand, ChatId, Command, Error, Reply, Stance};
@@ -18,6 +19,9 @@ use crate::index::{Row, Settings};
 use crate::{App, Standing};
 
 const AT_ONCE: usize = 32;
+/// How long a running command waits before it looks for settings to tell. A failure doubles that.
+const TELLING_GAP: Duration = Duration::from_secs(1);
+const MAX_TELLING_GAP: Duration = Duration::from_secs(16);
 
 /// What this device has told the cluster in one era.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
@@ -89,6 +93,31 @@ impl App {
                 row.replace(&self.device, &known, Vec::new()).await?;
                 self.sync_after_telling().await?;
             }
+        }
+    }
+
+    /// Does `work`, and meanwhile tells of each setting that arrives. Whoever saved it may have been
+    /// cut short before it told the cluster.
+    pub(crate) async fn telling_stances<T>(&self, work: impl Future<Output = T>) -> T {
+        let (mut pulse, mut gap) = (self.device.pulse(), TELLING_GAP);
+        let telling = async {
+            loop {
+                tokio::time::sleep(gap).await;
+                let chats = pulse.borrow_and_update().chats;
+                if self.tell_stances().await.is_err() {
+                    gap = MAX_TELLING_GAP.min(2 * gap);
+                    continue;
+                }
+                gap = TELLING_GAP;
+                if pulse.wait_for(|now| now.chats != chats).await.is_err() {
+                    return std::future::pending().await;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            done = work => done,
+            never = telling => never,
         }
     }
 

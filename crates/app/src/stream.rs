@@ -121,7 +121,7 @@ impl App {
         }
         self.warn(out).await?;
         out.emit(Event::Ready).await?;
-        let watching = self.watch_on(reader, (pulse, seen), told_held);
+        let watching = self.telling_stances(self.watch_on(reader, (pulse, seen), told_held));
         let Some(news) = news else { return watching.await };
         // Side by side, so that messages never wait for the account's shard.
         let watching = async {
@@ -236,6 +236,10 @@ impl App {
     }
 
     pub(crate) async fn follow(&self, out: &Out) -> Result<Outcome, Error> {
+        self.telling_stances(self.emit_changes(out)).await
+    }
+
+    async fn emit_changes(&self, out: &Out) -> Result<Outcome, Error> {
         let mut pulse = self.device.pulse();
         let (mut warned, mut synced_at) = (None, None);
         // The lines, and the pulse that they were read at.

@@ -321,3 +321,26 @@ async fn watch_is_not_ready_while_a_message_waits_for_the_blocks_and_another_cha
         ended = app.watch(crate::Resume { after: Some("start".into()) }, &out) => panic!("{:?}", ended.err()),
     }
 }
+
+#[tokio::test]
+async fn a_running_watch_tells_of_an_unblock_that_was_cut_short_elsewhere() {
+    let home = Home::default();
+    home.set(Standing::Blocked).await;
+    let (app, (out, mut lines)) = (home.process(), Out::channel());
+    let told = async {
+        while serde_json::to_value(lines.recv().await).unwrap()["event"] != "ready" {}
+        let unblock = home.setting(Standing::Stranger);
+        home.model().history.push(unblock);
+        let (gate, reached) = oneshot::channel();
+        home.model().gate = Some(gate);
+        reached.await.unwrap().send(()).unwrap();
+        while home.bob_at_the_cluster() == Stance::Blocked {
+            tokio::task::yield_now().await;
+        }
+    };
+    tokio::select! {
+        biased;
+        told = tokio::time::timeout(Duration::from_secs(60), told) => told.expect("it is told"),
+        ended = app.watch(crate::Resume { after: Some("start".into()) }, &out) => panic!("{:?}", ended.err()),
+    }
+}
