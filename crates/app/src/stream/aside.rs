@@ -122,3 +122,6 @@ impl Reader<'_> {
         Ok(found)
     }
 }
+
+#[cfg(test)]
+mod tests;
