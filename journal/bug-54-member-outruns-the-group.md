@@ -47,3 +47,8 @@ has come and gone, so that changes two stored formats. It was not built.
 
 ## Attempts to break it
 The store's two rules were only read. The form with removals was found while looking for a way round the attempt above.
+
+## An idea that was not built
+A sender could leave out the seal for a member whose epoch keeps moving, and the store could take such a record whatever that member's standing. That is safe, and covers removals too, so the argument above holds only for a message that every member can read at once.
+But that member would have the key only by a repair. If no other member connected again, a message that was called saved would stay unreadable to it, and an honest member who removes a device at the wrong moment would pay that too.
+It trades a wait for a loss, as [the attempt at bug 68](bug-68-unfinished-removal-stops-a-group.md#the-attempt-that-failed) did.

@@ -56,6 +56,10 @@ Such an entry still uses up its number, so nothing waits behind it. Tests: `a_st
 Some member would have to sign the tips of all that account's chains. In the removal itself, that lets a member who keeps writing outrun it, as in [bug 54](bug-54-member-outruns-the-group.md).
 In a later entry, as a cut does for a device, it would hold back every past member's messages from new devices until an admin had written it, and for good in a group whose admin is gone. Neither was built.
 
+A second look weighed two more ways, by reading only. The removal could sign the log's running hash, but a device reads history from its end and in parts, and that hash is too short to bind a store that lies.
+Or a removal could sign the tips, and the store could hold the member's messages back once the removal had been overtaken, as it does key records. That would stop the outrunning, but not the attack: the past member can
+leave instead, and then it is the one who signs the tips, in as many versions as the store needs. The next key record would have to name the leaving, and no one's last messages could be shown to a later reader until that record came.
+
 ## Attempts to break the rule on past members
 
 A model review looked for an honest message that the rule would hide, and found none. In the simulator, a message waited for another chat while its author left or was removed, with and without a new key, a restart and a return

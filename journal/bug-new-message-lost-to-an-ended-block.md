@@ -23,4 +23,16 @@ The home's readers share that list in a row. A reader with `--after` carries it 
 
 ## What it cost
 A position grows by a number for each blocked account whose messages wait. The first reader after an unblock goes through the inbox from the first such message. Each batch reads one more row.
-The row is written just before the home's place moves. By reading, if a block ends in that instant while a second plain reader runs, a line could be printed twice.
+
+## What is left
+The list is a row in the cache, the home's place is a file, and a reader changes first one and then the other. If a block ends in between while a second plain reader runs, that reader can drop the entry, and the first then
+passes over the message, so neither prints it. It is in `history`. `known_issue_a_message_is_printed_although_two_readers_race_an_unblock` shows that. By reading, another order prints it twice.
+One reader is not affected, nor is a reader with `--after`.
+
+These fixes were worked through, and none was built.
+
+| Option | Outcome |
+|---|---|
+| One lock from a reader's verdict until the place has moved | The lines in between go to a pipe, so a stalled reader would stop the others. |
+| Write the entry again after the place has moved | It turns the loss into a second printing. |
+| Keep the blocks in the place's file, so that a claim under older ones fails | It stops the loss. A reader that is paused before it writes the row can still bring back an entry that has been printed, and every claim of every reader would change. |

@@ -32,3 +32,13 @@ took half as long again to be called unreachable. With no answer the command now
 The tests are `a_running_device_finds_a_group_that_was_made_while_its_connection_was_dead` and `looking_for_groups_fails_while_the_cluster_is_away`.
 
 An independent model tester found one more cost. While the account's own shard is down, no list of its groups can be had, so a write by name is refused although one by id is saved. We kept the refusal, since the name may mean another group by then.
+
+## A group that was known, but unread
+An independent model tester found this on real processes, in plain use. A laptop woke with thousands of unread messages in a group in which the account had written. `send book` went to a contact's newer group of that name.
+The search ends once the rosters are known, and the first group looked like a request until the account's own message had been read.
+
+If several groups have the name, the command now waits until the device has read them, the settings, and the chats with whoever added the account. A whole sync would not do: it ends before a new device has its history, and fails while any shard is down.
+A write by title in the client crate waits in the same way for a namesake that is not accepted so far. The tests are `a_name_is_not_given_to_one_group_while_another_of_that_name_is_unread` and
+`a_title_is_not_given_to_one_group_while_the_accounts_message_in_another_is_unread`.
+
+**Cost.** A name that two groups share waits for their backlogs, even if one is a stranger's. The id works at once.

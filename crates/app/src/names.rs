@@ -2,6 +2,7 @@
 //! which ones the user has accepted.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use lanternpost_client::{ChatCommand, ChatId, ChatInfo, ChatRef, Command as Ask, Error};
 use lanternpost_crypto::Hash;
@@ -12,6 +13,8 @@ use crate::held::despite_held;
 use crate::index::{Index, Row, Settings, Walk};
 use crate::unicode::fold;
 use crate::{App, Standing};
+
+const BACKLOG_POLL: Duration = Duration::from_millis(25);
 
 /// How far the user has taken a conversation up, least first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -112,13 +115,16 @@ impl App {
             ChatRef::Account(_) => return Ok(chat),
             ChatRef::Title(title) => {
                 // A newer group may have the same name.
+                let deadline = self.deadline();
                 self.device.call(Ask::Chat(ChatCommand::FindGroups)).await?;
+                self.read_namesakes(title, deadline).await?;
                 let mut accepted = self.groups().await?;
                 accepted.retain(|(welcome, _)| *welcome >= Welcome::Known);
                 match pick(accepted, title, purpose) {
                     Ok(info) if !info.left => return Ok(info.chat.into()),
                     _ => despite_held(self.device.call(Ask::Sync).await)?,
                 }
+                self.read_namesakes(title, deadline).await?;
             }
             ChatRef::Id(_) => {
                 if !matches!(self.chat_info(typed).await, Err(Error::NotFound(_))) {
@@ -131,6 +137,34 @@ impl App {
             }
         }
         Ok(self.find_chat(typed, purpose).await?.chat.into())
+    }
+
+    /// If several groups have this `title`, waits for whatever shows how welcome each is: its own
+    /// messages, those with whoever added this account, and the settings.
+    async fn read_namesakes(&self, title: &str, deadline: Instant) -> Result<(), Error> {
+        let (me, folded) = (self.me().await?.account, fold(title));
+        let mut namesakes = self.chat_infos().await?;
+        namesakes.retain(|info| info.group && fold(&info.title) == folded);
+        if namesakes.len() < 2 {
+            return Ok(());
+        }
+        let hosts = namesakes.iter().filter_map(|info| info.added_by).chain([me]);
+        let direct = hosts.map(|host| ChatId::direct(&me, &host));
+        let needed: BTreeSet<_> = direct.chain(namesakes.iter().map(|info| info.chat)).collect();
+        loop {
+            let backlogs = ask_chat!(self.device, ChatCommand::Backlogs => Backlogs).await?;
+            if !backlogs.iter().any(|(chat, _)| needed.contains(chat)) {
+                return Ok(());
+            }
+            if Instant::now() >= deadline {
+                let ids = Vec::from_iter(namesakes.iter().map(|info| info.chat.to_string()));
+                return Err(Error::Unavailable(format!(
+                    "several groups are named {title:?}, and this device has not read them all yet; try again, or use one of their ids: {}",
+                    ids.join(", ")
+                )));
+            }
+            tokio::time::sleep(BACKLOG_POLL).await;
+        }
     }
 
     /// As [`App::check_names`], for a name that may not have been used before.
@@ -232,5 +266,54 @@ fn pick(
             "several groups are named {title:?}; use one of their ids: {}",
             ids()
         ))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+    use std::sync::atomic::{AtomicU64, Ordering};
+
+    use lanternpost_client::{ChatReply, Reply};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_name_is_not_given_to_one_group_while_another_of_that_name_is_unread() {
+        let book = |id: u8, answered| ChatInfo {
+            chat: ChatId([id; 16]),
+            title: "book".into(),
+            group: true,
+            creator: None,
+            added_by: Some(AccountId([id; 32])),
+            has_quit: false,
+            members: Vec::new(),
+            left: false,
+            answered,
+            last_seq: 0,
+            last_at_ms: 0,
+        };
+        // The account has written in both, and the second is read a little at each look.
+        let unread = AtomicU64::new(3);
+        let app = crate::model::app(Path::new("unused"), move |command| {
+            let left = unread.load(Ordering::Relaxed);
+            let Ask::Chat(command) = command else { return Ok(Reply::Done) };
+            Ok(Reply::Chat(match command {
+                ChatCommand::FindGroups => ChatReply::Done,
+                ChatCommand::Era => ChatReply::Era(0),
+                ChatCommand::History { .. } => ChatReply::Messages(Vec::new()),
+                ChatCommand::Recorded { .. } => ChatReply::Recorded(Vec::new()),
+                ChatCommand::List => ChatReply::Chats(vec![book(2, true), book(3, left == 0)]),
+                ChatCommand::Backlogs => {
+                    unread.store(left.saturating_sub(1), Ordering::Relaxed);
+                    ChatReply::Backlogs(Vec::from_iter(
+                        (left > 0).then_some((ChatId([3; 16]), left)),
+                    ))
+                }
+                _ => return Err(Error::Unreachable),
+            }))
+        });
+        let found = app.destination("book").await;
+        assert!(matches!(&found, Err(Error::Invalid(why)) if why.contains("several")), "{found:?}");
     }
 }

@@ -313,3 +313,29 @@ fn an_old_leaving_does_not_pass_for_one_that_follows_a_lost_joining() {
         assert!(left.is_err(), "{is_restore} {is_confirmed} {is_same_device}: {left:?}");
     }
 }
+
+#[test]
+fn a_title_is_not_given_to_one_group_while_the_accounts_message_in_another_is_unread() {
+    let (mut world, [phone, bob], _) = club(46);
+    let (laptop, (cyd, _)) = (world.link(&[phone]), world.sign_up("cyd"));
+    world.sync(laptop);
+    world.stop(laptop);
+    let other = world.create_group(cyd, "club", &["ada"]);
+    say_all(&mut world, cyd, &other.to_string(), &numbered(600));
+    world.say(phone, &other.to_string(), "hello");
+    // The first page comes, and so the members, but not the rest.
+    world.filter(move |who, frame| match frame {
+        Frame::Down(_, Some(Request::Read(read))) if who == laptop && read.after > 0 => {
+            Verdict::Hold
+        }
+        _ => Verdict::Pass,
+    });
+    world.restart(laptop);
+    let ticket = world.start_send(laptop, "Club", "not for bob");
+    world.run_for(1_000);
+    world.filter(|_, _| Verdict::Pass);
+    world.release();
+    let error = world.finish(ticket).err();
+    assert!(world.texts(bob, "club").is_empty());
+    assert!(error.is_some_and(|error| error.to_string().contains("several groups")));
+}

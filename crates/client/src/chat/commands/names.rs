@@ -133,11 +133,13 @@ impl Names<'_> {
             return Err(Halt::Lookup);
         }
         let me = cx.me().account;
-        let mut found = Vec::new();
+        let (mut found, mut is_unread) = (Vec::new(), false);
         for chat in self.scheduler.titled(cx, title) {
             let conversation = self.scheduler.get(&cx.db, chat);
             let is_member = conversation.members.roster.is_member(&me);
-            found.push(((is_accepted(cx, conversation), is_member), chat));
+            let is_accepted = is_accepted(cx, conversation);
+            is_unread |= !is_accepted && !conversation.log.is_caught_up();
+            found.push(((is_accepted, is_member), chat));
         }
         let best = found.iter().map(|(fit, _)| *fit).max();
         found.retain(|(fit, _)| Some(*fit) == best);
@@ -145,7 +147,7 @@ impl Names<'_> {
         let is_accepted = best.is_some_and(|(is_accepted, _)| is_accepted);
         match found[..] {
             // The one that is meant, or the message that shows it to be, may have yet to be read.
-            _ if !is_accepted && intent != Intent::Read && !self.state.is_complete => {
+            _ if (!is_accepted || is_unread) && intent != Intent::Read && !self.state.is_complete => {
                 Err(Halt::Lookup)
             }
             [_, ..] if !is_accepted && intent == Intent::Write => Err(Error::NotFound(format!(
