@@ -321,11 +321,18 @@ fn a_title_is_not_given_to_one_group_while_the_accounts_message_in_another_is_un
     world.sync(laptop);
     world.stop(laptop);
     let other = world.create_group(cyd, "club", &["ada"]);
-    say_all(&mut world, cyd, &other.to_string(), &numbered(600));
+    say_all(
+        &mut world,
+        cyd,
+        &other.to_string(),
+        &numbered(lanternpost_wire::limits::PAGE_ENTRIES as _),
+    );
     world.say(phone, &other.to_string(), "hello");
     // The first page comes, and so the members, but not the rest.
     world.filter(move |who, frame| match frame {
-        Frame::Down(_, Some(Request::Read(read))) if who == laptop && read.after > 0 => {
+        Frame::Down(_, Some(Request::Read(read)))
+            if who == laptop && read.chat == other && read.after > 0 =>
+        {
             Verdict::Hold
         }
         _ => Verdict::Pass,
