@@ -87,7 +87,8 @@ Two smaller faults were mended on the way. A joiner that finds a departed member
 ## What is left
 
 The leaving can't be given back if version 0.2.0 wrote it, if a rollback lost it and the log has an earlier departure of that account, or if the admin has written a key record since the restore. Nothing signed then shows it to be later than the admin's stay.
-The tests are `known_issue_a_group_carries_on_although_its_admins_lost_leaving_was_written_by_0_2_0` and `known_issue_a_group_carries_on_although_its_departed_admin_wrote_a_key_after_the_restore`.
+The tests are `known_issue_a_group_carries_on_although_its_admins_lost_leaving_was_written_by_0_2_0`, `known_issue_a_group_carries_on_although_a_rollback_has_lost_its_admins_second_leaving`
+and `known_issue_a_group_carries_on_although_its_departed_admin_wrote_a_key_after_the_restore`.
 And if the admin's other changes were lost too, and its successor saw none of that, a later member waits: giving the leaving back would lose those changes for good
 (`known_issue_a_group_carries_on_although_only_a_later_member_saw_its_admin_add_someone_and_leave`). The members' sends are then refused with the reason, and they can start another group.
 

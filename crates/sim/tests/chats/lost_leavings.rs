@@ -358,3 +358,20 @@ fn known_issue_someone_whose_stay_a_restore_has_lost_can_be_added_by_an_admin_wh
     world.chat(cyd, add(chat, "eve"));
     assert_the_group_carries_on(&mut world, eve);
 }
+
+#[test]
+#[should_panic(expected = "the group stays silent")]
+fn known_issue_a_group_carries_on_although_a_rollback_has_lost_its_admins_second_leaving() {
+    let (mut world, [ada, bob], chat) = club(16);
+    for (leaver, heir, name) in [(ada, bob, "ada"), (bob, ada, "bob")] {
+        world.chat(leaver, leave(chat));
+        world.chat(heir, add(chat, name));
+        world.sync(leaver);
+    }
+    let disks = world.copy_disks();
+    world.chat(ada, leave(chat));
+    world.sync(bob);
+    world.crash(ada);
+    world.roll_back(disks);
+    assert_the_group_carries_on(&mut world, bob);
+}
