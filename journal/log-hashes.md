@@ -142,3 +142,6 @@ which a hash in the link's note has closed. That hash can't close this one: it s
 
 [Rungs](bug-new-history-ends-in-a-lost-log.md#rungs-for-every-new-device) do show where, but the times were still consulted beside them, and hid a message after a loss of 150 entries. A model review found that.
 Now no time is consulted about skipped messages while a rung stands (`no_clock_files_a_message_as_history_while_a_rung_stands`). The corner is left only below the lowest rung.
+
+**An attempt at the rest.** After a rollback, no skipped message was taken for history, so that no clock decided. The hidden message was then shown. But three other tests now showed a skipped
+message after a later one of its sender, and so did this one. That broke order in every deep rollback, to mend one that also takes the sender's home and the clocks back. It was undone.
