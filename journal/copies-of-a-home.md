@@ -40,14 +40,14 @@ A device that keeps no bodies kept no ids either, and showed messages again afte
 
 ## Two copies that run at once
 
-One form is still open. A copy that is running goes on sending until it is pushed the other's message. So a message that it begins just after the other's was saved, in another conversation, has no hint to it, and a reader can show them crossed.
+A copy that was running went on sending until it was pushed the other's message. So a message that it began just after the other's was saved, in another conversation, had no hint to it, and a reader could show them crossed.
 
 I tried asking the account's shard for the run before every message, at the price of a second shard and a commit for each send. That mended
-`known_issue_two_copies_of_a_home_keep_one_order_before_either_hears_of_the_other`. But a copy can pass that check, lose its run, and have its message saved afterwards, when the other has already looked.
-`known_issue_two_copies_of_a_home_keep_one_order_when_a_run_ends_with_a_message_on_its_way` failed just as before, so the attempt was dropped. The table above is wrong to call the counter exact, for the same reason.
+`two_copies_of_a_home_keep_one_order_before_either_hears_of_the_other`. But a copy can pass that check, lose its run, and have its message saved afterwards, when the other has already looked.
+`two_copies_of_a_home_keep_one_order_when_a_run_ends_with_a_message_on_its_way` failed just as before, so the attempt was dropped. The table above is wrong to call the counter exact, for the same reason.
 
-An exact fix has each append name its run, and has a home that may be a copy end the earlier run at every shard before it sends. That changes the wire format and the store's state, and was not built.
-A second model review judged it sound, but neither simple nor cheap, and did not attempt it either:
+An exact fix has each append name its run, and has a home that may be a copy end the earlier run at every shard before it sends. That changes the wire format and the store's state, and was put off.
+A second model review judged it sound, but neither simple nor cheap, for these reasons. It has [since been built](bug-new-two-copies-cross.md).
 
 - A home that was killed can't be told from a copy. So every start after a kill would need a commit at each of the account's shards, where it now reads.
 - A restore takes runs back, at each shard to another point. A shard could then hold a run that the account's shard has forgotten, and refuse the only living copy. That needs a rule of its own.

@@ -3,6 +3,8 @@
 //! A process begins a *run* at the account's shard before its first message, and names the run
 //! before it. A home that lacks the shard's latest run is an old copy, or one of two. A copy of a
 //! home that was running has that run, so only a clean stop says that a home knows how its run ended.
+//!
+//! Any other home first has every shard end the earlier runs, since another copy may still be in one.
 
 use lanternpost_identity::sabotage::{Rule, broken};
 use lanternpost_wire::{Answer, Failure, Request, Run};
@@ -37,6 +39,14 @@ pub(crate) struct Runs {
     is_asking: bool,
     /// Whether the device may have sent messages that this home knows nothing of.
     may_have_forgotten: bool,
+    /// Whether another copy of the home may be in an earlier run, which the shards have yet to end.
+    may_have_a_rival: bool,
+    /// The number in the open call, if that is `EndRuns`.
+    ending: Option<u64>,
+    /// The number of the last run in which this process knew all that the device had sent.
+    sending: u64,
+    /// How often another copy has ended this process's run since it last had a message saved.
+    evictions: u32,
     /// How often it has forgotten since it was opened.
     pub(crate) losses: u64,
     has_found_a_copy: bool,
@@ -72,6 +82,20 @@ impl Runs {
         self.may_have_forgotten = false;
     }
 
+    /// Messages are sealed in the present run from now on.
+    pub(crate) fn begin_sending(&mut self) {
+        self.sending = self.row.latest.number;
+    }
+
+    /// The run that a message names if its hints are chosen now.
+    pub(crate) fn sending(&self) -> u64 {
+        self.sending
+    }
+
+    pub(crate) fn on_saved(&mut self) {
+        self.evictions = 0;
+    }
+
     /// Something says that another copy may be sending, so the store is asked before the next message.
     pub(crate) fn doubt(&mut self) {
         self.has_begun = false;
@@ -93,6 +117,12 @@ impl Runs {
         }
     }
 
+    /// The store knows of a run that is not this home's, so this process needs a new one.
+    fn give_way(&mut self, db: &mut Db) {
+        (self.run, self.has_begun, self.may_have_a_rival) = (None, false, true);
+        self.forget(db);
+    }
+
     fn set_complete(&mut self, db: &mut Db, is_complete: bool) {
         if std::mem::replace(&mut self.row.is_complete, is_complete) != is_complete {
             db.put(Table::Runs.key(), &self.row);
@@ -111,7 +141,13 @@ impl Ctx {
             self.db.put(Table::Runs.key(), &row);
         }
         let may_have_forgotten = !is_first && !row.is_complete;
-        self.runs = Runs { row, has_begun: is_first, may_have_forgotten, ..Runs::default() };
+        self.runs = Runs {
+            row,
+            has_begun: is_first,
+            may_have_forgotten,
+            may_have_a_rival: may_have_forgotten,
+            ..Runs::default()
+        };
     }
 
     /// Whether this process's run has begun. If not, it is on its way.
@@ -145,6 +181,9 @@ impl Ctx {
 
     pub(crate) fn on_run_answer(&mut self, answer: Result<Answer, Lost>) {
         self.runs.is_asking = false;
+        if let Some(before) = self.runs.ending.take() {
+            return self.on_runs_ended(before, answer);
+        }
         if let Ok(Answer::Run(latest)) = answer {
             self.on_latest_run(latest);
             self.runs.has_begun = self.runs.run == Some(latest);
@@ -155,17 +194,60 @@ impl Ctx {
             return;
         }
         // One answer may name a run that this home had not heard the end of.
-        if runs.failures > 0 || answer.is_err() {
-            let at_least_ms = answer.as_ref().err().map_or(0, Lost::retry_ms);
-            runs.retry_ms =
-                self.now_ms + backoff_ms(runs.failures.min(4), &mut self.rng).max(at_least_ms);
+        match runs.failures > 0 || answer.is_err() {
+            true => self.pause_runs(&answer),
+            false => runs.failures = 1,
         }
-        runs.failures += 1;
         if let Err(Lost::Failed(failure @ (Failure::Unavailable { .. } | Failure::Denied(_)))) =
             answer
         {
-            runs.obstacle = Some(failure);
+            self.runs.obstacle = Some(failure);
         }
+    }
+
+    /// Whether no earlier run can have a message saved any more. If one can, its end is on its way.
+    /// This process's run must have begun.
+    pub(crate) fn end_earlier_runs(&mut self) -> bool {
+        let runs = &mut self.runs;
+        if runs.may_have_a_rival && !runs.is_asking && runs.retry_ms <= self.now_ms {
+            let before = runs.row.latest.number;
+            (runs.is_asking, runs.ending) = (true, Some(before));
+            self.session.call(self.now_ms, Tag::Run, Request::EndRuns { before });
+        }
+        !runs.may_have_a_rival
+    }
+
+    fn on_runs_ended(&mut self, before: u64, answer: Result<Answer, Lost>) {
+        let runs = &mut self.runs;
+        if !matches!(answer, Ok(Answer::Done)) {
+            return self.pause_runs(&answer);
+        }
+        if runs.run.is_some_and(|run| run.number == before) {
+            (runs.may_have_a_rival, runs.failures) = (false, 0);
+            // What was heard before may lack their last messages.
+            runs.forget(&mut self.db);
+            self.signals.push_back(Signal::Refresh);
+        }
+    }
+
+    /// A shard takes no message of a run below `least`. It may know of a run that a restore has
+    /// taken from the account's shard, so the next one is numbered above it in any case.
+    pub(crate) fn on_run_refused(&mut self, least: u64) {
+        let runs = &mut self.runs;
+        let number = runs.run.map_or(runs.sending, |run| run.number);
+        if number < least && (runs.run.is_some() || runs.has_begun) {
+            runs.row.highest = runs.row.highest.max(least);
+            runs.give_way(&mut self.db);
+            // Two copies that took turns at once would each end the other's before it had sent.
+            runs.evictions += 1;
+            runs.retry_ms = self.now_ms + backoff_ms(runs.evictions.min(6), &mut self.rng);
+        }
+    }
+
+    fn pause_runs(&mut self, answer: &Result<Answer, Lost>) {
+        let at_least_ms = answer.as_ref().err().map_or(0, Lost::retry_ms);
+        let pause_ms = backoff_ms(self.runs.failures.min(4), &mut self.rng).max(at_least_ms);
+        (self.runs.retry_ms, self.runs.failures) = (self.now_ms + pause_ms, self.runs.failures + 1);
     }
 
     /// Takes a majority's word on the device's latest run.
@@ -181,8 +263,7 @@ impl Ctx {
         runs.row.unanswered = runs.run.filter(|run| is_own && *run != latest).into_iter().collect();
         (runs.row.latest, runs.row.highest) = (latest, runs.row.highest.max(latest.number));
         if !is_own {
-            (runs.run, runs.has_begun) = (None, false);
-            runs.forget(&mut self.db);
+            runs.give_way(&mut self.db);
             self.signals.push_back(Signal::Refresh);
         }
         self.db.put(Table::Runs.key(), &runs.row);

@@ -73,6 +73,7 @@ fn vectors() -> Value {
     let group = ChatId::group(&account, &[12; 16]);
     let hint = Hint { target: Target::new(group, 300, &tip.hash), audience: Audience::Everyone };
     let append = Append {
+        run: None,
         attempt: 0,
         key_record: Default::default(),
         entry: second.clone().into(),

@@ -35,7 +35,7 @@ pub fn check(mut input: &[u8]) -> bool {
     let standings = ACCOUNTS.iter().map(|account| (*account, standing(account))).collect();
     shard.apply(
         1,
-        &Command::SetStandings { bars: Vec::new(), shard: 0, standings }.encode(),
+        &Command::SetStandings { runs: Vec::new(), bars: Vec::new(), shard: 0, standings }.encode(),
         &mut kv,
     );
 
@@ -154,6 +154,7 @@ pub(crate) fn script() -> Vec<Append> {
     ];
     let append =
         |(id, (account, body, sealed_to)): (u8, (AccountId, Body, Vec<AccountId>))| Append {
+            run: None,
             attempt: 0,
             key_record: Default::default(),
             entry: Arc::new(Entry {

@@ -37,7 +37,14 @@ fn a_stranger_gets_the_same_answers_whether_or_not_two_people_have_talked() {
             };
             entry.sign(keys.signing());
             let (key_record, seals, hints) = Default::default();
-            Request::Append(Append { attempt: 0, key_record, entry: entry.into(), seals, hints })
+            Request::Append(Append {
+                run: None,
+                attempt: 0,
+                key_record,
+                entry: entry.into(),
+                seals,
+                hints,
+            })
         };
         let (from, filter) = (End::Oldest, Filter::All);
         [

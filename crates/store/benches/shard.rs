@@ -150,7 +150,7 @@ impl Bench {
         let target = Target::new(ChatId(self.rng.random()), 1_000, &tip.hash);
         let hints = vec![Hint { target, audience: Audience::Only(Vec::new()) }];
         let (append, at_ms) = (
-            Append { attempt: 0, key_record: Default::default(), entry, seals, hints },
+            Append { run: None, attempt: 0, key_record: Default::default(), entry, seals, hints },
             1 << 41 | self.now_ms,
         );
         self.propose(Command::Append { append, hash: tip.hash, voucher: 1, at_ms })
@@ -163,7 +163,12 @@ impl Bench {
             (account, Standing { index: 1, epoch: FactId(account.0), devices })
         };
         let (shard, standings) = (id.shard(SHARDS), accounts.map(standing).into());
-        self.propose(Command::SetStandings { bars: Vec::new(), shard, standings })?;
+        self.propose(Command::SetStandings {
+            runs: Vec::new(),
+            bars: Vec::new(),
+            shard,
+            standings,
+        })?;
         let seat = |account: AccountId| Seat { account, epoch: FactId(account.0), admin: false };
         let record = KeyRecord {
             generation: 1,

@@ -60,6 +60,9 @@ pub enum Command {
         standings: Vec<(AccountId, Standing)>,
         #[serde(deserialize_with = "or_default")]
         bars: Vec<Bar>,
+        /// From a `Register`: each device's latest run, which ends its earlier ones here.
+        #[serde(deserialize_with = "or_default")]
+        runs: Vec<(Caller, u64)>,
     },
     /// Clears the outbox of `shard`: `at` has each account's standing of that index.
     Told { shard: ShardId, at: ShardId, accounts: Vec<(AccountId, u64)> },
@@ -114,6 +117,8 @@ pub enum Command {
     Assured { shard: ShardId, by: u64 },
     /// Tells `shard` the time, which its [`Watch`](crate::Watch) asks for.
     Tick { shard: ShardId, times: Times },
+    /// Has `shard` refuse the device's messages of runs with numbers below `before`.
+    EndRuns { shard: ShardId, caller: Caller, before: u64 },
 }
 
 /// A question for one replica. How current the answer is depends on the caller's read barrier.
@@ -252,8 +257,14 @@ impl Command {
             [1, APPEND, rest @ ..] => {
                 let ((attempt, entry, seals, hints), hash, voucher, at_ms) =
                     postcard::from_bytes(rest).map_err(malformed)?;
-                let append =
-                    Append { attempt, entry, seals, hints, key_record: Default::default() };
+                let append = Append {
+                    run: None,
+                    attempt,
+                    entry,
+                    seals,
+                    hints,
+                    key_record: Default::default(),
+                };
                 Ok((1, Self::Append { append, hash, voucher, at_ms }))
             }
             [1..=COMMAND_VERSION, ..] => postcard::from_bytes(bytes).map_err(malformed),
@@ -284,6 +295,7 @@ impl Placed for Command {
             Self::Append { append, .. } => append.entry.chat.shard(shards),
             Self::Fence { chat, .. } => chat.shard(shards),
             Self::BeginRun { caller, .. } => caller.account.shard(shards),
+            Self::EndRuns { shard, .. } => *shard,
             Self::Consent { chat, .. } => chat.shard(shards),
             Self::Charge { shard, .. }
             | Self::Leap { shard, .. }

@@ -48,6 +48,8 @@ pub(crate) enum Space {
     Abandoned = 16,
     /// Account, device: the device's latest run.
     Run = 20,
+    /// Account, device: the lowest number of a run whose messages this shard takes.
+    LeastRun = 70,
     /// Nothing: the shard's last entry.
     LastEntry = 21,
     /// Account: the offer id that it last asked for here in vain.

@@ -45,6 +45,7 @@ impl Mend {
             Command::Append { .. }
             | Command::Fence { .. }
             | Command::BeginRun { .. }
+            | Command::EndRuns { .. }
             | Command::Claim { .. }
             | Command::Propose { .. }
             | Command::Vote { .. }

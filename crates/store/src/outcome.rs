@@ -27,8 +27,8 @@ pub enum Outcome {
     HeldFacts(usize),
     /// What a key may do.
     Session(Session),
-    /// An account's standing and bars, to be set at the shard that it has just registered.
-    Standing(Standing, Vec<Bar>),
+    /// An account's standing, bars and latest runs, to be set at the shard that it has just registered.
+    Standing(Standing, Vec<Bar>, Vec<(crate::Caller, u64)>),
     /// These accounts have no standing at the shard.
     Unregistered(Vec<AccountId>),
     /// The shards that may hold an account's conversations, in rising order.

@@ -199,6 +199,10 @@ impl Shard {
                 chats.fence(&chat, &caller, voucher, attempt, kv)?;
                 return Ok((Work::Job(chats.fenced(&chat, &caller, kv)), None));
             }
+            Command::EndRuns { caller, before, .. } => {
+                runs::end(&caller, before, kv);
+                (Answer::Done, None)
+            }
             Command::BeginRun { caller, after, run } => {
                 (Answer::Run(runs::begin(&caller, after, run, kv)), None)
             }
@@ -252,7 +256,8 @@ impl Shard {
             Command::Register { account, at } => {
                 let (standing, change) = accounts.register(&account, at, kv)?;
                 let bars = account::bars(&account, &standing, kv);
-                return Ok((Work::Ready(Ok(Outcome::Standing(standing, bars))), change));
+                let runs = runs::numbers(account, &standing.devices, kv);
+                return Ok((Work::Ready(Ok(Outcome::Standing(standing, bars, runs))), change));
             }
             Command::Reregister { account, at } => {
                 accounts.reregister(&account, at, kv);
@@ -285,7 +290,8 @@ impl Shard {
                 account::revive(&account, kv);
                 (Answer::Done, None)
             }
-            Command::SetStandings { standings, bars, .. } => {
+            Command::SetStandings { standings, bars, runs, .. } => {
+                runs.iter().for_each(|(who, before)| runs::end(who, *before, kv));
                 let set =
                     standings.iter().map(|(id, new)| (*id, chats.set_standing(id, new, &bars, kv)));
                 (Answer::Published(set.collect()), None)

@@ -278,6 +278,11 @@ pub enum StaleReason {
         /// When to try again.
         retry_ms: u32,
     },
+    /// Another copy of the home has ended the message's run.
+    Run {
+        /// The lowest number that is still taken.
+        least: u64,
+    },
 }
 
 /// A conversation as one device needs to see it.

@@ -177,6 +177,12 @@ pub enum Request {
     StanceTurn,
     /// As `Submit`, for facts that the cluster has held and lost, and that have no receipts.
     Resubmit(Vec<(Fact, FactSecrets)>),
+    /// Has every shard of the account refuse the device's messages of runs with lower numbers. Safe
+    /// to repeat. Answered `Done`.
+    EndRuns {
+        /// The number of the caller's own run.
+        before: u64,
+    },
 }
 
 /// Proof that the caller holds a key of an account.
@@ -237,6 +243,8 @@ pub struct Append {
     /// The start of the entry hash of the key record that a message is under, or that a key record
     /// follows. After a loss of data another record may have its generation. Zero is not checked.
     pub key_record: LogHash,
+    /// Beside a message, the number of the run that chose its hints. `None` is not checked.
+    pub run: Option<u64>,
 }
 
 /// Asks for the entries with `after < seq <= until` that the caller's account may read.

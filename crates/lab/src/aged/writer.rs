@@ -82,8 +82,10 @@ impl Conversation {
         };
         let shard = chat.shard(replicas.len() as u16);
         let standings = pens.iter().map(standing).collect();
-        replicas[usize::from(shard)]
-            .apply(&Command::SetStandings { bars: Vec::new(), shard, standings }.encode());
+        replicas[usize::from(shard)].apply(
+            &Command::SetStandings { runs: Vec::new(), bars: Vec::new(), shard, standings }
+                .encode(),
+        );
         let members = Members::founded(Origin::Direct, &accounts[0], &accounts)?.list;
         let roster = members.iter().map(|member| Seat {
             account: member.account,
@@ -152,6 +154,7 @@ impl Conversation {
             None => Hash(rng.random()),
         };
         let append = Append {
+            run: None,
             attempt,
             entry: Arc::new(entry),
             seals,

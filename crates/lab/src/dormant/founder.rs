@@ -151,6 +151,6 @@ impl Founder {
         };
         entry.sign(self.first_device.signing());
         let (entry, hints, key_record) = (Arc::new(entry), Vec::new(), Default::default());
-        Ok(Append { attempt: 0, entry, seals, hints, key_record })
+        Ok(Append { run: None, attempt: 0, entry, seals, hints, key_record })
     }
 }

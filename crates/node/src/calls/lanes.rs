@@ -55,7 +55,7 @@ impl Cost {
             | Request::Proposals
             | Request::Acquaintances { .. } => (Kind::Own, 1),
             Request::Facts { account, .. } if *account == user.account => (Kind::Own, 1),
-            Request::Removal => (Kind::Removal, 1),
+            Request::Removal | Request::EndRuns { .. } => (Kind::Removal, 1),
             // This asks for a cut alone, and a device asks for many of those at once.
             Request::Proof { after_n: u64::MAX, .. } => (Kind::Open, 1),
             Request::Proof { .. } => (Kind::Proof, 1),

@@ -248,6 +248,7 @@ impl Node {
             Request::BeginRun { after, run } => {
                 Step::Do(Command::BeginRun { caller: who, after, run })
             }
+            Request::EndRuns { before } => return Ok(Start::Plan(plan::end_runs(who, before))),
             Request::Read(read) => return Ok(Start::Page(account, read)),
             Request::BackedUp(chat) => return Ok(Start::Plan(plan::backed_up(chat.shard(shards)))),
             Request::Removal => return Ok(Start::Plan(plan::removal(who, shards))),

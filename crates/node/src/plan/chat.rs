@@ -36,17 +36,28 @@ fn fetch_standings(shard: ShardId, accounts: Vec<AccountId>, last: Step) -> Plan
     let registrations =
         accounts.iter().map(|&account| Step::Do(Command::Register { account, at: shard }));
     all(registrations.collect(), move |outcomes| {
-        let mut bars = Vec::new();
+        let (mut bars, mut runs) = (Vec::new(), Vec::new());
         let standing = |(account, outcome)| match outcome {
-            Outcome::Standing(standing, its) => {
-                bars.extend(its);
+            Outcome::Standing(standing, its_bars, its_runs) => {
+                bars.extend(its_bars);
+                runs.extend(its_runs);
                 Ok((account, standing))
             }
             _ => unexpected(),
         };
         let standings =
             accounts.into_iter().zip(outcomes).map(standing).collect::<Result<_, _>>()?;
-        Step::Do(Command::SetStandings { shard, standings, bars }).then(|_| last.last())
+        Step::Do(Command::SetStandings { shard, standings, bars, runs }).then(|_| last.last())
+    })
+}
+
+/// Ends a device's earlier runs at each shard of its account (D9). A shard that registers later is
+/// told of the latest run then.
+pub(crate) fn end_runs(caller: Caller, before: u64) -> Planned {
+    Step::current(Query::Shards { account: caller.account }).then(move |outcome| {
+        let Outcome::Shards(shards) = outcome else { return unexpected() };
+        let end = |shard| Step::Do(Command::EndRuns { shard, caller, before });
+        all(shards.into_iter().map(end).collect(), |_| Ok(Plan::Answer(Answer::Done)))
     })
 }
 

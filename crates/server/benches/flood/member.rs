@@ -152,6 +152,7 @@ impl Member {
         };
         self.tip = entry.sign(self.keys.signing());
         Append {
+            run: None,
             attempt: 0,
             key_record: Default::default(),
             entry: entry.into(),

@@ -68,6 +68,7 @@ fn the_cuts_of_a_thief_who_wrote_in_every_shard_of_a_large_cluster_fit_a_frame()
             entry.sign(thief.signing());
             let (seals, hints) = Default::default();
             Request::Append(Append {
+                run: None,
                 attempt: 0,
                 entry: entry.into(),
                 seals,

@@ -271,8 +271,7 @@ fn a_key_is_compared_in_a_cache_that_holds_only_its_id() {
 }
 
 #[test]
-#[should_panic(expected = "the first was saved before the second was begun")]
-fn known_issue_two_copies_of_a_home_keep_one_order_before_either_hears_of_the_other() {
+fn two_copies_of_a_home_keep_one_order_before_either_hears_of_the_other() {
     let (mut world, [ada, bob], club) = club(3);
     world.stop(bob);
     world.say(ada, "@bob", "before");
@@ -294,8 +293,7 @@ fn known_issue_two_copies_of_a_home_keep_one_order_before_either_hears_of_the_ot
 }
 
 #[test]
-#[should_panic(expected = "the first was saved before the second was begun")]
-fn known_issue_two_copies_of_a_home_keep_one_order_when_a_run_ends_with_a_message_on_its_way() {
+fn two_copies_of_a_home_keep_one_order_when_a_run_ends_with_a_message_on_its_way() {
     let (mut world, [ada, bob], club) = club(3);
     world.stop(ada);
     let copy = world.storage(ada).snapshot();
@@ -321,6 +319,77 @@ fn known_issue_two_copies_of_a_home_keep_one_order_when_a_run_ends_with_a_messag
     world.sync(bob);
     let place = |text| world.shown(bob).iter().position(|it| it == text).expect("it is shown");
     assert!(place("first") < place("second"), "the first was saved before the second was begun");
+}
+
+#[test]
+fn two_copies_of_a_home_keep_one_order_on_a_shard_that_their_account_joins_later() {
+    let mut world = World::with(3, lanternpost_sim::Setup { shards: 32, ..Default::default() });
+    let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+    let club = world.create_group(ada, "club", &["bob"]);
+    world.sync(bob);
+    world.stop(bob);
+    world.say(ada, "club", "before");
+    let copy = world.storage(ada).snapshot();
+    let twin = world.add_device_on(copy, Default::default());
+    world.filter(move |who, frame| match frame {
+        Frame::Down(FromNode::Notice(_), _) if who == ada => Verdict::Hold,
+        _ => Verdict::Pass,
+    });
+    world.say(twin, "club", "first");
+    world.say(ada, "@bob", "second");
+    lose_shard(&mut world, vec![bob], club);
+    world.restart(bob);
+    world.run_for(1_000);
+    world.release();
+    world.sync(bob);
+    assert_eq!(world.shown(bob), ["before", "first", "second"]);
+}
+
+#[test]
+fn two_copies_of_a_home_that_send_without_pause_both_get_their_messages_saved() {
+    for seed in 0..8 {
+        let (mut world, [ada, bob], _) = club(seed);
+        world.say(ada, "@bob", "before");
+        let copy = world.storage(ada).snapshot();
+        let twin = world.add_device_on(copy, Default::default());
+        let mut tickets = Vec::new();
+        for text in numbered(100) {
+            tickets.push(world.start_send(ada, "club", &text));
+            tickets.push(world.start_send(
+                twin,
+                if seed % 2 == 0 { "@bob" } else { "club" },
+                &text,
+            ));
+            world.run_for(1 << seed);
+        }
+        for ticket in tickets {
+            assert_eq!(world.finish_send(ticket).status, SendStatus::Saved, "seed {seed}");
+        }
+        world.sync(bob);
+        assert_eq!(world.shown(bob).len(), 201);
+    }
+}
+
+/// As after a restore that has taken the account's shard back further than the others.
+#[test]
+fn a_home_sends_although_a_shard_knows_of_a_run_that_its_account_does_not() {
+    let (mut world, [ada, _], _) = club(3);
+    let (account, keys) = world.keys(ada);
+    assert_eq!(world.ask(1, account, &keys, Request::EndRuns { before: 9 }), Ok(Answer::Done));
+    world.say(ada, "club", "saved");
+    assert_eq!(copies_reported(&world, ada), 0);
+}
+
+#[test]
+fn a_first_message_is_refused_while_the_shard_of_its_own_account_is_out_of_reach() {
+    let (mut world, [ada, _], _) = club(2);
+    world.stop(ada);
+    world.filter(|_, frame| match frame {
+        Frame::Up(call) if matches!(call.request, Request::BeginRun { .. }) => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    world.restart(ada);
+    assert!(matches!(world.send(ada, "club", "never").status, SendStatus::Refused(_)));
 }
 
 #[test]

@@ -56,6 +56,7 @@ fn a_member_cannot_stall_a_group_by_naming_an_epoch_that_no_one_can_fetch() {
     }
     leave.sign(keys.signing());
     let append = Append {
+        run: None,
         attempt: 0,
         key_record: Default::default(),
         entry: leave.into(),

@@ -84,7 +84,7 @@ fn a_leaving_comes_back_from_a_device_that_had_never_written_and_outlasts_its_re
 /// What the store answers if `who` sends the entry of `lie`.
 fn offer(world: &mut World, who: Who, lie: &Stored) -> Result<Answer, Failure> {
     let (entry, (seals, hints, key_record)) = (lie.entry.clone(), Default::default());
-    let append = Request::Append(Append { attempt: 0, entry, seals, hints, key_record });
+    let append = Request::Append(Append { run: None, attempt: 0, entry, seals, hints, key_record });
     let (account, keys) = world.keys(who);
     world.ask(1, account, &keys, append)
 }
@@ -203,7 +203,7 @@ fn known_issue_a_group_carries_on_although_its_admins_lost_leaving_was_written_b
     let before = log(&mut world, bob, chat);
     let entry = forge(&mut world, ada, &before, |_| Body::Leave).entry;
     let (seals, hints, key_record) = Default::default();
-    let append = Append { attempt: 0, entry, seals, hints, key_record };
+    let append = Append { run: None, attempt: 0, entry, seals, hints, key_record };
     ask_as(&mut world, ada, Request::Append(append));
     assert_eq!(members(&mut world, bob, chat), "bob cyd");
     restore(&mut world, &backup, &[ada]);

@@ -330,6 +330,7 @@ fn hints_past_their_limits_are_refused() {
         let audience = Audience::Only(vec![[0; 8]; named]);
         let hints = vec![Hint { target: Target::new(y, 1, &Default::default()), audience }; count];
         let append = Append {
+            run: None,
             attempt: 0,
             key_record: Default::default(),
             entry: entry.clone(),

@@ -403,6 +403,7 @@ fn a_leaving_that_is_dated_back_earns_no_return_at_the_next_restore() {
     let mut entry = Entry { id: stamp(0xff, 0, 0), ..(*leaving).clone() };
     entry.sign(world.keys(cyd).1.signing());
     let append = Append {
+        run: None,
         attempt: 0,
         key_record: Default::default(),
         entry: entry.into(),

@@ -101,7 +101,11 @@ impl Outbox {
             let accounts = standings.iter().map(|(id, standing)| (*id, standing.index)).collect();
             let told = Command::Told { shard: from, at, accounts };
             let bars = standings.iter().flat_map(|(id, _)| &self.owed[id].bars).copied().collect();
-            Telling { at, tell: Command::SetStandings { shard: at, standings, bars }, told }
+            Telling {
+                at,
+                tell: Command::SetStandings { runs: Vec::new(), shard: at, standings, bars },
+                told,
+            }
         };
         batches.into_iter().map(telling).collect()
     }

@@ -10,6 +10,7 @@ use lanternpost_wire::{Append, Body, Denial, Entry, KeyRecord, LogHash, Members,
 
 use super::standing::{held, seats};
 use super::state::{Access, Circle, KeyState, Log, Status, Writer};
+use crate::{Caller, runs};
 
 /// The conversation as an entry finds it.
 pub(super) struct Scene<'a> {
@@ -54,6 +55,11 @@ impl Scene<'_> {
         require(writer.status == Status::Unbarred || broken(Rule::S4), Denial::Removed)?;
         require(self.may_write(entry), Denial::NotInChat)?;
         require(append.attempt >= writer.attempt, StaleReason::Attempt)?;
+        if let Some(run) = append.run {
+            let least =
+                runs::least(&Caller { account: entry.account, device: entry.device }, self.kv);
+            require(run >= least, StaleReason::Run { least })?;
+        }
         require((entry.n, entry.prev) == (writer.tip.n + 1, writer.tip.hash), StaleReason::Chain)?;
         let is_unnamed = [append.key_record, log.record].contains(&LogHash::default());
         require(is_unnamed || append.key_record == log.record, StaleReason::Generation)?;

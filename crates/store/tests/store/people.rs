@@ -158,6 +158,7 @@ impl Pen {
             signature: Signature(world.rng.random()),
         };
         Append {
+            run: None,
             attempt: self.attempt,
             key_record: Default::default(),
             entry: Arc::new(entry),

@@ -173,11 +173,12 @@ impl World {
 
     /// Registers at the account, and returns the second half of the registration.
     pub fn begin_registration(&mut self, account: AccountId, at: ShardId) -> Command {
-        let Ok(Outcome::Standing(standing, bars)) = self.apply(Command::Register { account, at })
+        let Ok(Outcome::Standing(standing, bars, runs)) =
+            self.apply(Command::Register { account, at })
         else {
             panic!("the account exists");
         };
-        Command::SetStandings { bars, shard: at, standings: vec![(account, standing)] }
+        Command::SetStandings { runs, bars, shard: at, standings: vec![(account, standing)] }
     }
 
     pub fn register(&mut self, account: AccountId, chat: ChatId) {

@@ -98,6 +98,7 @@ impl Sender<'_> {
         (outbox.retry, outbox.outage) = (Retry::default(), Some(false));
         let draft = std::mem::take(&mut job.drafts).into_iter().find(|draft| draft.tip == tip);
         if job.is_message() {
+            cx.runs.on_saved();
             self.remember_saved(cx, &saved, draft.as_ref().map(|it| it.coverage));
         }
         let Some(entry) = draft.map(|draft| draft.append.entry) else {
@@ -176,6 +177,9 @@ impl Sender<'_> {
         let is_behind = stale.tip.n < self.log.tip.n;
         self.log.learn_tip(stale.tip);
         self.log.attempt = self.log.attempt.max(stale.attempt);
+        if let StaleReason::Run { least } = stale.reason {
+            cx.on_run_refused(least);
+        }
         if !is_this_round {
             return;
         }
@@ -205,7 +209,7 @@ impl Sender<'_> {
             StaleReason::Chain => outbox.window = (outbox.window / 2).max(8),
             StaleReason::Cut => job.denied = Some(Error::refused("the cut is not due")),
             _ if stale.generation != store.generation => {}
-            StaleReason::Attempt | StaleReason::Generation => {}
+            StaleReason::Attempt | StaleReason::Generation | StaleReason::Run { .. } => {}
             StaleReason::Unregistered(accounts) => store.unregistered = accounts,
             StaleReason::TooSoon { retry_ms } => {
                 store.wait_until_ms = cx.now_ms + u64::from(retry_ms).min(MAX_WAIT_MS);

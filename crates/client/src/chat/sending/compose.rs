@@ -69,6 +69,7 @@ impl Sender<'_> {
         let n = after.n.saturating_add(1);
         let epoch = facts::own_epoch(cx).ok_or(Stop::Wait)?;
         let (mut generation, mut hints) = (self.members.roster.generation, Vec::new());
+        let run = (job.is_message() && !facts::plays_thief(cx)).then(|| cx.runs.sending());
         let (body, seals) = match job.task.clone() {
             Task::Message { envelope, keyed, .. } => {
                 let key;
@@ -81,6 +82,7 @@ impl Sender<'_> {
                     let mut draft = draft.clone();
                     draft.append.hints =
                         self.shared.last_sent.hints(cx, &self.members.roster, chat);
+                    draft.append.run = run;
                     return Ok(draft);
                 }
                 let root = facts::root_at(cx, account, epoch).ok_or(Stop::Wait)?;
@@ -118,7 +120,7 @@ impl Sender<'_> {
         let key_record = record
             .filter(|_| is_verified)
             .map_or_else(LogHash::default, |it| LogHash::of(&it.hash));
-        let append = Append { attempt: 0, entry: Arc::new(entry), seals, hints, key_record };
+        let append = Append { attempt: 0, entry: Arc::new(entry), seals, hints, key_record, run };
         let coverage = self.shared.last_sent.coverage(&cx.db, &self.members.roster);
         Ok(Draft { append, tip, generation, coverage })
     }

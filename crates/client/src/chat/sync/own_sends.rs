@@ -59,9 +59,9 @@ impl FindOwnSends {
         if scheduler.load().messages == 0 || !cx.online() {
             return false;
         }
-        let has_begun = cx.begin_run();
+        let is_alone = cx.begin_run() && cx.end_earlier_runs();
         self.has_compared = self.has_compared || self.compare(cx, scheduler, alarm);
-        if has_begun
+        if is_alone
             && self.has_compared
             && cx.runs.may_have_forgotten()
             && self.has_found_all(cx, scheduler, alarm, online_ms + SHORT_MS)
@@ -69,7 +69,11 @@ impl FindOwnSends {
             cx.runs.found_all();
             self.lookups.clear();
         }
-        self.has_compared && cx.runs.allow_sending() || facts::plays_thief(cx)
+        let may_send = self.has_compared && cx.runs.allow_sending();
+        if may_send {
+            cx.runs.begin_sending();
+        }
+        may_send || facts::plays_thief(cx)
     }
 
     /// Says whether each conversation with a remembered message is known to stand, has been rewound,
