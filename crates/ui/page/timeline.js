@@ -24,6 +24,8 @@ export class Timeline {
   #queue = Promise.resolve();
   #retry = 0;
   #paging = false;
+  /** While it opens, the end may be drawn only to be measured. */
+  #opening = false;
   /** Whether the window was at its end when it last moved, and so should stay there. */
   #follows = true;
   #top = 0;
@@ -68,7 +70,7 @@ export class Timeline {
 
   /** Whether the newest message is in sight. */
   get atEnd() {
-    return !this.#hasNewer && this.#follows;
+    return !this.#opening && !this.#hasNewer && this.#follows;
   }
 
   get #below() {
@@ -78,10 +80,15 @@ export class Timeline {
   /** Shows the end, or the first unread message if the end would hide it. */
   open() {
     return this.#inTurn(async () => {
-      await this.#showEnd(true);
-      const line = this.list.querySelector(".new")?.getBoundingClientRect();
-      const inSight = line && line.top >= this.node.getBoundingClientRect().top;
-      if (this.#firstNew !== null && !inSight) await this.#showAround(this.#firstNew);
+      this.#opening = true;
+      try {
+        await this.#showEnd(true);
+        const line = this.list.querySelector(".new")?.getBoundingClientRect();
+        const inSight = line && line.top >= this.node.getBoundingClientRect().top;
+        if (this.#firstNew !== null && !inSight) await this.#showAround(this.#firstNew);
+      } finally {
+        this.#opening = false;
+      }
     });
   }
 

@@ -249,3 +249,25 @@ test("eight tabs all work, also once the first is closed", async () => {
   for (const tab of tabs) await message(tab, "to the rest").waitFor();
   await page.context().close();
 });
+
+test("a chat that opens at its first unread message does not mark the rest as read", async () => {
+  const { page, tell } = await pair("uma", "vic");
+  await leaveChat(page);
+  tell(numbered("unread", 300));
+  await entry(page, "@vic").getByText("unread 299").waitFor();
+  /** @type {number[]} */
+  const marks = [];
+  await page.route("**/api/run", async (route) => {
+    const { read, history } = route.request().postDataJSON();
+    if (read) marks.push(read.seq);
+    // The end has been drawn, and two frames let its scrolling be heard of.
+    for (let frame = 0; history?.before && frame < 2; frame++) {
+      await page.evaluate(() => new Promise(requestAnimationFrame));
+    }
+    await route.fallback();
+  });
+  await entry(page, "@vic").click();
+  await page.getByText("unread 0", { exact: true }).waitFor();
+  assert.deepEqual(marks, []);
+  await page.unrouteAll({ behavior: "wait" });
+});
