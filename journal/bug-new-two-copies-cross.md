@@ -28,7 +28,7 @@ In `crates/sim/tests/chats/homes.rs`, the first two were expected to fail until 
 - `a_home_sends_although_a_shard_knows_of_a_run_that_its_account_does_not`
 
 ## What it cost
-`Append` has a new field, and there is a new request and a new command. Commands that 0.2.0 logged name no run, and are not checked. Saving a message takes one more point read at each replica, which was not measured.
+`Append` has a new field, and there is a new request and a new command. Commands have version 3. Earlier ones name no run, and are not checked. I first left the version alone, and `stored_data_of_every_format_still_opens` lost the message that was only in a log. Saving a message takes one more point read at each replica, which was not measured.
 
 After a crash, the first message waits for a commit at each of the account's shards and a second round of `Moved`. A shard that answers reads but can't write, as with full disks, now holds that message up too.
 

@@ -23,8 +23,8 @@ use crate::{
 ///
 /// A log may still hold commands of version 1, which another replica applied before an upgrade.
 /// They must give the same state here, so a rule that came with version 2 does not apply to them.
-const COMMAND_VERSION: u8 = 2;
-/// The tag of [`Command::Append`], whose entry named no key record in version 1.
+const COMMAND_VERSION: u8 = 3;
+/// The tag of [`Command::Append`], whose entry named no key record in version 1, and no run in version 2.
 const APPEND: u8 = 0;
 
 /// A change to one shard. Unless stated, it is answered `Answer::Done`.
@@ -266,6 +266,12 @@ impl Command {
                     key_record: Default::default(),
                 };
                 Ok((1, Self::Append { append, hash, voucher, at_ms }))
+            }
+            [2, APPEND, rest @ ..] => {
+                let ((attempt, entry, seals, hints, key_record), hash, voucher, at_ms) =
+                    postcard::from_bytes(rest).map_err(malformed)?;
+                let append = Append { attempt, entry, seals, hints, key_record, run: None };
+                Ok((2, Self::Append { append, hash, voucher, at_ms }))
             }
             [1..=COMMAND_VERSION, ..] => postcard::from_bytes(bytes).map_err(malformed),
             // Skipping it would leave this replica different from those that understand it.
