@@ -86,7 +86,7 @@ impl App {
         let mut reader = Reader::new(self, from, out).await?;
         let mut pulse = self.device.pulse();
         let seen = pulse.borrow_and_update().clone();
-        let (mut told_held, mut offline) = (ToldHeld::default(), false);
+        let (mut told_held, mut offline, mut told_why) = (ToldHeld::default(), false, None);
         loop {
             let catching_up = async {
                 let caught_up = reader.catch_up().await?;
@@ -111,6 +111,19 @@ impl App {
                 Err(Error::NotCurrent | Error::Unreachable) => {
                     offline = true;
                     out.emit(Event::Offline).await?;
+                }
+                // A suspension or a bar may end, as it may after `ready`.
+                Err(error @ (Error::Restricted(_) | Error::Barred { .. })) => {
+                    let message = error.to_string();
+                    if told_why.replace(message.clone()).as_ref() != Some(&message) {
+                        out.emit(Event::Warning { message }).await?;
+                        offline = true;
+                        out.emit(Event::Offline).await?;
+                    }
+                    tokio::select! {
+                        () = out.stopped() => return Ok(Outcome::Done),
+                        () = sleep(RETRY_GAP) => {}
+                    }
                 }
                 Err(error) => return reader.end(Err(error)).await,
             }
@@ -832,6 +845,40 @@ mod tests {
             biased;
             offline = offline_until_ready => assert_eq!(offline, 3, "at first, and after each sync that fails"),
             ended = app.watch(Resume { after: Some("start".into()) }, &out) => panic!("it was not said: {:?}", ended.err()),
+        }
+    }
+
+    #[tokio::test]
+    async fn a_watch_that_starts_under_a_suspension_or_a_bar_waits_for_its_end() {
+        let barred = Error::Barred { by: DeviceId::default() };
+        let suspended = Error::Restricted(lanternpost_wire::Limit::Suspended);
+        let syncs = std::sync::Mutex::new(vec![barred, suspended.clone(), suspended]);
+        let app = crate::model::app(Path::new("unused"), move |command| {
+            Ok(Reply::Chat(match command {
+                Ask::Sync => return Err(syncs.lock().unwrap().pop().unwrap_or(Error::Held)),
+                Ask::Chat(ChatCommand::Era) => ChatReply::Era(0),
+                Ask::Chat(ChatCommand::Held) => ChatReply::Held(Vec::new()),
+                Ask::Chat(ChatCommand::Backlogs) => ChatReply::Backlogs(Vec::new()),
+                Ask::Chat(ChatCommand::Inbox { .. }) => ChatReply::Messages(Vec::new()),
+                Ask::Chat(ChatCommand::Recorded { .. }) => ChatReply::Recorded(Vec::new()),
+                Ask::Chat(ChatCommand::Settled) => ChatReply::Unsettled(Vec::new()),
+                _ => return Err(Error::Unreachable),
+            }))
+        });
+        let (out, mut lines) = Out::channel();
+        let until_ready = async {
+            let mut events = Vec::new();
+            while events.last().is_none_or(|event| event != "ready") {
+                events.push(serde_json::to_value(lines.recv().await).unwrap()["event"].clone());
+            }
+            events
+        };
+        tokio::select! {
+            biased;
+            events = until_ready => {
+                assert_eq!(events[..4], ["warning", "offline", "warning", "offline"]);
+            }
+            ended = app.watch(Resume { after: Some("start".into()) }, &out) => panic!("{:?}", ended.err()),
         }
     }
 

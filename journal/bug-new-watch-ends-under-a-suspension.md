@@ -1,0 +1,16 @@
+# A `watch` that started under a suspension or a bar ended
+
+## How it showed
+An independent model tester found it, on real processes. The manual says that the example bots wait out a suspension or a bar. One that was started during either exited 3, and stayed down.
+
+## The cause
+`watch` waited for their end only after `ready`. Its first catching up ended on every error but an outage.
+
+## The fix
+It now warns of the suspension or the bar, says `offline`, and tries again every second. A removed device still exits 3.
+
+## The test
+`a_watch_that_starts_under_a_suspension_or_a_bar_waits_for_its_end`, on a model of the device.
+
+## What it cost
+A script can no longer tell a suspension by the exit code of `watch`. `sync` still exits 3.
