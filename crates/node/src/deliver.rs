@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use lanternpost_identity::{AccountId, DeviceId};
-use lanternpost_store::{AccountChange, Bar, Placed, SavedEntry};
+use lanternpost_replica::ShardId;
+use lanternpost_store::{AccountChange, Bar, Placed, SavedEntry, Standing};
 use lanternpost_wire::{Checkpoint, FromNode, Notice, Role, Stored, encode, to_bytes};
 
 use crate::{
@@ -22,7 +23,7 @@ const COPIES_SLACK_MS: u64 = 2_000;
 
 impl User {
     /// A sign-in's answer may still be on its way: what comes before it is covered by `Moved`.
-    fn takes_pushes(&self) -> bool {
+    pub(crate) fn takes_pushes(&self) -> bool {
         self.role == Some(Role::Member)
     }
 }
@@ -51,11 +52,13 @@ impl Pushes {
 }
 
 impl Node {
-    pub(crate) fn deliver(&mut self, delivery: Delivery) {
+    pub(crate) fn deliver(&mut self, at: (ShardId, u64), delivery: Delivery) {
         match delivery {
             Delivery::Entry { saved, readers, answered } => {
-                self.push_entry(&saved, &readers, answered)
+                self.lose_track();
+                self.push_entry(at, &saved, &readers, answered)
             }
+            Delivery::Standings(all) => all.iter().for_each(|(id, it)| self.heed_standing(id, it)),
             Delivery::Account(change) => self.push_account(&change),
             Delivery::Restricted(account, quota) => self.learn_quota(&account, *quota),
             Delivery::Registered(account) => {
@@ -70,13 +73,19 @@ impl Node {
         }
     }
 
-    fn push_entry(&mut self, saved: &SavedEntry, readers: &[AccountId], answered: bool) {
+    fn push_entry(
+        &mut self,
+        at: (ShardId, u64),
+        saved: &SavedEntry,
+        readers: &[AccountId],
+        answered: bool,
+    ) {
         // The answer came just before, unless it was lost with its link. Any other connection of the
         // author still needs the push.
         let place = Checkpoint { seq: saved.seq, hash: saved.hash };
         let told = self.just_saved.take().filter(|it| answered && it.1 == place).map(|it| it.0);
         saved.bars.iter().for_each(|bar| self.heed(bar));
-        let mut pushes = Pushes::default();
+        let (mut pushes, mut doubted) = (Pushes::default(), Vec::new());
         for reader in readers {
             let wanted =
                 |(conn, user): &(ConnId, &User)| user.takes_pushes() && told != Some(*conn);
@@ -86,15 +95,30 @@ impl Node {
             }
             let frame = pushes.frame(saved.for_reader(reader));
             let mut pushed = 0;
-            for (conn, _) in conns {
+            for (conn, user) in conns {
                 pushed += 1;
-                self.outputs.push_back(Output::ToDevice { conn, frame: frame.clone() });
+                if user.trust == Trust::Watched {
+                    self.outputs.push_back(Output::ToDevice { conn, frame: frame.clone() });
+                } else {
+                    doubted.push((conn, frame.clone()));
+                }
             }
             self.stats.pushes += pushed;
             if pushed > 1 {
                 self.count_copies(reader, pushed - 1, saved);
             }
         }
+        doubted.into_iter().for_each(|(conn, frame)| self.push_if_allowed(conn, at, frame));
+    }
+
+    /// A conversation's shard may know of a removal that this node has not heard of from the account's.
+    fn heed_standing(&mut self, account: &AccountId, standing: &Standing) {
+        let is_out = |(_, user): &(_, &User)| {
+            !matches!(user.role, Some(Role::Out | Role::Recovery))
+                && standing.bars(&user.asker().device, user.voucher)
+        };
+        let conns: Vec<_> = self.sessions.of(account).filter(is_out).map(|it| it.0).collect();
+        conns.into_iter().for_each(|conn| self.doubt(conn));
     }
 
     /// A conversation's shard may know of a bar that this node has not heard of from the account's.
@@ -162,17 +186,24 @@ impl Node {
         }
     }
 
-    /// Some shard's changes may have been missed, among them perhaps a removal.
+    /// Acts on any gap: some shard's changes may have been missed, among them perhaps a removal.
     pub(crate) fn lose_track(&mut self) {
-        for (&conn, session) in &mut self.sessions.by_conn {
-            let Some(user) = &mut session.user else { continue };
-            if user.trust == Trust::Asking {
-                user.has_missed = true;
-            } else {
-                user.trust = Trust::Lapsed;
-            }
-            self.resyncs.insert(conn);
+        if std::mem::take(&mut self.lost_track) {
+            let conns = self.sessions.matching(|session| session.user.is_some());
+            conns.into_iter().for_each(|conn| self.doubt(conn));
         }
+    }
+
+    /// Nothing that has been said of the session counts any more, and its device is to sync.
+    fn doubt(&mut self, conn: ConnId) {
+        let Some(user) = self.sessions.user(conn) else { return };
+        if user.trust == Trust::Asking {
+            user.has_missed = true;
+        } else {
+            user.trust = Trust::Lapsed;
+        }
+        self.withheld.forget(conn);
+        self.resyncs.insert(conn);
     }
 
     pub(crate) fn send_resyncs(&mut self) {

@@ -6,7 +6,7 @@ use std::ops::RangeBounds;
 use foldhash::HashSet;
 use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
-use lanternpost_store::{AccountChange, Change, Commit, Quota, SavedEntry, Shard};
+use lanternpost_store::{AccountChange, Change, Commit, Quota, SavedEntry, Shard, Standing};
 use lanternpost_wire::{Audience, Body, NodeId, account_prefix};
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +32,7 @@ pub(crate) enum Delivery {
     /// The account has a conversation in a shard that is new to it.
     Registered(AccountId),
     Restricted(AccountId, Box<Quota>),
+    Standings(Vec<(AccountId, Standing)>),
 }
 
 #[derive(Debug)]
@@ -262,18 +263,23 @@ impl ShardFeed {
 
 /// Who of its audience is online at `node`, if anyone.
 fn readers_at(presence: &Presence, node: NodeId, change: &Change) -> Option<Vec<AccountId>> {
-    let audience = match change {
+    let told: Vec<_>;
+    let audience: &[_] = match change {
         Change::Entry { audience, .. } => audience,
         Change::Account(AccountChange { account, .. })
         | Change::Registered(account)
         | Change::Restricted(account, _) => std::slice::from_ref(account),
+        Change::Standings(all) => {
+            told = all.iter().map(|(account, _)| *account).collect();
+            &told
+        }
     };
     let online = presence.get(&node)?;
     let readers = audience.iter().filter(|account| online.contains(&account_prefix(account)));
     Some(readers.copied().collect::<Vec<_>>()).filter(|readers| !readers.is_empty())
 }
 
-/// `readers` are in rising order.
+/// An entry's `readers` are in rising order.
 fn deliver(change: &Change, readers: Vec<AccountId>, answered: bool) -> Delivery {
     match change {
         Change::Entry { saved, .. } => {
@@ -291,12 +297,19 @@ fn deliver(change: &Change, readers: Vec<AccountId>, answered: bool) -> Delivery
         Change::Account(change) => Delivery::Account(change.clone()),
         Change::Registered(account) => Delivery::Registered(*account),
         Change::Restricted(account, quota) => Delivery::Restricted(*account, quota.clone()),
+        Change::Standings(all) => {
+            Delivery::Standings(all.iter().filter(|it| readers.contains(&it.0)).cloned().collect())
+        }
     }
 }
 
 /// About how much memory a kept change holds.
 fn weight(change: &Change) -> usize {
-    let Change::Entry { saved, .. } = change else { return 200 };
+    let saved = match change {
+        Change::Entry { saved, .. } => saved,
+        Change::Standings(all) => return 300 * all.len(),
+        _ => return 200,
+    };
     let body = match &saved.entry.body {
         Body::Message { ciphertext, .. } => ciphertext.len(),
         _ => saved.seals.len() * 1300,

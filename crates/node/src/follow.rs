@@ -55,7 +55,8 @@ pub(crate) struct Follower {
 
 /// What news means for this node's devices.
 pub(crate) enum Heard {
-    Delivery(Delivery),
+    /// With its index at the shard.
+    Delivery(u64, Delivery),
     /// Pushes may have been missed.
     Gap,
     Nothing,
@@ -129,7 +130,7 @@ impl Follower {
         };
         let (index, heard) = match news {
             News::Change { index, .. } if Some(index) <= following.cursor => return Heard::Nothing,
-            News::Change { index, delivery } => (index, Heard::Delivery(delivery)),
+            News::Change { index, delivery } => (index, Heard::Delivery(index, delivery)),
             News::Progress(index) => (index, Heard::Nothing),
             // The shard may have lost the end of its log, so the cursor can go back.
             News::Gap { index, leap } => {

@@ -12,7 +12,7 @@ use crate::{
     addresses::Addresses,
     allowance::Allowances,
     backup,
-    calls::{AfterRound, Journals, Lanes, Meter, Paused, Running, Waiter},
+    calls::{AfterRound, Journals, Lanes, Meter, Paused, Running, Waiter, Withheld},
     clocks::Clocks,
     feed::Feed,
     follow::{Follower, Heard},
@@ -65,6 +65,7 @@ pub struct Node {
     pub(crate) lanes: Lanes,
     /// Connections whose keys' roles are to be asked again, since no current answer has come.
     pub(crate) doubted: BTreeSet<ConnId>,
+    pub(crate) withheld: Withheld,
     /// Calls and peers' messages, which wait for the time that `advance` brings.
     inputs: VecDeque<Input>,
     server: Server,
@@ -72,7 +73,8 @@ pub struct Node {
     pub(crate) follower: Follower,
     sweep_at_ms: u64,
     guests_checked_ms: u64,
-    lost_track: bool,
+    /// Whether a gap has been heard that the sessions have yet to be doubted for.
+    pub(crate) lost_track: bool,
     stopping: bool,
 }
 
@@ -112,6 +114,7 @@ impl Node {
             just_saved: None,
             lanes: Lanes::default(),
             doubted: BTreeSet::new(),
+            withheld: Withheld::default(),
             inputs: VecDeque::new(),
             server: Server::new(config.limits.open_reads),
             feed: Feed::default(),
@@ -147,6 +150,7 @@ impl Node {
         self.sessions.set_user(conn, None, &mut self.links);
         self.sessions.by_conn.remove(&conn);
         self.doubted.remove(&conn);
+        self.withheld.forget(conn);
         self.router.scheduler.forget(conn);
     }
 
@@ -336,9 +340,7 @@ impl Node {
                 break;
             }
         }
-        if std::mem::take(&mut self.lost_track) {
-            self.lose_track();
-        }
+        self.lose_track();
         asked
     }
 
@@ -369,7 +371,7 @@ impl Node {
             PeerMessage::Unfollow { shard } => self.feed.unfollow(from, shard),
             PeerMessage::Feed { shard, id, news } => {
                 match self.follower.hear(from, shard, id, news) {
-                    Heard::Delivery(delivery) => self.deliver(delivery),
+                    Heard::Delivery(index, delivery) => self.deliver((shard, index), delivery),
                     Heard::Gap => self.lost_track = true,
                     Heard::Nothing => {}
                 }

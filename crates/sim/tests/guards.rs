@@ -104,6 +104,88 @@ fn a_removed_device_that_stays_quiet_is_pushed_nothing() {
     assert_eq!([1, 2, 3, 4, 5].map(pushed_after_removal), [0; 5]);
 }
 
+/// Ada's phone and tablet are at a node that is cut off from all but one replica of her account's shard.
+/// That replica is cut off from its fellows, and both still reach the shard of her group with Bo.
+struct Stranded {
+    world: World,
+    phone: Who,
+    tablet: Who,
+    bo: Who,
+    chat: ChatId,
+    gateway: u16,
+}
+
+/// The phone is then removed.
+fn removed_behind_a_cut(seed: u64) -> Stranded {
+    let mut world = World::new(seed, 7);
+    let [laptop, bo] = ["ada", "bo"].map(|name| world.sign_up(name).0);
+    let [phone, tablet] = [(); 2].map(|()| world.link(&[laptop]));
+    let (account, shards) = (world.keys(laptop).0, Setup::default().shards);
+    let placement = world.node(1).unwrap().host().map().unwrap().placement.clone();
+    let [leader, fellow, stale] = placement[usize::from(account.shard(shards))][..] else {
+        panic!("three replicas");
+    };
+    let others = |shard: u16| {
+        let nodes = &placement[usize::from(shard)];
+        ![leader, fellow, stale].contains(&nodes[0])
+    };
+    let titles = (0..30).map(|n| format!("group-{n}"));
+    let mut chats = titles.map(|title| world.create_group(bo, &title, &["ada"]));
+    let chat = chats.find(|chat| others(chat.shard(shards))).expect("some shard is led elsewhere");
+    let host = placement[usize::from(chat.shard(shards))][0];
+    let mut spare = (1..=7).filter(|node| ![leader, fellow, stale, host].contains(node));
+    let gateway = spare.next().unwrap();
+    for (who, node) in [(phone, gateway), (tablet, gateway), (laptop, host), (bo, host)] {
+        (1..=7).for_each(|it| world.set_reachable(it, it == node));
+        world.disconnect(who);
+        world.sync(who);
+    }
+    world.set_reachable(gateway, true);
+    for (a, b) in [gateway, stale].into_iter().flat_map(|a| [(a, leader), (a, fellow)]) {
+        world.set_blocked(a, b, true);
+        world.set_blocked(b, a, true);
+    }
+    world.run_for(2_000);
+    world.remove(&[laptop], phone);
+    Stranded { world, phone, tablet, bo, chat, gateway }
+}
+
+#[test]
+fn a_removed_device_gets_no_entries_at_a_node_that_is_cut_off_from_its_account() {
+    for seed in 1..=6 {
+        let Stranded { mut world, phone, tablet, bo, chat, gateway } = removed_behind_a_cut(seed);
+        let pushed = Rc::new([Cell::new(0), Cell::new(0)]);
+        let counts = pushed.clone();
+        world.filter(move |who, frame| {
+            if let Frame::Down(FromNode::Notice(Notice::Entry(_)), _) = frame {
+                let both = [phone, tablet].into_iter().zip(&*counts);
+                both.filter(|it| it.0 == who).for_each(|(_, count)| count.set(count.get() + 1));
+            }
+            Verdict::Pass
+        });
+        // First on the sessions from before the cut, and then on those that a stale replica lets in.
+        for round in 0..2 {
+            assert_eq!([phone, tablet].map(|who| world.nodes_of(who)[0]), [gateway; 2]);
+            world.say(bo, &chat.to_string(), "after");
+            world.run_for(300);
+            let [to_phone, to_tablet] = pushed.each_ref().map(Cell::take);
+            assert_eq!(to_phone, 0, "seed {seed}, round {round}: a removed device got entries");
+            assert!(to_tablet > 0, "seed {seed}, round {round}: a member got none");
+            (1..=7).for_each(|it| world.set_reachable(it, it == gateway));
+            [phone, tablet].into_iter().for_each(|who| world.disconnect(who));
+            world.run_for(3_000);
+        }
+        let [of_phone, of_tablet] = [phone, tablet].map(|who| {
+            let (account, keys) = world.keys(who);
+            let (from, filter) = (End::Oldest, Filter::All);
+            let read = Read { chat, after: 0, until: u64::MAX, from, filter, limit: 9 };
+            world.ask(gateway, account, &keys, Request::Read(read))
+        });
+        assert_eq!(of_phone, Err(lanternpost_wire::Denial::Removed.into()), "seed {seed}");
+        assert!(of_tablet.is_ok(), "seed {seed}: {of_tablet:?}");
+    }
+}
+
 #[test]
 fn the_calls_behind_a_sign_in_that_gives_no_rights_are_a_guests() {
     let mut world = World::new(1, 3);

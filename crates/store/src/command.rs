@@ -193,6 +193,8 @@ pub enum Query {
     Acquaintances { account: AccountId, after: Option<AccountId> },
     /// Answered [`Outcome::Leap`](crate::Outcome::Leap).
     Leap { shard: ShardId },
+    /// Answered `Done` if `shard` has applied `index` commands, and lets the session read.
+    MayRead { shard: ShardId, account: AccountId, asker: Asker, index: u64 },
 }
 
 /// A signed-in member device.
@@ -286,6 +288,7 @@ impl Query {
     pub(crate) fn asker(&self) -> Option<(&AccountId, Asker)> {
         match self {
             Self::Moved { account, asker, .. }
+            | Self::MayRead { account, asker, .. }
             | Self::Check { account, asker, .. }
             | Self::Open { caller: Caller { account, .. }, asker, .. }
             | Self::Read { account, asker, .. }
@@ -349,6 +352,7 @@ impl Placed for Query {
             Self::GetOffer { id } => id.shard(shards),
             Self::Published { shard, .. }
             | Self::MissingCuts { shard, .. }
+            | Self::MayRead { shard, .. }
             | Self::Moved { shard, .. } => *shard,
             Self::Open { chat, .. } | Self::Proof { chat, .. } | Self::Check { chat, .. } => {
                 chat.shard(shards)

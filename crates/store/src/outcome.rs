@@ -137,7 +137,7 @@ pub struct Standing {
 
 impl Standing {
     /// Whether a device that was a member at index `voucher` is known to be out.
-    pub(crate) fn bars(&self, device: &DeviceId, voucher: u64) -> bool {
+    pub fn bars(&self, device: &DeviceId, voucher: u64) -> bool {
         voucher <= self.index && !self.devices.contains(device)
     }
 }
@@ -217,6 +217,8 @@ pub enum Change {
     Registered(AccountId),
     /// An operator has changed what the account may do.
     Restricted(AccountId, Box<Quota>),
+    /// This shard has been told these standings, which a gateway may not have heard from their accounts.
+    Standings(Vec<(AccountId, Standing)>),
 }
 
 /// A saved entry, with what travels beside it for all its readers.

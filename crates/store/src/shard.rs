@@ -294,7 +294,7 @@ impl Shard {
                 runs.iter().for_each(|(who, before)| runs::end(who, *before, kv));
                 let set =
                     standings.iter().map(|(id, new)| (*id, chats.set_standing(id, new, &bars, kv)));
-                (Answer::Published(set.collect()), None)
+                (Answer::Published(set.collect()), Some(Change::Standings(standings)))
             }
             Command::Told { at, accounts: told, .. } => {
                 told.iter().for_each(|(id, index)| accounts.told(at, id, *index, kv));
@@ -344,8 +344,13 @@ impl Shard {
         let (accounts, chats) = (&mut self.accounts, &self.chats);
         if let Some((account, asker)) = query.asker() {
             chats.bars.check(account, asker, self.applied)?;
+            chat::check_reader(account, asker, self.applied, kv)?;
         }
         let outcome = match query {
+            Query::MayRead { index, .. } if self.applied < *index => {
+                return Err(Denial::NoSuchChat);
+            }
+            Query::MayRead { .. } => Outcome::Answer(Answer::Done),
             Query::SignIn { account, key } => Outcome::Session(accounts.session(account, key, kv)?),
             Query::MemberAt { account, device, epoch } => {
                 Outcome::Answer(accounts.member_at(account, device, epoch, kv)?)

@@ -53,6 +53,7 @@ impl Node {
             match waiter {
                 Waiter::Call(caller) => self.call_done(caller, result, current),
                 Waiter::Journal(account) => self.journal_fetched(account, result, current),
+                Waiter::MayRead(question) => self.reader_judged(question, result),
                 Waiter::Report(report) => self.reported(report, result),
                 Waiter::Plan { plan, step } => self.step_done(plan, step, result),
                 Waiter::SignIn { caller, nodes_version } => {

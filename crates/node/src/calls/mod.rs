@@ -8,6 +8,7 @@ mod sign_in;
 mod start;
 #[cfg(test)]
 mod tests;
+mod withhold;
 
 pub(crate) use finish::{AfterRound, Paused, Running};
 pub(crate) use journals::Journals;
@@ -19,6 +20,7 @@ use lanternpost_wire::{
     limits::MAX_CALLS_IN_FLIGHT,
 };
 pub(crate) use meter::{Known, Meter};
+pub(crate) use withhold::Withheld;
 
 use crate::{
     Checked, ConnId, Node, Output,
@@ -75,6 +77,8 @@ pub(crate) enum Waiter {
         whose: Whose,
         epoch: EpochId,
     },
+    /// Pushes that are kept from a doubted session.
+    MayRead(withhold::Question),
     /// The meter.
     Report(meter::Report),
 }

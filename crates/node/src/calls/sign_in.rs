@@ -45,6 +45,7 @@ impl Node {
         };
         self.sessions.by_conn.entry(caller.conn).and_modify(|session| session.watches = None);
         self.advise(caller.conn);
+        self.withheld.forget(caller.conn);
         // Presence goes first, so that a removal after the answer is pushed here.
         self.sessions.set_user(caller.conn, Some(user), &mut self.links);
         let query = Query::SignIn { account, key };
@@ -159,8 +160,11 @@ impl Node {
         if has_missed {
             self.resyncs.insert(conn);
         }
-        self.resume(conn);
         let lasts = current && !has_missed;
+        if lasts {
+            self.release_withheld(conn);
+        }
+        self.resume(conn);
         if let Some(user) =
             self.sessions.user(conn).filter(|user| !lasts && user.trust == Trust::Watched)
         {

@@ -122,7 +122,7 @@ fn an_answer_stands_in_for_the_push_of_its_own_entry_only() {
         node.outputs.clear();
         let entry = entry().into();
         let saved = SavedEntry { seq, prev_seq: 0, at_ms, hash, entry, hints, seals, bars };
-        node.deliver(Delivery::Entry { saved, readers: vec![ACCOUNT], answered: true });
+        node.deliver((0, 0), Delivery::Entry { saved, readers: vec![ACCOUNT], answered: true });
         node.outputs.len()
     };
     assert_eq!([5, 6].map(pushes_after_answer), [0, 1]);
@@ -153,8 +153,7 @@ fn a_role_that_got_no_current_answer_is_asked_again_without_a_call() {
 }
 
 #[test]
-#[should_panic(expected = "a device that may be out was pushed an entry")]
-fn known_issue_a_removed_device_is_pushed_nothing_while_its_node_cannot_ask_for_its_role() {
+fn a_removed_device_is_pushed_nothing_while_its_node_cannot_ask_for_its_role() {
     let node = &mut serving();
     // The shard would deny this session, but the node's question does not get through.
     connect(node, 1, Some(Role::Member), Trust::Asking);
@@ -164,7 +163,7 @@ fn known_issue_a_removed_device_is_pushed_nothing_while_its_node_cannot_ask_for_
     let (at_ms, hash, seals, hints, bars) = Default::default();
     let entry = entry().into();
     let saved = SavedEntry { seq: 1, prev_seq: 0, at_ms, hash, entry, hints, seals, bars };
-    node.deliver(Delivery::Entry { saved, readers: vec![ACCOUNT], answered: false });
+    node.deliver((0, 0), Delivery::Entry { saved, readers: vec![ACCOUNT], answered: false });
     assert!(node.outputs.is_empty(), "a device that may be out was pushed an entry");
 }
 

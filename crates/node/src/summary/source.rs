@@ -45,7 +45,7 @@ impl Periods {
         let accounts = match change {
             Change::Entry { audience, .. } => audience,
             Change::Registered(account) => std::slice::from_ref(account),
-            Change::Account(_) | Change::Restricted(..) => return,
+            Change::Account(_) | Change::Restricted(..) | Change::Standings(_) => return,
         };
         self.open.extend(accounts.iter().map(Tag::of).filter(|tag| self.is_in_open.insert(*tag)));
     }

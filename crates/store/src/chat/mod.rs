@@ -27,7 +27,7 @@ pub use bars::{Asker, Bar};
 use moved::Growth;
 pub use moved::{Commit, ShardCursor};
 pub use requests::Consent;
-pub(crate) use standing::published;
+pub(crate) use standing::{check_reader, published};
 use state::{Circle, Log, Writer};
 
 use crate::cache::Cache;

@@ -1,14 +1,14 @@
 //! How an account's changes reach its conversations here (S3): keys go stale, devices are barred.
 
 use lanternpost_identity::{AccountId, DeviceId, EpochId};
-use lanternpost_replica::Kv;
-use lanternpost_wire::{Answer, ChatId, Members, Seat};
+use lanternpost_replica::{INDEX_ERA_SHIFT, Kv};
+use lanternpost_wire::{Answer, ChatId, Denial, Members, Seat};
 
 use super::Chats;
 use super::state::{Access, KeyState, Listing, Status, Writer};
 use crate::cache::{Cache, Slot};
 use crate::keys::{Key, Space, decode};
-use crate::{Bar, Caller, Outcome, Standing};
+use crate::{Asker, Bar, Caller, Outcome, Standing};
 
 /// How many writers are looked at at once.
 const BAR_BATCH: usize = 64;
@@ -100,6 +100,22 @@ pub(super) fn writing_devices(account: &AccountId, kv: &Kv) -> impl Iterator<Ite
 pub(super) fn newcomer(who: &Caller, voucher: u64, kv: &Kv) -> Writer {
     let barred = held(&who.account, kv).is_some_and(|held| held.bars(&who.device, voucher));
     Writer::new(who.account, if barred { Status::Barred } else { Status::Unbarred })
+}
+
+/// Refuses a session whose device is known to be out, when this shard is at `index`. As with bars, only
+/// a standing since the last restore counts, since the account's shard may have lost an earlier one.
+pub(crate) fn check_reader(
+    account: &AccountId,
+    asker: Asker,
+    index: u64,
+    kv: &Kv,
+) -> Result<(), Denial> {
+    let is_out = |held: Standing| {
+        held.index >> INDEX_ERA_SHIFT >= index >> INDEX_ERA_SHIFT
+            && held.bars(&asker.device, asker.voucher)
+    };
+    let is_out = asker != Asker::default() && held(account, kv).is_some_and(is_out);
+    if is_out { Err(Denial::Removed) } else { Ok(()) }
 }
 
 /// Stores a [`newcomer`], where later standings will find it.
