@@ -104,76 +104,82 @@ fn a_removed_device_that_stays_quiet_is_pushed_nothing() {
     assert_eq!([1, 2, 3, 4, 5].map(pushed_after_removal), [0; 5]);
 }
 
-/// Ada's phone and tablet are at a node that is cut off from all but one replica of her account's shard.
-/// That replica is cut off from its fellows, and both still reach the shard of her group with Bo.
-struct Stranded {
-    world: World,
-    phone: Who,
-    tablet: Who,
-    bo: Who,
-    chat: ChatId,
-    gateway: u16,
+/// Has `devices` sign in again at `gateway`, while the `others` are offline and so don't follow.
+fn move_to(world: &mut World, devices: [Who; 2], gateway: u16, others: [Who; 2]) {
+    others.into_iter().for_each(|who| world.set_online(who, false));
+    let nodes = world.node_ids();
+    nodes.iter().for_each(|node| world.set_reachable(*node, *node == gateway));
+    devices.into_iter().for_each(|who| world.disconnect(who));
+    assert!(world.run_until(30_000, |world| {
+        devices.iter().all(|who| world.nodes_of(*who) == [gateway])
+    }));
+    world.run_for(1_500);
+    nodes.iter().for_each(|node| world.set_reachable(*node, true));
+    others.into_iter().for_each(|who| world.set_online(who, true));
 }
 
-/// The phone is then removed.
-fn removed_behind_a_cut(seed: u64) -> Stranded {
-    let mut world = World::new(seed, 7);
-    let [laptop, bo] = ["ada", "bo"].map(|name| world.sign_up(name).0);
-    let [phone, tablet] = [(); 2].map(|()| world.link(&[laptop]));
-    let (account, shards) = (world.keys(laptop).0, Setup::default().shards);
-    let placement = world.node(1).unwrap().host().map().unwrap().placement.clone();
-    let [leader, fellow, stale] = placement[usize::from(account.shard(shards))][..] else {
-        panic!("three replicas");
-    };
-    let others = |shard: u16| {
-        let nodes = &placement[usize::from(shard)];
-        ![leader, fellow, stale].contains(&nodes[0])
-    };
-    let titles = (0..30).map(|n| format!("group-{n}"));
-    let mut chats = titles.map(|title| world.create_group(bo, &title, &["ada"]));
-    let chat = chats.find(|chat| others(chat.shard(shards))).expect("some shard is led elsewhere");
-    let host = placement[usize::from(chat.shard(shards))][0];
-    let mut spare = (1..=7).filter(|node| ![leader, fellow, stale, host].contains(node));
-    let gateway = spare.next().unwrap();
-    for (who, node) in [(phone, gateway), (tablet, gateway), (laptop, host), (bo, host)] {
-        (1..=7).for_each(|it| world.set_reachable(it, it == node));
-        world.disconnect(who);
-        world.sync(who);
-    }
-    world.set_reachable(gateway, true);
-    for (a, b) in [gateway, stale].into_iter().flat_map(|a| [(a, leader), (a, fellow)]) {
-        world.set_blocked(a, b, true);
-        world.set_blocked(b, a, true);
-    }
-    world.run_for(2_000);
-    world.remove(&[laptop], phone);
-    Stranded { world, phone, tablet, bo, chat, gateway }
+/// Has `devices` only sign in and listen, wherever they are. Counts the entries pushed to each.
+fn only_listen(world: &mut World, devices: [Who; 2]) -> Rc<[Cell<usize>; 2]> {
+    let pushed = Rc::<[Cell<usize>; 2]>::default();
+    let counts = pushed.clone();
+    world.filter(move |who, frame| {
+        let Some(at) = devices.iter().position(|it| *it == who) else { return Verdict::Pass };
+        match frame {
+            Frame::Up(call) if !matches!(call.request, Request::SignIn(_) | Request::Ping) => {
+                return Verdict::Drop;
+            }
+            Frame::Down(FromNode::Answer { result: Ok(Answer::Welcome(welcome)), .. }, _) => {
+                (welcome.current, welcome.home) = (true, None);
+            }
+            Frame::Down(FromNode::Notice(notice), _) => {
+                counts[at].update(|count| count + usize::from(matches!(notice, Notice::Entry(_))));
+                return Verdict::Drop;
+            }
+            _ => {}
+        }
+        Verdict::Pass
+    });
+    pushed
 }
 
 #[test]
 fn a_removed_device_gets_no_entries_at_a_node_that_is_cut_off_from_its_account() {
     for seed in 1..=6 {
-        let Stranded { mut world, phone, tablet, bo, chat, gateway } = removed_behind_a_cut(seed);
-        let pushed = Rc::new([Cell::new(0), Cell::new(0)]);
-        let counts = pushed.clone();
-        world.filter(move |who, frame| {
-            if let Frame::Down(FromNode::Notice(Notice::Entry(_)), _) = frame {
-                let both = [phone, tablet].into_iter().zip(&*counts);
-                both.filter(|it| it.0 == who).for_each(|(_, count)| count.set(count.get() + 1));
-            }
-            Verdict::Pass
-        });
-        // First on the sessions from before the cut, and then on those that a stale replica lets in.
+        let mut world = World::new(seed, 7);
+        let [laptop, bo] = ["ada", "bo"].map(|name| world.sign_up(name).0);
+        let devices @ [phone, tablet] = [(); 2].map(|()| world.link(&[laptop]));
+        let (account, shards) = (world.keys(laptop).0, Setup::default().shards);
+        let placement = world.node(1).unwrap().host().map().unwrap().placement.clone();
+        let replicas = |shard: u16| &placement[usize::from(shard)];
+        let own = replicas(account.shard(shards));
+        let mut chats = (0..30).map(|n| world.create_group(bo, &format!("group-{n}"), &["ada"]));
+        let chat = chats.find(|chat| !own.contains(&replicas(chat.shard(shards))[0])).unwrap();
+        let leader = replicas(chat.shard(shards))[0];
+        let gateway = (1..=7).find(|node| !own.contains(node) && *node != leader).unwrap();
+        let pushed = only_listen(&mut world, devices);
+        move_to(&mut world, devices, gateway, [laptop, bo]);
+        for node in [gateway, own[2]] {
+            world.operate(node, |node| node.host_mut().step_aside());
+        }
+        world.run_for(1_000);
+        // Of the account's shard, the gateway reaches one replica, which will miss the removal.
+        for (a, b) in [gateway, own[2]].into_iter().flat_map(|a| [(a, own[0]), (a, own[1])]) {
+            world.set_blocked(a, b, true);
+            world.set_blocked(b, a, true);
+        }
+        world.run_for(2_000);
+        world.remove(&[laptop], phone);
+
+        // First on the sessions from before the cut, and then on those that the stale replica lets in.
         for round in 0..2 {
-            assert_eq!([phone, tablet].map(|who| world.nodes_of(who)[0]), [gateway; 2]);
-            world.say(bo, &chat.to_string(), "after");
+            pushed.iter().for_each(|count| count.set(0));
+            world.say(laptop, &chat.to_string(), "after");
             world.run_for(300);
+            assert_eq!(devices.map(|who| world.nodes_of(who)[0]), [gateway; 2]);
             let [to_phone, to_tablet] = pushed.each_ref().map(Cell::take);
             assert_eq!(to_phone, 0, "seed {seed}, round {round}: a removed device got entries");
             assert!(to_tablet > 0, "seed {seed}, round {round}: a member got none");
-            (1..=7).for_each(|it| world.set_reachable(it, it == gateway));
-            [phone, tablet].into_iter().for_each(|who| world.disconnect(who));
-            world.run_for(3_000);
+            move_to(&mut world, devices, gateway, [laptop, bo]);
         }
         let [of_phone, of_tablet] = [phone, tablet].map(|who| {
             let (account, keys) = world.keys(who);
