@@ -40,9 +40,26 @@ A node now sets its data folder to mode 0700 whenever it opens it, and warns if 
 By reading: devices treat `NoSuchChat` and `NotInChat` alike wherever they ask whether the store has lost a conversation, and
 a hidden conversation is never written to. The simulator's restores pass. The four changed assertions are as strict as before.
 
+## A node that could not reach the account
+
+That left a removed device its reads and pushes for as long as its node was cut off from the account's shard, or was answered by a stale replica. But a conversation's shard holds the account's standing before a removal is confirmed, so it now judges the reader itself.
+
+- Every read is checked against that standing, as writes already were.
+- A standing that a shard is told goes into its stream of changes, ahead of all later entries. A node that finds one of its sessions missing from it doubts that session.
+- A push to a doubted session waits until the entry's shard has allowed that session to read. The question is asked once for each shard, of any replica that has the entry, so members get their messages while their own shard is down.
+
+| Option | Why not |
+|---|---|
+| Send the removed devices with each entry, as is done for bars | A standing names who is left, and a device can come and go between two. The list would also grow for ever. |
+| Tell only the nodes where the account is online, as for entries | We built this first. Word of a sign-in can be stalled for longer than a removal takes. |
+| Put the session out on the standing's word | The device is told that only once, and would then fetch its facts from the stale replica. Doubt leaves that verdict to the account's shard. |
+
+`a_removed_device_gets_no_entries_at_a_node_that_is_cut_off_from_its_account` in the simulator fails without any one of the three.
+`a_removed_device_is_pushed_nothing_while_its_node_cannot_ask_for_its_role` was expected to fail before.
+
+It costs one more key read for each query of a conversation, and and one more kind of query between nodes. Each standing that a shard is told also goes to every node. The first push from each shard to a doubted session is a round trip late. If that question fails, the
+push is dropped and the device is told to sync. None of this was measured.
+
 ## What remains
 
-- A removed device can get pushes, which it can't decrypt, until its node reaches the account's shard again and has asked. Test:
-  `known_issue_a_removed_device_is_pushed_nothing_while_its_node_cannot_ask_for_its_role`. The other option is above, and was not built. It would not be enough either:
-  while a stale replica answers for the role, that device can read the same entries. A whole fix has the conversation's shard judge the reader by the standing that it holds, for each read and for a doubted session's pushes. That was not built. It adds a question to each such push just when nodes fail or are overloaded, and needs measuring first.
 - The time that an answer takes was not compared.

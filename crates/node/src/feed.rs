@@ -263,23 +263,20 @@ impl ShardFeed {
 
 /// Who of its audience is online at `node`, if anyone.
 fn readers_at(presence: &Presence, node: NodeId, change: &Change) -> Option<Vec<AccountId>> {
-    let told: Vec<_>;
-    let audience: &[_] = match change {
+    let audience = match change {
         Change::Entry { audience, .. } => audience,
         Change::Account(AccountChange { account, .. })
         | Change::Registered(account)
         | Change::Restricted(account, _) => std::slice::from_ref(account),
-        Change::Standings(all) => {
-            told = all.iter().map(|(account, _)| *account).collect();
-            &told
-        }
+        // Every node is told, since word of a sign-in there may still be on its way.
+        Change::Standings(_) => return Some(Vec::new()),
     };
     let online = presence.get(&node)?;
     let readers = audience.iter().filter(|account| online.contains(&account_prefix(account)));
     Some(readers.copied().collect::<Vec<_>>()).filter(|readers| !readers.is_empty())
 }
 
-/// An entry's `readers` are in rising order.
+/// `readers` are in rising order.
 fn deliver(change: &Change, readers: Vec<AccountId>, answered: bool) -> Delivery {
     match change {
         Change::Entry { saved, .. } => {
@@ -297,9 +294,7 @@ fn deliver(change: &Change, readers: Vec<AccountId>, answered: bool) -> Delivery
         Change::Account(change) => Delivery::Account(change.clone()),
         Change::Registered(account) => Delivery::Registered(*account),
         Change::Restricted(account, quota) => Delivery::Restricted(*account, quota.clone()),
-        Change::Standings(all) => {
-            Delivery::Standings(all.iter().filter(|it| readers.contains(&it.0)).cloned().collect())
-        }
+        Change::Standings(all) => Delivery::Standings(all.clone()),
     }
 }
 
