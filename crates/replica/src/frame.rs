@@ -82,6 +82,8 @@ pub(crate) struct Beat {
     pub degraded: bool,
     /// The nodes whose voters are far behind in a group that the sender leads.
     pub behind: BTreeSet<NodeId>,
+    /// The nodes of its map that the sender has no working link to.
+    pub unreached: BTreeSet<NodeId>,
     /// The sender should not be handed leadership.
     pub unfit: bool,
     /// How long the sender may fall quiet without having failed. It is longer under overload.

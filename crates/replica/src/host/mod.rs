@@ -8,6 +8,7 @@ pub(crate) mod fuzzing;
 mod identity;
 mod partials;
 mod peers;
+mod reach;
 mod repair;
 mod report;
 mod scrub;
@@ -75,6 +76,8 @@ pub struct Host<M: Machine> {
     must_review: bool,
     must_ask: bool,
     stepping_aside: bool,
+    /// Since when it has lacked a link that most of its peers have.
+    cut_since_ms: Option<u64>,
 }
 
 impl<M: Machine> Host<M> {
@@ -161,6 +164,7 @@ impl<M: Machine> Host<M> {
             must_review: true,
             must_ask: false,
             stepping_aside: false,
+            cut_since_ms: None,
         };
         host.claim_disk()?;
         host.resume()?;
@@ -372,7 +376,8 @@ impl<M: Machine> Host<M> {
         self.weigh_reserve();
         self.cx.news |= self.ticks.is_multiple_of(4)
             && (self.beat.degraded != self.leads_degraded() || self.beat.behind != self.laggards());
-        let unfit = self.stepping_aside || is_limping || self.cx.disk_full || is_stalled;
+        let is_cut = self.weigh_reach();
+        let unfit = self.stepping_aside || is_limping || self.cx.disk_full || is_stalled || is_cut;
         self.cx.unfit = unfit;
         self.cx.news |= self.beat.unfit != self.shuns_leadership();
         // Each hand-over pauses its shard for a moment, so those that aren't urgent take turns.

@@ -187,6 +187,7 @@ impl<M: Machine> Host<M> {
             disk_hung: self.cx.disk_hung,
             degraded: self.leads_degraded(),
             behind: self.laggards(),
+            unreached: self.unreached(),
             unfit: self.shuns_leadership(),
             silence_ms: self.cx.silence_ms(),
             usual_silence_ms: self.cx.config.tuning.silence_ms,

@@ -1,0 +1,27 @@
+# One cut link left removals unconfirmed and syncs failing
+
+## How it showed
+An independent model tester found it, on real processes. The link between two of three nodes was cut, and the third reached both. Every shard had a leader and a majority. Yet most removals
+stayed unconfirmed, some sends were refused and `sync` failed, for as long as the cut lasted. Cutting one node off altogether did no such harm. Nothing was lost.
+
+## The cause
+Both nodes kept what they led, and nothing is forwarded through a third node. An account's leader could not tell its standing to a shard that was led across the cut, and a gateway could not ask that shard what had moved.
+
+## The fix
+A heartbeat now lists the nodes that its sender does not reach. A node that has for 3 s lacked a link which most of its peers have counts as unfit to lead, as one with a full disk does. So both ends hand their shards
+to replicas that all nodes reach, and get them back when the link works. A dead node is reached by no one, so it moves nothing else. A node that has lost most of its links is the only one to step aside.
+
+| Option | Why not |
+|---|---|
+| Forward through a third node | Pushes, presence and rounds rest on the order of one link. |
+| Have devices move when an answer is incomplete | A standing is carried by the account's leader, wherever the device is. |
+
+## The tests
+`removals_syncs_and_sends_go_on_beside_one_cut_link` and `a_node_that_is_dead_or_has_lost_most_links_moves_no_other_nodes_shards`, in the simulator.
+
+## What it cost
+One more list in each heartbeat, which is usually empty. While the cut lasts, other nodes do all the leading of those two; of three nodes, one leads everything.
+
+## What remains
+The first 3 s of a cut are as before. And if several links are cut, so that each replica of a shard lacks one, that shard is down for the nodes that can't reach its leader.
+`known_issue_a_shard_is_served_at_every_node_although_each_of_its_replicas_lacks_a_link` shows it. Only forwarding could close that, and it was not tried.
