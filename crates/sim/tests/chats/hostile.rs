@@ -240,20 +240,26 @@ fn a_device_can_be_made_to_build_on_a_change_that_it_has_verified_with_no_send_o
 #[should_panic(expected = "the send is saved")]
 fn known_issue_a_member_that_rotates_without_pause_holds_back_no_message() {
     let (mut world, [ada, bob], _) = club(8);
-    world.filter(move |who, frame| match frame {
-        Frame::Up(call) if who == ada && matches!(call.request, Request::Append(_)) => {
-            Verdict::Hold
-        }
-        _ => Verdict::Pass,
-    });
+    let is_held = std::rc::Rc::new(std::cell::Cell::new(false));
+    let hold = |world: &mut World| {
+        let is_held = is_held.clone();
+        on_appends(world, ada, Verdict::Hold, move |_| {
+            is_held.set(true);
+            true
+        });
+    };
+    hold(&mut world);
     let ticket = world.start_send(ada, "club", "hello");
     // Bob rotates each time that ada's entries are on their way.
     for _ in 0..110 {
+        if !world.run_until(5_000, |_| is_held.take()) {
+            break;
+        }
         world.change(&[bob], Command::Rotate);
-        world.run_for(50);
+        world.run_for(100);
+        is_held.set(false);
         world.release();
-        on_appends(&mut world, ada, Verdict::Hold, |_| true);
-        world.run_for(50);
+        hold(&mut world);
     }
     assert_eq!(world.finish_send(ticket).status, SendStatus::Saved, "the send is saved");
 }
