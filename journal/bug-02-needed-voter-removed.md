@@ -64,6 +64,9 @@ That made the test pass. But a copy can replace a voter only if its log has noth
 Five tests with two damaged replicas no longer healed, and not all of their failures were traced. It also can't help a voter whose disk is empty.
 It was dropped, since it traded a wait for a dead node against shards that stay damaged.
 
+A later look found one more design, which was not built. The damaged replica could go on voting while its successor is copied beside it, and one joint change would then swap the two. But a node keeps one replica
+of a shard, by which its messages, copies and doubts are all keyed, and we use no joint changes. It would not help a voter whose disk is empty either.
+
 ## Attempts to break it
 A model review started nodes without their disks under random faults, and mounted the disks again at random moments, with three and
 with five replicas. Nothing was lost, and no story needed an operator. That is now
