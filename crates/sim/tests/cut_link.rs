@@ -3,7 +3,7 @@
 use lanternpost_sim::{Setup, World};
 
 fn leaders(world: &World, node: u16) -> Vec<Option<u16>> {
-    let host = world.node(node).unwrap().host();
+    let host = world.node(node).expect("it runs").host();
     (0..Setup::default().shards).map(|shard| host.leader(shard)).collect()
 }
 
