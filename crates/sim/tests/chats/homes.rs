@@ -2,6 +2,8 @@
 
 use lanternpost_client::{Command, Error, Reply, Sent, Warning};
 
+use lanternpost_store::Placed;
+
 use super::*;
 
 fn copies_reported(world: &World, who: Who) -> usize {
@@ -336,7 +338,8 @@ fn two_copies_of_a_home_keep_one_order_on_a_shard_that_their_account_joins_later
         _ => Verdict::Pass,
     });
     world.say(twin, "club", "first");
-    world.say(ada, "@bob", "second");
+    assert_ne!(world.send(ada, "@bob", "second").chat.shard(32), club.shard(32));
+    assert_eq!(copies_reported(&world, ada), 1, "the new shard took a message of an ended run");
     lose_shard(&mut world, vec![bob], club);
     world.restart(bob);
     world.run_for(1_000);
