@@ -24,15 +24,20 @@ The home's readers share that list in a row. A reader with `--after` carries it 
 ## What it cost
 A position grows by a number for each blocked account whose messages wait. The first reader after an unblock goes through the inbox from the first such message. Each batch reads one more row.
 
-## What is left
-The list is a row in the cache, the home's place is a file, and a reader changes first one and then the other. If a block ends in between while a second plain reader runs, that reader can drop the entry, and the first then
-passes over the message, so neither prints it. It is in `history`. `known_issue_a_message_is_printed_although_two_readers_race_an_unblock` shows that. By reading, another order prints it twice.
-One reader is not affected, nor is a reader with `--after`.
+## Two readers who race a block or its end
+The list is a row in the cache, the home's place is a file, and a reader changed first one and then the other. If a block ended in between while a second plain reader ran, that reader could drop the entry, and the first then
+passed over the message, so neither printed it. In other orders both printed it. A model review found that, and a test confirmed it.
 
-These fixes were worked through, and none was built.
+The file and the row now both name an *edition* of the list, and a claim counts only under the edition that its reader judged by. To change the list, a reader first writes a new, random edition to the file, provided that the place
+has not moved. That voids all claims. It then replaces the row, provided that no one else has. So the place stands still while the list changes, and nobody waits: a reader that finds the two to differ makes an edition of its own.
 
 | Option | Outcome |
 |---|---|
 | One lock from a reader's verdict until the place has moved | The lines in between go to a pipe, so a stalled reader would stop the others. |
 | Write the entry again after the place has moved | It turns the loss into a second printing. |
-| Keep the blocks in the place's file, so that a claim under older ones fails | It stops the loss. A reader that is paused before it writes the row can still bring back an entry that has been printed, and every claim of every reader would change. |
+| Keep the list in the file | The file is not synced, so a power cut would lose the list. |
+| An edition in both | Chosen. |
+
+`a_message_is_printed_once_although_two_readers_race_a_block_or_its_end` runs 36 orders, in half of which the slow reader dies between its two writes. It fails if claims ignore the edition.
+
+**Cost.** The file has eight more bytes once a message has been set aside. Version 0.2.0 ignores them.

@@ -4,6 +4,9 @@
 //! those were really printed. It is never synced, so it is cheap to write for every line and
 //! outlives any process, but it is believed only until the computer restarts. After that it only says
 //! which messages are in doubt.
+//!
+//! What a reader prints also depends on the list of messages that are set aside for a block. So the
+//! file names an [`Edition`] of that list, and only a reader that goes by that one can move the place.
 
 use std::fs::{self, File, OpenOptions};
 use std::io;
@@ -26,13 +29,18 @@ const VERSION: u8 = 1;
 /// Held whenever this process has the file's lock.
 static LOCKING: Mutex<()> = Mutex::new(());
 
-/// The file: [`VERSION`], a position, and the boot during which it was written.
+/// The file: [`VERSION`], a position, and the boot during which it was written. An [`Edition`] follows,
+/// once there has been one.
 type Note = (u8, u64, Hash);
+
+/// Random, so that none comes twice.
+pub(crate) type Edition = Option<[u8; 8]>;
 
 /// The home's place, as one reader found it.
 pub(crate) struct Shown {
     /// Every message up to this position has been taken.
     pub position: u64,
+    pub edition: Edition,
     file: Arc<Place>,
     row: Row,
     reserved: u64,
@@ -45,6 +53,16 @@ pub(crate) struct Claim {
     /// Where the line before it was. If that one has been given back, this one must wait.
     after: u64,
     position: u64,
+    edition: Edition,
+}
+
+/// What the file says.
+#[derive(Clone, Copy, Default)]
+struct Noted {
+    /// `None` unless it was written during this boot.
+    position: Option<u64>,
+    of_any_boot: Option<u64>,
+    edition: Edition,
 }
 
 #[derive(Debug)]
@@ -66,7 +84,7 @@ impl Shown {
         let file = Arc::new(Place::open(home.join("shown"))?);
         loop {
             // The row is raised before the file is, so in this order a sound file is never ahead.
-            let (noted, of_any_boot) = file.update_any(|_| None)?;
+            let Noted { position: noted, of_any_boot, edition } = file.update_any(|_| None)?;
             let (row, reserved) = Row::read::<u64>(device, b"shown").await?;
             let position = noted.filter(|noted| *noted <= reserved).unwrap_or(reserved);
             let printed = of_any_boot.unwrap_or(0);
@@ -76,7 +94,7 @@ impl Shown {
             if noted == Some(position)
                 || file.update(|now| (now == noted).then_some(position))? == noted
             {
-                return Ok(Self { position, file, row, reserved });
+                return Ok(Self { position, edition, file, row, reserved });
             }
         }
     }
@@ -87,14 +105,24 @@ impl Shown {
         Ok(last <= self.reserved || self.row.replace(device, &last, Vec::new()).await?)
     }
 
+    /// Voids every claim that has been made, and holds the place until the list has this reader's new
+    /// edition, or another reader does the same. False if another reader has moved on meanwhile.
+    pub fn begin_edition(&mut self) -> Result<bool, Error> {
+        let (position, edition) = (self.position, self.edition);
+        let is_as_read = |now: Noted| (now.position, now.edition) == (Some(position), edition);
+        self.edition = Some(rand::random());
+        let next = (position, self.edition);
+        self.file.update_any(|now| is_as_read(now).then_some(next)).map(is_as_read)
+    }
+
     /// For a message that has been reserved, and is the next that has a line.
     pub fn claim(&mut self, position: u64) -> Claim {
         let after = std::mem::replace(&mut self.position, position);
-        Claim { file: self.file.clone(), after, position }
+        Claim { file: self.file.clone(), after, position, edition: self.edition }
     }
 
     /// Takes whatever is left up to `last`: messages that have no line. False if a line before
-    /// them has been given back.
+    /// them has been given back, or a new edition has begun.
     pub fn pass(&mut self, last: u64) -> Result<bool, Error> {
         self.claim(last).try_take()?;
         Ok(self.file.update(|_| None)? >= Some(last))
@@ -114,9 +142,12 @@ impl Claim {
     }
 
     fn try_take(&self) -> Result<bool, Error> {
-        let is_free =
-            |noted: Option<u64>| noted.is_some_and(|it| (self.after..self.position).contains(&it));
-        self.file.update(|noted| is_free(noted).then_some(self.position)).map(is_free)
+        let is_free = |now: Noted| {
+            now.edition == self.edition
+                && now.position.is_some_and(|it| (self.after..self.position).contains(&it))
+        };
+        let next = (self.position, self.edition);
+        self.file.update_any(|now| is_free(now).then_some(next)).map(is_free)
     }
 
     /// For one that was taken and could not be printed. False if another reader has gone past it.
@@ -144,25 +175,31 @@ impl Place {
         &self,
         change: impl FnOnce(Option<u64>) -> Option<u64>,
     ) -> Result<Option<u64>, Error> {
-        Ok(self.update_any(change)?.0)
+        Ok(self.update_any(|now| Some((change(now.position)?, now.edition)))?.position)
     }
 
-    /// As [`Place::update`], and also returns the position whenever it was written.
+    /// As [`Place::update`], for all that the file says.
     fn update_any(
         &self,
-        change: impl FnOnce(Option<u64>) -> Option<u64>,
-    ) -> Result<(Option<u64>, Option<u64>), Error> {
+        change: impl FnOnce(Noted) -> Option<(u64, Edition)>,
+    ) -> Result<Noted, Error> {
         let locked = || {
             let mut bytes = [0; 64];
             let length = self.file.read_at(&mut bytes, 0)?;
-            let (noted, of_any_boot) = match postcard::from_bytes::<Note>(&bytes[..length]) {
-                Ok((VERSION, at, boot)) => ((boot == self.boot).then_some(at), Some(at)),
-                _ => (None, None),
+            let noted = match postcard::take_from_bytes::<Note>(&bytes[..length]) {
+                Ok(((VERSION, at, boot), rest)) => Noted {
+                    position: (boot == self.boot).then_some(at),
+                    of_any_boot: Some(at),
+                    edition: rest.first_chunk().copied(),
+                },
+                _ => Noted::default(),
             };
-            if let Some(position) = change(noted) {
-                self.file.write_all_at(&to_bytes(&(VERSION, position, self.boot)), 0)?;
+            if let Some((position, edition)) = change(noted) {
+                let note = to_bytes(&(VERSION, position, self.boot));
+                self.file
+                    .write_all_at(&[&note[..], edition.as_slice().as_flattened()].concat(), 0)?;
             }
-            Ok((noted, of_any_boot))
+            Ok(noted)
         };
         if let Some(failure) = self.failure.get() {
             return Err(disk_error(&self.path)(failure));
@@ -183,7 +220,7 @@ mod tests {
         let home = tempfile::tempdir().unwrap();
         let file = Arc::new(Place::open(home.path().join("shown")).unwrap());
         file.update(|_| Some(4)).unwrap();
-        let claim = |after, position| Claim { file: file.clone(), after, position };
+        let claim = |after, position| Claim { file: file.clone(), after, position, edition: None };
         assert!(claim(4, 5).take() && !claim(4, 5).take());
         assert!(claim(4, 5).give_back());
         assert!(!claim(5, 6).take());

@@ -14,7 +14,7 @@ use lanternpost_client::{
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use self::aside::{Aside, is_one_to_one};
+use self::aside::{Aside, List, is_one_to_one, set_aside};
 use crate::device::{Pulse, ask, ask_chat};
 use crate::held::ToldHeld;
 use crate::index::Index;
@@ -37,7 +37,15 @@ const FOLLOW_GAP: Duration = Duration::from_millis(25);
 const FOLLOW_LOADING: Duration = Duration::from_secs(1);
 
 /// Consecutive positions in the inbox, each with its line if it has one.
-type Batch = Vec<(u64, Option<Line>)>;
+type Lines = Vec<(u64, Option<Line>)>;
+
+#[derive(Default)]
+struct Batch {
+    lines: Lines,
+    /// What was set aside when these were judged, and what has to be before the place moves past them.
+    list: List,
+    aside: Aside,
+}
 
 struct Reader<'a> {
     app: &'a App,
@@ -306,7 +314,7 @@ impl App {
 
 /// Prints a batch. False if the command is stopped, or another reader of the home's place moves on.
 async fn print(
-    batch: Batch,
+    batch: Lines,
     mut shown: Option<Shown>,
     app: &App,
     out: &Out,
@@ -438,28 +446,28 @@ impl<'a> Reader<'a> {
         // The batch that follows a full one is made ready while that is printed.
         let mut ahead = None;
         while !out.is_stopped() {
-            let shown = match self.own {
-                Some(_) => None,
-                None => {
-                    let tell = |doubted| tell_missed(app, doubted, out).boxed();
-                    Some(Shown::read(&app.home, &app.device, tell).await?)
-                }
+            if ahead.is_none() && !self.print_unblocked().await? {
+                break;
+            }
+            let (mut shown, after) = self.place().await?;
+            let Batch { lines, mut list, aside } = match ahead.take() {
+                Some((from, batch)) if from == after => batch,
+                Some(_) => continue,
+                None => self.batch(after).await?,
             };
-            let after = shown.as_ref().map(|shown| shown.position).or(self.own).unwrap_or(0);
-            let batch = match ahead.take().filter(|(from, _)| *from == after) {
-                Some((_, batch)) => batch,
-                None if self.print_unblocked(after).await? => self.batch(after).await?,
-                None => break,
-            };
-            let Some(&(last, _)) = batch.last() else {
+            let Some(&(last, _)) = lines.last() else {
                 if self.is_preceded { continue } else { break }
             };
-            let is_full = batch.len() == BATCH;
-            let next = async { if is_full { self.batch(last).await } else { Ok(Vec::new()) } };
-            let (printed, next) = tokio::join!(print(batch, shown, app, out), next);
+            if !self.go_by(&aside, &mut list, shown.as_mut()).await? {
+                continue;
+            }
+            let is_full = lines.len() == BATCH;
+            let next =
+                async { if is_full { self.batch(last).await } else { Ok(Batch::default()) } };
+            let (printed, next) = tokio::join!(print(lines, shown, app, out), next);
             let is_printed = printed?;
             self.own = self.own.map(|_| last);
-            ahead = Some((last, next?)).filter(|(_, batch)| !batch.is_empty());
+            ahead = Some((last, next?)).filter(|(_, batch)| !batch.lines.is_empty());
             // What has come meanwhile has a pulse of its own, and may never stop coming.
             if is_printed && ahead.is_none() && !self.is_preceded {
                 break;
@@ -471,14 +479,26 @@ impl<'a> Reader<'a> {
         Ok(())
     }
 
+    /// The home's place if this reader shares it, and the position that the reader has reached.
+    async fn place(&self) -> Result<(Option<Shown>, u64), Error> {
+        if let Some(own) = self.own {
+            return Ok((None, own));
+        }
+        let (app, out) = (self.app, self.out);
+        let tell = |doubted| tell_missed(app, doubted, out).boxed();
+        let shown = Shown::read(&app.home, &app.device, tell).await?;
+        let position = shown.position;
+        Ok((Some(shown), position))
+    }
+
     /// Neither printing a message nor passing it over can be undone, and the push that tells of a
     /// block or its end can come after the next message. So the batch ends before another account's
     /// message, unless the cluster has confirmed the settings since that came.
     async fn batch(&mut self, after: u64) -> Result<Batch, Error> {
-        let (messages, mut batch) = (self.inbox(after, BATCH).await?, Vec::new());
+        let (messages, mut lines) = (self.inbox(after, BATCH).await?, Vec::new());
         (self.is_stuck, self.is_preceded) = (false, false);
         if messages.is_empty() {
-            return Ok(batch);
+            return Ok(Batch::default());
         }
         let me = self.app.me().await?.account;
         let is_in_doubt = |confirmed, it: &Message| it.position > confirmed && it.account != me;
@@ -487,15 +507,15 @@ impl<'a> Reader<'a> {
             let out = self.out;
             tokio::select! {
                 futile = self.confirm_settings() => is_futile = futile?,
-                () = out.stopped() => return Ok(batch),
+                () = out.stopped() => return Ok(Batch::default()),
             }
         }
-        let (mut index, (_, mut aside)) = (self.app.index().await?, self.aside().await?);
+        let (mut index, list) = (self.app.index().await?, self.aside().await?);
+        let mut aside = list.all.clone();
         self.is_preceded = aside.keys().any(|account| !index.blocks(account));
         if self.is_preceded {
-            return Ok(batch);
+            return Ok(Batch::default());
         }
-        let known = aside.clone();
         for message in &messages {
             self.is_stuck = is_in_doubt(self.confirmed, message)
                 && (!is_futile || index.blocks(&message.account));
@@ -503,23 +523,19 @@ impl<'a> Reader<'a> {
                 break;
             }
             if index.blocks(&message.account) && is_one_to_one(me, message) {
-                aside.entry(message.account).or_insert(message.position);
+                set_aside(&mut aside, message.account, message.position);
             }
-            batch
+            lines
                 .push((message.position, self.line(&mut index, message, (message, &aside)).await?));
         }
         // A message that has moved since it was read, as after a restore, was looked for in vain.
-        if batch.iter().any(|(_, line)| line.is_none()) {
-            let now = self.inbox(after, batch.len()).await?;
+        if lines.iter().any(|(_, line)| line.is_none()) {
+            let now = self.inbox(after, lines.len()).await?;
             if messages.iter().zip(&now).any(|(then, now)| then.seq != now.seq) {
                 return Box::pin(self.batch(after)).await;
             }
         }
-        aside.retain(|account, _| !known.contains_key(account));
-        if !aside.is_empty() {
-            self.set_aside(&aside).await?;
-        }
-        Ok(batch)
+        Ok(Batch { lines, list, aside })
     }
 
     /// True if the cluster answers, but withholds part of them. Then only the messages that

@@ -10,8 +10,9 @@ use lanternpost_client::{AccountId, ChatId, Error, Message};
 
 use super::{BATCH, Reader};
 use crate::index::Row;
+use crate::shown::{Edition, Shown};
 
-const KEY: &[u8] = b"aside1";
+const KEY: &[u8] = b"aside2";
 
 /// For each account, the position from which its one-to-one messages have been passed over.
 pub(super) type Aside = BTreeMap<AccountId, u64>;
@@ -20,44 +21,60 @@ pub(super) fn is_one_to_one(me: AccountId, message: &Message) -> bool {
     message.account != me && message.chat == ChatId::direct(&me, &message.account)
 }
 
+pub(super) fn set_aside(all: &mut Aside, account: AccountId, position: u64) {
+    all.entry(account).and_modify(|from| *from = position.min(*from)).or_insert(position);
+}
+
+/// What is set aside, as one reader found it.
+#[derive(Default)]
+pub(super) struct List {
+    pub all: Aside,
+    edition: Edition,
+    /// The row that has it, if the reader shares the home's place.
+    row: Option<Row>,
+}
+
 impl Reader<'_> {
-    /// What is set aside, and the row that has it if this reader shares the home's place.
-    pub(super) async fn aside(&self) -> Result<(Option<Row>, Aside), Error> {
-        match self.own {
-            Some(_) => Ok((None, self.aside.clone())),
-            None => Row::read(&self.app.device, KEY).await.map(|(row, all)| (Some(row), all)),
+    pub(super) async fn aside(&self) -> Result<List, Error> {
+        if self.own.is_some() {
+            return Ok(List { all: self.aside.clone(), ..List::default() });
         }
+        let (row, (all, edition)) = Row::read(&self.app.device, KEY).await?;
+        Ok(List { all, edition, row: Some(row) })
     }
 
-    /// Comes before the reader's place moves past those messages.
-    pub(super) async fn set_aside(&mut self, more: &Aside) -> Result<(), Error> {
-        let add = |all: &mut Aside| {
-            for (account, from) in more {
-                all.entry(*account).and_modify(|it| *it = *from.min(it)).or_insert(*from);
-            }
-            Ok(())
-        };
-        match self.own {
-            Some(_) => add(&mut self.aside),
-            None => Row::update(&self.app.device, KEY, add).await,
-        }
-    }
-
-    /// False if another reader has changed the row since it was read.
-    async fn replace_aside(&mut self, row: &mut Option<Row>, all: &Aside) -> Result<bool, Error> {
-        let Some(row) = row else {
+    /// Makes `all` the list that the place moves by. False if another reader has changed the list or
+    /// moved the place since they were read.
+    ///
+    /// The file gets the new edition first, which stops every reader that goes by an older list. If
+    /// this reader then stalls or dies, the next finds that the two differ, and makes its own edition.
+    pub(super) async fn go_by(
+        &mut self,
+        all: &Aside,
+        list: &mut List,
+        shown: Option<&mut Shown>,
+    ) -> Result<bool, Error> {
+        let Some((row, shown)) = list.row.as_mut().zip(shown) else {
             self.aside.clone_from(all);
             return Ok(true);
         };
-        row.replace(&self.app.device, all, Vec::new()).await
+        if (&list.all, list.edition) == (all, shown.edition) {
+            return Ok(true);
+        }
+        if !shown.begin_edition()? {
+            return Ok(false);
+        }
+        (list.all, list.edition) = (all.clone(), shown.edition);
+        row.replace(&self.app.device, &(all, shown.edition), Vec::new()).await
     }
 
-    /// Prints what was set aside up to `place` for the blocks that have ended. False if nothing more
-    /// may be printed for now.
-    pub(super) async fn print_unblocked(&mut self, place: u64) -> Result<bool, Error> {
+    /// Prints what was set aside for the blocks that have ended. False if nothing more may be printed
+    /// for now.
+    pub(super) async fn print_unblocked(&mut self) -> Result<bool, Error> {
         let (out, mut is_confirmed) = (self.out, false);
         while !out.is_stopped() {
-            let (mut row, mut all) = self.aside().await?;
+            let mut list = self.aside().await?;
+            let mut all = list.all.clone();
             if all.is_empty() {
                 return Ok(true);
             }
@@ -76,6 +93,7 @@ impl Reader<'_> {
                 }
                 continue;
             }
+            let (mut shown, place) = self.place().await?;
             let last = self.inbox(place.saturating_sub(1), 1).await?.pop();
             let mut left = self.passed_over(account, from, place).await?.into_iter().peekable();
             while !out.is_stopped() {
@@ -89,11 +107,11 @@ impl Reader<'_> {
                     }
                 }
                 // As with the home's place, a line is taken before it is printed.
-                if !self.replace_aside(&mut row, &all).await? {
+                if !self.go_by(&all, &mut list, shown.as_mut()).await? {
                     break;
                 }
                 if let Err(error) = out.deliver(Vec::from_iter(line.map(|it| (it, None)))).await {
-                    self.set_aside(&Aside::from([(account, before[&account])])).await?;
+                    self.put_back(account, before[&account]).await?;
                     return Err(error);
                 }
                 if left.peek().is_none() {
@@ -102,6 +120,18 @@ impl Reader<'_> {
             }
         }
         Ok(false)
+    }
+
+    /// Sets a message aside again that was taken and could not be printed.
+    async fn put_back(&mut self, account: AccountId, position: u64) -> Result<(), Error> {
+        loop {
+            let (mut list, (mut shown, _)) = (self.aside().await?, self.place().await?);
+            let mut all = list.all.clone();
+            set_aside(&mut all, account, position);
+            if self.go_by(&all, &mut list, shown.as_mut()).await? {
+                return Ok(());
+            }
+        }
     }
 
     /// The positions of the account's one-to-one messages, from `from` up to `place`.

@@ -1,14 +1,12 @@
-//! Two readers of the home's place, on a model of the device, while a block ends.
+//! Two readers of the home's place, on a model of the device, while a block begins or ends.
 
 use std::sync::{Arc, Mutex};
 
-use futures_util::FutureExt;
 use lanternpost_client::{ChatCommand, ChatReply, Command, Content, MessageId, OwnChatRead, Reply};
 
 use super::*;
 use crate::note::{Note, Setting};
-use crate::shown::Shown;
-use crate::stream::print;
+use crate::stream::{Batch, print};
 use crate::{Out, Resume, Standing};
 
 const ME: AccountId = AccountId([1; 32]);
@@ -37,11 +35,22 @@ fn setting(position: u64, standing: Standing) -> Message {
     message(ME, position, Note::Setting(setting).into())
 }
 
-/// One reader sets bob's message aside. The block ends, and the other reader looks at what is aside:
-/// before the first has moved the home's place if it `is_early`. Counts the lines for that message.
-async fn lines_after_an_unblock(is_early: bool) -> usize {
+/// What happens between two steps of the slow reader.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Meanwhile {
+    Nothing,
+    /// The block begins or ends, and the other reader prints what was set aside.
+    OtherLooks,
+    /// The same, and the other reader goes on to the end of the inbox.
+    OtherDrains,
+}
+
+/// A slow reader judges a message of bob's, notes what it sets aside, and moves the home's place. Something
+/// happens before the second step and before the third. Counts that message's lines once no block is left.
+async fn lines_of_a_race(mut is_blocked: bool, between: [Meanwhile; 2], dies: bool) -> usize {
+    let standing = |is_blocked| if is_blocked { Standing::Blocked } else { Standing::Stranger };
     let hello = message(BOB, 2, "hello".into());
-    let all = Arc::new(Mutex::new(vec![setting(1, Standing::Blocked), hello]));
+    let all = Arc::new(Mutex::new(vec![setting(1, standing(is_blocked)), hello]));
     let (home, held) = (tempfile::tempdir().unwrap(), all.clone());
     let app = crate::model::app(home.path(), move |command| {
         let all = held.lock().unwrap();
@@ -69,16 +78,36 @@ async fn lines_after_an_unblock(is_early: bool) -> usize {
     let (out, mut lines) = Out::channel();
     let reading = async move {
         let reader = async || Reader::new(&app, Resume { after: None }, &out).await.unwrap();
-        let (mut first, mut second) = (reader().await, reader().await);
-        let place = Shown::read(&app.home, &app.device, |_| async { Ok(()) }.boxed()).await;
-        let batch = first.batch(0).await.unwrap();
-        all.lock().unwrap().push(setting(3, Standing::Stranger));
-        if is_early {
-            second.print_unblocked(0).await.unwrap();
+        let (mut slow, mut other) = (reader().await, reader().await);
+        let set = |is_blocked| {
+            let mut all = all.lock().unwrap();
+            let position = all.len() as u64 + 1;
+            all.push(setting(position, standing(is_blocked)));
+        };
+        let mut meanwhile = async |what| {
+            if what != Meanwhile::Nothing {
+                is_blocked = !is_blocked;
+                set(is_blocked);
+                other.print_unblocked().await.unwrap();
+            }
+            if what == Meanwhile::OtherDrains {
+                other.drain().await.unwrap();
+            }
+        };
+        let (mut shown, after) = slow.place().await.unwrap();
+        let Batch { lines, mut list, aside } = slow.batch(after).await.unwrap();
+        meanwhile(between[0]).await;
+        let may_print = match dies {
+            true => shown.as_mut().unwrap().begin_edition().map(|_| false),
+            false => slow.go_by(&aside, &mut list, shown.as_mut()).await,
+        };
+        meanwhile(between[1]).await;
+        if may_print.unwrap() {
+            print(lines, shown, &app, &out).await.unwrap();
         }
-        print(batch, Some(place.unwrap()), &app, &out).await.unwrap();
-        second.drain().await.unwrap();
-        first.drain().await.unwrap();
+        set(false);
+        other.drain().await.unwrap();
+        slow.drain().await.unwrap();
     };
     let counting = async {
         let mut count = 0;
@@ -91,12 +120,12 @@ async fn lines_after_an_unblock(is_early: bool) -> usize {
 }
 
 #[tokio::test]
-async fn what_one_reader_has_set_aside_is_printed_once_by_another() {
-    assert_eq!(lines_after_an_unblock(false).await, 1);
-}
-
-#[tokio::test]
-#[should_panic(expected = "it is printed once")]
-async fn known_issue_a_message_is_printed_although_two_readers_race_an_unblock() {
-    assert_eq!(lines_after_an_unblock(true).await, 1, "it is printed once");
+async fn a_message_is_printed_once_although_two_readers_race_a_block_or_its_end() {
+    let all = [Meanwhile::Nothing, Meanwhile::OtherLooks, Meanwhile::OtherDrains];
+    for between in all.into_iter().flat_map(|first| all.map(|second| [first, second])) {
+        for (is_blocked, dies) in [(true, false), (false, false), (true, true), (false, true)] {
+            let lines = lines_of_a_race(is_blocked, between, dies).await;
+            assert_eq!(lines, 1, "blocked: {is_blocked}, {between:?}, dies: {dies}");
+        }
+    }
 }
