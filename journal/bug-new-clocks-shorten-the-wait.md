@@ -52,7 +52,8 @@ The older test let the three days pass after the backup, which no restored clust
 
 Of 1,500 fresh seeds of the `thieves` mode, one failed: 921136. Its trace shows a gap in the story, and no vote is involved. A contact gave back the thief's one lost removal, as S8 allows, after the story had counted the owner's devices.
 
-**Cost.** One command a minute in a shard that has an open dispute, and one small row.
+**Cost.** One command a minute in a shard that has an open dispute, and one small row. A stolen device whose three days ended after the backup has its vote again, which it did not before.
+A model review therefore found the changed test **less strict** than the old one in that case, and stricter in the others.
 
 ## Attempts to break it
 An independent model tester, on real processes, had one node shorten a wait in three ways, since all take the highest count.

@@ -22,3 +22,6 @@ The tester's scripts for both forms now find every message.
 
 ## What it cost
 One more key in the log.
+
+## Attempts to break it
+Another independent model tester killed nodes just after rebuilds and restores, also with backups from 0.2.0. No sound state was called old.

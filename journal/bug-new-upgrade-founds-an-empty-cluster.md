@@ -15,3 +15,6 @@ Settings from 0.2.0, which have no `joined_at`, count as that note. Those of a r
 
 ## What it cost
 A cluster that was set up with 0.2.0 and never ran can't be founded from those folders. Its nodes have to join again in new folders, with `--found`.
+
+## Attempts to break it
+An independent model tester found that `node join --found` on such a folder exited 0 and did nothing. It now fails, and says what to do. Renewing a token during the upgrade still worked.

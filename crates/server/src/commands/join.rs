@@ -81,6 +81,13 @@ fn repeat(dir: &Path, token: &Token, options: &Joining, is_stopped: bool) -> Res
         options.memory_mib.is_none_or(|given| given == memory_mib),
         "this node is set up with {memory_mib} MiB; to change that, set `memory_mib` in its node.toml"
     );
+    // A machine may repeat its command at each start, so a folder that has run is left alone.
+    ensure!(
+        !options.found || settings.joined_at.is_some() || counter::has_joined(dir),
+        "version 0.2.0 set up {}, so it founds no cluster. If its cluster has never run, join each \
+         node again in a new folder. If it has, leave out --found",
+        dir.display()
+    );
     if counter::has_joined(dir) {
         if options.backup.is_some() {
             remark("This node has already been in its cluster, so the backup is not loaded again.");

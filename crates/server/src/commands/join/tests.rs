@@ -137,7 +137,12 @@ fn a_folder_from_0_2_0_founds_nothing_although_its_data_folder_is_empty() {
     };
     let settings = Settings::load(&node).unwrap();
     assert!(may_found(settings.clone()));
-    assert!(!may_found(Settings { joined_at: None, ..settings }));
+    let old = Settings { joined_at: None, ..settings };
+    assert!(!may_found(old.clone()));
+
+    old.save(&node).unwrap();
+    join(&node, &token, &Joining::default()).unwrap();
+    assert_fails(join(&node, &token, &Joining { found: true, ..Default::default() }), "new folder");
 }
 
 #[test]
