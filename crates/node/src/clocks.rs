@@ -12,6 +12,10 @@ const TOLERANCE_MS: u64 = 2_000;
 const READING_LASTS_MS: u64 = 1_000;
 /// How long the last vote outweighs the nodes in reach, when those are too few for a new one.
 const VOTE_LASTS_MS: u64 = 3_600_000;
+/// For so long after a break, a reading may be one that has waited all through it.
+const STALE_MS: u64 = 300;
+/// How long after a break the time stays in doubt if no vote comes.
+const DOUBT_MS: u64 = 2_000;
 
 /// The earliest and the latest of some clocks that agree.
 type Bounds = (u64, u64);
@@ -30,19 +34,42 @@ pub(crate) struct Clocks {
     /// The steady times of the last sweep, and of the last vote.
     swept_ms: u64,
     voted_at_ms: u64,
+    /// This node's clocks at its last turn.
+    last: Time,
+    /// The steady time of a *break* that no vote has followed. That is a leap forward of either
+    /// clock, and only peers can say whether the node was frozen or suspended, or a clock has jumped.
+    break_ms: Option<u64>,
 }
 
 impl Clocks {
+    /// To be called at the start of each turn.
+    pub fn advance(&mut self, now: Time) {
+        let last = std::mem::replace(&mut self.last, now);
+        let leap_ms =
+            (now.steady_ms - last.steady_ms).max(now.unix_ms.saturating_sub(last.unix_ms));
+        self.break_ms.take_if(|break_ms| now.steady_ms >= *break_ms + DOUBT_MS);
+        if leap_ms > TOLERANCE_MS && self.vote_ms.is_some() {
+            (self.break_ms, self.voted_at_ms) = (Some(now.steady_ms), now.steady_ms);
+            self.readings.clear();
+            self.sweep(now, self.nodes);
+        }
+    }
+
+    /// Whether nothing is to be dated for now.
+    pub fn are_in_doubt(&self) -> bool {
+        self.break_ms.is_some()
+    }
+
     pub fn hear(&mut self, peer: NodeId, unix_ms: u64, now: Time) {
         self.readings.insert(peer, Time { unix_ms, ..now });
-        if self.vote_ms.is_none() {
+        if self.vote_ms.is_none() || self.are_in_doubt() {
             self.sweep(now, self.nodes);
         }
     }
 
     /// Goes on as if `ms` had passed on every clock.
     pub fn skip(&mut self, ms: u64) {
-        self.readings.values_mut().for_each(|heard| heard.unix_ms += ms);
+        self.readings.values_mut().chain([&mut self.last]).for_each(|it| it.unix_ms += ms);
         for (from, to) in self.vote_ms.iter_mut().chain(&mut self.guess_ms) {
             (*from, *to) = (*from + ms, *to + ms);
         }
@@ -50,7 +77,7 @@ impl Clocks {
 
     /// The time by the last vote, for a peer that may have had none.
     pub fn voted_ms(&self, now: Time) -> Option<u64> {
-        self.vote_ms.map(|_| self.unix_ms(now))
+        self.vote_ms.filter(|_| !self.are_in_doubt()).map(|_| self.unix_ms(now))
     }
 
     /// Goes by a peer's vote until this node can take its own.
@@ -75,8 +102,12 @@ impl Clocks {
         self.guess_ms = most_of(times.len());
         let is_old = now.steady_ms > self.voted_at_ms + VOTE_LASTS_MS;
         let vote = most_of(nodes).or(self.guess_ms.filter(|_| is_old));
+        // Stale readings would say that this node's clock is ahead.
+        let may_be_stale = self.break_ms.is_some_and(|at_ms| now.steady_ms < at_ms + STALE_MS);
+        let is_ahead = |(_, to): &Bounds| now.unix_ms > to.saturating_add(TOLERANCE_MS);
+        let vote = vote.filter(|vote| !(may_be_stale && is_ahead(vote)));
         if vote.is_some() {
-            self.voted_at_ms = now.steady_ms;
+            (self.voted_at_ms, self.break_ms) = (now.steady_ms, None);
         }
         let passed_ms = now.steady_ms - std::mem::replace(&mut self.swept_ms, now.steady_ms);
         let run_on = |ms: u64| ms.saturating_add(passed_ms);
@@ -112,6 +143,36 @@ mod tests {
         assert_eq!(label_s(52, &[50, 51], 0), 52);
         assert_eq!([label_s(50, &[900], 0), label_s(50, &[50, 900, 900], 0)], [50, 50]);
         assert_eq!(label_s(900, &[50, 51], READING_LASTS_MS + 1), 52);
+    }
+
+    /// A node of three that has had a vote, and is then frozen for a minute.
+    fn thawed() -> (Clocks, Time) {
+        let (mut clocks, start) = (Clocks::default(), Time { steady_ms: 0, unix_ms: 50_000 });
+        clocks.advance(start);
+        clocks.hear(1, start.unix_ms, start);
+        clocks.sweep(start, 3);
+        let now = Time { steady_ms: 60_000, unix_ms: 110_000 };
+        clocks.advance(now);
+        (clocks, now)
+    }
+
+    #[test]
+    fn readings_that_have_waited_through_a_freeze_overrule_nothing() {
+        let (mut clocks, now) = thawed();
+        (1..=2).for_each(|peer| clocks.hear(peer, 50_100, now));
+        clocks.sweep(now, 3);
+        assert_eq!((clocks.unix_ms(now), clocks.are_in_doubt()), (110_000, true));
+        clocks.hear(1, 110_000, now);
+        assert_eq!((clocks.unix_ms(now), clocks.are_in_doubt()), (110_000, false));
+    }
+
+    #[test]
+    fn doubt_ends_although_no_peer_is_heard() {
+        let (mut clocks, now) = thawed();
+        for (ms, is_in_doubt) in [(DOUBT_MS - 1, true), (DOUBT_MS, false)] {
+            clocks.advance(Time { steady_ms: now.steady_ms + ms, unix_ms: now.unix_ms + ms });
+            assert_eq!(clocks.are_in_doubt(), is_in_doubt);
+        }
     }
 
     #[test]

@@ -202,13 +202,12 @@ impl Node {
     /// Acts on all input since the last call, and on timers.
     pub fn advance(&mut self, now: Time) {
         self.now = now;
+        self.clocks.advance(now);
         self.running_time.advance(now.steady_ms);
         if self.sweep_at_ms == 0 {
             self.resume_backups();
         }
-        while let Some(input) = self.inputs.pop_front() {
-            self.take(input);
-        }
+        self.take_inputs();
         if now.steady_ms >= self.sweep_at_ms {
             self.sweep();
         }
@@ -276,6 +275,24 @@ impl Node {
     /// The replication host, for operators' requests. Its events belong to the node.
     pub fn host_mut(&mut self) -> &mut Host {
         &mut self.host
+    }
+
+    /// A call is dated when it is taken, so calls wait while the time is in doubt.
+    fn take_inputs(&mut self) {
+        let mut waiting = VecDeque::new();
+        while let Some(input) = self.inputs.pop_front() {
+            match input {
+                Input::Call(..) if self.clocks.are_in_doubt() || !waiting.is_empty() => {
+                    waiting.push_back(input);
+                }
+                _ => self.take(input),
+            }
+        }
+        if self.clocks.are_in_doubt() {
+            self.inputs = waiting;
+        } else {
+            waiting.into_iter().for_each(|call| self.take(call));
+        }
     }
 
     fn take(&mut self, input: Input) {

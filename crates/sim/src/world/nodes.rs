@@ -41,6 +41,8 @@ pub(super) struct Process {
     wake_ms: u64,
     /// How much of the time that the world has skipped is behind it.
     skipped_ms: u64,
+    /// How far its steady clock is ahead of the world's.
+    steady_skew_ms: i64,
 }
 
 /// A node with no zone.
@@ -155,6 +157,7 @@ impl World {
             frozen: None,
             wake_ms: u64::MAX,
             skipped_ms: self.skipped_ms,
+            steady_skew_ms: 0,
         });
         self.wake_node(id, self.now_ms);
     }
@@ -231,7 +234,14 @@ impl World {
 
     /// Sets how far a node's wall clock is ahead.
     pub fn skew_clock(&mut self, id: NodeId, skew_ms: i64) {
+        self.note(format_args!("node {id}'s clock is {skew_ms} ms ahead"));
         self.slot(id).clock_skew_ms = skew_ms;
+    }
+
+    /// Moves a node's steady clock. It may go back only by as long as the node has been frozen,
+    /// which makes that a suspension.
+    pub fn move_steady_clock(&mut self, id: NodeId, by_ms: i64) {
+        self.slot(id).process.iter_mut().for_each(|process| process.steady_skew_ms += by_ms);
     }
 
     /// Does something to a node, if it is running, as its operator or runtime would.
@@ -308,11 +318,12 @@ impl World {
             process.node.skip(skipped_ms - std::mem::replace(&mut process.skipped_ms, skipped_ms));
         }
         process.node.advance(Time {
-            steady_ms,
+            steady_ms: steady_ms.saturating_add_signed(process.steady_skew_ms),
             unix_ms: unix_ms.saturating_add_signed(slot.clock_skew_ms),
         });
         let outputs: Vec<_> = std::iter::from_fn(|| process.node.next_output()).collect();
-        let (run, wake_ms) = (process.run, process.node.wake_at_ms().max(steady_ms + 1));
+        let wake_ms = process.node.wake_at_ms().saturating_add_signed(-process.steady_skew_ms);
+        let (run, wake_ms) = (process.run, wake_ms.max(steady_ms + 1));
         self.wake_node(id, wake_ms);
         for output in outputs {
             match output {

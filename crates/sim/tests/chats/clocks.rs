@@ -2,6 +2,7 @@
 
 use lanternpost_client::{ChatCommand, ChatReply, SendStatus};
 use lanternpost_sim::{Who, World};
+use lanternpost_wire::NodeId;
 
 use crate::people;
 
@@ -129,5 +130,47 @@ fn two_wrong_clocks_of_five_date_nothing_whoever_else_is_away() {
             }
         }
         assert!(saved >= 10, "{saved}");
+    }
+}
+
+/// Ada can reach one node alone, and sends as soon as `fault` has struck it.
+fn assert_dated_right_after(fault: impl Fn(&mut World, NodeId)) {
+    for node in 1..=3 {
+        let (mut world, [ada, _]) = people(6);
+        (1..=3).for_each(|other| world.set_reachable(other, other == node));
+        world.restart(ada);
+        let offset_ms = last_label_ms(&mut world, ada) - world.now_ms();
+        fault(&mut world, node);
+        let sent_ms = world.now_ms() + offset_ms;
+        let label_ms = last_label_ms(&mut world, ada);
+        let right_ms = sent_ms - 50..world.now_ms() + offset_ms + 50;
+        assert!(right_ms.contains(&label_ms), "{label_ms} is not in {right_ms:?}");
+    }
+}
+
+#[test]
+fn a_jump_of_a_nodes_steady_clock_dates_no_message() {
+    assert_dated_right_after(|world, node| world.move_steady_clock(node, 400_000));
+}
+
+#[test]
+fn a_jump_of_both_of_a_nodes_clocks_dates_no_message() {
+    for by_ms in [400_000, YEAR_MS] {
+        assert_dated_right_after(|world, node| {
+            world.move_steady_clock(node, by_ms);
+            world.skew_clock(node, by_ms);
+        });
+    }
+}
+
+#[test]
+fn a_node_that_was_frozen_or_suspended_dates_no_message_early() {
+    for missed_ms in [0, 2_500] {
+        assert_dated_right_after(|world, node| {
+            world.set_frozen(node, true);
+            world.run_for(2_500);
+            world.move_steady_clock(node, -missed_ms);
+            world.after(5, move |world| world.set_frozen(node, false));
+        });
     }
 }

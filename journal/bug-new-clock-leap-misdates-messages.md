@@ -1,0 +1,34 @@
+# A node dated messages wrongly just after a clock had leapt
+
+## How it showed
+An independent model tester found it, on real processes. A node's steady clock was moved on, and a message was dated 400 s ahead. A device that rebuilt its cache 155 s later showed it as new.
+A [late search](bug-new-rebuild-in-an-outage-hides-news.md) for the end of history goes by those dates, and one failed call makes a search late. We inferred that step, and did not trace it.
+
+## The cause
+Between votes, the agreed time runs on by the steady clock, and overrules the wall clock. That is right only while the steady clock is. The simulator and a test of the pure core showed four forms.
+
+| What happened to the node | The date, until the next vote |
+|---|---|
+| Its steady clock jumped. | Ahead by the jump |
+| Both its clocks jumped. | The same |
+| It was suspended, which its steady clock does not count. | Behind by the suspension |
+| It was frozen, and voted on readings that had waited meanwhile. | Behind by up to the freeze |
+
+A node can't tell these apart by itself. A suspension looks like a jump of the wall clock, and a freeze like a jump of both.
+
+## The fix
+If either clock leaps forward by over 2 s between two turns, the node drops its readings, and devices' calls wait for the next vote. To a device that is a short delay, and nothing is refused.
+For the first 300 ms no vote may set the node back, since a reading that has waited errs only in that direction. After 2 s with no vote, the node goes on as it did before.
+
+Trusting the clock that has moved less would mend only the first form.
+
+## The tests
+`a_jump_of_a_nodes_steady_clock_dates_no_message`, `a_jump_of_both_of_a_nodes_clocks_dates_no_message` and `a_node_that_was_frozen_or_suspended_dates_no_message_early` are in the simulator, and failed before.
+`readings_that_have_waited_through_a_freeze_overrule_nothing` covers the last form. The tester's run was not repeated.
+
+## What it cost
+After such a leap, calls wait until most nodes have been heard. That takes up to 100 ms, 400 ms if the node's own clock is ahead, and 2 s if the node is cut off.
+
+## What is left
+These are from reading. A reading carries no proof of its age, so readings that are all more than 2 s late still set a node back. A node that hears no majority within 2 s of a leap can still date a call wrongly, and so can
+one that finishes a sign-in which it had begun before the leap.
