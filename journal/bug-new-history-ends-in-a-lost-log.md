@@ -110,3 +110,17 @@ A rung also names its message, by 8 bytes of a hash of its device and id. One th
 history ends there after a restore too.
 
 **The cost.** A rung takes about 18 bytes, so a link's note can grow by up to about 180 KiB. An approval waits for the rungs' shards as it does for their heads. The protocol has one more filter and one more answer.
+
+## A restore after a rollback that leaves no rung
+
+A model review found that the third form above remained below the rungs, and the simulator showed it. A rollback lost 300 entries, 100 new messages took their places, and the cluster was then restored. A device that had been linked
+before all that, and had not yet connected, filed all 100 as history. So did a rebuilt device, in a conversation that was muted.
+
+Other devices go by the store's time there. But they took that time from the head with which a conversation was first *listed*, and for these two that head already lay above the new messages.
+A link's note now has the time of its latest head, and a muted head's time is kept. `a_new_device_shows_what_was_written_between_a_deep_rollback_and_a_restore` and
+`a_rebuilt_device_shows_what_was_muted_between_a_deep_rollback_and_a_restore` failed before that. It costs 6 bytes in a note. A link that 0.2.0 approved has no such time.
+
+**What is left is order.** A history of over 2,048 entries is split, and its end is read first. Of those 100 messages the last 64 were then shown before the rest
+(`known_issue_a_long_history_keeps_order_after_a_deep_rollback_and_a_restore`). We tried to do without the split whenever no rung stands. The order was then right, but after every plain restore that had lost 300 entries, the new device showed nothing
+new until it had read the whole conversation, and `a_device_whose_link_a_restore_has_lost_shows_news_before_it_has_all_history` failed. That case is far more common, so the change was undone.
+A further read, for the time of the last entry below the end of history, could tell the two apart, and is not built.

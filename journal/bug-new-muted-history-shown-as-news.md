@@ -23,3 +23,9 @@ messages was unblocked, its `sync` printed none of them.
 
 A device was also linked, and another recovered, in the middle of a block. After the unblocking each printed just the
 messages that had been saved since it joined, also in a group that was made meanwhile.
+
+## More muted conversations than an answer holds
+
+A model review found that a shard gave only the first 2,048 muted ends, and a gateway only 16,384, and called the answer complete. With 2,100 muted groups on one shard, a linked device showed 52 old messages as new
+after the unblocking. Muted ends are now paged together with the other heads, so the cursor has to pass them. It rests on a muted conversation only if a shard gives more than three, so the few of ordinary use are repeated as before.
+`a_new_device_learns_where_history_ends_in_more_muted_conversations_than_an_answer_holds` failed before that. The cost is one more round trip for every 2,048 on a shard.

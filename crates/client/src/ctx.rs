@@ -31,6 +31,8 @@ pub struct NotedHead {
     pub chat: ChatId,
     pub seq: u64,
     pub hash: Option<lanternpost_wire::LogHash>,
+    /// A time of the store's that is no earlier than that entry, or zero.
+    pub by_ms: u64,
 }
 
 /// A word from one part of the device to another, delivered once the speaker has returned.

@@ -73,6 +73,8 @@ pub(super) struct Ends {
     pub(super) rungs: Rungs,
     /// The facts whose notes have the heads for which this one had no room.
     pub(super) parts: Vec<FactId>,
+    /// When the store took the latest of all the link's heads.
+    pub(super) latest_ms: u64,
 }
 
 impl LinkCode {
@@ -160,7 +162,7 @@ impl Note {
         link: FactId,
         note_of: impl Fn(FactId) -> Option<Vec<u8>>,
     ) -> Option<(Vec<NotedHead>, Rungs)> {
-        let (note, _, Ends { hashes, rungs, parts }) = Self::decode_whole(note_of(link));
+        let (note, _, Ends { hashes, rungs, parts, latest_ms }) = Self::decode_whole(note_of(link));
         let listed = |heads: Vec<_>, hashes: Vec<_>| {
             heads.into_iter().zip(hashes.into_iter().chain(std::iter::repeat(None)))
         };
@@ -175,7 +177,7 @@ impl Note {
         if !is_whole {
             all.extend(Vec::from_iter(all.iter().map(|((chat, _), _)| ((*chat, 0), None))));
         }
-        let noted = |((chat, seq), hash)| NotedHead { chat, seq, hash };
+        let noted = |((chat, seq), hash)| NotedHead { chat, seq, hash, by_ms: latest_ms };
         Some((all.into_iter().map(noted).collect(), rungs))
     }
 

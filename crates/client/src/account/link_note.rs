@@ -35,7 +35,7 @@ pub(super) fn write(label: String, then: impl FnOnce(Note, Ends) -> Flow + Send 
 /// The heads that `link` has noted for this device. Their rungs go into the cache.
 pub(super) fn read(db: &mut Db, keyring: &Keyring, link: FactId) -> Option<Vec<NotedHead>> {
     let (heads, noted) = Note::decode_heads(link, |fact| keyring.note(db, fact))?;
-    for &NotedHead { chat, seq, hash } in &heads {
+    for &NotedHead { chat, seq, hash, .. } in &heads {
         if let Some((hash, noted)) = hash.zip(noted.get(&chat)) {
             rungs::keep(db, chat, Checkpoint { seq, hash }, noted.clone());
         }
@@ -91,7 +91,8 @@ fn list(label: String, first: &BTreeMap<ChatId, Head>, second: &[Head]) -> (Note
         first.into_iter().chain([((head.chat, head.seq), Some(head.hash))])
     };
     let (heads, hashes) = second.iter().flat_map(both).unzip();
-    (Note { label, heads: Some(heads) }, Ends { hashes, ..Ends::default() })
+    let latest_ms = second.iter().map(|head| head.at_ms).max().unwrap_or(0);
+    (Note { label, heads: Some(heads) }, Ends { hashes, latest_ms, ..Ends::default() })
 }
 
 /// Asks for the rungs below all of `heads` at once, and again for those that got no answer.

@@ -317,9 +317,7 @@ impl Conversation {
         if self.log.rewinds == 0 && self.log.boundary > Some(reach) {
             self.rewind(cx, shared, (0, head.seq), self.log.boundary);
         }
-        if self.log.boundary.is_some() && self.log.boundary_ms == 0 {
-            (self.log.boundary_ms, self.log.boundary_restores) = (head.at_ms, cx.restores());
-        }
+        self.log.date_boundary(head.at_ms, cx.restores());
         if head.seq < seen.max(self.log.listed) {
             self.log.checkpoints.doubt();
         }
@@ -442,7 +440,8 @@ impl Conversation {
         self.chains.rewind(&mut cx.db);
         self.holds.rewind(&mut cx.db, self.chat);
         self.log.rewind(is_rollback);
-        // Only a time from before a restore can show a rollback that the restore hides.
+        // A restore can hide a rollback. A device that first heard of the log after the restore
+        // keeps its split all the same, since nearly every restore hides none.
         let has_time = self.log.boundary_ms > 0 && self.log.boundary_restores < cx.restores();
         if lost.is_none() {
             self.log.checkpoints.doubt();

@@ -171,6 +171,13 @@ impl Log {
         }
     }
 
+    /// Notes a time that is no earlier than the end of history, unless one is known.
+    pub fn date_boundary(&mut self, at_ms: u64, restores: u64) {
+        if self.boundary.is_some() && self.boundary_ms == 0 {
+            (self.boundary_ms, self.boundary_restores) = (at_ms, restores);
+        }
+    }
+
     /// Leaves most of a long old history to the backfill, in an unread log that reaches `head`.
     pub fn split_history(&mut self, head: u64) {
         let old = self.boundary.unwrap_or(0).saturating_sub(self.overlap).min(head);

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::{Plan, Planned, Step, StepResult, each, unexpected};
 use crate::{follow::Follower, rounds::Leaders, router::Freshness, summary::Tag};
 
-/// The most heads in one answer, give or take one shard's.
+/// The most heads in one answer, with the muted ones, give or take one shard's.
 const MOST_HEADS: usize = 16_384;
 /// The most shards that add a backlog to one answer.
 const MOST_BACKLOGS: usize = 32;
@@ -110,9 +110,9 @@ fn gather(mut places: Vec<Place>, questions: Vec<Question>, results: Vec<StepRes
         match result {
             Ok(Outcome::Forked) => return forked(),
             Ok(Outcome::Moved { heads, cursor, more, backlog, muted })
-                if all_heads.len() < MOST_HEADS =>
+                if all_heads.len() + all_muted.len() < MOST_HEADS =>
             {
-                all_muted.extend(muted.into_iter().take(MOST_HEADS - all_muted.len()));
+                all_muted.extend(muted);
                 all_heads.extend(heads);
                 whole_backlog.extend(backlog);
                 places[at] = Place { cursor, period: period.filter(|_| !more), ..places[at] };

@@ -615,6 +615,58 @@ fn a_new_device_shows_what_was_written_between_a_rollback_and_a_restore() {
     assert_eq!(first_shown(&mut world, laptop), numbered(3));
 }
 
+/// Too much is lost for any rung to stand, and the device has not listed the conversation.
+fn shown_after_a_deep_rollback_and_a_restore(kept: usize, is_muted: bool) -> Vec<String> {
+    let (mut world, [ada, bob], _) = club(54);
+    if is_muted {
+        set_stance(&mut world, bob, ada, Stance::Blocked);
+    }
+    say_all(&mut world, ada, "club", &vec!["kept".to_owned(); kept]);
+    let disks = world.copy_disks();
+    say_all(&mut world, ada, "club", &vec!["lost".to_owned(); 300]);
+    let reader = if is_muted {
+        world.rebuild(bob);
+        world.sync(bob);
+        world.crash(bob);
+        bob
+    } else {
+        let (laptop, code) = world.offer("bob");
+        world.crash(laptop);
+        world.change(&[bob], Command::Approve { code });
+        laptop
+    };
+    world.roll_back(disks);
+    say_all(&mut world, ada, "club", &numbered(100));
+    let backup = world.back_up();
+    world.restore(&backup);
+    first_shown(&mut world, reader);
+    set_stance(&mut world, reader, ada, Stance::Stranger);
+    world.sync(reader);
+    world.shown(reader)
+}
+
+#[test]
+fn a_new_device_shows_what_was_written_between_a_deep_rollback_and_a_restore() {
+    assert_eq!(shown_after_a_deep_rollback_and_a_restore(1, false), numbered(100));
+    let mut shown = shown_after_a_deep_rollback_and_a_restore(2_200, false);
+    shown.sort_by_key(|text| text.parse::<usize>().ok());
+    assert_eq!(shown, numbered(100));
+}
+
+#[test]
+fn a_rebuilt_device_shows_what_was_muted_between_a_deep_rollback_and_a_restore() {
+    for kept in [1, 2_200] {
+        assert_eq!(shown_after_a_deep_rollback_and_a_restore(kept, true), numbered(100));
+    }
+}
+
+#[test]
+#[should_panic(expected = "they are out of order")]
+fn known_issue_a_long_history_keeps_order_after_a_deep_rollback_and_a_restore() {
+    let shown = shown_after_a_deep_rollback_and_a_restore(2_200, false);
+    assert!(shown == numbered(100), "they are out of order");
+}
+
 /// The device has the end of a long history, which is all of another sender's, and not the rest.
 #[test]
 fn history_stays_history_on_a_rebuilt_or_recovered_device_whose_line_a_rollback_has_lost() {
@@ -674,6 +726,32 @@ fn a_link_tells_where_history_ends_in_more_conversations_than_a_note_has_room_fo
     let shown = first_shown(&mut world, laptop);
     assert!(shown == ["new"; 3], "{} messages are shown as new", shown.len());
     assert_eq!(world.texts(laptop, &chats[0]), ["old", "new"]);
+}
+
+/// One shard lists at most 2,048 conversations in an answer.
+#[test]
+fn a_new_device_learns_where_history_ends_in_more_muted_conversations_than_an_answer_holds() {
+    let setup = lanternpost_sim::Setup { nodes: 1, shards: 1, ..Default::default() };
+    let mut world = World::with(55, setup);
+    let bob = world.sign_up("bob").0;
+    let strangers = Vec::from_iter((0..21).map(|number| world.sign_up(&format!("s{number}")).0));
+    for &stranger in &strangers {
+        set_stance(&mut world, bob, stranger, Stance::Blocked);
+        for number in 0..100 {
+            let chat = world.create_group(stranger, &format!("g{number}"), &["bob"]).to_string();
+            world.say(stranger, &chat, "old");
+        }
+    }
+    let laptop = world.link(&[bob]);
+    world.rebuild(bob);
+    [laptop, bob].into_iter().for_each(|who| world.sync(who));
+    world.say(strangers[0], "@bob", "new");
+    strangers.iter().for_each(|who| set_stance(&mut world, bob, *who, Stance::Stranger));
+    for who in [laptop, bob] {
+        world.sync(who);
+        let shown = world.shown(who);
+        assert!(shown == ["new"], "{} messages are shown as new", shown.len());
+    }
 }
 
 #[test]

@@ -16,8 +16,11 @@ use super::state::{Access, Listing};
 use crate::keys::Space;
 use crate::{Outcome, ReadJob, Work};
 
-/// The most heads in one shard's answer.
+/// The most heads in one shard's answer, with the muted ones.
 const MAX_HEADS: usize = 2048;
+/// A cursor rests on a muted conversation only to get past more than these. So few are given again
+/// that those of all shards fit in one answer.
+const REPEATED_MUTED: usize = 3;
 /// About the most backlog in one shard's answer. More is left to reads, which are paced.
 const BACKLOG_BYTES: usize = 16 << 10;
 /// The most conversations that it is taken from.
@@ -112,7 +115,7 @@ impl Chats {
             None => listing.into_chats(account, kv),
         };
         let since = cursor.listed.map_or(0, |listed| listed.commit.index);
-        let (mut heads, mut muted) = (Vec::<(Commit, Head)>::new(), Vec::new());
+        let mut found = Vec::new();
         for chat in chats {
             let Some(log) = self.logs.peek(&chat, kv) else { continue };
             if log.index <= since {
@@ -126,10 +129,8 @@ impl Chats {
                     history = Some((listed, log.shelf));
                 }
                 let news_index = access.later.wishes.muted_at.map_or(index, |at| at.min(index));
-                heads.extend((news_index > since).then_some((commit, head)));
-                if news_index <= since && index > since && muted.len() < MAX_HEADS {
-                    muted.push(head);
-                }
+                let is_muted = news_index <= since;
+                found.extend((index > since).then_some((commit, head, is_muted)));
                 let is_unread = |after_ms: &u64| news_index > since && head.at_ms > *after_ms;
                 if let Some(after_ms) = backlog_after_ms.filter(is_unread)
                     && let Some((first, last)) = access.ranges(&log).pop().map(|it| it.into_inner())
@@ -146,18 +147,20 @@ impl Chats {
         if unproved.is_some() {
             return Work::Ready(Ok(Outcome::Forked));
         }
-        heads.sort_unstable_by_key(|(commit, _)| *commit);
-        let are_all_listed = heads.len() == count;
-        let more = heads.len() > MAX_HEADS;
-        heads.truncate(MAX_HEADS);
+        found.sort_unstable_by_key(|(commit, ..)| *commit);
+        let are_all_listed = found.iter().filter(|(.., is_muted)| !is_muted).count() == count;
+        let more = found.len() > MAX_HEADS;
+        found.truncate(MAX_HEADS);
+        let (muted, heads): (Vec<_>, Vec<_>) = found.iter().partition(|(.., is_muted)| *is_muted);
+        let last = if muted.len() > REPEATED_MUTED { found.last() } else { heads.last().copied() };
         let cursor = ShardCursor {
-            listed: heads
-                .last()
-                .map(|&(commit, Head { chat, seq, .. })| Listed { chat, seq, commit })
+            listed: last
+                .map(|&(commit, Head { chat, seq, .. }, _)| Listed { chat, seq, commit })
                 .or(cursor.listed),
             scanned: self.growth.0.back().map(|(commit, _)| *commit).filter(|_| is_long && !more),
         };
-        let heads = heads.into_iter().map(|(_, head)| head).collect();
+        let [heads, muted] =
+            [heads, muted].map(|all| all.iter().map(|(_, head, _)| *head).collect());
         let moved = move |backlog| Ok(Outcome::Moved { heads, cursor, more, backlog, muted });
         // The cursor's conversation has grown, so only its history says whether the entry stands.
         // The device checks whatever is listed, so that matters only if something is not.

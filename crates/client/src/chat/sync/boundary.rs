@@ -62,7 +62,7 @@ impl FirstHeads {
     ) {
         heads.sort_by_key(|head| (head.chat, head.seq));
         for listed in heads.chunk_by(|a, b| a.chat == b.chat) {
-            let NotedHead { chat, seq, hash } = listed[listed.len() - 1];
+            let NotedHead { chat, seq, hash, by_ms } = listed[listed.len() - 1];
             self.heads.insert(chat, listed[0].seq);
             match hash.map(|hash| Checkpoint { seq, hash }) {
                 Some(end) if listed[0].seq == 0 => self.bound_unlisted(cx, scheduler, chat, end),
@@ -72,6 +72,7 @@ impl FirstHeads {
                 }
                 None => self.bound(cx, scheduler, chat, seq),
             }
+            scheduler.update(cx, chat, |cx, it, _| it.log.date_boundary(by_ms, cx.restores()));
         }
     }
 
@@ -123,6 +124,8 @@ impl FirstHeads {
             true => self.bound_unlisted(cx, scheduler, head.chat, head.end()),
             false => self.bound(cx, scheduler, head.chat, head.seq),
         }
+        scheduler
+            .update(cx, head.chat, |cx, it, _| it.log.date_boundary(head.at_ms, cx.restores()));
         let log = &scheduler.get(&cx.db, head.chat).log;
         if (is_muted || log.split > 0) && log.news_ms.is_none() {
             self.unread.push(*head);
