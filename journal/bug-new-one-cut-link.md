@@ -8,7 +8,7 @@ stayed unconfirmed, some sends were refused and `sync` failed, for as long as th
 Both nodes kept what they led, and nothing is forwarded through a third node. An account's leader could not tell its standing to a shard that was led across the cut, and a gateway could not ask that shard what had moved.
 
 ## The fix
-A heartbeat now lists the nodes that its sender does not reach. A node that has for 3 s lacked a link which most of its peers have counts as unfit to lead, as one with a full disk does. So both ends hand their shards
+A heartbeat now lists the nodes that its sender does not reach. A node that has for 3 s lacked a link which half or more of its peers have counts as unfit to lead, as one with a full disk does. So both ends hand their shards
 to replicas that all nodes reach, and get them back when the link works. A dead node is reached by no one, so it moves nothing else. A node that has lost most of its links is the only one to step aside.
 
 | Option | Why not |
@@ -25,3 +25,9 @@ One more list in each heartbeat, which is usually empty. While the cut lasts, ot
 ## What remains
 The first 3 s of a cut are as before. And if several links are cut, so that each replica of a shard lacks one, that shard is down for the nodes that can't reach its leader.
 `known_issue_a_shard_is_served_at_every_node_although_each_of_its_replicas_lacks_a_link` shows it. Only forwarding could close that, and it was not tried.
+
+## Attempts to break it
+An independent model tester noticed that the commit had written its tests over a file with five older ones. They are back, and one of them failed: with four nodes, a leader that had lost two of its three links handed
+its shard to a replica that it could not reach. Exactly half of that replica's peers reached the old leader, so it had not stepped aside. Half now counts.
+
+That test, `a_stand_in_that_has_lost_its_leader_too_gives_way_to_another`, needs no stand-in once the shard has moved. So it now also sends within the first 3 s of the cut, and fails if no stand-in gives way.

@@ -1,65 +1,138 @@
-//! One link between two nodes is cut, and the other nodes reach both.
+//! Two nodes lose each other, and both still reach the rest.
 
-use lanternpost_sim::{Setup, World};
+use lanternpost_sim::World;
 
-fn leaders(world: &World, node: u16) -> Vec<Option<u16>> {
-    let host = world.node(node).expect("it runs").host();
-    (0..Setup::default().shards).map(|shard| host.leader(shard)).collect()
+/// Each reader has a sender on a node that reaches all, so every message can be saved.
+fn readers_on_either_side_get_their_messages(nodes: u16) {
+    let mut world = World::new(1, nodes);
+    let names: Vec<_> = (0..60).map(|number| format!("person{number}")).collect();
+    let people: Vec<_> = names.iter().map(|name| (world.sign_up(name).0, name)).collect();
+    world.run_for(15_000);
+    let [a, b] = [0, 1].map(|nth| world.node_ids()[nth]);
+    let (readers, others): (Vec<_>, Vec<_>) =
+        people.into_iter().partition(|(who, _)| [a, b].contains(&world.nodes_of(*who)[0]));
+    let say = |world: &mut World, text| {
+        readers.iter().for_each(|(_, name)| drop(world.say(others[0].0, &format!("@{name}"), text)))
+    };
+    say(&mut world, "before");
+    world.set_blocked(a, b, true);
+    world.set_blocked(b, a, true);
+    // A device whose standby is across the cut moves there, and then on to a node that reaches all.
+    world.run_for(5_000);
+
+    say(&mut world, "during");
+    world.run_for(500);
+    assert!(readers.len() >= 10);
+    readers.iter().for_each(|(who, _)| assert_eq!(world.shown(*who), ["before", "during"]));
 }
 
 #[test]
-fn removals_syncs_and_sends_go_on_beside_one_cut_link() {
-    for (seed, nodes, is_one_way) in [(1, 3, false), (2, 3, true), (3, 5, false), (4, 7, true)] {
-        let mut world = World::new(seed, nodes);
-        let people = ["ada", "bo", "cy"].map(|name| {
-            let laptop = world.sign_up(name).0;
-            let phone = world.link(&[laptop]);
-            let groups = [0, 1, 2, 3, 4, 5].map(|n| format!("{name}-{n}"));
-            for group in &groups {
-                world.create_group(phone, group, &[]);
-                world.say(phone, group, "before");
-            }
-            (laptop, phone, groups)
-        });
-        world.run_for(3_000);
-        let before = leaders(&world, 3);
-        world.set_blocked(1, 2, true);
-        world.set_blocked(2, 1, !is_one_way);
-        world.run_for(5_000);
-        for (laptop, phone, groups) in people {
-            world.sync(laptop);
-            world.remove(&[laptop], phone);
-            groups.iter().for_each(|group| _ = world.say(laptop, group, "after"));
-        }
-        world.heal();
-        assert!(world.run_until(10_000, |world| leaders(world, 1) == before), "seed {seed}");
-    }
+fn a_cut_between_two_of_three_nodes_holds_back_no_saved_message() {
+    readers_on_either_side_get_their_messages(3);
 }
 
 #[test]
-fn a_node_that_is_dead_or_has_lost_most_links_moves_no_other_nodes_shards() {
-    for is_dead in [true, false] {
-        let mut world = World::new(1, 5);
-        world.run_for(3_000);
-        let before = leaders(&world, 4);
-        match is_dead {
-            true => world.kill_node(5),
-            false => (1..=3).for_each(|node| world.set_blocked(5, node, true)),
-        }
-        world.run_for(10_000);
-        for (before, now) in before.into_iter().zip(leaders(&world, 1)) {
-            assert!(now.is_some() && (now == before || before == Some(5)), "{before:?}, {now:?}");
-        }
-    }
+fn a_cut_between_two_of_five_nodes_holds_back_no_saved_message() {
+    readers_on_either_side_get_their_messages(5);
 }
 
 #[test]
-#[should_panic(expected = "some node reaches no leader")]
-fn known_issue_a_shard_is_served_at_every_node_although_each_of_its_replicas_lacks_a_link() {
-    let mut world = World::new(1, 6);
+fn a_narrow_link_that_is_mended_leaves_no_queue_behind() {
+    use lanternpost_sim::Drag;
+    let mut world = World::new(1, 3);
+    let (ada, _) = world.sign_up("ada");
+    let narrow = Drag { kbit_s: Some(1), ..Drag::default() };
+    world.node_ids().into_iter().for_each(|node| world.set_drag(node, narrow));
+    world.run_for(2_000);
+    world.node_ids().into_iter().for_each(|node| world.set_drag(node, Drag::default()));
     world.run_for(3_000);
-    [1, 3, 5].into_iter().for_each(|node| world.set_blocked(node, node + 1, true));
-    world.run_for(10_000);
-    let is_served = |node| leaders(&world, node).iter().all(Option::is_some);
-    assert!((1..=6).all(is_served), "some node reaches no leader");
+    assert!(world.is_serving());
+    world.restart(ada);
+    world.say(ada, "@ada", "back");
+}
+
+#[test]
+fn a_stand_in_that_has_lost_its_leader_too_gives_way_to_another() {
+    use lanternpost_sim::{Frame, Setup, Verdict};
+    use lanternpost_wire::{Answer, FromNode, Notice};
+    // After 3 s the leader hands the shard over, and no stand-in is needed.
+    for (nth, cut_ms) in [(0, 10_000), (1, 10_000), (0, 400), (1, 400)] {
+        let mut world = World::with(1, Setup { nodes: 4, shards: 1, ..Setup::default() });
+        world.run_for(15_000);
+        let host = world.node(1).unwrap().host();
+        let (leader, replicas) =
+            (host.leader(0).unwrap(), host.map().unwrap().placement[0].clone());
+        let cut_off = *replicas.iter().filter(|it| **it != leader).nth(nth).unwrap();
+        let gateway = world.node_ids().into_iter().find(|it| !replicas.contains(it)).unwrap();
+        let [ada, bo] = ["ada", "bo"].map(|name| world.sign_up(name).0);
+        world.say(ada, "@bo", "before");
+
+        // Ada can sign in only at the leader, and bo only at the node without a replica.
+        world.filter(move |who, frame| match frame {
+            Frame::Down(FromNode::Notice(Notice::Shun(_) | Notice::GoAway), _) => Verdict::Drop,
+            Frame::Down(FromNode::Answer { result, .. }, _) => {
+                if let Ok(Answer::Welcome(welcome)) = result {
+                    welcome.home = None;
+                    if welcome.node != if who == bo { gateway } else { leader } {
+                        return Verdict::Drop;
+                    }
+                }
+                Verdict::Pass
+            }
+            _ => Verdict::Pass,
+        });
+        for (who, node) in [(bo, gateway), (ada, leader)] {
+            world
+                .node_ids()
+                .into_iter()
+                .for_each(|it| world.set_reachable(it, [gateway, node].contains(&it)));
+            world.restart(who);
+            world.run_for(30_000);
+            world.sync(who);
+            assert_eq!(world.nodes_of(who)[0], node);
+        }
+        for node in [gateway, cut_off] {
+            world.set_blocked(leader, node, true);
+            world.set_blocked(node, leader, true);
+        }
+        world.run_for(cut_ms);
+
+        world.say(ada, "@bo", "during");
+        world.run_for(2_500);
+        assert_eq!(world.nodes_of(bo)[0], gateway);
+        assert_eq!(world.shown(bo), ["before", "during"]);
+    }
+}
+
+#[test]
+fn a_link_that_dies_under_a_large_upload_is_soon_given_up() {
+    use lanternpost_client::{ChatCommand, Command, Person};
+    use lanternpost_sim::{Frame, Verdict};
+    use lanternpost_wire::Request;
+    use std::{cell::Cell, rc::Rc};
+    let mut world = World::new(1, 3);
+    let (ada, _) = world.sign_up("ada");
+    let names: Vec<_> = (0..200).map(|number| format!("person{number}")).collect();
+    for name in &names {
+        let (who, _) = world.sign_up(name);
+        world.stop(who);
+    }
+    // Each link dies as soon as the group's key record is on it.
+    let is_dead = Rc::new(Cell::new(false));
+    let state = is_dead.clone();
+    world.filter(move |_, frame| {
+        match frame {
+            Frame::Up(call) if matches!(call.request, Request::Append(_)) => state.set(true),
+            Frame::Up(call) if matches!(call.request, Request::SignIn(_)) => state.set(false),
+            _ => {}
+        }
+        if state.get() { Verdict::Drop } else { Verdict::Pass }
+    });
+    for _ in 0..8 {
+        let people = names.iter().cloned().map(Person::Name).collect();
+        let create = ChatCommand::CreateGroup { title: "club".into(), people };
+        world.start(ada, Command::Chat(create));
+        assert!(world.run_until(60_000, |_| is_dead.get()), "nothing was sent");
+        assert!(world.run_until(30_000, |_| !is_dead.get()), "a dead link was kept for 30 s");
+    }
 }

@@ -22,7 +22,7 @@ impl<M: Machine> Host<M> {
         nodes.filter(|node| *node != self.cx.me())
     }
 
-    /// Whether this node has long lacked a link that most of its peers have.
+    /// Whether this node has long lacked a link that half or more of its peers have.
     ///
     /// A node that has lost most of its links thus finds the fault to be its own, and no other does.
     pub(super) fn weigh_reach(&mut self) -> bool {
@@ -34,7 +34,7 @@ impl<M: Machine> Host<M> {
             let beats_with = beats.iter().filter(|peer| {
                 Some(peer.beat.map_version) == version && !peer.beat.unreached.contains(node)
             });
-            2 * beats_with.count() > beats.len()
+            2 * beats_with.count() >= beats.len().max(1)
         });
         self.cut_since_ms = is_cut.then(|| self.cut_since_ms.unwrap_or(now_ms));
         self.cut_since_ms.is_some_and(|since_ms| now_ms >= since_ms + CUT_MS)

@@ -1,0 +1,65 @@
+//! One link between two nodes is cut, and the other nodes reach both.
+
+use lanternpost_sim::{Setup, World};
+
+fn leaders(world: &World, node: u16) -> Vec<Option<u16>> {
+    let host = world.node(node).expect("it runs").host();
+    (0..Setup::default().shards).map(|shard| host.leader(shard)).collect()
+}
+
+#[test]
+fn removals_syncs_and_sends_go_on_beside_one_cut_link() {
+    for (seed, nodes, is_one_way) in [(1, 3, false), (2, 3, true), (3, 5, false), (4, 7, true)] {
+        let mut world = World::new(seed, nodes);
+        let people = ["ada", "bo", "cy"].map(|name| {
+            let laptop = world.sign_up(name).0;
+            let phone = world.link(&[laptop]);
+            let groups = [0, 1, 2, 3, 4, 5].map(|n| format!("{name}-{n}"));
+            for group in &groups {
+                world.create_group(phone, group, &[]);
+                world.say(phone, group, "before");
+            }
+            (laptop, phone, groups)
+        });
+        world.run_for(3_000);
+        let before = leaders(&world, 3);
+        world.set_blocked(1, 2, true);
+        world.set_blocked(2, 1, !is_one_way);
+        world.run_for(5_000);
+        for (laptop, phone, groups) in people {
+            world.sync(laptop);
+            world.remove(&[laptop], phone);
+            groups.iter().for_each(|group| _ = world.say(laptop, group, "after"));
+        }
+        world.heal();
+        assert!(world.run_until(10_000, |world| leaders(world, 1) == before), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_node_that_is_dead_or_has_lost_most_links_moves_no_other_nodes_shards() {
+    for is_dead in [true, false] {
+        let mut world = World::new(1, 5);
+        world.run_for(3_000);
+        let before = leaders(&world, 4);
+        match is_dead {
+            true => world.kill_node(5),
+            false => (1..=3).for_each(|node| world.set_blocked(5, node, true)),
+        }
+        world.run_for(10_000);
+        for (before, now) in before.into_iter().zip(leaders(&world, 1)) {
+            assert!(now.is_some() && (now == before || before == Some(5)), "{before:?}, {now:?}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "some node reaches no leader")]
+fn known_issue_a_shard_is_served_at_every_node_although_each_of_its_replicas_lacks_a_link() {
+    let mut world = World::new(1, 6);
+    world.run_for(3_000);
+    [1, 3, 5].into_iter().for_each(|node| world.set_blocked(node, node + 1, true));
+    world.run_for(10_000);
+    let is_served = |node| leaders(&world, node).iter().all(Option::is_some);
+    assert!((1..=6).all(is_served), "some node reaches no leader");
+}
