@@ -59,7 +59,7 @@ pub(super) fn remove(devices: Vec<DeviceId>) -> Flow {
         let me = env.cx.me().device;
         if devices.contains(&me) && devices.iter().any(|it| *it != me) {
             return Err(Error::refused(
-                "a device that is out can't see a removal through; remove the others first, and then this one",
+                "a device that is out can't see a removal through; remove the others first, and this one once that is confirmed",
             ));
         }
         remove_now(env, devices)
@@ -201,7 +201,7 @@ pub(super) fn preview_removal(devices: Vec<DeviceId>) -> Flow {
     // A device that is out only votes, and is given no proposals.
     synced_facts(|env| match env.cx.standing.out {
         true => done(Reply::RemovalPreview(RemovalPreview::default())),
-        false => preview(devices),
+        false => pending::check_leaving(env, &devices.clone(), |_| preview(devices)),
     })
 }
 
@@ -307,11 +307,13 @@ fn join_waiting(
 /// Adds this device's signature, and completes the proposal if that is the last one needed.
 /// `remakes` is set if no one else has signed, so that the change can be made afresh.
 fn advance(env: &mut Env<'_>, proposal: Proposal, remakes: Option<u32>) -> Flow {
-    let me = env.cx.me().device;
-    if env.journal()?.signatures_missing(&proposal, Some(me))? == 0 {
-        return complete(env, proposal, remakes);
-    }
-    post(env, proposal, 0)
+    let (me, removed) = (env.cx.me().device, proposal.change.removed().to_vec());
+    pending::check_leaving(env, &removed, move |env| {
+        if env.journal()?.signatures_missing(&proposal, Some(me))? == 0 {
+            return complete(env, proposal, remakes);
+        }
+        post(env, proposal, 0)
+    })
 }
 
 /// Leaves `proposal` with this device's signature. The cluster has found `too_few` signers wanting.

@@ -194,6 +194,31 @@ pub(super) fn check_own_vote(
     has_voted(env, pending, devices).then_some(()).ok_or_else(|| Error::refused(why))
 }
 
+/// A device's votes go with it, and so do its bars. So if this one is among `removed`, it goes on
+/// only if no other removal rests on its vote.
+pub(super) fn check_leaving(
+    env: &mut Env<'_>,
+    removed: &[DeviceId],
+    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
+) -> Flow {
+    let me = env.cx.me().device;
+    if !removed.contains(&me) {
+        return then(env);
+    }
+    fetch(move |env, pending| {
+        let others = pending.removals.iter().map(|it| it.device).filter(|it| *it != me);
+        let voted = others.filter(|it| has_voted(env, &pending, &[*it]));
+        let voted: Vec<_> = voted.map(|it| format!("{it:.8}")).collect();
+        if voted.is_empty() {
+            return then(env);
+        }
+        Err(Error::refused(format!(
+            "this device's removal of {} is still pending, and leaving would drop it and lift its bars; first see it confirmed, by another device's signature, by your shares or by a sync when its wait is over, or else decline it",
+            voted.join(", ")
+        )))
+    })
+}
+
 /// Takes back this device's vote against `devices`.
 pub(super) fn withdraw(
     devices: Vec<DeviceId>,

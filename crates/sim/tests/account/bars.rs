@@ -7,7 +7,7 @@ use lanternpost_wire::{
     Answer, Denial, End, Filter, FromNode, NodeId, Notice, Read, Request, Role,
 };
 
-use crate::{change_status, id};
+use crate::{ada_with, change_status, id};
 
 const SHARDS: u16 = 16;
 
@@ -157,4 +157,39 @@ fn a_bar_is_not_reported_while_a_shard_has_not_taken_it() {
     scene.world.run_for(5_000);
     assert!(is_listed_as_barring(&mut scene));
     assert!(matches!(scene.bar(), Ok(ChangeStatus::Pending(_))));
+}
+
+#[test]
+fn a_device_cannot_leave_while_that_would_lift_its_bars() {
+    for way in 0..4 {
+        let (mut world, [phone, laptop, lost, stolen], _) = ada_with(1);
+        let (own, targets) = (id(&mut world, phone), [lost, stolen].map(|it| id(&mut world, it)));
+        let ChangeStatus::Pending(bars) = world.change(&[phone], Command::Remove(targets.into()))
+        else {
+            panic!("one device has removed two")
+        };
+        let leave = match way {
+            0 => Command::PreviewRemoval(vec![own]),
+            1 => Command::Remove(vec![own]),
+            // The thief asks for it, and the owner signs.
+            2 => match world.change(&[stolen], Command::Remove(vec![own])) {
+                ChangeStatus::Pending(answer) => Command::Sign(answer),
+                other => panic!("{other:?}"),
+            },
+            _ => {
+                world.restart(phone);
+                Command::Remove(vec![own])
+            }
+        };
+        let left = world.call(phone, leave);
+        assert!(matches!(&left, Err(Error::Refused(why)) if why.contains("lift")), "{left:?}");
+        assert_ne!(world.send(stolen, "@ada", "thief").status, SendStatus::Saved);
+
+        // Once the removal is final, or has been taken back, it may go.
+        match way {
+            0 => drop(world.call(phone, Command::Decline(bars)).unwrap()),
+            _ => drop(world.change(&[laptop], Command::Remove(targets.into()))),
+        }
+        assert_eq!(world.change(&[phone], Command::Remove(vec![own])), ChangeStatus::Done);
+    }
 }
