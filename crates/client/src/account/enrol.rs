@@ -50,16 +50,14 @@ pub(super) fn sign_up(env: &mut Env<'_>, request: SignUp) -> Flow {
         _ => {
             let (full, shares) = draw_first_fact(env, &name, &request)?;
             // With the cluster out of reach, the home stays free for another name or cluster.
-            return when(
-                |env| env.cx.session.link().is_some(),
-                move |env| {
-                    if matches!(env.own.profile.stage, Stage::Fresh | Stage::Joining { .. }) {
-                        env.cx.db.put(Table::Unshown.key(), &shares);
-                        env.own.profile.set_stage(env.cx, Stage::SigningUp(Box::new(full)));
-                    }
-                    sign_up(env, request)
-                },
-            );
+            let begin = move |env: &mut Env<'_>| {
+                if matches!(env.own.profile.stage, Stage::Fresh | Stage::Joining { .. }) {
+                    env.cx.db.put(Table::Unshown.key(), &shares);
+                    env.own.profile.set_stage(env.cx, Stage::SigningUp(Box::new(full)));
+                }
+                sign_up(env, request)
+            };
+            return when(|env| env.cx.session.link().is_some(), |env| after_link(env, None, begin));
         }
     };
     request.invitation.iter().for_each(|typed| env.cx.db.put(invitation_key(), typed));
@@ -95,6 +93,30 @@ pub(super) fn after_sign_up(
         *env.at_deadline = Err(Error::Unreachable);
         then(env)
     })
+}
+
+/// If this home has asked to join an account other than `next`, goes on only once the cluster has
+/// said that it was not added. That account would otherwise keep a member that can never act.
+pub(super) fn after_link(
+    env: &mut Env<'_>,
+    next: Option<AccountId>,
+    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
+) -> Flow {
+    let is_joining_other = move |env: &Env<'_>| matches!(env.own.profile.stage, Stage::Joining { account, .. } if Some(account) != next);
+    if !is_joining_other(env) {
+        return then(env);
+    }
+    let why = "this home has asked to join an account, and that cluster does not say whether it was approved; try again, or use another home folder";
+    let before = std::mem::replace(env.at_deadline, Err(Error::Unavailable(why.into())));
+    let round = env.own.want_round();
+    env.own.hurry();
+    when(
+        move |env| !is_joining_other(env) || env.own.unknown_round >= round,
+        move |env| {
+            *env.at_deadline = before;
+            if env.cx.member().is_some() { Err(Error::HasAccount) } else { then(env) }
+        },
+    )
 }
 
 /// Where the invitation of an unfinished sign-up is kept.
@@ -223,7 +245,7 @@ fn offer(name: String, label: String) -> Flow {
             Err(Denial::NoSuchAccount) => return Err(Error::NoSuchName(name)),
             Err(denial) => return Err(env.denied(denial)),
         };
-        leave_offer(env, account, label, true)
+        after_link(env, Some(account), move |env| leave_offer(env, account, label, true))
     })
 }
 

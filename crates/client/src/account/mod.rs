@@ -136,6 +136,16 @@ impl Account {
                 let result = self.renew_cluster(cx, cluster);
                 cx.reply(id, result.map(|()| Reply::Done));
             }
+            Command::UseCluster(cluster)
+                if joining && self.cluster().is_some_and(|held| held.ca != cluster.ca) =>
+            {
+                self.start(cx, Purpose::Command(id), deadline_ms, |env| {
+                    enrol::after_link(env, None, |env| {
+                        env.own.profile.use_cluster(env.cx, cluster)?;
+                        done(Reply::Done)
+                    })
+                });
+            }
             Command::UseCluster(cluster) => {
                 let result = self.use_cluster(cx, cluster);
                 cx.reply(id, result.map(|()| Reply::Done));

@@ -69,6 +69,8 @@ pub(super) struct Own {
     pub(super) due: Due,
     /// The latest round at whose start the cluster said that this device had not been added.
     pub(super) unapproved_round: u64,
+    /// The same, or that it has no such account.
+    pub(super) unknown_round: u64,
     /// Whether the account has declined to add this device.
     pub(super) declined: bool,
     /// The proposals that the user has been told of.
@@ -117,6 +119,7 @@ impl Own {
             waiting: false,
             due: Due::default(),
             unapproved_round: 0,
+            unknown_round: 0,
             declined: false,
             announced: Vec::new(),
             returned: BTreeSet::new(),
@@ -322,6 +325,11 @@ impl Own {
     pub(super) fn on_answer(&mut self, cx: &mut Ctx, turn: u64, answer: Result<Answer, Lost>) {
         let Some(account) = self.profile.account().filter(|_| turn == self.turn) else { return };
         self.asking = false;
+        if let Err(Lost::Failed(Failure::Denied(Denial::NotAMember | Denial::NoSuchAccount))) =
+            answer
+        {
+            self.unknown_round = self.begun;
+        }
         match answer {
             Ok(Answer::Welcome(welcome)) => self.on_welcome(cx, account, welcome),
             Ok(Answer::Facts(page)) => self.on_facts(cx, account, page),

@@ -8,7 +8,7 @@ use lanternpost_wire::{Answer, Denial, Request};
 
 use super::acting::{self, Acting, View};
 use super::code::{Note, checked_label};
-use super::enrol::after_sign_up;
+use super::enrol::{after_link, after_sign_up};
 use super::flow::{Env, Flow, done, synced, synced_facts, try_call, unexpected, when};
 use super::give_back::resubmit;
 use super::pending;
@@ -40,23 +40,27 @@ fn find_account(keys: HolderKeys, label: String) -> Flow {
             Err(Denial::NoSuchAccount) => return Err(unknown_shares()),
             Err(denial) => return Err(env.denied(denial)),
         };
-        env.own.profile.check_not_signing_up()?;
-        let keyring = Keyring::new(account, keys);
-        match env.cx.member() {
-            Some(me) if me.account != account => return Err(Error::HasAccount),
-            Some(_) if env.cx.online() => {}
-            // A cluster restored from a backup may have lost this device's own recovery.
-            Some(_) => {
-                env.own.sign_out(env.cx);
-                env.own.recovery = Some(Acting::new(env.cx, keyring.clone()));
-            }
-            None => {
-                env.own.begin_joining(env.cx, account, None);
-                env.own.recovery = Some(Acting::new(env.cx, keyring.clone()));
-            }
-        }
-        give_back_and_take_over(env, keyring, label)
+        after_link(env, Some(account), move |env| begin(env, Keyring::new(account, keys), label))
     })
+}
+
+fn begin(env: &mut Env<'_>, keyring: Keyring, label: String) -> Flow {
+    env.own.profile.check_not_signing_up()?;
+    let account = keyring.account();
+    match env.cx.member() {
+        Some(me) if me.account != account => return Err(Error::HasAccount),
+        Some(_) if env.cx.online() => {}
+        // A cluster restored from a backup may have lost this device's own recovery.
+        Some(_) => {
+            env.own.sign_out(env.cx);
+            env.own.recovery = Some(Acting::new(env.cx, keyring.clone()));
+        }
+        None => {
+            env.own.begin_joining(env.cx, account, None);
+            env.own.recovery = Some(Acting::new(env.cx, keyring.clone()));
+        }
+    }
+    give_back_and_take_over(env, keyring, label)
 }
 
 /// A recovery builds on all the facts that are held. The cluster takes some lost ones only from the

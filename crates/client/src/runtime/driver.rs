@@ -65,6 +65,8 @@ struct Driver {
     links: HashMap<LinkId, Link>,
     inbound: mpsc::Sender<Box<Input>>,
     tls: Option<Arc<rustls::ClientConfig>>,
+    /// The certificate that `tls` trusts.
+    ca: Option<String>,
     obstacle: link::Obstacle,
     shaper: Shaper,
     /// While the network is cut off: the sockets that must not be seen to close.
@@ -109,6 +111,7 @@ pub(super) fn start(
         links: HashMap::new(),
         inbound,
         tls: None,
+        ca: None,
         obstacle: link::Obstacle::default(),
         shaper,
         stranded: None,
@@ -183,7 +186,6 @@ impl Driver {
         match control {
             Control::Command(command, limit, answer) => {
                 if let Command::UseCluster(cluster) | Command::RenewCluster(cluster) = &*command {
-                    self.tls = None;
                     if let Err(error) = link::trust(cluster) {
                         drop(answer.send(Err(error)));
                         return true;
@@ -280,7 +282,9 @@ impl Driver {
         if self.stranded.is_some() {
             return;
         }
-        if self.tls.is_none() {
+        let ca = self.device.cluster().map(|cluster| &cluster.ca);
+        if self.ca.as_ref() != ca {
+            self.ca = ca.cloned();
             self.tls = self.device.cluster().and_then(|cluster| link::trust(cluster).ok());
         }
         let (frames, outbound) = mpsc::unbounded_channel();

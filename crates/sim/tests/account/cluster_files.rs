@@ -4,7 +4,7 @@ use lanternpost_client::{ClusterFile, Command};
 use lanternpost_sim::{Who, World};
 use lanternpost_wire::Certified;
 
-fn held(world: &mut World, who: Who) -> ClusterFile {
+pub fn held(world: &mut World, who: Who) -> ClusterFile {
     world
         .with_device(who, |device, _| device.cluster().cloned())
         .flatten()

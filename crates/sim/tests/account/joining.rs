@@ -1,11 +1,12 @@
 //! Signing up and linking.
 
 use lanternpost_client::{
-    ChangeInfo, ChangeStatus, Command, Error, Event, Reply, SignUp, SignedUp, Signer,
+    ChangeInfo, ChangeStatus, ClusterFile, Command, Error, Event, Reply, SignUp, SignedUp, Signer,
 };
 use lanternpost_sim::{Frame, Setup, Verdict, Who, World};
 use lanternpost_wire::{Answer, FromNode, Request};
 
+use crate::cluster_files::held;
 use crate::{ada_with, assert_agree, at_every_step, change_status, count_events, id};
 
 fn sign_up(name: &str) -> Command {
@@ -336,5 +337,31 @@ fn no_one_is_blamed_in_whatever_order_waiting_changes_cross_a_link() {
             assert_eq!(count_events(&world, who, blames), 0, "seed {seed}, {who:?}");
         }
         assert_agree(&mut world, &[phone, laptop, desktop, tablet, sibling, newcomer]);
+    }
+}
+
+#[test]
+fn a_home_gives_up_its_link_for_another_account_only_if_that_was_not_approved() {
+    for (way, is_approved) in (0..4).flat_map(|way| [(way, true), (way, false)]) {
+        let (mut world, [ada], _) = ada_with(9);
+        let (_, shares) = world.sign_up("bob");
+        let elsewhere = ClusterFile { ca: "another".into(), ..held(&mut world, ada) };
+        let (new, code) = world.offer("ada");
+        world.crash(new);
+        if is_approved {
+            assert_eq!(world.change(&[ada], Command::Approve { code }), ChangeStatus::Done);
+        }
+        world.restart(new);
+        let other = match way {
+            0 => sign_up("cyd"),
+            1 => Command::Link { name: "bob".into(), label: String::new() },
+            2 => Command::Recover { shares, label: String::new() },
+            _ => Command::UseCluster(elsewhere),
+        };
+        let refusal = world.call(new, other).err();
+        assert_eq!(refusal, is_approved.then_some(Error::HasAccount), "{way}");
+        if is_approved {
+            assert_agree(&mut world, &[ada, new]);
+        }
     }
 }
