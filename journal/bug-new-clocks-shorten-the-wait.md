@@ -50,7 +50,7 @@ Such a vote bars no one, and helps a thief only beside a second stolen device, w
 `a_device_that_was_put_out_has_its_vote_after_a_restore_whatever_the_clocks_say` was expected to fail before. `a_clock_that_is_behind_at_a_restore_revives_no_vote` and `an_outage_before_a_restore_takes_no_vote_away` are new.
 The older test let the three days pass after the backup, which no restored cluster can tell from a clock that is ahead. They now pass before it, and the test also covers two restores in a row.
 
-Of 1,500 fresh seeds of the `thieves` mode, one failed: 921136. Its trace shows a gap in the story, and no vote is involved. A contact gave back the thief's one lost removal, as S8 allows, after the story had counted the owner's devices.
+Of 1,500 fresh seeds of the `thieves` mode, one failed: 921136. Its trace shows a gap in the story, and no vote is involved. A contact gave back the thief's one lost removal, as S8 allows, after the story had counted the owner's devices. [The story now counts again](bug-new-thieves-story-counted-too-early.md).
 
 **Cost.** One command a minute in a shard that has an open dispute, and one small row. A stolen device whose three days ended after the backup has its vote again, which it did not before.
 A model review therefore found the changed test **less strict** than the old one in that case, and stricter in the others.

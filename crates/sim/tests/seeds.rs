@@ -211,3 +211,9 @@ fn a_device_that_overlooks_a_fork_is_noticed() {
 fn a_copy_of_a_home_that_does_not_wait_is_noticed() {
     is_noticed(Rule::D9, Mode::Rollbacks, &["P8: out of order"]);
 }
+
+#[test]
+fn a_thiefs_one_removal_counts_once_although_a_contact_brings_it_back_late() {
+    let marks = run(Mode::Thieves, 921_136).unwrap().marks;
+    assert!(marks.contains_key("a contact wrote after a restore had undone the thief's removal"));
+}

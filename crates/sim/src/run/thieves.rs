@@ -26,6 +26,8 @@ struct Story {
     recovery: HolderKeys,
     /// The devices in the owner's hands.
     owned: Vec<(Who, DeviceId)>,
+    /// Those that the thief was seen to put out. A restore may have brought them back for a while.
+    put_out: BTreeSet<DeviceId>,
     stolen: (Who, DeviceId),
     burglar: Burglar,
     bob: Who,
@@ -92,7 +94,20 @@ impl Story {
             [0.1, 0.2, 0.1].map(|most| if rng.random() { most } else { 0.0 });
         world.weather = Weather { late, late_ms: 50, overtaken, repeated, ..Weather::default() };
         let (recovery, marks) = (recovery_key(&shares), Marks::new());
-        Self { world, account, shares, recovery, owned, stolen, burglar, bob, backups, marks }
+        let put_out = BTreeSet::new();
+        Self {
+            world,
+            account,
+            shares,
+            recovery,
+            owned,
+            put_out,
+            stolen,
+            burglar,
+            bob,
+            backups,
+            marks,
+        }
     }
 
     /// The owner looks in within three days, and keeps the account.
@@ -229,7 +244,9 @@ impl Story {
             let pause_ms = self.world.rng.random_range(0..300);
             self.world.run_for(pause_ms);
             let journal = self.journal()?;
-            let out = self.owned.iter().filter(|(_, id)| !journal.is_member(*id)).count();
+            let out = self.owned.iter().map(|(_, id)| *id).filter(|id| !journal.is_member(*id));
+            self.put_out.extend(out.clone());
+            let out = out.count();
             if out > 1 || out == self.owned.len() {
                 return Err(format!("S7: the thief put out {out} of the owner's devices"));
             }
@@ -254,6 +271,15 @@ impl Story {
         } else {
             "the thief cost nothing"
         });
+        self.check_owner_alone()?;
+        // A contact gives back a lost removal when it next writes (S8), which may be the thief's one.
+        if self.owned.iter().any(|(_, id)| self.put_out.contains(id)) {
+            self.mark("a contact wrote after a restore had undone the thief's removal");
+            self.world.say(self.bob, "@ada", "after");
+            self.world.run_for(SETTLE_MS);
+            let journal = self.journal()?;
+            self.owned.retain(|(_, id)| journal.is_member(*id) || !self.put_out.contains(id));
+        }
         if self.owned.len() + 1 < before {
             return Err("S7: the owner lost several devices".into());
         }
