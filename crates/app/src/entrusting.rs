@@ -15,7 +15,7 @@ use crate::held::despite_held;
 use crate::index::{HeldShare, Index};
 use crate::note::{Note, Origin, Setting};
 use crate::people::settings_in;
-use crate::{App, Entrusted, Event, Line, Out, Outcome, ShareState, invalid};
+use crate::{App, Entrusted, Event, Line, Out, Outcome, ShareState, Standing, invalid};
 
 /// How many messages are read at once.
 const BATCH: usize = 512;
@@ -135,7 +135,7 @@ impl App {
 
     /// A line for each owner, about the latest of their shares that is in the best state.
     pub(crate) async fn list_held(&self, out: &Out) -> Result<Outcome, Error> {
-        let index = self.current_index(out).await?;
+        let index = self.index_with_shares(None, out).await?;
         let mut by_owner: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for held in index.held_shares().await? {
             by_owner.entry(held.share.from.clone()).or_default().push(held);
@@ -155,7 +155,8 @@ impl App {
 
     /// Every share that `name` has entrusted, oldest first. What is no share is left out.
     pub(crate) async fn reveal(&self, name: &str, out: &Out) -> Result<Outcome, Error> {
-        let (index, name) = (self.current_index(out).await?, bare(name));
+        let name = bare(name);
+        let index = self.index_with_shares(Some(&name), out).await?;
         let mut all = index.held_shares().await?;
         all.retain(|held| held.share.from.eq_ignore_ascii_case(&name));
         let missing = format!("you keep no share from @{name}; see `lanternpost shares held`");
@@ -179,6 +180,21 @@ impl App {
             }
         }
         if shown.is_empty() { Err(failure) } else { Ok(Outcome::Done) }
+    }
+
+    /// The index, with the shares of `only`, or of everyone. A share is a message, and no sync
+    /// fetches those of a blocked account.
+    async fn index_with_shares(&self, only: Option<&str>, out: &Out) -> Result<Index, Error> {
+        let (index, me) = (self.current_index(out).await?, self.me().await?.account);
+        let mut has_asked = false;
+        for (account, person) in &index.settings().people {
+            let is_meant = only.is_none_or(|name| person.name.eq_ignore_ascii_case(name));
+            if self.syncs && is_meant && person.standing == Standing::Blocked {
+                let read = ChatCommand::ReadMuted(ChatId::direct(&me, account));
+                has_asked |= ask_chat!(self.device, read => Unread).await?;
+            }
+        }
+        if has_asked { self.current_index(out).await } else { Ok(index) }
     }
 
     async fn entrusted(&self, index: &Index) -> Result<Vec<Entrusted>, Error> {

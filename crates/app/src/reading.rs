@@ -17,6 +17,8 @@ use crate::{App, Chat, Event, History, Line, Out, Outcome};
 /// Counting stops here.
 pub(crate) const MAX_UNREAD: usize = 1000;
 const PROGRESS_EVERY: Duration = Duration::from_millis(500);
+/// How many more timeouts a backlog may take to shrink, while a long answer is still coming in.
+const MAX_TRICKLES: u32 = 6;
 /// How long to wait for another member's name. A restore can lose an account, whose name never comes.
 const NAME_PATIENCE: Duration = Duration::from_secs(2);
 const SETTINGS_POLL: Duration = Duration::from_millis(100);
@@ -27,6 +29,10 @@ const NAME_POLL: Duration = Duration::from_millis(10);
 struct Backlogs(BTreeMap<ChatId, u64>);
 
 impl Backlogs {
+    fn remain(&self) -> bool {
+        self.0.values().any(|left| *left > 0)
+    }
+
     fn have_shrunk(&mut self, now: Vec<(ChatId, u64)>) -> bool {
         let (mut now, mut have_shrunk) = (BTreeMap::from_iter(now), false);
         for (chat, least) in &mut self.0 {
@@ -40,29 +46,51 @@ impl Backlogs {
 }
 
 impl App {
-    /// Syncs, for as long as a backlog keeps shrinking. Live messages are no part of one.
+    /// Syncs, and tells the cluster what it lacks. That may unmute conversations, which are then read too.
     pub(crate) async fn catch_up(&self, out: &Out) -> Result<(), Error> {
-        let (mut backlogs, mut progressed) = (Backlogs::default(), false);
+        loop {
+            let synced = self.sync_patiently(out).await;
+            if !matches!(synced, Ok(()) | Err(Error::Held)) || !self.give_back(out).await? {
+                return synced;
+            }
+        }
+    }
+
+    /// Syncs, for as long as a backlog keeps shrinking. Live messages are no part of one.
+    async fn sync_patiently(&self, out: &Out) -> Result<(), Error> {
+        let (mut backlogs, mut progressed, mut trickles) = (Backlogs::default(), false, 0);
         let mut syncing = Box::pin(self.device.call(Ask::Sync));
         loop {
             match tokio::time::timeout(PROGRESS_EVERY, &mut syncing).await {
                 Ok(Err(Error::NotCurrent)) if std::mem::take(&mut progressed) => {
                     syncing = Box::pin(self.device.call(Ask::Sync));
                 }
-                Ok(synced @ (Ok(_) | Err(Error::Held))) => {
-                    return self.give_back(out).await.and(synced.map(drop));
+                // On a slow line, one page can take longer than the timeout.
+                Ok(Err(Error::NotCurrent))
+                    if trickles < MAX_TRICKLES
+                        && backlogs.remain()
+                        && self.is_trickling().await =>
+                {
+                    trickles += 1;
+                    syncing = Box::pin(self.device.call(Ask::Sync));
                 }
-                Ok(Err(error)) => return Err(error),
+                Ok(synced) => return synced.map(drop),
                 Err(_) => {
                     let now = ask_chat!(self.device, ChatCommand::Backlogs => Backlogs).await?;
                     if backlogs.have_shrunk(now) {
-                        progressed = true;
+                        (progressed, trickles) = (true, 0);
                         let messages = self.index().await?.cursor();
                         out.emit(Event::Progress { messages }).await?;
                     }
                 }
             }
         }
+    }
+
+    /// Whether part of a long answer has come in the latter half of a timeout that ends now.
+    async fn is_trickling(&self) -> bool {
+        let ago_ms = ask_chat!(self.device, ChatCommand::Trickle => Trickle).await.ok().flatten();
+        ago_ms.is_some_and(|ms| Duration::from_millis(ms) < self.device.timeout() / 2)
     }
 
     /// Reads the account's chat with itself, where its settings are, however long that is.
@@ -334,7 +362,49 @@ async fn print(
 
 #[cfg(test)]
 mod tests {
+    use std::path::Path;
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+    use lanternpost_client::{ChatReply, Reply};
+
     use super::*;
+    use crate::device::Device;
+
+    /// How a sync ends, and after how many timeouts, if its one page takes `needed` of them.
+    async fn slow_sync(needed: u32, ago_ms: Option<u64>) -> (Result<(), Error>, u32) {
+        let (tries, home) = (Arc::new(AtomicU32::new(0)), Path::new("unused"));
+        let (counted, polled) = (tries.clone(), Arc::new(tokio::sync::Notify::new()));
+        let device = Device::answered_by(home, move |command| {
+            let (counted, polled) = (counted.clone(), polled.clone());
+            async move {
+                match command {
+                    Ask::Sync => {
+                        polled.notified().await;
+                        let has_come = counted.fetch_add(1, Relaxed) + 1 >= needed;
+                        has_come.then_some(Reply::Done).ok_or(Error::NotCurrent)
+                    }
+                    Ask::Chat(ChatCommand::Trickle) => Ok(Reply::Chat(ChatReply::Trickle(ago_ms))),
+                    _ => {
+                        polled.notify_one();
+                        Ok(Reply::Chat(ChatReply::Backlogs(vec![(ChatId([1; 16]), 1_500)])))
+                    }
+                }
+            }
+        });
+        let app = App { device, ..crate::model::app(home, |_| Err(Error::Closed)) };
+        let (out, _lines) = Out::channel();
+        (app.sync_patiently(&out).await, tries.load(Relaxed))
+    }
+
+    #[tokio::test]
+    async fn a_sync_outlasts_its_timeout_only_while_a_page_comes_in_and_not_for_ever() {
+        assert_eq!(slow_sync(3, Some(100)).await, (Ok(()), 3));
+        for ago_ms in [None, Some(3_600_000)] {
+            assert_eq!(slow_sync(3, ago_ms).await, (Err(Error::NotCurrent), 1));
+        }
+        assert_eq!(slow_sync(99, Some(100)).await, (Err(Error::NotCurrent), 1 + MAX_TRICKLES));
+    }
 
     #[test]
     fn a_backlog_counts_as_progress_once_and_live_traffic_never_renews_it() {

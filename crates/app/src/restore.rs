@@ -11,15 +11,17 @@ use crate::{App, Event, Out};
 
 impl App {
     /// Does so once after each restore, and tells the cluster of any new block or contact.
-    /// A failure is only a warning, and the next sync tries again.
-    pub(crate) async fn give_back(&self, out: &Out) -> Result<(), Error> {
-        let saved = async {
-            let (kept, corrected) = (self.send_kept().await, self.correct_stances().await);
-            kept.and(corrected).and(self.tell_stances().await)
-        };
-        let Err(error) = saved.await else { return Ok(()) };
+    /// A failure is only a warning, and the next sync tries again. Returns whether the cluster was
+    /// told anything, in which case the caller is to sync, and then to call this again.
+    pub(crate) async fn give_back(&self, out: &Out) -> Result<bool, Error> {
+        let (kept, corrected) = (self.send_kept().await, self.correct_stances().await);
+        let told = self.tell_news().await;
+        if corrected == Ok(true) || told == Ok(true) {
+            return Ok(true);
+        }
+        let Err(error) = kept.and(corrected).and(told) else { return Ok(false) };
         let message = format!("blocks, contacts and read marks are not yet saved again: {error}");
-        out.emit(Event::Warning { message }).await
+        out.emit(Event::Warning { message }).await.map(|()| false)
     }
 
     async fn send_kept(&self) -> Result<(), Error> {

@@ -74,6 +74,14 @@ fn stance(standing: Standing) -> Stance {
 impl App {
     /// If there was anything to tell, it also syncs, which fetches what is muted no longer.
     pub(crate) async fn tell_stances(&self) -> Result<(), Error> {
+        while self.tell_news().await? {
+            self.sync_after_telling().await?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether there was anything to tell. More may have arrived meanwhile.
+    pub(crate) async fn tell_news(&self) -> Result<bool, Error> {
         let me = self.me().await?.account;
         let all = async || {
             let era = ask_chat!(self.device, ChatCommand::Era => Era).await?;
@@ -83,7 +91,7 @@ impl App {
             let known = all().await?;
             let (mut row, told) = Row::read::<Told>(&self.device, b"told1").await?;
             if known.news_since(&told, 0).is_empty() {
-                return Ok(());
+                return Ok(false);
             }
             let has_stances = (known.era, &known.stances) != (told.era, &told.stances);
             let turn = if has_stances { self.take_turn().await? } else { 0 };
@@ -91,7 +99,7 @@ impl App {
             if all().await? == known {
                 self.tell_all(known.news_since(&told, turn)).await?;
                 row.replace(&self.device, &known, Vec::new()).await?;
-                self.sync_after_telling().await?;
+                return Ok(true);
             }
         }
     }
@@ -133,18 +141,19 @@ impl App {
 
     /// A thief can have the cluster mute or unmute someone with no setting to show for it. So after
     /// each removal, the cluster is told again of every account that it has a stance on.
-    pub(crate) async fn correct_stances(&self) -> Result<(), Error> {
+    /// Returns whether it was told of any.
+    pub(crate) async fn correct_stances(&self) -> Result<bool, Error> {
         let mut has_told = false;
         loop {
             let removed =
                 match ask!(self.device, Command::CountRemoved, Reply::Count(it) => it).await {
-                    Ok(0) | Err(Error::Removed { .. }) => return Ok(()),
+                    Ok(0) | Err(Error::Removed { .. }) => return Ok(false),
                     removed => removed?,
                 };
             let since = (ask_chat!(self.device, ChatCommand::Era => Era).await?, removed);
             let (mut row, checked) = Row::read::<Checked>(&self.device, b"checked1").await?;
             if checked.since == since && checked.is_done {
-                return if has_told { self.sync_after_telling().await } else { Ok(()) };
+                return Ok(has_told);
             }
             let after = checked.after.filter(|_| checked.since == since);
             let list = Command::Acquaintances { after };

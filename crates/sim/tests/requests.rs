@@ -2,7 +2,7 @@
 //! A block mutes only what has not been answered, keeps back no one else's messages, and changes
 //! nothing about what is history.
 
-use lanternpost_client::{ChatCommand, ChatRef, Command, Person, Stance};
+use lanternpost_client::{ChatCommand, ChatId, ChatRef, Command, Person, Stance};
 use lanternpost_sim::{Who, World};
 use lanternpost_wire::limits::MAX_GROUP_REQUESTS;
 
@@ -314,4 +314,43 @@ fn a_return_that_a_restore_has_lost_comes_back_although_the_admin_is_blocked_by_
     world.say(cyd, &club, "after");
     world.sync(bob);
     assert_eq!(world.shown(bob), ["before", "after"]);
+}
+
+#[test]
+fn a_new_device_can_ask_for_the_history_of_a_muted_conversation() {
+    for is_recovered in [false, true] {
+        let mut world = World::new(15, 3);
+        let ((ada, _), (bob, shares)) = (world.sign_up("ada"), world.sign_up("bob"));
+        world.say(ada, "@bob", "a share");
+        world.sync(bob);
+        set_stance(&mut world, bob, ada, Stance::Blocked);
+        let new = if is_recovered { world.recover(&shares) } else { world.link(&[bob]) };
+        assert!(world.texts(new, "@ada").is_empty());
+        let chat = ChatId::direct(&world.keys(ada).0, &world.keys(bob).0);
+        world.call(new, Command::Chat(ChatCommand::ReadMuted(chat))).unwrap();
+        assert_eq!(world.texts(new, "@ada"), ["a share"]);
+
+        // It is history, and the conversation is still muted.
+        world.say(ada, "@bob", "later");
+        assert_eq!(world.texts(new, "@ada"), ["a share"]);
+        assert!(world.shown(new).is_empty());
+    }
+}
+
+#[test]
+fn a_muted_conversation_is_read_to_its_end_although_a_restore_has_shortened_it() {
+    let (mut world, ada, bob) = ada_and_bob(16);
+    world.say(ada, "@bob", "a share");
+    set_stance(&mut world, bob, ada, Stance::Blocked);
+    let chat = ChatId::direct(&world.keys(ada).0, &world.keys(bob).0);
+    let backup = world.back_up();
+    world.say(ada, "@bob", "lost");
+    world.crash(ada);
+    let new = world.link(&[bob]);
+    world.sync(new);
+    world.restore(&backup);
+    world.run_for(8_000);
+    world.call(new, Command::Chat(ChatCommand::ReadMuted(chat))).unwrap();
+    world.sync(new);
+    assert_eq!(world.texts(new, "@ada"), ["a share"]);
 }

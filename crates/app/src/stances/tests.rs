@@ -35,6 +35,8 @@ struct Model {
     turns: BTreeMap<AccountId, u64>,
     /// What `Sync` ends with, and the messages of other accounts that are new.
     sync_error: Option<Error>,
+    /// What it ends with from the next `SetStance` on.
+    error_once_told: Option<Error>,
     inbox: Vec<Message>,
     /// Whether the own chat is out of reach.
     is_away: bool,
@@ -84,6 +86,7 @@ impl Model {
             }
             Command::SetStance { account, stance, turn } => {
                 self.calls += 1;
+                self.sync_error = self.error_once_told.take().or(self.sync_error.take());
                 if self.turns.get(&account).is_none_or(|known| *known <= turn) {
                     self.turns.insert(account, turn);
                     self.stances.insert(account, stance);
@@ -342,5 +345,25 @@ async fn a_running_watch_tells_of_an_unblock_that_was_cut_short_elsewhere() {
         biased;
         told = tokio::time::timeout(Duration::from_secs(60), told) => told.expect("it is told"),
         ended = app.watch(crate::Resume { after: Some("start".into()) }, &out) => panic!("{:?}", ended.err()),
+    }
+}
+
+#[tokio::test]
+async fn a_sync_that_ends_a_muting_is_not_done_until_that_conversation_is_read() {
+    for error in [None, Some(Error::NotCurrent), Some(Error::Held)] {
+        for is_by_thief in [false, true] {
+            let home = Home::default();
+            home.model().stances.insert(BOB, Stance::Blocked);
+            if is_by_thief {
+                home.model().removed = 1;
+            } else {
+                let unblock = home.setting(Standing::Stranger);
+                home.model().history.push(unblock);
+            }
+            home.model().error_once_told = error.clone();
+            let (out, _lines) = Out::channel();
+            assert_eq!(home.process().catch_up(&out).await.err(), error);
+            assert_eq!(home.bob_at_the_cluster(), Stance::Stranger);
+        }
     }
 }

@@ -147,6 +147,12 @@ pub enum ChatCommand {
     /// Waits until the device has heard what has moved, and has found out which of that is a group and
     /// what it is called. It reads no backlog for that. Answered `Done`.
     FindGroups,
+    /// How many milliseconds ago part of a frame last came that takes long to arrive, on the
+    /// connection that is in use.
+    Trickle,
+    /// Starts to read a muted conversation, as far as it is known to reach. That covers all of it
+    /// that is older than this device. The answer says whether any of that was unread.
+    ReadMuted(ChatId),
 }
 
 /// The answer to a [`ChatCommand`].
@@ -167,6 +173,8 @@ pub enum ChatReply {
     SendKeys(SendKeys),
     OwnChat(OwnChatRead),
     Backlogs(Vec<(ChatId, u64)>),
+    Trickle(Option<u64>),
+    Unread(bool),
 }
 
 /// A device's secret for one conversation, from which the id of each caller's key follows.

@@ -109,6 +109,8 @@ impl<T> Session<T> {
             handshake_ms: 0,
             is_signing_in: false,
             progress_ms: None,
+            is_in_frame: false,
+            trickled_ms: None,
             heard_ms: now_ms,
             pinged_ms: None,
             watch: Watch::Unasked,

@@ -69,6 +69,9 @@ struct Link {
     is_signing_in: bool,
     /// When its last [`Input::Progress`] came.
     progress_ms: Option<u64>,
+    /// Whether the last input was such a report, and when one last followed another.
+    is_in_frame: bool,
+    trickled_ms: Option<u64>,
     heard_ms: u64,
     /// When a ping left that nothing has followed yet.
     pinged_ms: Option<u64>,
@@ -168,6 +171,11 @@ impl<T> Session<T> {
         self.active.as_ref().and_then(|link| Some((link.binding?, link.node.addr.as_str())))
     }
 
+    /// When the active link last carried part of a frame that takes long.
+    pub(crate) fn trickled_ms(&self) -> Option<u64> {
+        self.active.as_ref()?.trickled_ms
+    }
+
     /// Whether the active link has been heard from lately. After a sleep it has not.
     pub(crate) fn is_fresh(&self, now_ms: u64) -> bool {
         let lately = |link: &Link| now_ms <= link.heard_ms + IDLE_PING_MS + self.doubt_ms();
@@ -222,6 +230,10 @@ impl<T> Session<T> {
             return self.handle_spare(now_ms, input);
         };
         (link.heard_ms, link.pinged_ms) = (now_ms, None);
+        let is_progress = matches!(input, Input::Progress(_));
+        if std::mem::replace(&mut link.is_in_frame, is_progress) && is_progress {
+            link.trickled_ms = Some(now_ms);
+        }
         match input {
             Input::Connected(..) => {}
             Input::Progress(_) => link.progress_ms = Some(now_ms),

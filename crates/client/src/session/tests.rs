@@ -226,3 +226,21 @@ fn a_refusal_to_catch_up_holds_up_no_live_call_but_a_live_refusal_holds_up_both(
     assert_eq!(sent_after_refusal_of(&moved), [true, false, true]);
     assert_eq!(sent_after_refusal_of(&live), [false, false, true]);
 }
+
+#[test]
+fn only_a_frame_that_takes_long_counts_as_a_trickle() {
+    let mut bench = Bench::new(1, vec![Behind::Mute]);
+    bench.run_until_up(1_000);
+    let (link, session) = (*bench.links.keys().next().unwrap(), &mut bench.session);
+    for now_ms in [1_000, 2_000] {
+        session.handle(now_ms, Input::Progress(link));
+        session
+            .handle(now_ms, Input::Frame(link, FromNode::Notice(lanternpost_wire::Notice::Resync)));
+    }
+    session.handle(3_000, Input::Progress(link));
+    assert_eq!(session.trickled_ms(), None);
+    session.handle(4_000, Input::Progress(link));
+    assert_eq!(session.trickled_ms(), Some(4_000));
+    session.handle(5_000, Input::Closed(link));
+    assert_eq!(session.trickled_ms(), None);
+}

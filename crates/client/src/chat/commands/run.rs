@@ -190,6 +190,20 @@ impl Runner<'_> {
                 unreachable!("it waits elsewhere")
             }
             ChatCommand::Backlogs => ChatReply::Backlogs(self.names.scheduler.backlogs().collect()),
+            ChatCommand::Trickle => ChatReply::Trickle(
+                cx.session.trickled_ms().map(|at_ms| cx.now_ms.saturating_sub(at_ms)),
+            ),
+            ChatCommand::ReadMuted(chat) => {
+                let log = &self.names.scheduler.get(&cx.db, *chat).log;
+                let is_unread = log.listed > log.head;
+                if is_unread {
+                    self.names.scheduler.update(cx, *chat, |_, it, _| {
+                        let listed = it.log.listed;
+                        it.log.reach(listed, 0);
+                    });
+                }
+                ChatReply::Unread(is_unread)
+            }
             ChatCommand::Held => {
                 let active = self.names.scheduler.active();
                 ChatReply::Held(active.flat_map(|(it, _)| it.reported.iter().cloned()).collect())
