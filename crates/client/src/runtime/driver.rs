@@ -185,11 +185,11 @@ impl Driver {
         let now_ms = self.clock.now_ms();
         match control {
             Control::Command(command, limit, answer) => {
-                if let Command::UseCluster(cluster) | Command::RenewCluster(cluster) = &*command {
-                    if let Err(error) = link::trust(cluster) {
-                        drop(answer.send(Err(error)));
-                        return true;
-                    }
+                if let Command::UseCluster(cluster) | Command::RenewCluster(cluster) = &*command
+                    && let Err(error) = link::trust(cluster)
+                {
+                    drop(answer.send(Err(error)));
+                    return true;
                 }
                 self.next_command += 1;
                 let id = CommandId(self.next_command);
