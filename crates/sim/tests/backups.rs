@@ -100,6 +100,28 @@ fn a_removal_waits_for_the_backup_but_not_for_one_that_has_stopped() {
 }
 
 #[test]
+fn a_node_that_wakes_does_not_take_old_markers_for_new_ones() {
+    for frozen in 1..=3 {
+        let mut world = world(frozen.into(), 3);
+        world.follow();
+        world.run_for(1_000);
+        world.set_frozen(frozen, true);
+        world.run_for(3_000);
+        let (folder, stopped_ms) = (world.stop_following(), world.now_ms());
+        world.run_for(4_000);
+        world.set_frozen(frozen, false);
+        world.run_for(1_000);
+        for node in world.node_ids() {
+            let age_ms = lag(&world, node).age_ms.unwrap();
+            assert!(age_ms >= world.now_ms() - stopped_ms, "node {node} says {age_ms} ms");
+        }
+        world.start_following(folder);
+        world.run_for(2_000);
+        assert!(lag(&world, frozen).age_ms.unwrap() < 1_000);
+    }
+}
+
+#[test]
 fn restarted_and_new_nodes_know_that_a_backup_is_expected() {
     let mut world = world(2, 3);
     world.follow();

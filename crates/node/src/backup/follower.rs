@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Answer, Ask, Catalog, Commit, Cut, Fetch, Fetched, Head, LogLimit, Marker, Note, Pin, Point,
-    Reader, Stretch, Want,
+    Reader, Saved, Stretch, Want,
 };
 
 /// The gap between the starts of two rounds.
@@ -96,7 +96,7 @@ pub struct Follower {
     /// Where each shard's latest whole copy of this run began. The next one builds on that copy.
     bases: BTreeMap<ShardId, u64>,
     round: Round,
-    saved: Option<(u64, Vec<ShardId>)>,
+    saved: Option<Saved>,
     /// When the last round began that found a leader for every shard.
     whole_ms: Option<u64>,
     leaderless: Vec<ShardId>,
@@ -448,7 +448,8 @@ impl Follower {
         let cut = self.cut(&shards, &ends, now_ms);
         let is_cut = cut.is_some();
         if let Some(cut) = cut {
-            self.saved = Some((self.round.number, cut.behind.clone()));
+            let (behind, punctual) = (cut.behind.clone(), notes.keys().copied().collect());
+            self.saved = Some(Saved { round: self.round.number, behind, punctual });
             self.catalog.set_cut(cut);
         }
         if is_cut || self.catalog != self.on_disk {

@@ -58,8 +58,18 @@ pub struct Marker {
     round: u64,
     /// Whether removals are to wait for this follower.
     follows: bool,
-    /// The latest round whose cut is on the follower's disk, and the shards that were behind in it.
-    saved: Option<(u64, Vec<ShardId>)>,
+    saved: Option<Saved>,
+}
+
+/// The latest round whose cut is on the follower's disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Saved {
+    round: u64,
+    /// The shards that were behind in it.
+    behind: Vec<ShardId>,
+    /// The nodes whose notes came in time. Any other may have read the marker long after it was
+    /// sent, and so can't tell how old the cut is.
+    punctual: Vec<NodeId>,
 }
 
 /// Names a backup's folder to the nodes, which keep their logs for it.

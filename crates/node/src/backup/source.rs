@@ -209,12 +209,16 @@ impl Node {
                     run.rounds.push_back((marker.round, backups.markers, now_ms));
                     std::mem::take(&mut run.rounds)
                 });
-                if let Some((saved, behind)) = marker.saved.as_ref().filter(|_| marker.follows)
-                    && let Some(&(_, markers, began_ms)) = rounds.iter().rfind(|it| it.0 <= *saved)
+                if let Some(saved) = marker.saved.as_ref().filter(|_| marker.follows)
+                    && let Some(&(_, markers, began_ms)) =
+                        rounds.iter().rfind(|it| it.0 <= saved.round)
                     && let Some(map) = self.host.map()
                 {
                     let shards =
-                        (0..map.placement.len() as ShardId).filter(|it| !behind.contains(it));
+                        (0..map.placement.len() as ShardId).filter(|it| !saved.behind.contains(it));
+                    if saved.punctual.contains(&self.config.me) {
+                        self.awaiting_backup.date(shards.clone(), began_ms);
+                    }
                     self.awaiting_backup.saved(marker.run, shards, markers, began_ms);
                 }
                 let commits =

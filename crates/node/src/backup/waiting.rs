@@ -15,8 +15,8 @@ pub const STOPPED_MS: u64 = 8_000;
 /// How far a following backup is behind, as far as one node has heard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lag {
-    /// The age of the last cut of the shard that is furthest behind. `None` if some shard has had
-    /// none since the node started.
+    /// The age of the last cut of the shard that is furthest behind, among the cuts that this node
+    /// took part in. `None` if some shard has had none since the node started.
     pub age_ms: Option<u64>,
     /// For how many shards the backup has stopped.
     pub stopped_shards: usize,
@@ -26,6 +26,8 @@ pub struct Lag {
 pub(crate) struct Waiting<W> {
     /// For each shard: the count of markers, and the time, at which its last saved cut began here.
     saved: BTreeMap<ShardId, (u64, u64)>,
+    /// For each shard: when the last saved cut began that this node answered in time for.
+    dated_ms: BTreeMap<ShardId, u64>,
     /// By run.
     followers: BTreeMap<u64, Heard>,
     /// When the backup has stopped for the shards that have had no cut.
@@ -52,8 +54,8 @@ struct Waiter<W> {
 
 impl<W> Waiting<W> {
     pub fn new() -> Self {
-        let (saved, followers) = Default::default();
-        Self { saved, followers, expected_ms: 0, waiters: Vec::new(), is_due: false }
+        let (saved, dated_ms, followers) = Default::default();
+        Self { saved, dated_ms, followers, expected_ms: 0, waiters: Vec::new(), is_due: false }
     }
 
     pub fn expect_from(&mut self, now_ms: u64) {
@@ -97,6 +99,13 @@ impl<W> Waiting<W> {
         self.is_due = true;
     }
 
+    pub fn date(&mut self, shards: impl Iterator<Item = ShardId>, began_ms: u64) {
+        for shard in shards {
+            let dated_ms = self.dated_ms.entry(shard).or_default();
+            *dated_ms = began_ms.max(*dated_ms);
+        }
+    }
+
     /// Waits for a cut of `shards` that begins after the node's first `markers`.
     pub fn wait(&mut self, who: W, shards: Vec<ShardId>, markers: u64, now_ms: u64) {
         self.waiters.push(Waiter { who, shards, markers, since_ms: now_ms });
@@ -122,7 +131,7 @@ impl<W> Waiting<W> {
     }
 
     pub fn lag(&self, shards: ShardId, now_ms: u64) -> Lag {
-        let began_ms = (0..shards).map(|shard| self.saved.get(&shard).map(|saved| saved.1)).min();
+        let began_ms = (0..shards).map(|shard| self.dated_ms.get(&shard)).min();
         Lag {
             age_ms: began_ms.flatten().map(|began_ms| now_ms - began_ms),
             stopped_shards: (0..shards).filter(|shard| self.has_stopped(shard, now_ms)).count(),

@@ -32,7 +32,7 @@ pub enum BackupState {
 }
 
 impl BackupStatus {
-    /// Any node's news of a cut is true. One that has just started has none, and can't gainsay it.
+    /// A node dates only the cuts that it took part in, so its age can be too high but not too low.
     pub(super) fn of(lags: impl Iterator<Item = Lag>) -> Option<Self> {
         let best =
             |lag: &Lag| (lag.age_ms.unwrap_or(u64::MAX), std::cmp::Reverse(lag.stopped_shards));
