@@ -51,6 +51,8 @@ pub(crate) struct Context<M: Machine> {
     pub reserve_spent: bool,
     /// A write to the disk is overdue.
     pub disk_hung: bool,
+    /// This node is about to stop.
+    pub stopping: bool,
     /// This node should not lead: it is stopping, or its disk is full, stalled or damaged.
     pub unfit: bool,
     /// A group's claim or doubt has changed, so peers must be told.

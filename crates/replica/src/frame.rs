@@ -78,6 +78,8 @@ pub(crate) struct Beat {
     pub reserve_spent: bool,
     /// A write to the sender's disk is overdue.
     pub disk_hung: bool,
+    /// The sender is about to stop.
+    pub stopping: bool,
     /// The sender leads a group that is short of a healthy voter.
     pub degraded: bool,
     /// The nodes whose voters are far behind in a group that the sender leads.

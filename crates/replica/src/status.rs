@@ -77,7 +77,7 @@ pub struct ShardStatus {
     pub applied: u64,
     /// The nodes that vote.
     pub voters: Vec<NodeId>,
-    /// On the leader: how many voters are within reach, keep up, and have disks that take writes.
+    /// On the leader: how many voters are within reach, stay, keep up, and have disks that take writes.
     pub healthy_voters: usize,
     /// Whether the voters are just the nodes that the map names.
     pub in_place: bool,

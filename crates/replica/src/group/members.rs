@@ -61,7 +61,7 @@ impl<M: Machine> Group<M> {
         }
     }
 
-    /// How many voters are within reach and may store a command. A wiped node says what it lacks
+    /// How many voters are within reach, stay, and may store a command. A wiped node says what it lacks
     /// before any probe has found that out, but only of the shards that the map gives it. So a voter
     /// that is being moved away counts once it has answered this leader.
     pub(crate) fn healthy_voters(&self, cx: &Context<M>) -> usize {
@@ -70,10 +70,13 @@ impl<M: Machine> Group<M> {
                 || self.raft.raft.prs().get(id).is_some_and(|progress| progress.matched > 0)
         };
         let can_store = |Peer { beat, .. }: &Peer| {
-            !beat.disk_full && !beat.disk_hung && beat.lacking.binary_search(&self.shard()).is_err()
+            !beat.stopping
+                && !beat.disk_full
+                && !beat.disk_hung
+                && beat.lacking.binary_search(&self.shard()).is_err()
         };
         let is_healthy = |id| match id == self.record.id {
-            true => !cx.disk_full && !cx.disk_hung && !self.awaits_fellow(),
+            true => !cx.stopping && !cx.disk_full && !cx.disk_hung && !self.awaits_fellow(),
             false => {
                 is_known(id)
                     && !self.is_far_behind(id)

@@ -75,7 +75,6 @@ pub struct Host<M: Machine> {
     /// Liveness or a claim has changed, so every group must look again.
     must_review: bool,
     must_ask: bool,
-    stepping_aside: bool,
     /// Since when it has lacked a link that most of its peers have.
     cut_since_ms: Option<u64>,
 }
@@ -134,6 +133,7 @@ impl<M: Machine> Host<M> {
                 reserve_used_bytes: 0,
                 reserve_spent: false,
                 disk_hung: false,
+                stopping: false,
                 unfit: false,
                 news: true,
                 elections_won: 0,
@@ -163,7 +163,6 @@ impl<M: Machine> Host<M> {
             last_token: 0,
             must_review: true,
             must_ask: false,
-            stepping_aside: false,
             cut_since_ms: None,
         };
         host.claim_disk()?;
@@ -254,7 +253,7 @@ impl<M: Machine> Host<M> {
 
     /// Starts handing over all leadership, before a stop. It is done when [`Host::leading`] is 0.
     pub fn step_aside(&mut self) {
-        self.stepping_aside = true;
+        (self.cx.stopping, self.cx.news) = (true, true);
         self.next_tick_ms = 0;
     }
 
@@ -377,7 +376,7 @@ impl<M: Machine> Host<M> {
         self.cx.news |= self.ticks.is_multiple_of(4)
             && (self.beat.degraded != self.leads_degraded() || self.beat.behind != self.laggards());
         let is_cut = self.weigh_reach();
-        let unfit = self.stepping_aside || is_limping || self.cx.disk_full || is_stalled || is_cut;
+        let unfit = self.cx.stopping || is_limping || self.cx.disk_full || is_stalled || is_cut;
         self.cx.unfit = unfit;
         self.cx.news |= self.beat.unfit != self.shuns_leadership();
         // Each hand-over pauses its shard for a moment, so those that aren't urgent take turns.

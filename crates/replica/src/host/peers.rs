@@ -185,6 +185,7 @@ impl<M: Machine> Host<M> {
             disk_full: self.cx.disk_full,
             reserve_spent: self.cx.reserve_spent,
             disk_hung: self.cx.disk_hung,
+            stopping: self.cx.stopping,
             degraded: self.leads_degraded(),
             behind: self.laggards(),
             unreached: self.unreached(),

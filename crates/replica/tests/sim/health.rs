@@ -31,6 +31,22 @@ fn a_probe_finds_the_hung_disk_of_an_idle_node() {
 }
 
 #[test]
+fn no_node_calls_the_cluster_whole_while_one_is_stopping() {
+    let mut world = World::serving(1, 5, 4, 3);
+    world.settle();
+    world.host(1).step_aside();
+    world.run(100);
+    for _ in 0..20 {
+        assert!((1..=5).all(|id| world.host(id).status().any_degraded), "it looks whole");
+        world.run(100);
+    }
+    world.kill(1);
+    world.start(1);
+    world.settle();
+    world.run_until(1_000, |world| (1..=5).all(|id| !world.host(id).status().any_degraded));
+}
+
+#[test]
 fn a_node_whose_disk_stays_hung_is_replaced_and_later_taken_back() {
     let mut world = World::serving(2, 4, 4, 3);
     world.node(1).disk.set_hung(true);
