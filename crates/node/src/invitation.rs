@@ -102,6 +102,11 @@ impl Invitation {
         Some(Self { id, era, code, nonce, expires_at_s, name })
     }
 
+    /// The id of a signed code that has been checked before.
+    pub(crate) fn id_of(code: &[u8]) -> Option<Hash> {
+        code.get(..SIGNED_BYTES).map(signed_id)
+    }
+
     /// Whether its time has passed, at this Unix time.
     pub fn has_expired(&self, now_ms: u64) -> bool {
         self.expires_at_s != 0 && now_ms >= u64::from(self.expires_at_s) * 1000

@@ -19,8 +19,8 @@ pub enum Inquiry {
     List(ShardId, Option<AccountId>),
     /// Answered `Profile`.
     Profile(AccountId),
-    /// Answered `Done`.
-    Restrict(AccountId, Restriction),
+    /// With the quota's index in a `Profile`. Answered `Done` or `Overtaken`.
+    Restrict(AccountId, Restriction, u64),
     /// Makes the invitation with this id useless. Denied if an account was made with it.
     Revoke(Hash),
 }
@@ -36,8 +36,8 @@ impl Node {
             Inquiry::Find(claim) => Step::current(Query::Find(claim)),
             Inquiry::List(shard, after) => Step::current(Query::Quotas { shard, after }),
             Inquiry::Profile(account) => Step::current(Query::Profile { account }),
-            Inquiry::Restrict(account, restriction) => {
-                Step::Do(Command::Restrict { account, restriction })
+            Inquiry::Restrict(account, restriction, seen) => {
+                Step::Do(Command::Restrict { account, restriction, seen })
             }
             Inquiry::Revoke(id) => {
                 let reply = |result: Result<Answer, Failure>| reply(result.map(Outcome::Answer));

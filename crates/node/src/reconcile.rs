@@ -10,9 +10,9 @@ use lanternpost_replica::ShardId;
 use lanternpost_store::{Claim, Command, Leap, Outcome, Placed, Query};
 use lanternpost_wire::{Answer, Failure, NodeId};
 
-use crate::Node;
 use crate::calls::Owner;
 use crate::plan::{Plan, Planned, Step, StepResult, all, each, unexpected};
+use crate::{Invitation, Node};
 
 /// How long after an attempt at a shard the next may begin.
 const PAUSE_MS: u64 = 500;
@@ -52,6 +52,11 @@ impl Node {
         self.host.trust_disk(gone);
         self.reconciling.word = self.running_time.begin_generation(self.now.unix_ms);
         self.reconciling.to_leap.extend(0..self.shard_count());
+    }
+
+    /// As [`Host::is_acting_on_trust`](lanternpost_replica::Host::is_acting_on_trust), or a shard has yet to leap.
+    pub fn is_acting_on_trust(&self) -> bool {
+        self.host.is_acting_on_trust() || !self.reconciling.to_leap.is_empty()
     }
 
     fn shard_count(&self) -> u16 {
@@ -155,7 +160,8 @@ impl Check {
         })
     }
 
-    /// Another shard may have lost the claims of this one's accounts to their names and recovery keys.
+    /// Another shard may have lost the claims of this one's accounts to their names, recovery keys
+    /// and invitations.
     fn claims(self, after: Option<AccountId>) -> Planned {
         Step::current(Query::Quotas { shard: self.shard, after }).then(move |outcome| {
             let Outcome::Quotas(page) = outcome else { return unexpected() };
@@ -164,11 +170,12 @@ impl Check {
             all(asks.collect(), move |profiles| {
                 let mut claims = Vec::new();
                 for ((account, _), profile) in page.into_iter().zip(profiles) {
-                    let Outcome::Profile { name, recovery, .. } = profile else {
+                    let Outcome::Profile { name, recovery, invitation, .. } = profile else {
                         return unexpected();
                     };
                     let own = recovery.map(Claim::Recovery).into_iter().chain([Claim::Name(name)]);
-                    claims.extend(own.map(|claim| (claim, account)));
+                    let used = Invitation::id_of(&invitation).map(Claim::Invitation);
+                    claims.extend(own.chain(used).map(|claim| (claim, account)));
                 }
                 let finds = claims.iter().map(|(it, _)| Step::current(Query::Find(it.clone())));
                 each(finds.collect(), move |owners| {

@@ -1,11 +1,15 @@
 //! The list of nodes, and where each shard belongs.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 use crate::stored::MAP_GROUP;
 use crate::{NodeId, ShardId, placement};
+
+/// More changes than a map can have lost.
+const LEAP: u64 = 1 << 24;
 
 /// How to reach a node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,11 +106,29 @@ impl ClusterMap {
                     Some(_) => Err(AdminError::NumberTaken),
                 };
             }
+            Admin::Set { node, state, seen } => {
+                let member = self.nodes.get(node).ok_or(AdminError::NoSuchNode)?;
+                let next = self.with(Member { state: *state, ..member.clone() })?;
+                return match self.version.cmp(seen) {
+                    // Even if nothing else changes, since an earlier request may be on its way.
+                    Ordering::Equal => Ok(next.or_else(|| Some(self.at(seen + 1)))),
+                    Ordering::Greater if next.is_none() => Ok(None),
+                    _ => Err(AdminError::Overtaken),
+                };
+            }
+            Admin::Leap { seen } => {
+                let version = seen.saturating_add(LEAP);
+                return Ok((self.version < version).then(|| self.at(version)));
+            }
             Admin::Drain(id) => (id, NodeState::Draining),
             Admin::Resume(id) => (id, NodeState::Active),
             Admin::Remove(id) => (id, NodeState::Removed),
         };
         self.with(Member { state, ..self.nodes.get(id).ok_or(AdminError::NoSuchNode)?.clone() })
+    }
+
+    fn at(&self, version: u64) -> Self {
+        Self { version, ..self.clone() }
     }
 
     /// The next map, with this member in it, or `None` if it is already there.
@@ -169,6 +191,21 @@ pub enum Admin {
     Remove(NodeId),
     /// Takes a number for a node that is to join later.
     Reserve(NodeInfo),
+    /// Drains, resumes or removes a node, unless the map has changed since the asker saw it. So
+    /// a request that is held up can't undo a later one.
+    Set {
+        /// The node.
+        node: NodeId,
+        /// What it is to be.
+        state: NodeState,
+        /// The map's version.
+        seen: u64,
+    },
+    /// Takes the version past any that nodes which were given up may bring back.
+    Leap {
+        /// The version when they were given up.
+        seen: u64,
+    },
 }
 
 /// Why an [`Admin`] request failed.
@@ -186,4 +223,7 @@ pub enum AdminError {
     /// Another node has that number.
     #[error("another node has just been given that number; repeat the command")]
     NumberTaken,
+    /// The map is no longer the one that was seen.
+    #[error("the list of nodes has just changed; repeat the command")]
+    Overtaken,
 }

@@ -36,7 +36,7 @@ pub(crate) enum Reply {
 }
 
 /// What a node says of itself.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
     /// The release that it runs.
     pub release: String,
@@ -47,6 +47,9 @@ pub struct Report {
     /// Whether it is handing over its work, to stop.
     #[serde(default)]
     pub stopping: bool,
+    /// Whether a restart could still undo some of a `trust-disk`.
+    #[serde(default)]
+    pub acting_on_trust: bool,
     /// Connected devices.
     pub connections: u64,
     /// Resident memory, where the system tells.

@@ -3,12 +3,42 @@
 use lanternpost_client::{Command, Event, SendStatus};
 use lanternpost_node::Inquiry;
 use lanternpost_sim::{Who, World};
-use lanternpost_store::{OwnLimits, Restriction};
+use lanternpost_store::{Outcome, OwnLimits, Query, Quota, Restriction};
 
 fn restrict(world: &mut World, who: Who, restriction: Restriction) {
-    let (inquiry, via) = (Inquiry::Restrict(world.keys(who).0, restriction), world.node_ids()[0]);
+    let (inquiry, via) = (order(world, who, restriction), world.node_ids()[0]);
     world.operate(via, |node| node.inquire(inquiry, |result| assert!(result.is_ok())));
     world.run_for(2_000);
+}
+
+fn order(world: &mut World, who: Who, restriction: Restriction) -> Inquiry {
+    Inquiry::Restrict(world.keys(who).0, restriction, quota(world, who).index)
+}
+
+fn quota(world: &mut World, who: Who) -> Quota {
+    let account = world.keys(who).0;
+    match world.query(&Query::Profile { account }) {
+        Some(Ok(Outcome::Profile { quota, .. })) => *quota,
+        _ => panic!("there is no such account"),
+    }
+}
+
+#[test]
+fn an_order_that_was_held_up_does_not_undo_a_later_one() {
+    use Restriction::{Resume, Suspend};
+    for (held_up, later) in [(Resume, Suspend), (Suspend, Resume)] {
+        let mut world = World::new(1, 3);
+        let ada = world.sign_up("ada").0;
+        restrict(&mut world, ada, later);
+        let inquiry = order(&mut world, ada, held_up);
+        world.set_frozen(3, true);
+        world.operate(3, |node| node.inquire(inquiry, drop));
+        world.run_for(2_000);
+        restrict(&mut world, ada, later);
+        world.set_frozen(3, false);
+        world.run_for(5_000);
+        assert_eq!(quota(&mut world, ada).is_suspended, later == Suspend);
+    }
 }
 
 #[test]

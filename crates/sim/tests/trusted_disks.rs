@@ -227,6 +227,34 @@ fn a_name_whose_claim_was_lost_is_never_free() {
 }
 
 #[test]
+fn an_invitation_whose_claim_was_lost_makes_no_second_account() {
+    let setup = Setup { nodes: 7, shards: SHARDS, invitations: true, ..Setup::default() };
+    let (mut world, lost) = (World::with(1, setup), 3);
+    let sign_up = |world: &mut World, name: String, code: &String| {
+        let (who, invitation) = (world.add_device(), Some(code.clone()));
+        let command = Command::SignUp(SignUp { invitation, ..SignUp::new(&name, "") });
+        world.call(who, command).map(|_| who)
+    };
+    let is_spared = Vec::from_iter((0..SHARDS).map(|shard| spared_by(lost)(&world, shard)));
+    let used = lose_end(&mut world, lost, |world| {
+        let spared = (0..40).filter_map(|number| {
+            let code = world.invite();
+            let who = sign_up(world, format!("ada{number}"), &code).unwrap();
+            let shard = shard_of(world, who);
+            world.crash(who);
+            is_spared[usize::from(shard)].then_some(code)
+        });
+        Vec::from_iter(spared)
+    });
+    assert!(used.len() > 10);
+    for (number, code) in used.iter().enumerate() {
+        let outcome = sign_up(&mut world, format!("bob{number}"), code);
+        let error = outcome.expect_err("a used invitation made an account").to_string();
+        assert!(error.contains("has been used"), "{error}");
+    }
+}
+
+#[test]
 fn a_removal_waits_for_a_shard_whose_registration_was_lost() {
     let mut world = World::with(0, Setup { nodes: 12, shards: SHARDS, ..Setup::default() });
     let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);

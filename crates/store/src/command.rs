@@ -84,7 +84,9 @@ pub enum Command {
     /// Answered [`Outcome::Quotas`](crate::Outcome::Quotas).
     Charge { shard: ShardId, usage: Vec<(AccountId, Usage)>, defaults: AccountLimits, at_ms: u64 },
     /// An operator's change to an account.
-    Restrict { account: AccountId, restriction: Restriction },
+    /// It is `Overtaken` if another has come since the quota's index was `seen`, so one that is held
+    /// up can't undo a later one.
+    Restrict { account: AccountId, restriction: Restriction, seen: u64 },
     /// Lets an account be added to a group, given that it has `answered` these conversations. Safe
     /// to repeat.
     GroupRequest { request: GroupRequest, answered: Vec<ChatId> },

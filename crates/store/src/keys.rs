@@ -72,6 +72,8 @@ pub(crate) enum Space {
     Strangers = 43,
     /// Account, conversation, another account: its stance on that one, and that stance's turn.
     Stance = 44,
+    /// Account: the shard's index at an operator's last change to its quota.
+    Restricted = 45,
     /// Nothing: the running hash of the shard's commands.
     LogHash = 50,
     /// Account: the shards that had registered with it before a restore lost it whole.

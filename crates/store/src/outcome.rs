@@ -1,5 +1,6 @@
 //! What comes of a command or a query.
 
+use bytes::Bytes;
 use std::sync::Arc;
 
 use lanternpost_crypto::{Hash, PublicKey, Seal};
@@ -60,12 +61,16 @@ pub enum Outcome {
     Leap(Leap),
     /// No one has the claim, but the shard [may have lost it](Leap::is_in_doubt). Nothing was changed.
     InDoubt,
+    /// An operator has changed the account since the asker looked. Nothing was changed.
+    Overtaken,
     /// An account, for an operator.
     Profile {
         /// Its name.
         name: String,
         /// Its recovery key.
         recovery: Option<PublicKey>,
+        /// The signed invitation that it was made with, or nothing.
+        invitation: Bytes,
         /// How many devices it has.
         devices: u32,
         /// What it has used and may use.

@@ -312,7 +312,12 @@ impl Shard {
                 let quotas = usage.into_iter().map(charge).collect();
                 return Ok((Work::Ready(Ok(Outcome::Quotas(quotas))), None));
             }
-            Command::Restrict { account, restriction } => {
+            Command::Restrict { account, restriction, seen } => {
+                let last = Space::Restricted.of(account);
+                if last.get(kv) > Some(seen) {
+                    return Ok((Work::Ready(Ok(Outcome::Overtaken)), None));
+                }
+                last.put(kv, &account_index);
                 let quota = quota::edit(&account, account_index, kv, |it| it.restrict(restriction));
                 (Answer::Done, Some(Change::Restricted(account, quota.into())))
             }

@@ -43,6 +43,11 @@ impl<M: Machine> Group<M> {
         self.note_missing(id);
     }
 
+    /// Whether it goes on without voters whose removal is not yet in its log.
+    pub(crate) fn has_struck_out(&self) -> bool {
+        !self.struck_out.is_empty()
+    }
+
     /// Whether it has its shard's only copy, and so does nothing but make a second.
     pub(crate) fn awaits_fellow(&self) -> bool {
         self.went_alone && self.applied.members.voters.len() == 1

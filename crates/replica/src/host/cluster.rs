@@ -58,6 +58,26 @@ impl<M: Machine> Host<M> {
         token
     }
 
+    /// Has the map leap, however long it takes to find a leader.
+    pub(super) fn leap_map(&mut self) {
+        if let Some(seen) = self.cx.map().map(|map| map.version) {
+            let token = self.token();
+            self.wishes.retain(|_, (request, _)| !matches!(request, Admin::Leap { .. }));
+            self.wishes.insert(token.0, (Admin::Leap { seen }, u64::MAX));
+        }
+    }
+
+    /// Whether a restart could still undo some of what [`Host::trust_disk`] has begun. After that,
+    /// the rest is in the next write to the log.
+    pub fn is_acting_on_trust(&self) -> bool {
+        let map = self.groups.get(&MAP_GROUP);
+        let is_leap = |(request, _): &(Admin, u64)| matches!(request, Admin::Leap { .. });
+        // A map that has no voter left never leaps.
+        map.is_some_and(|it| it.applied.members.voters.contains(&it.record.id))
+            && self.wishes.values().any(is_leap)
+            || self.groups.values().any(|group| group.has_struck_out())
+    }
+
     /// The number that was drawn when its cluster was founded.
     pub fn cluster_id(&self) -> Option<u32> {
         self.cx.cluster.as_ref().map(|(charter, _)| charter.id)
@@ -235,7 +255,7 @@ impl<M: Machine> Host<M> {
     }
 
     pub(super) fn end_wish(&mut self, token: u64, result: Result<(), AdminError>) {
-        if self.wishes.remove(&token).is_some() {
+        if self.wishes.remove(&token).is_some_and(|it| !matches!(it.0, Admin::Leap { .. })) {
             self.cx.events.push_back(Event::AdminDone { token: Token(token), result });
         }
     }

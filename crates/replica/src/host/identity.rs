@@ -74,6 +74,7 @@ impl<M: Machine> Host<M> {
             self.with_group(shard, |group, cx| group.give_up(cx, id));
         }
         self.cx.trust = Some(Trust { gone, until_ms: self.cx.now_ms + TRUST_MS });
+        self.leap_map();
         self.ask_anew();
     }
 

@@ -133,12 +133,19 @@ impl Operator {
     pub fn restrict(&self, name: &str, restriction: Restriction) -> Result<AccountInfo> {
         let mut desk = self.desk()?;
         let account = desk.named(name)?.account;
-        desk.ask(Inquiry::Restrict(account, restriction))??;
-        desk.named(name)
+        loop {
+            let Outcome::Profile { quota, .. } = desk.ask(Inquiry::Profile(account))?? else {
+                bail!("the node's answer does not fit the question");
+            };
+            let outcome = desk.ask(Inquiry::Restrict(account, restriction, quota.index))??;
+            if !matches!(outcome, Outcome::Overtaken) {
+                return desk.named(name);
+            }
+        }
     }
 
     pub(super) fn desk(&self) -> Result<Desk> {
-        let line = self.call(self.best_addr(&self.status()?)?, ORDER_TIMEOUT)?;
+        let line = self.call(self.status()?.best_addr()?, ORDER_TIMEOUT)?;
         Ok(Desk { line, defaults: AccountLimits::default() })
     }
 

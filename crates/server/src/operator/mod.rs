@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use lanternpost_replica::{Admin, NodeId, NodeInfo, NodeState};
+use lanternpost_replica::{Admin, AdminError, NodeId, NodeInfo, NodeState};
 use lanternpost_wire::{CLUSTER_FILE_VERSION, Certified, ClusterFile, NodeAddress};
 use rustls::ClientConfig;
 use serde::{Deserialize, Serialize};
@@ -305,13 +305,13 @@ impl Operator {
     /// Starts moving all replicas off a node, which stays in the cluster.
     pub fn drain(&self, name: &str) -> Result<()> {
         let status = self.status()?;
-        self.change(&status, Admin::Drain(joined(&status, name)?))
+        self.set(&status, joined(&status, name)?, NodeState::Draining)
     }
 
     /// Ends a drain.
     pub fn resume(&self, name: &str) -> Result<()> {
         let status = self.status()?;
-        self.change(&status, Admin::Resume(joined(&status, name)?))
+        self.set(&status, joined(&status, name)?, NodeState::Active)
     }
 
     /// Moves all replicas off these nodes, retires them for good, and waits for that.
@@ -337,13 +337,13 @@ impl Operator {
             ids.extend((state != Some(NodeState::Removed)).then_some(node.id));
         }
         // A removed node's certificate stops counting, so it must hold nothing by then.
-        ids.iter().try_for_each(|id| self.change(&status, Admin::Drain(*id)))?;
+        ids.iter().try_for_each(|id| self.set(&status, *id, NodeState::Draining))?;
         self.wait(timeout, |status| {
             progress(status);
             status.unsettled(&ids)
         })?;
         let status = self.status()?;
-        ids.iter().try_for_each(|id| self.change(&status, Admin::Remove(*id)))?;
+        ids.iter().try_for_each(|id| self.set(&status, *id, NodeState::Removed))?;
         let _lock = lock(&self.dir)?;
         let mut roster = self.roster()?;
         roster.removed.extend(ids);
@@ -376,19 +376,23 @@ impl Operator {
         Ok(())
     }
 
-    fn change(&self, status: &ClusterStatus, change: Admin) -> Result<()> {
-        self.call(self.best_addr(status)?, ORDER_TIMEOUT)?.ask(&Order::Change(change)).map(drop)
+    /// Changes a node's state so that no earlier command which is still on its way can undo that.
+    fn set(&self, status: &ClusterStatus, node: NodeId, state: NodeState) -> Result<()> {
+        let started = Instant::now();
+        loop {
+            let map = self.report(status.best_addr()?)?.map;
+            let seen = map.context("the node has not joined the cluster yet")?.version;
+            match self.change(status, Admin::Set { node, state, seen }) {
+                Err(error)
+                    if error.to_string() == AdminError::Overtaken.to_string()
+                        && started.elapsed() < ORDER_TIMEOUT => {}
+                result => return result,
+            }
+        }
     }
 
-    /// The address of the node that is fittest to act for the whole cluster.
-    fn best_addr<'a>(&self, status: &'a ClusterStatus) -> Result<&'a str> {
-        let via = status.nodes.iter().filter_map(|node| Some((node, node.report.as_ref()?)));
-        let (node, _) = via
-            .min_by_key(|(node, report)| {
-                (report.unready.len(), node.state != Some(NodeState::Active))
-            })
-            .context("no node answers")?;
-        Ok(&node.info.addr)
+    fn change(&self, status: &ClusterStatus, change: Admin) -> Result<()> {
+        self.call(status.best_addr()?, ORDER_TIMEOUT)?.ask(&Order::Change(change)).map(drop)
     }
 
     fn call(&self, addr: &str, timeout: Duration) -> Result<Line> {

@@ -217,6 +217,18 @@ impl ClusterStatus {
         })
     }
 
+    /// The address of the node that is fittest to act for the whole cluster.
+    pub(super) fn best_addr(&self) -> Result<&str> {
+        let via = self.nodes.iter().filter_map(|node| Some((node, node.report.as_ref()?)));
+        let (node, _) = via
+            .min_by_key(|(node, report)| {
+                let is_active = node.state == Some(NodeState::Active);
+                (report.unready.len(), report.status.leaderless, !is_active)
+            })
+            .context("no node answers")?;
+        Ok(&node.info.addr)
+    }
+
     /// Whether every shard serves with all its replicas, and the map has all of its own.
     pub fn is_healthy(&self) -> bool {
         self.unavailable == 0
@@ -391,6 +403,19 @@ impl fmt::Display for ClusterStatus {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_command_goes_to_the_node_that_reaches_the_most_leaders() {
+        let node = |(id, leaderless): (NodeId, usize)| {
+            let (name, addr) = (format!("n{id}"), format!("n{id}:1"));
+            let mut report = Report::default();
+            report.status.leaderless = leaderless;
+            let unasked = unasked_node(&NodeInfo { id, name, addr, zone: String::new() });
+            (id, NodeStatus { state: Some(NodeState::Active), report: Some(report), ..unasked })
+        };
+        let status = ClusterStatus::of(24, None, [(1, 8), (2, 8), (3, 0)].map(node).into());
+        assert_eq!(status.best_addr().unwrap(), "n3:1");
+    }
 
     #[test]
     fn a_wait_says_why_a_node_has_not_answered() {

@@ -36,14 +36,21 @@ impl ClusterStatus {
 
 impl Operator {
     /// Has every shard that waits go on from the best replica that answered in `status`, and waits
-    /// until all serve. Whatever only other disks had is lost.
+    /// until all serve, and would after a restart. Whatever only other disks had is lost.
     pub fn trust_disks(&self, status: &ClusterStatus) -> Result<()> {
         let mut answering = status.nodes.iter().filter(|node| node.report.is_some());
         answering.try_for_each(|node| self.trust_disk(status, &node.info.name))?;
         self.wait(ELECTIONS, |status| {
             let hint = "Shards with no replica left need a restore";
-            (status.unavailable > 0).then(|| format!("{}. {hint}", status.summary()))
-        })
+            if status.unavailable > 0 {
+                return Some(format!("{}. {hint}", status.summary()));
+            }
+            let is_busy = |node: &&NodeStatus| node.report.iter().any(|it| it.acting_on_trust);
+            let busy = status.nodes.iter().find(is_busy)?;
+            Some(format!("{} has yet to save the change; repeat the command", busy.info.name))
+        })?;
+        // A node answers after a write to its log. The last may have begun too early to hold it all.
+        self.status().map(drop)
     }
 
     /// The same for one node's replicas alone, without the wait.

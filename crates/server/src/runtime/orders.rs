@@ -133,6 +133,8 @@ async fn wait_until(
 }
 
 pub(super) async fn report(shared: &Shared) -> Result<Report> {
+    // Before the probe, so that a write ends between this and the answer.
+    let acting_on_trust = visit(shared, |node| node.is_acting_on_trust()).await?;
     probe_disk(shared).await?;
     let (status, map, stats) =
         visit(shared, |node| (node.host().status(), node.host().map().cloned(), node.stats()))
@@ -151,6 +153,7 @@ pub(super) async fn report(shared: &Shared) -> Result<Report> {
         uptime_s: shared.started.elapsed().as_secs(),
         unready: unready(shared).await?,
         stopping: shared.stopping.load(Relaxed),
+        acting_on_trust,
         connections: stats.connections,
         memory_bytes: usage.memory_bytes,
         peak_memory_bytes: usage.peak_memory_bytes,

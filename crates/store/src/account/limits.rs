@@ -5,6 +5,7 @@ use lanternpost_replica::Kv;
 use lanternpost_wire::{ChatId, Denial, Limit};
 
 use super::{Account, Accounts};
+use crate::keys::Space;
 use crate::{GroupRequest, Outcome, Quota, Verdict};
 
 impl Accounts {
@@ -12,7 +13,14 @@ impl Accounts {
         let (_, journal) = self.load(id, kv)?;
         let (name, devices) = (journal.name().to_owned(), journal.members().len() as u32);
         let recovery = journal.recovery_key().map(|it| it.key());
-        Ok(Outcome::Profile { name, recovery, devices, quota: Quota::load(id, kv).into() })
+        let invitation = Space::Invitation.of(id).get(kv).unwrap_or_default();
+        Ok(Outcome::Profile {
+            name,
+            recovery,
+            invitation,
+            devices,
+            quota: Quota::load(id, kv).into(),
+        })
     }
 
     pub(crate) fn judge(&mut self, request: &GroupRequest, kv: &Kv) -> Result<Outcome, Denial> {

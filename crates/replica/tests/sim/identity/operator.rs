@@ -1,6 +1,9 @@
 //! Going on without lost voters, on an operator's word.
 
+use lanternpost_replica::NodeState;
+
 use super::*;
+use crate::world::info;
 
 #[test]
 fn nodes_that_were_given_up_and_come_back_do_not_go_on_by_themselves() {
@@ -233,4 +236,86 @@ fn a_replica_that_was_replaced_long_ago_does_not_go_on_in_place_of_its_successor
     world.run(3_000);
     let leader = world.host(stale).leader(shard as u16).expect("the shard goes on");
     assert_eq!(world.host(leader).applied(shard as u16), saved, "saved commands were lost");
+}
+
+fn state_of(world: &mut World, at: NodeId, node: NodeId) -> NodeState {
+    world.host(at).map().unwrap().nodes[&node].state
+}
+
+fn set(world: &mut World, via: NodeId, node: NodeId, state: NodeState) {
+    let seen = world.host(via).map().unwrap().version;
+    world.host(via).admin(Admin::Set { node, state, seen });
+}
+
+#[test]
+fn a_restart_undoes_nothing_once_a_node_has_acted_on_an_operators_word() {
+    for seed in 0..20 {
+        let mut world = World::serving(seed, 3, 6, 3);
+        world.load = 0.0;
+        world.settle();
+        [1, 2].into_iter().for_each(|id| world.kill(id));
+        world.run(500);
+        world.trust_disks(&[1, 2]);
+        world.run_until(3_000, |world| {
+            world.host(3).status().leaderless == 0 && !world.host(3).is_acting_on_trust()
+        });
+        for _ in 0..2 {
+            let probe = world.host(3).probe_disk();
+            world.run_until(1_000, |world| world.host(3).has_probed(probe));
+        }
+        world.kill(3);
+        world.start(3);
+        world.run(2_000);
+        assert_eq!(world.host(3).status().leaderless, 0, "seed {seed}");
+        world.host(3).admin(Admin::Reserve(info(4)));
+        world.run_until(1_000, |world| world.host(3).map().unwrap().nodes.contains_key(&4));
+    }
+}
+
+#[test]
+fn a_node_that_was_given_up_does_not_bring_back_a_map_that_undoes_later_changes() {
+    for lost_changes in 1..=3 {
+        let mut world = World::serving(1, 3, 2, 3);
+        world.load = 0.0;
+        world.settle();
+        world.kill(3);
+        world.run(500);
+        (0..lost_changes).for_each(|it| _ = world.host(1).admin(Admin::Reserve(info(5 + it))));
+        world.run(1_000);
+        [1, 2].into_iter().for_each(|id| world.kill(id));
+        world.start(3);
+        world.run(500);
+        world.trust_disks(&[1, 2]);
+        world.run(1_000);
+        world.host(3).admin(Admin::Reserve(info(4)));
+        world.run_until(1_000, |world| world.host(3).map().unwrap().nodes.contains_key(&4));
+        for id in [1, 2] {
+            world.start(id);
+            world.run(2_000);
+        }
+        for id in 1..=3 {
+            let map = world.host(id).map().unwrap();
+            assert!(map.nodes.contains_key(&4), "node {id} lacks the later change");
+        }
+    }
+}
+
+#[test]
+fn a_drain_or_resume_that_was_held_up_does_not_undo_a_later_one() {
+    use NodeState::{Active, Draining};
+    for (held_up, later) in [(Draining, Active), (Active, Draining)] {
+        let mut world = World::serving(1, 4, 2, 3);
+        set(&mut world, 1, 4, later);
+        world.run(2_000);
+        partition(&mut world, &[2]);
+        set(&mut world, 2, 4, held_up);
+        world.run(2_000);
+        set(&mut world, 1, 4, later);
+        world.run(1_000);
+        world.cuts.clear();
+        world.run(3_000);
+        assert_eq!(state_of(&mut world, 1, 4), later);
+        set(&mut world, 2, 4, held_up);
+        world.run_until(2_000, |world| state_of(world, 1, 4) == held_up);
+    }
 }
