@@ -75,7 +75,7 @@ pub struct Host<M: Machine> {
     /// Liveness or a claim has changed, so every group must look again.
     must_review: bool,
     must_ask: bool,
-    /// Since when it has lacked a link that most of its peers have.
+    /// Since when it has lacked a link that half or more of its peers have.
     cut_since_ms: Option<u64>,
 }
 
