@@ -124,3 +124,13 @@ A link's note now has the time of its latest head, and a muted head's time is ke
 (`known_issue_a_long_history_keeps_order_after_a_deep_rollback_and_a_restore`). We tried to do without the split whenever no rung stands. The order was then right, but after every plain restore that had lost 300 entries, the new device showed nothing
 new until it had read the whole conversation, and `a_device_whose_link_a_restore_has_lost_shows_news_before_it_has_all_history` failed. That case is far more common, so the change was undone.
 A further read, for the time of the last entry below the end of history, could tell the two apart, and is not built.
+
+## The rungs made a link fail on a slow line
+
+An independent model tester found that, with no time limit on the rungs, `device approve` never ended in time at 96 kbit/s, for an account with 32 busy conversations. It fetched 150 KB and had to send as much again.
+
+A note now has at most 1,024 rungs, shared evenly among the conversations that can use them, and one that can't be read in three tries is left out. The new device asks for the rest when it joins, as a rebuilt one does.
+A limit by measured speed was rejected, since the reads say nothing about the speed of sending.
+`a_link_moves_little_however_busy_its_account_is` found a call of 151 KB before, and one of 26 KB after. `a_link_does_without_rungs_that_cannot_be_read` failed before too.
+
+The cost is that, between the approval and the new device's first connection, an account with more than four busy conversations has fewer than 256 rungs in each, and at least 32.

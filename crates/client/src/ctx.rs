@@ -33,6 +33,8 @@ pub struct NotedHead {
     pub hash: Option<lanternpost_wire::LogHash>,
     /// A time of the store's that is no earlier than that entry, or zero.
     pub by_ms: u64,
+    /// Whether it is among those that get rungs, and the note may lack some.
+    pub lacks_rungs: bool,
 }
 
 /// A word from one part of the device to another, delivered once the speaker has returned.

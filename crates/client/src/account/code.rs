@@ -15,6 +15,7 @@ use lanternpost_wire::{ChatId, LogHash, OfferId, Rung};
 use serde::{Deserialize, Serialize};
 
 use super::payload;
+use crate::chat::rungs::are_few;
 use crate::ctx::NotedHead;
 use crate::{Error, Quorum};
 
@@ -177,7 +178,13 @@ impl Note {
         if !is_whole {
             all.extend(Vec::from_iter(all.iter().map(|((chat, _), _)| ((*chat, 0), None))));
         }
-        let noted = |((chat, seq), hash)| NotedHead { chat, seq, hash, by_ms: latest_ms };
+        let noted = |((chat, seq), hash)| NotedHead {
+            chat,
+            seq,
+            hash,
+            by_ms: latest_ms,
+            lacks_rungs: rungs.get(&chat).is_some_and(|it| are_few(it)),
+        };
         Some((all.into_iter().map(noted).collect(), rungs))
     }
 

@@ -16,6 +16,8 @@ use crate::{Error, Lost};
 
 /// How many answers in a row may lack a shard before a link is given up, if its time has not run out.
 const MAX_SILENT_CALLS: u32 = 600;
+/// How often it asks again for rungs, before it leaves them to the new device.
+const RUNG_RETRIES: u32 = 2;
 const PAUSE_MS: u64 = 100;
 /// Room in a note for its time and its encryption.
 const NOTE_MARGIN_BYTES: usize = 128;
@@ -27,8 +29,11 @@ type Then = Box<dyn FnOnce(Note, Ends) -> Flow + Send>;
 /// Finds the end of history, and hands on a note that fits in a fact.
 pub(super) fn write(label: String, then: impl FnOnce(Note, Ends) -> Flow + Send + 'static) -> Flow {
     find_heads(Heads::default(), Bytes::new(), 0, move |first, second| {
-        let (note, ends) = list(label, &first, &second);
-        find_rungs(rungs::pick(second), 0, (note, ends), Box::new(then))
+        let (note, mut ends) = list(label, &first, &second);
+        let heads = rungs::pick(second);
+        ends.rungs.extend(heads.iter().map(|head| (head.chat, Vec::new())));
+        let count = rungs::share(&heads);
+        find_rungs((heads, count), 0, (note, ends), Box::new(then))
     })
 }
 
@@ -95,35 +100,38 @@ fn list(label: String, first: &BTreeMap<ChatId, Head>, second: &[Head]) -> (Note
     (Note { label, heads: Some(heads) }, Ends { hashes, latest_ms, ..Ends::default() })
 }
 
-/// Asks for the rungs below all of `heads` at once, and again for those that got no answer.
+/// Asks for `count` rungs below all of `heads` at once, and again for those that got no answer.
 fn find_rungs(
-    mut heads: Vec<Head>,
-    silent_calls: u32,
+    (mut heads, count): (Vec<Head>, usize),
+    retries: u32,
     (note, mut ends): (Note, Ends),
     then: Then,
 ) -> Flow {
-    call_each(heads.iter().map(rungs::request).collect(), move |env, answers| {
-        let mut is_due = false;
-        for answer in answers {
-            match answer {
-                Ok(Answer::Rungs(chat, mut found)) if heads.iter().any(|it| it.chat == chat) => {
-                    heads.retain(|head| head.chat != chat);
-                    found.truncate(rungs::RUNG_ENTRIES);
-                    ends.rungs.insert(chat, found);
+    call_each(
+        heads.iter().map(|head| rungs::request(head, count)).collect(),
+        move |env, answers| {
+            let mut is_due = false;
+            for answer in answers {
+                match answer {
+                    Ok(Answer::Rungs(chat, mut found))
+                        if heads.iter().any(|it| it.chat == chat) =>
+                    {
+                        heads.retain(|head| head.chat != chat);
+                        found.truncate(count);
+                        ends.rungs.insert(chat, found);
+                    }
+                    Ok(_) | Err(Lost::Failed(Failure::Denied(_))) => {}
+                    Err(_) => is_due = true,
                 }
-                Ok(_) | Err(Lost::Failed(Failure::Denied(_))) => {}
-                Err(_) => is_due = true,
             }
-        }
-        *env.at_deadline = Err(if is_due { out_of_reach() } else { Error::Unreachable });
-        match is_due {
-            false => write_parts(env, (note, ends), then),
-            true if silent_calls >= MAX_SILENT_CALLS => Err(out_of_reach()),
-            true => {
-                sleep(PAUSE_MS, move |_| find_rungs(heads, silent_calls + 1, (note, ends), then))
+            if is_due && retries < RUNG_RETRIES {
+                return sleep(PAUSE_MS, move |_| {
+                    find_rungs((heads, count), retries + 1, (note, ends), then)
+                });
             }
-        }
-    })
+            write_parts(env, (note, ends), then)
+        },
+    )
 }
 
 /// Leaves heads in the notes of rotations until the rest fit.

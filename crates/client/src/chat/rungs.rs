@@ -15,6 +15,8 @@ use crate::storage::{Db, Key};
 /// are what a rollback loses first.
 pub const RUNG_ENTRIES: usize = 256;
 const RUNG_CHATS: usize = 32;
+/// The most in a link's note. They are fetched and sent again while the user waits.
+const NOTED_RUNGS: usize = 1_024;
 
 /// Those of `heads` that get rungs.
 pub fn pick(mut heads: Vec<Head>) -> Vec<Head> {
@@ -24,8 +26,19 @@ pub fn pick(mut heads: Vec<Head>) -> Vec<Head> {
     heads
 }
 
-pub fn request(head: &Head) -> Request {
-    let (from, filter, limit) = (End::Newest, Filter::Rungs, RUNG_ENTRIES as u32);
+/// How many rungs a link's note has room for below each of `heads`.
+pub fn share(heads: &[Head]) -> usize {
+    let count = |each: usize| heads.iter().map(|head| head.seq.min(each as u64)).sum::<u64>();
+    (1..=RUNG_ENTRIES).rfind(|each| count(*each) <= NOTED_RUNGS as u64).unwrap_or(1)
+}
+
+/// Whether a log may have more rungs than these.
+pub fn are_few(rungs: &[Rung]) -> bool {
+    rungs.len() < RUNG_ENTRIES && rungs.iter().all(|rung| rung.at.seq > 1)
+}
+
+pub fn request(head: &Head, count: usize) -> Request {
+    let (from, filter, limit) = (End::Newest, Filter::Rungs, count as u32);
     Request::Read(Read { chat: head.chat, after: 0, until: head.seq, from, filter, limit })
 }
 

@@ -598,6 +598,51 @@ fn a_link_has_rungs_for_a_conversation_that_grows_fast_while_it_is_approved() {
     assert_eq!(first_shown(&mut world, laptop), [""; 0]);
 }
 
+fn fill_groups(world: &mut World, who: Who, count: usize) {
+    for number in 0..count {
+        let chat = world.create_group(who, &format!("g{number}"), &[]).to_string();
+        say_all(world, who, &chat, &numbered(256));
+    }
+}
+
+/// A line of 96 kbit/s takes 2.5 s for so much, in each direction.
+#[test]
+fn a_link_moves_little_however_busy_its_account_is() {
+    let mut world = World::new(56, 1);
+    let bob = world.sign_up("bob").0;
+    fill_groups(&mut world, bob, 32);
+    world.sync(bob);
+    let (laptop, code) = world.offer("bob");
+    world.crash(laptop);
+    world.filter(|_, frame| {
+        if let Frame::Up(call) = frame {
+            let bytes = lanternpost_wire::to_bytes(&call.request).len();
+            assert!(bytes < 30_000, "a call has {bytes} bytes");
+        }
+        Verdict::Pass
+    });
+    world.change(&[bob], Command::Approve { code });
+    world.release();
+    assert_eq!(first_shown(&mut world, laptop), [""; 0]);
+}
+
+#[test]
+fn a_link_does_without_rungs_that_cannot_be_read() {
+    let (mut world, [ada, bob], _) = club(57);
+    world.say(ada, "club", "old");
+    world.filter(|_, frame| {
+        if let Frame::Down(FromNode::Answer { result, .. }, _) = frame
+            && matches!(result, Ok(Answer::Rungs(..)))
+        {
+            let why = lanternpost_wire::Outage::NoMajority;
+            *result = Err(lanternpost_wire::Failure::Unavailable { why, retry_ms: 0 });
+        }
+        Verdict::Pass
+    });
+    let laptop = world.link(&[bob]);
+    assert_eq!(first_shown(&mut world, laptop), [""; 0]);
+}
+
 /// The restore hides that places below the end of history were used again.
 #[test]
 fn a_new_device_shows_what_was_written_between_a_rollback_and_a_restore() {
@@ -670,9 +715,14 @@ fn known_issue_a_long_history_keeps_order_after_a_deep_rollback_and_a_restore() 
 /// The device has the end of a long history, which is all of another sender's, and not the rest.
 #[test]
 fn history_stays_history_on_a_rebuilt_or_recovered_device_whose_line_a_rollback_has_lost() {
-    for (is_rebuilt, lost) in [(true, 5), (false, 200)] {
+    for (way, lost) in [("rebuilt", 5), ("recovered", 200), ("linked", 200)] {
+        let is_rebuilt = way == "rebuilt";
         let mut world = World::new(52, 3);
         let [(ada, _), (bob, shares)] = ["ada", "bob"].map(|name| world.sign_up(name));
+        if way == "linked" {
+            // So the note has room for only some of the rungs.
+            fill_groups(&mut world, bob, 7);
+        }
         say_all(&mut world, ada, "@bob", &numbered(2_200));
         say_all(&mut world, bob, "@ada", &numbered(70));
         let disks = world.copy_disks();
@@ -690,6 +740,10 @@ fn history_stays_history_on_a_rebuilt_or_recovered_device_whose_line_a_rollback_
         let reader = if is_rebuilt {
             world.rebuild(bob);
             bob
+        } else if way == "linked" {
+            let (laptop, code) = world.offer("bob");
+            world.change(&[bob], Command::Approve { code });
+            laptop
         } else {
             let device = world.add_device();
             _ = world.start(device, Command::Recover { shares, label: "new".into() });
@@ -704,7 +758,7 @@ fn history_stays_history_on_a_rebuilt_or_recovered_device_whose_line_a_rollback_
         world.run_for(20_000);
         world.say(ada, "@bob", "new");
         world.sync(reader);
-        assert!(world.shown(reader)[before..] == ["new"], "rebuilt: {is_rebuilt}");
+        assert!(world.shown(reader)[before..] == ["new"], "{way}");
     }
 }
 

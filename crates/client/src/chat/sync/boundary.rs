@@ -62,7 +62,7 @@ impl FirstHeads {
     ) {
         heads.sort_by_key(|head| (head.chat, head.seq));
         for listed in heads.chunk_by(|a, b| a.chat == b.chat) {
-            let NotedHead { chat, seq, hash, by_ms } = listed[listed.len() - 1];
+            let NotedHead { chat, seq, hash, by_ms, lacks_rungs } = listed[listed.len() - 1];
             self.heads.insert(chat, listed[0].seq);
             match hash.map(|hash| Checkpoint { seq, hash }) {
                 Some(end) if listed[0].seq == 0 => self.bound_unlisted(cx, scheduler, chat, end),
@@ -73,6 +73,10 @@ impl FirstHeads {
                 None => self.bound(cx, scheduler, chat, seq),
             }
             scheduler.update(cx, chat, |cx, it, _| it.log.date_boundary(by_ms, cx.restores()));
+            let is_unread = listed[0].seq == 0 || scheduler.get(&cx.db, chat).log.split > 0;
+            if let Some(hash) = hash.filter(|_| lacks_rungs && is_unread) {
+                self.unread.push(Head { chat, seq, hash, at_ms: by_ms });
+            }
         }
     }
 
@@ -148,7 +152,12 @@ impl FirstHeads {
         }
         for head in rungs::pick(std::mem::take(self).unread) {
             let log = &scheduler.get(&cx.db, head.chat).log;
-            calls::call(cx, log, Purpose::Rungs(head.end()), rungs::request(&head));
+            calls::call(
+                cx,
+                log,
+                Purpose::Rungs(head.end()),
+                rungs::request(&head, rungs::RUNG_ENTRIES),
+            );
         }
         scheduler.baseline().boundary = Some(0);
     }
