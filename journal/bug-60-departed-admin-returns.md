@@ -84,6 +84,28 @@ The mode `restores` did not check the members of a group whose creator had left.
 
 Two smaller faults were mended on the way. A joiner that finds a departed member back in its roster keeps that departure's date, so it can answer about it later. And after a leaving and a return, a group's `added_by` named whoever had added the account the first time.
 
+### The stories that still failed
+
+About 6 in 100 did. Their logs were read and sorted by cause. An independent model tester found the first, the fifth and the sixth of these on real processes, and the simulator found the first and all the rest.
+The tests are in `crates/sim/tests/chats/new_admins.rs`, and each fails without its fix.
+
+| Form | Fix | Test |
+|---|---|---|
+| A joiner read the repeat of its own joining, and forgot everyone who had joined after it. It then took them for a departed admin's guests and removed them, or never repeated its own additions. Version 0.2.0 did not remove them. | A repeat overrides no joining of a later date, and none if the device has seen the original. | `a_joiner_whose_joining_is_repeated_remembers_who_joined_after_it` |
+| An admin left, a member was removed, and the admin returned. It only forgot that member, so as the restored admin it sent to them. | Whoever is missing at a return counts as departed. | `an_admin_who_has_returned_repeats_a_removal_from_the_time_that_it_was_out` |
+| An admin's device that had seen no loss never answered a question, so "once a device of the group's admin connects" was false. | It answers. It still repeats nothing, so a leaving that is dated back gains nothing. | `an_admin_that_knows_of_no_loss_answers_those_who_do` |
+| Someone who had left took the repeat of an older joining for a return, and stayed. | A repeat overrides no later departure of those whom it adds. | `someone_who_has_left_leaves_again_if_a_successor_repeats_an_older_joining` |
+| Adding a member again cost them their seniority at a restore, so the wrong member succeeded. Restating had brought that in. | A device keeps the date at which the stay began, and repeats joinings in that order. | `adding_a_member_again_does_not_cost_it_its_seniority` |
+| Removing an admin who had left made members drop the signed leaving. Restating had brought that in too. | The leaving is kept. | `a_leaving_is_given_back_although_the_successor_has_removed_its_author_since` |
+| A device that would not take its new admin's record said that the cluster did not answer. | It gives the cause. | `a_device_that_cannot_trust_the_admin_who_added_it_says_so` |
+| A refusal promised an end once the admin connects, although a new admin may not know what was lost. | In such a group it also names the remedy that always works. | `a_refusal_does_not_promise_that_a_new_admin_can_end_it` |
+
+The first fix alone made the fourth form more common, since a joiner now keeps joinings that have ended unseen. The stories showed that at once.
+
+Two ways to take an unknown admin's record were rejected without being built. Taking it whenever the account was out, or taking it with all strangers as guests, would each let a past admin and a store that lies show the device a group of their own making.
+
+**Cost.** A few more bytes for each member of a group, and a pass over them at each change of members.
+
 ## What is left
 
 The leaving can't be given back if version 0.2.0 wrote it, if a rollback lost it and the log has an earlier departure of that account, or if the admin has written a key record since the restore. Nothing signed then shows it to be later than the admin's stay.
@@ -98,8 +120,12 @@ last record, and so must ask that the leaving is no older than that. Without tha
 Only the present admin can repeat a joining, and only one that it has seen. So a joining is lost if whoever made it is not the admin again, as when they repeat their own leaving first, and no later admin saw it
 (`known_issue_a_joining_outlasts_a_restore_although_whoever_made_it_has_left_too`). A past admin can likewise repeat a removal, not knowing of the return that followed. Letting any member repeat a joining would let any member add anyone.
 And someone whose whole stay a restore has lost takes no record from an admin who neither added them before nor was a member with them at the end, since a store that lies could offer them a past admin's
-(`known_issue_someone_whose_stay_a_restore_has_lost_can_be_added_by_an_admin_who_is_new_to_them`). A member who saw the admin go also waits if the successor slept through that admin's return.
-About 5 in 100 stories still fail if groups whose creator has left are checked, so the mode still does not check their members.
+(`known_issue_someone_whose_stay_a_restore_has_lost_can_be_added_by_an_admin_who_is_new_to_them`). A member who saw the admin go also waits if the successor slept through that admin's return
+(`known_issue_a_successor_can_send_although_it_slept_through_the_admins_return`). And a device that slept through its own account's return leaves again. If the admin who knew better has left, nobody undoes that
+(`known_issue_a_return_outlasts_a_restore_although_its_account_slept_through_it_and_the_admin_left`).
+
+All these need a lost joining as well as a change of admin. About 4 in 100 stories end in one of them. So the mode `restores` exempts a group from the check of its members only if its creator has left, and
+a restore has lost a joining there or a departed admin has made one. Even there, all devices that can send must list the same members, and a refusal must give its true cause.
 
 A device that never saw the admin go can't know any of this.
 

@@ -8,7 +8,7 @@ use lanternpost_client::{
     ChatCommand, ChatInfo, ChatRef, ChatReply, Command, Person, Reply, SendStatus,
 };
 use lanternpost_identity::AccountId;
-use lanternpost_wire::{Answer, Body, ChatId, FromNode, Request};
+use lanternpost_wire::{Answer, Body, ChatId, Denial, FromNode, Request};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
@@ -22,14 +22,20 @@ const AGREE_MS: u64 = 30_000;
 /// An account in a group.
 type Seat = (ChatId, AccountId);
 
+/// For each group, the place of the latest record that let anyone in.
+type Joinings = BTreeMap<ChatId, u64>;
+
 /// What users have really done, whatever the store has lost.
 #[derive(Default)]
 struct Truth {
     /// The place of the latest change that a user made, and whether it let the account in.
     latest: BTreeMap<Seat, (u64, bool)>,
     creators: BTreeMap<ChatId, AccountId>,
-    /// Groups whose creator has left. No one with the right to repeat a change need have seen it.
+    /// Groups whose creator has left.
     handed_on: BTreeSet<ChatId>,
+    joinings: Joinings,
+    /// Groups of which a restore has lost a joining, or in which an admin who had gone has made one.
+    set_back: BTreeSet<ChatId>,
     /// How many changes devices have repeated.
     repeats: u64,
 }
@@ -51,7 +57,7 @@ struct Story {
     /// The place of each going that a device has seen.
     seen: BTreeMap<(Who, Seat), u64>,
     secrets: Vec<Secret>,
-    backups: Vec<Backup>,
+    backups: Vec<(Backup, Joinings)>,
     marks: Marks,
 }
 
@@ -72,6 +78,7 @@ pub(super) fn play(seed: u64) -> Checked<Passed> {
     let repeats = story.truth.borrow().repeats;
     story.check_messages()?;
     story.check_members()?;
+    story.check_agreement()?;
     if story.truth.borrow().repeats != repeats {
         return Err("P4: devices are still repeating changes".into());
     }
@@ -102,7 +109,7 @@ impl Story {
             Verdict::Pass
         });
         world.create_group(Who(0), "first", &NAMES[1..4]);
-        let backups = vec![world.back_up()];
+        let backups = vec![(world.back_up(), truth.borrow().joinings.clone())];
         let [late, overtaken, repeated, lost] =
             [0.1, 0.2, 0.1, 0.2].map(|most| if rng.random() { most } else { 0.0 });
         world.weather =
@@ -122,11 +129,16 @@ impl Story {
         match (self.world.rng.random_range(0..24), group) {
             (0..=6, Some(group)) => self.send(who, group.chat, format!("m{number}")),
             (7..=9, _) => self.world.crash(who),
-            (10, _) => self.backups.push(self.world.back_up()),
+            (10, _) => {
+                let joinings = self.truth.borrow().joinings.clone();
+                self.backups.push((self.world.back_up(), joinings));
+            }
             (11..=12, _) => {
                 *self.marks.entry("the cluster was restored").or_default() += 1;
                 let at = self.world.rng.random_range(0..self.backups.len());
-                self.world.restore(&self.backups[at]);
+                let (backup, joinings) = &self.backups[at];
+                self.world.restore(backup);
+                self.truth.borrow_mut().go_back_to(joinings);
             }
             (13, _) => {
                 let people = NAMES.sample(&mut self.world.rng, 3);
@@ -260,10 +272,10 @@ impl Story {
         Ok(())
     }
 
-    /// Every group that its creator still runs has the members that its users last chose.
+    /// Every group has the members that its users last chose, unless it may have lost a joining for good.
     fn check_members(&mut self) -> Checked {
         let mut latest = self.truth.borrow().latest.clone();
-        latest.retain(|(chat, _), _| !self.truth.borrow().handed_on.contains(chat));
+        latest.retain(|(chat, _), _| !self.truth.borrow().may_lack_joinings(chat));
         for who in self.devices(|_, _| true) {
             let (me, groups) = (self.account(who), self.groups(who));
             for (&(chat, _), _) in latest.iter().filter(|(seat, it)| seat.1 == me && it.1) {
@@ -276,6 +288,35 @@ impl Story {
                 let status = self.world.send(who, &chat.to_string(), "last").status;
                 if status != SendStatus::Saved {
                     return Err(format!("P4: d{} can't send to {chat:?}: {status:?}", who.0));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// In the other groups, all who can send list the same members, and the rest are told the cause.
+    fn check_agreement(&mut self) -> Checked {
+        let mut lists = BTreeMap::new();
+        for who in self.devices(|_, _| true) {
+            for ChatInfo { chat, members, left, .. } in self.groups(who) {
+                if left || !self.truth.borrow().may_lack_joinings(&chat) {
+                    continue;
+                }
+                let is_in = self.latest((chat, self.account(who))).is_some_and(|it| it.1);
+                let members = Vec::from_iter(members.iter().map(|it| (it.account, it.admin)));
+                match self.world.send(who, &chat.to_string(), "last").status {
+                    SendStatus::Saved
+                        if *lists.entry(chat).or_insert(members.clone()) == members => {}
+                    // It has gone, and the log that told it so is lost.
+                    SendStatus::Refused(why) if !is_in && why == Denial::NoSuchChat.to_string() => {
+                    }
+                    SendStatus::Refused(why) if why.starts_with("a restore of the cluster") => {}
+                    status => {
+                        return Err(format!(
+                            "P4: d{} lists {members:?} in {chat:?}: {status:?}",
+                            who.0
+                        ));
+                    }
                 }
             }
         }
@@ -303,12 +344,29 @@ impl Story {
 }
 
 impl Truth {
+    /// Only the admin can repeat a joining or vouch for one, and a new admin need not have seen it.
+    fn may_lack_joinings(&self, chat: &ChatId) -> bool {
+        self.handed_on.contains(chat) && self.set_back.contains(chat)
+    }
+
+    fn go_back_to(&mut self, kept: &Joinings) {
+        let lost = self.joinings.iter().filter(|(chat, seq)| kept.get(chat) != Some(seq));
+        self.set_back.extend(lost.map(|(chat, _)| chat));
+    }
+
     fn watch(&mut self, frame: &Frame<'_>) {
         let Frame::Down(FromNode::Answer { result, .. }, Some(Request::Append(append))) = frame
         else {
             return;
         };
         let (Ok(Answer::Saved(saved)), entry) = (result, &append.entry) else { return };
+        if let Body::Key(record) = &entry.body
+            && (!record.added.is_empty()
+                || record.roster.iter().any(|seat| record.restated.contains(&seat.account)))
+        {
+            let latest = self.joinings.entry(entry.chat).or_default();
+            *latest = saved.seq.max(*latest);
+        }
         if entry.id.0.starts_with(&[0xff; 3]) {
             return self.repeats += 1;
         }
@@ -322,6 +380,11 @@ impl Truth {
             Body::Leave | Body::LeaveAt { .. } => (Vec::new(), vec![entry.account]),
             _ => return,
         };
+        if !added.is_empty()
+            && self.latest.get(&(entry.chat, entry.account)).is_some_and(|(_, is_in)| !is_in)
+        {
+            self.set_back.insert(entry.chat);
+        }
         self.handed_on.extend(gone.contains(&creator).then_some(entry.chat));
         for (accounts, is_in) in [(added, true), (gone, false)] {
             for account in accounts {

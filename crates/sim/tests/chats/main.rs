@@ -13,6 +13,7 @@ mod hostile;
 mod keys;
 mod lost_joinings;
 mod lost_leavings;
+mod new_admins;
 mod order;
 mod receiving;
 mod removal;

@@ -42,7 +42,7 @@ const MAX_TAGGED_DATE: u64 = (1 << 48) - 1;
 pub type Tag = Option<u32>;
 
 /// An account's latest joining or departure. Of two with one date, a departure is the later.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Change {
     pub date: u64,
     pub is_out: bool,
@@ -58,6 +58,9 @@ pub struct Change {
     /// Of this departure, or of one that this return is known to have ended.
     #[serde(deserialize_with = "or_default")]
     pub tag: Tag,
+    /// The date and rank of the joining that began this stay, if it has been restated since.
+    #[serde(deserialize_with = "or_default")]
+    since: Option<(u64, usize)>,
 }
 
 /// What an entry's id says of a change of members.
@@ -110,6 +113,11 @@ pub struct Ledger {
 }
 
 impl Change {
+    /// Joinings are repeated in this order, which decides who succeeds the admin.
+    fn seniority(&self) -> (u64, usize) {
+        self.since.unwrap_or((self.date, self.rank))
+    }
+
     /// Whether the same reading of the log showed it at a later place.
     fn is_logged_after(&self, (reading, seq): (u64, u64)) -> bool {
         self.logged.0 == reading && self.logged.1 > seq && self.logged.1 < AS_GUEST
@@ -192,7 +200,8 @@ impl Ledger {
     pub fn changes(self, db: &Db) -> Vec<Change> {
         let rows = db.scan(&Table::Ledger.of(self.chat), &[], usize::MAX);
         let mut changes: Vec<Change> = rows.into_iter().map(|(_, change)| change).collect();
-        changes.sort_unstable();
+        changes
+            .sort_unstable_by_key(|it| (it.seniority().0, it.is_out, it.seniority().1, it.account));
         changes
     }
 
@@ -208,7 +217,7 @@ impl Ledger {
             false => self.guests_of_change(db, (row, date), record, (me, is_new)),
         };
         if joins && record.generation > 1 {
-            self.join(db, record, row.seq, is_new);
+            self.join(db, record, (date, row.seq), (me, is_new));
         }
         let is_usurper = is_new && !joins && self.is_back_by_loss(db, &row.author.account, row.seq);
         let (seated, absent) = restated(record, &row.author.account);
@@ -219,7 +228,10 @@ impl Ledger {
             // A restore can bring back a log from before the departure that this device holds.
             let is_latest = is_present_era
                 || self.latest(db, &account).is_none_or(|it| it.logged.0 == self.reading);
-            let change = self.new_change((date, row.seq), false, rank, account);
+            let stay =
+                self.latest(db, &account).filter(|it| !it.is_out && rank >= record.added.len());
+            let since = stay.map(|it| it.seniority());
+            let change = Change { since, ..self.new_change((date, row.seq), false, rank, account) };
             self.take(db, change, known);
             if known.is_none() && is_latest {
                 self.end_departures(db, change);
@@ -227,7 +239,13 @@ impl Ledger {
         }
         for (rank, &account) in removed.iter().chain(&absent).enumerate() {
             let change = self.new_change((date, row.seq), true, rank, account);
+            let held = self.latest(db, &account).filter(|_| rank >= removed.len());
+            let leaving = held.and_then(|held| self.signed_leaving(db, &held));
             self.take(db, Change { tag: tag_of(&row.hash, known), ..change }, known);
+            // The leaving that this restates may still have to be given back.
+            if let Some((leaving, held)) = leaving.zip(self.latest(db, &account)) {
+                self.keep_leaving(db, &held, leaving);
+            }
         }
         guests.into_iter().for_each(|guest| self.put(db, guest));
     }
@@ -327,6 +345,11 @@ impl Ledger {
         db.get::<()>(&Table::Defied.of(self.chat)).is_some()
     }
 
+    /// Whether there is an open question that this device may be able to answer.
+    pub fn has_question(self, db: &Db) -> bool {
+        self.changes(db).iter().any(|change| !change.is_out && self.is_asked(change))
+    }
+
     pub fn is_asked(self, change: &Change) -> bool {
         change.asked_in == Some(self.reading)
     }
@@ -410,8 +433,12 @@ impl Ledger {
         self.take(db, Change { tag: tag_of(hash, known), ..change }, known);
         let is_this = |it: &Change| it.is_out && it.tag == tag_of(hash, known);
         if let Some((signed, held)) = signed.zip(self.latest(db, &account).filter(is_this)) {
-            db.put(Table::Leavings.of(self.chat).bytes(&account.0), &(held.date, signed));
+            self.keep_leaving(db, &held, signed);
         }
+    }
+
+    fn keep_leaving(self, db: &mut Db, change: &Change, signed: SignedLeaving) {
+        db.put(Table::Leavings.of(self.chat).bytes(&change.account.0), &(change.date, signed));
     }
 
     /// Its date is not for whoever gives it back at `seq` to choose.
@@ -452,20 +479,44 @@ impl Ledger {
     }
 
     /// A joiner has missed changes, so the record at `seq` overrides what came before it in the log.
-    /// Of the changes that the log lacks, the departures still hold.
-    fn join(self, db: &mut Db, record: &KeyRecord, seq: u64, is_news: bool) {
+    /// Of the changes that the log lacks, the departures still hold. But a record that repeats a joining
+    /// of some `date` says nothing of what came after that, and a device that saw it has missed nothing.
+    fn join(
+        self,
+        db: &mut Db,
+        record: &KeyRecord,
+        (date, seq): (u64, u64),
+        (me, is_news): (AccountId, bool),
+    ) {
+        let own = self.latest(db, &me);
+        let was_seen = own.is_some_and(|it| it.date >= date);
+        let went = own.filter(|it| it.is_out && it.logged.0 == self.reading);
         let seated: BTreeSet<_> = record.roster.iter().map(|seat| seat.account).collect();
         for change in self.changes(db) {
             if change.is_out != seated.contains(&change.account) {
                 continue;
             }
+            let is_later = date < seq
+                && !self.may_be_reused(&change, seq)
+                && (change.date > date || was_seen && !change.is_out);
+            let is_repeated = is_later && record.added.contains(&change.account);
             let is_overridden = match change.logged {
-                (reading, place) if reading == self.reading => place < seq,
-                _ => is_news && !change.is_out,
+                (reading, place) if reading == self.reading => place < seq && !is_repeated,
+                _ => is_news && !change.is_out && !is_later,
             };
             if is_overridden && change.is_out {
                 let joining = self.new_change((LONG_AGO, seq), false, 0, change.account);
                 self.replace(db, Some(change), joining);
+            } else if is_overridden
+                && let Some(went) = went.filter(|_| change.logged.0 == self.reading)
+            {
+                // It went while this account was out. A restore may make this account the admin again.
+                let date = change.date_to_tell().max(went.date);
+                self.replace(
+                    db,
+                    Some(change),
+                    self.new_change((date, seq), true, 0, change.account),
+                );
             } else if is_overridden {
                 self.forget(db, &change.account);
             } else {
@@ -493,6 +544,7 @@ impl Ledger {
             asked_in: None,
             departed: None,
             tag: None,
+            since: None,
         }
     }
 
@@ -596,7 +648,9 @@ impl Ledger {
         let departed = held.and_then(|it| if it.is_out { Some(it.date) } else { it.departed });
         let ended = held.filter(|it| !it.is_out && !change.is_out).and_then(|it| it.tag);
         let tag = change.tag.or(ended);
-        self.put(db, Change { departed, tag, ..change });
+        let same = held.filter(|it| (it.date, it.is_out) == (change.date, change.is_out));
+        let since = same.and_then(|it| it.since).or(change.since);
+        self.put(db, Change { departed, tag, since, ..change });
     }
 
     fn put(self, db: &mut Db, change: Change) {

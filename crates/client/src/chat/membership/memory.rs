@@ -95,13 +95,25 @@ impl MemberState {
 
     /// Whether what was known before a rewind allows `row` as the record that lets this account in.
     pub(super) fn is_by_known_admin(&self, cx: &mut Ctx, row: &Generation) -> bool {
-        self.roster.generation > 0
-            || ledger::has_counted(&cx.db, self.chat, &row.hash)
-            || cx.db.get::<KnownAdmins>(&Table::KnownAdmins.of(self.chat)).is_none_or(|known| {
-                known.first == row.hash
-                    || known.admins.iter().chain(&known.adders).any(|it| *it == row.author.account)
-                        && row.author.status(cx) == AuthorStatus::Member
-            })
+        self.known_admins_for(&cx.db, row).is_none_or(|known| {
+            known.contains(&row.author.account) && row.author.status(cx) == AuthorStatus::Member
+        })
+    }
+
+    /// Whether the record that lets this account in is by none of those, so that it will never do.
+    pub fn is_let_in_by_stranger(&self, db: &Db) -> bool {
+        Generation::after(db, self.chat, 0).is_some_and(|(_, row)| {
+            self.known_admins_for(db, &row).is_some_and(|it| !it.contains(&row.author.account))
+        })
+    }
+
+    /// The accounts that `row` has to be by, if it is in doubt.
+    fn known_admins_for(&self, db: &Db, row: &Generation) -> Option<Vec<AccountId>> {
+        if self.roster.generation > 0 || ledger::has_counted(db, self.chat, &row.hash) {
+            return None;
+        }
+        let known = db.get::<KnownAdmins>(&Table::KnownAdmins.of(self.chat))?;
+        (known.first != row.hash).then(|| known.admins.into_iter().chain(known.adders).collect())
     }
 
     fn keep_known_admins(&self, db: &mut Db) {

@@ -22,6 +22,8 @@ const FIRST_REST_MS: u64 = 1_000;
 const MAX_REST_MS: u64 = 10 * 60 * 1000;
 /// The most accounts that a refusal names.
 const MAX_NAMES: usize = 5;
+/// No admin may be left who knows what was lost, or whom this device believes.
+const LAST_RESORT: &str = "; the group has changed admins, so if that does not help, start another";
 
 /// One entry, which repeats changes of one date, or asks or answers about one.
 #[derive(Clone, PartialEq, Eq)]
@@ -101,12 +103,11 @@ impl Replay {
     }
 
     /// The members or the ledger have changed. That matters only in a group that has lost entries.
+    /// A device that joined later knows of no loss, but may have to answer those who do.
     pub fn reconsider(&mut self, db: &mut Db, members: &MemberState) {
         if let Some(progress) = &mut self.progress {
             progress.is_examined = false;
-        } else if members.last_members(db).is_some_and(|it| it.origin != Origin::Direct)
-            || members.ledger().is_defied(db)
-        {
+        } else if knows_of_loss(db, members) || members.ledger().has_question(db) {
             db.put(Table::Replays.of(self.chat), &Row { chat: self.chat, obstacle: None });
             self.progress = Some(Box::default());
         }
@@ -157,7 +158,7 @@ impl Replay {
         log: &Log,
     ) -> Option<ReplayStep> {
         let (chat, progress) = (self.chat, self.progress.as_mut()?);
-        let mut lost = members.lost_changes(cx);
+        let mut lost = to_replay(cx, members);
         let me = cx.me().account;
         progress.is_place_lost = lost.iter().any(|it| it.account == me && !it.is_out);
         if !progress.is_place_lost && !members.roster.is_member(&me) && log.head > 0 {
@@ -187,7 +188,8 @@ impl Replay {
             let rest_ms = (FIRST_REST_MS << progress.rests.min(20)).min(MAX_REST_MS);
             (progress.rests, progress.again_ms) = (progress.rests + 1, Some(cx.now_ms + rest_ms));
         }
-        let obstacle = obstacle(cx, &lost, progress.is_place_lost);
+        let obstacle = obstacle(cx, &lost, progress.is_place_lost)
+            .map(|why| if has_changed_admins(&cx.db, members) { why + LAST_RESORT } else { why });
         if obstacle != progress.obstacle {
             if let Some(why) = obstacle.clone() {
                 let title = members.roster.title.clone().unwrap_or_default();
@@ -206,7 +208,7 @@ impl Replay {
     /// Whether `step` is still what the group needs next.
     pub fn is_next(&self, cx: &Ctx, members: &MemberState, log: &Log, step: &ReplayStep) -> bool {
         self.progress.as_ref().is_some_and(|progress| {
-            progress.next_step(cx, members, log, &members.lost_changes(cx)).as_ref() == Some(step)
+            progress.next_step(cx, members, log, &to_replay(cx, members)).as_ref() == Some(step)
         })
     }
 }
@@ -308,6 +310,25 @@ impl Progress {
         }
         step(lost.first()?)
     }
+}
+
+fn knows_of_loss(db: &Db, members: &MemberState) -> bool {
+    members.last_members(db).is_some_and(|it| it.origin != Origin::Direct)
+        || members.ledger().is_defied(db)
+}
+
+/// If nothing was lost, only a leaving that is dated back makes the ledger differ from the log.
+fn to_replay(cx: &Ctx, members: &MemberState) -> Vec<Change> {
+    if knows_of_loss(&cx.db, members) { members.lost_changes(cx) } else { Vec::new() }
+}
+
+/// Whether anyone but the group's creator is its admin, or was before the loss.
+fn has_changed_admins(db: &Db, members: &MemberState) -> bool {
+    let known = members.last_members(db).into_iter().chain(members.roster.members(u64::MAX));
+    known.into_iter().any(|Members { origin, list }| {
+        matches!(origin, Origin::Group { creator, .. }
+            if list.iter().any(|it| it.admin && it.account != creator))
+    })
 }
 
 /// Why this device may not send while these changes are lost.

@@ -141,7 +141,9 @@ impl Sender<'_> {
             self.check_unsaved(cx, index)?;
         }
         if !self.repair.members.allows_sending() {
-            return Err(self.await_replay());
+            let stop = self.await_replay();
+            self.name_unknown_admin(cx);
+            return Err(stop);
         }
         match self.outbox.ahead.clone() {
             Some(ahead) => Ok(ahead),
@@ -157,6 +159,15 @@ impl Sender<'_> {
         Stop::Wait
     }
 
+    /// Waiting does not end this, and the cluster is not at fault.
+    fn name_unknown_admin(&mut self, cx: &Ctx) {
+        if self.members.is_let_in_by_stranger(&cx.db) {
+            self.outbox.obstacle = Error::refused(
+                "a restore of the cluster lost your place in this group, and this device can't trust the admin who has added you since; start another group",
+            );
+        }
+    }
+
     /// Stops unless the members are known, verified, and include this account.
     pub(super) fn check_members(&mut self, cx: &mut Ctx) -> Result<(), Stop> {
         let generation = self.members.roster.generation;
@@ -164,6 +175,7 @@ impl Sender<'_> {
             if hold.wait != Wait::Record {
                 return Err(Stop::Wait);
             }
+            self.name_unknown_admin(cx);
             return Err(self.ask(cx, Question::Records));
         }
         if generation < self.outbox.store_generation || generation == 0 && self.log.head > 0 {

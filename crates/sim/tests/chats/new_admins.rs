@@ -1,0 +1,177 @@
+//! A restore sets back a group whose admin changes (D7).
+
+use super::restores::{leave, members, reads, restore, wake};
+use super::*;
+
+fn refusal(world: &mut World, who: Who) -> String {
+    match world.send(who, "club", "hello").status {
+        SendStatus::Refused(why) => why,
+        status => panic!("{status:?}"),
+    }
+}
+
+#[test]
+fn a_joiner_whose_joining_is_repeated_remembers_who_joined_after_it() {
+    let (mut world, [ada], chat) = club(1);
+    let [bob, cyd, eve] = ["bob", "cyd", "eve"].map(|name| world.sign_up(name).0);
+    let backup = world.back_up();
+    world.chat(ada, add(chat, "bob"));
+    world.chat(ada, add(chat, "cyd"));
+    world.chat(ada, leave(chat));
+    world.chat(bob, add(chat, "eve"));
+    restore(&mut world, &backup, &[]);
+    for who in [bob, cyd, eve] {
+        assert_eq!(members(&mut world, who, chat), "bob cyd eve");
+    }
+}
+
+#[test]
+fn adding_a_member_again_does_not_cost_it_its_seniority() {
+    for leaves_first in [false, true] {
+        let (mut world, [ada], chat) = club(2);
+        let [bob, cyd] = ["bob", "cyd"].map(|name| world.sign_up(name).0);
+        let backup = world.back_up();
+        for name in ["bob", "cyd", "bob"] {
+            world.chat(ada, add(chat, name));
+        }
+        if leaves_first {
+            world.chat(ada, leave(chat));
+        }
+        for _ in 0..2 {
+            restore(&mut world, &backup, &[]);
+            let all = if leaves_first { "bob cyd" } else { "ada bob cyd" };
+            assert_eq!([bob, cyd].map(|who| members(&mut world, who, chat)), [all; 2]);
+        }
+    }
+}
+
+#[test]
+fn a_leaving_is_given_back_although_the_successor_has_removed_its_author_since() {
+    let (mut world, [ada, bob, cyd], chat) = club(3);
+    let backup = world.back_up();
+    world.chat(ada, leave(chat));
+    world.chat(bob, remove(chat, "ada"));
+    restore(&mut world, &backup, &[ada]);
+    world.say(cyd, "club", "hello");
+    assert_eq!(members(&mut world, cyd, chat), "bob cyd");
+}
+
+#[test]
+fn an_admin_who_has_returned_repeats_a_removal_from_the_time_that_it_was_out() {
+    let (mut world, [ada, bob, cyd], chat) = club(4);
+    let backup = world.back_up();
+    world.chat(ada, leave(chat));
+    world.crash(cyd);
+    world.chat(bob, remove(chat, "cyd"));
+    world.chat(bob, add(chat, "ada"));
+    restore(&mut world, &backup, &[]);
+    world.say(ada, "club", "hello");
+    world.say(bob, "club", "hello");
+    wake(&mut world, cyd);
+    assert!(!reads(&mut world, cyd, "hello"), "a removed member reads on");
+}
+
+#[test]
+fn an_admin_that_knows_of_no_loss_answers_those_who_do() {
+    let (mut world, [ada, bob, cyd, dee], chat) = club(5);
+    let backup = world.back_up();
+    world.chat(ada, remove(chat, "cyd"));
+    world.sync(dee);
+    world.crash(dee);
+    world.chat(ada, add(chat, "cyd"));
+    restore(&mut world, &backup, &[]);
+    world.chat(ada, remove(chat, "dee"));
+    world.chat(ada, leave(chat));
+    world.rebuild(bob);
+    world.sync(bob);
+    for change in [remove(chat, "cyd"), add(chat, "cyd"), add(chat, "dee")] {
+        world.chat(bob, change);
+    }
+    wake(&mut world, dee);
+    world.say(dee, "club", "hello");
+    assert!(reads(&mut world, cyd, "hello"));
+}
+
+#[test]
+fn someone_who_has_left_leaves_again_if_a_successor_repeats_an_older_joining() {
+    let (mut world, [ada, bob], chat) = club(6);
+    let (eve, _) = world.sign_up("eve");
+    let backup = world.back_up();
+    for change in [add(chat, "eve"), remove(chat, "bob"), add(chat, "bob")] {
+        world.chat(ada, change);
+    }
+    world.sync(eve);
+    world.crash(eve);
+    world.chat(bob, leave(chat));
+    restore(&mut world, &backup, &[]);
+    world.chat(ada, leave(chat));
+    wake(&mut world, eve);
+    assert_eq!(members(&mut world, eve, chat), "eve");
+}
+
+#[test]
+fn a_device_that_cannot_trust_the_admin_who_added_it_says_so() {
+    let (mut world, [ada, bob], chat) = club(7);
+    let (eve, _) = world.sign_up("eve");
+    let backup = world.back_up();
+    world.chat(ada, add(chat, "eve"));
+    world.chat(ada, leave(chat));
+    world.chat(bob, leave(chat));
+    world.sync(eve);
+    restore(&mut world, &backup, &[ada, eve]);
+    wake(&mut world, ada);
+    world.restart(eve);
+    world.run_for(2_000);
+    let why = refusal(&mut world, eve);
+    assert!(why.ends_with("start another group"), "{why}");
+}
+
+/// Cyd sees ada go and misses her return, and is her successor, so no one can vouch for her.
+fn successor_misses_the_admins_return() -> (World, Who) {
+    let (mut world, [ada, bob, cyd], chat) = club(8);
+    let backup = world.back_up();
+    world.chat(ada, remove(chat, "bob"));
+    world.sync(cyd);
+    world.crash(cyd);
+    world.chat(ada, add(chat, "bob"));
+    world.sync(bob);
+    restore(&mut world, &backup, &[]);
+    world.chat(ada, leave(chat));
+    wake(&mut world, cyd);
+    world.run_for(30_000);
+    (world, cyd)
+}
+
+#[test]
+fn a_refusal_does_not_promise_that_a_new_admin_can_end_it() {
+    let (mut world, cyd) = successor_misses_the_admins_return();
+    let why = refusal(&mut world, cyd);
+    assert!(why.ends_with("start another"), "{why}");
+}
+
+#[test]
+#[should_panic(expected = "the group stays silent")]
+fn known_issue_a_successor_can_send_although_it_slept_through_the_admins_return() {
+    let (mut world, cyd) = successor_misses_the_admins_return();
+    assert_eq!(
+        world.send(cyd, "club", "hello").status,
+        SendStatus::Saved,
+        "the group stays silent"
+    );
+}
+
+#[test]
+#[should_panic(expected = "a member is put out")]
+fn known_issue_a_return_outlasts_a_restore_although_its_account_slept_through_it_and_the_admin_left()
+ {
+    let (mut world, [ada, bob, cyd], chat) = club(9);
+    let backup = world.back_up();
+    world.chat(ada, remove(chat, "cyd"));
+    world.sync(cyd);
+    [bob, cyd].into_iter().for_each(|who| world.crash(who));
+    world.chat(ada, add(chat, "cyd"));
+    restore(&mut world, &backup, &[]);
+    world.chat(ada, leave(chat));
+    [bob, cyd].into_iter().for_each(|who| wake(&mut world, who));
+    assert_eq!(members(&mut world, bob, chat), "bob cyd", "a member is put out");
+}
