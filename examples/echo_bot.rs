@@ -8,7 +8,7 @@ async fn main() -> anyhow::Result<()> {
     let key = lanternpost_app::Credentials::from_env()?.unlock(&home)?;
     let (wake, mut woken) = tokio::sync::watch::channel(());
     let client = Client::open(Options::home(home, key), move |_| wake.send_replace(()))?;
-    let me = client.local_status().await?.account;
+    let me = client.joined().await?.account;
     loop {
         let unread = client.unread("echo", 100).await?;
         if unread.is_empty() {
