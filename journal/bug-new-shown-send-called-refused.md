@@ -29,6 +29,11 @@ In `crates/sim/tests/edges.rs`, the first two were expected to fail until now.
 ## What it cost
 A `settled` event can have a third status. A send that was in doubt across a restore ends so even if it never reached the cluster. Each such id takes a row in the vault for good.
 
+## Attempts to break it
+An independent model tester found two faults, on real processes. One [stopped the Python example bot](bug-new-example-bots-die.md).
+The other needed a key that 0.2.0 had left in doubt. The vault kept the id that 0.2.0 gave it, but a repeat took that id only if the device had the message or still waited for it.
+So the repeat went under a new id, and was shown twice, or was called refused. An id whose end can't be known now counts as used: `a_key_that_0_2_0_left_in_doubt_keeps_its_id_after_a_restore`.
+
 ## What is left
 Every disk may be put back, with no `cluster restore`, to a moment just before the message. If the sender finds nothing else missing before it settles, the send is still called refused.
 The sender's home and every disk then hold what they would hold had the message been lost on its way to the cluster, where P2 demands the refusal. Only a reader that showed it could tell the two apart, and a refusal can't wait for every reader.

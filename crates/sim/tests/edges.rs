@@ -107,6 +107,40 @@ fn a_key_whose_first_try_a_restore_may_have_lost_is_saved_again_or_never_refused
     }
 }
 
+#[test]
+fn a_key_that_0_2_0_left_in_doubt_keeps_its_id_after_a_restore() {
+    for is_removed in [false, true] {
+        let (mut world, [ada, bob, cyd], chat) = club(15);
+        world.say(bob, "club", "before");
+        let backup = world.back_up();
+        world.filter(move |who, frame| match frame {
+            Frame::Down(..) if who == bob => Verdict::Drop,
+            _ => Verdict::Pass,
+        });
+        let signature = world.keys(bob).1.signing().sign("lanternpost 1 send key", b"key");
+        let hash = lanternpost_crypto::Hash::of("lanternpost 1 keyed message id", &[&signature.0]);
+        let id = lanternpost_wire::MessageId(std::array::from_fn(|at| hash.0[at]));
+        let first = ChatCommand::SendWithId { chat: chat.into(), id, content: "keyed".into() };
+        let ticket = world.start(bob, Command::Chat(first));
+        assert_eq!(world.finish_send(ticket).status, SendStatus::Unconfirmed);
+        world.crash(bob);
+        world.release();
+        restore(&mut world, &backup);
+        if is_removed {
+            let people = vec![Person::Name("bob".into())];
+            world.chat(ada, ChatCommand::RemoveFromGroup { chat: chat.into(), people });
+        }
+        world.restart(bob);
+        world.run_for(30_000);
+        assert_eq!(settled(&world, bob), [SendStatus::Unconfirmed]);
+        let sent = send_under_key(&mut world, bob, chat);
+        let expected = if is_removed { SendStatus::Unconfirmed } else { SendStatus::Saved };
+        assert_eq!((sent.id, &sent.status, sent.is_worth_repeating()), (id, &expected, false));
+        world.run_for(5_000);
+        assert_eq!(world.shown(cyd), ["before", "keyed"]);
+    }
+}
+
 /// How a send that was shown ends after a rollback, which may lose its sender's message before it too.
 fn end_after_a_rollback(loses_more: bool) -> Vec<SendStatus> {
     let (mut world, [ada, bob, _], _) = club(16);

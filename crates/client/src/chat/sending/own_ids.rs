@@ -53,8 +53,15 @@ impl IdSearch {
 impl Sender<'_> {
     /// The id under which `task` goes: that of version 0.2.0, if its key was used then.
     pub(super) fn id_in_use(&self, cx: &Ctx, id: MessageId, task: &Task) -> MessageId {
-        let is_new = |_: &_| self.outbox.message(id).is_none() && !self.is_known(cx, id);
-        task.former_id().filter(|it| self.is_known(cx, *it)).filter(is_new).unwrap_or(id)
+        let is_used = |it: &_| self.outbox.message(id).is_none() && self.goes_as(cx, *it, id);
+        task.former_id().filter(is_used).unwrap_or(id)
+    }
+
+    /// Whether a key has been used under its `former` id and not under `id`. A send that the store
+    /// may have lost counts, since readers know it by that id.
+    fn goes_as(&self, cx: &Ctx, former: MessageId, id: MessageId) -> bool {
+        (self.is_known(cx, former) || settle::is_unknowable(&cx.db, self.chat, former))
+            && !self.is_known(cx, id)
     }
 
     /// Whether a message of this device's has, or may have, been saved here under `id`.
@@ -139,9 +146,7 @@ impl Sender<'_> {
     pub(super) fn check_unsaved(&mut self, cx: &mut Ctx, index: usize) -> Result<(), Stop> {
         let job = &self.outbox.jobs[index];
         let former = job.task.former_id().filter(|it| *it != job.id && job.drafts.is_empty());
-        if let Some(former) =
-            former.filter(|it| self.is_known(cx, *it) && !self.is_known(cx, job.id))
-        {
+        if let Some(former) = former.filter(|it| self.goes_as(cx, *it, job.id)) {
             self.outbox.rename(index, former);
         }
         let (device, job) = (cx.me().device, &mut self.outbox.jobs[index]);
