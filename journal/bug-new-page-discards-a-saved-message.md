@@ -11,7 +11,7 @@ ignored the device's word that it had been saved. And the page dropped the warni
 
 ## The fix
 The page tells the device whether the user has been shown the doubt. If not, a message that may have been saved stays, and Edit or Discard fails with that cause. The page then shows it as unconfirmed.
-`unsent` takes a try for lost if no process holds the lock on sending. After a failed hand-over, the page looks for the message in the device's list and among the chat's latest 200. Entrusting shows its warnings.
+`unsent` takes a try for lost if no process holds the lock on sending. After a failed hand-over, the page looks for the message in the device's list and in the chat's history. Entrusting shows its warnings.
 
 I did not show each retry as "Sending". In an outage a try lasts its whole timeout, so the buttons would be gone for half of the time.
 
@@ -20,4 +20,8 @@ I did not show each retry as "Sending". In an outage a try lasts its whole timeo
 "a message that is shown as unsaved is not discarded if it may have been saved" for the page. The warnings of entrusting have no test.
 
 ## What it cost
-Nothing.
+Discarding a message that the device does not keep, after a failed hand-over, reads that chat's whole history.
+
+## Attempts to break it
+Each of the three tests fails with its fix taken out. A model review found that the page looked only among a chat's latest 200 messages, so in a busy chat Edit could still repeat a saved text.
+The page's test showed that, and the page now looks at them all. If the history ends with an error, as it does before a chat's first message, only what came before the error is searched.

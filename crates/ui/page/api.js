@@ -113,6 +113,25 @@ export async function save(command) {
   return lines.filter((line) => line.event === "warning").map((line) => line.message);
 }
 
+/** @type {Map<string, Promise<unknown>>} The last command about each message, until it ends. */
+const amending = new Map();
+
+/**
+ * Edits a message or reacts to it. The last such change wins, and requests may overtake each other,
+ * so those about one message go one at a time.
+ * @param {"edit" | "react"} how
+ * @param {{chat: string, id: string}} to
+ * @param {{text: string} | {emoji: string}} what
+ */
+export function amend(how, to, what) {
+  const send = () => save({ [how]: { to, ...what } });
+  const ended = (amending.get(to.id)?.then(send, send) ?? send()).finally(() => {
+    if (amending.get(to.id) === ended) amending.delete(to.id);
+  });
+  amending.set(to.id, ended);
+  return ended;
+}
+
 /**
  * A command's output, as the command line would print it, and whether the command succeeded.
  * @param {unknown} command

@@ -1,6 +1,6 @@
 // The box to write in. All that it shows is its chat's draft.
 
-import { save } from "./api.js";
+import { amend } from "./api.js";
 import { button, failedMeanwhile, fill, h } from "./dom.js";
 import { drafts, keepDraft, NO_DRAFT, sendDraft } from "./unsent.js";
 
@@ -65,7 +65,7 @@ export function composer(name, onSend) {
         if (now?.[0].id === id && now[1] === text) change({ edit: null });
       };
       const failed = (/** @type {unknown} */ error) => failedMeanwhile("An edit", error);
-      save({ edit: { to: { chat: name, id }, text } }).then(saved, failed);
+      amend("edit", { chat: name, id }, { text }).then(saved, failed);
       return;
     }
     sendDraft(name);

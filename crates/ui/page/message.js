@@ -1,6 +1,6 @@
 // How one message looks, and what can be done with it.
 
-import { save } from "./api.js";
+import { amend, save } from "./api.js";
 import { ask, button, clock, day, dialog, h } from "./dom.js";
 import { model } from "./model.js";
 
@@ -64,7 +64,7 @@ export function rows(messages, memberChanges, firstNew, canWrite) {
  */
 function react({ chat, id, reactions }, emoji) {
   const again = reactions?.some((it) => it.from === model.me.name && it.emoji === emoji);
-  return save({ react: { to: { chat, id }, emoji: again ? "" : emoji } });
+  return amend("react", { chat, id }, { emoji: again ? "" : emoji });
 }
 
 /** @param {Message} message */

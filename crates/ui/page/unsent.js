@@ -1,13 +1,11 @@
 // Drafts, and messages that are not saved yet. The device keeps both, for every tab and every start.
 
-import { all, NoAnswer, request, Unreachable } from "./api.js";
+import { all, NoAnswer, request, stream, Unreachable } from "./api.js";
 
 /** @typedef {import("./types").Draft} Draft */
 /** @typedef {import("./types").Unsent} Unsent */
 
 const RETRY_MS = 2000;
-/** How many of a chat's latest messages are searched for one that has just been saved. */
-const RECENT = 200;
 
 /** @type {Draft} */
 export const NO_DRAFT = { text: "", reply_to: null, edit: null };
@@ -147,17 +145,20 @@ async function handOver() {
 }
 
 /**
- * Whether the device still keeps a message, or has saved it lately.
+ * Whether the device still keeps a message, or has saved it.
  * @param {Unsent} item
  */
 async function isOnDevice({ id, chat }) {
-  const waiting = await all("unsent");
+  let isFound = false;
+  const look = (/** @type {{id?: string}} */ line) => {
+    isFound ||= line.id === id;
+  };
+  await stream("unsent", look);
   // A chat may not exist before its first message.
-  const history = await all({ history: { chat, last: RECENT } }).catch((error) => {
+  await stream({ history: { chat } }, look).catch((error) => {
     if (error instanceof NoAnswer || error instanceof Unreachable) throw error;
-    return [];
   });
-  return [...waiting, ...history].some((it) => it.id === id);
+  return isFound;
 }
 
 /**

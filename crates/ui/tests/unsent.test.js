@@ -10,13 +10,13 @@ const history = [];
 let isAnswering = true;
 let isInDoubt = false;
 
-/** @param {{queue?: {id: string}, discard?: {id: string, unless_in_doubt?: boolean}, history?: unknown} | string} command */
+/** @param {{queue?: {id: string}, discard?: {id: string, unless_in_doubt?: boolean}, history?: {last?: number}} | string} command */
 function run(command) {
   if (typeof command === "string") return command === "unsent" ? [...kept.values()] : [];
   // A stalled device takes a message, and its answer comes too late.
   if (command.queue) kept.set(command.queue.id, command.queue);
   if (!isAnswering) return [{ error: "no answer", exit: 4 }];
-  if (command.history) return history;
+  if (command.history) return history.slice(-(command.history.last ?? 0));
   if (command.discard?.unless_in_doubt && isInDoubt) return [{ error: "in doubt", exit: 1 }];
   if (command.discard && !kept.delete(command.discard.id)) return [{ error: "gone", exit: 1 }];
   return [];
@@ -68,5 +68,8 @@ test("a message that is shown as unsaved is not discarded if it may have been sa
   isInDoubt = false;
   history.push(item);
   kept.clear();
+  await assert.rejects(discard(item), /gone/);
+
+  history.push(...Array.from({ length: 1000 }, (_, id) => ({ id })));
   await assert.rejects(discard(item), /gone/);
 });

@@ -1,0 +1,41 @@
+// The order of changes to one message, against a model of the device. It needs no browser.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setImmediate } from "node:timers/promises";
+import { amend } from "../page/api.js";
+
+/** @type {{text: string, end: (status: string) => void}[]} The edits that the device has yet to answer. */
+const open = [];
+
+Object.assign(globalThis, {
+  localStorage: { getItem() {} },
+  /** @type {(path: string, init: {body: string}) => Promise<Response>} */
+  fetch: (_, { body }) =>
+    new Promise((resolve) => {
+      const end = (/** @type {string} */ status) =>
+        resolve(new Response(`${JSON.stringify({ status })}\n`));
+      open.push({ text: JSON.parse(body).edit.text, end });
+    }),
+});
+
+/** @type {(id: string, text: string) => Promise<unknown>} */
+const edit = (id, text) => amend("edit", { chat: "club", id }, { text });
+
+test("an edit leaves only once the one before it has ended, however that ends", async () => {
+  const first = assert.rejects(edit("1", "first"), /Not confirmed/);
+  const others = [edit("1", "second"), edit("1", "third"), edit("2", "elsewhere")];
+  /** @type {() => Promise<string[]>} Answers the edits that have left. */
+  const answer = async () => {
+    await setImmediate();
+    const left = open.splice(0);
+    for (const { text, end } of left) end(text === "first" ? "unconfirmed" : "saved");
+    return left.map(({ text }) => text);
+  };
+  assert.deepEqual(await answer(), ["first", "elsewhere"]);
+  await first;
+  assert.deepEqual(await answer(), ["second"]);
+  await others[0];
+  assert.deepEqual(await answer(), ["third"]);
+  await Promise.all(others);
+});
