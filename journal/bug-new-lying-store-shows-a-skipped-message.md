@@ -8,8 +8,15 @@ The store offered the sender's second entry at an old place, with that place's t
 False places then made the log look rolled back, and the reader read it again. It keeps skipped messages from being shown then, but only those that the store dates no later than the chain's beginning,
 since a sender that was rolled back too may use the same numbers and key again. The first entry's true time was after the false one, so it was shown as new.
 
-## Why it is left
-[The security model](../docs/security.md) states this limit: a store that claims a loss can make a device show a message that it had skipped. To the reader, the entry looks like a new message from a sender that went back with the store, which must be shown.
-The chain's anchor has the hash of the last skipped entry, and would tell in this seed. It says nothing of earlier ones until all between have been read. That was only thought through, and not built.
+## The fix
+The entry that begins a chain names the hash of the one before it. The reader now keeps that hash, and takes an entry that has it for a skipped one, whatever its time. That is the case in the seed.
+`a_store_that_lies_about_times_cannot_have_the_last_skipped_message_shown_late` fails without it.
 
-No deterministic test shows it yet.
+It costs 32 bytes and a device's id for each such chain, each time that a log is read again.
+
+## What is left
+The fix does not reach the entries before that one, and the test of two skipped messages still fails with it:
+`known_issue_a_store_that_lies_about_times_cannot_have_an_earlier_skipped_message_shown_late`. [The security model](../docs/security.md) states this limit.
+
+No fix is possible with today's entries. The reader knows the hash of entry 2, and is given entry 1 with a later time, and nothing more. Either the store is holding entry 2 back, or the sender was rolled back with the store and has written a new entry 1.
+The reader gets the same bytes in both, and must show the second. It can't wait for entry 2, which that sender may never write. A sender's own signed time would not tell either, since clocks may be set back.

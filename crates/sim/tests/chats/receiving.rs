@@ -281,3 +281,50 @@ fn a_placeholder_becomes_readable_offline_once_its_version_is_understood() {
     assert_eq!(contents, ["one", "from the future", "two"].map(Content::from));
     assert_eq!(world.shown(bob), ["one", "?", "two"], "it is not news a second time");
 }
+
+/// What a new device shows, if the store passes cyd's `count` first messages off as history, dates
+/// the next one back, and then claims a rollback.
+fn shown_after_skipping(count: usize) -> Vec<String> {
+    let (mut world, [ada, bob, cyd], chat) = club(2);
+    say_all(&mut world, ada, "club", &numbered(2_200));
+    let laptop = world.link(&[bob]);
+    world.sync(laptop);
+    let sender = world.keys(cyd).1.id();
+    withhold(&mut world, laptop, move |it| it.entry.device == sender && it.prev_seq != 1);
+    say_all(&mut world, cyd, "club", &numbered(count));
+    world.say(cyd, "club", "later");
+    let read =
+        Read { chat, after: 0, until: u64::MAX, from: End::Newest, filter: Filter::All, limit: 1 };
+    let Answer::Page(page) = ask_as(&mut world, cyd, Request::Read(read)) else {
+        panic!("not a page")
+    };
+    push(&mut world, laptop, &Stored { prev_seq: 1, at_ms: 1, ..page.entries[0].clone() });
+    assert_eq!(world.shown(laptop), ["later"]);
+
+    world.crash(laptop);
+    let mut fork = false_fork();
+    world.filter(move |who, frame| {
+        if let Frame::Down(FromNode::Answer { result: Ok(answer), .. }, _) = frame
+            && who == laptop
+        {
+            fork(answer);
+        }
+        Verdict::Pass
+    });
+    world.restart(laptop);
+    world.sync(laptop);
+    world.say(cyd, "club", "last");
+    assert_eq!(world.texts(laptop, "club").len(), 2_200 + count + 2);
+    world.shown(laptop)
+}
+
+#[test]
+fn a_store_that_lies_about_times_cannot_have_the_last_skipped_message_shown_late() {
+    assert_eq!(shown_after_skipping(1), ["later", "last"]);
+}
+
+#[test]
+#[should_panic(expected = "a skipped message was shown late")]
+fn known_issue_a_store_that_lies_about_times_cannot_have_an_earlier_skipped_message_shown_late() {
+    assert_eq!(shown_after_skipping(2), ["later", "last"], "a skipped message was shown late");
+}

@@ -4,7 +4,8 @@
 //! forgets that word, and the skipped messages would be news that comes too late. A sender
 //! uses its numbers again once the store has lost data, so a skipped message is known by its key
 //! too: after a rollback, no device sends under a key that it held before. A sender that was rolled
-//! back along with the store can't know, so the store's time has to agree as well.
+//! back along with the store can't know, so the store's time has to agree as well. Only the last
+//! skipped entry needs no time, since the next one named its hash.
 
 use std::collections::BTreeMap;
 
@@ -42,6 +43,9 @@ struct Before {
     /// When the store took the entry that came after each of those.
     #[serde(deserialize_with = "or_default")]
     began_ms: BTreeMap<DeviceId, u64>,
+    /// The hash of the last entry of each of those.
+    #[serde(deserialize_with = "or_default")]
+    ends: BTreeMap<DeviceId, Hash>,
 }
 
 /// The first entry of a live chain that begins in the middle.
@@ -95,13 +99,14 @@ impl Overtaken {
         ends_at_rung: bool,
     ) {
         let chains = db.scan::<Chain>(&Table::Chains.of(chat), &[], usize::MAX);
-        let mut began_ms = BTreeMap::new();
+        let (mut began_ms, mut ends) = (BTreeMap::new(), BTreeMap::new());
         let skipped = |(suffix, chain): (Vec<u8>, Chain)| {
             let device = DeviceId(suffix.strip_suffix(&[Lane::Live as u8])?.try_into().ok()?);
             let older = ChainId { chat, device, lane: Lane::Backfill }.key(Table::Chains);
             let anchor =
                 chain.anchor.filter(|&it| db.get::<Chain>(&older).is_none_or(|c| c.tip != it))?;
             let began = db.get::<Beginning>(&Table::Beginnings.of(chat).bytes(&device.0));
+            ends.insert(device, anchor.hash);
             began_ms.extend(
                 began.as_ref().and_then(|it| Some((device, it.at_ms.filter(|_| is_rollback)?))),
             );
@@ -116,7 +121,7 @@ impl Overtaken {
             let next = |(generation, _): &(u64, _)| Generation::after(db, chat, *generation);
             let rows = std::iter::successors(Generation::after(db, chat, 0), next);
             let keys = rows.map(|(generation, row)| (generation, row.hash)).collect();
-            let before = Before { chat, restores, is_rollback, keys, skipped, began_ms };
+            let before = Before { chat, restores, is_rollback, keys, skipped, began_ms, ends };
             db.put(Table::Overtaken.of(chat).u64(self.0.len() as u64), &before);
             self.0.push(before);
         }
@@ -129,7 +134,8 @@ impl Overtaken {
             let covers = |it: &Skipped| entry.n <= it.n && generation <= it.generation;
             before.skipped.get(&entry.device).is_some_and(covers)
                 && seq >> ERA_SHIFT <= before.restores
-                && before.began_ms.get(&entry.device).is_none_or(|began_ms| at_ms <= began_ms)
+                && (before.began_ms.get(&entry.device).is_none_or(|began_ms| at_ms <= began_ms)
+                    || before.ends.get(&entry.device).is_some_and(|end| *end == entry.hash()))
                 && before.had(db, generation)
         })
     }
