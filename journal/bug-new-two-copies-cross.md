@@ -25,7 +25,11 @@ In `crates/sim/tests/chats/homes.rs`, the first two were expected to fail until 
 - `two_copies_of_a_home_keep_one_order_when_a_run_ends_with_a_message_on_its_way`
 - `two_copies_of_a_home_keep_one_order_on_a_shard_that_their_account_joins_later`
 - `two_copies_of_a_home_that_send_without_pause_both_get_their_messages_saved`
+- `two_copies_of_a_home_on_slow_lines_do_not_end_each_others_runs_for_ever`
 - `a_home_sends_although_a_shard_knows_of_a_run_that_its_account_does_not`
+
+Two of these at first passed without what they were meant to guard. On fast lines two copies get their messages saved with no pause at all, and only begin up to twice as many runs.
+So the test of slow lines was added: without the pause it failed on 17 seeds of 40, and with it on none. And a home that ignored the number in a refusal reached run 9 by trying each in turn, so that test now names run 1,000.
 
 ## What it cost
 `Append` has a new field, and there is a new request and a new command. Commands have version 3. Earlier ones name no run, and are not checked. I first left the version alone, and `stored_data_of_every_format_still_opens` lost the message that was only in a log. Saving a message takes one more point read at each replica, which was not measured.

@@ -373,12 +373,44 @@ fn two_copies_of_a_home_that_send_without_pause_both_get_their_messages_saved() 
     }
 }
 
+/// Each copy ends the other's run while that one's message is on its way, unless one of them pauses.
+#[test]
+fn two_copies_of_a_home_on_slow_lines_do_not_end_each_others_runs_for_ever() {
+    for seed in 0..8 {
+        let (mut world, [ada, bob], _) = club(seed);
+        world.say(ada, "@bob", "before");
+        let copy = world.storage(ada).snapshot();
+        let twin = world.add_device_on(copy, Default::default());
+        world.restart(ada);
+        world.run_for(1_000);
+        let mut tickets = Vec::new();
+        for step in 0..50 {
+            world.filter(|_, frame| match frame {
+                Frame::Up(call) if matches!(call.request, Request::Append(_)) => Verdict::Hold,
+                Frame::Down(_, Some(Request::Moved { .. })) => Verdict::Hold,
+                _ => Verdict::Pass,
+            });
+            if let Some(&(who, chat)) = [(ada, "club"), (twin, "@bob")].get(step) {
+                tickets.push(world.start_send(who, chat, "slow"));
+            }
+            world.run_for(100);
+            world.release();
+        }
+        assert_eq!(world.shown(bob), ["before", "slow", "slow"], "seed {seed}");
+        for ticket in tickets {
+            assert_eq!(world.finish_send(ticket).status, SendStatus::Saved);
+        }
+    }
+}
+
 /// As after a restore that has taken the account's shard back further than the others.
 #[test]
 fn a_home_sends_although_a_shard_knows_of_a_run_that_its_account_does_not() {
     let (mut world, [ada, _], _) = club(3);
     let (account, keys) = world.keys(ada);
-    assert_eq!(world.ask(1, account, &keys, Request::EndRuns { before: 9 }), Ok(Answer::Done));
+    // Too many to reach by trying one after another.
+    let end = Request::EndRuns { before: 1_000 };
+    assert_eq!(world.ask(1, account, &keys, end), Ok(Answer::Done));
     world.say(ada, "club", "saved");
     assert_eq!(copies_reported(&world, ada), 0);
 }
