@@ -26,6 +26,10 @@ node takes them in as it would on a link. Its replicas then wait, as those of an
 ## What it cost
 About 20 bytes for each node of the cluster, in the answer to a look.
 
+## Attempts to break it
+The test on real processes failed once with the fix in place. Its two nodes started 35 ms after `trust-disk`, and were answered from a copy of the fences that was older than the order.
+The order now renews that copy before it is answered. With the renewal every 50 ms taken out, the test fails without that change and passes with it. It also fails if a node ignores the fences that it is given.
+
 ## Still open
 A majority that was given up, and reaches none of the nodes that it knows and that were left, still serves. It sees just what it would see had the others died, and then it must serve.
 `known_issue_a_majority_that_was_given_up_and_reaches_no_survivor_saves_nothing` shows it.

@@ -60,7 +60,7 @@ async fn send(stream: &mut (impl AsyncWrite + Unpin), reply: &Reply) -> io::Resu
     stream.flush().await
 }
 
-async fn obey(shared: &Shared, order: Order, backup: &mut Backup) -> Result<Reply> {
+async fn obey(shared: &Arc<Shared>, order: Order, backup: &mut Backup) -> Result<Reply> {
     match order {
         Order::Report => return Ok(Reply::Report(Box::new(report(shared).await?))),
         Order::Inquire(inquiries) => return inquire(shared, inquiries).await,
@@ -79,7 +79,13 @@ async fn obey(shared: &Shared, order: Order, backup: &mut Backup) -> Result<Repl
         }
         Order::TrustDisk(gone) => {
             tracing::warn!(?gone, "an operator vouches for this node's disk");
-            visit(shared, move |node| node.trust_disk(&gone)).await?;
+            let own = shared.clone();
+            let trust = move |node: &mut Node| {
+                node.trust_disk(&gone);
+                // One of them may start, and look, as soon as the operator has the reply.
+                own.standing.note_fences(node);
+            };
+            visit(shared, trust).await?;
         }
     }
     Ok(Reply::Done)
