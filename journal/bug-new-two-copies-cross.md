@@ -14,7 +14,7 @@ The review's objections were met as follows.
 
 | Objection | Answer |
 |---|---|
-| A shard that the account joins later has not been told. | Its registration brings each device's latest run. |
+| A shard that the account joins later has not been told. | Its registration brings each device's latest run. So does every report from the account, which may overtake that. |
 | After a restore, a shard may know of a run that the account's shard has lost. | The refusal names the number, and the next run is above it. That is the rule for a rival too, so a restore needs none of its own. |
 | Two copies would end each other's runs for ever. | The one that is refused pauses for 25 ms to 1.6 s, at random, and longer each time until it has a message saved. |
 
@@ -31,14 +31,15 @@ In `crates/sim/tests/chats/homes.rs`, the first two were expected to fail until 
 Two of these at first passed without what they were meant to guard. On fast lines two copies get their messages saved with no pause at all, and only begin up to twice as many runs.
 So the test of slow lines was added: without the pause it failed on 17 seeds of 40, and with it on none. And a home that ignored the number in a refusal reached run 9 by trying each in turn, so that test now names run 1,000.
 
+At first only the registration brought the runs. If the account changed just then, its report could register the shard first, and that shard took a message of an ended run.
+`a_shard_whose_registration_is_overtaken_takes_no_message_of_an_ended_run`, in the store's tests, shows it. A change of an account now costs one more point read for each of its devices.
+
 ## What it cost
 `Append` has a new field, and there is a new request and a new command. Commands have version 3. Earlier ones name no run, and are not checked. I first left the version alone, and `stored_data_of_every_format_still_opens` lost the message that was only in a log. Saving a message takes one more point read at each replica, which was not measured.
 
 After a crash, the first message waits for a commit at each of the account's shards and a second round of `Moved`. A shard that answers reads but can't write, as with full disks, now holds that message up too.
 
 ## What is left
-By reading, a new shard lacks the runs for a moment if the account changes between its registration and the gateway's next step, since the account's own report carries none. No test shows that.
-
 In an outage, one copy can still refuse a key that the other has just saved, and no fix is possible. The refusing copy has heard nothing since before the other began, so it is in the very state of a home with no copy, where P2 demands the refusal.
 Ending its run does not help, since it is cut off from every shard that knows. The other copy can't wait for its consent, because a copy that is silent looks like one that has crashed.
 `known_issue_a_key_that_another_running_copy_of_the_home_has_saved_is_not_refused` shows it.

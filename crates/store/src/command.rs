@@ -60,7 +60,7 @@ pub enum Command {
         standings: Vec<(AccountId, Standing)>,
         #[serde(deserialize_with = "or_default")]
         bars: Vec<Bar>,
-        /// From a `Register`: each device's latest run, which ends its earlier ones here.
+        /// Each device's latest run, which ends its earlier ones here.
         #[serde(deserialize_with = "or_default")]
         runs: Vec<(Caller, u64)>,
     },

@@ -204,7 +204,7 @@ impl Shard {
                 (Answer::Done, None)
             }
             Command::BeginRun { caller, after, run } => {
-                (Answer::Run(runs::begin(&caller, after, run, kv)), None)
+                (Answer::Run(accounts.begin_run(&caller, after, run, kv)), None)
             }
             Command::Claim { claim: claim @ Claim::Name(_), .. }
                 if self.leap.doubts(&claim, kv) =>

@@ -20,14 +20,14 @@ use lanternpost_identity::{
 };
 use lanternpost_replica::{Kv, ShardId};
 use lanternpost_wire::limits::{MAX_SUBMITTED_FACTS, MAX_SUBMITTED_SIGNATURES};
-use lanternpost_wire::{Answer, Denial, Vote};
+use lanternpost_wire::{Answer, Denial, Run, Vote};
 use outbox::Outbox;
 use proposals::{Declined, Proposals};
 use ruling::Ruling;
 use serde::{Deserialize, Serialize};
 
 use crate::keys::Space;
-use crate::{AccountChange, Bar, Caller, Change, Origin, Standing, Times};
+use crate::{AccountChange, Bar, Caller, Change, Origin, Standing, Times, runs};
 
 /// How many facts may have come between a device's look at a proposal and its declining that.
 const LATELY: usize = 32;
@@ -332,6 +332,13 @@ impl Accounts {
             Change::Registered(*id)
         });
         Ok((account.standing(journal), change))
+    }
+
+    /// As [`runs::begin`].
+    pub(crate) fn begin_run(&mut self, who: &Caller, after: Run, run: Run, kv: &mut Kv) -> Run {
+        let latest = runs::begin(who, after, run, kv);
+        self.outbox.renew_runs(who.account, kv);
+        latest
     }
 
     /// Shard `at` has the account's standing of `index`.

@@ -10,7 +10,7 @@ use lanternpost_replica::{Kv, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::Space;
-use crate::{Bar, Command, Standing, Telling};
+use crate::{Bar, Caller, Command, Standing, Telling, runs};
 
 pub(crate) struct Outbox {
     owed: BTreeMap<AccountId, Owed>,
@@ -26,13 +26,24 @@ struct Owed {
     /// They are stored with the account.
     #[serde(skip)]
     bars: Vec<Bar>,
+    /// So are these. A shard that has just registered may hear from here first, and needs them (D9).
+    #[serde(skip)]
+    runs: Vec<(Caller, u64)>,
+}
+
+impl Owed {
+    fn new(account: AccountId, standing: Standing, to: BTreeSet<ShardId>, kv: &Kv) -> Self {
+        let bars = super::bars(&account, &standing, kv);
+        let runs = runs::numbers(account, &standing.devices, kv);
+        Self { standing, to, bars, runs }
+    }
 }
 
 impl Outbox {
     pub(super) fn open(kv: &Kv) -> Self {
-        let mut owed: BTreeMap<_, Owed> = Space::Outbox.key().get(kv).unwrap_or_default();
-        owed.iter_mut().for_each(|(id, owed)| owed.bars = super::bars(id, &owed.standing, kv));
-        Self { owed, dirty: false, earlier: Vec::new() }
+        let stored: BTreeMap<_, Owed> = Space::Outbox.key().get(kv).unwrap_or_default();
+        let owed = stored.into_iter().map(|(id, it)| (id, Owed::new(id, it.standing, it.to, kv)));
+        Self { owed: owed.collect(), dirty: false, earlier: Vec::new() }
     }
 
     pub(crate) fn flush(&mut self, kv: &mut Kv) {
@@ -62,12 +73,18 @@ impl Outbox {
         kv: &Kv,
     ) {
         if !to.is_empty() {
-            let bars = super::bars(&account, &standing, kv);
-            let earlier = self
-                .owed
-                .insert(account, Owed { standing, bars, to: to.iter().copied().collect() });
+            let owed = Owed::new(account, standing, to.iter().copied().collect(), kv);
+            let earlier = self.owed.insert(account, owed);
             self.earlier.push((account, earlier, self.dirty));
             self.dirty = true;
+        }
+    }
+
+    /// One of the account's devices may have begun a run.
+    pub(super) fn renew_runs(&mut self, account: AccountId, kv: &Kv) {
+        if let Some(owed) = self.owed.get_mut(&account) {
+            self.earlier.push((account, Some(owed.clone()), self.dirty));
+            owed.runs = runs::numbers(account, &owed.standing.devices, kv);
         }
     }
 
@@ -101,11 +118,8 @@ impl Outbox {
             let accounts = standings.iter().map(|(id, standing)| (*id, standing.index)).collect();
             let told = Command::Told { shard: from, at, accounts };
             let bars = standings.iter().flat_map(|(id, _)| &self.owed[id].bars).copied().collect();
-            Telling {
-                at,
-                tell: Command::SetStandings { runs: Vec::new(), shard: at, standings, bars },
-                told,
-            }
+            let runs = standings.iter().flat_map(|(id, _)| &self.owed[id].runs).copied().collect();
+            Telling { at, tell: Command::SetStandings { runs, shard: at, standings, bars }, told }
         };
         batches.into_iter().map(telling).collect()
     }

@@ -1,10 +1,13 @@
 //! Telling a shard's history from another that began the same. Two worlds of one seed play both.
 
+use lanternpost_identity::Change;
 use lanternpost_replica::{Kv, Machine};
 use lanternpost_store::{Command, Config, Moment, Outcome, Placed, Query, Shard, ShardCursor};
-use lanternpost_wire::{Answer, Body, Checked, Checkpoint, LogHash, Run};
+use lanternpost_wire::{
+    Answer, Append, Body, ChatId, Checked, Checkpoint, LogHash, Run, StaleReason,
+};
 
-use crate::people::{Pen, Person, group, saved};
+use crate::people::{Pen, Person, group, saved, stale};
 use crate::world::{SHARDS, World};
 
 /// One account's pens in `count` conversations of shard 0.
@@ -157,6 +160,33 @@ fn a_run_begins_only_after_the_latest() {
     for (after, run) in [(first, second), (first, twin), (Run::default(), first)] {
         assert_eq!(begin(after, run), Ok(Answer::Run(second)));
     }
+}
+
+#[test]
+fn a_shard_whose_registration_is_overtaken_takes_no_message_of_an_ended_run() {
+    let w = &mut World::new(2);
+    let (ann, mut bob) = (Person::new(w, 1), Person::new(w, 1));
+    let chat = ChatId::direct(&ann.id, &bob.id);
+    let caller = bob.pen(w, 0, chat).caller;
+    let [first, second] = [1, 2].map(|number| Run { number, tag: [1; 8] });
+    w.run(Command::BeginRun { caller, after: Run::default(), run: first }).unwrap();
+    let _late = w.begin_registration(bob.id, chat.shard(SHARDS));
+    bob.change(w, Change::EpochRotated);
+    // Replicas that are opened again must owe the same as those that are not.
+    for _ in 0..5 {
+        w.run(Command::BeginRun { caller, after: first, run: second }).unwrap();
+    }
+    w.tell();
+
+    w.register(ann.id, chat);
+    let Ok(Answer::Published(_)) =
+        w.ask(Query::Published { shard: chat.shard(SHARDS), accounts: vec![bob.id] })
+    else {
+        panic!("the account's own report has registered it")
+    };
+    let mut pen = bob.pen(w, 0, chat);
+    let append = Append { run: Some(0), ..pen.draft(w, pen.message(10)) };
+    assert_eq!(stale(pen.post(w, &append)), StaleReason::Run { least: 2 });
 }
 
 #[test]
