@@ -1,6 +1,6 @@
 //! Turning a proposal down, in a way that can be repeated until it has been answered.
 
-use lanternpost_identity::{Change, DeviceId, Fact, ProposalId};
+use lanternpost_identity::{Change, Fact, ProposalId};
 use lanternpost_wire::Request;
 use serde::{Deserialize, Serialize};
 
@@ -15,9 +15,10 @@ use crate::{ChangeStatus, Error};
 struct Declining {
     /// How many facts the device held when it began.
     facts: usize,
-    newcomer: Option<DeviceId>,
-    /// The targets, if it takes back a vote.
-    voted_against: Vec<DeviceId>,
+    /// What it turns down. Another proposal may make the same change.
+    change: Change,
+    /// Whether it takes back a vote.
+    is_vote: bool,
 }
 
 fn key(id: ProposalId) -> Key {
@@ -28,15 +29,16 @@ pub(in crate::account) fn decline(id: ProposalId) -> Flow {
     all_waiting(move |env, proposals, pending| {
         let facts = env.journal()?.len();
         if let Some(devices) = pending::targets(env, &pending, id) {
-            let declining = Declining { facts, newcomer: None, voted_against: devices.clone() };
+            let declining =
+                Declining { facts, change: Change::remove(devices.clone()), is_vote: true };
             pending::check_own_vote(env, &pending, &devices)?;
             env.cx.db.put(key(id), &declining);
             return pending::withdraw(devices, move |env| end(env, id));
         }
         if let Some(proposal) = proposals.iter().find(|it| it.id() == id) {
-            let newcomer = proposal.change.device().map(|device| device.id);
-            env.cx.db.put(key(id), &Declining { facts, newcomer, voted_against: Vec::new() });
-            return withdraw(id, newcomer);
+            let change = proposal.change.clone();
+            env.cx.db.put(key(id), &Declining { facts, change, is_vote: false });
+            return withdraw(id, &proposal.change);
         }
         let earlier = env.cx.db.get(&key(id)).ok_or_else(|| not_waiting(env, id))?;
         synced_facts(move |env| repeat(env, id, earlier))
@@ -44,23 +46,24 @@ pub(in crate::account) fn decline(id: ProposalId) -> Flow {
 }
 
 fn repeat(env: &mut Env<'_>, id: ProposalId, earlier: Declining) -> Flow {
-    let Declining { facts, newcomer, voted_against } = earlier;
+    let Declining { facts, change, is_vote } = earlier;
     let journal = env.journal()?;
     let makes_it = |fact: Fact| {
         let removed = fact.change().map(Change::removed).unwrap_or_default();
-        fact.proposal_id() == Some(id) || removed.iter().any(|it| voted_against.contains(it))
+        fact.change() == Some(&change) || removed.iter().any(|it| change.removed().contains(it))
     };
     if journal.ids().skip(facts).filter_map(|it| journal.fact(&env.cx.db, it)).any(makes_it) {
         env.cx.db.delete(key(id));
         return Err(Error::refused("the last signature came first, so that change has been made"));
     }
-    match voted_against.is_empty() {
-        true => withdraw(id, newcomer),
-        false => pending::withdraw(voted_against, move |env| end(env, id)),
+    match is_vote {
+        false => withdraw(id, &change),
+        true => pending::withdraw(change.removed().to_vec(), move |env| end(env, id)),
     }
 }
 
-fn withdraw(id: ProposalId, newcomer: Option<DeviceId>) -> Flow {
+fn withdraw(id: ProposalId, change: &Change) -> Flow {
+    let newcomer = change.device().map(|device| device.id);
     call(Request::Withdraw(id), move |env, _| match newcomer {
         Some(device) => declined::tell(env, device, move |env| end(env, id)),
         None => end(env, id),
