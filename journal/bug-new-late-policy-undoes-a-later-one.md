@@ -46,3 +46,12 @@ The count tells only of restores. If every disk is put back with no `cluster res
 Devices that never saw the lost fact are then in the very state of devices whose cluster lost nothing. Only a clock could order the two, and a fast one would let a given-up policy beat later ones.
 
 A thief can't use `Resubmit` to void a policy alone (`a_thief_cannot_void_a_policy_by_calling_its_back_dated_removal_lost`). By reading, enough stolen devices to remove others can, within three days of a restore. They could remove every other device anyway.
+
+## The count was the wrong measure
+An independent model tester broke that fix, on real processes. A restore with an old copy of the operator's folder counts from that copy. With equal counts, depth decided as before. With a higher count in the lost era, the lost policy won at any depth, which was a regression.
+The fact now carries the time of the last restore, by which eras are ordered everywhere else. That takes six bytes instead of one.
+
+The same tester noted that no one checked the number, and that only the last signer signs it. A thief who completed a policy could claim the highest, outrank every policy beside it, and leave all later ones tied. So the claim above, that a false count gains nothing, was wrong.
+A node now refuses a fact with no receipt that names a later restore than its own. Naming an earlier one only weakens the signer's own fact.
+
+`a_lost_policy_undoes_no_later_one_although_the_last_restore_counts_from_old_copies` and `a_policy_cannot_name_a_restore_that_has_not_happened` show both.

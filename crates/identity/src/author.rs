@@ -95,11 +95,11 @@ impl Keyring {
         self.author_after(0, kv, journal, proposal, note, rng)
     }
 
-    /// As [`author`](Self::author), in a cluster that has been restored so often. A policy then
-    /// outranks any that those restores have lost (J5).
+    /// As [`author`](Self::author), in a cluster that was last restored at that time. A policy then
+    /// outranks any that a restore has lost (J5).
     pub fn author_after(
         &self,
-        restores: u8,
+        restored_ms: u64,
         kv: &(impl Kv + ?Sized),
         journal: &Journal,
         proposal: &Proposal,
@@ -125,7 +125,7 @@ impl Keyring {
             self.unreached(kv, journal, &journal.positions_of(&proposal.parents)?, &[]).to_link;
         // Only a flood of junk links gets here. The oldest matter most; the next fact links the rest.
         older.drain(..older.len().saturating_sub(if broken(Rule::K1) { 0 } else { MAX_LINKS }));
-        complete(self.keys(), proposal, &holders, &older, note, restores, rng)
+        complete(self.keys(), proposal, &holders, &older, note, restored_ms, rng)
     }
 
     /// Proposes and completes, on today's heads, a change that this holder can sign alone.
@@ -190,7 +190,7 @@ fn complete(
     holders: &[(DeviceId, KemPublic)],
     older: &[(EpochId, Secret)],
     note: &[u8],
-    restores: u8,
+    restored_ms: u64,
     rng: &mut (impl CryptoRng + ?Sized),
 ) -> Result<FullFact, Invalid> {
     let secret = Secret::generate(rng);
@@ -216,7 +216,7 @@ fn complete(
     let header = Header { version: FACT_VERSION, account, parents, author: author.id() };
     let body = Body { change, attestations, epoch_key, secrets: secrets.hash() };
     Ok(FullFact {
-        fact: Fact::sign_bytes(fact::encode(&header, &body, restores), author)?,
+        fact: Fact::sign_bytes(fact::encode(&header, &body, restored_ms), author)?,
         secrets,
     })
 }

@@ -46,11 +46,13 @@ pub(crate) struct Body {
     pub secrets: Hash,
 }
 
-/// The bytes of a fact. A count of restores follows a policy that devices set, unless it is 0.
-pub(crate) fn encode(header: &Header, body: &Body, restores: u8) -> Vec<u8> {
-    let is_counted = matches!(body.change, Change::PolicyChanged { recovery: None, .. });
+/// The bytes of a fact. The time of the last restore follows a policy that devices set, unless it is 0.
+pub(crate) fn encode(header: &Header, body: &Body, restored_ms: u64) -> Vec<u8> {
+    let is_dated = matches!(body.change, Change::PolicyChanged { recovery: None, .. });
     let mut bytes = crate::encode(&(header, body));
-    bytes.extend((is_counted && restores > 0).then_some(restores));
+    if is_dated && restored_ms > 0 {
+        bytes.extend(crate::encode(&restored_ms));
+    }
     bytes
 }
 
@@ -67,7 +69,7 @@ struct Parsed {
     id: FactId,
     header: Header,
     body: Option<Body>,
-    restores: u8,
+    restored_ms: u64,
     verdict: OnceLock<Result<(), Invalid>>,
 }
 
@@ -102,10 +104,10 @@ impl Fact {
         self.body().map(|body| &body.change)
     }
 
-    /// How often the cluster had been restored when devices set this policy (J5). It is 0 for any
+    /// When the cluster had last been restored as devices set this policy (J5). It is 0 for any
     /// other change.
-    pub fn restores(&self) -> u8 {
-        self.0.restores
+    pub fn restored_ms(&self) -> u64 {
+        self.0.restored_ms
     }
 
     /// The account's name, if this is its first fact.
@@ -190,20 +192,20 @@ impl Fact {
     fn parse(bytes: Vec<u8>, signature: Signature) -> Result<Self, Invalid> {
         let (header, rest) =
             postcard::take_from_bytes::<Header>(&bytes).map_err(|_| Invalid::Malformed)?;
-        let (body, restores) = match header.version {
+        let (body, restored_ms) = match header.version {
             0 => return Err(Invalid::Malformed),
             FACT_VERSION => {
                 let (body, rest) =
                     postcard::take_from_bytes(rest).map_err(|_| Invalid::Malformed)?;
-                (Some(body), rest.first().copied().unwrap_or(0))
+                (Some(body), postcard::from_bytes(rest).unwrap_or(0))
             }
             _ => (None, 0),
         };
-        if body.as_ref().is_some_and(|body| encode(&header, body, restores) != bytes) {
+        if body.as_ref().is_some_and(|body| encode(&header, body, restored_ms) != bytes) {
             return Err(Invalid::Malformed);
         }
         let (id, verdict) = (id_of(&bytes), OnceLock::new());
-        Ok(Self(Arc::new(Parsed { bytes, signature, id, header, body, restores, verdict })))
+        Ok(Self(Arc::new(Parsed { bytes, signature, id, header, body, restored_ms, verdict })))
     }
 }
 

@@ -2,7 +2,7 @@
 //! founded or restored. It runs on steady clocks, so no wall clock can shorten a wait.
 
 use lanternpost_store::Times;
-use lanternpost_wire::{ERA_SHIFT, Failure, NodeId, Outage};
+use lanternpost_wire::{Failure, NodeId, Outage};
 use serde::{Deserialize, Serialize};
 
 use crate::{Node, links::PeerMessage, router::unavailable};
@@ -124,7 +124,7 @@ impl Node {
     pub(crate) fn times(&self) -> Result<Times, Failure> {
         let Count { ms, is_current, .. } = self.running_time.count;
         let map = self.host.map().filter(|_| is_current).ok_or(unavailable(Outage::NoMajority))?;
-        let restored_ms = u64::from(map.era as u32) * 1000 + (map.era >> ERA_SHIFT);
+        let restored_ms = lanternpost_wire::restored_ms(map.era);
         Ok(Times { now_ms: restored_ms + ms, restored_ms })
     }
 }

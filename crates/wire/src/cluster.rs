@@ -56,6 +56,12 @@ pub fn era_rank(era: u64) -> u64 {
     era.rotate_right(crate::ERA_SHIFT)
 }
 
+/// The time of the restore that began `era`, or 0 if none did. It sorts as [`era_rank`] does, because
+/// the count stands in for the milliseconds.
+pub fn restored_ms(era: u64) -> u64 {
+    u64::from(era as u32) * 1000 + (era >> crate::ERA_SHIFT)
+}
+
 /// The node that a certificate is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Certified {

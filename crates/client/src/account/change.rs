@@ -5,7 +5,7 @@ mod decline;
 use lanternpost_identity::{
     Change, DeviceId, FullFact, Invalid, Journal, MAX_MEMBERS, Policy, Proposal, ProposalId,
 };
-use lanternpost_wire::{Answer, Denial, Pending, Request};
+use lanternpost_wire::{Answer, Denial, Pending, Request, restored_ms};
 
 pub(super) use self::decline::decline;
 use super::code::{Ends, LinkCode, Note};
@@ -109,7 +109,7 @@ pub(super) fn set_policy(grant: Option<u8>, revoke: Option<u8>) -> Flow {
                     && !journal.has_policy_beside(fact.parents())
             };
             let is_written = is_alone
-                || u64::from(journal.restores()) < cx.restores()
+                || journal.restored_ms() < restored_ms(cx.standing.cluster_era)
                 || cx.db.scan(&Table::WholeFacts.key(), &[], usize::MAX).iter().any(may_arrive);
             match is_written {
                 true => make(env, change, String::new(), 0),
@@ -362,9 +362,9 @@ fn author_now(
     let me = cx.standing.me.as_ref().ok_or(Error::NoAccount)?;
     let journal = cx.contacts.journal(&me.account).ok_or(Error::NotCurrent)?;
     let bytes = note.encode_with_ends(cx.now_ms, &ends);
-    let restores = cx.restores().try_into().unwrap_or(u8::MAX);
+    let restored = restored_ms(cx.standing.cluster_era);
     let full =
-        me.keyring.author_after(restores, &cx.db, journal, &proposal, &bytes, &mut cx.rng)?;
+        me.keyring.author_after(restored, &cx.db, journal, &proposal, &bytes, &mut cx.rng)?;
     let (signers, leaves) =
         (full.fact.signers().count(), proposal.change.removed().contains(&me.device));
     // A device that is out can't learn how its removal ends. The others see it through.

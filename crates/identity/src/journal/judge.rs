@@ -74,9 +74,9 @@ impl Journal {
         effects.any(|(_, record)| record.effect.iter().any(|it| it.setting.policy().is_some()))
     }
 
-    /// How often the cluster had been restored when devices last set a policy.
-    pub fn restores(&self) -> u8 {
-        self.restores_in(&self.summary.today)
+    /// When the cluster had last been restored as devices last set a policy.
+    pub fn restored_ms(&self) -> u64 {
+        self.restored_in(&self.summary.today)
     }
 
     /// This journal as `removal` would leave it. `None` if it removes no one.
@@ -114,7 +114,7 @@ impl Journal {
             }
             return Err(Invalid::UnknownVersion);
         };
-        self.judge_change((fact.id(), fact.restores()), parents, change, &signers)
+        self.judge_change((fact.id(), fact.restored_ms()), parents, change, &signers)
     }
 
     /// The holders after `change`, each with the fact that enrolled it (`None` for this one).
@@ -140,7 +140,7 @@ impl Journal {
 
     fn judge_change(
         &self,
-        (id, restores): (FactId, u8),
+        (id, restored_ms): (FactId, u64),
         parents: Positions,
         change: &Change,
         signers: &[DeviceId],
@@ -150,7 +150,7 @@ impl Journal {
             after: past.tips.clone(),
             device: change.device().map(Into::into),
             recovery: change.recovery().map(Into::into),
-            setting: Setting::new(change.policy(), restores.max(self.restores_in(&past))),
+            setting: Setting::new(change.policy(), restored_ms.max(self.restored_in(&past))),
             ..Effect::default()
         };
         let mut author = Seat { grant: self.end(), role: Role::Device };

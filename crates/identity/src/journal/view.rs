@@ -62,15 +62,15 @@ pub(super) enum Setting {
     #[default]
     Keeps,
     Sets(Policy),
-    /// With the highest count of restores in the fact and its past.
-    AfterRestores(Option<Policy>, u8),
+    /// With the latest restore that is named in the fact and its past.
+    AfterRestore(Option<Policy>, u64),
 }
 
 impl Setting {
-    pub fn new(policy: Option<Policy>, restores: u8) -> Self {
-        match restores {
+    pub fn new(policy: Option<Policy>, restored_ms: u64) -> Self {
+        match restored_ms {
             0 => policy.map_or(Self::Keeps, Self::Sets),
-            _ => Self::AfterRestores(policy, restores),
+            _ => Self::AfterRestore(policy, restored_ms),
         }
     }
 
@@ -78,12 +78,12 @@ impl Setting {
         match self {
             Self::Keeps => None,
             Self::Sets(policy) => Some(policy),
-            Self::AfterRestores(policy, _) => policy,
+            Self::AfterRestore(policy, _) => policy,
         }
     }
 
-    fn restores(self) -> u8 {
-        if let Self::AfterRestores(_, restores) = self { restores } else { 0 }
+    fn restored_ms(self) -> u64 {
+        if let Self::AfterRestore(_, restored_ms) = self { restored_ms } else { 0 }
     }
 }
 
@@ -185,7 +185,7 @@ impl Journal {
                 effect.signers.iter().filter(|signer| replay.is_sound(**signer, at)).count();
             if sound >= effect.need.into() || broken(Rule::J4) {
                 effect.grants(at).for_each(|(seat, _)| replay.history(seat).in_force.push(seat));
-                let rank = (effect.setting.restores(), self.rank(at));
+                let rank = (effect.setting.restored_ms(), self.rank(at));
                 best_policy = best_policy.max(policy.map(|_| (rank, at)));
             }
         }
@@ -202,9 +202,9 @@ impl Journal {
         )
     }
 
-    /// The highest count of restores among the facts behind `view`.
-    pub(super) fn restores_in(&self, view: &View) -> u8 {
-        view.tips.iter().map(|tip| self.effect(*tip).setting.restores()).max().unwrap_or(0)
+    /// The latest restore that is named among the facts behind `view`.
+    pub(super) fn restored_in(&self, view: &View) -> u64 {
+        view.tips.iter().map(|tip| self.effect(*tip).setting.restored_ms()).max().unwrap_or(0)
     }
 
     /// `from` and the facts with effects in its past, back as far as position `floor`.

@@ -99,10 +99,10 @@ impl Schedule {
         let is_counted = matches!(change, Change::PolicyChanged { recovery: None, .. });
         let salt: u64 = rng.random();
         let fact = forge::fact(*account, &parents, change, &signers, salt);
-        match [0, 0, 1, 2][salt as usize % 4] {
-            restores @ 1.. if is_counted => {
-                Fact::sign_bytes([fact.bytes(), &[restores]].concat(), signers[0])
-                    .expect("it parses")
+        match [0, 0, 1, 1_800_000_000_001_u64][salt as usize % 4] {
+            restored_ms @ 1.. if is_counted => {
+                let date = postcard::to_stdvec(&restored_ms).expect("it encodes");
+                Fact::sign_bytes([fact.bytes(), &date].concat(), signers[0]).expect("it parses")
             }
             _ => fact,
         }

@@ -97,8 +97,12 @@ impl Reference {
         (self.0[&id].depth, id)
     }
 
-    fn restores(&self, valid: &Valid) -> u8 {
-        valid.past.iter().map(|id| self.0[id].fact.restores()).fold(valid.fact.restores(), u8::max)
+    fn restored_ms(&self, valid: &Valid) -> u64 {
+        valid
+            .past
+            .iter()
+            .map(|id| self.0[id].fact.restored_ms())
+            .fold(valid.fact.restored_ms(), u64::max)
     }
 
     /// J3 to J5.
@@ -133,7 +137,7 @@ impl Reference {
             policy: in_force
                 .iter()
                 .filter(|valid| valid.change().policy().is_some())
-                .max_by_key(|valid| (self.restores(valid), self.rank(valid.fact.id())))
+                .max_by_key(|valid| (self.restored_ms(valid), self.rank(valid.fact.id())))
                 .and_then(|valid| valid.change().policy())
                 .expect("the first fact has one"),
             joined: ranked.iter().flat_map(|valid| valid.grants()).collect(),

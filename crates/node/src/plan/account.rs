@@ -178,6 +178,12 @@ pub(crate) fn submit(
     if facts.iter().any(|(fact, _)| fact.account() != account) {
         return Err(Denial::Fact(Invalid::WrongAccount.to_string()).into());
     }
+    // Such a policy would outrank all that are set beside it, until that time (J5).
+    let is_ahead = |(fact, _): &(Fact, _)| fact.restored_ms() > times.restored_ms;
+    if matches!(origin, Origin::New | Origin::Claimed(_)) && facts.iter().any(is_ahead) {
+        let why = "the policy names a later restore than this cluster has had; sync and try again";
+        return Err(Denial::Fact(why.into()).into());
+    }
     let claims = facts.iter().filter_map(|(fact, _)| Claim::recovery_in(fact));
     let claims = claims.map(|claim| Step::Do(Command::Claim { claim, account })).collect();
     all(claims, move |_| Step::Do(Command::Admit { account, facts, times, origin }).last())

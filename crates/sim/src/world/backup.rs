@@ -156,6 +156,12 @@ impl World {
         self.backups.least_log_bytes = Some(bytes);
     }
 
+    /// As [`restore`](Self::restore), with an operator's folder that is as old as the backup.
+    pub fn restore_from_old_copies(&mut self, backup: &Backup) {
+        self.era = backup.catalog.era;
+        self.restore(backup);
+    }
+
     /// Loses every node, and founds the cluster from `backup` in a new era. No time passes.
     pub fn restore(&mut self, backup: &Backup) {
         let restores = (self.era >> lanternpost_wire::ERA_SHIFT) + 1;

@@ -689,3 +689,53 @@ fn a_thief_cannot_void_a_policy_by_calling_its_back_dated_removal_lost() {
     assert!(answer.is_err_and(|why| why.to_string().contains("would also undo")));
     assert_eq!(assert_agree(&mut world, &devices).grant, 3);
 }
+
+#[test]
+fn a_lost_policy_undoes_no_later_one_although_the_last_restore_counts_from_old_copies() {
+    for restores in [1, 2] {
+        let (mut world, devices @ [a, b, c, d], _) = ada_with(74);
+        let backup = world.back_up();
+        [c, d].into_iter().for_each(|who| world.crash(who));
+        (0..restores).for_each(|_| crate::restores::restore(&mut world, &backup));
+        (0..3).for_each(|_| _ = world.change(&[a], Command::Rotate));
+        assert_eq!(world.change(&[a, b], set_grant(1)), ChangeStatus::Done);
+        [a, b].into_iter().for_each(|who| world.crash(who));
+        world.restore_from_old_copies(&backup);
+        world.run_for(8_000);
+        [c, d].into_iter().for_each(|who| world.restart(who));
+        assert_eq!(world.change(&[c, d], set_grant(3)), ChangeStatus::Done);
+        [a, b].into_iter().for_each(|who| world.restart(who));
+        world.run_for(10_000);
+        assert_eq!(assert_agree(&mut world, &devices).grant, 3, "after {restores}");
+    }
+}
+
+#[test]
+fn a_policy_cannot_name_a_restore_that_has_not_happened() {
+    for submit in [Request::Submit, Request::Resubmit] {
+        let (mut world, [phone], _) = ada_with(75);
+        let (Loot { keyring, journal, kv }, (account, keys)) =
+            (Loot::take(&mut world, phone), world.keys(phone));
+        let policy = lanternpost_identity::Policy { grant: 1, revoke: 1 };
+        let change = Change::PolicyChanged { policy, recovery: None };
+        let proposal = keyring.propose(&kv, &journal, change, b"", &mut world.rng);
+        for restored_ms in [u64::MAX, 1, 0] {
+            let FullFact { fact, secrets } = keyring
+                .author_after(restored_ms, &kv, &journal, &proposal, b"", &mut world.rng)
+                .unwrap();
+            let answer = world.ask(1, account, &keys, submit(vec![(fact, secrets)]));
+            assert_eq!(answer.is_ok(), restored_ms == 0, "{answer:?}");
+        }
+    }
+}
+
+#[test]
+fn a_repeated_decline_is_not_done_if_another_proposal_has_made_the_same_change() {
+    let (mut world, [phone, tablet, laptop], _) = ada_with(76);
+    let ChangeStatus::Pending(proposal) = world.change(&[phone], set_grant(1)) else { panic!() };
+    decline_unconfirmed(&mut world, tablet, proposal, true);
+    world.change(&[phone], Command::Rotate);
+    assert_eq!(world.change(&[phone, laptop], set_grant(1)), ChangeStatus::Done);
+    let repeated = change_status(world.call(tablet, Command::Decline(proposal)));
+    assert!(matches!(repeated, Err(Error::Refused(_))), "{repeated:?}");
+}
