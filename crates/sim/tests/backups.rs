@@ -527,7 +527,10 @@ fn a_backup_ends_and_is_whole_however_far_its_nodes_are() {
 
 /// Two followers begin a round within moments, and one of them is far from the node of a busy
 /// conversation. Ada removes a device in between. Gives the folders of the near and the far one.
-fn two_cuts_around_a_removal(is_busy_node_cut_off: bool) -> (World, Who, [Backup; 2]) {
+fn two_cuts_around_a_removal(
+    is_busy_node_cut_off: bool,
+    far_from: &[NodeId],
+) -> (World, Who, [Backup; 2]) {
     let mut world = world(1, 1);
     let sign_up_at = |world: &mut World, name: &str, node: NodeId| {
         world.node_ids().into_iter().for_each(|it| world.set_reachable(it, it == node));
@@ -568,12 +571,16 @@ fn two_cuts_around_a_removal(is_busy_node_cut_off: bool) -> (World, Who, [Backup
     // The near one's second round begins 35 ms after the far one's first.
     world.start_following(near);
     let stop_near = world.set_follower_aside();
+    if far_from.contains(&1) {
+        // Ada's node no longer waits for the far one's earlier run.
+        world.run_for(8_200);
+    }
     world.run_for(165);
     [1, 2].into_iter().for_each(|node| world.set_blocked(node, 3, is_busy_node_cut_off));
-    world.delay_backups(3, 290);
+    far_from.iter().for_each(|node| world.delay_backups(*node, 290));
     let began_ms = world.now_ms();
     world.start_following(far);
-    world.delay_backups(3, 0);
+    far_from.iter().for_each(|node| world.delay_backups(*node, 0));
     world.run_for(5);
     let status = world.call(ada, Command::Remove(vec![device]));
     assert!(matches!(status, Ok(Reply::Change(ChangeStatus::Confirmed))), "{status:?}");
@@ -587,8 +594,8 @@ fn two_cuts_around_a_removal(is_busy_node_cut_off: bool) -> (World, Who, [Backup
     (world, phone, [near, far])
 }
 
-fn assert_the_larger_count_has_the_removal(is_busy_node_cut_off: bool) {
-    let (mut world, phone, folders) = two_cuts_around_a_removal(is_busy_node_cut_off);
+fn assert_the_larger_count_has_the_removal(is_busy_node_cut_off: bool, far_from: &[NodeId]) {
+    let (mut world, phone, folders) = two_cuts_around_a_removal(is_busy_node_cut_off, far_from);
     assert!(folders.iter().all(|folder| folder.behind().is_empty()));
     world.restore(folders.iter().max_by_key(|folder| folder.entries()).expect("there are two"));
     world.run_for(3_000);
@@ -599,12 +606,37 @@ fn assert_the_larger_count_has_the_removal(is_busy_node_cut_off: bool) {
 
 #[test]
 fn of_two_followers_the_one_with_more_entries_has_every_confirmed_removal() {
-    assert_the_larger_count_has_the_removal(false);
+    assert_the_larger_count_has_the_removal(false, &[3]);
 }
 
 #[test]
 fn the_folder_with_more_entries_has_a_confirmed_removal_although_two_markers_crossed() {
-    assert_the_larger_count_has_the_removal(true);
+    assert_the_larger_count_has_the_removal(true, &[3]);
+}
+
+#[test]
+fn a_removal_waits_for_a_follower_whose_first_round_a_peer_has_passed_on() {
+    assert_the_larger_count_has_the_removal(true, &[1, 3]);
+}
+
+#[test]
+fn a_removal_does_not_wait_for_a_run_that_ended_just_before_its_node_restarted() {
+    let mut world = world(3, 3);
+    let ada = world.sign_up("ada").0;
+    let phone = world.link(&[ada]);
+    world.follow();
+    let folder = world.stop_following();
+    for node in world.node_ids() {
+        world.kill_node(node);
+        world.start_node(node);
+        world.run_for(1_000);
+    }
+    world.start_following(folder);
+    world.run_for(1_000);
+    let asked_ms = world.now_ms();
+    assert_eq!(remove(&mut world, ada, phone), ChangeStatus::Confirmed);
+    let took_ms = world.now_ms() - asked_ms;
+    assert!(took_ms < 1_000, "it took {took_ms} ms");
 }
 
 #[test]

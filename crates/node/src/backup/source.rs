@@ -31,6 +31,12 @@ pub(crate) enum Word {
     Followed {
         stops_in_ms: u64,
     },
+    /// A run's last marker, repeated on a new link, and whether removals still wait for that run.
+    Repeat {
+        marker: Marker,
+        is_running: bool,
+        folder: Option<u64>,
+    },
 }
 
 #[derive(Default)]
@@ -148,7 +154,7 @@ impl Node {
     fn mark(&mut self, marker: Marker) -> Note {
         let id = marker.run;
         if marker.follows {
-            self.awaiting_backup.hear(id, self.now.steady_ms);
+            self.awaiting_backup.hear(id, None, self.now.steady_ms);
         }
         self.hear_of_backups(Word::Marker(marker));
         let run = self.backups.runs.get_mut(&id).expect("it has just been heard of");
@@ -179,7 +185,10 @@ impl Node {
 
     pub(crate) fn hear_of_backups(&mut self, word: Word) {
         let (backups, now_ms) = (&mut self.backups, self.now.steady_ms);
-        let follows = !matches!(word, Word::Marker(Marker { follows: false, .. }));
+        let follows = match &word {
+            Word::Marker(marker) | Word::Repeat { marker, .. } => marker.follows,
+            Word::Followed { .. } => true,
+        };
         let is_news = follows && !backups.is_followed;
         if is_news {
             backups.is_followed = true;
@@ -193,15 +202,20 @@ impl Node {
                     return;
                 }
             }
-            Word::Marker(marker) => {
+            Word::Marker(marker) | Word::Repeat { marker, .. } => {
                 let before = backups.runs.get_mut(&marker.run);
                 if before.as_ref().is_some_and(|run| run.marker.round >= marker.round) {
                     return;
                 }
                 backups.markers += 1;
-                // A peer repeats the last marker of a run that may have ended long ago.
-                if marker.follows && before.is_some() {
-                    self.awaiting_backup.hear(marker.run, now_ms);
+                match word {
+                    Word::Repeat { is_running: true, folder, .. } => {
+                        self.awaiting_backup.hear(marker.run, folder, now_ms);
+                    }
+                    Word::Marker(_) if follows => {
+                        self.awaiting_backup.hear(marker.run, None, now_ms)
+                    }
+                    _ => {}
                 }
                 // The first round that is seen may be one that was seen before a restart.
                 let rounds = before.map_or(VecDeque::new(), |run| {
@@ -234,7 +248,10 @@ impl Node {
 
     /// To be called before anything else is sent on a new link.
     pub(crate) fn tell_of_backups(&mut self, peer: NodeId) {
-        let markers = self.backups.runs.values().map(|run| Word::Marker(run.marker.clone()));
+        let markers = self.backups.runs.values().map(|Run { marker, .. }| {
+            let (is_running, folder) = self.awaiting_backup.known(marker.run, self.now.steady_ms);
+            Word::Repeat { marker: marker.clone(), is_running, folder }
+        });
         let stops_in_ms = self.awaiting_backup.stops_at_ms().saturating_sub(self.now.steady_ms);
         for word in
             markers.chain(self.backups.is_followed.then_some(Word::Followed { stops_in_ms }))

@@ -73,9 +73,16 @@ impl<W> Waiting<W> {
     }
 
     /// A follower has begun a round.
-    pub fn hear(&mut self, run: u64, now_ms: u64) {
+    pub fn hear(&mut self, run: u64, folder: Option<u64>, now_ms: u64) {
         self.followers.retain(|_, heard| now_ms < heard.marker_ms + STOPPED_MS);
-        self.followers.entry(run).or_default().marker_ms = now_ms;
+        let heard = self.followers.entry(run).or_default();
+        (heard.marker_ms, heard.folder) = (now_ms, heard.folder.or(folder));
+    }
+
+    /// Whether a run counts as running, and its folder.
+    pub fn known(&self, run: u64, now_ms: u64) -> (bool, Option<u64>) {
+        let Some(heard) = self.followers.get(&run) else { return (false, None) };
+        (now_ms < heard.marker_ms + STOPPED_MS, heard.folder)
     }
 
     /// A folder has one follower at a time, so any other run of it has ended.
