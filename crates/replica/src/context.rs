@@ -55,6 +55,8 @@ pub(crate) struct Context<M: Machine> {
     pub stopping: bool,
     /// This node should not lead: it is stopping, or its disk is full, stalled or damaged.
     pub unfit: bool,
+    /// A link that it lacks is the only reason for that.
+    pub is_only_cut: bool,
     /// A group's claim or doubt has changed, so peers must be told.
     pub news: bool,
     pub elections_won: u64,

@@ -88,6 +88,8 @@ pub(crate) struct Beat {
     pub unreached: BTreeSet<NodeId>,
     /// The sender should not be handed leadership.
     pub unfit: bool,
+    /// It only lacks a link, so it still leads better than a node that is full or stopping.
+    pub is_only_cut: bool,
     /// How long the sender may fall quiet without having failed. It is longer under overload.
     pub silence_ms: u64,
     /// The same in calm, by the sender's settings.

@@ -54,6 +54,40 @@ fn a_node_that_is_dead_or_has_lost_most_links_moves_no_other_nodes_shards() {
 }
 
 #[test]
+fn a_change_of_the_map_hands_nothing_back_to_the_ends_of_a_cut() {
+    let mut world = World::new(1, 5);
+    world.run_for(3_000);
+    world.set_blocked(1, 2, true);
+    world.set_blocked(2, 1, true);
+    world.run_for(8_000);
+    world.add_node();
+    for _ in 0..100 {
+        world.run_for(100);
+        let led = leaders(&world, 3);
+        assert!(!led.contains(&Some(1)) && !led.contains(&Some(2)), "{led:?}");
+    }
+}
+
+#[test]
+fn a_full_leader_hands_over_although_its_fellows_lack_a_link() {
+    let mut world = World::with(1, Setup { nodes: 5, shards: 1, ..Setup::default() });
+    world.run_for(3_000);
+    let host = world.node(1).unwrap().host();
+    let (leader, replicas) = (host.leader(0).unwrap(), host.map().unwrap().placement[0].clone());
+    let outsider = (1..=5).find(|node| !replicas.contains(node)).unwrap();
+    let (ada, _) = world.sign_up("ada");
+    for &fellow in replicas.iter().filter(|node| **node != leader) {
+        world.set_blocked(fellow, outsider, true);
+        world.set_blocked(outsider, fellow, true);
+    }
+    world.run_for(8_000);
+    world.disk(leader).set_free_bytes(Some(0));
+    world.run_for(8_000);
+    assert_ne!(world.node(leader).unwrap().host().leader(0), Some(leader));
+    world.say(ada, "@ada", "saved by the other two");
+}
+
+#[test]
 #[should_panic(expected = "some node reaches no leader")]
 fn known_issue_a_shard_is_served_at_every_node_although_each_of_its_replicas_lacks_a_link() {
     let mut world = World::new(1, 6);

@@ -350,8 +350,10 @@ impl<M: Machine> Group<M> {
                     && progress.next_idx > self.applied.at.index
                     && !progress.is_paused()
             });
-            let Some(peer) = self.fellow(cx, *id).filter(|peer| keeps_up && !peer.beat.unfit)
-            else {
+            let is_fitter = |peer: &Peer| {
+                !peer.beat.unfit || peer.beat.is_only_cut && cx.unfit && !cx.is_only_cut
+            };
+            let Some(peer) = self.fellow(cx, *id).filter(|peer| keeps_up && is_fitter(peer)) else {
                 return false;
             };
             let usual_ms = cx.config.tuning.silence_ms.max(peer.beat.usual_silence_ms);
@@ -367,7 +369,10 @@ impl<M: Machine> Group<M> {
             cx.unfit || is_wanted
         };
         let voters = self.applied.members.voters.iter().copied();
-        let order = |id: &ReplicaId| (cx.speeds.is_slow(node_of(*id)), rank(node_of(*id)));
+        let order = |id: &ReplicaId| {
+            let is_cut = self.fellow(cx, *id).is_some_and(|peer| peer.beat.unfit);
+            (is_cut, cx.speeds.is_slow(node_of(*id)), rank(node_of(*id)))
+        };
         let Some(heir) = voters.filter(is_better).min_by_key(order) else {
             return false;
         };

@@ -135,6 +135,7 @@ impl<M: Machine> Host<M> {
                 disk_hung: false,
                 stopping: false,
                 unfit: false,
+                is_only_cut: false,
                 news: true,
                 elections_won: 0,
                 reads: Default::default(),
@@ -376,8 +377,9 @@ impl<M: Machine> Host<M> {
         self.cx.news |= self.ticks.is_multiple_of(4)
             && (self.beat.degraded != self.leads_degraded() || self.beat.behind != self.laggards());
         let is_cut = self.weigh_reach();
-        let unfit = self.cx.stopping || is_limping || self.cx.disk_full || is_stalled || is_cut;
-        self.cx.unfit = unfit;
+        let is_failing = self.cx.stopping || is_limping || self.cx.disk_full || is_stalled;
+        let unfit = is_failing || is_cut;
+        (self.cx.unfit, self.cx.is_only_cut) = (unfit, is_cut && !is_failing);
         self.cx.news |= self.beat.unfit != self.shuns_leadership();
         // Each hand-over pauses its shard for a moment, so those that aren't urgent take turns.
         let must_leave = unfit || self.cx.speeds.is_slow(self.cx.me());

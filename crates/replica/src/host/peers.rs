@@ -190,6 +190,7 @@ impl<M: Machine> Host<M> {
             behind: self.laggards(),
             unreached: self.unreached(),
             unfit: self.shuns_leadership(),
+            is_only_cut: self.cx.is_only_cut,
             silence_ms: self.cx.silence_ms(),
             usual_silence_ms: self.cx.config.tuning.silence_ms,
             suspects: self.cx.speeds.votes(),

@@ -32,7 +32,9 @@ impl<M: Machine> Host<M> {
         let beats: Vec<_> = self.others().filter_map(|node| self.cx.links.up(node)).collect();
         let is_cut = unreached.iter().any(|node| {
             let beats_with = beats.iter().filter(|peer| {
-                Some(peer.beat.map_version) == version && !peer.beat.unreached.contains(node)
+                // A peer with another map may not know that node, which is no news either way.
+                (Some(peer.beat.map_version) == version || self.cut_since_ms.is_some())
+                    && !peer.beat.unreached.contains(node)
             });
             2 * beats_with.count() >= beats.len().max(1)
         });
