@@ -31,3 +31,10 @@ An independent model tester noticed that the commit had written its tests over a
 its shard to a replica that it could not reach. Exactly half of that replica's peers reached the old leader, so it had not stepped aside. Half now counts.
 
 That test, `a_stand_in_that_has_lost_its_leader_too_gives_way_to_another`, needs no stand-in once the shard has moved. So it now also sends within the first 3 s of the cut, and fails if no stand-in gives way.
+
+## The hand-over hid the cut
+An independent model tester found this regression, on real processes. Once the node that reached all led every shard, `cluster status`, `cluster wait` and `safe-to-stop` all said that it could be stopped. That stopped every shard.
+Health was only the leader's view of each voter, and no one asked whether the followers reached each other.
+
+Two voters whose heartbeats say that they lack a link now count as one, though never so that a serving shard is called unavailable. `status` also names the missing link.
+`shards_are_short_of_a_replica_while_two_followers_do_not_reach_each_other` shows it. The answer errs on the safe side: either end of the cut could be stopped, and is said to be needed too.

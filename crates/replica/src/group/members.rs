@@ -64,6 +64,9 @@ impl<M: Machine> Group<M> {
     /// How many voters are within reach, stay, and may store a command. A wiped node says what it lacks
     /// before any probe has found that out, but only of the shards that the map gives it. So a voter
     /// that is being moved away counts once it has answered this leader.
+    ///
+    /// Two voters that don't reach each other count as one, since they can't go on together without
+    /// this node. They do still help it to a majority.
     pub(crate) fn healthy_voters(&self, cx: &Context<M>) -> usize {
         let is_known = |id| {
             cx.homes(self.shard()).contains(&node_of(id))
@@ -83,7 +86,13 @@ impl<M: Machine> Group<M> {
                     && self.fellow(cx, id).is_some_and(can_store)
             }
         };
-        self.applied.members.voters.iter().filter(|id| is_healthy(**id)).count()
+        let voters = self.applied.members.voters.iter().filter(|id| is_healthy(**id));
+        let nodes = Vec::from_iter(voters.map(|id| node_of(*id)));
+        let misses = |a, b| cx.links.up(a).is_some_and(|peer| peer.beat.unreached.contains(&b));
+        let is_cut =
+            |a: &&NodeId| nodes.iter().any(|b| b < *a && (misses(**a, *b) || misses(*b, **a)));
+        let linked = nodes.len() - nodes.iter().filter(is_cut).count();
+        linked.max(nodes.len().min(self.applied.members.majority()))
     }
 
     /// Whether a follower lacks what this leader has flushed, and so can't stand in for another at once.

@@ -47,6 +47,24 @@ fn no_node_calls_the_cluster_whole_while_one_is_stopping() {
 }
 
 #[test]
+fn shards_are_short_of_a_replica_while_two_followers_do_not_reach_each_other() {
+    for (nodes, cut) in [(3, &[1, 2][..]), (5, &[1, 2]), (5, &[1, 2, 3, 4])] {
+        let mut world = World::serving(1, nodes, 4, nodes as u8);
+        world.settle();
+        let pairs = cut.iter().flat_map(|a| cut.iter().map(|b| (*a, *b)));
+        world.cuts.extend(pairs.filter(|(a, b)| a != b));
+        world.run(10_000);
+        assert_eq!(degraded(&mut world), 4, "the shards look whole");
+        let status = world.host(nodes).status();
+        assert!(status.any_degraded);
+        assert!(status.shards.iter().all(|it| 2 * it.healthy_voters > it.voters.len()));
+        world.cuts.clear();
+        world.settle();
+        assert_eq!(degraded(&mut world), 0);
+    }
+}
+
+#[test]
 fn a_node_whose_disk_stays_hung_is_replaced_and_later_taken_back() {
     let mut world = World::serving(2, 4, 4, 3);
     world.node(1).disk.set_hung(true);

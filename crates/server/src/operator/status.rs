@@ -5,7 +5,7 @@ use std::fmt;
 
 use anyhow::{Context, Result};
 use lanternpost_replica::{
-    ClusterMap, NodeId, NodeInfo, NodeState, Role, ShardId, ShardStatus, Slow,
+    ClusterMap, Liveness, NodeId, NodeInfo, NodeState, Role, ShardId, ShardStatus, Slow,
 };
 use serde::Serialize;
 
@@ -236,6 +236,15 @@ impl ClusterStatus {
             && self.map_trouble().or_else(|| self.map_shortage()).is_none()
     }
 
+    /// Names the nodes that answer the operator, and that `node` doesn't hear.
+    fn missing_links(&self, node: &NodeStatus) -> Option<String> {
+        let peers = &node.report.as_ref()?.status.peers;
+        let is_missed = |id| peers.iter().any(|it| it.0 == id && it.1 != Liveness::Up);
+        let missed = self.nodes.iter().filter(|it| it.report.is_some() && is_missed(it.info.id));
+        let names = Vec::from_iter(missed.map(|it| it.info.name.as_str()));
+        (!names.is_empty()).then(|| format!("it has no link to {}", names.join(", ")))
+    }
+
     fn map_shortage(&self) -> Option<String> {
         let maps = self.nodes.iter().filter_map(|node| node.report.as_ref()?.map.as_ref());
         let keepers =
@@ -394,6 +403,7 @@ impl fmt::Display for ClusterStatus {
             node.problems()
                 .iter()
                 .chain(&demoted)
+                .chain(&self.missing_links(node))
                 .try_for_each(|problem| write!(f, "\n{}: {problem}", node.info.name))?;
         }
         Ok(())
