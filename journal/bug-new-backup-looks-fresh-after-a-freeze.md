@@ -18,7 +18,7 @@ Any other node's age is too high, which taking the lowest puts right.
 | Date a marker no later than the start of a stall | A node can't see that a link was held up. |
 
 ## The test
-`a_node_that_wakes_does_not_take_old_markers_for_new_ones`, in the simulator.
+`a_node_that_wakes_does_not_take_old_markers_for_new_ones`, in the simulator. Its first form passed without the fix, since a simulated node reads its whole backlog before its clock. It now has the node read its clock first.
 
 ## What it cost
 A marker carries a list of nodes. A node that the follower can't reach reports an age that keeps growing, although its peers pass the markers on.

@@ -2,6 +2,7 @@
 
 use lanternpost_client::{ChangeStatus, ChatCommand, Command, Error, Person, Reply};
 use lanternpost_identity::AccountId;
+use lanternpost_node::Time;
 use lanternpost_node::backup::{Lag, STOPPED_MS};
 use lanternpost_replica::ShardId;
 use lanternpost_sim::{Backup, Setup, Who, World};
@@ -106,6 +107,9 @@ fn a_node_that_wakes_does_not_take_old_markers_for_new_ones() {
         world.follow();
         world.run_for(1_000);
         world.set_frozen(frozen, true);
+        // A real node reads its clock before it has read all that lies in its sockets.
+        let woken = Time { steady_ms: world.now_ms() + 7_000, unix_ms: 0 };
+        world.operate(frozen, move |node| node.advance(woken));
         world.run_for(3_000);
         let (folder, stopped_ms) = (world.stop_following(), world.now_ms());
         world.run_for(4_000);
