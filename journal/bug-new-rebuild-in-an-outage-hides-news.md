@@ -34,11 +34,22 @@ A node whose clock the others had overruled gave the time of their last readings
 The readings and the vote now run on by the node's steady clock, so it is behind only by the delay of a link. Both seeds pass, and it costs nothing.
 `a_node_whose_clock_is_overruled_keeps_pace_with_the_others` found a message dated 162 ms wrong without that.
 
+Seed 31820 at `53d1cd1` seemed to need no wrong clock, because the trace did not mention nodes' clocks, as it now does. One had been set back by three days, and that node's sign-in was 208 ms behind.
+With only that change applied, the same story has it 4 ms behind, and passes.
+
 ## What is left
 Both edges need a clock that no vote corrects: most nodes' at once, or one that is less than 2 s out. A slow one can repeat a message that the silent shard took in the moments before the cache was lost. A message that is taken for history is in `history`, but no `watch` or `sync` prints it.
 - `known_issue_a_rebuild_in_an_outage_shows_what_is_sent_after_the_clocks_were_set_back`
 - `known_issue_a_rebuild_in_an_outage_shows_nothing_again_although_two_clocks_stray_apart`
 
-**No fix is possible for the kind.** Let a shard be out of reach of the device's node, and go on serving others. In one run a message is saved there a second before the rebuild, by a right clock. In another it is saved a second
-after, by a clock that is 2 s slow. No word passes between the two sides meanwhile, so every node and device holds the same bytes in both runs, and the message is history in one and news in the other.
-A counter that nodes pass on in place of a time would not differ either. Only a rebuild that waits for every shard, as a link does, has no such pair of runs, and it would hide all that the healthy shards take until then.
+**We first argued that no fix is possible.** Let a shard be out of reach of the device's node, and go on serving others. In one run a message is saved there a second before the rebuild, by a right clock. In another it is saved a second
+after, by a clock that is 2 s slow. No word passes between the two sides meanwhile, so we held that every node and device has the same bytes in both runs.
+
+A model review found the gap. The nodes' steady clocks do differ between those runs, and once the sides meet they could compare how long ago each thing happened. The argument holds only if that knowledge is lost too,
+as when the nodes of one side restart and their wall clocks change meanwhile. Neither test has such a restart.
+
+**The attempt.** So we kept each node's time from ever running slower than its steady clock. Both tests above then gave the right answer. But a date that had once been too far ahead stayed so for good, even after
+the clocks were set right, and four tests of dates failed, among them `a_wrong_vote_ends_once_the_two_nodes_that_are_left_agree`. With all nodes restarted as their clocks went back, the message was still hidden. It was undone.
+
+The date that people see must be able to go back, and the time that draws this line must not. So a fix needs a second time in every stored entry, such as the cluster's running time. That changes the stored record and the command,
+and the running time is itself only good to 1 s. It is not built. Only a rebuild that waits for every shard, as a link does, needs no time at all, and it would hide all that the healthy shards take until then.
