@@ -60,6 +60,18 @@ A second look weighed two more ways, by reading only. The removal could sign the
 Or a removal could sign the tips, and the store could hold the member's messages back once the removal had been overtaken, as it does key records. That would stop the outrunning, but not the attack: the past member can
 leave instead, and then it is the one who signs the tips, in as many versions as the store needs. The next key record would have to name the leaving, and no one's last messages could be shown to a later reader until that record came.
 
+### The attempt that was built, and why none can work
+
+We then built the most promising form, which has no waiting in it. A removal signed the tip of each of the removed account's chains as the admin held them, and a reader showed nothing past those tips.
+It made the test above pass. It was taken out again, for two reasons.
+
+It lost saved messages with an honest store. A message can be saved while the removal is on its way, and later readers then never showed it. 4 of 300 seeds of `devices` failed, which all pass without it, as did one older scripted test.
+`a_message_that_overtakes_its_authors_removal_is_in_a_later_readers_history` shows that race. Having the store refuse such a removal would mend it, but would let the member outrun its removal.
+
+And it did not stop the attack. The store gives the reader the log up to the removal, then the new message, and only then the removal. Until then the reader has the very bytes of an honest log in which the member never went and wrote that
+message, which it must show. So nothing that a removal, or any later entry, could sign can keep the message from being shown. It could at most be taken out of history afterwards.
+`known_issue_a_store_that_withholds_a_removal_cannot_let_the_removed_member_post` shows this, and failed in the same way with the tips.
+
 ## Attempts to break the rule on past members
 
 A model review looked for an honest message that the rule would hide, and found none. In the simulator, a message waited for another chat while its author left or was removed, with and without a new key, a restart and a return

@@ -383,6 +383,37 @@ fn known_issue_a_store_that_lies_cannot_date_a_past_members_message_back_for_a_l
     assert!(!texts.contains(&"late".to_owned()), "a past member has posted");
 }
 
+/// Until it gets the removal, the reader has the very bytes of a log from which bob never went.
+#[test]
+#[should_panic(expected = "a past member has posted")]
+fn known_issue_a_store_that_withholds_a_removal_cannot_let_the_removed_member_post() {
+    let (mut world, [ada, bob, cyd], chat) = club(11);
+    world.say(bob, "club", "hello");
+    world.sync(cyd);
+    let before = log(&mut world, ada, chat);
+    let late = seal(&mut world, bob, &before, Some(b"\x01\0late"));
+    withhold(&mut world, cyd, move |it| it.seq >= late.seq);
+    world.chat(ada, remove(chat, "bob"));
+    push(&mut world, cyd, &late);
+    assert_eq!(world.shown(cyd), ["hello"], "a past member has posted");
+}
+
+#[test]
+fn a_message_that_overtakes_its_authors_removal_is_in_a_later_readers_history() {
+    let (mut world, [ada, bob], chat) = club(11);
+    world.say(bob, "club", "hello");
+    world.sync(ada);
+    on_appends(&mut world, ada, Verdict::Hold, |_| true);
+    let removal = world.start(ada, Command::Chat(remove(chat, "bob")));
+    world.run_for(200);
+    world.say(bob, "club", "just in time");
+    world.release();
+    world.finish(removal).expect("bob is removed");
+    world.rebuild(ada);
+    world.run_for(5_000);
+    assert_eq!(world.texts(ada, "club"), ["hello", "just in time"]);
+}
+
 #[test]
 fn a_removed_devices_later_version_stops_an_account_no_longer_than_the_store_lies() {
     let (mut world, [ada, bob], chat) = club(12);
