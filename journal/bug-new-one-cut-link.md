@@ -38,3 +38,7 @@ Health was only the leader's view of each voter, and no one asked whether the fo
 
 Two voters whose heartbeats say that they lack a link now count as one, though never so that a serving shard is called unavailable. `status` also names the missing link.
 `shards_are_short_of_a_replica_while_two_followers_do_not_reach_each_other` shows it. The answer errs on the safe side: either end of the cut could be stopped, and is said to be needed too.
+
+The same tester found that each change of the map handed shards back to both ends for 3 s, since no peer's map matched for a moment. A peer with another map now starts no count, and ends none.
+`a_change_of_the_map_hands_nothing_back_to_the_ends_of_a_cut` shows it. It also suspected that a full leader would have no heir if both its fellows lacked a link, and the simulator bore that out.
+A heartbeat now says whether a cut is all that ails its sender. The test is `a_full_leader_hands_over_although_its_fellows_lack_a_link`.
