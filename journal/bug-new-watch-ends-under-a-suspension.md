@@ -14,3 +14,7 @@ It now warns of the suspension or the bar, says `offline`, and tries again every
 
 ## What it cost
 A script can no longer tell a suspension by the exit code of `watch`. `sync` still exits 3.
+
+## A second form
+An independent model tester found, on real processes, that `watch` still ended in an outage if it was the first command after its link had been approved. Every command first finishes such a link, and that was outside the loop that waits.
+`watch` now says `offline` and tries that again too. `a_watch_that_has_a_link_to_finish_waits_out_an_outage` shows it, on a model of the device.

@@ -147,8 +147,8 @@ impl App {
     }
 
     async fn dispatch(&self, command: Command, out: &Out) -> Result<Outcome, Error> {
-        // A send may have been told to wait for the cluster, and so asks for itself.
-        if command.needs_account() && !matches!(command, Command::Send(_)) {
+        // A watch waits for the cluster, and a send may have been told to, so those ask for themselves.
+        if command.needs_account() && !matches!(command, Command::Send(_) | Command::Watch(_)) {
             self.me().await?;
         }
         match command {
@@ -179,7 +179,7 @@ impl App {
             Command::KeepDraft { chat, draft } => self.keep_draft(&chat, draft).await,
             Command::Drafts => self.list_drafts(out).await,
             Command::Sync(from) => self.sync(from, out).await,
-            Command::Watch(from) => self.watch(from, out).await,
+            Command::Watch(from) => self.join_and_watch(from, out).await,
             Command::Follow => self.follow(out).await,
             Command::CatchUp => {
                 held::despite_held(self.catch_up(out).await).map(|()| Outcome::Done)

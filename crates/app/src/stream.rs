@@ -90,6 +90,21 @@ impl App {
         reader.end(caught_up).await
     }
 
+    /// Only the cluster can say that a link which was left waiting has been approved.
+    pub(crate) async fn join_and_watch(&self, from: Resume, out: &Out) -> Result<Outcome, Error> {
+        while let Err(error) = self.me().await {
+            if error != Error::Unreachable {
+                return Err(error);
+            }
+            out.emit(Event::Offline).await?;
+            tokio::select! {
+                () = out.stopped() => return Ok(Outcome::Done),
+                () = sleep(RETRY_GAP) => {}
+            }
+        }
+        self.watch(from, out).await
+    }
+
     pub(crate) async fn watch(&self, from: Resume, out: &Out) -> Result<Outcome, Error> {
         let mut reader = Reader::new(self, from, out).await?;
         let mut pulse = self.device.pulse();
@@ -862,6 +877,21 @@ mod tests {
             offline = offline_until_ready => assert_eq!(offline, 3, "at first, and after each sync that fails"),
             ended = app.watch(Resume { after: Some("start".into()) }, &out) => panic!("it was not said: {:?}", ended.err()),
         }
+    }
+
+    #[tokio::test]
+    async fn a_watch_that_has_a_link_to_finish_waits_out_an_outage() {
+        let answers = std::sync::Mutex::new(vec![Error::NoAccount, Error::Unreachable]);
+        let mut app = crate::model::app(Path::new("unused"), move |command| match command {
+            Ask::Status => Err(answers.lock().unwrap().pop().unwrap()),
+            _ => Err(Error::NoAccount),
+        });
+        app.me = Default::default();
+        let (out, mut lines) = Out::channel();
+        let watch = crate::Command::Watch(Resume { after: None });
+        let (ended, line) = tokio::join!(app.run(watch, out), lines.recv());
+        assert_eq!(serde_json::to_value(line).unwrap()["event"], "offline");
+        assert_eq!(ended.err(), Some(Error::NoAccount));
     }
 
     #[tokio::test]
