@@ -175,3 +175,98 @@ fn known_issue_a_return_outlasts_a_restore_although_its_account_slept_through_it
     [bob, cyd].into_iter().for_each(|who| wake(&mut world, who));
     assert_eq!(members(&mut world, bob, chat), "bob cyd", "a member is put out");
 }
+
+/// Ada leaves after the backup, and bob, who is then the admin, adds her again.
+fn admin_leaves_and_returns(seed: u64) -> (World, [Who; 3], ChatId, lanternpost_sim::Backup) {
+    let (mut world, [ada, bob, cyd], chat) = club(seed);
+    let backup = world.back_up();
+    world.chat(ada, leave(chat));
+    world.chat(bob, add(chat, "ada"));
+    (world, [ada, bob, cyd], chat, backup)
+}
+
+#[test]
+fn an_admin_who_left_and_returned_does_not_get_the_post_back_by_a_restore() {
+    for sleeper in [None, Some(0), Some(1), Some(2)] {
+        let (mut world, all, chat, backup) = admin_leaves_and_returns(10);
+        let asleep = Vec::from_iter(sleeper.map(|at| all[at]));
+        for round in 0..2 {
+            restore(&mut world, &backup, &asleep);
+            asleep.iter().for_each(|&who| wake(&mut world, who));
+            for who in all {
+                assert_eq!(members(&mut world, who, chat), "bob cyd ada", "{sleeper:?} {round}");
+                let text = format!("{round} from {}", who.0);
+                world.say(who, "club", &text);
+                all.iter().for_each(|&it| _ = world.sync(it));
+                assert_eq!(all.map(|it| reads(&mut world, it, &text)), [true; 3]);
+            }
+        }
+    }
+}
+
+#[test]
+fn an_admin_who_returned_and_has_succeeded_again_keeps_the_post() {
+    let (mut world, [ada, bob], chat) = club(11);
+    let backup = world.back_up();
+    for (leaver, admin, name) in [(ada, bob, "ada"), (bob, ada, "bob")] {
+        world.chat(leaver, leave(chat));
+        world.chat(admin, add(chat, name));
+    }
+    restore(&mut world, &backup, &[]);
+    assert_eq!([ada, bob].map(|who| members(&mut world, who, chat)), ["ada bob"; 2]);
+}
+
+#[test]
+#[should_panic(expected = "the wrong member is the admin")]
+fn known_issue_an_admin_who_left_and_returned_loses_the_post_although_it_writes_a_key_first() {
+    let (mut world, [ada, bob, cyd], chat, backup) = admin_leaves_and_returns(12);
+    restore(&mut world, &backup, &[bob]);
+    world.chat(ada, add(chat, "cyd"));
+    wake(&mut world, bob);
+    world.say(bob, "club", "hello");
+    assert_eq!(members(&mut world, cyd, chat), "bob cyd ada", "the wrong member is the admin");
+}
+
+#[test]
+#[should_panic(expected = "the wrong member is next")]
+fn known_issue_a_member_who_left_and_returned_does_not_get_its_seniority_back_by_a_restore() {
+    let (mut world, [ada, bob, cyd], chat) = club(13);
+    let backup = world.back_up();
+    world.chat(bob, leave(chat));
+    world.chat(ada, add(chat, "bob"));
+    restore(&mut world, &backup, &[]);
+    assert_eq!(members(&mut world, cyd, chat), "ada cyd bob", "the wrong member is next");
+}
+
+#[test]
+#[should_panic(expected = "an addition is undone")]
+fn known_issue_an_addition_by_an_admin_whose_leaving_is_lost_is_refused_or_holds() {
+    let (mut world, [ada, bob], chat) = club(14);
+    world.sign_up("eve");
+    let tablet = world.link(&[ada]);
+    let backup = world.back_up();
+    world.crash(tablet);
+    world.chat(ada, leave(chat));
+    restore(&mut world, &backup, &[ada, bob]);
+    wake(&mut world, tablet);
+    let added = world.call(tablet, lanternpost_client::Command::Chat(add(chat, "eve")));
+    [ada, bob].into_iter().for_each(|who| wake(&mut world, who));
+    let all = if added.is_ok() { "bob eve" } else { "bob" };
+    assert_eq!(members(&mut world, bob, chat), all, "an addition is undone");
+}
+
+#[test]
+fn someone_who_has_left_is_shown_as_out_of_a_group_that_is_founded_anew_without_them() {
+    let (mut world, [ada, bob], _) = club(15);
+    let before = world.back_up();
+    let chat = world.create_group(ada, "later", &["bob"]);
+    let with_bob = world.back_up();
+    world.chat(bob, leave(chat));
+    // The second restore comes before bob's leaving is back.
+    on_appends(&mut world, bob, Verdict::Drop, |_| true);
+    restore(&mut world, &with_bob, &[ada]);
+    restore(&mut world, &before, &[bob]);
+    world.filter(|_, _| Verdict::Pass);
+    [ada, bob].into_iter().for_each(|who| wake(&mut world, who));
+    assert_eq!([ada, bob].map(|who| members(&mut world, who, chat)), ["ada"; 2]);
+}

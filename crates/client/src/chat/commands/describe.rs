@@ -95,7 +95,10 @@ fn best_known_members(
     {
         return Members::stated(&chat, record).ok();
     }
-    conversation.members.last_members(&cx.db).or_else(|| {
+    // They may be from a restored log, which lacked this account's departure.
+    let has_gone = conversation.members.ledger().has_departed(&cx.db, &me);
+    let last = conversation.members.last_members(&cx.db);
+    last.map(|it| if has_gone { it.after_leave(&me).unwrap_or(it) } else { it }).or_else(|| {
         let peer = peer.or((chat == ChatId::direct(&me, &me)).then_some(me))?;
         let accounts: Vec<_> = BTreeSet::from([me, peer]).into_iter().collect();
         Members::founded(Origin::Direct, &me, &accounts).ok()

@@ -456,6 +456,16 @@ impl Ledger {
         (change.is_out && date == change.date).then_some(signed)
     }
 
+    /// The date of the leaving before `change`, and that leaving as it was signed, if it is a return.
+    pub fn leaving_before(self, db: &Db, change: &Change) -> Option<(u64, SignedLeaving)> {
+        let kept = db.get(&Table::Leavings.of(self.chat).bytes(&change.account.0));
+        kept.filter(|(date, _)| !change.is_out && *date < change.date)
+    }
+
+    pub fn has_departed(self, db: &Db, account: &AccountId) -> bool {
+        self.latest(db, account).is_some_and(|it| it.is_out)
+    }
+
     /// Takes back the joining of `account`, which leaves the departure before it, if any.
     pub fn disown(self, db: &mut Db, account: AccountId) {
         if let Some(change) = self.latest(db, &account).filter(|change| !change.is_out) {

@@ -262,7 +262,8 @@ impl Progress {
         let is_admin = present.get(&me)?.admin;
         let change = of_others(Act::Remove).or(of_others(Act::Add)).filter(|_| is_admin);
         let given_back = || self.give_back(cx, members, &present, lost);
-        change.or_else(given_back).or_else(|| alone(Act::Leave)).or_else(|| {
+        let leaving = || alone(Act::Leave).or_else(|| self.succeed(cx, members, &present));
+        change.or_else(given_back).or_else(leaving).or_else(|| {
             let changes = ledger.changes(&cx.db);
             // The admin answers for the others, and its successor for the admin. The admin answers
             // for itself too, to those whom it has added.
@@ -309,6 +310,24 @@ impl Progress {
             return Some(of_admin);
         }
         step(lost.first()?)
+    }
+
+    /// The admin's leaving to give back, if its return was lost too, so that only the post is wrong.
+    /// That falls to the rightful admin alone, who can then repeat the return at once.
+    fn succeed(&self, cx: &Ctx, members: &MemberState, present: &Members) -> Option<ReplayStep> {
+        let (me, ledger) = (cx.me().account, members.ledger());
+        let admin = present.list.iter().find(|member| member.admin)?.account;
+        if self.failed.contains(&admin) || !present.after_leave(&admin).ok()?.get(&me)?.admin {
+            return None;
+        }
+        let mut stays = ledger.changes(&cx.db).into_iter().filter(|change| !change.is_out);
+        stays.next().filter(|longest| longest.account == me)?;
+        let back = stays.find(|change| change.account == admin)?;
+        let (date, leaving) = ledger.leaving_before(&cx.db, &back)?;
+        let is_lost = leaving.follows(members.roster.last_joining)
+            && !ledger.may_be_reused(&back, cx.restores() << ERA_SHIFT);
+        let act = Act::GiveBack(Box::new(leaving));
+        is_lost.then(|| ReplayStep { when: (date, None), act, accounts: vec![admin] })
     }
 }
 
