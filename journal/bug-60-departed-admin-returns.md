@@ -98,6 +98,7 @@ The tests are in `crates/sim/tests/chats/new_admins.rs`, and each fails without 
 | Adding a member again cost them their seniority at a restore, so the wrong member succeeded. Restating had brought that in. | A device keeps the date at which the stay began, and repeats joinings in that order. | `adding_a_member_again_does_not_cost_it_its_seniority` |
 | Removing an admin who had left made members drop the signed leaving. Restating had brought that in too. | The leaving is kept. | `a_leaving_is_given_back_although_the_successor_has_removed_its_author_since` |
 | A device that would not take its new admin's record said that the cluster did not answer. | It gives the cause. | `a_device_that_cannot_trust_the_admin_who_added_it_says_so` |
+| Someone had left, one restore seated them again, and after a second the group was founded anew without them. Their device listed them as a member. | The remembered members are shown without an account that knows of its own departure. | `someone_who_has_left_is_shown_as_out_of_a_group_that_is_founded_anew_without_them` |
 | A refusal promised an end once the admin connects, although a new admin may not know what was lost. | In such a group it also names the remedy that always works. | `a_refusal_does_not_promise_that_a_new_admin_can_end_it` |
 
 The first fix alone made the fourth form more common, since a joiner now keeps joinings that have ended unseen. The stories showed that at once.
@@ -127,7 +128,8 @@ And someone whose whole stay a restore has lost takes no record from an admin wh
 All these need a lost joining as well as a change of admin. About 4 in 100 stories end in one of them. So the mode `restores` exempts a group from the check of its members only if its creator has left, and
 a restore has lost a joining there or a departed admin has made one. Even there, all devices that can send must list the same members, and a refusal must give its true cause.
 
-A device that never saw the admin go can't know any of this.
+A device that never saw the admin go can't know any of this. That includes the admin's own other device. Its `group add` succeeds while the leaving is lost, and the members who know better then put the newcomer out as a guest
+(`known_issue_an_addition_by_an_admin_whose_leaving_is_lost_is_refused_or_holds`). Neither that device nor the store holds anything to refuse it by, and letting the addition stand would bring the first form back.
 
 A member who dates its leaving back is still added again in a group that has been through a restore. It looks just
 like a sleeping device that repeats a leaving from before its account's return.

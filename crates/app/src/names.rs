@@ -130,9 +130,16 @@ impl App {
                 if !matches!(self.chat_info(typed).await, Err(Error::NotFound(_))) {
                     return Ok(chat);
                 }
+                let open = || self.device.call(Ask::Chat(ChatCommand::Open(chat.clone())));
                 tokio::select! {
-                    synced = self.device.call(Ask::Sync) => despite_held(synced)?,
-                    Ok(_) = self.device.call(Ask::Chat(ChatCommand::Open(chat.clone()))) => {}
+                    synced = self.device.call(Ask::Sync) => {
+                        // A sync that is complete has still passed over a muted group.
+                        if synced.is_ok() && self.chat_info(typed).await.is_err() {
+                            _ = open().await;
+                        }
+                        despite_held(synced)?;
+                    }
+                    Ok(_) = open() => {}
                 }
             }
         }

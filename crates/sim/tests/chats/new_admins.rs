@@ -26,6 +26,26 @@ fn a_joiner_whose_joining_is_repeated_remembers_who_joined_after_it() {
 }
 
 #[test]
+fn a_joiner_whose_joining_is_repeated_after_a_rollback_remembers_who_joined_after_it() {
+    for lost_messages in [0, 5] {
+        let (mut world, [ada], chat) = club(16);
+        let [bob, cyd] = ["bob", "cyd"].map(|name| world.sign_up(name).0);
+        let disks = world.copy_disks();
+        say_all(&mut world, ada, "club", &numbered(lost_messages));
+        world.chat(ada, add(chat, "bob"));
+        world.chat(ada, leave(chat));
+        world.chat(bob, add(chat, "cyd"));
+        world.run_for(500);
+        world.roll_back(disks);
+        world.run_for(10_000);
+        assert_eq!([bob, cyd].map(|who| members(&mut world, who, chat)), ["bob cyd"; 2]);
+        world.say(cyd, "club", "hello");
+        world.sync(bob);
+        assert!(reads(&mut world, bob, "hello"));
+    }
+}
+
+#[test]
 fn adding_a_member_again_does_not_cost_it_its_seniority() {
     for leaves_first in [false, true] {
         let (mut world, [ada], chat) = club(2);
@@ -197,7 +217,7 @@ fn an_admin_who_left_and_returned_does_not_get_the_post_back_by_a_restore() {
                 assert_eq!(members(&mut world, who, chat), "bob cyd ada", "{sleeper:?} {round}");
                 let text = format!("{round} from {}", who.0);
                 world.say(who, "club", &text);
-                all.iter().for_each(|&it| _ = world.sync(it));
+                all.iter().for_each(|&it| world.sync(it));
                 assert_eq!(all.map(|it| reads(&mut world, it, &text)), [true; 3]);
             }
         }

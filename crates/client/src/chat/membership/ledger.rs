@@ -217,7 +217,7 @@ impl Ledger {
             false => self.guests_of_change(db, (row, date), record, (me, is_new)),
         };
         if joins && record.generation > 1 {
-            self.join(db, record, (date, row.seq), (me, is_new));
+            self.join(db, record, (date, row.seq), (me, known));
         }
         let is_usurper = is_new && !joins && self.is_back_by_loss(db, &row.author.account, row.seq);
         let (seated, absent) = restated(record, &row.author.account);
@@ -496,10 +496,13 @@ impl Ledger {
         db: &mut Db,
         record: &KeyRecord,
         (date, seq): (u64, u64),
-        (me, is_news): (AccountId, bool),
+        (me, known): (AccountId, Option<Dated>),
     ) {
+        let is_news = known.is_none_or(|it| !it.is_counted);
         let own = self.latest(db, &me);
         let was_seen = own.is_some_and(|it| it.date >= date);
+        // This holds after a rollback too, when the repeat's place says nothing.
+        let repeats_own_stay = known.is_some() && was_seen && own.is_some_and(|it| !it.is_out);
         let went = own.filter(|it| it.is_out && it.logged.0 == self.reading);
         let seated: BTreeSet<_> = record.roster.iter().map(|seat| seat.account).collect();
         for change in self.changes(db) {
@@ -512,7 +515,7 @@ impl Ledger {
             let is_repeated = is_later && record.added.contains(&change.account);
             let is_overridden = match change.logged {
                 (reading, place) if reading == self.reading => place < seq && !is_repeated,
-                _ => is_news && !change.is_out && !is_later,
+                _ => is_news && !change.is_out && !is_later && !repeats_own_stay,
             };
             if is_overridden && change.is_out {
                 let joining = self.new_change((LONG_AGO, seq), false, 0, change.account);
