@@ -20,8 +20,10 @@ pub(crate) fn app(
     let device = Device::answered_by(home, move |command| {
         let mut rows = rows.lock().unwrap();
         std::future::ready(match command {
-            Command::AppRead { from, to, backward: false, limit } => {
-                let read = rows.range(from..to).take(limit);
+            Command::AppRead { from, to, backward, limit } => {
+                let mut range = rows.range(from..to);
+                let next = || if backward { range.next_back() } else { range.next() };
+                let read = std::iter::from_fn(next).take(limit);
                 Ok(Reply::AppRows(read.map(|(key, value)| (key.clone(), value.clone())).collect()))
             }
             Command::AppWrite { expect, batch } => {

@@ -235,7 +235,7 @@ impl App {
     pub(crate) async fn export(&self, chat: Option<String>, out: &Out) -> Result<Outcome, Error> {
         // An export is taken for the whole history, so one that may not be has not succeeded.
         let (outcome, mut index) = (self.try_to_catch_up(out).await?, self.index().await?);
-        for chat in self.summaries(&index, chat.as_deref()).await? {
+        for chat in self.summaries(&index, chat.as_deref(), true).await? {
             let id = chat.chat;
             out.emit(Line::Chat(Box::new(chat))).await?;
             print(&mut index, id, 0..u64::MAX, usize::MAX, out).await?;
@@ -248,7 +248,7 @@ impl App {
         if self.syncs {
             self.learn_names().await?;
         }
-        let chats = self.summaries(&index, None).await?;
+        let chats = self.summaries(&index, None, false).await?;
         let chats = chats.into_iter().filter(|chat| chat.request || !requests);
         out.finish(chats.map(|chat| Line::Chat(Box::new(chat)))).await
     }
@@ -260,21 +260,28 @@ impl App {
         }
     }
 
-    /// The conversations worth listing: not those with blocked accounts, nor bare settings.
-    async fn summaries(&self, index: &Index, only: Option<&str>) -> Result<Vec<Chat>, Error> {
+    /// The conversations worth listing: not those with blocked accounts, nor bare settings. A list
+    /// that `is_whole` leaves out no message that is shown, such as one's own to a blocked account.
+    async fn summaries(
+        &self,
+        index: &Index,
+        only: Option<&str>,
+        is_whole: bool,
+    ) -> Result<Vec<Chat>, Error> {
         let (me, settings) = (self.me().await?.account, index.settings());
         let infos = self.selected(only).await?;
         let circle = Circle::new(me, settings, &infos);
         let mut chats = Vec::new();
         for info in infos {
             let welcome = circle.welcome(index, &info).await?;
-            if only.is_none() && welcome == Welcome::Blocked {
+            let is_blocked = welcome == Welcome::Blocked;
+            if only.is_none() && is_blocked && !is_whole {
                 continue;
             }
             let request = welcome <= Welcome::Request && !info.has_quit;
             let own = !info.group && info.members.len() == 1;
             let chat = summarise(index, me, info, request).await?;
-            if only.is_some() || !own || chat.last.is_some() {
+            if only.is_some() || !(own || is_blocked) || chat.last.is_some() {
                 chats.push(chat);
             }
         }
@@ -366,10 +373,12 @@ mod tests {
     use std::sync::Arc;
     use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-    use lanternpost_client::{ChatReply, Reply};
+    use lanternpost_client::{ChatMember, ChatReply, Content, MessageId, Reply};
 
     use super::*;
+    use crate::Standing;
     use crate::device::Device;
+    use crate::note::{Note, Setting};
 
     /// How a sync ends, and after how many timeouts, if its one page takes `needed` of them.
     async fn slow_sync(needed: u32, ago_ms: Option<u64>) -> (Result<(), Error>, u32) {
@@ -404,6 +413,72 @@ mod tests {
             assert_eq!(slow_sync(3, ago_ms).await, (Err(Error::NotCurrent), 1));
         }
         assert_eq!(slow_sync(99, Some(100)).await, (Err(Error::NotCurrent), 1 + MAX_TRICKLES));
+    }
+
+    #[tokio::test]
+    async fn an_export_has_ones_own_messages_to_a_blocked_account_and_none_of_theirs() {
+        let [me, bob, pest] = [1, 2, 3].map(|byte| AccountId([byte; 32]));
+        let block = |account| {
+            let (name, standing) = (String::new(), Standing::Blocked);
+            (me, me, Content::from(Note::Setting(Setting::Person { account, name, standing })))
+        };
+        let said = [(me, bob, "mine"), (bob, bob, "his"), (pest, pest, "spam")];
+        let said = said.map(|(account, with, text)| (account, with, text.into()));
+        let all = said.into_iter().chain([bob, pest].map(block)).zip(1..);
+        let all = Vec::from_iter(all.map(|((account, with, content), position)| Message {
+            id: MessageId([position as u8; 16]),
+            chat: ChatId::direct(&me, &with),
+            seq: position,
+            account,
+            from: "name".into(),
+            device: Default::default(),
+            n: position,
+            at_ms: 0,
+            content,
+            position,
+            former_seqs: Vec::new(),
+            trail: 0,
+            is_repair: false,
+        }));
+        let info = move |with| ChatInfo {
+            chat: ChatId::direct(&me, &with),
+            title: String::new(),
+            group: false,
+            creator: None,
+            added_by: None,
+            has_quit: false,
+            members: [me, with]
+                .map(|account| ChatMember { account, name: "name".into(), admin: false })
+                .into(),
+            left: false,
+            answered: with == bob,
+            last_seq: 0,
+            last_at_ms: 0,
+        };
+        let app = crate::model::app(Path::new("unused"), move |command| {
+            let since = |after| all.iter().filter(move |it| it.position > after).cloned();
+            let Ask::Chat(command) = command else { return Err(Error::Unreachable) };
+            Ok(Reply::Chat(match command {
+                ChatCommand::Era => ChatReply::Era(0),
+                ChatCommand::Recorded { after, .. } => {
+                    ChatReply::Recorded(since(after).map(|it| (it.position, it)).collect())
+                }
+                ChatCommand::History { .. } => ChatReply::Messages(Vec::new()),
+                ChatCommand::List => ChatReply::Chats([bob, pest].map(info).into()),
+                _ => return Err(Error::Unreachable),
+            }))
+        });
+        assert!(app.summaries(&app.index().await.unwrap(), None, false).await.unwrap().is_empty());
+        let (out, mut lines) = Out::channel();
+        let reading = async {
+            let mut texts = Vec::new();
+            while let Some(line) = lines.recv().await {
+                texts.push(serde_json::to_value(line).unwrap()["text"].as_str().map(String::from));
+            }
+            texts
+        };
+        let (outcome, texts) = tokio::join!(async move { app.export(None, &out).await }, reading);
+        assert_eq!((outcome, texts), (Ok(Outcome::Done), vec![None, Some("mine".into())]));
     }
 
     #[test]
