@@ -37,7 +37,10 @@ An independent model tester found this regression, on real processes. Once the n
 Health was only the leader's view of each voter, and no one asked whether the followers reached each other.
 
 Two voters whose heartbeats say that they lack a link now count as one, though never so that a serving shard is called unavailable. `status` also names the missing link.
-`shards_are_short_of_a_replica_while_two_followers_do_not_reach_each_other` shows it. The answer errs on the safe side: either end of the cut could be stopped, and is said to be needed too.
+`shards_are_short_of_a_replica_while_two_followers_do_not_reach_each_other` shows it.
+
+At first `status` then said that losing either end of the cut would stop shards too, since it took one from the leader's count for any loss. It now counts the linked voters that would be left, if missing links explain that count and no voter is catching up.
+`beside_one_cut_link_only_the_node_that_reaches_both_ends_is_needed` shows it. `safe-to-stop` still fails at every node, as it does whenever a shard is short of a replica.
 
 The same tester found that each change of the map handed shards back to both ends for 3 s, since no peer's map matched for a moment. A peer with another map now starts no count, and ends none.
 `a_change_of_the_map_hands_nothing_back_to_the_ends_of_a_cut` shows it. It also suspected that a full leader would have no heir if both its fellows lacked a link, and the simulator bore that out.

@@ -91,6 +91,16 @@ impl NodeStatus {
         voting.map(|shard| (self.info.id, shard.shard))
     }
 
+    /// Whether it answers the operator, and says that it doesn't hear `other`.
+    fn misses(&self, other: &Self) -> bool {
+        let mut peers = self.report.iter().flat_map(|report| &report.status.peers);
+        peers.any(|it| it.0 == other.info.id && it.1 != Liveness::Up)
+    }
+
+    fn is_catching_up(&self) -> bool {
+        self.report.as_ref().is_some_and(|report| report.status.catching_up)
+    }
+
     fn problems(&self) -> Vec<String> {
         let Some(report) = &self.report else { return self.error.iter().cloned().collect() };
         report.unready.iter().chain(&report.status.waiting).cloned().collect()
@@ -141,6 +151,29 @@ fn out_of_reach(nodes: &BTreeMap<NodeId, NodeStatus>) -> Vec<(ShardId, (NodeId, 
 fn failure_domains(node: &NodeInfo) -> impl Iterator<Item = String> {
     let zone = (!node.zone.is_empty()).then(|| format!("zone {}", node.zone.to_lowercase()));
     [format!("node {}", node.name)].into_iter().chain(zone)
+}
+
+/// How many of `nodes` can work together. Two that don't reach each other count as one.
+fn linked(nodes: &[&NodeStatus]) -> usize {
+    let is_cut =
+        |at: usize| nodes[..at].iter().any(|it| it.misses(nodes[at]) || nodes[at].misses(it));
+    (0..nodes.len()).filter(|at| !is_cut(*at)).count()
+}
+
+/// What a shard can't do without, if it has `voters`, the `held` answer, and so many are `healthy`.
+fn needed(held: &[&NodeStatus], healthy: usize, voters: usize) -> BTreeSet<String> {
+    // A leader doesn't say which voters it has left out, so links are blamed only if nothing else can be.
+    let lacks_only_links = healthy == linked(held) && !held.iter().any(|it| it.is_catching_up());
+    let is_needed = |domain: &String| {
+        let mut rest = held.to_vec();
+        rest.retain(|node| failure_domains(&node.info).all(|it| it != *domain));
+        let left = match lacks_only_links {
+            true => linked(&rest),
+            false => healthy.saturating_sub(held.len() - rest.len()),
+        };
+        left * 2 <= voters
+    };
+    held.iter().flat_map(|node| failure_domains(&node.info)).filter(is_needed).collect()
 }
 
 impl ClusterStatus {
@@ -196,12 +229,8 @@ impl ClusterStatus {
                 status.too_few_nodes += usize::from(healthy == possible);
             }
             status.moving += usize::from(!shard.in_place);
-            let domains: Vec<_> = held().flat_map(|node| failure_domains(&node.info)).collect();
-            for domain in BTreeSet::from_iter(&domains) {
-                let lost = domains.iter().filter(|other| *other == domain).count();
-                if !is_majority(healthy.saturating_sub(lost)) {
-                    *risks.entry(domain.clone()).or_default() += 1;
-                }
+            for domain in needed(&Vec::from_iter(held()), healthy, shard.voters.len()) {
+                *risks.entry(domain).or_default() += 1;
             }
         }
         status.risks = risks.into_iter().map(|(losing, shards)| Risk { losing, shards }).collect();
@@ -238,9 +267,7 @@ impl ClusterStatus {
 
     /// Names the nodes that answer the operator, and that `node` doesn't hear.
     fn missing_links(&self, node: &NodeStatus) -> Option<String> {
-        let peers = &node.report.as_ref()?.status.peers;
-        let is_missed = |id| peers.iter().any(|it| it.0 == id && it.1 != Liveness::Up);
-        let missed = self.nodes.iter().filter(|it| it.report.is_some() && is_missed(it.info.id));
+        let missed = self.nodes.iter().filter(|it| it.report.is_some() && node.misses(it));
         let names = Vec::from_iter(missed.map(|it| it.info.name.as_str()));
         (!names.is_empty()).then(|| format!("it has no link to {}", names.join(", ")))
     }
@@ -425,6 +452,37 @@ mod tests {
         };
         let status = ClusterStatus::of(24, None, [(1, 8), (2, 8), (3, 0)].map(node).into());
         assert_eq!(status.best_addr().unwrap(), "n3:1");
+    }
+
+    /// What one shard can't do without, if node 3 leads it and counts `healthy_voters` of the three.
+    fn risks(healthy_voters: usize, cut: &[NodeId], behind: NodeId) -> Vec<String> {
+        let node = |id: NodeId| {
+            let (name, addr) = (format!("n{id}"), format!("n{id}:1"));
+            let (mut report, voters) = (Report::default(), vec![1, 2, 3]);
+            let role = if id == 3 { Role::Leader } else { Role::Follower };
+            let (shard, term, applied, in_place) = (0, 1, 0, true);
+            let missed = cut.iter().filter(|other| cut.contains(&id) && **other != id);
+            report.status.peers = missed.map(|other| (*other, Liveness::Down)).collect();
+            report.status.shards =
+                vec![ShardStatus { shard, role, term, applied, voters, healthy_voters, in_place }];
+            (report.status.node, report.status.catching_up) = (id, id == behind);
+            let unasked = unasked_node(&NodeInfo { id, name, addr, zone: String::new() });
+            (id, NodeStatus { state: Some(NodeState::Active), report: Some(report), ..unasked })
+        };
+        let status = ClusterStatus::of(1, None, [1, 2, 3].map(node).into());
+        status.risks.into_iter().map(|risk| risk.losing).collect()
+    }
+
+    #[test]
+    fn beside_one_cut_link_only_the_node_that_reaches_both_ends_is_needed() {
+        assert_eq!(risks(2, &[1, 2], 0), ["node n3"]);
+        assert!(risks(3, &[], 0).is_empty());
+        // A voter may be left out for another cause, and then the other end is needed too.
+        for cut in [&[1, 2][..], &[]] {
+            let risks = risks(2, cut, 2);
+            assert!(["node n1", "node n3"].iter().all(|it| risks.iter().any(|risk| risk == it)));
+        }
+        assert_eq!(risks(2, &[], 0).len(), 3);
     }
 
     #[test]
