@@ -17,4 +17,5 @@ The change of cluster can now come later than its command, so the driver renews 
 **Cost.** One sign-in. A home that has asked to join a cluster which has since gone can't be used for another, and the error says to use another folder.
 
 A code that is approved after its home has given it up still adds a device that never acts, as when the home is deleted. So does an approval that a replica which is cut off has not heard of. `device remove` ends either.
+`known_issue_a_code_that_its_home_has_given_up_adds_no_device` shows the first. No request withdraws an offer, and none was built. One would not help a deleted home, or an approver that has already fetched the offer.
 A program that passes another cluster's file when it opens the device is not checked, since nothing can be asked at that point.

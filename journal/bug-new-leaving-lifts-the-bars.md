@@ -18,3 +18,5 @@ For the same reason, bars still end when *other* devices remove the one that set
 `a_device_cannot_leave_while_that_would_lift_its_bars` shows it.
 
 **Cost.** One more round trip when a device removes itself. The check is the client's, so it does not see a removal that another process of the same home asks for at that very moment.
+`known_issue_a_device_cannot_leave_while_another_of_its_commands_sets_a_bar` shows that. The bar must be set between the check and the device's leaving.
+Having all removals of a home take turns was considered, and not built, since an urgent one would then wait behind one that awaits a shard.

@@ -17,3 +17,5 @@ Smaller first pages were considered. They would cost round trips on every good l
 The tester's case now ends well at its first try, in 20 s. `a_sync_outlasts_its_timeout_only_while_a_page_comes_in_and_not_for_ever` and `only_a_frame_that_takes_long_counts_as_a_trickle` show it.
 
 **Cost.** A sync that trickles and never shrinks its backlog ends after seven timeouts. Short answers still queue behind pages on such a line, so a removal may need a longer `--timeout` while a backlog is being read.
+`known_issue_a_removal_does_not_queue_behind_a_backlog_on_a_slow_line` shows that: 522 KB are sent ahead of the removal's answer, which takes 17 s at 240 kbit/s.
+A cure needs a second connection, or reads that are sized to the line's rate. Neither was tried.

@@ -365,3 +365,14 @@ fn a_home_gives_up_its_link_for_another_account_only_if_that_was_not_approved() 
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "a device that will never act was added")]
+fn known_issue_a_code_that_its_home_has_given_up_adds_no_device() {
+    let (mut world, [ada], _) = ada_with(9);
+    let (new, code) = world.offer("ada");
+    world.call(new, sign_up("cyd")).unwrap();
+    let approved = world.call(ada, Command::Approve { code });
+    let is_added = matches!(approved, Ok(Reply::Change(ChangeStatus::Done)));
+    assert!(!is_added, "a device that will never act was added");
+}

@@ -5,9 +5,9 @@ use std::rc::Rc;
 
 use lanternpost_client::{ChangeStatus, Command, Event, Reply, SendStatus};
 use lanternpost_sim::{Frame, Verdict, Who, World};
-use lanternpost_wire::{Answer, Failure, FromNode, NodeAddress, Notice, Outage, Request};
+use lanternpost_wire::{Answer, Failure, FromNode, NodeAddress, Notice, Outage, Request, encode};
 
-use crate::{ada_with, count_events};
+use crate::{ada_with, count_events, id};
 
 /// Counts the calls of one kind that devices make from now on.
 fn count_calls(world: &mut World, kind: fn(&Request) -> bool) -> Rc<RefCell<usize>> {
@@ -259,4 +259,36 @@ fn proposals_are_announced_and_ended_although_their_notices_are_lost() {
     world.call(a, Command::Decline(waiting[0].proposal)).expect("it is taken back");
     lose_track(&mut world, "cyd");
     assert_eq!(count_events(&world, b, |event| matches!(event, Event::ProposalEnded(_))), 1);
+}
+
+#[test]
+#[should_panic(expected = "a short answer waits behind")]
+fn known_issue_a_removal_does_not_queue_behind_a_backlog_on_a_slow_line() {
+    /// What a line of 240 kbit/s carries in a command's 10 s.
+    const CARRIED: usize = 300_000;
+    let (mut world, [phone, lost], _) = ada_with(1);
+    let (bob, lost) = (world.sign_up("bob").0, id(&mut world, lost));
+    world.say(phone, "@bob", "hello");
+    world.crash(phone);
+    (0..300).for_each(|_| _ = world.say(bob, "@ada", &"x".repeat(2_000)));
+    // Long pages never arrive, so that none leads to a read of the next.
+    let (mut queued, ahead) = (0, Rc::new(RefCell::new(None)));
+    let noted = ahead.clone();
+    world.filter(move |who, frame| match frame {
+        Frame::Down(frame, Some(Request::Read(_))) if who == phone => {
+            let bytes = encode(&*frame).len();
+            queued += bytes;
+            if bytes > 30_000 { Verdict::Hold } else { Verdict::Pass }
+        }
+        Frame::Down(_, Some(Request::Submit(_))) if who == phone => {
+            noted.borrow_mut().get_or_insert(queued);
+            Verdict::Pass
+        }
+        _ => Verdict::Pass,
+    });
+    world.restart(phone);
+    world.run_for(500);
+    world.call(phone, Command::Remove(vec![lost])).ok();
+    let ahead = ahead.borrow().expect("the removal was answered");
+    assert!(ahead < CARRIED, "a short answer waits behind {ahead} bytes");
 }
