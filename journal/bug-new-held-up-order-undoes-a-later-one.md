@@ -22,3 +22,8 @@ Of the nodes that are ready, a command now asks one that reaches the most leader
 
 ## What it cost
 One more question for each of these commands, a new request between nodes, and a key for each account that an operator has changed. The requests of version 0.2.0's `drain`, `resume` and `remove` are still taken, without this guard.
+
+## Attempts to break it
+An independent model tester, on real processes, resumed a node that had been down for long. The map changed up to 408 times in 24 s. The node was found dead again before the asker saw it active, so the request counted as overtaken, and was repeated.
+The map had flipped before this fix too, for a shorter time. A dead node is one that is not drained, so a `resume` now leaves it as it is, and counts as done. The node takes its share when it is back, after the usual probation, which `resume` no longer cuts short.
+`a_resume_has_succeeded_although_its_node_has_since_been_found_dead` and `resuming_a_node_that_is_down_ends_its_drain_and_then_leaves_the_map_alone` show it.

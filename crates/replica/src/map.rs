@@ -108,7 +108,10 @@ impl ClusterMap {
             }
             Admin::Set { node, state, seen } => {
                 let member = self.nodes.get(node).ok_or(AdminError::NoSuchNode)?;
-                let next = self.with(Member { state: *state, ..member.clone() })?;
+                // A dead node is not drained, and becomes active by itself when it is back.
+                let is_resumed = (member.state, *state) == (NodeState::Dead, NodeState::Active);
+                let state = if is_resumed { member.state } else { *state };
+                let next = self.with(Member { state, ..member.clone() })?;
                 return match self.version.cmp(seen) {
                     // Even if nothing else changes, since an earlier request may be on its way.
                     Ordering::Equal => Ok(next.or_else(|| Some(self.at(seen + 1)))),
@@ -226,4 +229,21 @@ pub enum AdminError {
     /// The map is no longer the one that was seen.
     #[error("the list of nodes has just changed; repeat the command")]
     Overtaken,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_resume_has_succeeded_although_its_node_has_since_been_found_dead() {
+        let info =
+            |id| NodeInfo { id, name: format!("n{id}"), addr: String::new(), zone: String::new() };
+        let map = ClusterMap::found(&[1, 2, 3, 4].map(info), 4, 3, 0);
+        let resume = Admin::Set { node: 4, state: NodeState::Active, seen: map.version };
+        let after =
+            |state| map.with(Member { info: info(4), state }).unwrap().unwrap().after(&resume);
+        assert_eq!(after(NodeState::Dead), Ok(None));
+        assert_eq!(after(NodeState::Draining), Err(AdminError::Overtaken));
+    }
 }

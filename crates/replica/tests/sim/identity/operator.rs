@@ -319,3 +319,25 @@ fn a_drain_or_resume_that_was_held_up_does_not_undo_a_later_one() {
         world.run_until(2_000, |world| state_of(world, 1, 4) == held_up);
     }
 }
+
+#[test]
+fn resuming_a_node_that_is_down_ends_its_drain_and_then_leaves_the_map_alone() {
+    for is_drained in [true, false] {
+        let mut world = World::serving(1, 5, 4, 3);
+        world.load = 0.0;
+        world.settle();
+        if is_drained {
+            set(&mut world, 1, 5, NodeState::Draining);
+            world.run(3_000);
+        }
+        world.kill(5);
+        world.run(10_000);
+        let seen = world.host(1).map().unwrap().version;
+        set(&mut world, 1, 5, NodeState::Active);
+        world.run(3_000);
+        assert_eq!(state_of(&mut world, 1, 5), NodeState::Dead);
+        assert_eq!(world.host(1).map().unwrap().version - seen, 1 + u64::from(is_drained));
+        world.start(5);
+        world.run_until(20_000, |world| state_of(world, 1, 5) == NodeState::Active);
+    }
+}
