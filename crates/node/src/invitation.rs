@@ -90,9 +90,9 @@ impl Invitation {
         } else {
             let (body, given) = code.split_last_chunk::<TAG_BYTES>()?;
             // Comparing digests takes the same time however much of the tag was right.
-            let id_by = |tag: &[u8]| Hash::of("lanternpost 1 invitation id", &[body, tag]);
-            let id = id_by(given);
-            (id == id_by(&tag(&keys.shared, body).0[..TAG_BYTES])).then_some((id, body, None))?
+            let id = tagged_id(body, given);
+            (id == tagged_id(body, &tag(&keys.shared, body).0[..TAG_BYTES]))
+                .then_some((id, body, None))?
         };
         let (&nonce, terms) = body.split_first_chunk()?;
         let (expires_at_s, name) = match terms.split_first_chunk() {
@@ -102,9 +102,12 @@ impl Invitation {
         Some(Self { id, era, code, nonce, expires_at_s, name })
     }
 
-    /// The id of a signed code that has been checked before.
+    /// The id of a code that has been checked before.
     pub(crate) fn id_of(code: &[u8]) -> Option<Hash> {
-        code.get(..SIGNED_BYTES).map(signed_id)
+        if code.len() > TAGGED_BYTES {
+            return code.get(..SIGNED_BYTES).map(signed_id);
+        }
+        code.split_last_chunk::<TAG_BYTES>().map(|(body, tag)| tagged_id(body, tag))
     }
 
     /// Whether its time has passed, at this Unix time.
@@ -139,6 +142,10 @@ fn has_retired_any(retired: &Retired) -> bool {
 /// It leaves the signature out, since anyone can turn one signature of some kinds into another.
 fn signed_id(signed: &[u8]) -> Hash {
     Hash::of("lanternpost 2 invitation id", &[signed])
+}
+
+fn tagged_id(body: &[u8], tag: &[u8]) -> Hash {
+    Hash::of("lanternpost 1 invitation id", &[body, tag])
 }
 
 fn tag(key: &Secret, body: &[u8]) -> Hash {

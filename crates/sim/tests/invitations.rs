@@ -25,12 +25,6 @@ fn assert_refused(outcome: Result<Who, Error>, why: &str) {
     assert!(error.contains(why), "{error}");
 }
 
-/// A code as version 0.2.0 made it.
-fn tagged_code(nonce: u8) -> String {
-    let tag = Hash::of("lanternpost 1 invitation tag", &[&KEY, &[nonce; 10]]);
-    [nonce; 10].iter().chain(&tag.0[..14]).map(|byte| format!("{byte:02x}")).collect()
-}
-
 fn remove_a_node(world: &mut World) {
     world.admin(1, Admin::Remove(4));
     world.run_for(10_000);
@@ -95,9 +89,9 @@ fn a_lost_account_returns_however_late_and_from_a_linked_device() {
 fn invitations_of_version_0_2_0_work_until_a_node_is_removed() {
     let mut world = cluster();
     let signed = world.invite();
-    sign_up(&mut world, "ada", &tagged_code(1)).unwrap();
+    sign_up(&mut world, "ada", &World::tagged_code(1)).unwrap();
     remove_a_node(&mut world);
-    assert_refused(sign_up(&mut world, "bob", &tagged_code(2)), "once a node is removed");
+    assert_refused(sign_up(&mut world, "bob", &World::tagged_code(2)), "once a node is removed");
     sign_up(&mut world, "bob", &signed).unwrap();
 }
 
@@ -132,7 +126,7 @@ fn assert_returns(world: &mut World, ada: Who) {
 #[test]
 fn a_lost_account_of_version_0_2_0_returns_after_a_node_is_removed() {
     let mut world = cluster();
-    let ada = put_back(&mut world, |world| sign_up_and_leave(world, &tagged_code(1)));
+    let ada = put_back(&mut world, |world| sign_up_and_leave(world, &World::tagged_code(1)));
     remove_a_node(&mut world);
     assert_returns(&mut world, ada);
 }
@@ -141,7 +135,7 @@ fn a_lost_account_of_version_0_2_0_returns_after_a_node_is_removed() {
 fn a_lost_account_of_version_0_2_0_returns_long_after_a_restore() {
     let mut world = cluster();
     let backup = world.back_up();
-    let ada = sign_up_and_leave(&mut world, &tagged_code(1));
+    let ada = sign_up_and_leave(&mut world, &World::tagged_code(1));
     world.restore(&backup);
     world.run_for(10_000);
     world.skip(2 * REMOVAL_WAIT_MS);
@@ -150,11 +144,13 @@ fn a_lost_account_of_version_0_2_0_returns_long_after_a_restore() {
 
 #[test]
 fn a_lost_account_takes_its_invitation_again_as_it_returns() {
-    let mut world = cluster();
-    let code = world.invite();
-    let ada = put_back(&mut world, |world| sign_up_and_leave(world, &code));
-    assert_returns(&mut world, ada);
-    assert_refused(sign_up(&mut world, "bob", &code), "has been used");
+    for is_signed in [true, false] {
+        let mut world = cluster();
+        let code = if is_signed { world.invite() } else { World::tagged_code(1) };
+        let ada = put_back(&mut world, |world| sign_up_and_leave(world, &code));
+        assert_returns(&mut world, ada);
+        assert_refused(sign_up(&mut world, "bob", &code), "has been used");
+    }
 }
 
 #[test]

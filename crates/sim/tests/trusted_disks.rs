@@ -228,6 +228,16 @@ fn a_name_whose_claim_was_lost_is_never_free() {
 
 #[test]
 fn an_invitation_whose_claim_was_lost_makes_no_second_account() {
+    assert_used_codes_stay_used(|world, _| world.invite(), true);
+}
+
+#[test]
+fn an_invitation_of_version_0_2_0_whose_claim_was_lost_makes_no_second_account() {
+    // Removing a node would end it anyway.
+    assert_used_codes_stay_used(|_, nonce| World::tagged_code(nonce), false);
+}
+
+fn assert_used_codes_stay_used(invite: fn(&mut World, u8) -> String, removes_nodes: bool) {
     let setup = Setup { nodes: 7, shards: SHARDS, invitations: true, ..Setup::default() };
     let (mut world, lost) = (World::with(1, setup), 3);
     let sign_up = |world: &mut World, name: String, code: &String| {
@@ -236,16 +246,23 @@ fn an_invitation_whose_claim_was_lost_makes_no_second_account() {
         world.call(who, command).map(|_| who)
     };
     let is_spared = Vec::from_iter((0..SHARDS).map(|shard| spared_by(lost)(&world, shard)));
-    let used = lose_end(&mut world, lost, |world| {
+    let use_codes = |world: &mut World| {
         let spared = (0..40).filter_map(|number| {
-            let code = world.invite();
-            let who = sign_up(world, format!("ada{number}"), &code).unwrap();
+            let code = invite(world, number);
+            let who = sign_up(world, format!("ada{number}"), &code).expect("the code is good");
             let shard = shard_of(world, who);
             world.crash(who);
             is_spared[usize::from(shard)].then_some(code)
         });
         Vec::from_iter(spared)
-    });
+    };
+    let used = if removes_nodes {
+        lose_end(&mut world, lost, use_codes)
+    } else {
+        let used = go_back(&mut world, lost, use_codes);
+        world.run_for(20_000);
+        used
+    };
     assert!(used.len() > 10);
     for (number, code) in used.iter().enumerate() {
         let outcome = sign_up(&mut world, format!("bob{number}"), code);

@@ -80,7 +80,7 @@ pub(crate) enum Space {
     Awaiting = 51,
     /// Nothing: how far the shard has leapt.
     Leap = 60,
-    /// Account: the signed invitation that it was made with.
+    /// Account: the invitation that it was made with.
     Invitation = 61,
     /// A number of commands, divided by 256: part of the running hash after each of those.
     Trail = 52,

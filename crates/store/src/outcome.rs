@@ -69,7 +69,7 @@ pub enum Outcome {
         name: String,
         /// Its recovery key.
         recovery: Option<PublicKey>,
-        /// The signed invitation that it was made with, or nothing.
+        /// The invitation that it was made with, or nothing.
         invitation: Bytes,
         /// How many devices it has.
         devices: u32,

@@ -44,7 +44,7 @@ pub enum Vote {
 pub struct Receipt(
     /// The tag.
     pub [u8; 32],
-    /// For an account's first fact, the signed invitation that it was made with. Otherwise empty.
+    /// For an account's first fact, the invitation that it was made with. Otherwise empty.
     pub bytes::Bytes,
 );
 

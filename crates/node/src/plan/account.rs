@@ -29,8 +29,8 @@ pub(crate) fn sign_up(sign_up: SignUp, config: &Config, retired: &Retired, now_m
     let invitation = config.invitation_key.as_ref().map(invited).transpose()?;
     let lapse = |it: &Invitation| Some((Claim::Invitation(it.id), it.lapse(now_ms, retired)?));
     let lapsed = invitation.as_ref().and_then(lapse);
-    let signed = invitation.as_ref().filter(|it| it.era.is_some()).map(|it| it.code.clone());
-    let receipt = receipt::issue(&config.receipt_key, fact.id(), signed.unwrap_or_default());
+    let code = invitation.as_ref().map(|it| it.code.clone());
+    let receipt = receipt::issue(&config.receipt_key, fact.id(), code.unwrap_or_default());
     let invitation = invitation.map(|it| Claim::Invitation(it.id));
     let name = Claim::Name(name.to_owned());
     let claim = move |claim| Step::Do(Command::Claim { claim, account });
@@ -92,7 +92,7 @@ pub(crate) fn give_back(
     };
     let invitation = config.invitation_key.as_ref().and_then(|keys| {
         let genuine = Invitation::decode(keys, receipt.1.clone())?;
-        (genuine.era.is_some() && genuine.is_for(&keys.shared, name)).then_some(genuine)
+        genuine.is_for(&keys.shared, name).then_some(genuine)
     });
     let name = Claim::Name(name.to_owned());
     let receipt =

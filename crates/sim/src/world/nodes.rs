@@ -81,6 +81,13 @@ impl World {
         code
     }
 
+    /// An invitation as version 0.2.0 made it.
+    pub fn tagged_code(nonce: u8) -> String {
+        let tag =
+            Hash::of("lanternpost 1 invitation tag", &[cluster_key().as_bytes(), &[nonce; 10]]);
+        [nonce; 10].iter().chain(&tag.0[..14]).map(|byte| format!("{byte:02x}")).collect()
+    }
+
     /// Every node's number, running or not.
     pub fn node_ids(&self) -> Vec<NodeId> {
         self.nodes.range(..TWIN).map(|(id, _)| *id).collect()
