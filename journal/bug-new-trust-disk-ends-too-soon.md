@@ -26,3 +26,7 @@ A revocation in the lost stretch is lost like any other command.
 
 ## What it cost
 `trust-disk` takes a moment longer. There is a new request between nodes, and a field in a node's report and in an account's profile. A change to the map that only the lost nodes had no longer comes back with them.
+
+## Attempts to break it
+An independent model tester found a gap, on real processes. If the trusted disks date from before an earlier `trust-disk`, the map that was lost has leapt too. A node that returns with it then undoes later changes, such as a `drain`.
+`known_issue_no_old_map_returns_although_the_trusted_disk_missed_an_earlier_word` shows it. A leap that is drawn from the time should close it, but the code that keeps the map has no wall clock, and that was not tried.

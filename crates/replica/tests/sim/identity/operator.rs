@@ -341,3 +341,28 @@ fn resuming_a_node_that_is_down_ends_its_drain_and_then_leaves_the_map_alone() {
         world.run_until(20_000, |world| state_of(world, 1, 5) == NodeState::Active);
     }
 }
+
+#[test]
+#[should_panic(expected = "an old map has undone a later change")]
+fn known_issue_no_old_map_returns_although_the_trusted_disk_missed_an_earlier_word() {
+    let mut world = World::serving(1, 3, 2, 3);
+    world.load = 0.0;
+    world.settle();
+    [2, 3].into_iter().for_each(|id| world.kill(id));
+    world.run(500);
+    world.trust_disks(&[2, 3]);
+    world.run(1_000);
+    (5..9).for_each(|id| _ = world.host(1).admin(Admin::Reserve(info(id))));
+    world.run_until(5_000, |world| world.host(1).map().unwrap().nodes.len() == 7);
+    world.kill(1);
+    world.start(3);
+    world.run(500);
+    world.trust_disks(&[1, 2]);
+    world.run(1_000);
+    world.host(3).admin(Admin::Reserve(info(4)));
+    world.run_until(1_000, |world| world.host(3).map().unwrap().nodes.contains_key(&4));
+    world.start(1);
+    world.run(2_000);
+    let map = world.host(3).map().unwrap();
+    assert!(map.nodes.contains_key(&4), "an old map has undone a later change");
+}
