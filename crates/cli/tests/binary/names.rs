@@ -107,3 +107,15 @@ fn a_block_of_whoever_added_the_user_hides_no_group_in_which_others_have_written
     assert_eq!(alice.run(&["requests"])?.done()?.field("title")?, "club");
     Ok(())
 }
+
+#[test]
+fn a_muted_group_can_be_left_by_its_id() -> Result<()> {
+    let World { stage: _stage, alice, bob, .. } = world()?;
+    alice.run(&["block", "bob"])?.done()?;
+    // The search for each races a sync, which does not find it.
+    for number in 0..12 {
+        let group = create(&bob, &format!("club {number}"))?;
+        alice.run(&["--timeout", "120", "group", "leave", &group])?.done()?;
+    }
+    Ok(())
+}
