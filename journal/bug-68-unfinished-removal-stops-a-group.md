@@ -39,7 +39,7 @@ be able to read it in the first history (P5), and must not in the second (P6). O
 ## A test that raced
 `a_group_can_send_while_the_removal_of_its_admins_device_is_unfinished` failed on one seed of 600, number 385. The removal was sent 10 ms after the change of members.
 Bob had been pushed that change, and had asked for the facts that he needed to verify it. The answer already had the removal, so he was in the case above although he was online, and waited as he must.
-The test now gives him 200 ms before the removal, asserts all that it did, and passes on 1,000 seeds.
+A pause of 200 ms made it pass on 1,000 seeds, but a model review found that less strict, and it was taken out again. The test keeps its one seed, and the known issue now covers a member who is online.
 
 ## Attempts to break it
 A model review found that the fix gave up more than it had to, and the simulator showed it. A store that lies showed a forged change, then the removal, and then the cut that proves the forgery. The device sealed a key to the accomplice all the same.

@@ -28,6 +28,7 @@ No count can be right there, so a removal now also waits for a later cut of ever
 The first version held removals up for seconds after a node restarted, since its peers repeat the last marker of runs that have ended (`a_removal_does_not_wait_for_a_followers_earlier_run`). The second counted a run only once it had reached the node itself, or
 two of its rounds had. A model review doubted that, and the simulator undid a confirmed removal with a first round that only a peer had passed on (`a_removal_waits_for_a_follower_whose_first_round_a_peer_has_passed_on`).
 Now every marker counts, except one that a peer repeats and no longer waits for itself. A repeat also names the run's folder, so that the next run there ends it
-(`a_removal_does_not_wait_for_a_run_that_ended_just_before_its_node_restarted`). If there is none, a node that has restarted may wait up to 8 s from then.
+(`a_removal_does_not_wait_for_a_run_that_ended_just_before_its_node_restarted`). An independent model tester then found that a rolling restart kept a dead follower running, since each node began the 8 s afresh.
+A repeat now gives the time that is left (`a_rolling_restart_does_not_keep_a_dead_follower_running`).
 
 The cost is that a removal takes as long as the slowest follower, and up to 8 s just after one of several has died, or has been replaced by one with a new folder.

@@ -32,3 +32,7 @@ After such a leap, calls wait until most nodes have been heard. That takes up to
 ## What is left
 These are from reading. A reading carries no proof of its age, so readings that are all more than 2 s late still set a node back. A node that hears no majority within 2 s of a leap can still date a call wrongly, and so can
 one that finishes a sign-in which it had begun before the leap.
+
+## Attempts to break it
+An independent model tester found that a node whose clock was behind dated sends 2 s early after a freeze, since readings that had waited were set aside only if they put it ahead.
+Now they overrule its clock in neither direction. `a_clock_that_is_behind_is_not_set_by_readings_that_have_waited` shows it.

@@ -102,10 +102,11 @@ impl Clocks {
         self.guess_ms = most_of(times.len());
         let is_old = now.steady_ms > self.voted_at_ms + VOTE_LASTS_MS;
         let vote = most_of(nodes).or(self.guess_ms.filter(|_| is_old));
-        // Stale readings would say that this node's clock is ahead.
+        // Stale readings must not overrule this node's clock, even if it is wrong.
         let may_be_stale = self.break_ms.is_some_and(|at_ms| now.steady_ms < at_ms + STALE_MS);
-        let is_ahead = |(_, to): &Bounds| now.unix_ms > to.saturating_add(TOLERANCE_MS);
-        let vote = vote.filter(|vote| !(may_be_stale && is_ahead(vote)));
+        let overrules =
+            |&(from, to): &Bounds| now.unix_ms.clamp(from, to).abs_diff(now.unix_ms) > TOLERANCE_MS;
+        let vote = vote.filter(|vote| !(may_be_stale && overrules(vote)));
         if vote.is_some() {
             (self.voted_at_ms, self.break_ms) = (now.steady_ms, None);
         }
@@ -164,6 +165,17 @@ mod tests {
         assert_eq!((clocks.unix_ms(now), clocks.are_in_doubt()), (110_000, true));
         clocks.hear(1, 110_000, now);
         assert_eq!((clocks.unix_ms(now), clocks.are_in_doubt()), (110_000, false));
+    }
+
+    #[test]
+    fn a_clock_that_is_behind_is_not_set_by_readings_that_have_waited() {
+        let (mut clocks, now) = thawed();
+        (1..=2).for_each(|peer| clocks.hear(peer, 200_000, now));
+        assert!(clocks.are_in_doubt());
+        let now = Time { steady_ms: now.steady_ms + STALE_MS, unix_ms: now.unix_ms + STALE_MS };
+        (1..=2).for_each(|peer| clocks.hear(peer, 202_300, now));
+        clocks.sweep(now, 3);
+        assert_eq!((clocks.unix_ms(now), clocks.are_in_doubt()), (202_300, false));
     }
 
     #[test]

@@ -644,6 +644,26 @@ fn a_removal_does_not_wait_for_a_run_that_ended_just_before_its_node_restarted()
 }
 
 #[test]
+fn a_rolling_restart_does_not_keep_a_dead_follower_running() {
+    let mut world = world(3, 3);
+    let ada = world.sign_up("ada").0;
+    let phone = world.link(&[ada]);
+    world.follow();
+    world.stop_following();
+    world.follow();
+    for node in world.node_ids().repeat(3) {
+        world.kill_node(node);
+        world.start_node(node);
+        world.run_for(1_500);
+    }
+    world.sync(ada);
+    let asked_ms = world.now_ms();
+    assert_eq!(remove(&mut world, ada, phone), ChangeStatus::Confirmed);
+    let took_ms = world.now_ms() - asked_ms;
+    assert!(took_ms < 1_000, "it took {took_ms} ms");
+}
+
+#[test]
 fn a_removal_does_not_wait_for_a_followers_earlier_run() {
     for restarts_node in [false, true] {
         let mut world = world(3, 3);

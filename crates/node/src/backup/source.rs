@@ -7,8 +7,8 @@ use lanternpost_wire::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Answer, Ask, Cluster, Commit, Fetch, Fetched, Goal, Marker, Note, Pin, Point, Reader, Stretch,
-    Want, hash_commands,
+    Answer, Ask, Cluster, Commit, Fetch, Fetched, Goal, Marker, Note, Pin, Point, Reader,
+    STOPPED_MS, Stretch, Want, hash_commands,
 };
 use crate::links::PeerMessage;
 use crate::{Host, Node};
@@ -31,10 +31,10 @@ pub(crate) enum Word {
     Followed {
         stops_in_ms: u64,
     },
-    /// A run's last marker, repeated on a new link, and whether removals still wait for that run.
+    /// A run's last marker, repeated on a new link, and how long removals still wait for that run.
     Repeat {
         marker: Marker,
-        is_running: bool,
+        lasts_ms: u64,
         folder: Option<u64>,
     },
 }
@@ -154,7 +154,7 @@ impl Node {
     fn mark(&mut self, marker: Marker) -> Note {
         let id = marker.run;
         if marker.follows {
-            self.awaiting_backup.hear(id, None, self.now.steady_ms);
+            self.awaiting_backup.hear(id, None, self.now.steady_ms, STOPPED_MS);
         }
         self.hear_of_backups(Word::Marker(marker));
         let run = self.backups.runs.get_mut(&id).expect("it has just been heard of");
@@ -209,11 +209,11 @@ impl Node {
                 }
                 backups.markers += 1;
                 match word {
-                    Word::Repeat { is_running: true, folder, .. } => {
-                        self.awaiting_backup.hear(marker.run, folder, now_ms);
+                    Word::Repeat { lasts_ms: lasts_ms @ 1.., folder, .. } => {
+                        self.awaiting_backup.hear(marker.run, folder, now_ms, lasts_ms);
                     }
                     Word::Marker(_) if follows => {
-                        self.awaiting_backup.hear(marker.run, None, now_ms)
+                        self.awaiting_backup.hear(marker.run, None, now_ms, STOPPED_MS)
                     }
                     _ => {}
                 }
@@ -249,8 +249,8 @@ impl Node {
     /// To be called before anything else is sent on a new link.
     pub(crate) fn tell_of_backups(&mut self, peer: NodeId) {
         let markers = self.backups.runs.values().map(|Run { marker, .. }| {
-            let (is_running, folder) = self.awaiting_backup.known(marker.run, self.now.steady_ms);
-            Word::Repeat { marker: marker.clone(), is_running, folder }
+            let (lasts_ms, folder) = self.awaiting_backup.known(marker.run, self.now.steady_ms);
+            Word::Repeat { marker: marker.clone(), lasts_ms, folder }
         });
         let stops_in_ms = self.awaiting_backup.stops_at_ms().saturating_sub(self.now.steady_ms);
         for word in

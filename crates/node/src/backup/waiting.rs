@@ -40,7 +40,8 @@ pub(crate) struct Waiting<W> {
 #[derive(Default)]
 struct Heard {
     folder: Option<u64>,
-    marker_ms: u64,
+    /// Until when it counts as running.
+    ends_ms: u64,
     /// The count of markers at which its last saved cut began here.
     saved: u64,
 }
@@ -72,17 +73,18 @@ impl<W> Waiting<W> {
         self.saved.values().map(|saved| saved.1 + STOPPED_MS).fold(self.expected_ms, u64::max)
     }
 
-    /// A follower has begun a round.
-    pub fn hear(&mut self, run: u64, folder: Option<u64>, now_ms: u64) {
-        self.followers.retain(|_, heard| now_ms < heard.marker_ms + STOPPED_MS);
+    /// A follower has begun a round, and counts as running for `lasts_ms` from now.
+    pub fn hear(&mut self, run: u64, folder: Option<u64>, now_ms: u64, lasts_ms: u64) {
+        self.followers.retain(|_, heard| now_ms < heard.ends_ms);
         let heard = self.followers.entry(run).or_default();
-        (heard.marker_ms, heard.folder) = (now_ms, heard.folder.or(folder));
+        heard.ends_ms = heard.ends_ms.max(now_ms + lasts_ms.min(STOPPED_MS));
+        heard.folder = heard.folder.or(folder);
     }
 
-    /// Whether a run counts as running, and its folder.
-    pub fn known(&self, run: u64, now_ms: u64) -> (bool, Option<u64>) {
-        let Some(heard) = self.followers.get(&run) else { return (false, None) };
-        (now_ms < heard.marker_ms + STOPPED_MS, heard.folder)
+    /// For how much longer a run counts as running, and its folder.
+    pub fn known(&self, run: u64, now_ms: u64) -> (u64, Option<u64>) {
+        let Some(heard) = self.followers.get(&run) else { return (0, None) };
+        (heard.ends_ms.saturating_sub(now_ms), heard.folder)
     }
 
     /// A folder has one follower at a time, so any other run of it has ended.
@@ -151,7 +153,7 @@ impl<W> Waiting<W> {
             // Another follower's cut may have crossed this one, and have more entries but not these.
             let is_settled = |heard: &Heard| {
                 heard.saved > waiter.markers
-                    || now_ms >= heard.marker_ms.min(waiter.since_ms) + STOPPED_MS
+                    || now_ms >= heard.ends_ms.min(waiter.since_ms + STOPPED_MS)
             };
             return self.followers.values().all(is_settled).then_some(BackedUp::Yes);
         }

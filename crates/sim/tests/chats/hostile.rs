@@ -182,8 +182,6 @@ fn unfinished_removal(sleeps: bool) -> (World, [Who; 3]) {
         world.crash(bob);
     }
     world.chat(phone, add(chat, "cyd"));
-    // To verify that, bob asks for ada's facts, and the removal must not be among them.
-    world.run_for(200);
     on_appends(&mut world, laptop, Verdict::Drop, |_| true);
     let removal = Command::Remove(vec![world.keys(phone).1.id()]);
     world.change(&[laptop], removal);
