@@ -6,6 +6,7 @@ mod clocks;
 mod cluster_files;
 mod joining;
 mod lost_facts;
+mod lost_votes;
 mod many_cuts;
 mod names;
 mod offers;
