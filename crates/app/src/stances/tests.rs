@@ -15,6 +15,8 @@ use crate::Out;
 use crate::device::Device;
 use crate::note::{Note, Setting};
 
+mod rollback;
+
 const ME: AccountId = AccountId([1; 32]);
 const BOB: AccountId = AccountId([2; 32]);
 
@@ -40,13 +42,19 @@ struct Model {
     inbox: Vec<Message>,
     /// Whether the own chat is out of reach.
     is_away: bool,
+    era: u64,
+    /// How many messages of `history` a rollback has lost.
+    lost: u64,
+    /// Another device saves this standing for bob, once this one has sent so many more messages.
+    crossing: Option<(usize, Standing)>,
     /// Is handed the next `SetStance`, which stays on its way until it is let go.
     gate: Option<oneshot::Sender<oneshot::Sender<()>>>,
 }
 
 impl Model {
     fn next_message(&self, content: Content) -> Message {
-        let seq = (self.history.len() + self.early.len() + 1) as u64;
+        let place = (self.history.len() + self.early.len() + 1) as u64 - self.lost;
+        let seq = u64::from(self.lost > 0) << Message::RELAPSE_SHIFT | place;
         Message {
             id: MessageId([seq as u8; 16]),
             chat: ChatId::direct(&ME, &ME),
@@ -62,6 +70,11 @@ impl Model {
             trail: 0,
             is_repair: false,
         }
+    }
+
+    fn save(&mut self, content: Content) {
+        let message = self.next_message(content);
+        if self.early.is_empty() { &mut self.history } else { &mut self.early }.push(message);
     }
 
     fn answer(&mut self, command: Command) -> Reply {
@@ -112,11 +125,14 @@ impl Model {
     fn answer_chat(&mut self, command: ChatCommand) -> ChatReply {
         let since = |after| self.history.iter().filter(move |it| it.seq > after).cloned();
         match command {
-            ChatCommand::Era => ChatReply::Era(0),
+            ChatCommand::Era => ChatReply::Era(self.era),
             ChatCommand::Backlogs => ChatReply::Backlogs(Vec::new()),
             ChatCommand::Held => ChatReply::Held(Vec::new()),
             ChatCommand::Inbox { .. } => ChatReply::Messages(self.inbox.clone()),
             ChatCommand::History { after, .. } => ChatReply::Messages(since(after).collect()),
+            ChatCommand::HistoryBefore { before: u64::MAX, limit: 1, .. } => {
+                ChatReply::Messages(self.history.last().cloned().into_iter().collect())
+            }
             ChatCommand::Recorded { after, .. } => {
                 ChatReply::Recorded(since(after).map(|it| (it.seq, it)).collect())
             }
@@ -127,10 +143,12 @@ impl Model {
                 inbox: 0,
             }),
             ChatCommand::SendNew { id, content, .. } => {
-                let message = self.next_message(content);
-                let (chat, status) = (message.chat, SendStatus::Saved);
-                if self.early.is_empty() { &mut self.history } else { &mut self.early }
-                    .push(message);
+                match self.crossing.take() {
+                    Some((0, standing)) => self.save(of_bob(standing)),
+                    later => self.crossing = later.map(|(sends, it)| (sends - 1, it)),
+                }
+                self.save(content);
+                let (chat, status) = (ChatId::direct(&ME, &ME), SendStatus::Saved);
                 ChatReply::Sent(Sent { id, chat, status, cause: None })
             }
             _ => panic!("the model lacks a command"),
@@ -203,9 +221,12 @@ impl Home {
 
     /// Bob's standing as another device has saved it.
     fn setting(&self, standing: Standing) -> Message {
-        let setting = Setting::Person { account: BOB, name: "bob".into(), standing };
-        self.model().next_message(Note::Setting(setting).into())
+        self.model().next_message(of_bob(standing))
     }
+}
+
+fn of_bob(standing: Standing) -> Content {
+    Note::Setting(Setting::Person { account: BOB, name: "bob".into(), standing }).into()
 }
 
 #[tokio::test]
