@@ -605,6 +605,77 @@ fn a_late_lost_removal_with_no_receipt_comes_back_once_the_policy_is_as_it_was()
     assert_agree(&mut world, &[phone, sleeper, tablet, laptop]);
 }
 
+/// A restore loses a policy that only the sleeper holds, and the others then raise `grant` above
+/// the number of its signers. The sleeper is back. Version 0.2.0 gave no receipts.
+fn lose_a_policy_and_raise_the_grant(has_receipt: bool) -> (World, [Who; 4]) {
+    let (mut world, [phone, sleeper, tablet, laptop], _) = ada_with(27);
+    let backup = world.back_up();
+    [tablet, laptop].into_iter().for_each(|who| world.crash(who));
+    world.filter(move |who, frame| {
+        match frame {
+            Frame::Down(FromNode::Notice(Notice::Account { .. }), _) if who == phone => {
+                return Verdict::Drop;
+            }
+            Frame::Down(FromNode::Answer { result: Ok(Answer::Facts(page)), .. }, _)
+                if !has_receipt =>
+            {
+                page.receipts.clear();
+            }
+            Frame::Down(FromNode::Answer { result: Ok(answer @ Answer::Receipt(_)), .. }, _)
+                if !has_receipt =>
+            {
+                *answer = Answer::Done;
+            }
+            _ => {}
+        }
+        Verdict::Pass
+    });
+    let weaker = Command::SetPolicy { grant: Some(1), revoke: None };
+    assert_eq!(world.change(&[phone, sleeper], weaker), ChangeStatus::Done);
+    world.sync(sleeper);
+    [phone, sleeper].into_iter().for_each(|who| world.crash(who));
+    world.release();
+    restore(&mut world, &backup);
+    world.rebuild(phone);
+    [tablet, laptop].into_iter().for_each(|who| world.restart(who));
+    let stricter = Command::SetPolicy { grant: Some(3), revoke: None };
+    assert_eq!(world.change(&[tablet, laptop], stricter), ChangeStatus::Done);
+    world.restart(sleeper);
+    world.run_for(30_000);
+    (world, [phone, sleeper, tablet, laptop])
+}
+
+fn assert_carries_on(world: &mut World, devices @ [_, sleeper, ..]: [Who; 4], grant: u8) {
+    assert!(world.call(sleeper, Command::Sync).is_ok(), "the sleeper is not current");
+    assert_eq!(change_status(world.call(sleeper, Command::Rotate)), Ok(ChangeStatus::Done));
+    assert_eq!(assert_agree(world, &devices).grant, grant);
+}
+
+#[test]
+fn a_lost_policy_comes_back_although_the_grant_has_been_raised() {
+    let (mut world, devices) = lose_a_policy_and_raise_the_grant(true);
+    assert_carries_on(&mut world, devices, 3);
+}
+
+#[test]
+#[should_panic(expected = "the sleeper is not current")]
+fn known_issue_a_lost_policy_with_no_receipt_comes_back_although_the_grant_has_been_raised() {
+    let (mut world, devices) = lose_a_policy_and_raise_the_grant(false);
+    assert_carries_on(&mut world, devices, 3);
+}
+
+#[test]
+fn a_lost_policy_with_no_receipt_comes_back_once_the_grant_is_as_it_was() {
+    let (mut world, devices @ [phone, _, tablet, laptop]) =
+        lose_a_policy_and_raise_the_grant(false);
+    let grant = |grant| Command::SetPolicy { grant: Some(grant), revoke: None };
+    assert_eq!(world.change(&[tablet, laptop, phone], grant(2)), ChangeStatus::Done);
+    world.run_for(30_000);
+    assert_carries_on(&mut world, devices, 2);
+    assert_eq!(world.change(&[tablet, laptop], grant(3)), ChangeStatus::Done);
+    assert_carries_on(&mut world, devices, 3);
+}
+
 /// A restore loses the first device's removal of the second. No one has a receipt, as under version
 /// 0.2.0, and all are switched off. Also returns a contact that holds the removal, and the shares.
 fn lose_a_removal_with_no_receipt<const N: usize>(

@@ -729,6 +729,31 @@ fn a_policy_cannot_name_a_restore_that_has_not_happened() {
     }
 }
 
+/// The thief signs alone, on the view of a time when that was enough. Its fact changes nothing
+/// today, but would outrank every policy from before the restore.
+#[test]
+fn a_thief_cannot_outrank_a_lost_policy_by_calling_the_one_in_force_lost() {
+    let (mut world, devices @ [a, b, stolen, d], _) = ada_with(77);
+    assert_eq!(world.change(&[a, b], set_grant(1)), ChangeStatus::Done);
+    let Loot { keyring, journal, kv } = Loot::take(&mut world, stolen);
+    assert_eq!(world.change(&[a], set_grant(2)), ChangeStatus::Done);
+    let (backup, (account, keys)) = (world.back_up(), world.keys(stolen));
+    [stolen, d].into_iter().for_each(|who| world.crash(who));
+    assert_eq!(world.change(&[a, b], set_grant(3)), ChangeStatus::Done);
+    [a, b].into_iter().for_each(|who| world.crash(who));
+    crate::restores::restore(&mut world, &backup);
+
+    let policy = lanternpost_identity::Policy { grant: 2, revoke: 1 };
+    let change = Change::PolicyChanged { policy, recovery: None };
+    let proposal = keyring.propose(&kv, &journal, change, b"", &mut world.rng);
+    let FullFact { fact, secrets } =
+        keyring.author_after(1, &kv, &journal, &proposal, b"", &mut world.rng).unwrap();
+    let answer = world.ask(1, account, &keys, Request::Resubmit(vec![(fact, secrets)]));
+    devices.into_iter().for_each(|who| world.restart(who));
+    world.run_for(10_000);
+    assert_eq!(assert_agree(&mut world, &devices).grant, 3, "{answer:?}");
+}
+
 #[test]
 fn a_repeated_decline_is_not_done_if_another_proposal_has_made_the_same_change() {
     let (mut world, [phone, tablet, laptop], _) = ada_with(76);

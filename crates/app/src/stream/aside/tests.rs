@@ -1,13 +1,15 @@
-//! Two readers of the home's place, on a model of the device, while a block begins or ends.
+//! Readers of the home's place, on a model of the device, while a block begins or ends.
 
+use std::path::Path;
 use std::sync::{Arc, Mutex};
 
 use lanternpost_client::{ChatCommand, ChatReply, Command, Content, MessageId, OwnChatRead, Reply};
 
 use super::*;
 use crate::note::{Note, Setting};
+use crate::out::Lines;
 use crate::stream::{Batch, print};
-use crate::{Out, Resume, Standing};
+use crate::{App, Out, Resume, Standing};
 
 const ME: AccountId = AccountId([1; 32]);
 const BOB: AccountId = AccountId([2; 32]);
@@ -35,24 +37,9 @@ fn setting(position: u64, standing: Standing) -> Message {
     message(ME, position, Note::Setting(setting).into())
 }
 
-/// What happens between two steps of the slow reader.
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Meanwhile {
-    Nothing,
-    /// The block begins or ends, and the other reader prints what was set aside.
-    OtherLooks,
-    /// The same, and the other reader goes on to the end of the inbox.
-    OtherDrains,
-}
-
-/// A slow reader judges a message of bob's, notes what it sets aside, and moves the home's place. Something
-/// happens before the second step and before the third. Counts that message's lines once no block is left.
-async fn lines_of_a_race(mut is_blocked: bool, between: [Meanwhile; 2], dies: bool) -> usize {
-    let standing = |is_blocked| if is_blocked { Standing::Blocked } else { Standing::Stranger };
-    let hello = message(BOB, 2, "hello".into());
-    let all = Arc::new(Mutex::new(vec![setting(1, standing(is_blocked)), hello]));
-    let (home, held) = (tempfile::tempdir().unwrap(), all.clone());
-    let app = crate::model::app(home.path(), move |command| {
+/// An app whose device has `held` in its inbox.
+fn app_with(home: &Path, held: Arc<Mutex<Vec<Message>>>) -> App {
+    crate::model::app(home, move |command| {
         let all = held.lock().unwrap();
         let since = |after| all.iter().filter(move |it| it.position > after).cloned();
         let Command::Chat(command) = command else { return Err(Error::Unreachable) };
@@ -74,8 +61,36 @@ async fn lines_of_a_race(mut is_blocked: bool, between: [Meanwhile; 2], dies: bo
             ChatCommand::List => ChatReply::Chats(Vec::new()),
             _ => return Err(Error::Unreachable),
         }))
-    });
-    let (out, mut lines) = Out::channel();
+    })
+}
+
+async fn count_hellos(mut lines: Lines) -> usize {
+    let mut count = 0;
+    while let Some(line) = lines.recv().await {
+        count += usize::from(serde_json::to_value(line).unwrap()["text"] == "hello");
+    }
+    count
+}
+
+/// What happens between two steps of the slow reader.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Meanwhile {
+    Nothing,
+    /// The block begins or ends, and the other reader prints what was set aside.
+    OtherLooks,
+    /// The same, and the other reader goes on to the end of the inbox.
+    OtherDrains,
+}
+
+/// A slow reader judges a message of bob's, notes what it sets aside, and moves the home's place. Something
+/// happens before the second step and before the third. Counts that message's lines once no block is left.
+async fn lines_of_a_race(mut is_blocked: bool, between: [Meanwhile; 2], dies: bool) -> usize {
+    let standing = |is_blocked| if is_blocked { Standing::Blocked } else { Standing::Stranger };
+    let hello = message(BOB, 2, "hello".into());
+    let all = Arc::new(Mutex::new(vec![setting(1, standing(is_blocked)), hello]));
+    let home = tempfile::tempdir().unwrap();
+    let app = app_with(home.path(), all.clone());
+    let (out, lines) = Out::channel();
     let reading = async move {
         let reader = async || Reader::new(&app, Resume { after: None }, &out).await.unwrap();
         let (mut slow, mut other) = (reader().await, reader().await);
@@ -109,14 +124,7 @@ async fn lines_of_a_race(mut is_blocked: bool, between: [Meanwhile; 2], dies: bo
         other.drain().await.unwrap();
         slow.drain().await.unwrap();
     };
-    let counting = async {
-        let mut count = 0;
-        while let Some(line) = lines.recv().await {
-            count += usize::from(serde_json::to_value(line).unwrap()["text"] == "hello");
-        }
-        count
-    };
-    tokio::join!(reading, counting).1
+    tokio::join!(reading, count_hellos(lines)).1
 }
 
 #[tokio::test]
@@ -128,4 +136,35 @@ async fn a_message_is_printed_once_although_two_readers_race_a_block_or_its_end(
             assert_eq!(lines, 1, "blocked: {is_blocked}, {between:?}, dies: {dies}");
         }
     }
+}
+
+/// Bob is blocked, writes in a group of his own, and is unblocked. Counts that message's lines. It is
+/// in the inbox early if a command has named the muted group by its id.
+async fn lines_from_a_muted_group(is_fetched_early: bool) -> usize {
+    let hello = |at| Message { chat: ChatId([7; 16]), ..message(BOB, at, "hello".into()) };
+    let (early, late) = match is_fetched_early {
+        true => (vec![hello(2)], vec![setting(3, Standing::Stranger)]),
+        false => (Vec::new(), vec![setting(2, Standing::Stranger), hello(3)]),
+    };
+    let all = Arc::new(Mutex::new(vec![setting(1, Standing::Blocked)]));
+    let home = tempfile::tempdir().unwrap();
+    let (app, (out, lines)) = (app_with(home.path(), all.clone()), Out::channel());
+    let reading = async move {
+        for messages in [early, late] {
+            all.lock().unwrap().extend(messages);
+            Reader::new(&app, Resume { after: None }, &out).await.unwrap().drain().await.unwrap();
+        }
+    };
+    tokio::join!(reading, count_hellos(lines)).1
+}
+
+#[tokio::test]
+async fn a_muted_groups_message_is_printed_after_an_unblock() {
+    assert_eq!(lines_from_a_muted_group(false).await, 1);
+}
+
+#[tokio::test]
+#[should_panic(expected = "it was passed over for good")]
+async fn known_issue_a_muted_groups_message_is_printed_after_an_unblock_although_it_came_early() {
+    assert_eq!(lines_from_a_muted_group(true).await, 1, "it was passed over for good");
 }
