@@ -99,6 +99,7 @@ The tests are in `crates/sim/tests/chats/new_admins.rs`, and each fails without 
 | Removing an admin who had left made members drop the signed leaving. Restating had brought that in too. | The leaving is kept. | `a_leaving_is_given_back_although_the_successor_has_removed_its_author_since` |
 | A device that would not take its new admin's record said that the cluster did not answer. | It gives the cause. | `a_device_that_cannot_trust_the_admin_who_added_it_says_so` |
 | Someone had left, one restore seated them again, and after a second the group was founded anew without them. Their device listed them as a member. | The remembered members are shown without an account that knows of its own departure. | `someone_who_has_left_is_shown_as_out_of_a_group_that_is_founded_anew_without_them` |
+| An admin added someone and left, and its successor left too. If the successor connected first, it gave the leaving back and repeated the joining, and the joiner would never take its record. `GivenBack` had brought that in, and an independent model tester found it. | A successor that has departed leaves the admin's joinings to the admin, or to the next successor. The joiner may have to wait for one of those. Trusting every past admin instead would help one with a store that lies. | `a_successor_who_has_left_does_not_repeat_a_joining_whose_joiner_would_not_trust_it` |
 | A refusal promised an end once the admin connects, although a new admin may not know what was lost. | In such a group it also names the remedy that always works. | `a_refusal_does_not_promise_that_a_new_admin_can_end_it` |
 
 The first fix alone made the fourth form more common, since a joiner now keeps joinings that have ended unseen. The stories showed that at once.

@@ -138,8 +138,13 @@ fn a_device_that_cannot_trust_the_admin_who_added_it_says_so() {
     world.chat(ada, leave(chat));
     world.chat(bob, leave(chat));
     world.sync(eve);
-    restore(&mut world, &backup, &[ada, eve]);
-    wake(&mut world, ada);
+    restore(&mut world, &backup, &[ada, bob, eve]);
+    // With no caches, they know nothing of what was lost.
+    for (who, change) in [(ada, leave(chat)), (bob, add(chat, "eve"))] {
+        world.rebuild(who);
+        world.sync(who);
+        world.chat(who, change);
+    }
     world.restart(eve);
     world.run_for(2_000);
     let why = refusal(&mut world, eve);
@@ -289,4 +294,26 @@ fn someone_who_has_left_is_shown_as_out_of_a_group_that_is_founded_anew_without_
     world.filter(|_, _| Verdict::Pass);
     [ada, bob].into_iter().for_each(|who| wake(&mut world, who));
     assert_eq!([ada, bob].map(|who| members(&mut world, who, chat)), ["ada"; 2]);
+}
+
+#[test]
+fn a_successor_who_has_left_does_not_repeat_a_joining_whose_joiner_would_not_trust_it() {
+    for adds_too in [false, true] {
+        let (mut world, [ada, bob], chat) = club(17);
+        let [dee, eve] = ["dee", "eve"].map(|name| world.sign_up(name).0);
+        let backup = world.back_up();
+        world.chat(ada, add(chat, "dee"));
+        world.chat(ada, leave(chat));
+        if adds_too {
+            world.chat(bob, add(chat, "eve"));
+        }
+        world.chat(bob, leave(chat));
+        restore(&mut world, &backup, &[ada]);
+        wake(&mut world, ada);
+        world.say(dee, "club", "hello");
+        assert_eq!(members(&mut world, dee, chat), if adds_too { "dee eve" } else { "dee" });
+        if adds_too {
+            world.say(eve, "club", "hello");
+        }
+    }
 }

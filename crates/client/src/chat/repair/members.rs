@@ -306,7 +306,10 @@ impl Progress {
         };
         let admin = present.list.iter().find(|member| member.admin)?.account;
         let of_admin = step(lost.iter().find(|change| change.account == admin)?)?;
-        if present.after_leave(&admin).ok()?.get(&me)?.admin {
+        // Whoever the admin added will take no record from a successor whom they have seen go.
+        let mut earlier = lost.iter().take_while(|change| change.account != admin);
+        let is_stranger = ledger.has_departed(&cx.db, &me) && earlier.any(|it| !it.is_out);
+        if !is_stranger && present.after_leave(&admin).ok()?.get(&me)?.admin {
             return Some(of_admin);
         }
         step(lost.first()?)
