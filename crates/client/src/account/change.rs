@@ -11,7 +11,7 @@ pub(super) use self::decline::decline;
 use super::code::{Ends, LinkCode, Note};
 use super::flow::{Env, Flow, call, done, sleep, synced, synced_facts, try_call, unexpected, when};
 use super::submit::{Verdict, confirm_removals, submit};
-use super::{describe, link_note, pending};
+use super::{describe, link_note, pending, votes};
 use crate::storage::Table;
 use crate::{ChangeStatus, Error, ProposalInfo, RemovalPreview, Reply};
 
@@ -323,6 +323,8 @@ fn post(env: &mut Env<'_>, mut proposal: Proposal, too_few: usize) -> Flow {
     call(Request::Propose(Box::new(proposal.clone())), move |env, answer| {
         let Answer::Proposals(stored) = answer else { return Err(unexpected()) };
         proposal.change.device().inspect(|new| pending::note_approval(env.cx, new.id));
+        // A proposal bars no one, and any device can decline it, so it is not made again.
+        votes::forget(env.cx, proposal.change.removed());
         // Others may have signed meanwhile, each as short of the threshold as this device was.
         stored.iter().filter(|other| other.check().is_ok()).for_each(|other| proposal.merge(other));
         match env.journal()?.signatures_missing(&proposal, Some(me))? {
@@ -362,7 +364,8 @@ fn author_now(
     let me = cx.standing.me.as_ref().ok_or(Error::NoAccount)?;
     let journal = cx.contacts.journal(&me.account).ok_or(Error::NotCurrent)?;
     let bytes = note.encode_with_ends(cx.now_ms, &ends);
-    let restored = restored_ms(cx.standing.cluster_era);
+    let era = cx.standing.cluster_era;
+    let restored = restored_ms(era);
     let full =
         me.keyring.author_after(restored, &cx.db, journal, &proposal, &bytes, &mut cx.rng)?;
     let (signers, leaves) =
@@ -383,6 +386,7 @@ fn author_now(
             (Verdict::Admitted, _) => conclude(env, removes),
             _ if added => conclude(env, false),
             (Verdict::Pending(pending), _) if !proposal.change.removed().is_empty() => {
+                votes::note(env, &pending, proposal.change.removed(), era);
                 pending::report(env, &pending, proposal.change.removed())
             }
             (Verdict::Pending(_), _) => {

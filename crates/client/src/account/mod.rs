@@ -21,6 +21,7 @@ mod shares;
 mod submit;
 mod syncing;
 mod upkeep;
+mod votes;
 
 use std::collections::BTreeMap;
 use std::mem;

@@ -411,7 +411,8 @@ impl Own {
             welcome.removing || is_stale && cx.journal(&account).is_some_and(has_removed);
         self.welcomed = welcome.facts;
         let may_wait = welcome.proposals > 0 || is_stale;
-        self.due.proposals |= may_wait || !self.announced.is_empty();
+        self.due.proposals |=
+            may_wait || !self.announced.is_empty() || !super::votes::load(cx).is_empty();
         self.waiting = may_wait || !super::pending::approvals(cx).is_empty();
         Self::take_role(cx, welcome.role);
         self.profile.learn_nodes(cx, welcome.nodes_version, welcome.nodes);

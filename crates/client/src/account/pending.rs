@@ -180,7 +180,7 @@ fn review_approvals(env: &mut Env<'_>, links: &[Proposal]) -> Result<(), Error> 
     Ok(())
 }
 
-fn has_voted(env: &Env<'_>, pending: &Pending, devices: &[DeviceId]) -> bool {
+pub(super) fn has_voted(env: &Env<'_>, pending: &Pending, devices: &[DeviceId]) -> bool {
     let me = env.cx.me().device;
     pending.removals.iter().any(|it| devices.contains(&it.device) && it.signed_by.contains(&me))
 }

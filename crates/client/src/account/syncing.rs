@@ -3,7 +3,7 @@
 use lanternpost_wire::{Denial, Limit};
 
 use super::flow::{Env, Flow, done, sleep, synced, synced_if_possible, when, when_if_soon};
-use super::{describe, give_back, pending, submit};
+use super::{describe, give_back, pending, submit, votes};
 use crate::ctx::Signal;
 use crate::{Error, Event, Reply, Warning};
 
@@ -14,9 +14,11 @@ pub(super) fn sync(env: &mut Env<'_>) -> Flow {
     synced(|env| {
         give_back::after_resubmitting(env, |env| {
             warn_of_lost_facts(env);
-            when(has_caught_up, |env| match env.cx.removed() {
-                true => settle_and_end(),
-                false => finish_changes(env),
+            votes::review(env, |_| {
+                when(has_caught_up, |env| match env.cx.removed() {
+                    true => settle_and_end(),
+                    false => finish_changes(env),
+                })
             })
         })
     })

@@ -6,7 +6,7 @@ use rand::RngExt;
 use super::change::list_waiting;
 use super::flow::{Env, Flow, done, sleep, synced, try_call};
 use super::submit::{Verdict, confirm_removals, submit};
-use super::{describe, pending};
+use super::{describe, pending, votes};
 use crate::ctx::Signal;
 use crate::{Error, Event, Reply, Signer, Warning};
 
@@ -58,7 +58,11 @@ pub(super) fn finish_removal(env: &mut Env<'_>) -> Flow {
 }
 
 /// Tells the user of proposals that this device could sign, and of those that have ended.
-pub(super) fn announce_proposals(_: &mut Env<'_>) -> Flow {
+pub(super) fn announce_proposals(env: &mut Env<'_>) -> Flow {
+    votes::review(env, |_| announce())
+}
+
+fn announce() -> Flow {
     list_waiting(|env, waiting| {
         let me = env.cx.me().device;
         let before = std::mem::take(&mut env.own.announced);

@@ -96,6 +96,8 @@ pub(crate) enum Table {
     Accepted = 21,
     /// By chat: a leaving that this device has made, and has not yet called confirmed.
     Leaving = 22,
+    /// The devices whose pending removal this one has asked for.
+    Votes = 29,
 }
 
 impl Table {
@@ -111,6 +113,7 @@ impl Table {
                 | Self::Unscrubbed
                 | Self::AppVault
                 | Self::Declines
+                | Self::Votes
         );
         Key::new(if in_vault { Space::Vault } else { Space::Cache }, self as u8)
     }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{all_waiting, changed, not_waiting};
 use crate::account::flow::{Env, Flow, call, synced_facts};
-use crate::account::{declined, pending};
+use crate::account::{declined, pending, votes};
 use crate::storage::{Key, Table};
 use crate::{ChangeStatus, Error};
 
@@ -33,6 +33,7 @@ pub(in crate::account) fn decline(id: ProposalId) -> Flow {
                 Declining { facts, change: Change::remove(devices.clone()), is_vote: true };
             pending::check_own_vote(env, &pending, &devices)?;
             env.cx.db.put(key(id), &declining);
+            votes::forget(env.cx, &devices);
             return pending::withdraw(devices, move |env| end(env, id));
         }
         if let Some(proposal) = proposals.iter().find(|it| it.id() == id) {
