@@ -7,5 +7,24 @@ The stolen device read and sent again, and the owner's device neither said so no
 ## The cause
 A pending removal is a vote, which only the store held. It is no fact, so no device gave it back. And "pending", unlike "confirmed", did not wait for a backup that follows.
 
+## The fix
+The device keeps each target in its vault, with the last era in which the cluster had the vote. It compares that with the pending removals when it signs in, hears of a vote, or syncs.
+A vote that is missing in the same era has ended, and is forgotten. One that is missing in another era is asked for again, with a warning, unless the target is out or the device is outvoted.
+A decline forgets the target before it is sent. A barred device repeats its answer too, or else a thief's request would come back uncontested.
+
+"Pending" now also waits until a backup that follows has the account's shard, from which a restore tells the other shards their bars. If that backup has stopped, the device warns.
+
 ## The tests
-`known_issue_a_device_asks_again_for_a_removal_that_a_restore_has_lost`, in the simulator.
+They are in the simulator's `account/lost_votes.rs`. `a_device_asks_again_for_a_removal_that_a_restore_has_lost`, `a_backup_that_follows_has_a_bar_once_it_is_reported` and
+`a_pending_removal_says_that_the_backup_has_stopped` each failed before the fix. Two others show that a declined or outvoted request does not come back.
+
+## What it cost
+One more row in the vault. A pending removal that bars its targets takes one more request, and waits for a following backup as a confirmed one does. While a device has a vote, each sync asks for the pending removals once more.
+
+## What remains
+If the backup lacks the vote, the targets are free until the device that asked connects, since nothing else holds the vote.
+`known_issue_a_bar_outlasts_a_restore_while_the_device_that_set_it_is_away` shows it.
+
+A device that is out does not repeat its vote, since it may have been outvoted. Telling the two apart was not tried. `known_issue_a_removed_device_repeats_a_vote_that_a_restore_has_lost` shows it.
+
+Two more follow from the design, and have no test. A rollback with no new era looks like a vote that has ended. And a vote whose answer never came is not noted, but its command ended as unconfirmed.

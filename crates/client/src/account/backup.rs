@@ -1,10 +1,11 @@
 //! Asks whether the backup that follows the cluster holds a change.
 
-use lanternpost_wire::{Answer, BackedUp, ChatId, Request};
+use lanternpost_identity::ProposalId;
+use lanternpost_wire::{Answer, BackedUp, ChatId, Denial, Request};
 
-use super::flow::{Env, Flow, call, done, unexpected, when};
+use super::flow::{Env, Flow, call, done, try_call, unexpected, when};
 use crate::storage::Table;
-use crate::{ChangeStatus, Error, Reply};
+use crate::{ChangeStatus, Error, Event, Reply, Warning};
 
 impl From<BackedUp> for ChangeStatus {
     fn from(backed_up: BackedUp) -> Self {
@@ -31,5 +32,31 @@ fn ask(env: &mut Env<'_>, chat: ChatId) -> Flow {
             done(Reply::Change(backed_up.into()))
         }
         _ => Err(unexpected()),
+    })
+}
+
+/// Answers for a pending removal once the backup has its votes, or else warns that it has not.
+pub(super) fn report_pending(env: &mut Env<'_>, proposal: ProposalId) -> Flow {
+    let pending = Reply::Change(ChangeStatus::Pending(proposal));
+    // A device that is barred or out may not ask, and its vote bars no one.
+    if env.cx.standing.out || env.cx.standing.barred_by.is_some() {
+        return done(pending);
+    }
+    *env.at_deadline = Err(Error::Unconfirmed);
+    let (account, era) = (env.cx.me().account, env.cx.standing.cluster_era);
+    // Ids are placed by their first bytes, so this one stands for the account's shard.
+    let beside = ChatId(std::array::from_fn(|at| account.0[at]));
+    try_call(Request::BackedUp(beside), move |env, answer| {
+        match answer {
+            _ if env.cx.standing.cluster_era != era => return Err(Error::Unconfirmed),
+            Ok(Answer::BackedUp(BackedUp::No)) => {
+                let why = "the cluster's backup has stopped, so a restore could lift these bars until this device next connects; tell the operator";
+                env.cx.emit(Event::Warning(Warning::Failed(Error::refused(why))));
+            }
+            Ok(Answer::BackedUp(_)) | Err(Denial::Barred | Denial::Removed) => {}
+            Ok(_) => return Err(unexpected()),
+            Err(denial) => return Err(env.denied(denial)),
+        }
+        done(pending)
     })
 }

@@ -11,6 +11,7 @@ use lanternpost_identity::{
 };
 use lanternpost_wire::{Answer, Pending, PendingRemoval, Request, Vote};
 
+use super::backup::report_pending;
 use super::change::{all_waiting, changed, conclude, make};
 use super::code::Note;
 use super::flow::{Env, Flow, after, call, sleep, synced, try_call, unexpected};
@@ -126,9 +127,9 @@ fn report_once_barred(
         Some(_) if waiting.len() > 1 => {
             let all = pending.removals.iter().map(|removal| removal.device);
             let asked = Change::remove(all.filter(|device| devices.contains(device)));
-            changed(ChangeStatus::Pending(id_of(account, asked.removed())))
+            report_pending(env, id_of(account, asked.removed()))
         }
-        Some(info) => changed(ChangeStatus::Pending(info.proposal)),
+        Some(info) => report_pending(env, info.proposal),
         None if env.cx.standing.out => Err(env.denied(lanternpost_wire::Denial::Removed)),
         None => {
             Err(Error::refused("the account changed meanwhile; list its devices, and try again"))

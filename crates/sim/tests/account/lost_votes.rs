@@ -1,11 +1,11 @@
 //! A restore that has lost a pending removal (S7).
 
-use lanternpost_client::{ChangeStatus, Command, Reply, SendStatus};
+use lanternpost_client::{ChangeStatus, Command, Event, Reply, SendStatus, Warning};
 use lanternpost_identity::ProposalId;
 use lanternpost_sim::{Who, World};
 
 use crate::restores::restore;
-use crate::{ada_with, id, removal};
+use crate::{ada_with, count_events, id, removal};
 
 fn ask(world: &mut World, by: Who, targets: &[Who]) -> ProposalId {
     let devices = targets.iter().map(|it| id(world, *it)).collect();
@@ -72,11 +72,11 @@ fn an_outvoted_removal_is_not_asked_for_again() {
         let (mut world, [phone, laptop, stolen], _) = ada_with(4);
         let backup = world.back_up();
         ask(&mut world, stolen, &[phone, laptop]);
+        let command = removal(&mut world, stolen);
         if !has_heard {
             world.crash(stolen);
         }
-        ask(&mut world, phone, &[stolen]);
-        let command = removal(&mut world, stolen);
+        assert!(!world.change(&[phone], command.clone()).is_confirmed());
         assert!(world.change(&[laptop], command).is_confirmed());
         restore(&mut world, &backup);
         assert!(!can_send(&mut world, stolen));
@@ -92,12 +92,13 @@ fn a_barred_device_repeats_its_answer() {
     let backup = world.back_up();
     ask(&mut world, stolen, &[phone, lost]);
     ask(&mut world, phone, &[stolen]);
+    let before = signers(&mut world, phone);
     world.crash(phone);
     restore(&mut world, &backup);
     assert!(!can_send(&mut world, lost));
     world.restart(phone);
     world.run_for(5_000);
-    assert_eq!(signers(&mut world, phone), [1, 1]);
+    assert_eq!(signers(&mut world, phone), before);
 }
 
 #[test]
@@ -121,4 +122,27 @@ fn known_issue_a_removed_device_repeats_a_vote_that_a_restore_has_lost() {
     ask(&mut world, phone, &[stolen]);
     restore(&mut world, &backup);
     assert!(signers(&mut world, laptop) == [1], "the vote is gone");
+}
+
+#[test]
+fn a_backup_that_follows_has_a_bar_once_it_is_reported() {
+    for seed in 0..4 {
+        let (mut world, [phone, lost, stolen], _) = ada_with(seed);
+        world.follow();
+        ask(&mut world, phone, &[lost, stolen]);
+        let backup = world.stop_following().expect("a backup follows");
+        world.crash(phone);
+        restore(&mut world, &backup);
+        assert!(!can_send(&mut world, stolen), "the bar is gone");
+    }
+}
+
+#[test]
+fn a_pending_removal_says_that_the_backup_has_stopped() {
+    let (mut world, [phone, lost, stolen], _) = ada_with(8);
+    world.follow();
+    world.stop_following();
+    ask(&mut world, phone, &[lost, stolen]);
+    let says_so = |event: &Event| matches!(event, Event::Warning(Warning::Failed(why)) if why.to_string().contains("backup has stopped"));
+    assert_eq!(count_events(&world, phone, says_so), 1);
 }
