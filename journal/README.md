@@ -101,6 +101,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [An independent check of the promises](independent-check.md)
 - [Checking the promises from outside](promise-checks.md)
 - [Are the replaced tests as strict?](replaced-tests.md)
+- [What the checkers excused](checker-exemptions.md)
 - [Model review of the protocol code](model-review-protocol.md)
 - [Model review: what the code assumes of its libraries](model-review-libraries.md)
 - [A model review of storage and consensus](model-review-storage.md)
@@ -219,15 +220,19 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 ### Found while fixing and checking those
 - [News of the account went untold](bug-new-account-news-untold.md)
 - [Edges that the manual admitted, and that no test showed](bug-new-admitted-edges.md)
+- [A sign-up dropped a link that had been approved](bug-new-approved-link-dropped.md)
+- [A node that woke called a dead backup fresh](bug-new-backup-looks-fresh-after-a-freeze.md)
 - [A backup said more of itself than was true](bug-new-backup-says-more-than-it-holds.md)
 - [One flipped bit in an inventory made a sound backup impossible to restore](bug-new-bad-inventory-stops-a-restore.md)
 - [A barred device could still write facts](bug-new-barred-device-writes-facts.md)
 - [Blocking whoever added you hid a whole group](bug-new-block-hides-a-live-group.md)
 - [Blocking a group's founder kept back the other members' messages](bug-new-block-keeps-back-other-members.md)
 - [A block muted a group that a linked device had written in](bug-new-block-mutes-an-answered-group.md)
+- [A keeper's new device lacked the share of someone he had blocked](bug-new-blocked-owners-share.md)
 - [The example bots skipped messages](bug-new-bot-gives-up-in-a-suspension.md)
 - [A device can never send again in a conversation, after several restores](bug-new-chain-ends-in-a-lost-log.md)
 - [The check took a dying node for a live one](bug-new-check-takes-a-dying-node-for-a-live-one.md)
+- [A node dated messages wrongly just after a clock had leapt](bug-new-clock-leap-misdates-messages.md)
 - [Wrong clocks cut short the three days in which an owner can answer](bug-new-clocks-shorten-the-wait.md)
 - [A contact offered a lost fact only once, and then never wrote to that account again](bug-new-contact-offers-a-fact-once.md)
 - [A home that was put back saved the page's queued messages again](bug-new-copied-home-sends-its-queue-again.md)
@@ -235,40 +240,59 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Damaged replicas waited for each other for ever](bug-new-damaged-replicas-wait-for-each-other.md)
 - [A declined proposal was made after all](bug-new-declined-proposal-lands.md)
 - [`dev` could not start again after one node's data was wiped](bug-new-dev-counts-its-end-as-a-reboot.md)
+- [`dev` ran no node after a restore into its folders](bug-new-dev-forgets-restored-nodes.md)
 - [An account could not read or write after facts had come back without their secrets](bug-new-epoch-shut-after-a-refill.md)
+- [The example bots died where the manual says that they carry on](bug-new-example-bots-die.md)
+- [`export` left out one's own messages to a blocked account](bug-new-export-omits-own-messages.md)
 - [Facts that a contact gave back stay without their secrets](bug-new-facts-stay-without-secrets.md)
 - [A follower counted a sound fellow as missing for good](bug-new-follower-misses-a-return.md)
 - [A follower whose folder was replaced by a copy spoiled it, and said that it kept up](bug-new-follower-writes-past-a-replaced-folder.md)
 - [A key that had been saved was refused on a device that may not read](bug-new-forgotten-key-refused-when-shut-out.md)
 - [A backup dropped what only it had, after a fork in a trimmed log](bug-new-fork-in-a-trimmed-log.md)
+- [Nodes that had been given up served for two seconds](bug-new-given-up-majority-serves.md)
 - [Guests could hold up a device's own changes](bug-new-guests-spend-a-holders-rate.md)
+- [An operator's command that was held up undid a later one](bug-new-held-up-order-undoes-a-later-one.md)
 - [A new device goes by an end of history that the store has lost](bug-new-history-ends-in-a-lost-log.md)
 - [After a restore, one invitation can make a second account](bug-new-invitation-open-after-a-restore.md)
+- [After a rollback, a new admin forgot a member whom it had added](bug-new-joiner-forgets-after-a-rollback.md)
 - [A rollback lost a joining for good](bug-new-joining-lost-in-a-rollback.md)
 - [A key's repair waited because of answers that had been of no use](bug-new-key-repair-waits-for-useless-answers.md)
 - [A fellow that was behind made the only current replicas give themselves up](bug-new-lagging-fellow-costs-replicas.md)
 - [A backup took a lagging replica for a fork](bug-new-lagging-replica-taken-for-a-fork.md)
 - [A change of policy that was given up undid a later one](bug-new-late-policy-undoes-a-later-one.md)
+- [A device that removed itself lifted its bars](bug-new-leaving-lifts-the-bars.md)
 - [An account passes its limit while its shard is slow](bug-new-limit-passed-behind-a-slow-shard.md)
 - [A send to a group ended with no answer in an outage](bug-new-lines-unanswered-in-an-outage.md)
+- [A link to an account with over 10,000 conversations showed old messages as new](bug-new-link-note-is-too-short.md)
 - [A lost account with no signed invitation could never return](bug-new-lost-account-cannot-return.md)
 - [A block that a restore lost undid a later unblock](bug-new-lost-block-undoes-an-unblock.md)
 - [A removal from a group is called confirmed after a restore has lost it](bug-new-lost-group-removal-confirmed.md)
 - [A joining that a rollback has lost is said to come back by itself](bug-new-lost-joining-false-remedy.md)
 - [A device whose link a restore had lost took very long to catch up](bug-new-lost-link-catches-up-slowly.md)
+- [A device was stuck behind a lost policy from 0.2.0](bug-new-lost-policy-has-no-receipt.md)
+- [After a rollback, a lost block overrode an unblock on devices that were linked later](bug-new-lost-setting-wins-on-a-later-device.md)
+- [A store that lies can have a skipped message shown after later ones](bug-new-lying-store-shows-a-skipped-message.md)
 - [A one-to-one message from the time of a block was never printed](bug-new-message-lost-to-an-ended-block.md)
 - [`sync` never printed a message that moved while it waited](bug-new-moved-message-never-printed.md)
+- [A muted group was sometimes not found by its id](bug-new-muted-group-not-found.md)
 - [A muted conversation's history was shown as news after a link or a rebuild](bug-new-muted-history-shown-as-news.md)
+- [A muted group's message was not printed after the group had been named by its id](bug-new-named-muted-group-not-printed.md)
 - [A label or a group's name was read from an old view](bug-new-names-from-an-old-view.md)
 - [A new key was left unconfirmed in a group that the account had left](bug-new-new-key-unconfirmed-after-leaving.md)
+- [An old copy of the operator's folder made a token that could not join](bug-new-old-folder-makes-a-dead-token.md)
 - [An old leaving was confirmed in place of a new one](bug-new-old-leaving-confirmed.md)
+- [Old state beside a newer log lost saved messages](bug-new-old-state-beside-a-new-log.md)
 - [Two changes at once left the cluster with the older stance](bug-new-older-stance-at-the-cluster.md)
+- [One cut link left removals unconfirmed and syncs failing](bug-new-one-cut-link.md)
 - [`watch` said `online` before it had caught up](bug-new-online-before-caught-up.md)
 - [A killed sender left a file in `overdue/` for good](bug-new-overdue-drafts-stay.md)
+- [The page let a user edit or discard a message that had been saved](bug-new-page-discards-a-saved-message.md)
 - ["Keep the old ones" erased shares that were in force](bug-new-page-drops-shares-in-force.md)
 - [The page's export was incomplete, and did not say so](bug-new-page-export-incomplete.md)
+- [Opening a chat marked all its messages as read](bug-new-page-marks-unseen-as-read.md)
 - [The page saved two messages in the wrong order](bug-new-page-reorders-unsent.md)
 - [The page called a refused message unconfirmed for ever](bug-new-page-stays-unconfirmed.md)
+- [Two quick edits in the page could be saved in the wrong order](bug-new-page-swaps-two-edits.md)
 - [A copy that was being pieced together could go on for ever](bug-new-pieced-copy-never-ends.md)
 - [A stopped cluster's ports went to another test](bug-new-ports-taken-between-runs.md)
 - [A bot's position was accepted by a home that had been put back](bug-new-position-outlives-a-put-back.md)
@@ -278,18 +302,33 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [`watch` said `released` before the message that had been held](bug-new-released-before-its-message.md)
 - [A removed device never learned how an unconfirmed send had ended](bug-new-removed-device-never-settles.md)
 - [A repaired message was printed again, after its sender's later ones](bug-new-repaired-text-out-of-order.md)
+- [A repeated decline was done although the change had been made](bug-new-repeated-decline-misses-the-change.md)
 - [A leaving that was replayed after an upgrade stored other bytes](bug-new-replayed-leaving-differs.md)
+- [A restore dropped a pending removal and its bars](bug-new-restore-drops-a-pending-removal.md)
+- [An admin who had left and returned was the admin again after a restore](bug-new-returned-admin-keeps-the-post.md)
+- [An invitation was called revoked although no node had heard of it](bug-new-revoked-without-a-node.md)
+- [`safe-to-stop` said 200 while another node was stopping](bug-new-safe-to-stop-while-another-stops.md)
+- [After a restore, a send that others had seen ended as refused](bug-new-shown-send-called-refused.md)
 - [A `watch` that was being stopped said `ready` with messages unshown](bug-new-stopped-watch-says-ready.md)
 - [A suspended account's send was slow to be refused](bug-new-suspended-send-waits.md)
 - [A suspension hid later messages from a recovered device, and went untold](bug-new-suspension-hides-messages.md)
 - [Two nodes that swapped addresses had no link for ten seconds](bug-new-swapped-nodes-wait-ten-seconds.md)
+- [`sync` could end well without a conversation that it had just unmuted](bug-new-sync-done-before-unmuted-chat.md)
+- [On a slow line, `sync` never got anywhere](bug-new-sync-on-a-slow-line.md)
 - [One test's sockets used up the open files of another test's node](bug-new-test-leaks-sockets.md)
+- [The thieves' story counted the owner's devices too early](bug-new-thieves-story-counted-too-early.md)
 - [A write to the tree that ran out of space could destroy its manifest, and kept its half-written tables](bug-new-tree-write-out-of-space.md)
+- [`trust-disk` left three things undone](bug-new-trust-disk-ends-too-soon.md)
 - [A bar that `trust-disk` lost stayed on other shards](bug-new-trust-disk-leaves-a-bar.md)
 - [`trust-disk` let a replica that had been replaced go on alone](bug-new-trust-disk-picks-a-replaced-replica.md)
 - [After `trust-disk`, what was saved later went astray](bug-new-trust-disk-takes-an-index-back.md)
 - [Tuning in the wrong unit stopped rebuilds, with no word of the cause](bug-new-tuning-in-the-wrong-unit.md)
+- [Two running copies of one home could be shown out of order](bug-new-two-copies-cross.md)
 - [A message that was saved again from far back had two `seq`s](bug-new-two-seqs-from-far-back.md)
 - [Two shares went to one friend](bug-new-two-shares-to-one-friend.md)
+- [An unblock that was cut short never reached the cluster](bug-new-unblock-never-told.md)
 - [A command said that nothing was changed after it had made its change](bug-new-unreachable-after-a-change.md)
+- [Nodes with no disks at their first start after the upgrade founded an empty cluster](bug-new-upgrade-founds-an-empty-cluster.md)
 - [A `watch` that was catching up ended behind a slow owner](bug-new-watch-ends-behind-a-slow-owner.md)
+- [A `watch` that started under a suspension or a bar ended](bug-new-watch-ends-under-a-suspension.md)
+- [A `watch` that started in an outage said nothing for ten seconds](bug-new-watch-starts-silent-in-an-outage.md)

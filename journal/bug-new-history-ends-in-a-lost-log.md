@@ -109,7 +109,7 @@ that it won't have read soon, which are the muted ones and those whose history i
 A rung also names its message, by 8 bytes of a hash of its device and id. One that the store has lost is history wherever it turns up again, as it is for a device that had loaded it. And while a rung stands,
 history ends there after a restore too.
 
-**The cost.** A rung takes about 18 bytes, so a link's note can grow by up to about 180 KiB. An approval waits for the rungs' shards as it does for their heads. The protocol has one more filter and one more answer.
+**The cost.** A rung takes about 18 bytes, so a link's note could grow by up to about 180 KiB, until it was bounded at about 20 KiB. An approval waits for the rungs' shards as it does for their heads. The protocol has one more filter and one more answer.
 
 ## A restore after a rollback that leaves no rung
 

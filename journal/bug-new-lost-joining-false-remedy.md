@@ -17,7 +17,7 @@ slept could still undo a removal, so the refusal stays.
 
 ## The test
 
-`someone_whose_joining_a_rollback_has_lost_is_told_what_would_bring_it_back` fails without the fix, and shows that the remedy works. It cost nothing.
+`someone_whose_joining_a_rollback_has_lost_is_told_what_brings_it_back` fails without the fix, and shows that the remedy works. It cost nothing.
 
 ## Since then
 

@@ -19,7 +19,7 @@ Refusing until every replica answers is safe, but then "kill two of three, resta
 | That, or a witness that watched the node stop | Except as `docs/replication.md` lists | Yes |
 
 The last was built. The first plan was the second row, and reasoning about two old disks ruled it out;
-`two_old_disks_recover_from_the_third` is that case. New ids remain for empty and damaged replicas, which
+`two_old_disks_wait_for_an_operator_and_then_recover_from_the_third` is that case. New ids remain for empty and damaged replicas, which
 need a copy anyway. Peers' marks are kept only in memory, and only serve to overrule a witness.
 
 "A leader has caught it up" was dropped as a way out. The leader may be a deposed one, and the old disk's

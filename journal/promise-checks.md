@@ -185,4 +185,26 @@ P9 was exercised only in seed 61105, and held. Of the scripted cases, 107 of the
 At `38ab242` a tester also ran a copy with more faults: power cuts on ext4, slow, hung and full disks, flipped bits, overlapping faults, replaced nodes, and one and five replicas.
 Six runs (seeds 9511, 9312, 9514, 9615, 9116 and 9313) lost no saved message. Seed 9511 broke C7, by a link while two disks were slow, which is fixed. Seed 9312 broke P2, C1 and O2 through two faults of that copy, and was not repeated.
 
+## The third set of runs
+
+Model testers that wrote no product code ran these with correction b, at a load average of 30 to 150. From `f05e2f3` on, the check no longer takes "already has 12 devices" for an approval, and a second model checked that correction on the real program.
+
+| Commit | Seed | Nodes | Faults | Saved | Shown | Broken | Why |
+|---|---|---|---|---|---|---|---|
+| `53d1cd1` | 9101 | 3 | `all` | 43,077 | 421,193 | C6 | 4 |
+| `53d1cd1` | 9102 | 5 | `all` | 36,872 | 282,274 | C6 | 4 |
+| `53d1cd1` | 9111 | 3 | No `roll_back_all` | 27,537 | 195,885 | C6 B1 | C6: 11. B1: the judge took that message, saved again, for one that the backup held |
+| `53d1cd1` | 9112 | 5 | No `roll_back_all` | 38,592 | 338,393 | Cut short, and not judged | The part that ran broke C4, by the check's own mistake above, and P4, at the cut |
+| `f05e2f3` | 9201 | 3 | `all` | 37,511 | 385,470 | C6 C8 | C6: 4. C8: a home's owner was silent for 3 s, probably in a stall of the machine. Not reproduced |
+| `f05e2f3` | 9202 | 5 | `all` | 32,764 | 291,015 | C1 C4 C6 C9 W1 | C6: 4. C4: [a `watch` after a link](bug-new-watch-ends-under-a-suspension.md). The rest: [a lost block](bug-new-lost-setting-wins-on-a-later-device.md) |
+| `f05e2f3` | 9211 | 3 | No `roll_back_all` | 28,651 | 207,605 | C6 | 11 |
+| `f05e2f3` | 9212 | 5 | No `roll_back_all` | | | Cut short, and not judged | Each fault took 77 to 104 s after the first 270 s |
+
+All 112 cases held at both commits. Seventeen upgrades from 0.2.0 at `f05e2f3` lost nothing. In two of them, the send of a device that 0.2.0 had removed took its whole 60 s to be refused, which was not traced.
+Of three runs with more kinds of fault at `53d1cd1`, seed 9153 broke C7, by [a leap of a clock](bug-new-clock-leap-misdates-messages.md), and O5, probably by the tester's own setting.
+
+An author ran 20 minutes of chaos at `53d1cd1` (seed 3301, `--scale 0.3 --zones 3`). It had no violation in 1.3 million shows, and devices agreed within 6.2 s of every heal.
+Seeds 20,000 to 39,999 of all ten modes of the simulator gave four failures there. Three in `cluster` came from [an overruled clock](bug-new-rebuild-in-an-outage-hides-news.md), and one in `liar` from [a skipped message](bug-new-lying-store-shows-a-skipped-message.md).
+At `f05e2f3`, 71,500 further seeds passed.
+
 Most of what the testers found came from reading the code and trying one thing, and not from these runs. Their first hour gave 29 reports. Each later round tried the fixes of the one before, and each found bugs that those had caused.
