@@ -257,6 +257,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [After a rollback, a new admin forgot a member whom it had added](bug-new-joiner-forgets-after-a-rollback.md)
 - [A rollback lost a joining for good](bug-new-joining-lost-in-a-rollback.md)
 - [A key's repair waited because of answers that had been of no use](bug-new-key-repair-waits-for-useless-answers.md)
+- [The lab waited for ever for a send that had ended as unconfirmed](bug-new-lab-waits-for-an-unknowable-send.md)
 - [A fellow that was behind made the only current replicas give themselves up](bug-new-lagging-fellow-costs-replicas.md)
 - [A backup took a lagging replica for a fork](bug-new-lagging-replica-taken-for-a-fork.md)
 - [A change of policy that was given up undid a later one](bug-new-late-policy-undoes-a-later-one.md)

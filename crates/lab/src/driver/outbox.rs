@@ -18,6 +18,9 @@ use crate::{Micros, SECOND_US};
 const LOOK_AGAIN_US: Micros = 5_000;
 /// The most offers that a device has open at once.
 const MAX_OPEN_OFFERS: usize = 256;
+/// A send that ends as unconfirmed is offered anew, and judged like a refused one: no device may
+/// show it, unless a restore has lost it.
+const MAYBE_LOST: &str = "unconfirmed for good, as the cluster may have lost it";
 
 pub(super) enum Job {
     /// The send at this place in the puppet's list has fallen due.
@@ -68,6 +71,9 @@ impl Outbox {
             tokio::select! {
                 job = jobs.recv() => match job {
                     Some(Job::Send(place)) => self.receive(place),
+                    Some(Job::Settled(id, SendStatus::Unconfirmed)) => {
+                        self.settle(id, SendStatus::Refused(MAYBE_LOST.into()))
+                    }
                     Some(Job::Settled(id, status)) => self.settle(id, status),
                     Some(Job::Wake) => {}
                     Some(Job::Stop) | None => return,
