@@ -18,3 +18,6 @@ A script can no longer tell a suspension by the exit code of `watch`. `sync` sti
 ## A second form
 An independent model tester found, on real processes, that `watch` still ended in an outage if it was the first command after its link had been approved. Every command first finishes such a link, and that was outside the loop that waits.
 `watch` now says `offline` and tries that again too. `a_watch_that_has_a_link_to_finish_waits_out_an_outage` shows it, on a model of the device.
+
+An independent model tester then found that a `watch` with a link to finish ignored SIGTERM until its timeout. It now ends at once, as `a_watch_that_has_a_link_to_finish_ends_when_it_is_stopped` shows.
+Its first `offline` still comes only after that timeout.

@@ -13,7 +13,7 @@ A model review of 0.2.0 listed twelve places where a checker looked away, and mo
 | The lab keeps a device online until its sends are saved, and delays a removal for them. | Kept, since the lab times deliveries. The simulator does neither. |
 | The simulator did not check order across conversations over a lost cache or a rewind. | Gone. |
 | It allowed a gap in any log that had a leaving. | Gone. Entries may be missing only while a group has no members, when no reader is given them. `a_gap_is_noticed_although_someone_has_left` shows that the check can fail. |
-| Its restore stories skipped every group whose creator had left, and had no thieves, device changes or node faults. | The modes `aftermath` and `thieves` have those. With the skip taken out, 84 of 1,000 stories failed at `53d1cd1`: see [bug 60](bug-60-departed-admin-returns.md). |
+| Its restore stories skipped every group whose creator had left, and had no thieves, device changes or node faults. | The modes `aftermath` and `thieves` have those. With the skip taken out, 84 of 1,000 stories failed at `53d1cd1`, and 23 of 600 after [the next fixes](bug-60-departed-admin-returns.md). **Partly kept:** such a group gets a weaker check if a restore lost a joining there, or a departed admin made one. |
 | It recovers an account with a thief before it checks, and allows a placeholder where every seat is spoiled. | Kept in `devices`, where a thief may rightly hold an account of one or two. The mode `thieves` checks who ends up with it. No one has the key of such a placeholder. |
 | A test waits out a gateway's shared copy of the facts. | Kept, [for its reason](model-review-tests.md#a-test-that-passed-by-its-seed): it takes a store that both forges and withholds a removal. |
 

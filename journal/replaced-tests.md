@@ -66,3 +66,20 @@ Other models read these, and did not run them.
 | `a_removed_nodes_receipt_makes_no_account` became a known issue. | **Weaker, and the old one was right.** Its fix was undone, because it stranded lost accounts. |
 | `what_a_thief_used_up_stops_neither_its_removal_nor_the_owner` has the nodes report first. | **Weaker.** The old test is back, since [its bug is fixed](bug-new-limit-passed-behind-a-slow-shard.md). |
 | `an_operator_lists_limits_and_suspends_accounts`, and the test of `dev`'s counters | Stricter. |
+
+## Changes after `53d1cd1`
+
+Independent model testers read these, and did not run them. Those not listed only lost their `should_panic`, or gained cases.
+
+| Test or rule | Verdict |
+|---|---|
+| Five tests in `cut_link.rs` were written over. | **Lost by mistake.** They are back, and one [found a bug](bug-new-one-cut-link.md#attempts-to-break-it). |
+| `unfinished_removal` gained a pause. | **Less strict.** The pause was taken out again. |
+| `what_a_thief_used_up_stops_neither_its_removal_nor_the_owner`, and the simulator's tests of limits | Stricter. The first has its old form again, and the others cover the rate and demand the named refusal. |
+| `a_device_that_was_put_out_has_its_vote_after_a_restore_only_if_its_three_days_were_not_over` | **Less strict in one case,** since [the rule changed](bug-new-clocks-shorten-the-wait.md): days that pass after the backup no longer end the vote. |
+| `a_late_lost_removal_whose_author_is_out_comes_back_where_removals_take_two` | It asks for less than the expected failure that it replaces: a bar at once, and the removal only after a second device or the wait. |
+| `a_send_that_was_shown_is_not_refused_after_a_restore` | As an expected failure it asked for `saved`. It now asks for `unconfirmed`, and is as strict about refusals. |
+| The mode `thieves` counts the owner's devices again after a contact writes. | **Looser in one case,** on purpose: a contact may give back the thief's one removal. |
+| `known_issue_a_member_that_rotates_without_pause_holds_back_no_message` | As strict. It showed its bug on 5 seeds of 30, and now does on all. |
+| The tests of a long note, of a link on a slow line and of a lost link | As strict or stricter. |
+| The mode `restores` checks groups whose creator has left. | Stricter than before, but such a group that lost a joining gets only a weak check. That exemption is wider than the known issues. |

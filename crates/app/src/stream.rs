@@ -92,7 +92,11 @@ impl App {
 
     /// Only the cluster can say that a link which was left waiting has been approved.
     pub(crate) async fn join_and_watch(&self, from: Resume, out: &Out) -> Result<Outcome, Error> {
-        while let Err(error) = self.me().await {
+        while let Err(error) = tokio::select! {
+            biased;
+            me = self.me() => me,
+            () = out.stopped() => return Ok(Outcome::Done),
+        } {
             if error != Error::Unreachable {
                 return Err(error);
             }
@@ -892,6 +896,27 @@ mod tests {
         let (ended, line) = tokio::join!(app.run(watch, out), lines.recv());
         assert_eq!(serde_json::to_value(line).unwrap()["event"], "offline");
         assert_eq!(ended.err(), Some(Error::NoAccount));
+    }
+
+    #[tokio::test]
+    async fn a_watch_that_has_a_link_to_finish_ends_when_it_is_stopped() {
+        let (folder, (out, _lines)) = (Path::new("unused"), Out::channel());
+        let stop = out.stopper();
+        let device = Device::answered_by(folder, move |command| {
+            let stop = stop.clone();
+            async move {
+                if matches!(command, Ask::Status) {
+                    stop.cancel();
+                    std::future::pending::<()>().await;
+                }
+                Err(Error::NoAccount)
+            }
+        });
+        let (me, index, warned, is_aside) = Default::default();
+        let app = App { device, home: folder.into(), me, index, warned, is_aside, syncs: false };
+        let watch = app.join_and_watch(Resume { after: None }, &out);
+        let ended = timeout(Duration::from_secs(20), watch).await.expect("it ends");
+        assert!(matches!(ended, Ok(Outcome::Done)));
     }
 
     #[tokio::test]
