@@ -11,5 +11,8 @@ Our first guess was the new ending of runs, because of a refusal in the same rep
 The lab treats that end as it treated the refusal: it offers the text again, counts the reason, and demands that no device shows the first offer unless a restore lost it.
 The test's seed, load, faults and limits are unchanged, and so is the checker. Repeating the send under its id was not chosen, since the checker tells offers apart by their ids.
 
+All 16 starved runs then passed. A model that did not write the change read it, and found the lab's tests as strict as before. It noticed that the black-box check had no objection to such an end
+with no restore, so that check now has one (`unconfirmed_ends`).
+
 ## What it cost
 The lab does not check that such an end comes only after a loss. `a_send_that_was_shown_is_not_refused_after_a_restore` covers the product's side in the simulator.

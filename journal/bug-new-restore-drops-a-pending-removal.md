@@ -28,3 +28,12 @@ If the backup lacks the vote, the targets are free until the device that asked c
 A device that is out does not repeat its vote, since it may have been outvoted. Telling the two apart was not tried. `known_issue_a_removed_device_repeats_a_vote_that_a_restore_has_lost` shows it.
 
 Two more follow from the design, and have no test. A rollback with no new era looks like a vote that has ended. And a vote whose answer never came is not noted, but its command ended as unconfirmed.
+
+## Attempts to break it
+An independent model tester found two bugs in this fix, on real processes.
+
+A barred device's vote back bars no one. But if that device connected first after the restore, its repeat was the first request, and barred the owner's device. A vote that was cast under a bar is now repeated only once
+that bar is back (`an_answer_is_repeated_only_once_what_it_answered_is_back`). Not repeating it at all would let a thief who struck first win by waiting. A thief can still type a removal after a restore, as before.
+
+A `proposal decline` that was the first command after a restore found nothing to decline, and the removal then came back. It now asks again first, and declines that
+(`a_removal_can_be_declined_before_it_has_been_asked_for_again`).

@@ -27,6 +27,7 @@ def enough_happened(story: Story) -> Iterator[str]:
 JUDGEMENTS: list[Callable[[Story], Iterator[str]]] = [
     saving.nothing_lost,
     saving.refused_never_appears,
+    saving.unconfirmed_ends,
     saving.nothing_saved_without_majority,
     saving.refused_without_majority,
     saving.refused_on_a_new_connection,

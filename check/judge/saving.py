@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from math import inf
 
 from check.judge.story import Message, Story
-from check.record import Ran, Read, Searched
+from check.record import Ran, Read, Restored, Searched
 
 NOTICE_S = 2.0
 """Time to notice closed links. A send to a silent node may stay unconfirmed at any time."""
@@ -39,6 +39,16 @@ def refused_never_appears(story: Story) -> Iterator[str]:
         # A later try under the same key may save it, but no earlier one may have.
         elif any(a.t > message.stored_by for a in message.answers if a.line["status"] == "refused"):
             yield f"{message} was refused under its key, yet was stored by {message.stored_by:.2f}"
+
+
+def unconfirmed_ends(story: Story) -> Iterator[str]:
+    """C2: a send ends as saved or refused, unless there was a restore, or its device is removed."""
+    if any(story.all(Restored)):
+        return
+    for message in story.messages.values():
+        is_removed = story.homes[message.sent.home].first("removing") < inf
+        if message.settled == "unconfirmed" and not is_removed:
+            yield f"{message} was settled as neither saved nor refused"
 
 
 def nothing_saved_without_majority(story: Story) -> Iterator[str]:

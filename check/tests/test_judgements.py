@@ -149,6 +149,7 @@ FAULTS: list[tuple[str, list[Step]]] = [
     ("nothing_lost", [add(Staged(1, "bob.1", "awake"))]),
     ("nothing_lost", [send("unconfirmed"), settle("saved")]),
     ("nothing_lost", [send("unconfirmed"), show(51, "bob.0", "new")]),
+    ("unconfirmed_ends", [send("unconfirmed"), settle("unconfirmed")]),
     ("refused_never_appears", [send("refused"), show(51, "bob.0", "new")]),
     ("refused_never_appears", [send("unconfirmed"), settle("refused"), show(61, "bob.0", "new")]),
     ("refused_never_appears", [send("saved"), add(Answered(52, "new", REFUSAL, keyed=True))]),

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use lanternpost_identity::{Change, DeviceId};
 use lanternpost_wire::Pending;
+use serde::{Deserialize, Serialize};
 
 use super::change::make;
 use super::flow::{Env, Flow, after, synced_facts};
@@ -12,8 +13,25 @@ use super::pending::{fetch, has_voted};
 use crate::storage::Table;
 use crate::{Ctx, Error, Event, Warning};
 
-/// Each target, with the last era in which the cluster is known to have had the vote.
-type Votes = BTreeMap<DeviceId, u64>;
+/// By target.
+type Votes = BTreeMap<DeviceId, Vote>;
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct Vote {
+    /// The last era in which the cluster is known to have had it.
+    era: u64,
+    /// This device was barred, so it barred no one. Asked for alone, it would.
+    is_answer: bool,
+}
+
+fn is_barred(pending: &Pending, device: DeviceId) -> bool {
+    pending.removals.iter().any(|it| it.device == device && (it.is_barred || it.is_being_barred))
+}
+
+/// Whether a restore may have lost one.
+pub(super) fn are_in_doubt(cx: &Ctx) -> bool {
+    load(cx).values().any(|vote| vote.era != cx.standing.cluster_era)
+}
 
 pub(super) fn load(cx: &Ctx) -> Votes {
     cx.db.get(&Table::Votes.key()).unwrap_or_default()
@@ -32,7 +50,8 @@ fn update(cx: &mut Ctx, change: impl FnOnce(&mut Votes)) {
 pub(super) fn note(env: &mut Env<'_>, pending: &Pending, devices: &[DeviceId], era: u64) {
     let me = env.cx.me().device;
     let voted = devices.iter().filter(|it| **it != me && has_voted(env, pending, &[**it]));
-    let voted: Vec<_> = voted.map(|device| (*device, era)).collect();
+    let vote = Vote { era, is_answer: is_barred(pending, me) };
+    let voted: Vec<_> = voted.map(|device| (*device, vote)).collect();
     update(env.cx, |votes| votes.extend(voted));
 }
 
@@ -58,12 +77,12 @@ pub(super) fn review(
             let is_outvoted = journal.is_out(me)
                 || pending.removals.iter().any(|it| it.device == me && it.wait_ms == Some(0));
             let (mut kept, mut lost) = (Votes::new(), Vec::new());
-            for (device, seen) in before.into_iter().filter(|(it, _)| journal.is_member(*it)) {
+            for (device, vote) in before.into_iter().filter(|(it, _)| journal.is_member(*it)) {
                 if has_voted(env, &pending, &[device]) {
-                    kept.insert(device, era);
-                } else if seen != era && !is_outvoted {
-                    kept.insert(device, seen);
-                    lost.push(device);
+                    kept.insert(device, Vote { era, ..vote });
+                } else if vote.era != era && !is_outvoted {
+                    kept.insert(device, vote);
+                    lost.extend((!vote.is_answer || is_barred(&pending, me)).then_some(device));
                 }
             }
             update(env.cx, |votes| *votes = kept);

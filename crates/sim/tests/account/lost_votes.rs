@@ -102,6 +102,38 @@ fn a_barred_device_repeats_its_answer() {
 }
 
 #[test]
+fn an_answer_is_repeated_only_once_what_it_answered_is_back() {
+    let (mut world, [phone, lost, stolen], _) = ada_with(8);
+    let backup = world.back_up();
+    ask(&mut world, phone, &[lost, stolen]);
+    ask(&mut world, stolen, &[phone]);
+    let before = signers(&mut world, phone);
+    world.crash(phone);
+    restore(&mut world, &backup);
+    world.sync(stolen);
+    assert!(signers(&mut world, stolen).is_empty(), "the answer has become a request");
+    world.restart(phone);
+    world.sync(phone);
+    assert!(can_send(&mut world, phone) && !can_send(&mut world, stolen));
+    world.run_for(5_000);
+    assert_eq!(signers(&mut world, phone), before);
+}
+
+#[test]
+fn a_removal_can_be_declined_before_it_has_been_asked_for_again() {
+    let (mut world, [phone, laptop, tablet], _) = ada_with(9);
+    let backup = world.back_up();
+    let proposal = ask(&mut world, phone, &[laptop, tablet]);
+    world.crash(phone);
+    restore(&mut world, &backup);
+    world.restart(phone);
+    world.call(phone, Command::Decline(proposal)).unwrap();
+    world.run_for(5_000);
+    assert!(signers(&mut world, phone).is_empty());
+    assert!(can_send(&mut world, tablet));
+}
+
+#[test]
 #[should_panic(expected = "the bar is gone")]
 fn known_issue_a_bar_outlasts_a_restore_while_the_device_that_set_it_is_away() {
     let (mut world, [phone, lost, stolen], _) = ada_with(6);

@@ -26,6 +26,11 @@ fn key(id: ProposalId) -> Key {
 }
 
 pub(in crate::account) fn decline(id: ProposalId) -> Flow {
+    decline_listed(id, false)
+}
+
+/// With `has_reviewed`, a removal that a restore had lost has been asked for again.
+fn decline_listed(id: ProposalId, has_reviewed: bool) -> Flow {
     all_waiting(move |env, proposals, pending| {
         let facts = env.journal()?.len();
         if let Some(devices) = pending::targets(env, &pending, id) {
@@ -40,6 +45,9 @@ pub(in crate::account) fn decline(id: ProposalId) -> Flow {
             let change = proposal.change.clone();
             env.cx.db.put(key(id), &Declining { facts, change, is_vote: false });
             return withdraw(id, &proposal.change);
+        }
+        if !has_reviewed && votes::are_in_doubt(env.cx) {
+            return votes::review(env, move |_| decline_listed(id, true));
         }
         let earlier = env.cx.db.get(&key(id)).ok_or_else(|| not_waiting(env, id))?;
         synced_facts(move |env| repeat(env, id, earlier))
