@@ -224,6 +224,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [A node that woke called a dead backup fresh](bug-new-backup-looks-fresh-after-a-freeze.md)
 - [A backup said more of itself than was true](bug-new-backup-says-more-than-it-holds.md)
 - [One flipped bit in an inventory made a sound backup impossible to restore](bug-new-bad-inventory-stops-a-restore.md)
+- [A barred device blames the network when it changes a group](bug-new-barred-device-blames-the-network.md)
 - [A barred device could still write facts](bug-new-barred-device-writes-facts.md)
 - [Blocking whoever added you hid a whole group](bug-new-block-hides-a-live-group.md)
 - [Blocking a group's founder kept back the other members' messages](bug-new-block-keeps-back-other-members.md)

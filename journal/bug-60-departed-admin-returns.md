@@ -141,3 +141,7 @@ The fix for the first two forms was only read, beside the random stories of the 
 
 `GivenBack` was only read too, for a leaving that is old, signed in advance or signed by a removed device, and for one that an honest store takes and a device refuses. An honest store lets none of these through.
 A store that lies, with a member and a removed device, can put that device's account out until the next key record. It could do so before, by hiding the cut.
+
+## A form that 0.2.0 got right
+An independent model tester found this on real processes, and it is open. Ada adds dee and bob, bob leaves, and a backup is made. Then dee leaves, ada adds bob and dee again, and ada leaves. After a restore, with every device
+connecting, bob stays out in 16 of 16 runs. On 0.2.0 he was in, in all 16. It has not been traced. Probably ada's leaving comes back first, and dee, with her old seniority, becomes an admin who never saw bob join.

@@ -199,8 +199,11 @@ Model testers that wrote no product code ran these with correction b, at a load 
 | `f05e2f3` | 9202 | 5 | `all` | 32,764 | 291,015 | C1 C4 C6 C9 W1 | C6: 4. C4: [a `watch` after a link](bug-new-watch-ends-under-a-suspension.md). The rest: [a lost block](bug-new-lost-setting-wins-on-a-later-device.md) |
 | `f05e2f3` | 9211 | 3 | No `roll_back_all` | 28,651 | 207,605 | C6 | 11 |
 | `f05e2f3` | 9212 | 5 | No `roll_back_all` | | | Cut short, and not judged | Each fault took 77 to 104 s after the first 270 s |
+| `3210b9a` | 9301 | 3 | `all` | 56,588 | 538,608 | C6 | 4 |
+| `3210b9a` | 9302 | 5 | `all` | 54,149 | 463,589 | C6 | 4 |
+| `3210b9a` | 9212 | 5 | No `roll_back_all` | 56,158 | 529,006 | None | Its slow faults are the check's own: it waits behind a step that repeats a rightful refusal for 75 s |
 
-All 112 cases held at both commits. Seventeen upgrades from 0.2.0 at `f05e2f3` lost nothing. In two of them, the send of a device that 0.2.0 had removed took its whole 60 s to be refused, which was not traced.
+All 112 cases held at the first two commits. At `3210b9a`, 111 held. One was not judged, since a `sync` in its setting up said "open in another process", and four runs of that case alone did not repeat this. Seventeen upgrades from 0.2.0 at `f05e2f3` lost nothing. In two of them, the send of a device that 0.2.0 had removed took its whole 60 s to be refused, which was not traced.
 Of three runs with more kinds of fault at `53d1cd1`, seed 9153 broke C7, by [a leap of a clock](bug-new-clock-leap-misdates-messages.md), and O5, probably by the tester's own setting.
 
 An author ran 20 minutes of chaos at `53d1cd1` (seed 3301, `--scale 0.3 --zones 3`). It had no violation in 1.3 million shows, and devices agreed within 6.2 s of every heal.

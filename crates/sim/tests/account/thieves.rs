@@ -621,3 +621,18 @@ fn a_barred_device_cannot_open_an_epoch_with_a_removal_of_a_member_either() {
         assert_eq!((after.root, after.key_check), (before.root, before.key_check));
     }
 }
+
+#[test]
+#[should_panic(expected = "it blames the network")]
+fn known_issue_a_barred_device_is_told_why_it_cannot_leave_a_group() {
+    use lanternpost_client::{ChatCommand, ChatRef};
+    let (mut world, [phone, lost, stolen], _) = ada_with(1);
+    world.sign_up("dan");
+    let chat = world.create_group(phone, "club", &["dan"]);
+    world.sync(stolen);
+    let targets = [lost, stolen].map(|it| id(&mut world, it)).to_vec();
+    assert!(!world.change(&[phone], Command::Remove(targets)).is_confirmed());
+    world.restart(stolen);
+    let left = world.call(stolen, Command::Chat(ChatCommand::LeaveGroup(ChatRef::Id(chat))));
+    assert!(matches!(left, Err(Error::Barred { .. })), "it blames the network: {left:?}");
+}
