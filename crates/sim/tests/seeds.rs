@@ -217,3 +217,9 @@ fn a_thiefs_one_removal_counts_once_although_a_contact_brings_it_back_late() {
     let marks = run(Mode::Thieves, 921_136).unwrap().marks;
     assert!(marks.contains_key("a contact wrote after a restore had undone the thief's removal"));
 }
+
+#[test]
+fn a_story_goes_on_when_an_unconfirmed_recovery_lands_late() {
+    let marks = run(Mode::Devices, 104_157).unwrap().marks;
+    assert!(marks.contains_key("an unconfirmed recovery landed before the shares were replaced"));
+}

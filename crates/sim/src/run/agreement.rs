@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use lanternpost_client::{
-    ChangeStatus, ChatCommand, ChatEvent, ChatRef, ChatReply, Command, Error, Event, Reply,
+    ChangeStatus, ChatCommand, ChatEvent, ChatRef, ChatReply, Command, Error, Event, Reply, Signer,
 };
 use lanternpost_identity::Journal;
 use lanternpost_wire::{Answer, Body, Request, Stored};
@@ -123,9 +123,18 @@ impl Run {
 
     fn replace_shares(&mut self, who: Who) -> Checked {
         self.mark("the shares were replaced");
+        let seen = self.world.events(who).len();
         let person = &mut self.people[self.actors[&who].person];
-        match self.world.replace_shares(who, &person.shares) {
+        let outcome = self.world.replace_shares(who, &person.shares);
+        let by_shares =
+            |event: &Event| matches!(event, Event::Removed { by } if by == &[Signer::Recovery]);
+        let is_overtaken = self.world.events(who)[seen..].iter().any(by_shares);
+        match outcome {
             Ok(shares) => (person.recovery, person.shares) = (recovery_key(&shares), shares),
+            // The checks that follow sign in with the old shares, so those must still work.
+            Err(Error::Refused(_) | Error::Removed { .. }) if is_overtaken => {
+                self.mark("an unconfirmed recovery landed before the shares were replaced");
+            }
             other => return Err(format!("P10: replacing the shares ended as {other:?}")),
         }
         Ok(())
