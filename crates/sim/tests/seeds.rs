@@ -223,3 +223,9 @@ fn a_story_goes_on_when_an_unconfirmed_recovery_lands_late() {
     let marks = run(Mode::Devices, 104_157).unwrap().marks;
     assert!(marks.contains_key("an unconfirmed recovery landed before the shares were replaced"));
 }
+
+#[test]
+fn members_are_compared_with_a_fact_that_is_stored_while_they_are_asked() {
+    let marks = run(Mode::Aftermath, 106_255).unwrap().marks;
+    assert!(marks.contains_key("a fact was stored while the members were compared"));
+}

@@ -346,7 +346,16 @@ impl Story {
             // The contact may give a lost fact back only once a member has written to it.
             let has_moved = self.world.status(who).root != journal.root();
             let later = has_moved.then(|| self.journal(&[0, 1])).transpose()?;
-            self.check_agreement(&members[..=place], later.as_ref().unwrap_or(journal))?;
+            let read = later.as_ref().unwrap_or(journal);
+            if let Err(why) = self.check_agreement(&members[..=place], read) {
+                // A member then merges that fact, which can be stored while they are asked.
+                let newest = self.journal(&[0, 1])?;
+                if !has_moved || newest.root() == read.root() {
+                    return Err(why);
+                }
+                self.mark("a fact was stored while the members were compared");
+                self.check_agreement(&members[..=place], &newest)?;
+            }
             self.check_chatting(who)?;
         }
         Ok(())
