@@ -83,6 +83,11 @@ pub enum Refusal {
     /// Its author's own removal is pending (S7).
     #[error("this device is barred while its removal is pending")]
     Barred,
+    /// Its author would leave, and so drop its votes and lift its bars (S7).
+    #[error(
+        "this device's removal of another is still pending, and leaving would drop it and lift its bars; first see it confirmed, or else decline it"
+    )]
+    LiftsBars,
 }
 
 /// What the [`Kv`](crate::Kv) holds for an account is damaged, or is from a newer version.

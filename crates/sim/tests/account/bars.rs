@@ -195,25 +195,32 @@ fn a_device_cannot_leave_while_that_would_lift_its_bars() {
 }
 
 #[test]
-#[should_panic(expected = "a bar was reported and lifted")]
-fn known_issue_a_device_cannot_leave_while_another_of_its_commands_sets_a_bar() {
-    let (mut world, [phone, _, lost, stolen], _) = ada_with(1);
-    let (own, targets) = (id(&mut world, phone), [lost, stolen].map(|it| id(&mut world, it)));
-    // The check before leaving is answered first, and its answer comes late.
-    let mut is_first = true;
-    world.filter(move |who, frame| match frame {
-        Frame::Down(_, Some(Request::Pending)) if who == phone && std::mem::take(&mut is_first) => {
-            Verdict::Hold
-        }
-        _ => Verdict::Pass,
-    });
-    let leaving = world.start(phone, Command::Remove(vec![own]));
-    world.run_for(100);
-    let barred = world.call(phone, Command::Remove(targets.into()));
-    world.release();
-    world.finish(leaving).ok();
-    world.run_for(1_000);
-    let is_reported = matches!(barred, Ok(Reply::Change(ChangeStatus::Pending(_))));
-    let is_free = world.send(stolen, "@ada", "thief").status == SendStatus::Saved;
-    assert!(!(is_reported && is_free), "a bar was reported and lifted");
+fn a_device_cannot_leave_while_another_of_its_commands_sets_a_bar() {
+    // Either the answer to the check before leaving comes late, or the leaving itself does.
+    for is_check_late in [true, false] {
+        let (mut world, [phone, _, lost, stolen], _) = ada_with(1);
+        let (own, targets) = (id(&mut world, phone), [lost, stolen].map(|it| id(&mut world, it)));
+        let mut is_first = true;
+        world.filter(move |who, frame| {
+            let is_late = match frame {
+                Frame::Down(_, Some(Request::Pending)) => is_check_late,
+                Frame::Up(call) => !is_check_late && matches!(call.request, Request::Submit(_)),
+                _ => false,
+            };
+            match who == phone && is_late && std::mem::take(&mut is_first) {
+                true => Verdict::Hold,
+                false => Verdict::Pass,
+            }
+        });
+        let leaving = world.start(phone, Command::Remove(vec![own]));
+        world.run_for(100);
+        let barred = world.change(&[phone], Command::Remove(targets.into()));
+        assert!(matches!(barred, ChangeStatus::Pending(_)), "{barred:?}");
+        world.release();
+        let left = world.finish(leaving);
+        world.run_for(1_000);
+        let status = world.send(stolen, "@ada", "thief").status;
+        assert_ne!(status, SendStatus::Saved, "a bar was reported and lifted");
+        assert!(matches!(&left, Err(Error::Refused(why)) if why.contains("lift")), "{left:?}");
+    }
 }

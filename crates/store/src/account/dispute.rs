@@ -117,6 +117,12 @@ impl Dispute {
         Some(self.removal(device)?.bar?.by)
     }
 
+    /// Whether the removal of any of `holders` would lose a signature if `signer` left.
+    pub fn rests_on(&self, signer: DeviceId, holders: &Holders) -> bool {
+        let mut open = self.removals.iter().filter(|removal| !removal.is_carried);
+        open.any(|it| holders.members.contains(&it.device) && it.signers.contains(&signer))
+    }
+
     /// Whether a grant takes two voters, however few members are left.
     pub fn guards_grants(&self) -> bool {
         takes_two(self.grant, self.voters.len())

@@ -88,6 +88,9 @@ impl Referee for Ruling {
             if overrides && self.origin == Origin::New {
                 return Err(Refusal::CrossesPolicy);
             }
+            if self.lifts_bars(&effect) {
+                return Err(Refusal::LiftsBars);
+            }
             effect.signers.extend(self.seconder(&effect));
             self.judge(&effect)?;
         }
@@ -104,6 +107,14 @@ impl Referee for Ruling {
 impl Ruling {
     pub fn new(dispute: Dispute, times: Times, origin: Origin) -> Self {
         Self { dispute, times, origin, deferred: Deferred::default() }
+    }
+
+    /// Only the author is held back. A thief could otherwise stop its removal by signing it.
+    fn lifts_bars(&self, effect: &Effect<'_>) -> bool {
+        let author = effect.fact.author();
+        self.origin == Origin::New
+            && effect.leavers.contains(&author)
+            && self.dispute.rests_on(author, &effect.after)
     }
 
     /// The shares always win.
