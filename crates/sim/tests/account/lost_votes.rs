@@ -1,8 +1,9 @@
 //! A restore that has lost a pending removal (S7).
 
-use lanternpost_client::{ChangeStatus, Command, Event, Reply, SendStatus, Warning};
+use lanternpost_client::{ChangeStatus, Command, Error, Event, Reply, SendStatus, Warning};
 use lanternpost_identity::ProposalId;
-use lanternpost_sim::{Who, World};
+use lanternpost_sim::{Frame, Verdict, Who, World};
+use lanternpost_wire::Request;
 
 use crate::restores::restore;
 use crate::{ada_with, count_events, id, removal};
@@ -154,6 +155,36 @@ fn known_issue_a_removed_device_repeats_a_vote_that_a_restore_has_lost() {
     ask(&mut world, phone, &[stolen]);
     restore(&mut world, &backup);
     assert!(signers(&mut world, laptop) == [1], "the vote is gone");
+}
+
+#[test]
+#[should_panic(expected = "the bar is gone")]
+fn known_issue_a_device_asks_again_for_a_removal_that_a_rollback_has_lost() {
+    let (mut world, [phone, lost, stolen], _) = ada_with(10);
+    let disks = world.copy_disks();
+    ask(&mut world, phone, &[lost, stolen]);
+    world.roll_back(disks);
+    world.run_for(30_000);
+    world.sync(phone);
+    assert!(!can_send(&mut world, stolen), "the bar is gone");
+}
+
+#[test]
+#[should_panic(expected = "the bar is gone")]
+fn known_issue_a_device_asks_again_for_a_lost_removal_whose_answer_never_came() {
+    let (mut world, [phone, lost, stolen], _) = ada_with(11);
+    let backup = world.back_up();
+    world.filter(|_, frame| match frame {
+        Frame::Down(_, Some(Request::Submit(_))) => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    let devices = [lost, stolen].map(|it| id(&mut world, it)).into();
+    assert_eq!(world.call(phone, Command::Remove(devices)).err(), Some(Error::Unconfirmed));
+    world.release();
+    assert!(!can_send(&mut world, stolen), "the vote never arrived");
+    restore(&mut world, &backup);
+    world.sync(phone);
+    assert!(!can_send(&mut world, stolen), "the bar is gone");
 }
 
 #[test]
