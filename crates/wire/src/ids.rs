@@ -38,6 +38,14 @@ impl ChatId {
     }
 }
 
+impl OfferId {
+    /// Where a device says that it has given this offer up. That is at the same shard.
+    pub fn withdrawal(mut self) -> Self {
+        self.0[8..].fill(0xff);
+        self
+    }
+}
+
 /// The first eight bytes of an account id: enough to route by, never enough to authorise.
 pub fn account_prefix(account: &AccountId) -> [u8; 8] {
     std::array::from_fn(|i| account.0[i])

@@ -108,15 +108,35 @@ pub(super) fn after_link(
     }
     let why = "this home has asked to join an account, and that cluster does not say whether it was approved; try again, or use another home folder";
     let before = std::mem::replace(env.at_deadline, Err(Error::Unavailable(why.into())));
-    let round = env.own.want_round();
-    env.own.hurry();
-    when(
-        move |env| !is_joining_other(env) || env.own.unknown_round >= round,
-        move |env| {
-            *env.at_deadline = before;
-            if env.cx.member().is_some() { Err(Error::HasAccount) } else { then(env) }
-        },
-    )
+    withdraw_code(env, move |env| {
+        let round = env.own.want_round();
+        env.own.hurry();
+        when(
+            move |env| !is_joining_other(env) || env.own.unknown_round >= round,
+            move |env| {
+                *env.at_deadline = before;
+                if env.cx.member().is_some() { Err(Error::HasAccount) } else { then(env) }
+            },
+        )
+    })
+}
+
+/// Tells whoever is yet to approve this home's code that it has been given up.
+fn withdraw_code(
+    env: &mut Env<'_>,
+    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
+) -> Flow {
+    let Stage::Joining { code: Some(code), .. } = env.own.profile.stage else { return then(env) };
+    let id = code.offer_id().withdrawal();
+    try_call(Request::PutOffer { id, ciphertext: Bytes::new() }, |env, _| then(env))
+}
+
+/// Hands on whether `code` has been given up.
+pub(super) fn check_withdrawn(
+    code: LinkCode,
+    then: impl FnOnce(&mut Env<'_>, bool) -> Flow + Send + 'static,
+) -> Flow {
+    try_call(Request::GetOffer(code.offer_id().withdrawal()), |env, found| then(env, found.is_ok()))
 }
 
 /// Where the invitation of an unfinished sign-up is kept.
@@ -249,7 +269,8 @@ fn offer(name: String, label: String) -> Flow {
     })
 }
 
-/// A repeat keeps the earlier code if it `may_reuse` it, unless someone has taken its offer's place.
+/// A repeat keeps the earlier code if it `may_reuse` it, unless that has been withdrawn, or someone
+/// has taken its offer's place.
 fn leave_offer(env: &mut Env<'_>, account: AccountId, label: String, may_reuse: bool) -> Flow {
     env.own.profile.check_not_signing_up()?;
     let earlier = match env.own.profile.stage {
@@ -274,7 +295,10 @@ fn leave_offer(env: &mut Env<'_>, account: AccountId, label: String, may_reuse: 
             Ok(Answer::Offer(stored)) if code.open(&stored).is_none() => {
                 leave_offer(env, account, offer.label, false)
             }
-            _ => finish(env),
+            _ => check_withdrawn(code, move |env, is_withdrawn| match is_withdrawn {
+                true => leave_offer(env, account, offer.label, false),
+                false => finish(env),
+            }),
         }),
     })
 }

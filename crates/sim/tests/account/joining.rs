@@ -367,12 +367,69 @@ fn a_home_gives_up_its_link_for_another_account_only_if_that_was_not_approved() 
 }
 
 #[test]
-#[should_panic(expected = "a device that will never act was added")]
-fn known_issue_a_code_that_its_home_has_given_up_adds_no_device() {
+fn a_code_that_its_home_has_given_up_adds_no_device() {
+    for way in 0..4 {
+        let (mut world, [ada], _) = ada_with(9);
+        let (_, shares) = world.sign_up("bob");
+        let elsewhere = ClusterFile { ca: "another".into(), ..held(&mut world, ada) };
+        let (new, code) = world.offer("ada");
+        let other = match way {
+            0 => sign_up("cyd"),
+            1 => Command::Link { name: "bob".into(), label: String::new() },
+            2 => Command::Recover { shares, label: String::new() },
+            _ => Command::UseCluster(elsewhere),
+        };
+        world.call(new, other).unwrap();
+        let approved = world.call(ada, Command::Approve { code });
+        let is_refused = matches!(&approved, Err(Error::Refused(why)) if why.contains("given up"));
+        assert!(is_refused, "{way}: {approved:?}");
+        assert_agree(&mut world, &[ada]);
+    }
+}
+
+#[test]
+fn a_home_that_has_withdrawn_its_code_can_be_linked_with_a_new_one() {
+    // The sign-up either fails, or ends before the home has left its link.
+    for is_cut_short in [false, true] {
+        let (mut world, [ada], _) = ada_with(9);
+        let (new, old_code) = world.offer("ada");
+        world.filter(move |_, frame| match frame {
+            Frame::Down(_, Some(Request::PutOffer { .. })) if is_cut_short => Verdict::Drop,
+            _ => Verdict::Pass,
+        });
+        assert!(world.call(new, sign_up("ada")).is_err());
+        world.release();
+        let link = Command::Link { name: "ada".into(), label: String::new() };
+        let Ok(Reply::Linking(again)) = world.call(new, link) else { panic!("no code") };
+        assert_ne!(again.code, old_code);
+        assert_eq!(world.change(&[ada], Command::Approve { code: again.code }), ChangeStatus::Done);
+        assert_agree(&mut world, &[ada, new]);
+    }
+}
+
+#[test]
+fn an_approval_can_be_repeated_although_its_home_has_tried_to_give_the_code_up() {
     let (mut world, [ada], _) = ada_with(9);
     let (new, code) = world.offer("ada");
+    world.crash(new);
+    let approve = Command::Approve { code };
+    world.change(&[ada], approve.clone());
+    world.restart(new);
+    assert_eq!(world.call(new, sign_up("cyd")).err(), Some(Error::HasAccount));
+    assert_eq!(world.change(&[ada], approve), ChangeStatus::Done);
+    assert_agree(&mut world, &[ada, new]);
+}
+
+#[test]
+#[should_panic(expected = "a device that will never act was added")]
+fn known_issue_an_approval_that_began_before_its_code_was_given_up_adds_no_device() {
+    let (mut world, [phone, laptop, _], _) = ada_with(9);
+    let (new, code) = world.offer("ada");
+    let ChangeStatus::Pending(proposal) = world.change(&[phone], Command::Approve { code }) else {
+        panic!("one of three devices has added a fourth")
+    };
     world.call(new, sign_up("cyd")).unwrap();
-    let approved = world.call(ada, Command::Approve { code });
-    let is_added = matches!(approved, Ok(Reply::Change(ChangeStatus::Done)));
+    let signed = world.call(laptop, Command::Sign(proposal));
+    let is_added = matches!(signed, Ok(Reply::Change(ChangeStatus::Done)));
     assert!(!is_added, "a device that will never act was added");
 }
