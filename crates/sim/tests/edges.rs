@@ -77,6 +77,36 @@ fn a_send_that_was_shown_is_not_refused_after_a_restore() {
 }
 
 #[test]
+#[should_panic(expected = "the send stays unconfirmed for good")]
+fn known_issue_a_send_that_is_in_doubt_at_a_restore_ends_as_saved_or_refused() {
+    let (mut world, [ada, bob, _], _) = club(1);
+    let backup = world.back_up();
+    leave_unconfirmed(&mut world, ada, bob);
+    restore(&mut world, &backup);
+    world.restart(ada);
+    world.run_for(30_000);
+    // It was shown, so a refusal would be untrue.
+    assert_eq!(settled(&world, ada), [SendStatus::Saved], "the send stays unconfirmed for good");
+}
+
+#[test]
+#[should_panic(expected = "the send stays unconfirmed for good")]
+fn known_issue_a_removed_devices_send_under_a_new_key_ends_as_refused() {
+    let (mut world, [ada, bob, _], chat) = club(17);
+    let laptop = world.link(&[ada]);
+    let removal = Command::Remove(vec![world.keys(laptop).1.id()]);
+    world.say(laptop, "club", "before");
+    world.crash(laptop);
+    assert_eq!(world.change(&[ada], removal), ChangeStatus::Confirmed);
+    world.restart(laptop);
+    let first = send_under_key(&mut world, laptop, chat).status;
+    world.run_for(30_000);
+    assert_eq!(world.texts(bob, "club"), ["before"]);
+    let end = settled(&world, laptop).pop().unwrap_or(first);
+    assert!(matches!(end, SendStatus::Refused(_)), "the send stays unconfirmed for good");
+}
+
+#[test]
 fn a_key_whose_first_try_a_restore_may_have_lost_is_saved_again_or_never_refused() {
     for is_removed in [false, true] {
         let (mut world, [ada, bob, cyd], chat) = club(15);
