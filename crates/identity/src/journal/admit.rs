@@ -66,6 +66,8 @@ pub struct Candidate<'a> {
     pub today: Result<(), Refusal>,
     /// Whether it sets a policy without knowing of another that has been set.
     pub crosses_policy: bool,
+    /// Whether it sets a policy that was in order at a restore, and that all later ones outrank.
+    pub is_superseded: bool,
 }
 
 /// Has the last word on which valid facts the store admits.
@@ -295,6 +297,7 @@ impl Journal {
         let before = self.holders_today();
         let crosses_policy =
             body.change.policy().is_some() && self.has_policy_beside(fact.parents());
+        let is_superseded = crosses_policy && self.is_superseded(fact);
         let (at, view) = (self.end(), record.view.clone());
         self.push(record, fact);
         self.refresh();
@@ -318,7 +321,8 @@ impl Journal {
                 today = today.and(Err(Refusal::Outdated(Invalid::Void)));
             }
         }
-        referee.rule(Candidate { fact, before, after: self.holders_today(), today, crosses_policy })
+        let after = self.holders_today();
+        referee.rule(Candidate { fact, before, after, today, crosses_policy, is_superseded })
     }
 
     /// S1: J1 once more, against today's holders and keys.

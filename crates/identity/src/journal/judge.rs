@@ -68,10 +68,26 @@ impl Journal {
     /// Whether a policy has been set of which a change on `parents` knows nothing.
     pub fn has_policy_beside(&self, parents: &[FactId]) -> bool {
         let Ok(parents) = self.positions_of(parents) else { return false };
-        let tips = &self.view_of(&parents).tips;
-        let past: HashSet<_> = tips.iter().flat_map(|tip| self.effects_behind(*tip, 0)).collect();
-        let mut effects = (0..).zip(&self.records).filter(|(at, _)| !past.contains(at));
-        effects.any(|(_, record)| record.effect.iter().any(|it| it.setting.policy().is_some()))
+        self.policies_beside(&self.view_of(&parents)).next().is_some()
+    }
+
+    /// Whether `fact` names no restore, every policy beside it names one (J5), and it has all the
+    /// signers that the last policy before those asks for. An old view with few members won't do.
+    pub(super) fn is_superseded(&self, fact: &Fact) -> bool {
+        let Ok(parents) = self.positions_of(fact.parents()) else { return false };
+        let past = self.view_of(&parents);
+        fact.restored_ms().max(self.restored_in(&past)) == 0
+            && fact.signers().count() >= past.policy.grant.into()
+            && self.policies_beside(&past).all(|setting| setting.restored_ms() > 0)
+    }
+
+    /// The policies that are not among the facts behind `view`.
+    fn policies_beside(&self, view: &View) -> impl Iterator<Item = Setting> {
+        let past: HashSet<_> =
+            view.tips.iter().flat_map(|tip| self.effects_behind(*tip, 0)).collect();
+        let others = (0..).zip(&self.records).filter(move |(at, _)| !past.contains(at));
+        let settings = others.filter_map(|(_, record)| Some(record.effect.as_ref()?.setting));
+        settings.filter(|setting| setting.policy().is_some())
     }
 
     /// When the cluster had last been restored as devices last set a policy.

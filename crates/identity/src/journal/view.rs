@@ -82,7 +82,7 @@ impl Setting {
         }
     }
 
-    fn restored_ms(self) -> u64 {
+    pub fn restored_ms(self) -> u64 {
         if let Self::AfterRestore(_, restored_ms) = self { restored_ms } else { 0 }
     }
 }

@@ -608,7 +608,14 @@ fn a_late_lost_removal_with_no_receipt_comes_back_once_the_policy_is_as_it_was()
 /// A restore loses a policy that only the sleeper holds, and the others then raise `grant` above
 /// the number of its signers. The sleeper is back. Version 0.2.0 gave no receipts.
 fn lose_a_policy_and_raise_the_grant(has_receipt: bool) -> (World, [Who; 4]) {
+    lose_a_policy_under_a_grant_of(2, has_receipt)
+}
+
+fn lose_a_policy_under_a_grant_of(grant: u8, has_receipt: bool) -> (World, [Who; 4]) {
     let (mut world, [phone, sleeper, tablet, laptop], _) = ada_with(27);
+    if grant == 1 {
+        world.change(&[phone, sleeper], Command::SetPolicy { grant: Some(1), revoke: None });
+    }
     let backup = world.back_up();
     [tablet, laptop].into_iter().for_each(|who| world.crash(who));
     world.filter(move |who, frame| {
@@ -630,8 +637,10 @@ fn lose_a_policy_and_raise_the_grant(has_receipt: bool) -> (World, [Who; 4]) {
         }
         Verdict::Pass
     });
-    let weaker = Command::SetPolicy { grant: Some(1), revoke: None };
-    assert_eq!(world.change(&[phone, sleeper], weaker), ChangeStatus::Done);
+    let (signers, other) =
+        if grant == 1 { (&[sleeper][..], 2) } else { (&[phone, sleeper][..], 1) };
+    let lost = Command::SetPolicy { grant: Some(other), revoke: None };
+    assert_eq!(world.change(signers, lost), ChangeStatus::Done);
     world.sync(sleeper);
     [phone, sleeper].into_iter().for_each(|who| world.crash(who));
     world.release();
@@ -658,10 +667,26 @@ fn a_lost_policy_comes_back_although_the_grant_has_been_raised() {
 }
 
 #[test]
-#[should_panic(expected = "the sleeper is not current")]
-fn known_issue_a_lost_policy_with_no_receipt_comes_back_although_the_grant_has_been_raised() {
+fn a_lost_policy_with_no_receipt_comes_back_although_the_grant_has_been_raised() {
     let (mut world, devices) = lose_a_policy_and_raise_the_grant(false);
     assert_carries_on(&mut world, devices, 3);
+}
+
+#[test]
+#[should_panic(expected = "the sleeper is not current")]
+fn known_issue_a_lost_policy_with_one_signer_comes_back_although_the_grant_has_been_raised() {
+    let (mut world, devices) = lose_a_policy_under_a_grant_of(1, false);
+    assert_carries_on(&mut world, devices, 3);
+}
+
+#[test]
+fn a_lost_policy_with_one_signer_comes_back_once_the_grant_is_as_it_was() {
+    let (mut world, devices @ [phone, _, tablet, laptop]) =
+        lose_a_policy_under_a_grant_of(1, false);
+    let as_it_was = Command::SetPolicy { grant: Some(1), revoke: None };
+    assert_eq!(world.change(&[tablet, laptop, phone], as_it_was), ChangeStatus::Done);
+    world.run_for(30_000);
+    assert_carries_on(&mut world, devices, 1);
 }
 
 #[test]

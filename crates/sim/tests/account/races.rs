@@ -755,6 +755,31 @@ fn a_thief_cannot_outrank_a_lost_policy_by_calling_the_one_in_force_lost() {
 }
 
 #[test]
+fn a_thief_that_kept_a_signed_policy_gets_it_in_only_where_later_ones_outrank_it() {
+    // It names the restore, or it has missed a policy from before that, or else it is harmless.
+    for (restored_ms, is_raised_early) in [(1, false), (0, true), (0, false)] {
+        let (mut world, devices @ [a, b, stolen, d], _) = ada_with(78);
+        let Loot { keyring, journal, kv } = Loot::take(&mut world, stolen);
+        if is_raised_early {
+            assert_eq!(world.change(&[a, b], set_grant(3)), ChangeStatus::Done);
+        }
+        let (backup, (account, keys)) = (world.back_up(), world.keys(stolen));
+        crate::restores::restore(&mut world, &backup);
+        assert_eq!(world.change(&[a, b, d], set_grant(3)), ChangeStatus::Done);
+
+        let policy = lanternpost_identity::Policy { grant: 1, revoke: 1 };
+        let change = Change::PolicyChanged { policy, recovery: None };
+        let mut proposal = keyring.propose(&kv, &journal, change, b"", &mut world.rng);
+        proposal.attest(&world.keys(d).1);
+        let full = keyring.author_after(restored_ms, &kv, &journal, &proposal, b"", &mut world.rng);
+        let FullFact { fact, secrets } = full.unwrap();
+        let answer = world.ask(1, account, &keys, Request::Resubmit(vec![(fact, secrets)]));
+        assert_eq!(answer.is_ok(), restored_ms == 0 && !is_raised_early, "{answer:?}");
+        assert_eq!(assert_agree(&mut world, &devices).grant, 3);
+    }
+}
+
+#[test]
 fn a_repeated_decline_is_not_done_if_another_proposal_has_made_the_same_change() {
     let (mut world, [phone, tablet, laptop], _) = ada_with(76);
     let ChangeStatus::Pending(proposal) = world.change(&[phone], set_grant(1)) else { panic!() };

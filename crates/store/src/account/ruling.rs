@@ -70,7 +70,7 @@ fn named(fact: &Fact) -> &[DeviceId] {
 impl Referee for Ruling {
     fn rule(
         &mut self,
-        Candidate { fact, before, after, today, crosses_policy }: Candidate<'_>,
+        Candidate { fact, before, after, today, crosses_policy, is_superseded }: Candidate<'_>,
     ) -> Result<(), Refusal> {
         let mut effect = Effect::new(fact, before, after);
         if effect.is_by_recovery_key() && today.is_ok() {
@@ -82,7 +82,7 @@ impl Referee for Ruling {
         } else if let Some(member) = self.adopter(&effect) {
             effect.signers = vec![member];
             self.adopt(&effect)?;
-        } else {
+        } else if !(is_superseded && today.is_err() && self.is_harmless_claim(&effect)) {
             today?;
             let overrides = crosses_policy && effect.before.policy != effect.after.policy;
             if overrides && self.origin == Origin::New {
@@ -224,6 +224,15 @@ impl Ruling {
     fn is_claimed_with_shares(&self, effect: &Effect<'_>) -> bool {
         let Effect { before, after, .. } = effect;
         self.claimant().is_some_and(|it| before.recovery == Some(it) && after.recovery == Some(it))
+    }
+
+    /// S8. A lost policy with no receipt can't gain the signers that a later one asks for. One device
+    /// could forge such a fact at will, so it takes two that are still trusted.
+    fn is_harmless_claim(&self, effect: &Effect<'_>) -> bool {
+        self.claimant().is_some()
+            && effect.before == effect.after
+            && effect.signers.len() > 1
+            && effect.fact.signers().all(|signer| self.is_trusted(signer, effect))
     }
 
     /// S8. A member that holds a lost removal takes its targets to be out, and so can't sign another.
