@@ -3,7 +3,7 @@
 use lanternpost_client::{ChangeStatus, Command, Error, Event, Reply, SendStatus, Warning};
 use lanternpost_identity::ProposalId;
 use lanternpost_sim::{Frame, Verdict, Who, World};
-use lanternpost_wire::Request;
+use lanternpost_wire::{Call, Failure, FromNode, Outage, Request};
 
 use crate::restores::restore;
 use crate::{ada_with, count_events, id, removal};
@@ -64,6 +64,46 @@ fn a_declined_removal_is_not_asked_for_again() {
     world.restart(phone);
     world.sync(phone);
     assert!(signers(&mut world, phone).is_empty());
+    assert!(can_send(&mut world, tablet));
+}
+
+#[test]
+fn an_older_copy_of_a_home_does_not_ask_again_for_a_declined_removal() {
+    let (mut world, [phone, laptop, tablet], _) = ada_with(12);
+    let proposal = ask(&mut world, phone, &[laptop, tablet]);
+    let copy = world.storage(phone).snapshot();
+    world.call(phone, Command::Decline(proposal)).unwrap();
+    world.stop(phone);
+    *world.storage(phone) = copy;
+    world.restart(phone);
+    world.sync(phone);
+    assert!(can_send(&mut world, tablet));
+}
+
+#[test]
+fn a_removal_that_failed_for_certain_is_not_asked_for_after_a_restore() {
+    let (mut world, [phone, laptop, tablet], _) = ada_with(13);
+    let backup = world.back_up();
+    world.filter(|_, frame| {
+        match frame {
+            Frame::Up(Call { request: Request::Submit(facts), .. }) => facts.clear(),
+            Frame::Down(
+                FromNode::Answer { result, .. },
+                Some(Request::Submit(_) | Request::Pending),
+            ) => {
+                *result = Err(Failure::Unavailable { why: Outage::NoMajority, retry_ms: 60_000 });
+            }
+            _ => {}
+        }
+        Verdict::Pass
+    });
+    let devices = [laptop, tablet].map(|it| id(&mut world, it)).into();
+    assert_eq!(world.call(phone, Command::Remove(devices)).err(), Some(Error::Unreachable));
+    world.stop(phone);
+    world.release();
+    restore(&mut world, &backup);
+    world.restart(phone);
+    world.sync(phone);
     assert!(can_send(&mut world, tablet));
 }
 
