@@ -41,7 +41,16 @@ pub(crate) fn put(id: &OfferId, ciphertext: Bytes, kv: &mut Kv) -> Result<(), De
     Ok(())
 }
 
-pub(crate) fn get(id: &OfferId, kv: &Kv) -> Result<Bytes, Denial> {
+/// The offer under `id`, unless its device has withdrawn it.
+pub(crate) fn get_open(id: &OfferId, kv: &Kv) -> Result<Bytes, Denial> {
+    if get(&id.withdrawal(), kv).is_ok() {
+        let why = "that device has given up this code; unless the account lists it already, run link on it again";
+        return Err(Denial::Fact(why.into()));
+    }
+    get(id, kv)
+}
+
+fn get(id: &OfferId, kv: &Kv) -> Result<Bytes, Denial> {
     let queued = Space::Offer.of(id).get::<Queued>(kv).map(|offer| offer.ciphertext);
     queued.or_else(|| reserved(id, kv)?).ok_or(Denial::NoSuchOffer)
 }

@@ -384,7 +384,7 @@ impl Shard {
             Query::Acquaintances { account, after } => {
                 Outcome::Answer(Answer::Accounts(strangers::acquaintances(account, *after, kv)))
             }
-            Query::GetOffer { id } => Outcome::Answer(Answer::Offer(offers::get(id, kv)?)),
+            Query::GetOffer { id } => Outcome::Answer(Answer::Offer(offers::get_open(id, kv)?)),
             Query::Facts { account, after, own } => {
                 Outcome::Facts(accounts.facts(account, *after, *own, kv)?)
             }

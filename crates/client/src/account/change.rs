@@ -8,8 +8,7 @@ use lanternpost_identity::{
 use lanternpost_wire::{Answer, Denial, Pending, Request, restored_ms};
 
 pub(super) use self::decline::decline;
-use super::code::{Ends, LinkCode, Note, Offer};
-use super::enrol::check_withdrawn;
+use super::code::{Ends, LinkCode, Note};
 use super::flow::{Env, Flow, call, done, sleep, synced, synced_facts, try_call, unexpected, when};
 use super::submit::{Verdict, confirm_removals, submit};
 use super::{describe, link_note, pending, votes};
@@ -44,20 +43,14 @@ fn fetch_offer(code: LinkCode, retries: u32) -> Flow {
                 "that device asked to join another account; link it again with this account's name",
             ));
         }
-        check_withdrawn(code, |_, is_withdrawn| synced(move |env| add(env, offer, is_withdrawn)))
+        synced(move |env| {
+            let (journal, new) = (env.journal()?, offer.enrolment.id);
+            let is_full = journal.members().len() >= MAX_MEMBERS && !journal.is_member(new);
+            let add =
+                |env: &mut Env<'_>| make(env, Change::DeviceAdded(offer.enrolment), offer.label, 0);
+            if is_full { super::declined::tell_full(env, new, add) } else { add(env) }
+        })
     })
-}
-
-fn add(env: &mut Env<'_>, offer: Offer, is_withdrawn: bool) -> Flow {
-    let (journal, new) = (env.journal()?, offer.enrolment.id);
-    if is_withdrawn && !journal.is_member(new) {
-        return Err(Error::refused(
-            "that device has given up this code; to add it after all, run link on it again",
-        ));
-    }
-    let is_full = journal.members().len() >= MAX_MEMBERS && !journal.is_member(new);
-    let add = |env: &mut Env<'_>| make(env, Change::DeviceAdded(offer.enrolment), offer.label, 0);
-    if is_full { super::declined::tell_full(env, new, add) } else { add(env) }
 }
 
 pub(super) fn remove(devices: Vec<DeviceId>) -> Flow {

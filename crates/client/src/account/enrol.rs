@@ -131,14 +131,6 @@ fn withdraw_code(
     try_call(Request::PutOffer { id, ciphertext: Bytes::new() }, |env, _| then(env))
 }
 
-/// Hands on whether `code` has been given up.
-pub(super) fn check_withdrawn(
-    code: LinkCode,
-    then: impl FnOnce(&mut Env<'_>, bool) -> Flow + Send + 'static,
-) -> Flow {
-    try_call(Request::GetOffer(code.offer_id().withdrawal()), |env, found| then(env, found.is_ok()))
-}
-
 /// Where the invitation of an unfinished sign-up is kept.
 fn invitation_key() -> Key {
     Table::Unshown.key().bytes(b"invitation")
@@ -295,10 +287,8 @@ fn leave_offer(env: &mut Env<'_>, account: AccountId, label: String, may_reuse: 
             Ok(Answer::Offer(stored)) if code.open(&stored).is_none() => {
                 leave_offer(env, account, offer.label, false)
             }
-            _ => check_withdrawn(code, move |env, is_withdrawn| match is_withdrawn {
-                true => leave_offer(env, account, offer.label, false),
-                false => finish(env),
-            }),
+            Err(Denial::Fact(_)) => leave_offer(env, account, offer.label, false),
+            _ => finish(env),
         }),
     })
 }

@@ -156,11 +156,10 @@ fn vacate(
 }
 
 /// Fetches a link offer. If a `member` misses it, the next copy is kept for that member.
-/// A withdrawal is usually missing, and must not take that place from its offer.
 pub(crate) fn get_offer(id: OfferId, member: Option<AccountId>) -> Planned {
     Step::Ask(Query::GetOffer { id }, Freshness::Any).with_result(move |found| {
         match (found, member) {
-            (Err(missing @ Failure::Denied(_)), Some(by)) if id != id.withdrawal() => {
+            (Err(missing @ Failure::Denied(_)), Some(by)) => {
                 Step::Do(Command::ReserveOffer { id, by }).then(|_| Err(missing))
             }
             (found, _) => answer(found?),

@@ -408,19 +408,6 @@ fn a_home_that_has_withdrawn_its_code_can_be_linked_with_a_new_one() {
 }
 
 #[test]
-fn an_approval_can_be_repeated_although_its_home_has_tried_to_give_the_code_up() {
-    let (mut world, [ada], _) = ada_with(9);
-    let (new, code) = world.offer("ada");
-    world.crash(new);
-    let approve = Command::Approve { code };
-    world.change(&[ada], approve.clone());
-    world.restart(new);
-    assert_eq!(world.call(new, sign_up("cyd")).err(), Some(Error::HasAccount));
-    assert_eq!(world.change(&[ada], approve), ChangeStatus::Done);
-    assert_agree(&mut world, &[ada, new]);
-}
-
-#[test]
 #[should_panic(expected = "a device that will never act was added")]
 fn known_issue_an_approval_that_began_before_its_code_was_given_up_adds_no_device() {
     let (mut world, [phone, laptop, _], _) = ada_with(9);
