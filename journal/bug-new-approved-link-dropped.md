@@ -16,6 +16,20 @@ The change of cluster can now come later than its command, so the driver renews 
 
 **Cost.** One sign-in. A home that has asked to join a cluster which has since gone can't be used for another, and the error says to use another folder.
 
-A code that is approved after its home has given it up still adds a device that never acts, as when the home is deleted. So does an approval that a replica which is cut off has not heard of. `device remove` ends either.
-`known_issue_a_code_that_its_home_has_given_up_adds_no_device` shows the first. No request withdraws an offer, and none was built. One would not help a deleted home, or an approver that has already fetched the offer.
+## A code that was approved later
+A code that was approved after its home had given it up still added a device that never acts. The home now withdraws the code before it asks whether it was approved. It leaves an empty offer under an id that follows from
+its offer's, at the same shard, and the store's query denies an offer that has one. No request, command or stored format is new. If the command ends between the withdrawal and leaving the link, `link` gives a new code.
+
+At first the approver asked for the withdrawal itself. That cost every approval a round trip, and so changed the stories of two tests with fixed seeds. Having the store look costs an approval nothing.
+
+`a_code_that_its_home_has_given_up_adds_no_device` failed before, and covers all four commands. `a_home_that_has_withdrawn_its_code_can_be_linked_with_a_new_one` covers the way back.
+
+**Cost.** Giving a link up takes a write, so it waits for a majority of the offer's shard. If the link had been approved after all, a repeat of that approval is refused, although the device is a member.
+Someone who has seen a code can withdraw it, as they could already spoil it.
+
+## What is left
+An approval that fetched the offer before the withdrawal still adds the device. The longest such window is a proposal that waits for a second signature, since `proposal sign` does not know the code.
+`known_issue_an_approval_that_began_before_its_code_was_given_up_adds_no_device` shows it. By reasoning only: a withdrawal under the device's id would reach that signer, but anyone could leave one, and a new link would have to take it back.
+
+The same happens if the home is deleted, if a restore or a flood of offers loses the withdrawal but not the offer, or if a replica that is cut off has not heard of the withdrawal or the approval. `device remove` ends all of these.
 A program that passes another cluster's file when it opens the device is not checked, since nothing can be asked at that point.

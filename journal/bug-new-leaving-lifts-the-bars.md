@@ -17,6 +17,13 @@ For the same reason, bars still end when *other* devices remove the one that set
 
 `a_device_cannot_leave_while_that_would_lift_its_bars` shows it.
 
-**Cost.** One more round trip when a device removes itself. The check is the client's, so it does not see a removal that another process of the same home asks for at that very moment.
-`known_issue_a_device_cannot_leave_while_another_of_its_commands_sets_a_bar` shows that. The bar must be set between the check and the device's leaving.
-Having all removals of a home take turns was considered, and not built, since an urgent one would then wait behind one that awaits a shard.
+**Cost.** One more round trip when a device removes itself.
+
+## Two commands that cross
+The client's check did not see a bar that was set between the check and the leaving. An independent model tester also showed that on real processes with one command after the other:
+a leaving that had ended as unconfirmed arrived late. Having a home's removals take turns would have missed that.
+
+The store now makes the same check in the step that admits the fact. It refuses a new fact whose author leaves while an open removal of another member has its vote. Only the author is held back, or a thief could stop
+its own removal by signing it. A fact that is given back after a restore is not held back, and neither is a command that 0.2.0 logged.
+
+`a_device_cannot_leave_while_another_of_its_commands_sets_a_bar` failed before. It holds back the check's answer, and then the leaving itself.

@@ -1,6 +1,6 @@
 # A device was stuck behind a lost policy from 0.2.0
 
-This is open. An independent model tester found it, on real processes.
+An independent model tester found it, on real processes.
 
 ## How it showed
 Under 0.2.0, two of four devices set a policy. A restore with the new version lost it, and only its last signer held it, which had not connected since the upgrade. Two other devices then raised `grant` to 3.
@@ -15,10 +15,20 @@ The later policy outranks the lost one, so the lost one changes nothing. We had 
 But a fact that changes nothing today can still outrank one that is yet to come back. One stolen device could sign the policy in force alone, on the view of a time when one signature was enough, and call it lost.
 A stricter policy that the restore had really lost then came back with no effect: `grant` ended as 2 and not 3. That is worse than the wait, so we took the change out. `a_thief_cannot_outrank_a_lost_policy_by_calling_the_one_in_force_lost` fails with it.
 
-A narrower rule might be sound, such as one for a fact that names no restore and is outranked already. We have not built that. It would have to hold also if a removal later voids the policy that outranks the fact.
+## The fix
+The store now admits such a fact under a narrower rule, which leaves the reduction as it is. The fact must change nothing and name no restore, and every policy beside it must name one. So it can outrank nothing that was set since (J5).
+
+A removal that comes back could still void the later policies, and the fact would then count. So it must also be one that the store would have taken just after the restore: it follows every earlier policy, and has as many
+signers as the last of those asks for. That number is not lowered for an old view with few members. Last, it takes two signers, and all must be members that are not barred. Otherwise a thief in an account that once had a `grant` of 1
+could write such facts at will, and each would cross the owner's waiting changes of policy.
+
+`a_lost_policy_with_no_receipt_comes_back_although_the_grant_has_been_raised` failed before. `a_thief_that_kept_a_signed_policy_gets_it_in_only_where_later_ones_outrank_it` tries the limits, and the test that sank the first attempt passes.
+
+**Cost.** A thief who kept a proposal from before a restore, with all the signatures that it then needed, can have it admitted with no effect. Until `grant` was raised, it could have had it admitted with effect.
 
 ## What is left
-`known_issue_a_lost_policy_with_no_receipt_comes_back_although_the_grant_has_been_raised` shows the bug. The same story with a receipt passes.
+A lost policy that the rule leaves out still sticks its holder: one with a single signer, with fewer than the `grant` of its time, or with a signer who is out or barred. A single signer can't be told from a thief.
+`known_issue_a_lost_policy_with_one_signer_comes_back_although_the_grant_has_been_raised` shows it.
 
-To mend it, set `grant` back to what it was, let the stuck device sync, and raise it again. `a_lost_policy_with_no_receipt_comes_back_once_the_grant_is_as_it_was` shows that, and setting it back also mended the tester's case on real processes.
-In both, three other devices signed. We did not try an account that needs the stuck device's own signature for that.
+To mend it, set `grant` back to what it was, let the stuck device sync, and raise it again. `a_lost_policy_with_one_signer_comes_back_once_the_grant_is_as_it_was` shows that.
+Three other devices signed there. We did not try an account that needs the stuck device's own signature for that.

@@ -27,7 +27,11 @@ If the backup lacks the vote, the targets are free until the device that asked c
 
 A device that is out does not repeat its vote, since it may have been outvoted. Telling the two apart was not tried. `known_issue_a_removed_device_repeats_a_vote_that_a_restore_has_lost` shows it.
 
-Two more follow from the design, and have no test. A rollback with no new era looks like a vote that has ended. And a vote whose answer never came is not noted, but its command ended as unconfirmed.
+A rollback with no new era looks like a vote that has ended (`known_issue_a_device_asks_again_for_a_removal_that_a_rollback_has_lost`). We had the device ask again for any missing vote that had set a bar.
+That mended the test, but a home that was put back to a copy then barred devices again whose removal it had declined (`an_older_copy_of_a_home_does_not_ask_again_for_a_declined_removal`). We took it out.
+
+A vote whose answer never came is not noted, though its command ended as unconfirmed (`known_issue_a_device_asks_again_for_a_lost_removal_whose_answer_never_came`). We had the device note each vote before it left.
+That mended the test, but a removal that had failed for certain then took effect after a restore (`a_removal_that_failed_for_certain_is_not_asked_for_after_a_restore`). We took that out too.
 
 ## Attempts to break it
 An independent model tester found two bugs in this fix, on real processes.
