@@ -1,5 +1,7 @@
 # One flipped bit in an inventory made a sound backup impossible to restore
 
+A model that tried to break the backup found it.
+
 ## How it showed
 We flipped a bit in a backup's `shard-2-3.inventory` and lost the cluster. `cluster restore` refused, although every key, record
 and log entry was whole, and with the cluster gone, the file could not be made again.

@@ -1,5 +1,7 @@
 # Blocking a group's founder kept back the other members' messages
 
+The independent check of the promises found it, on real processes.
+
 ## How it showed
 In the check of the promises, with no fault, a second `watch --after` said `ready` without five saved messages, and printed them
 0.8 s later. Their sender had just been linked and the home was already running, so we first suspected a race between the two

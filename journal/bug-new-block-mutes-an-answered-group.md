@@ -1,5 +1,7 @@
 # A block muted a group that a linked device had written in
 
+The independent check of the promises found it, on real processes.
+
 **How it showed.** In the check of the promises, with no fault. Someone wrote in a group on a linked device, and blocked
 its founder. `sync` then exited 0 without the other members' messages. Version 0.2.0 had no muting.
 

@@ -1,5 +1,7 @@
 # The check took a dying node for a live one
 
+A run of the black-box check found it. The check was wrong, and the product was not changed.
+
 **How it showed.** Once, on a starved machine, `check mishaps` said that `cluster status` had exited 1 while a node was listening.
 All three nodes had been killed during that command.
 

@@ -1,5 +1,7 @@
 # Damaged replicas waited for each other for ever
 
+The simulator found it, in a story that a model review had written.
+
 ## How it showed
 In the replica simulator, keys were damaged on all three nodes, and all three replicas came back for their votes. In 22 stories of 300,
 none was ever rebuilt. Nearly all of those shards served on, with no sound copy.

@@ -1,5 +1,7 @@
 # A follower counted a sound fellow as missing for good
 
+The simulator found it, in a story that a model review had written.
+
 ## How it showed
 In one simulated story of 300, a shard of five replicas was whole again after damage, but one follower went on reporting four healthy voters.
 A node in that state reports its health as degraded.

@@ -1,5 +1,7 @@
 # A follower whose folder was replaced by a copy spoiled it, and said that it kept up
 
+A model that tried to break the backup found it, on real processes.
+
 ## How it showed
 We paused a follower, copied its folder, put the copy in the folder's place, as when moving it to another disk, and let the
 follower go on. `cluster status` said that the backup kept up, so removals would have been confirmed. `cluster verify` found

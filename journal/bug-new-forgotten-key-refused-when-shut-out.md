@@ -1,5 +1,7 @@
 # A key that had been saved was refused on a device that may not read
 
+A model review found it.
+
 ## How it showed
 In the simulator, a running home was copied, saved a message under a key, and was put back from the copy. The account was then suspended. The repeat under that key was
 called refused, although the message was saved. The same happened on a removed device. This is a form of [bug 24](bug-24-refused-but-saved.md).

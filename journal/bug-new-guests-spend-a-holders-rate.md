@@ -1,5 +1,7 @@
 # Guests could hold up a device's own changes
 
+A model review found it.
+
 ## How it showed
 In the simulator, guests submitted a fact that a device had signed and the store had not admitted, again and again. That device's own next change was then refused for its rate.
 A contact holds such a fact after a restore, and a proposal shows a thief one. So a thief could have held up its own removal.

@@ -1,5 +1,7 @@
 # The lab waited for ever for a send that had ended as unconfirmed
 
+Repeating the tests found it. The lab was wrong, and the product was not changed.
+
 ## How it showed
 `a_restore_from_a_following_backup_loses_two_seconds_at_most` failed once in three repeats, with "sends are stuck" after a restore. With each run starved on two cores, 10 of 19 runs with restores failed so.
 

@@ -1,5 +1,7 @@
 # A fellow that was behind made the only current replicas give themselves up
 
+A model review found it.
+
 ## How it showed
 In the replica simulator, one node of three was full and far behind, and the other two could not read their history for a while.
 One of those was set aside as damaged, though no node could have sent it a copy. Its data stayed on its disk.

@@ -1,5 +1,7 @@
 # A joining that a rollback has lost is said to come back by itself
 
+The independent check of the promises found it, on real processes.
+
 ## How it showed
 
 In a check from outside, an account was added to a group, and all disks were then put back. Its sends and its leaving were refused with

@@ -1,5 +1,7 @@
 # A muted conversation's history was shown as news after a link or a rebuild
 
+The independent check of the promises found it, on real processes.
+
 **How it showed.** In the check of the promises, with no fault. A device was linked, or rebuilt, while a block muted a
 group. After the unblocking it printed all of that group's old messages as new, and the rebuilt one did so a second time.
 

@@ -1,5 +1,7 @@
 # A killed sender left a file in `overdue/` for good
 
+A model review found it, on real processes.
+
 ## How it showed
 Senders were killed while they wrote down a send that a stalled owner had not answered. In both runs a draft stayed in `overdue/` after everything was settled.
 It was encrypted, but it may hold a keyed send's text, and it would have outlasted a change of the home's key under the old one.

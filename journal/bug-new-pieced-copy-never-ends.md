@@ -1,5 +1,7 @@
 # A copy that was being pieced together could go on for ever
 
+The simulator found it, in a story that a model review had written.
+
 ## How it showed
 In the replica simulator, keys were damaged on every node that could send a copy, and faults struck while it was
 [pieced together](bug-18-flipped-bits.md). Of the first 40 stories, 10 never healed: nine of the ten with five replicas, and one with three. Nothing was lost.

@@ -1,5 +1,7 @@
 # A power cut during a promotion needed an operator
 
+The simulator found it.
+
 ## How it showed
 All machines lost power while a shard of two voters promoted its third, or one of four its fifth. If the learner's log was the
 longest, the shard waited for `cluster trust-disk`. And if a voter's disk had also been put back, that command then lost saved

@@ -1,5 +1,7 @@
 # A write to the tree that ran out of space could destroy its manifest, and kept its half-written tables
 
+The sweep of failing system calls found it.
+
 ## How it showed
 
 The test of [bug 4](bug-04-passing-write-error.md) was given two more faults: every write to the tree's tables, or to its

@@ -1,5 +1,7 @@
 # A message that was saved again from far back had two `seq`s
 
+A model review of what the manual admitted led to it.
+
 ## How it showed
 
 The journal admitted it, and a test in the simulator then showed it. A restore lost a keyed message and 16,384 later ones. The key was sent again. A device that had held the message kept it at its old

@@ -1,5 +1,7 @@
 # A `watch` that was catching up ended behind a slow owner
 
+The independent check of the promises found it, on real processes.
+
 **How it showed.** In a [check from outside](promise-checks.md#the-last-runs) on a starved machine, a `watch` on a home that was being rebuilt printed for a while, and then exited 1.
 It said that the device was open in another process.
 
