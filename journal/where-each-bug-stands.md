@@ -1,0 +1,247 @@
+# Where each bug stands
+
+A model that wrote none of the fixes judged each bug from its journal file, the README's [known issues](../README.md#known-issues) and the `known_issue_*` tests.
+It read those, and did not run the first cases again. [The checks of the promises](promise-checks.md) have the runs.
+
+| Verdict | Meaning |
+|---|---|
+| fixed | Every form that was found is gone. The bug's file says what that cost. |
+| partly fixed | Some forms are gone. The last column has each that stays, with one of the verdicts below. |
+| tried and failed | A fix was built, and failed. |
+| impossible | The bug's file has an argument that no fix keeps the promises, and we found no gap in it. |
+| not reached | Neither of those. Ways to fix it may have been weighed on paper. |
+
+A dagger (†) marks a fault of a test or a tool, and not of the product. A bug that was found while another was being fixed has its own row, so "fixed" does not
+say that the same symptom has no other cause. A *rollback* is every disk being put back with no `cluster restore`.
+
+| Rows | fixed | partly fixed | tried and failed | impossible | not reached | All |
+|---|---|---|---|---|---|---|
+| Known before | 5 | 4 | 0 | 0 | 0 | 9 |
+| Bugs 1 to 79 | 48 | 29 | 0 | 0 | 1 | 78 |
+| Found since | 78 | 31 | 0 | 0 | 2 | 111 |
+| Faults of tests and tools, from all three | 8 | 1 | 0 | 0 | 0 | 9 |
+
+## Known before the model reviews of 0.2.0
+
+| Kind | Files | Verdict | What stays open |
+|---|---|---|---|
+| Twins, old disks and logs | [One node's identity ran twice, or on another's data](bug-00-twins-and-swapped-folders.md). [One old disk and one partition lost a saved message](bug-00-one-old-disk.md). [Empty data folders founded a new cluster](bug-00-empty-folders-found-a-cluster.md). [A flipped bit or a failed fsync silently took back votes and entries](bug-00-log-takes-back-votes.md) | partly fixed | [Three cases](incarnations.md) look just like a power cut, a pause or a first day: *impossible*. No test makes a real disk fail an fsync. |
+| Backups and restores | [A restore undoes removals, and a backup dies with one node](bug-00-restore-undoes-removals.md) | partly fixed | A backup that does not follow lacks later removals until a device that knows connects: *impossible*. |
+| Serving and status | [A majority with sound disks did not serve](bug-00-sound-majority-does-not-serve.md). [Status invited a step that stopped shards, and raised false alarms](bug-00-untrue-status.md). [A removed node was never told so, and slowed devices](bug-00-removed-node-is-not-told.md). [A host name worked only if its first address did](bug-00-one-address-family.md) | fixed |  |
+| "Current" and "saved" | ["Current" is said while a saved message is held back](bug-00-current-while-holding.md). ["Saved" is said of a text that the cluster does not hold](bug-00-saved-said-of-another-text.md). [After a rollback, a reader silently misses messages](bug-00-rollback-hides-messages.md). [A rewound home overtakes its own messages](bug-00-rewound-home-overtakes-itself.md) | partly fixed | After a deep rollback that takes the clocks and the sender back too, [a new message can be filed as history](log-hashes.md#history-that-a-device-never-saw): *not reached*. The two `seq`s are bug 38. |
+| Names, thieves and the page | [A name sent text to a stranger's group](bug-00-name-means-a-strangers-group.md). [One stolen device took the account](bug-00-one-thief-takes-the-account.md). [The only device removed itself, and a link that lost the last place was told nothing](bug-00-last-device-and-twelfth-place.md). [The page lost shares, unsent texts and drafts](bug-00-page-loses-shares-and-texts.md) | fixed |  |
+| What was kept for 0.1 | [A removed member could borrow a key that version 0.1 had made](bug-00-weaker-key-commitment.md) | fixed |  |
+| Limits | [One account could stop another, or fill the disks](bug-00-limits-for-accounts-and-input.md) | partly fixed | Eight addresses together can still delay handshakes, and one can hold any number of finished connections: *not reached*. |
+| Everyday use | [Three everyday things did not work](bug-00-search-sockets-and-proxies.md) | fixed |  |
+| Libraries and tools | [Five wrong assumptions about libraries and standard tools](bug-00-what-libraries-and-tools-expect.md) | fixed |  |
+| Tests | [Tests that failed only now and then](bug-00-flaky-cluster-tests.md). [A browser test failed now and then on a locator that matched twice](bug-00-browser-locator.md) | partly fixed † | `check local` and `check restore` still miss their limit of 2 s on a starved machine: *not reached*. Three of the causes were in the product, and are fixed. |
+
+## Found by the model reviews of 0.2.0
+
+| Bug | Files | Verdict | What stays open |
+|---|---|---|---|
+| 1 | [A read that failed inside `apply` split the replicas](bug-01-failed-read-in-apply.md) | fixed |  |
+| 2 | [A leader removed a voter that it needed](bug-02-needed-voter-removed.md) | partly fixed | A shard waits if its third voter dies while a damaged one is being replaced: *tried and failed*. |
+| 3 | [One start without `data/log` erased the node's history](bug-03-state-without-its-log.md) | fixed |  |
+| 4 | [One passing I/O error made a node set all its data aside](bug-04-passing-write-error.md) | fixed |  |
+| 5 | [Old nodes that outlived a restore went on saying `saved`](bug-05-old-nodes-outlive-a-restore.md) | partly fixed | An old majority that reaches no new node goes on saving: *impossible*. |
+| 6 | [A repeated restore founded a healthy, empty cluster](bug-06-repeated-restore-founds-an-empty-cluster.md) | fixed |  |
+| 7 | [A new disk in the only founder founded a second cluster](bug-07-second-founding.md) | partly fixed | The first token founds a second cluster in its first day, or with `--found`. The argument holds only while a token alone can found: *not reached*. |
+| 8 | [Tokens that were made at the same time shared one node number](bug-08-tokens-share-a-number.md) | fixed |  |
+| 9 | [A restart made a node forget that its disk was old](bug-09-restart-forgets-old-disk.md) | fixed |  |
+| 10 | [Shares were erased, or the old ones died, before the owner had the new ones](bug-10-shares-lost-before-shown.md) | fixed |  |
+| 11 | [A thief could overwrite the shares that friends keep](bug-11-entrusted-shares-overwritten.md) | fixed |  |
+| 12 | [After a restore, retired shares took the account for good](bug-12-retired-shares-after-a-restore.md) | partly fixed | Whoever replaces the revived shares first keeps the account: *tried and failed*. They read the history until the lost replacement is back: *impossible*. |
+| 13 | [A device that rejoins after a restore can't read what was saved meanwhile](bug-13-rejoin-strands-messages.md) | partly fixed | The device shows placeholders until a holder of that key connects, or the shares are used: *impossible*. |
+| 14 | [After a restore, a sender that lost its cache is never shown again](bug-14-rebuilt-sender-hidden.md) | fixed |  |
+| 15 | [A past member's new device could not read a long group](bug-15-long-proof.md) | fixed |  |
+| 16 | [`node join` and `cluster init` overwrote keys that can't be replaced](bug-16-keys-overwritten.md) | fixed |  |
+| 17 | [One account could write a value too large to copy](bug-17-value-too-large-to-copy.md) | fixed |  |
+| 18 | [One flipped bit failed every backup, two stopped a shard, and the scrub forgot its place](bug-18-flipped-bits.md) | partly fixed | No copy is pieced together from two salvaged trees, or if a committed command needs a damaged key: *not reached*. |
+| 19 | [New folders and a node's first log file were never synced](bug-19-unsynced-folders.md) | fixed |  |
+| 20 | [A removal is called confirmed from a count of facts](bug-20-confirmed-from-a-count.md) | fixed |  |
+| 21 | [After a restore, a lost removal never comes back](bug-21-lost-facts-stay-lost.md) | partly fixed | A removal from 0.2.0 stays lost if it misses today's threshold, and waits if only its author has it: *impossible*. A late removal that would only void a policy stays lost: *not reached*. |
+| 22 | [A group change that was given up landed later, and a saved one was called refused](bug-22-late-group-change.md) | fixed |  |
+| 23 | [The page said what was not so, and kept quiet about failures](bug-23-page-says-what-is-not-so.md) | fixed |  |
+| 24 | [A send was called refused, and was saved](bug-24-refused-but-saved.md) | partly fixed | In an outage, one of two running copies of a home refuses a key that the other has saved: *impossible*. |
+| 25 | [A send behind a stalled owner never settled, and was overtaken](bug-25-stalled-owner.md) | fixed |  |
+| 26 | [A device that is signing in misses a change to its own account](bug-26-change-during-sign-in.md) | fixed |  |
+| 27 | [`sync` judged messages by an old block list](bug-27-old-block-list.md) | partly fixed | A store that lies can hide a block: *impossible*. |
+| 28 | [A link that is approved while one shard is down hides later mail](bug-28-link-during-an-outage.md) | fixed |  |
+| 29 | [`sync` counted messages as shown that it had never written](bug-29-lines-that-were-never-written.md) | fixed | A kill still loses one line, as the manual has always said. After a restart of the computer, the lines in doubt are named and not printed. |
+| 30 | [The news that a device was added was lost](bug-30-lost-account-news.md) | fixed |  |
+| 31 | [A removal, or new shares, silently undid a stricter policy](bug-31-policy-silently-undone.md) | fixed |  |
+| 32 | [Send order broke once a device had written in 1,024 conversations](bug-32-order-past-1024-chats.md) | fixed |  |
+| 33 | [One key in two chats gave two messages one id](bug-33-one-key-two-chats.md) | fixed |  |
+| 34 | [A restarted node was called caught up while it lacked the data](bug-34-wait-returns-early.md) | fixed |  |
+| 35 | [The operator's folder lost its live cluster](bug-35-operator-loses-its-cluster.md) | partly fixed | A restore uses `seq`s again if neither folder has seen the one before it: *impossible*. |
+| 36 | [`block` said "blocked" from an old view, and `export` exited 0 with part of the history](bug-36-done-from-an-old-view.md) | fixed |  |
+| 37 | [One flipped bit in the cache silently dropped messages](bug-37-flipped-bit-in-cache.md) | fixed |  |
+| 38 | [One message has two `seq`s](bug-38-two-seqs.md) | partly fixed | After a rollback, devices differ in `seq`: *tried and failed*. A message that was printed before a restore, and is saved again, was printed under its old `seq`: *impossible*. A reply that quoted the old place shows no excerpt: *not reached*. |
+| 39 | [A free name was called taken, for good](bug-39-free-name-called-taken.md) | fixed |  |
+| 40 | [Text that was edited away or deleted stayed on the screen](bug-40-page-shows-deleted-text.md). [`sync` printed text that had been edited away](bug-40-replaced-edit-printed.md) | fixed |  |
+| 41 | [A UTF-16 file was saved as garbage](bug-41-utf-16-saved-as-garbage.md) | partly fixed | UTF-16 with no mark can be valid UTF-8, and is saved as that: *impossible*. |
+| 42 | [An honest device is blamed for a bad key](bug-42-honest-device-blamed.md) | fixed |  |
+| 43 | [The lab called devices diverged that were only offline](bug-43-lab-calls-offline-devices-diverged.md) | fixed † |  |
+| 44 | [A violation of unknown kind under overload](bug-44-violation-under-overload.md) | not reached | The product is unchanged. One `diverged` was reproduced, and traced to a delay under overload. That it was the violation of unknown kind is likely, and not shown. That delay: *not reached*. 0.2.0's `sync` without a saved message did not show again. Tracing it, and the agreement that took 56 s: *not reached*. |
+| 45 | [Anyone who saw a link code could have it let in their own device](bug-45-seen-link-code.md) | fixed |  |
+| 46 | [`send @name` went to a stranger, though the name was listed as verified](bug-46-verified-name-goes-to-a-stranger.md) | fixed |  |
+| 47 | [Replaced shares decrypted later messages](bug-47-replaced-shares-read-on.md) | partly fixed | A contact who was offline first offers a message under the old key, which a node's log keeps: *not reached*. |
+| 48 | [Removed nodes got back in, and devices trusted them for ever](bug-48-removed-nodes-get-back-in.md) | partly fixed | A node's key can change the list of nodes: *tried and failed*. A removed or old node's key can pass a new account off as a lost one: *tried and failed*. A device that has not connected since a removal trusts that node: *impossible*. |
+| 49 | [A home was called encrypted, or was given a key, and opened without it](bug-49-home-opens-without-its-key.md) | fixed |  |
+| 50 | [Pasted shares ended up in the shell's history](bug-50-pasted-shares-reach-the-shell.md) | partly fixed | The rest of a paste that stalls for 300 ms still reaches the shell: *not reached*. |
+| 51 | [A thief held off recovery, or kept its own removal from being confirmed](bug-51-thief-holds-off-its-removal.md) | partly fixed | A thief who adds public facts faster than the owner's line brings them was not tested: *not reached*. |
+| 52 | [A thief's block outlasted recovery](bug-52-thiefs-block-outlasts-recovery.md) | partly fixed | A program that uses only the library keeps a block that a thief told the cluster of: *not reached*. |
+| 53 | [A blocked stranger's edits stopped all of an account's reading](bug-53-edits-of-nothing.md) | fixed |  |
+| 54 | [One member could silence a group, and outrun its own removal](bug-54-member-outruns-the-group.md) | partly fixed | A member who rotates without pause holds back messages: *tried and failed*. So does one who replaces devices without pause: *not reached*. |
+| 55 | [Small calls caused work that no limit counted](bug-55-calls-that-no-limit-counts.md) | partly fixed | A wide journal that 0.2.0 stored is as slow to replay as it was: *not reached*. |
+| 56 | [Others could learn who talks to whom](bug-56-who-talks-to-whom.md) | fixed | Whether the time of an answer tells a stranger anything was not measured. |
+| 57 | [A stranger could put an accepted chat in anyone's list](bug-57-stranger-escapes-request.md) | fixed |  |
+| 58 | [A group's name could forge another person's line](bug-58-title-forges-a-line.md) | fixed |  |
+| 59 | [Idle connections locked commands out of a home, and stalled a node's health check](bug-59-idle-connections.md) | fixed |  |
+| 60 | [After a restore, an admin who had gone is the admin again](bug-60-departed-admin-returns.md) | partly fixed | The admin's leaving can't be given back once it has written a key: *tried and failed*. Nor can it if 0.2.0 wrote it, if a rollback lost a second one, or if its successor missed the other lost changes: *not reached*. Where the admin has changed, a joining or a return can stay lost, or a member can't send. In one such story 0.2.0 kept the member: *not reached*. A departed admin's `group add` succeeds and is undone: *impossible*. A member who dates its leaving back is added again after a restore: *impossible*. |
+| 61 | [A message in a reused log file could be taken for a Raft batch](bug-61-planted-batch.md) | partly fixed | The one log file that 0.2.0 was writing when it stopped is read as it is: *not reached*. |
+| 62 | [What a lying store can do with old keys](bug-62-a-store-that-lies.md) | partly fixed | Replaced shares void the new ones: *impossible*. A removed device stops sending for as long as the store lies: *impossible*. A past member posts to a device that has not seen it go: *tried and failed*. |
+| 63 | [Two sound nodes of three had no majority](bug-63-sound-majority-waits.md) | fixed |  |
+| 64 | [Full disks could not be cured by adding nodes](bug-64-full-disks-cannot-be-cured.md) | partly fixed | With one node dead and one full and far behind, a busy shard serves no reads: *impossible*. |
+| 65 | [A damaged replica never got its vote back](bug-65-damaged-replica-gets-no-vote.md) | fixed |  |
+| 66 | [Nodes whose log was not being read stopped the cluster](bug-66-stalled-log-stops-a-node.md) | fixed |  |
+| 67 | [With one shard down, traffic elsewhere kept commands waiting for ever](bug-67-live-traffic-renews-the-wait.md) | fixed |  |
+| 68 | [An unfinished removal of the admin's device stops a group](bug-68-unfinished-removal-stops-a-group.md) | partly fixed | A device that hears of the removal before it has verified the change can't send: *tried and failed*. A change that was verified under 0.2.0 still waits: *not reached*. |
+| 69 | [A hand-over or a drain never ended](bug-69-hand-over-never-ends.md) | fixed |  |
+| 70 | [An old cluster file cut a working device off, and a sleeper could not be given a new one](bug-70-old-cluster-file.md) | fixed |  |
+| 71 | [A copy started again at each pause, so a large rebuild might never end](bug-71-copies-start-again.md) | partly fixed | A link that breaks more often than the comparison takes keeps a copy from ending: *not reached*. |
+| 72 | [One bit in a finished log file failed every start](bug-72-bad-bit-in-a-finished-log-file.md) | fixed |  |
+| 73 | [A backup needed the operator close to every node](bug-73-distant-backup.md) | partly fixed | A node that takes over 5 s to answer can't be backed up from: *not reached*. |
+| 74 | [A dead stand-in held back pushes, and one bad message took its frame with it](bug-74-dead-stand-ins-and-bad-frames.md) | partly fixed | Dozens of silent addresses keep a device away for minutes: *tried and failed*. The backlog after an overload can take minutes to clear: *not reached*. |
+| 75 | [SIGTERM did not end `watch` or `sync` behind a stalled reader](bug-75-stalled-reader-ignores-sigterm.md) | partly fixed | SIGSTOP on a home's owner holds up its other commands: *impossible*. So does a job in the background that is stopped for reading its terminal: *not reached*. |
+| 76 | [A sixth tab hung the page, typed text was wiped, and states went stale](bug-76-page-hangs-and-goes-stale.md) | fixed |  |
+| 77 | [A silent keyring hung sign-up, and a dangling `key.json` overflowed the stack](bug-77-silent-keyring-and-dangling-key.md) | fixed |  |
+| 78 | [Operator commands panicked, and `dev` never started after a node was removed](bug-78-operator-commands-panic.md) | fixed |  |
+| 79 | [Nodes that all changed their addresses never met](bug-79-all-nodes-move-at-once.md). [A gateway took an old answer for a new one](bug-79-stale-answers-at-a-gateway.md) | partly fixed | Any node can drain or remove another, which is bug 48: *tried and failed*. `cargo install --git` still leaves out the build's settings: *not reached*. |
+
+Two limits at the full target size were left out of that list, since their fixes are work on speed, and both are *not reached*. Two million devices can't all return within 30 s.
+And at 5 TB on a node, compaction would stall flushes and memory would outgrow its budget.
+
+## Found since
+
+| File | Verdict | What stays open |
+|---|---|---|
+| [News of the account went untold](bug-new-account-news-untold.md) | fixed | A proposal that ends and is made again between two looks is told only once, which a tester took for a bug. |
+| [Edges that the manual admitted, and that no test showed](bug-new-admitted-edges.md) | partly fixed | A contact who holds a replacement of the shares that another has overtaken can't write to that account: *impossible*. Its other edges have their own rows. |
+| [A sign-up dropped a link that had been approved](bug-new-approved-link-dropped.md) | partly fixed | An approval that began before the code was given up adds a device that never acts. So does one whose home is deleted or whose withdrawal is lost: *not reached*. |
+| [A node that woke called a dead backup fresh](bug-new-backup-looks-fresh-after-a-freeze.md) | fixed |  |
+| [A backup said more of itself than was true](bug-new-backup-says-more-than-it-holds.md) | fixed |  |
+| [One flipped bit in an inventory made a sound backup impossible to restore](bug-new-bad-inventory-stops-a-restore.md) | fixed |  |
+| [A barred device blames the network when it changes a group](bug-new-barred-device-blames-the-network.md) | not reached | `group leave` and `group remove` wait out their timeout, and give the wrong cause. |
+| [A barred device could still write facts](bug-new-barred-device-writes-facts.md) | fixed |  |
+| [Blocking whoever added you hid a whole group](bug-new-block-hides-a-live-group.md) | fixed |  |
+| [Blocking a group's founder kept back the other members' messages](bug-new-block-keeps-back-other-members.md) | fixed |  |
+| [A block muted a group that a linked device had written in](bug-new-block-mutes-an-answered-group.md) | fixed |  |
+| [A keeper's new device lacked the share of someone he had blocked](bug-new-blocked-owners-share.md) | fixed |  |
+| [The example bots skipped messages](bug-new-bot-gives-up-in-a-suspension.md) | fixed |  |
+| [A device can never send again in a conversation, after several restores](bug-new-chain-ends-in-a-lost-log.md) | fixed |  |
+| [The check took a dying node for a live one](bug-new-check-takes-a-dying-node-for-a-live-one.md) | fixed † |  |
+| [A node dated messages wrongly just after a clock had leapt](bug-new-clock-leap-misdates-messages.md) | partly fixed | A node that hears no majority within 2 s of a leap, or only late readings, can still date a message wrongly: *not reached*. |
+| [Wrong clocks cut short the three days in which an owner can answer](bug-new-clocks-shorten-the-wait.md) | fixed |  |
+| [A contact offered a lost fact only once, and then never wrote to that account again](bug-new-contact-offers-a-fact-once.md) | partly fixed | The contact waits until the fact's author connects or is removed: *impossible*. |
+| [A home that was put back saved the page's queued messages again](bug-new-copied-home-sends-its-queue-again.md) | fixed |  |
+| [A node that could take no copy held up the copies to others](bug-new-copy-held-up-by-another.md) | fixed |  |
+| [Damaged replicas waited for each other for ever](bug-new-damaged-replicas-wait-for-each-other.md) | fixed |  |
+| [A declined proposal was made after all](bug-new-declined-proposal-lands.md) | partly fixed | A late signature can list a declined proposal again, if the decliner is a target or the proposal has no note: *not reached*. |
+| [`dev` could not start again after one node's data was wiped](bug-new-dev-counts-its-end-as-a-reboot.md) | partly fixed | After `dev` is killed, a copy that is put back counts as an old disk until a reboot: *not reached*. |
+| [`dev` ran no node after a restore into its folders](bug-new-dev-forgets-restored-nodes.md) | fixed |  |
+| [An account could not read or write after facts had come back without their secrets](bug-new-epoch-shut-after-a-refill.md) | fixed |  |
+| [The example bots died where the manual says that they carry on](bug-new-example-bots-die.md) | fixed |  |
+| [`export` left out one's own messages to a blocked account](bug-new-export-omits-own-messages.md) | fixed |  |
+| [Facts that a contact gave back stay without their secrets](bug-new-facts-stay-without-secrets.md) | partly fixed | A member supplies only the secrets of facts that it holds whole: *not reached*. |
+| [A follower counted a sound fellow as missing for good](bug-new-follower-misses-a-return.md) | fixed |  |
+| [A follower whose folder was replaced by a copy spoiled it, and said that it kept up](bug-new-follower-writes-past-a-replaced-folder.md) | partly fixed | A folder that is replaced during a save can get that one manifest: *not reached*. |
+| [A key that had been saved was refused on a device that may not read](bug-new-forgotten-key-refused-when-shut-out.md) | fixed |  |
+| [A backup dropped what only it had, after a fork in a trimmed log](bug-new-fork-in-a-trimmed-log.md) | fixed |  |
+| [Nodes that had been given up served for two seconds](bug-new-given-up-majority-serves.md) | partly fixed | A majority that was given up, and reaches no node that was left, goes on saving: *impossible*. |
+| [Guests could hold up a device's own changes](bug-new-guests-spend-a-holders-rate.md) | fixed |  |
+| [An operator's command that was held up undid a later one](bug-new-held-up-order-undoes-a-later-one.md) | fixed |  |
+| [A new device goes by an end of history that the store has lost](bug-new-history-ends-in-a-lost-log.md) | partly fixed | Where no rung stands, history is shown as new: *tried and failed*. After a deep rollback and a restore, a long history is shown out of order: *tried and failed*. A link that 0.2.0 approved can take new messages for history: *not reached*. |
+| [After a restore, one invitation can make a second account](bug-new-invitation-open-after-a-restore.md) | partly fixed | After a rollback, an invitation that was used since is open until its account returns: *impossible*. |
+| [After a rollback, a new admin forgot a member whom it had added](bug-new-joiner-forgets-after-a-rollback.md) | fixed |  |
+| [A rollback lost a joining for good](bug-new-joining-lost-in-a-rollback.md) | partly fixed | After two rollbacks, a return that no device saw together with the removal is undone: *impossible*. Someone whose joining and removal were both lost is seated until a device that saw the removal connects: *not reached*. One story in which a member refused to send may remain, and has no test. |
+| [A key's repair waited because of answers that had been of no use](bug-new-key-repair-waits-for-useless-answers.md) | fixed |  |
+| [The lab waited for ever for a send that had ended as unconfirmed](bug-new-lab-waits-for-an-unknowable-send.md) | fixed † |  |
+| [A fellow that was behind made the only current replicas give themselves up](bug-new-lagging-fellow-costs-replicas.md) | fixed |  |
+| [A backup took a lagging replica for a fork](bug-new-lagging-replica-taken-for-a-fork.md) | fixed |  |
+| [A change of policy that was given up undid a later one](bug-new-late-policy-undoes-a-later-one.md) | partly fixed | A policy that a rollback lost can undo a later one: *impossible*. A replacement of the shares that was given up, and arrives late, repeats its old policy: *not reached*. |
+| [A device that removed itself lifted its bars](bug-new-leaving-lifts-the-bars.md) | fixed |  |
+| [An account passes its limit while its shard is slow](bug-new-limit-passed-behind-a-slow-shard.md) | fixed |  |
+| [A send to a group ended with no answer in an outage](bug-new-lines-unanswered-in-an-outage.md) | fixed |  |
+| [A link to an account with over 10,000 conversations showed old messages as new](bug-new-link-note-is-too-short.md) | fixed |  |
+| [A lost account with no signed invitation could never return](bug-new-lost-account-cannot-return.md) | fixed | The fix undid a part of bug 48's. |
+| [A block that a restore lost undid a later unblock](bug-new-lost-block-undoes-an-unblock.md) | fixed |  |
+| [A removal from a group is called confirmed after a restore has lost it](bug-new-lost-group-removal-confirmed.md) | fixed |  |
+| [A joining that a rollback has lost is said to come back by itself](bug-new-lost-joining-false-remedy.md) | fixed |  |
+| [A device whose link a restore had lost took very long to catch up](bug-new-lost-link-catches-up-slowly.md) | partly fixed | One cause is gone. The 100 s that were first seen were not reproduced or explained: *not reached*. |
+| [A device was stuck behind a lost policy from 0.2.0](bug-new-lost-policy-has-no-receipt.md) | partly fixed | A lost policy with one signer sticks its holder: *tried and failed*. So does one with too few signers, or with one who is out or barred: *not reached*. |
+| [After a rollback, a lost block overrode an unblock on devices that were linked later](bug-new-lost-setting-wins-on-a-later-device.md) | partly fixed | Of two lost settings about one person, the earlier can win: *not reached*. The crossing is still possible in two cases that were only read: *not reached*. |
+| [A store that lies can have a skipped message shown after later ones](bug-new-lying-store-shows-a-skipped-message.md) | partly fixed | A skipped message before the last can still be shown late: *impossible*. |
+| [A one-to-one message from the time of a block was never printed](bug-new-message-lost-to-an-ended-block.md) | fixed |  |
+| [`sync` never printed a message that moved while it waited](bug-new-moved-message-never-printed.md) | fixed |  |
+| [A muted group was sometimes not found by its id](bug-new-muted-group-not-found.md) | fixed |  |
+| [A muted conversation's history was shown as news after a link or a rebuild](bug-new-muted-history-shown-as-news.md) | fixed |  |
+| [A muted group's message was not printed after the group had been named by its id](bug-new-named-muted-group-not-printed.md) | not reached | The message is in `history`, and `sync` never prints it. |
+| [A label or a group's name was read from an old view](bug-new-names-from-an-old-view.md) | partly fixed | A name goes to the old group if its newer namesake is on a shard that is down: *not reached*. |
+| [A new key was left unconfirmed in a group that the account had left](bug-new-new-key-unconfirmed-after-leaving.md) | fixed |  |
+| [An old copy of the operator's folder made a token that could not join](bug-new-old-folder-makes-a-dead-token.md) | fixed |  |
+| [An old leaving was confirmed in place of a new one](bug-new-old-leaving-confirmed.md) | fixed |  |
+| [Old state beside a newer log lost saved messages](bug-new-old-state-beside-a-new-log.md) | fixed |  |
+| [Two changes at once left the cluster with the older stance](bug-new-older-stance-at-the-cluster.md) | partly fixed | If an account's shard alone goes back, a conversation may ignore stances for a time. That was only reasoned: *not reached*. |
+| [One cut link left removals unconfirmed and syncs failing](bug-new-one-cut-link.md) | partly fixed | If each replica of a shard lacks a link, some nodes are without that shard: *not reached*. |
+| [`watch` said `online` before it had caught up](bug-new-online-before-caught-up.md) | fixed |  |
+| [A killed sender left a file in `overdue/` for good](bug-new-overdue-drafts-stay.md) | fixed |  |
+| [The page let a user edit or discard a message that had been saved](bug-new-page-discards-a-saved-message.md) | fixed |  |
+| ["Keep the old ones" erased shares that were in force](bug-new-page-drops-shares-in-force.md) | fixed |  |
+| [The page's export was incomplete, and did not say so](bug-new-page-export-incomplete.md) | fixed |  |
+| [Opening a chat marked all its messages as read](bug-new-page-marks-unseen-as-read.md) | fixed |  |
+| [The page saved two messages in the wrong order](bug-new-page-reorders-unsent.md) | fixed |  |
+| [The page called a refused message unconfirmed for ever](bug-new-page-stays-unconfirmed.md) | fixed |  |
+| [Two quick edits in the page could be saved in the wrong order](bug-new-page-swaps-two-edits.md) | fixed |  |
+| [A copy that was being pieced together could go on for ever](bug-new-pieced-copy-never-ends.md) | fixed |  |
+| [A stopped cluster's ports went to another test](bug-new-ports-taken-between-runs.md) | fixed † |  |
+| [A bot's position was accepted by a home that had been put back](bug-new-position-outlives-a-put-back.md) | fixed |  |
+| [A power cut during a promotion needed an operator](bug-new-power-cut-during-promotion.md) | fixed |  |
+| [A slow disk had a replica rebuilt that could have been repaired](bug-new-probes-cause-a-rebuild.md) | fixed |  |
+| [A device that was rebuilt or recovered in an outage hid later messages](bug-new-rebuild-in-an-outage-hides-news.md) | partly fixed | With a wrong clock that no vote corrects, a new message is hidden or an old one is shown again: *tried and failed*. |
+| [`watch` said `released` before the message that had been held](bug-new-released-before-its-message.md) | fixed |  |
+| [A removed device never learned how an unconfirmed send had ended](bug-new-removed-device-never-settles.md) | fixed |  |
+| [A repaired message was printed again, after its sender's later ones](bug-new-repaired-text-out-of-order.md) | fixed |  |
+| [A repeated decline was done although the change had been made](bug-new-repeated-decline-misses-the-change.md) | fixed |  |
+| [A leaving that was replayed after an upgrade stored other bytes](bug-new-replayed-leaving-differs.md) | fixed |  |
+| [A restore dropped a pending removal and its bars](bug-new-restore-drops-a-pending-removal.md) | partly fixed | The targets are free until the device that asked connects: *impossible*. A device that is out does not repeat its vote: *not reached*. No one asks again after a rollback, or if the first answer never came: *tried and failed*. |
+| [An admin who had left and returned was the admin again after a restore](bug-new-returned-admin-keeps-the-post.md) | partly fixed | The admin keeps the post if it writes a key first: *tried and failed*. It does so too if 0.2.0 wrote its leaving or a rollback lost it, and any other member gets their seniority back: *not reached*. |
+| [An invitation was called revoked although no node had heard of it](bug-new-revoked-without-a-node.md) | fixed |  |
+| [`safe-to-stop` said 200 while another node was stopping](bug-new-safe-to-stop-while-another-stops.md) | fixed |  |
+| [After a restore, a send that others had seen ended as refused](bug-new-shown-send-called-refused.md) | partly fixed | After a rollback that leaves no trace, a send that was shown is called refused: *impossible*. After a restore, a send stays unconfirmed for good: *tried and failed*. So does a removed device's send under a new key: *not reached*. |
+| [A `watch` that was being stopped said `ready` with messages unshown](bug-new-stopped-watch-says-ready.md) | fixed |  |
+| [A story compared devices with a journal that had since grown](bug-new-story-compares-with-an-old-journal.md) | fixed † |  |
+| [A story expected a removed device to replace the shares](bug-new-story-expects-a-removed-device-to-act.md) | fixed † |  |
+| [A suspended account's send was slow to be refused](bug-new-suspended-send-waits.md) | fixed |  |
+| [A suspension hid later messages from a recovered device, and went untold](bug-new-suspension-hides-messages.md) | fixed |  |
+| [Two nodes that swapped addresses had no link for ten seconds](bug-new-swapped-nodes-wait-ten-seconds.md) | partly fixed | If all nodes take each other's addresses, they can still take 10 s to meet: *not reached*. |
+| [`sync` could end well without a conversation that it had just unmuted](bug-new-sync-done-before-unmuted-chat.md) | fixed |  |
+| [On a slow line, `sync` never got anywhere](bug-new-sync-on-a-slow-line.md) | partly fixed | A removal's answer waits behind a backlog: *not reached*. |
+| [One test's sockets used up the open files of another test's node](bug-new-test-leaks-sockets.md) | fixed † |  |
+| [The thieves' story counted the owner's devices too early](bug-new-thieves-story-counted-too-early.md) | fixed † |  |
+| [A write to the tree that ran out of space could destroy its manifest, and kept its half-written tables](bug-new-tree-write-out-of-space.md) | partly fixed | A flush and a compaction can still both fail to write the manifest in the moment before the exit: *not reached*. |
+| [`trust-disk` left three things undone](bug-new-trust-disk-ends-too-soon.md) | partly fixed | An old map returns if the trusted disks missed an earlier `trust-disk`: *not reached*. An invitation that was used under 0.2.0 can be freed: *not reached*. |
+| [A bar that `trust-disk` lost stayed on other shards](bug-new-trust-disk-leaves-a-bar.md) | fixed |  |
+| [`trust-disk` let a replica that had been replaced go on alone](bug-new-trust-disk-picks-a-replaced-replica.md) | fixed |  |
+| [After `trust-disk`, what was saved later went astray](bug-new-trust-disk-takes-an-index-back.md) | fixed |  |
+| [Tuning in the wrong unit stopped rebuilds, with no word of the cause](bug-new-tuning-in-the-wrong-unit.md) | fixed |  |
+| [Two running copies of one home could be shown out of order](bug-new-two-copies-cross.md) | partly fixed | In an outage, one copy refuses a key that the other has saved: *impossible*. |
+| [A message that was saved again from far back had two `seq`s](bug-new-two-seqs-from-far-back.md) | fixed |  |
+| [Two shares went to one friend](bug-new-two-shares-to-one-friend.md) | fixed |  |
+| [An unblock that was cut short never reached the cluster](bug-new-unblock-never-told.md) | fixed |  |
+| [A command said that nothing was changed after it had made its change](bug-new-unreachable-after-a-change.md) | fixed |  |
+| [Nodes with no disks at their first start after the upgrade founded an empty cluster](bug-new-upgrade-founds-an-empty-cluster.md) | fixed |  |
+| [A `watch` that was catching up ended behind a slow owner](bug-new-watch-ends-behind-a-slow-owner.md) | fixed |  |
+| [A `watch` that started under a suspension or a bar ended](bug-new-watch-ends-under-a-suspension.md) | partly fixed | With a link to finish, the first `offline` comes only after the timeout: *not reached*. |
+| [A `watch` that started in an outage said nothing for ten seconds](bug-new-watch-starts-silent-in-an-outage.md) | partly fixed | If a node signs it in but can't bring it up to date, `offline` still waits for the timeout: *not reached*. |
