@@ -46,6 +46,12 @@ impl Proposal {
         ProposalId::of(self.account, &self.parents, &self.change)
     }
 
+    /// Tells it from another with the same id. Signers pass the note on as it is, and a proposal
+    /// that is made again has it encrypted afresh.
+    pub fn mark(&self) -> Hash {
+        Hash::of("lanternpost 1 declined proposal", &[&self.note])
+    }
+
     /// Who has signed.
     pub fn signers(&self) -> impl Iterator<Item = DeviceId> {
         self.attestations.iter().map(|attestation| attestation.signer)

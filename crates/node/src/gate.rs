@@ -6,8 +6,8 @@ use std::sync::Arc;
 use lanternpost_crypto::{Hash, Signature, Verifier};
 use lanternpost_identity::{Fact, MAX_MEMBERS};
 use lanternpost_wire::{
-    Append, Binding, Body, Call, Denial, ENTRY_CONTEXT, ENTRY_VERSION, Entry, Request, decode,
-    limits::*,
+    Append, Binding, Body, Call, Denial, ENTRY_CONTEXT, ENTRY_VERSION, Entry, Request, Vote,
+    decode, limits::*,
 };
 
 use crate::{
@@ -104,7 +104,10 @@ impl Gate {
         match request {
             Request::SignIn(proof) if !proof.is_signed(&self.binding) => Err(Denial::BadSignature),
             Request::SignUp(sign_up) => well_signed(&sign_up.fact),
-            Request::Vote { devices, .. } => {
+            Request::Vote { devices, vote } => {
+                if let Vote::Withdraw { facts, .. } = vote {
+                    Denial::check_limit("the number of facts", facts.len(), MAX_WITHDRAWN_FACTS)?;
+                }
                 Denial::check_limit("the number of devices", devices.len(), MAX_MEMBERS)
             }
             Request::FindName(name) => Denial::check_limit("a name's bytes", name.len(), 1024),

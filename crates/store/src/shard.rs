@@ -242,8 +242,8 @@ impl Shard {
             Command::Propose { account, by, proposal } => {
                 accounts.propose(&account, &by, *proposal, kv)?
             }
-            Command::Decline { account, by, proposal } => {
-                accounts.decline(&account, &by, &proposal, kv)?
+            Command::Decline { account, by, proposal, mark } => {
+                accounts.decline(&account, &by, (&proposal, mark), kv)?
             }
             Command::Withdraw { account, by, proposal } => {
                 accounts.withdraw(&account, &by, &proposal, kv)?

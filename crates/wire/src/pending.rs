@@ -1,6 +1,6 @@
 //! Removals that one device has asked for alone, and that wait (S7).
 
-use lanternpost_identity::{DeviceId, Fact, FactSecrets};
+use lanternpost_identity::{DeviceId, Fact, FactId, FactSecrets};
 use serde::{Deserialize, Serialize};
 
 /// What waits at an account because one device has acted alone, or the cluster was restored.
@@ -13,6 +13,8 @@ pub struct Pending {
     pub grants_wait_ms: Option<u64>,
     /// The devices whose signatures count meanwhile. Empty if there is no dispute, when all do.
     pub voters: Vec<DeviceId>,
+    /// How often the device that is answered has voted.
+    pub turn: u64,
 }
 
 /// A member whose removal has been asked for. No key has changed.
@@ -31,12 +33,17 @@ pub struct PendingRemoval {
 }
 
 /// What a device does about pending removals, other than by writing a fact.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Vote {
     /// Signs them. This is for a device that is out, and so can write no fact.
     Sign,
     /// Takes its signature back.
-    Withdraw,
+    Withdraw {
+        /// As in [`Pending`]. If the device has voted since, its signature stays.
+        turn: u64,
+        /// Its facts that ask for these removals. They no longer count, however late they come.
+        facts: Vec<FactId>,
+    },
 }
 
 /// The cluster's word that it once held a fact. Only its nodes can make or check one (S8).

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lanternpost_crypto::{PublicKey, Seal, Signature, SigningKey};
+use lanternpost_crypto::{Hash, PublicKey, Seal, Signature, SigningKey};
 use lanternpost_identity::{AccountId, DeviceId, EpochId, Fact, FactSecrets, Proposal, ProposalId};
 use serde::{Deserialize, Serialize};
 
@@ -182,6 +182,13 @@ pub enum Request {
     EndRuns {
         /// The number of the caller's own run.
         before: u64,
+    },
+    /// As `Withdraw`, but it leaves a proposal standing that has been made again since.
+    Decline {
+        /// The proposal.
+        proposal: ProposalId,
+        /// Its [`Proposal::mark`].
+        mark: Hash,
     },
 }
 

@@ -75,7 +75,10 @@ fn remove_now(env: &mut Env<'_>, devices: Vec<DeviceId>) -> Flow {
     match env.cx.standing.out {
         false => make(env, Change::remove(devices), String::new(), 0),
         true if devices == [env.cx.me().device] => changed(ChangeStatus::Done),
-        true => pending::answer(devices),
+        true => {
+            votes::forget_withdrawals(env.cx, &devices);
+            pending::answer(devices)
+        }
     }
 }
 
@@ -166,7 +169,11 @@ fn is_spent(env: &Env<'_>, proposal: &Proposal) -> bool {
 }
 
 pub(super) fn list_proposals() -> Flow {
-    list_waiting(|_, waiting| done(Reply::Proposals(waiting)))
+    let reply = |_: &mut Env<'_>, waiting| done(Reply::Proposals(waiting));
+    list_waiting(move |env, waiting| match votes::are_in_doubt(env.cx) {
+        true => votes::review(env, move |_| list_waiting(reply)),
+        false => reply(env, waiting),
+    })
 }
 
 pub(super) fn list_waiting(
@@ -191,9 +198,12 @@ pub(super) fn list_waiting(
 pub(super) fn all_waiting(
     then: impl FnOnce(&mut Env<'_>, Vec<Proposal>, Pending) -> Flow + Send + 'static,
 ) -> Flow {
-    pending::fetch(|env, pending| match env.cx.standing.out {
-        true => then(env, Vec::new(), pending),
-        false => live_proposals(|env, proposals| then(env, proposals, pending)),
+    pending::fetch(|env, pending| {
+        votes::note_listed(env, &pending);
+        match env.cx.standing.out {
+            true => then(env, Vec::new(), pending),
+            false => live_proposals(|env, proposals| then(env, proposals, pending)),
+        }
     })
 }
 
@@ -373,6 +383,7 @@ fn author_now(
     // A device that is out can't learn how its removal ends. The others see it through.
     let removes = !proposal.change.removed().is_empty() && !leaves;
     let stored = if removes { ChangeStatus::Removing } else { ChangeStatus::Done };
+    votes::note_request(env.cx, &full.fact);
     submit(env, full, Ok(Reply::Change(stored)), move |env, verdict| {
         let journal = env.journal()?;
         let moved = journal.heads() != proposal.parents;

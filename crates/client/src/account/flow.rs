@@ -412,8 +412,8 @@ impl Call {
     }
 
     fn is_change(&self) -> bool {
-        use Request::{Propose, SignUp, Submit, Vote, Withdraw};
-        matches!(*self.request, Submit(_) | Propose(_) | Withdraw(_) | SignUp(_) | Vote { .. })
+        use Request::{Decline, Propose, SignUp, Submit, Vote};
+        matches!(*self.request, Submit(_) | Propose(_) | Decline { .. } | SignUp(_) | Vote { .. })
     }
 
     /// Whether the copy that got `answer` has changed the account, or may have.

@@ -17,6 +17,7 @@ use super::code::Note;
 use super::flow::{Env, Flow, after, call, sleep, synced, try_call, unexpected};
 use super::give_back::resubmit_latest;
 use super::submit::{FIRST_POLL_MS, LAST_POLL_MS};
+use super::votes;
 use crate::storage::Table;
 use crate::{ChangeInfo, ChangeStatus, Ctx, Error, Event, ProposalInfo, Warning};
 
@@ -87,12 +88,21 @@ pub(super) fn regrouped(env: &Env<'_>, pending: &Pending, id: ProposalId) -> Opt
         latest.flat_map(|fact| fact.change().map(Change::removed).unwrap_or_default().to_vec());
     let waiting = pending.removals.iter().map(|removal| removal.device);
     let all = waiting.chain(removed.filter(|device| journal.is_out(*device)));
-    let all: BTreeSet<_> = all.take(MAX_MEMBERS).collect();
+    find_among(journal.account(), all, id)
+}
+
+/// Those of `all` whose removal `id` stands for.
+pub(super) fn find_among(
+    account: AccountId,
+    all: impl IntoIterator<Item = DeviceId>,
+    id: ProposalId,
+) -> Option<Vec<DeviceId>> {
+    let all: BTreeSet<_> = all.into_iter().take(MAX_MEMBERS).collect();
     let subset = |bits: u32| {
         let chosen = all.iter().enumerate().filter(|(at, _)| bits >> at & 1 == 1);
         chosen.map(|(_, device)| *device).collect::<Vec<_>>()
     };
-    (1..1 << all.len()).map(subset).find(|devices| id_of(journal.account(), devices) == id)
+    (1..1 << all.len()).map(subset).find(|devices| id_of(account, devices) == id)
 }
 
 /// Answers for a removal of `devices` that the cluster has recorded as pending. The id covers all of
@@ -209,7 +219,8 @@ pub(super) fn check_leaving(
     fetch(move |env, pending| {
         let others = pending.removals.iter().map(|it| it.device).filter(|it| *it != me);
         let voted = others.filter(|it| has_voted(env, &pending, &[*it]));
-        let voted: Vec<_> = voted.map(|it| format!("{it:.8}")).collect();
+        let voted: BTreeSet<_> = voted.chain(votes::bars_in_doubt(env)).collect();
+        let voted: Vec<_> = voted.iter().map(|it| format!("{it:.8}")).collect();
         if voted.is_empty() {
             return then(env);
         }
@@ -220,15 +231,23 @@ pub(super) fn check_leaving(
     })
 }
 
-/// Takes back this device's vote against `devices`.
+/// Takes back this device's vote against `devices`. The cluster has last named `turn`.
 pub(super) fn withdraw(
+    env: &Env<'_>,
     devices: Vec<DeviceId>,
+    turn: u64,
     then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
 ) -> Flow {
-    call(Request::Vote { devices: devices.clone(), vote: Vote::Withdraw }, move |env, answer| {
-        match has_voted(env, &take(answer)?, &devices) {
+    let vote = Vote::Withdraw { turn, facts: votes::requests(env.cx, &devices) };
+    call(Request::Vote { devices: devices.clone(), vote }, move |env, answer| {
+        let pending = take(answer)?;
+        match has_voted(env, &pending, &devices) {
+            true if pending.turn > turn => withdraw(env, devices, pending.turn, then),
             true => Err(Error::refused("enough devices have signed this removal, so it is final")),
-            false => then(env),
+            false => {
+                votes::note_withdrawal(env.cx, &devices, pending.turn);
+                then(env)
+            }
         }
     })
 }

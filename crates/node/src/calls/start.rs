@@ -180,7 +180,10 @@ impl Node {
             }
             Request::Proposals if holder => Step::current(Query::Proposals { account }),
             Request::Withdraw(proposal) if holder => {
-                Step::Do(Command::Decline { account, by: key, proposal })
+                Step::Do(Command::Decline { account, by: key, proposal, mark: None })
+            }
+            Request::Decline { proposal, mark } if holder => {
+                Step::Do(Command::Decline { account, by: key, proposal, mark: Some(mark) })
             }
             Request::Pending => Step::current(Query::Pending { caller: who, times: times? }),
             Request::Vote { devices, vote } => {

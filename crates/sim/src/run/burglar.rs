@@ -45,7 +45,10 @@ impl Burglar {
                 return;
             }
             1 => Request::Vote { devices, vote: Vote::Sign },
-            2 => Request::Vote { devices, vote: Vote::Withdraw },
+            2 => Request::Vote {
+                devices,
+                vote: Vote::Withdraw { turn: u64::MAX, facts: Vec::new() },
+            },
             3 => match self.admitted.choose(&mut world.rng) {
                 Some(lost) => Request::GiveBack(Box::new(lost.clone())),
                 None => return,

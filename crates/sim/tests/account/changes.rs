@@ -248,7 +248,7 @@ fn a_change_that_the_cluster_has_taken_is_not_called_unreachable() {
         let mut is_cut = false;
         world.filter(move |who, frame| {
             let Frame::Down(_, request) = frame else { return Verdict::Pass };
-            is_cut |= matches!(request, Some(Request::Withdraw(_)));
+            is_cut |= matches!(request, Some(Request::Decline { .. }));
             let verdict = if is_cut && who == ada { Verdict::Drop } else { Verdict::Pass };
             is_cut |= matches!(request, Some(Request::Submit(_)));
             verdict

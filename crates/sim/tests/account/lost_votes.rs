@@ -3,12 +3,13 @@
 use lanternpost_client::{ChangeStatus, Command, Error, Event, Reply, SendStatus, Warning};
 use lanternpost_identity::ProposalId;
 use lanternpost_sim::{Frame, Verdict, Who, World};
+use lanternpost_wire::limits::REMOVAL_WAIT_MS;
 use lanternpost_wire::{Call, Failure, FromNode, Outage, Request};
 
 use crate::restores::restore;
-use crate::{ada_with, count_events, id, removal};
+use crate::{ada_with, assert_agree, count_events, id, removal};
 
-fn ask(world: &mut World, by: Who, targets: &[Who]) -> ProposalId {
+pub fn ask(world: &mut World, by: Who, targets: &[Who]) -> ProposalId {
     let devices = targets.iter().map(|it| id(world, *it)).collect();
     match world.change(&[by], Command::Remove(devices)) {
         ChangeStatus::Pending(proposal) => proposal,
@@ -16,12 +17,12 @@ fn ask(world: &mut World, by: Who, targets: &[Who]) -> ProposalId {
     }
 }
 
-fn can_send(world: &mut World, who: Who) -> bool {
+pub fn can_send(world: &mut World, who: Who) -> bool {
     world.restart(who);
     world.send(who, "@ada", "hello").status == SendStatus::Saved
 }
 
-fn signers(world: &mut World, who: Who) -> Vec<usize> {
+pub fn signers(world: &mut World, who: Who) -> Vec<usize> {
     let listed = world.call(who, Command::Proposals);
     let Ok(Reply::Proposals(all)) = listed else { panic!("{listed:?}") };
     all.iter().map(|it| it.signed_by.len()).collect()
@@ -209,21 +210,214 @@ fn known_issue_a_device_asks_again_for_a_removal_that_a_rollback_has_lost() {
     assert!(!can_send(&mut world, stolen), "the bar is gone");
 }
 
-#[test]
-#[should_panic(expected = "the bar is gone")]
-fn known_issue_a_device_asks_again_for_a_lost_removal_whose_answer_never_came() {
+/// With `has_synced`, the device connects between the command and the restore.
+fn lose_a_removal_whose_answer_never_came(has_synced: bool) {
     let (mut world, [phone, lost, stolen], _) = ada_with(11);
     let backup = world.back_up();
-    world.filter(|_, frame| match frame {
-        Frame::Down(_, Some(Request::Submit(_))) => Verdict::Drop,
+    let mut has_asked = false;
+    world.filter(move |who, frame| match frame {
+        Frame::Up(call) if matches!(call.request, Request::Submit(_)) => {
+            has_asked = true;
+            Verdict::Pass
+        }
+        Frame::Down(..) if who == phone && has_asked => Verdict::Drop,
         _ => Verdict::Pass,
     });
     let devices = [lost, stolen].map(|it| id(&mut world, it)).into();
     assert_eq!(world.call(phone, Command::Remove(devices)).err(), Some(Error::Unconfirmed));
+    world.stop(phone);
     world.release();
     assert!(!can_send(&mut world, stolen), "the vote never arrived");
+    if has_synced {
+        world.restart(phone);
+        world.sync(phone);
+        world.stop(phone);
+    }
     restore(&mut world, &backup);
+    world.restart(phone);
     world.sync(phone);
+    assert!(!can_send(&mut world, stolen), "the bar is gone");
+}
+
+#[test]
+fn a_device_asks_again_for_a_lost_removal_that_it_has_only_seen_listed() {
+    lose_a_removal_whose_answer_never_came(true);
+}
+
+#[test]
+#[should_panic(expected = "the bar is gone")]
+fn known_issue_a_device_asks_again_for_a_lost_removal_whose_answer_never_came() {
+    lose_a_removal_whose_answer_never_came(false);
+}
+
+/// The phone has barred the others, and a restore has lost that. The phone has just started.
+fn lose_bars(seed: u64) -> (World, [Who; 3]) {
+    let (mut world, [phone, lost, stolen], _) = ada_with(seed);
+    let backup = world.back_up();
+    ask(&mut world, phone, &[lost, stolen]);
+    world.stop(phone);
+    restore(&mut world, &backup);
+    world.restart(phone);
+    (world, [phone, lost, stolen])
+}
+
+#[test]
+fn a_device_cannot_leave_before_it_has_asked_again() {
+    let (mut world, [phone, _, stolen]) = lose_bars(14);
+    // Its repeated request is slow, so that the store can't object.
+    let own = id(&mut world, phone);
+    world.filter(move |_, frame| match frame {
+        Frame::Up(Call { request: Request::Submit(facts), .. })
+            if facts[0].0.change().is_some_and(|it| it.removed() != [own]) =>
+        {
+            Verdict::Hold
+        }
+        _ => Verdict::Pass,
+    });
+    let left = world.call(phone, Command::Remove(vec![own]));
+    assert!(matches!(&left, Err(Error::Refused(why)) if why.contains("lift")), "{left:?}");
+    world.release();
+    world.sync(phone);
+    assert!(!can_send(&mut world, stolen), "the bar is gone");
+}
+
+#[test]
+fn listing_the_proposals_brings_the_bars_back() {
+    let (mut world, [phone, _, stolen]) = lose_bars(15);
+    assert_eq!(signers(&mut world, phone), [1]);
+    world.crash(phone);
+    assert!(!can_send(&mut world, stolen), "the bar is gone");
+}
+
+#[test]
+fn a_removal_can_be_declined_although_it_has_come_back_together_with_another() {
+    let (mut world, [phone, a, b, c, d], _) = ada_with(16);
+    let backup = world.back_up();
+    ask(&mut world, phone, &[a, b]);
+    world.run_for(1_000);
+    let second = ask(&mut world, phone, &[c, d]);
+    restore(&mut world, &backup);
+    world.call(phone, Command::Decline(second)).unwrap();
+    assert!(can_send(&mut world, c) && !can_send(&mut world, a));
+}
+
+/// The phone has barred the others by mistake and declined that. A restore loses the laptop's answer.
+fn lose_an_answer(seed: u64) -> (World, [Who; 3], ProposalId) {
+    let (mut world, [phone, laptop, tablet], _) = ada_with(seed);
+    let backup = world.back_up();
+    let mistake = ask(&mut world, phone, &[laptop, tablet]);
+    let answer = ask(&mut world, laptop, &[phone]);
+    world.call(phone, Command::Decline(mistake)).unwrap();
+    restore(&mut world, &backup);
+    world.sync(laptop);
+    (world, [phone, laptop, tablet], answer)
+}
+
+#[test]
+fn a_lost_answer_is_not_cast_under_another_devices_bar() {
+    let (mut world, [phone, laptop, stolen], _) = lose_an_answer(17);
+    ask(&mut world, stolen, &[phone, laptop]);
+    world.run_for(5_000);
+    assert_eq!(signers(&mut world, laptop), [1], "the laptop has voted with the thief");
+    ask(&mut world, phone, &[stolen]);
+    let command = removal(&mut world, stolen);
+    world.change(&[laptop], command);
+    assert_agree(&mut world, &[phone, laptop]);
+}
+
+#[test]
+fn a_lost_answer_ends_when_it_is_declined_or_its_three_days_are_over() {
+    for is_declined in [true, false] {
+        let (mut world, [phone, laptop, tablet], answer) = lose_an_answer(18);
+        if is_declined {
+            world.call(laptop, Command::Decline(answer)).unwrap();
+        } else {
+            world.skip(REMOVAL_WAIT_MS);
+            world.run_for(5_000);
+            world.sync(laptop);
+        }
+        ask(&mut world, phone, &[laptop, tablet]);
+        world.run_for(5_000);
+        assert_eq!(signers(&mut world, phone), [1]);
+    }
+}
+
+#[test]
+fn a_decline_that_a_restore_has_lost_is_repeated() {
+    let (mut world, [phone, laptop, tablet], _) = ada_with(19);
+    let proposal = ask(&mut world, phone, &[laptop, tablet]);
+    let backup = world.back_up();
+    world.call(phone, Command::Decline(proposal)).unwrap();
+    for _ in 0..2 {
+        restore(&mut world, &backup);
+        world.sync(phone);
+        assert!(can_send(&mut world, tablet), "the bar is back");
+    }
+}
+
+#[test]
+fn a_repeated_decline_leaves_a_later_request_standing() {
+    for is_rewound in [false, true] {
+        let (mut world, [phone, lost, stolen], _) = ada_with(20);
+        let proposal = ask(&mut world, phone, &[lost, stolen]);
+        let early = world.back_up();
+        world.call(phone, Command::Decline(proposal)).unwrap();
+        let copy = world.storage(phone).snapshot();
+        ask(&mut world, phone, &[lost, stolen]);
+        let late = world.back_up();
+        world.stop(phone);
+        if is_rewound {
+            *world.storage(phone) = copy;
+        }
+        restore(&mut world, if is_rewound { &late } else { &early });
+        world.restart(phone);
+        world.sync(phone);
+        assert!(!can_send(&mut world, stolen), "the bar is gone");
+    }
+}
+
+/// A restore revives a vote that the phone has declined, and loses a thief's request.
+fn revive_a_declined_vote(is_thief_first: bool) {
+    let (mut world, [phone, laptop, stolen], _) = ada_with(21);
+    let proposal = ask(&mut world, phone, &[laptop, stolen]);
+    let backup = world.back_up();
+    world.call(phone, Command::Decline(proposal)).unwrap();
+    ask(&mut world, stolen, &[phone, laptop]);
+    [phone, stolen].into_iter().for_each(|who| world.stop(who));
+    restore(&mut world, &backup);
+    for who in if is_thief_first { [stolen, phone] } else { [phone, stolen] } {
+        world.restart(who);
+        world.run_for(5_000);
+    }
+    assert!(!world.status(laptop).removed, "a declined vote was counted");
+}
+
+#[test]
+fn a_declined_vote_does_not_count_after_a_restore() {
+    revive_a_declined_vote(false);
+}
+
+#[test]
+#[should_panic(expected = "a declined vote was counted")]
+fn known_issue_a_declined_vote_does_not_count_after_a_restore_although_its_device_is_away() {
+    revive_a_declined_vote(true);
+}
+
+#[test]
+#[should_panic(expected = "the bar is gone")]
+fn known_issue_a_bar_comes_back_although_its_device_is_barred_first() {
+    let (mut world, [phone, laptop, stolen, old], _) = ada_with(22);
+    let command = removal(&mut world, old);
+    world.change(&[phone], command);
+    let backup = world.back_up();
+    ask(&mut world, phone, &[stolen]);
+    ask(&mut world, laptop, &[phone]);
+    assert!(!can_send(&mut world, stolen));
+    world.stop(phone);
+    restore(&mut world, &backup);
+    world.sync(laptop);
+    world.restart(phone);
+    world.run_for(5_000);
     assert!(!can_send(&mut world, stolen), "the bar is gone");
 }
 

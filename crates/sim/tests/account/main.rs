@@ -5,6 +5,7 @@ mod changes;
 mod clocks;
 mod cluster_files;
 mod joining;
+mod late_votes;
 mod lost_facts;
 mod lost_votes;
 mod many_cuts;

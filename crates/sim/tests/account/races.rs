@@ -424,7 +424,7 @@ fn sign_and_decline(is_signed_first: bool) -> (Result<ChangeStatus, Error>, u8) 
             late.send(call.request.clone()).expect("it listens");
             Verdict::Drop
         }
-        Frame::Up(call) if matches!(call.request, Request::Withdraw(_)) => Verdict::Hold,
+        Frame::Up(call) if matches!(call.request, Request::Decline { .. }) => Verdict::Hold,
         _ => Verdict::Pass,
     });
     assert_eq!(world.call(tablet, Command::Sign(proposal)).err(), Some(Error::Unconfirmed));
@@ -526,7 +526,7 @@ fn a_late_signature_does_not_list_a_proposal_that_has_been_declined_twice() {
 fn decline_unconfirmed(world: &mut World, who: Who, proposal: ProposalId, is_heard: bool) {
     let mut is_cut = false;
     world.filter(move |whose, frame| {
-        let declines = matches!(frame, Frame::Up(call) if matches!(call.request, Request::Withdraw(_) | Request::Vote { .. }));
+        let declines = matches!(frame, Frame::Up(call) if matches!(call.request, Request::Decline { .. } | Request::Vote { .. }));
         is_cut |= declines;
         if is_cut && whose == who && !(declines && is_heard) { Verdict::Drop } else { Verdict::Pass }
     });

@@ -178,7 +178,9 @@ impl Dispute {
             removal.signers.extend(signers);
             removal.signers.sort();
             removal.signers.dedup();
-            removal.is_carried |= self.is_agreed(&removal.signers, holders);
+            let mut counted = removal.signers.clone();
+            counted.retain(|signer| !self.is_carried(*signer));
+            removal.is_carried |= self.is_agreed(&counted, holders);
             let carrier = signers.first().copied().filter(|_| removal.is_carried);
             removal.bar = removal.bar.or(free.or(carrier).map(|by| Bar {
                 by,
@@ -258,7 +260,7 @@ impl Dispute {
         }
     }
 
-    pub fn describe(&self, now_ms: u64, kv: &Kv) -> Pending {
+    pub fn describe(&self, now_ms: u64, turn: u64, kv: &Kv) -> Pending {
         let is_told = |bar: Bar| bar.is_told && !Leap::load(kv).is_in_doubt;
         let removals = self.removals.iter().map(|removal| PendingRemoval {
             device: removal.device,
@@ -271,6 +273,7 @@ impl Dispute {
             removals: removals.collect(),
             grants_wait_ms: self.guards_grants().then(|| self.until_ms.saturating_sub(now_ms)),
             voters: self.voters.clone(),
+            turn,
         }
     }
 

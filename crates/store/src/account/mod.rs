@@ -1,5 +1,6 @@
 //! A shard's accounts: their journals (S1, S2, S7, S8), and what they owe their conversations (S3).
 
+mod ballot;
 mod dispute;
 mod journals;
 mod limits;
@@ -11,9 +12,10 @@ mod ruling;
 
 use std::collections::BTreeSet;
 
+use ballot::Ballot;
 use dispute::Dispute;
 use journals::{Journals, Reading, Writing};
-use lanternpost_crypto::PublicKey;
+use lanternpost_crypto::{Hash, PublicKey};
 use lanternpost_identity::{
     AccountId, Audience, DeviceId, Fact, FactSecrets, FullFact, Holders, Invalid, Journal,
     Proposal, ProposalId, Refusal,
@@ -144,8 +146,14 @@ impl Accounts {
     ) -> Result<(Answer, Option<Change>), Denial> {
         self.journals.edited.push(*id);
         let journal = self.journals.open(id, kv);
-        if terms.is_some_and(|(_, origin)| origin == Origin::New) {
+        let author = batch.first().map(|full| full.fact.author()).unwrap_or_default();
+        if let Some((times, Origin::New)) = terms {
             batch.iter().try_for_each(|full| Declined::check(&full.fact, journal, kv))?;
+            let first =
+                batch.first().map(|full| full.fact.id()).filter(|it| !journal.contains(*it));
+            if first.is_some_and(|it| Ballot::load(id, author, kv).withdrawn.contains(&it)) {
+                return self.edit_dispute((id, author), (times, index), kv, |_, _| Ok(()));
+            }
         }
         let holders = journal.holders();
         let mut ruling = terms
@@ -165,7 +173,8 @@ impl Accounts {
             }
             Err(Refusal::Pending) => {
                 let Ruling { times, deferred, .. } = ruling.expect("only a ruling defers a fact");
-                return self.edit_dispute(id, (times, index), kv, |dispute, holders| {
+                deferred.signers.iter().for_each(|signer| Ballot::count_vote(id, *signer, kv));
+                return self.edit_dispute((id, author), (times, index), kv, |dispute, holders| {
                     dispute.sign(&deferred.devices, &deferred.signers, holders, times.now_ms);
                     Ok(())
                 });
@@ -175,7 +184,7 @@ impl Accounts {
                     && origin.has_receipts()
                     && batch.iter().any(|full| replaces_shares(&full.fact, journal)) =>
             {
-                return self.edit_dispute(id, (times, index), kv, |dispute, holders| {
+                return self.edit_dispute((id, author), (times, index), kv, |dispute, holders| {
                     dispute.await_lost_facts(holders, times.now_ms);
                     Ok(())
                 });
@@ -212,9 +221,15 @@ impl Accounts {
         (times, index): (Times, u64),
         kv: &mut Kv,
     ) -> Result<(Answer, Option<Change>), Denial> {
-        self.edit_dispute(&who.account, (times, index), kv, |dispute, holders| {
+        let latest = Ballot::load(&who.account, who.device, kv).turn;
+        match &vote {
+            Vote::Withdraw { facts, .. } => Ballot::withdraw(&who.account, who.device, facts, kv),
+            Vote::Sign => Ballot::count_vote(&who.account, who.device, kv),
+        }
+        self.edit_dispute((&who.account, who.device), (times, index), kv, |dispute, holders| {
             match vote {
-                Vote::Withdraw => dispute.withdraw(devices, who.device, holders),
+                Vote::Withdraw { turn, .. } if turn < latest => {}
+                Vote::Withdraw { .. } => dispute.withdraw(devices, who.device, holders),
                 // A member signs with a fact, so that the policy is checked.
                 Vote::Sign
                     if dispute.has_voter(who.device) && !holders.members.contains(&who.device) =>
@@ -229,7 +244,7 @@ impl Accounts {
 
     fn edit_dispute(
         &mut self,
-        id: &AccountId,
+        (id, asker): (&AccountId, DeviceId),
         (times, index): (Times, u64),
         kv: &mut Kv,
         edit: impl FnOnce(&mut Dispute, &Holders) -> Result<(), Denial>,
@@ -247,7 +262,8 @@ impl Accounts {
             note_if_told(&self.outbox, id, kv);
             dispute = Dispute::load(id, kv);
         }
-        Ok((Answer::Pending(dispute.describe(times.now_ms, kv)), change))
+        let turn = Ballot::load(id, asker, kv).turn;
+        Ok((Answer::Pending(dispute.describe(times.now_ms, turn, kv)), change))
     }
 
     pub(crate) fn propose(
@@ -282,7 +298,7 @@ impl Accounts {
         &mut self,
         id: &AccountId,
         by: &PublicKey,
-        proposal: &ProposalId,
+        (proposal, mark): (&ProposalId, Option<Hash>),
         kv: &mut Kv,
     ) -> Result<(Answer, Option<Change>), Denial> {
         let (_, journal) = self.load(id, kv)?;
@@ -295,6 +311,9 @@ impl Accounts {
             return Err(Denial::Fact(why.into()));
         }
         let held = Proposals::load(id, kv).into_list().into_iter().find(|it| it.id() == *proposal);
+        if held.as_ref().zip(mark).is_some_and(|(held, mark)| held.mark() != mark) {
+            return Ok((Answer::Done, None));
+        }
         let withdrawn = self.withdraw(id, by, proposal, kv)?;
         // A target could otherwise propose its own removal, and decline it just before each signature.
         let held = held.filter(|it| !it.change.removed().contains(&DeviceId(by.0)));

@@ -123,10 +123,8 @@ impl Declined {
         }
     }
 
-    /// Signers pass the note on as it is, and a proposal that is made again has it encrypted afresh.
     fn mark(proposal: &Proposal) -> Option<Hash> {
-        let note = Some(&proposal.note).filter(|note| !note.is_empty())?;
-        Some(Hash::of("lanternpost 1 declined proposal", &[note]))
+        (!proposal.note.is_empty()).then(|| proposal.mark())
     }
 
     /// Refuses a signature that was added before the proposal was declined.

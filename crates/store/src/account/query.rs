@@ -7,6 +7,7 @@ use lanternpost_replica::{Kv, ShardId};
 use lanternpost_wire::limits::{MAX_FRAME_BYTES, MAX_SECRETS_ASKED, PAGE_BYTES};
 use lanternpost_wire::{Answer, Denial, EncodedFacts, Role};
 
+use super::ballot::Ballot;
 use super::journals::Reading;
 use super::proposals::Proposals;
 use super::{Account, Accounts, Dispute, require_holder};
@@ -138,7 +139,8 @@ impl Accounts {
         if !dispute.has_voter(who.device) {
             require_holder(journal, &who.device.key())?;
         }
-        Ok(Answer::Pending(dispute.describe(times.now_ms, kv)))
+        let turn = Ballot::load(&who.account, who.device, kv).turn;
+        Ok(Answer::Pending(dispute.describe(times.now_ms, turn, kv)))
     }
 
     pub(crate) fn shards(id: &AccountId, kv: &Kv) -> Result<Vec<ShardId>, Denial> {

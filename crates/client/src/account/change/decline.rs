@@ -1,6 +1,7 @@
 //! Turning a proposal down, in a way that can be repeated until it has been answered.
 
-use lanternpost_identity::{Change, Fact, ProposalId};
+use lanternpost_crypto::Hash;
+use lanternpost_identity::{Change, DeviceId, Fact, ProposalId};
 use lanternpost_wire::Request;
 use serde::{Deserialize, Serialize};
 
@@ -34,27 +35,35 @@ fn decline_listed(id: ProposalId, has_reviewed: bool) -> Flow {
     all_waiting(move |env, proposals, pending| {
         let facts = env.journal()?.len();
         if let Some(devices) = pending::targets(env, &pending, id) {
-            let declining =
-                Declining { facts, change: Change::remove(devices.clone()), is_vote: true };
             pending::check_own_vote(env, &pending, &devices)?;
-            env.cx.db.put(key(id), &declining);
-            votes::forget(env.cx, &devices);
-            return pending::withdraw(devices, move |env| end(env, id));
+            return take_back(env, id, devices, pending.turn);
         }
         if let Some(proposal) = proposals.iter().find(|it| it.id() == id) {
             let change = proposal.change.clone();
             env.cx.db.put(key(id), &Declining { facts, change, is_vote: false });
-            return withdraw(id, &proposal.change);
+            return withdraw(id, proposal.mark(), &proposal.change);
         }
         if !has_reviewed && votes::are_in_doubt(env.cx) {
             return votes::review(env, move |_| decline_listed(id, true));
         }
+        // Its votes may be grouped otherwise by now, or be answers that wait to be repeated.
+        let own = votes::targets(env, &pending);
+        if let Some(devices) = pending::find_among(env.cx.me().account, own, id) {
+            return take_back(env, id, devices, pending.turn);
+        }
         let earlier = env.cx.db.get(&key(id)).ok_or_else(|| not_waiting(env, id))?;
-        synced_facts(move |env| repeat(env, id, earlier))
+        synced_facts(move |env| repeat(env, id, earlier, pending.turn))
     })
 }
 
-fn repeat(env: &mut Env<'_>, id: ProposalId, earlier: Declining) -> Flow {
+fn take_back(env: &mut Env<'_>, id: ProposalId, devices: Vec<DeviceId>, turn: u64) -> Flow {
+    let (facts, change) = (env.journal()?.len(), Change::remove(devices.clone()));
+    env.cx.db.put(key(id), &Declining { facts, change, is_vote: true });
+    votes::forget(env.cx, &devices);
+    pending::withdraw(env, devices, turn, move |env| end(env, id))
+}
+
+fn repeat(env: &mut Env<'_>, id: ProposalId, earlier: Declining, turn: u64) -> Flow {
     let Declining { facts, change, is_vote } = earlier;
     let journal = env.journal()?;
     let makes_it = |fact: Fact| {
@@ -66,14 +75,15 @@ fn repeat(env: &mut Env<'_>, id: ProposalId, earlier: Declining) -> Flow {
         return Err(Error::refused("the last signature came first, so that change has been made"));
     }
     match is_vote {
-        false => withdraw(id, &change),
-        true => pending::withdraw(change.removed().to_vec(), move |env| end(env, id)),
+        // It is not listed, so one that the cluster holds by now is a later one.
+        false => withdraw(id, Hash::default(), &change),
+        true => pending::withdraw(env, change.removed().to_vec(), turn, move |env| end(env, id)),
     }
 }
 
-fn withdraw(id: ProposalId, change: &Change) -> Flow {
+fn withdraw(id: ProposalId, mark: Hash, change: &Change) -> Flow {
     let newcomer = change.device().map(|device| device.id);
-    call(Request::Withdraw(id), move |env, _| match newcomer {
+    call(Request::Decline { proposal: id, mark }, move |env, _| match newcomer {
         Some(device) => declined::tell(env, device, move |env| end(env, id)),
         None => end(env, id),
     })
