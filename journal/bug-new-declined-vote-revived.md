@@ -1,0 +1,25 @@
+# A restore revived a vote that had been declined
+
+An independent model tester found it, on real processes.
+
+## How it showed
+A device asked for a removal, a backup was made, and the device declined. After a restore the bars were back, and the device would have made the removal final three days later without a word.
+If a thief had voted against the same target since, its repeated vote made two, and an innocent device was out for good. A backup that followed did not help, if the nodes died right after the decline.
+
+## The cause
+The device remembered its votes across a restore, but not its declines.
+
+## The fix
+The vault keeps each target that the device has declined, with the era and with [the count of its votes](bug-new-late-vote-undoes-a-later-one.md) at that time. In a new era the device sends that withdrawal again, before it repeats any vote or finishes any removal.
+Asking for the removal again drops the note. If a home that was put back to a copy still has it, the old count keeps it from lifting the later bar.
+
+`a_decline_that_a_restore_has_lost_is_repeated` and `a_declined_vote_does_not_count_after_a_restore` failed before the fix. `a_repeated_decline_leaves_a_later_request_standing` covers the copy.
+
+**Cost.** One row in the vault, and after each restore one request for each declined target.
+
+## What is left
+Until that device connects, its vote counts, so a second vote can still make the removal final. `known_issue_a_declined_vote_does_not_count_after_a_restore_although_its_device_is_away` shows it.
+The old count also leaves the vote standing if the device casts another one first.
+
+By reasoning only, the store would have to count no vote from before a restore until it is renewed. That changes who wins every dispute that is open at a restore, and we did not build it.
+Having a decline wait for a backup that follows would narrow the window, and we did not build that either.
