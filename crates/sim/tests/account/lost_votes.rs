@@ -307,7 +307,7 @@ fn lose_an_answer(seed: u64) -> (World, [Who; 3], ProposalId) {
     let backup = world.back_up();
     let mistake = ask(&mut world, phone, &[laptop, tablet]);
     let answer = ask(&mut world, laptop, &[phone]);
-    world.call(phone, Command::Decline(mistake)).unwrap();
+    world.call(phone, Command::Decline(mistake)).expect("it is declined");
     restore(&mut world, &backup);
     world.sync(laptop);
     (world, [phone, laptop, tablet], answer)
@@ -381,7 +381,7 @@ fn revive_a_declined_vote(is_thief_first: bool) {
     let (mut world, [phone, laptop, stolen], _) = ada_with(21);
     let proposal = ask(&mut world, phone, &[laptop, stolen]);
     let backup = world.back_up();
-    world.call(phone, Command::Decline(proposal)).unwrap();
+    world.call(phone, Command::Decline(proposal)).expect("it is declined");
     ask(&mut world, stolen, &[phone, laptop]);
     [phone, stolen].into_iter().for_each(|who| world.stop(who));
     restore(&mut world, &backup);
