@@ -279,15 +279,17 @@ fn pick(
 #[cfg(test)]
 mod tests {
     use std::path::Path;
-    use std::sync::atomic::{AtomicU64, Ordering};
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
     use lanternpost_client::{ChatReply, Reply};
+    use tokio_util::sync::CancellationToken;
 
     use super::*;
+    use crate::device::Device;
 
-    #[tokio::test]
-    async fn a_name_is_not_given_to_one_group_while_another_of_that_name_is_unread() {
-        let book = |id: u8, answered| ChatInfo {
+    fn book(id: u8, answered: bool) -> ChatInfo {
+        ChatInfo {
             chat: ChatId([id; 16]),
             title: "book".into(),
             group: true,
@@ -299,7 +301,46 @@ mod tests {
             answered,
             last_seq: 0,
             last_at_ms: 0,
-        };
+        }
+    }
+
+    #[tokio::test]
+    async fn a_muted_group_is_found_by_its_id_although_the_sync_ends_first() {
+        let (chat, folder) = (ChatId([7; 16]), Path::new("unused"));
+        let (missed, is_open) = (CancellationToken::new(), Arc::new(AtomicBool::new(false)));
+        let has_synced = Arc::new(AtomicBool::new(false));
+        let device = Device::answered_by(folder, move |command| {
+            let (missed, is_open, has_synced) =
+                (missed.clone(), is_open.clone(), has_synced.clone());
+            async move {
+                Ok(Reply::Chat(match command {
+                    Ask::Sync => {
+                        has_synced.store(true, Ordering::Relaxed);
+                        return Ok(Reply::Done);
+                    }
+                    // The group comes only once it has been looked for in vain after the sync.
+                    Ask::Chat(ChatCommand::Open(_)) => {
+                        missed.cancelled().await;
+                        is_open.store(true, Ordering::Relaxed);
+                        ChatReply::Chat(chat)
+                    }
+                    _ if is_open.load(Ordering::Relaxed) => ChatReply::Info(book(7, false)),
+                    _ => {
+                        if has_synced.load(Ordering::Relaxed) {
+                            missed.cancel();
+                        }
+                        return Err(Error::NotFound("chat".into()));
+                    }
+                }))
+            }
+        });
+        let (me, index, warned, is_aside) = Default::default();
+        let app = App { device, home: folder.into(), me, index, warned, is_aside, syncs: false };
+        assert_eq!(app.destination(&chat.to_string()).await, Ok(chat.into()));
+    }
+
+    #[tokio::test]
+    async fn a_name_is_not_given_to_one_group_while_another_of_that_name_is_unread() {
         // The account has written in both, and the second is read a little at each look.
         let unread = AtomicU64::new(3);
         let app = crate::model::app(Path::new("unused"), move |command| {

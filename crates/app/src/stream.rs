@@ -14,7 +14,7 @@ use lanternpost_client::{
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use self::aside::{Aside, List, is_one_to_one, set_aside};
+use self::aside::{Aside, List, Muted, set_aside};
 use crate::device::{Pulse, ask, ask_chat};
 use crate::held::ToldHeld;
 use crate::index::Index;
@@ -530,7 +530,7 @@ impl<'a> Reader<'a> {
             }
         }
         let (mut index, list) = (self.app.index().await?, self.aside().await?);
-        let mut aside = list.all.clone();
+        let (mut aside, mut muted) = (list.all.clone(), Muted::new());
         self.is_preceded = aside.keys().any(|account| !index.blocks(account));
         if self.is_preceded {
             return Ok(Batch::default());
@@ -541,7 +541,11 @@ impl<'a> Reader<'a> {
             if self.is_stuck {
                 break;
             }
-            if index.blocks(&message.account) && is_one_to_one(me, message) {
+            // A list that begins earlier covers this message too.
+            if index.blocks(&message.account)
+                && aside.get(&message.account).is_none_or(|from| *from > message.position)
+                && self.is_muted(&index, message, &mut muted).await?
+            {
                 set_aside(&mut aside, message.account, message.position);
             }
             lines

@@ -1,25 +1,25 @@
-//! One-to-one messages that a reader has passed over for a block, and prints once that has ended.
+//! Messages of muted conversations that a reader has passed over, and prints once the block has ended.
 //!
 //! The cluster keeps most of those back. But a device fetches the ones that precede a message in a
-//! shared group, and others cross the block. The home's readers share one list of them. A caller with
-//! a place of its own carries its list in its position.
+//! shared group, and those of a group that a command names. Others cross the block. The home's readers
+//! share one list of them. A caller with a place of its own carries its list in its position.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 use lanternpost_client::{AccountId, ChatId, Error, Message};
 
 use super::{BATCH, Reader};
-use crate::index::Row;
+use crate::index::{Index, Row, Walk};
 use crate::shown::{Edition, Shown};
 
 const KEY: &[u8] = b"aside2";
 
-/// For each account, the position from which its one-to-one messages have been passed over.
+/// For each account, the position from which such messages have been passed over.
 pub(super) type Aside = BTreeMap<AccountId, u64>;
 
-pub(super) fn is_one_to_one(me: AccountId, message: &Message) -> bool {
-    message.account != me && message.chat == ChatId::direct(&me, &message.account)
-}
+/// Whether a block of an account mutes a group, as far as that has been looked up.
+pub(super) type Muted = BTreeMap<(AccountId, ChatId), bool>;
 
 pub(super) fn set_aside(all: &mut Aside, account: AccountId, position: u64) {
     all.entry(account).and_modify(|from| *from = position.min(*from)).or_insert(position);
@@ -35,6 +35,47 @@ pub(super) struct List {
 }
 
 impl Reader<'_> {
+    /// Whether a block of the message's sender mutes its conversation.
+    pub(super) async fn is_muted(
+        &self,
+        index: &Index,
+        &Message { account, chat, .. }: &Message,
+        known: &mut Muted,
+    ) -> Result<bool, Error> {
+        if chat == ChatId::direct(&self.app.me().await?.account, &account) {
+            return Ok(true);
+        }
+        Ok(match known.entry((account, chat)) {
+            Entry::Occupied(it) => *it.get(),
+            Entry::Vacant(it) => *it.insert(self.is_unanswered(index, account, chat).await?),
+        })
+    }
+
+    /// Whether `founder` made the group and added the user, who has not accepted it, and no one
+    /// else has written there.
+    async fn is_unanswered(
+        &self,
+        index: &Index,
+        founder: AccountId,
+        chat: ChatId,
+    ) -> Result<bool, Error> {
+        let info = match self.app.chat_info(&chat.to_string()).await {
+            Err(Error::NotFound(_)) => return Ok(false),
+            info => info?,
+        };
+        let is_taken_up = info.answered || index.settings().accepted.contains_key(&chat);
+        if is_taken_up || [info.creator, info.added_by] != [Some(founder); 2] {
+            return Ok(false);
+        }
+        let mut walk = Walk::new(chat, 0..u64::MAX, false);
+        while let Some(page) = walk.next(index).await? {
+            if page.posts().any(|post| post.author().account != founder) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     pub(super) async fn aside(&self) -> Result<List, Error> {
         if self.own.is_some() {
             return Ok(List { all: self.aside.clone(), ..List::default() });
@@ -95,7 +136,8 @@ impl Reader<'_> {
             }
             let (mut shown, place) = self.place().await?;
             let last = self.inbox(place.saturating_sub(1), 1).await?.pop();
-            let mut left = self.passed_over(account, from, place).await?.into_iter().peekable();
+            let mut left =
+                self.passed_over(&index, account, from, place).await?.into_iter().peekable();
             while !out.is_stopped() {
                 let (before, next) = (all.clone(), left.next());
                 all.remove(&account);
@@ -134,20 +176,24 @@ impl Reader<'_> {
         }
     }
 
-    /// The positions of the account's one-to-one messages, from `from` up to `place`.
+    /// The positions of the account's messages in what its block muted, from `from` up to `place`.
     async fn passed_over(
         &self,
+        index: &Index,
         account: AccountId,
         mut from: u64,
         place: u64,
     ) -> Result<Vec<u64>, Error> {
-        let (me, mut found) = (self.app.me().await?.account, Vec::new());
+        let (mut muted, mut found) = (Muted::new(), Vec::new());
         while from <= place {
             let page = self.inbox(from - 1, BATCH).await?;
             let Some(last) = page.last() else { break };
             from = last.position + 1;
-            let own = page.iter().filter(|it| it.account == account && is_one_to_one(me, it));
-            found.extend(own.map(|it| it.position).filter(|position| *position <= place));
+            for message in page.iter().filter(|it| it.account == account && it.position <= place) {
+                if self.is_muted(index, message, &mut muted).await? {
+                    found.push(message.position);
+                }
+            }
         }
         Ok(found)
     }

@@ -3,7 +3,9 @@
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
-use lanternpost_client::{ChatCommand, ChatReply, Command, Content, MessageId, OwnChatRead, Reply};
+use lanternpost_client::{
+    ChatCommand, ChatInfo, ChatRef, ChatReply, Command, Content, MessageId, OwnChatRead, Reply,
+};
 
 use super::*;
 use crate::note::{Note, Setting};
@@ -13,6 +15,25 @@ use crate::{App, Out, Resume, Standing};
 
 const ME: AccountId = AccountId([1; 32]);
 const BOB: AccountId = AccountId([2; 32]);
+const CYD: AccountId = AccountId([3; 32]);
+const BOBS_GROUP: ChatId = ChatId([7; 16]);
+const CYDS_GROUP: ChatId = ChatId([8; 16]);
+
+fn group(chat: ChatId, founder: AccountId) -> ChatReply {
+    ChatReply::Info(ChatInfo {
+        chat,
+        title: "club".into(),
+        group: true,
+        creator: Some(founder),
+        added_by: Some(founder),
+        has_quit: false,
+        members: Vec::new(),
+        left: false,
+        answered: false,
+        last_seq: 0,
+        last_at_ms: 0,
+    })
+}
 
 fn message(account: AccountId, position: u64, content: Content) -> Message {
     Message {
@@ -56,6 +77,8 @@ fn app_with(home: &Path, held: Arc<Mutex<Vec<Message>>>) -> App {
                 let (early, inbox) = (Vec::new(), all.len() as u64);
                 ChatReply::OwnChat(OwnChatRead { is_current: true, is_held: false, early, inbox })
             }
+            ChatCommand::Info(ChatRef::Id(BOBS_GROUP)) => group(BOBS_GROUP, BOB),
+            ChatCommand::Info(ChatRef::Id(CYDS_GROUP)) => group(CYDS_GROUP, CYD),
             ChatCommand::Info(_) => return Err(Error::NotFound("chat".into())),
             ChatCommand::Settled => ChatReply::Unsettled(Vec::new()),
             ChatCommand::List => ChatReply::Chats(Vec::new()),
@@ -138,33 +161,62 @@ async fn a_message_is_printed_once_although_two_readers_race_a_block_or_its_end(
     }
 }
 
-/// Bob is blocked, writes in a group of his own, and is unblocked. Counts that message's lines. It is
-/// in the inbox early if a command has named the muted group by its id.
-async fn lines_from_a_muted_group(is_fetched_early: bool) -> usize {
-    let hello = |at| Message { chat: ChatId([7; 16]), ..message(BOB, at, "hello".into()) };
-    let (early, late) = match is_fetched_early {
-        true => (vec![hello(2)], vec![setting(3, Standing::Stranger)]),
-        false => (Vec::new(), vec![setting(2, Standing::Stranger), hello(3)]),
-    };
+fn in_group(chat: ChatId, account: AccountId, position: u64, text: &str) -> Message {
+    Message { chat, ..message(account, position, text.into()) }
+}
+
+/// Bob is blocked, and then each of `steps` enters the inbox and is read. Counts the hellos, for the
+/// home's place and for a caller who resumes from its last line.
+async fn hellos_after(steps: &[&[Message]]) -> [usize; 2] {
     let all = Arc::new(Mutex::new(vec![setting(1, Standing::Blocked)]));
     let home = tempfile::tempdir().unwrap();
-    let (app, (out, lines)) = (app_with(home.path(), all.clone()), Out::channel());
-    let reading = async move {
-        for messages in [early, late] {
-            all.lock().unwrap().extend(messages);
-            Reader::new(&app, Resume { after: None }, &out).await.unwrap().drain().await.unwrap();
+    let app = app_with(home.path(), all.clone());
+    let (mut hellos, mut places) = ([0; 2], [None, Some("start".to_owned())]);
+    for step in steps {
+        all.lock().unwrap().extend_from_slice(step);
+        for (hellos, place) in hellos.iter_mut().zip(&mut places) {
+            let (app, after, (out, mut lines)) = (&app, place.clone(), Out::channel());
+            let reading = async move {
+                Reader::new(app, Resume { after }, &out).await.unwrap().drain().await.unwrap();
+            };
+            tokio::join!(reading, async {
+                while let Some(line) = lines.recv().await {
+                    let line = serde_json::to_value(line).unwrap();
+                    *hellos += usize::from(line["text"] == "hello");
+                    *place = line["position"].as_str().map(str::to_owned).or(place.take());
+                }
+            });
         }
-    };
-    tokio::join!(reading, count_hellos(lines)).1
+    }
+    hellos
 }
 
 #[tokio::test]
 async fn a_muted_groups_message_is_printed_after_an_unblock() {
-    assert_eq!(lines_from_a_muted_group(false).await, 1);
+    let late = [setting(2, Standing::Stranger), in_group(BOBS_GROUP, BOB, 3, "hello")];
+    assert_eq!(hellos_after(&[&[], &late]).await, [1; 2]);
+}
+
+/// It is in the inbox early if a command has named the group by its id.
+#[tokio::test]
+async fn a_muted_groups_message_is_printed_after_an_unblock_although_it_came_early() {
+    let early = [in_group(BOBS_GROUP, BOB, 2, "hello"), message(CYD, 3, "other".into())];
+    assert_eq!(hellos_after(&[&early]).await, [0; 2]);
+    let steps: [&[Message]; 3] = [&early, &[setting(4, Standing::Stranger)], &[]];
+    assert_eq!(hellos_after(&steps).await, [1; 2], "it was passed over for good");
 }
 
 #[tokio::test]
-#[should_panic(expected = "it was passed over for good")]
-async fn known_issue_a_muted_groups_message_is_printed_after_an_unblock_although_it_came_early() {
-    assert_eq!(lines_from_a_muted_group(true).await, 1, "it was passed over for good");
+async fn an_unblock_prints_nothing_that_was_hidden_in_a_shared_group() {
+    let accept = message(ME, 2, Note::Setting(Setting::Accept(BOBS_GROUP)).into());
+    for (chat, first) in [
+        (BOBS_GROUP, in_group(BOBS_GROUP, CYD, 2, "other")),
+        (BOBS_GROUP, accept),
+        (CYDS_GROUP, message(CYD, 2, "other".into())),
+    ] {
+        // The one-to-one message starts a list, which must not bring the group's with it.
+        let (waits, hidden) = (message(BOB, 3, "waits".into()), in_group(chat, BOB, 4, "hello"));
+        let early = [first, waits, hidden, message(CYD, 5, "other".into())];
+        assert_eq!(hellos_after(&[&early, &[setting(6, Standing::Stranger)]]).await, [0; 2]);
+    }
 }
