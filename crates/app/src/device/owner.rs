@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
@@ -78,7 +79,7 @@ impl Owner {
         let mut followers = JoinSet::new();
         let mut socket_check = interval(SOCKET_CHECK);
         link.overdue.remove_drafts();
-        link.overdue.hand_in(&self.client).await;
+        self.hand_in(None, link, &mut followers, &exit).await;
         let pause = loop {
             tokio::select! {
                 call = link.next() => {
@@ -92,13 +93,11 @@ impl Owner {
                 Some(response) = replies.next() => pass_on(response, &mut own),
                 Some(pause) = pauses.recv() => break Some(pause),
                 Some(stream) = accept(self.listener.as_ref()) => {
-                    link.overdue.hand_in(&self.client).await;
-                    let (client, key) = (self.client.clone(), self.key.clone());
-                    followers.spawn(serve(stream, client, key, link.pulse.subscribe(), exit.clone()));
+                    self.hand_in(Some(stream), link, &mut followers, &exit).await;
                 }
                 Some(_) = followers.join_next() => {}
                 _ = socket_check.tick() => {
-                    link.overdue.hand_in(&self.client).await;
+                    self.hand_in(None, link, &mut followers, &exit).await;
                     if !self.rendezvous.can_be_found(&self.home) {
                         self.listener = self.rendezvous.listen(&self.home).ok();
                     }
@@ -132,6 +131,41 @@ impl Owner {
         }
         pause
     }
+
+    /// Tells the device of overdue sends, which can wait for the disk. A process that has joined, or
+    /// joins meanwhile, is greeted at once, and served once the device has all that was left before it.
+    async fn hand_in(
+        &self,
+        joined: Option<UnixStream>,
+        link: &Link,
+        followers: &mut JoinSet<std::io::Result<()>>,
+        exit: &Exit,
+    ) {
+        let mut greet = |stream, turn: &CancellationToken| {
+            let (client, key, pulse) =
+                (self.client.clone(), self.key.clone(), link.pulse.subscribe());
+            followers.spawn(serve(stream, client, key, pulse, turn.clone(), exit.clone()));
+        };
+        let mut turn = CancellationToken::new();
+        if let Some(stream) = joined {
+            greet(stream, &turn);
+        }
+        loop {
+            let (mut handing_in, mut next) = (pin!(link.overdue.hand_in(&self.client)), None);
+            loop {
+                tokio::select! {
+                    biased;
+                    () = &mut handing_in => break,
+                    Some(stream) = accept(self.listener.as_ref()) => {
+                        greet(stream, next.get_or_insert_with(CancellationToken::new));
+                    }
+                }
+            }
+            turn.cancel();
+            let Some(next) = next else { return };
+            turn = next;
+        }
+    }
 }
 
 /// Answers one of the owner's own calls, unless that is left to the next owner.
@@ -152,11 +186,13 @@ async fn serve(
     client: Client,
     key: Secret,
     mut pulse: watch::Receiver<Pulse>,
+    turn: CancellationToken,
     exit: Exit,
 ) -> std::io::Result<()> {
     let leaving = &exit.leaving;
     let (mut reader, mut writer) = protocol::split(stream);
     writer.write(Hello { version: VERSION.into(), key }).await?;
+    turn.cancelled().await;
     pulse.mark_changed();
     let old_warning = pulse.borrow().warning.clone();
     let (mut replies, mut last) = (FuturesUnordered::new(), 0);
@@ -227,5 +263,58 @@ fn answer(
             reply = reply => Some(Response::Reply(request.id, Box::new(reply))),
             response = given_up => response,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Mutex;
+
+    use bytes::Bytes;
+    use lanternpost_client::{Abandoned, ChatRef, Event, MessageId};
+
+    use super::super::{Overdue, rendezvous};
+    use super::*;
+
+    #[tokio::test]
+    async fn a_process_is_greeted_while_an_overdue_send_waits_for_a_stalled_device() {
+        let (folder, key) = (tempfile::tempdir().unwrap(), Secret::from_bytes([1; 32]));
+        let home = folder.path();
+        let mut rendezvous = Rendezvous::claim(home).unwrap().unwrap();
+        let listener = rendezvous.listen(home).ok();
+        // The device's thread stands still from its first write until `go_on` is dropped.
+        let ((go_on, stall), stalled) =
+            (std::sync::mpsc::channel::<()>(), CancellationToken::new());
+        let (stall, tell) = (Mutex::new(stall), stalled.clone());
+        let client = Client::open(Options::home(home, key.clone()), move |event| {
+            if matches!(event, Event::VaultWritten) {
+                tell.cancel();
+                stall.lock().unwrap().recv().ok();
+            }
+        })
+        .unwrap();
+        let batch = vec![(Bytes::from_static(Command::VAULT_PREFIX), Some("row".into()))];
+        let _written = client.call(Command::AppWrite { expect: None, batch });
+        stalled.cancelled().await;
+
+        let (overdue, closing) = (Overdue::new(home, &key), CancellationToken::new());
+        let (chat, id) = (ChatRef::Name("bob".into()), MessageId([1; 16]));
+        overdue.add(&[Abandoned { chat, id, keyed: None }]).unwrap();
+        let ((_calls, calls), (_pauses, mut pauses)) =
+            (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let (pulse, orphans) = (watch::channel(Pulse::fresh()).0, Default::default());
+        let mut link = Link { calls, orphans, pulse, closing: closing.clone(), overdue };
+        let owner = Owner { home: home.to_owned(), client, key, listener, rendezvous };
+        let joining = async {
+            let (mut reader, _writer) = protocol::split(rendezvous::connect(home).await.unwrap());
+            let hello = timeout(Duration::from_secs(60), reader.read::<Hello>()).await;
+            drop(go_on);
+            let first = reader.read::<Response>().await;
+            closing.cancel();
+            (matches!(hello, Ok(Some(_))), matches!(first, Some(Response::Pulse(_))))
+        };
+        let (_, (is_greeted, is_served)) = join(owner.run(&mut link, &mut pauses), joining).await;
+        assert!(is_greeted, "it was not greeted");
+        assert!(is_served);
     }
 }
