@@ -20,4 +20,6 @@ An independent model tester found, on real processes, that `watch` still ended i
 `watch` now says `offline` and tries that again too. `a_watch_that_has_a_link_to_finish_waits_out_an_outage` shows it, on a model of the device.
 
 An independent model tester then found that a `watch` with a link to finish ignored SIGTERM until its timeout. It now ends at once, as `a_watch_that_has_a_link_to_finish_ends_when_it_is_stopped` shows.
-Its first `offline` still comes only after that timeout.
+
+Its first `offline` also came only after that timeout. It now comes once the device has been signed in at no node for 2 s, as for any other starting `watch`.
+`a_watch_that_has_a_link_to_finish_says_offline_before_its_timeout` fails without that. The cost is that a link which takes over 2 s to finish, as on a slow line, has an `offline` before its `ready`.

@@ -92,14 +92,16 @@ impl App {
 
     /// Only the cluster can say that a link which was left waiting has been approved.
     pub(crate) async fn join_and_watch(&self, from: Resume, out: &Out) -> Result<Outcome, Error> {
+        let mut is_told = false;
         while let Err(error) = tokio::select! {
             biased;
-            me = self.me() => me,
+            me = self.telling_offline(self.me(), &mut is_told, out) => me,
             () = out.stopped() => return Ok(Outcome::Done),
         } {
             if error != Error::Unreachable {
                 return Err(error);
             }
+            is_told = true;
             out.emit(Event::Offline).await?;
             tokio::select! {
                 () = out.stopped() => return Ok(Outcome::Done),
@@ -900,6 +902,24 @@ mod tests {
         let (ended, line) = tokio::join!(app.run(watch, out), lines.recv());
         assert_eq!(serde_json::to_value(line).unwrap()["event"], "offline");
         assert_eq!(ended.err(), Some(Error::NoAccount));
+    }
+
+    #[tokio::test]
+    async fn a_watch_that_has_a_link_to_finish_says_offline_before_its_timeout() {
+        let (folder, (out, mut lines)) = (Path::new("unused"), Out::channel());
+        let device = Device::answered_by(folder, |command| async move {
+            if matches!(command, Ask::Status) {
+                sleep(Duration::from_secs(60)).await;
+            }
+            Err(Error::NoAccount)
+        });
+        let (me, index, warned, is_aside) = Default::default();
+        let app = App { device, home: folder.into(), me, index, warned, is_aside, syncs: false };
+        tokio::select! {
+            biased;
+            line = lines.recv() => assert_eq!(serde_json::to_value(line).unwrap()["event"], "offline"),
+            _ = app.join_and_watch(Resume { after: None }, &out) => panic!("it was not said"),
+        }
     }
 
     #[tokio::test]
