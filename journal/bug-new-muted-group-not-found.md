@@ -11,5 +11,6 @@ A command that names an unknown id asks for that conversation and syncs, both at
 ## The fix
 
 If a complete sync has not brought the conversation, the command asks for it and waits for the answer. The test is `a_muted_group_can_be_left_by_its_id`. It runs the race twelve times, since it can't choose the winner.
+`a_muted_group_is_found_by_its_id_although_the_sync_ends_first` does choose it, on a model of the device, and fails without the fix.
 
 **Cost.** An id that names nothing can take one more request to be refused.
