@@ -38,9 +38,20 @@ Seed 31820 at `53d1cd1` seemed to need no wrong clock, because the trace did not
 With only that change applied, the same story has it 4 ms behind, and passes.
 
 ## What is left
-Both edges need a clock that no vote corrects: most nodes' at once, or one that is less than 2 s out. A slow one can repeat a message that the silent shard took in the moments before the cache was lost. A message that is taken for history is in `history`, but no `watch` or `sync` prints it.
+Both edges need a clock that no vote corrects: half or more of the nodes' at once, or one that is less than 2 s out. A slow one can repeat a message that the silent shard took in the moments before the cache was lost. A message that is taken for history is in `history`, but no `watch` or `sync` prints it.
 - `known_issue_a_rebuild_in_an_outage_shows_what_is_sent_after_the_clocks_were_set_back`
 - `known_issue_a_rebuild_in_an_outage_shows_nothing_again_although_two_clocks_stray_apart`
+- `known_issue_a_rebuild_in_an_outage_shows_nothing_again_although_the_clocks_have_no_majority`
+
+The simulator found both kinds again, in two seeds of `cluster` at `cda6ebc`, and we traced each to its end. In both, the device lost its cache and then its connection, so its search was late.
+
+| Seed | What happened |
+|---|---|
+| 104732 | The node of the sign-in was 312 ms slow, which no vote corrects. So the line lay 285 ms before a message that had been shown 9 ms before the cache was lost. |
+| 89296 | Of four nodes, one was 40 s slow and one nearly six years fast. All were killed, and the last vote went with them. No three clocks agreed afterwards, so the fast node dated two messages by its own. The device showed them, lost its cache, signed in at a node that was right, and showed them again. |
+
+We weighed two narrow fixes, and built neither. Taking a date far in the future for history would mend 89296, but the same node dated the next messages only 79 and 232 ms later, and those were news.
+Moving the line up to the device's own clock would mend 104732, but a device that is a little fast would then hide news, as the line at 2 s did.
 
 **We first argued that no fix is possible.** Let a shard be out of reach of the device's node, and go on serving others. In one run a message is saved there a second before the rebuild, by a right clock. In another it is saved a second
 after, by a clock that is 2 s slow. No word passes between the two sides meanwhile, so we held that every node and device has the same bytes in both runs.

@@ -43,8 +43,12 @@ struct Model {
     /// Whether the own chat is out of reach.
     is_away: bool,
     era: u64,
+    /// Where the places begin, which is higher after a restore.
+    first_place: u64,
     /// How many messages of `history` a rollback has lost.
     lost: u64,
+    /// What the cluster has saved and holds back from this device, once it does so.
+    withheld: Option<Vec<Message>>,
     /// Another device saves this standing for bob, once this one has sent so many more messages.
     crossing: Option<(usize, Standing)>,
     /// Is handed the next `SetStance`, which stays on its way until it is let go.
@@ -53,7 +57,8 @@ struct Model {
 
 impl Model {
     fn next_message(&self, content: Content) -> Message {
-        let place = (self.history.len() + self.early.len() + 1) as u64 - self.lost;
+        let saved = self.history.iter().chain(&self.early).chain(self.withheld.iter().flatten());
+        let place = self.first_place + saved.count() as u64 + 1 - self.lost;
         let seq = u64::from(self.lost > 0) << Message::RELAPSE_SHIFT | place;
         Message {
             id: MessageId([seq as u8; 16]),
@@ -74,7 +79,8 @@ impl Model {
 
     fn save(&mut self, content: Content) {
         let message = self.next_message(content);
-        if self.early.is_empty() { &mut self.history } else { &mut self.early }.push(message);
+        let known = if self.early.is_empty() { &mut self.history } else { &mut self.early };
+        self.withheld.as_mut().unwrap_or(known).push(message);
     }
 
     fn answer(&mut self, command: Command) -> Reply {

@@ -552,3 +552,40 @@ fn known_issue_a_rebuild_in_an_outage_shows_nothing_again_although_two_clocks_st
     assert_eq!(world.texts(bob, "club"), ["old"]);
     assert_eq!(world.shown(bob), ["old"], "a message was shown again");
 }
+
+/// The nodes restart with clocks of which no two agree, so there is no vote. Bob's own node is right.
+#[test]
+#[should_panic(expected = "a message was shown again")]
+fn known_issue_a_rebuild_in_an_outage_shows_nothing_again_although_the_clocks_have_no_majority() {
+    let (mut world, [ada, bob], club) = club(35);
+    let nodes = world.node_ids();
+    nodes.iter().for_each(|node| world.kill_node(*node));
+    for (&node, skew_ms) in nodes.iter().zip([0, 3_600_000, 7_200_000]) {
+        world.skew_clock(node, skew_ms);
+        world.start_node(node);
+    }
+    world.set_reachable(nodes[0], false);
+    world.run_for(5_000);
+    world.say(ada, "club", "old");
+    world.sync(bob);
+    nodes.iter().for_each(|&node| world.set_reachable(node, node == nodes[0]));
+    lose_shard(&mut world, vec![bob], club);
+    world.rebuild(bob);
+    world.run_for(10_000);
+    world.release();
+    assert_eq!(world.texts(bob, "club"), ["old"]);
+    assert_eq!(world.shown(bob), ["old"], "a message was shown again");
+}
+
+#[test]
+fn a_send_to_a_new_name_ends_as_soon_as_its_device_hears_of_its_removal() {
+    let (mut world, [ada, _]) = people(36);
+    let laptop = world.link(&[ada]);
+    world.set_online(laptop, false);
+    world.remove(&[ada], laptop);
+    let (ticket, began_ms) = (world.start_send(laptop, "@bob", "hello"), world.now_ms());
+    world.set_online(laptop, true);
+    let sent = world.finish_send(ticket);
+    assert!(matches!(sent.cause, Some(Error::Removed { .. })), "{sent:?}");
+    assert!(world.now_ms() < began_ms + 2_000, "it waited out its timeout");
+}

@@ -712,6 +712,33 @@ fn known_issue_a_long_history_keeps_order_after_a_deep_rollback_and_a_restore() 
     assert!(shown == numbered(100), "they are out of order");
 }
 
+/// The approver is told no times, so its note has none, as one from version 0.2.0.
+#[test]
+#[should_panic(expected = "news was taken for history")]
+fn known_issue_a_link_with_no_time_shows_what_was_written_between_a_deep_rollback_and_a_restore() {
+    let (mut world, [ada, bob], _) = club(54);
+    world.say(ada, "club", "kept");
+    let disks = world.copy_disks();
+    say_all(&mut world, ada, "club", &vec!["lost".to_owned(); 300]);
+    let (laptop, code) = world.offer("bob");
+    world.crash(laptop);
+    world.filter(|_, frame| {
+        if let Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(moved)), .. }, _) = frame {
+            moved.heads.iter_mut().for_each(|head| head.at_ms = 0);
+        }
+        Verdict::Pass
+    });
+    world.change(&[bob], Command::Approve { code });
+    world.release();
+    world.roll_back(disks);
+    say_all(&mut world, ada, "club", &numbered(100));
+    let backup = world.back_up();
+    world.restore(&backup);
+    let shown = first_shown(&mut world, laptop);
+    assert!(world.texts(laptop, "club").ends_with(&numbered(100)));
+    assert!(shown.ends_with(&numbered(100)), "news was taken for history");
+}
+
 /// The device has the end of a long history, which is all of another sender's, and not the rest.
 #[test]
 fn history_stays_history_on_a_rebuilt_or_recovered_device_whose_line_a_rollback_has_lost() {

@@ -8,12 +8,18 @@ use crate::note::place;
 
 /// A device that holds the cluster's one setting, and then `lost` ones that the cluster has lost.
 fn rolled_back(kept: Standing, lost: &[Standing]) -> Home {
+    rolled_back_after(0, kept, lost)
+}
+
+/// The same, in a cluster that has had so many `restores`.
+fn rolled_back_after(restores: u64, kept: Standing, lost: &[Standing]) -> Home {
     let home = Home::default();
     let mut model = home.model();
+    model.first_place = restores << ERA_SHIFT;
     model.save(of_bob(kept));
     (0..12).for_each(|_| model.save("a note".into()));
     lost.iter().for_each(|standing| model.save(of_bob(*standing)));
-    (model.era, model.lost) = (1, model.history.len() as u64 - 1);
+    (model.era, model.lost) = (model.first_place + 1, model.history.len() as u64 - 1);
     drop(model);
     home
 }
@@ -34,6 +40,7 @@ impl Home {
             .history
             .iter()
             .chain(&model.early)
+            .chain(model.withheld.iter().flatten())
             .filter(|it| it.seq != place(it.seq))
             .cloned()
             .collect()
@@ -42,6 +49,7 @@ impl Home {
     /// A device that is linked now. It reads what the cluster has, and knows of no rollback.
     fn linked(&self) -> Self {
         let (new, first) = (Self::default(), self.model().history[0].clone());
+        new.model().first_place = self.model().first_place;
         for message in [first].into_iter().chain(self.saved_since_the_rollback()) {
             new.model().save(message.content);
         }
@@ -100,4 +108,28 @@ async fn known_issue_the_later_of_two_lost_settings_wins_whichever_is_given_back
     laptop.give_back().await;
     let standings = [laptop.bob().await, laptop.linked().bob().await];
     assert_eq!(standings, [Blocked; 2], "the earlier of two lost settings won");
+}
+
+/// What a later device has for bob, if an unblock crosses the phone's first note.
+async fn after_a_crossing_unblock(phone: Home) -> Standing {
+    phone.model().crossing = Some((0, Stranger));
+    phone.give_back().await;
+    assert!(phone.model().crossing.is_none());
+    phone.linked().bob().await
+}
+
+#[tokio::test]
+#[should_panic(expected = "the lost block won")]
+async fn known_issue_a_crossing_setting_wins_although_the_own_chat_is_held_back() {
+    let phone = rolled_back(Stranger, &[Blocked]);
+    phone.model().is_held = true;
+    phone.model().withheld = Some(Vec::new());
+    assert_eq!(after_a_crossing_unblock(phone).await, Stranger, "the lost block won");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the lost block won")]
+async fn known_issue_a_crossing_setting_wins_although_a_restore_came_just_before_the_rollback() {
+    let phone = rolled_back_after(1, Stranger, &[Blocked]);
+    assert_eq!(after_a_crossing_unblock(phone).await, Stranger, "the lost block won");
 }
