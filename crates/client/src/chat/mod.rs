@@ -377,7 +377,7 @@ impl Chats {
     }
 
     fn retry_commands(&mut self, cx: &mut Ctx) {
-        if self.commands.are_due(cx.now_ms) {
+        if self.commands.are_due(cx) {
             let names = self.names();
             self.commands.retry(cx, &mut self.scheduler, names);
         }

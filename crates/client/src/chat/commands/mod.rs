@@ -43,9 +43,7 @@ impl Commands {
         let reply = match if is_behind { Err(Halt::Lookup) } else { runner.run(cx, &open) } {
             Ok(reply) => Ok(reply),
             Err(Halt::Queued) => return,
-            Err(Halt::Lookup)
-                if open.deadline_ms > cx.now_ms && !cx.removed() && cx.shut_out().is_none() =>
-            {
+            Err(Halt::Lookup) if open.may_wait(cx) => {
                 return self.waiting.push(open);
             }
             Err(Halt::Lookup) => runner.refuse(cx, &open.command),
@@ -64,10 +62,10 @@ impl Commands {
     }
 
     /// Whether a command waits for something other than a name's lookup, whose end is announced.
-    pub fn are_due(&self, now_ms: u64) -> bool {
+    pub fn are_due(&self, cx: &Ctx) -> bool {
         !self.searches.is_empty()
             || self.waiting.iter().any(|open| {
-                open.deadline_ms <= now_ms
+                !open.may_wait(cx)
                     || title_of(&open.command).is_some()
                     || matches!(open.command, ChatCommand::HoldSends)
             })
@@ -76,6 +74,13 @@ impl Commands {
     pub fn next_deadline_ms(&self) -> Option<u64> {
         let searches = self.searches.iter().map(|search| search.due_ms);
         self.waiting.iter().map(|open| open.deadline_ms).chain(searches).min()
+    }
+}
+
+impl OpenCommand {
+    /// A device that is removed or shut out can look nothing up.
+    fn may_wait(&self, cx: &Ctx) -> bool {
+        self.deadline_ms > cx.now_ms && !cx.removed() && cx.shut_out().is_none()
     }
 }
 
