@@ -143,5 +143,17 @@ The fix for the first two forms was only read, beside the random stories of the 
 A store that lies, with a member and a removed device, can put that device's account out until the next key record. It could do so before, by hiding the cut.
 
 ## A form that 0.2.0 got right
-An independent model tester found this on real processes, and it is open. Ada adds dee and bob, bob leaves, and a backup is made. Then dee leaves, ada adds bob and dee again, and ada leaves. After a restore, with every device
-connecting, bob stays out in 16 of 16 runs. On 0.2.0 he was in, in all 16. It has not been traced. Probably ada's leaving comes back first, and dee, with her old seniority, becomes an admin who never saw bob join.
+
+An independent model tester found this on real processes. Ada adds dee and bob, bob leaves, and a backup is made. Then dee leaves, ada adds bob and dee again, and ada leaves. After a restore, with every device
+connecting, bob stayed out in 16 of 16 runs. On 0.2.0 he was in, in all 16.
+
+The first guess was that dee became an admin who never knew of bob's return. That was half right. Dee did know, since the record that let her in again listed him. But such a joining has no date, so her device dated it before everything.
+After the restore she read bob's old leaving again, and it won. She then gave ada's leaving back, which ended ada's right to add bob. Version 0.2.0 gave no leavings back, so ada repeated the joining.
+
+A joining that a device reads already *ends* the departures before it, whatever the dates. Now one that it learns of from the record that lets it in does so too. That record must be no repeat, since the author of a repeat may not have seen the departure,
+and it must be by a present device. Nothing changes until a log is read again, and no format changes.
+
+`a_lost_return_is_repeated_by_a_successor_who_was_out_when_it_was_made` fails without the fix. It covers leavings and removals, an admin who connects late, and a second restore.
+`a_successor_who_was_out_at_a_return_does_not_undo_the_departure_after_it` guards a member who has gone again since.
+
+**Cost.** One more small write for each member who returned while the account was out. A successor who is let in by a repeat, or who sleeps through its own return, still does not know, and the joining can stay lost as described above.

@@ -317,3 +317,61 @@ fn a_successor_who_has_left_does_not_repeat_a_joining_whose_joiner_would_not_tru
         }
     }
 }
+
+#[test]
+fn a_lost_return_is_repeated_by_a_successor_who_was_out_when_it_was_made() {
+    for (is_removed, asleep) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut world, [ada, bob, cyd], chat) = club(18);
+        let go = |world: &mut World, who, name| {
+            match is_removed {
+                true => world.chat(ada, remove(chat, name)),
+                false => world.chat(who, leave(chat)),
+            };
+            world.run_for(500);
+        };
+        go(&mut world, cyd, "cyd");
+        let backup = world.back_up();
+        go(&mut world, bob, "bob");
+        for change in [add(chat, "cyd"), add(chat, "bob"), leave(chat)] {
+            world.chat(ada, change);
+        }
+        for round in 0..2 {
+            restore(&mut world, &backup, asleep.then_some(ada).as_slice());
+            if asleep {
+                wake(&mut world, ada);
+            }
+            let lists = [bob, cyd].map(|who| members(&mut world, who, chat));
+            assert!(
+                lists == ["bob cyd"; 2] || lists == ["cyd bob"; 2],
+                "a joining is lost: {lists:?} {is_removed} {asleep} {round}"
+            );
+            let text = format!("round {round}");
+            world.say(cyd, "club", &text);
+            world.sync(bob);
+            assert!(reads(&mut world, bob, &text));
+        }
+    }
+}
+
+#[test]
+fn a_successor_who_was_out_at_a_return_does_not_undo_the_departure_after_it() {
+    for sees_it in [false, true] {
+        let (mut world, [ada, bob, cyd], chat) = club(19);
+        world.chat(cyd, leave(chat));
+        world.run_for(500);
+        let backup = world.back_up();
+        world.chat(bob, leave(chat));
+        world.chat(ada, add(chat, "cyd"));
+        world.chat(ada, add(chat, "bob"));
+        world.sync(bob);
+        if !sees_it {
+            world.crash(bob);
+        }
+        world.chat(ada, remove(chat, "cyd"));
+        world.chat(ada, leave(chat));
+        restore(&mut world, &backup, &[]);
+        wake(&mut world, bob);
+        world.run_for(5_000);
+        assert_eq!(members(&mut world, bob, chat), "bob", "{sees_it}");
+    }
+}

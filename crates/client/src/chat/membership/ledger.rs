@@ -217,7 +217,7 @@ impl Ledger {
             false => self.guests_of_change(db, (row, date), record, (me, is_new)),
         };
         if joins && record.generation > 1 {
-            self.join(db, record, (date, row.seq), (me, known));
+            self.join(db, record, (date, row.seq), (me, known), is_sound);
         }
         let is_usurper = is_new && !joins && self.is_back_by_loss(db, &row.author.account, row.seq);
         let (seated, absent) = restated(record, &row.author.account);
@@ -497,6 +497,7 @@ impl Ledger {
         record: &KeyRecord,
         (date, seq): (u64, u64),
         (me, known): (AccountId, Option<Dated>),
+        is_sound: bool,
     ) {
         let is_news = known.is_none_or(|it| !it.is_counted);
         let own = self.latest(db, &me);
@@ -520,6 +521,11 @@ impl Ledger {
             if is_overridden && change.is_out {
                 let joining = self.new_change((LONG_AGO, seq), false, 0, change.account);
                 self.replace(db, Some(change), joining);
+                // Otherwise the departure would win when it is read again after a restore. A repeat
+                // shows less, since its author may not have seen that departure.
+                if known.is_none() && is_sound {
+                    self.end_departures(db, joining);
+                }
             } else if is_overridden
                 && let Some(went) = went.filter(|_| change.logged.0 == self.reading)
             {
