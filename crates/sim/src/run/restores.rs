@@ -36,6 +36,12 @@ struct Truth {
     joinings: Joinings,
     /// Groups of which a restore has lost a joining, or in which an admin who had gone has made one.
     set_back: BTreeSet<ChatId>,
+    /// The place of each seat's latest joining by a user.
+    joined: BTreeMap<Seat, u64>,
+    /// The seats of the joinings that have set a group back.
+    in_doubt: BTreeSet<Seat>,
+    /// The seats of accounts that have gone at some time.
+    vacated: BTreeSet<Seat>,
     /// How many changes devices have repeated.
     repeats: u64,
 }
@@ -304,7 +310,11 @@ impl Story {
                 }
                 let is_in = self.latest((chat, self.account(who))).is_some_and(|it| it.1);
                 let members = Vec::from_iter(members.iter().map(|it| (it.account, it.admin)));
-                match self.world.send(who, &chat.to_string(), "last").status {
+                let status = self.world.send(who, &chat.to_string(), "last").status;
+                if status == SendStatus::Saved {
+                    self.check_list(who, chat, &members)?;
+                }
+                match status {
                     SendStatus::Saved
                         if *lists.entry(chat).or_insert(members.clone()) == members => {}
                     // It has gone, and the log that told it so is lost.
@@ -318,6 +328,23 @@ impl Story {
                         ));
                     }
                 }
+            }
+        }
+        Ok(())
+    }
+
+    /// A list may be wrong only about someone whose own joining is in doubt, or lack one who has returned.
+    fn check_list(&self, who: Who, chat: ChatId, members: &[(AccountId, bool)]) -> Checked {
+        let truth = self.truth.borrow();
+        for (seat, (_, is_in)) in
+            truth.latest.iter().filter(|(seat, _)| seat.0 == chat && !truth.in_doubt.contains(seat))
+        {
+            let is_listed = members.iter().any(|it| it.0 == seat.1);
+            if *is_in && !is_listed && !truth.vacated.contains(seat) {
+                return Err(format!("P4: d{} sends without {seat:?}, who never went", who.0));
+            }
+            if !*is_in && is_listed {
+                return Err(format!("P4: d{} sends to {seat:?}, who has gone", who.0));
             }
         }
         Ok(())
@@ -352,6 +379,8 @@ impl Truth {
     fn go_back_to(&mut self, kept: &Joinings) {
         let lost = self.joinings.iter().filter(|(chat, seq)| kept.get(chat) != Some(seq));
         self.set_back.extend(lost.map(|(chat, _)| chat));
+        let lost = self.joined.iter().filter(|(seat, seq)| kept.get(&seat.0) < Some(seq));
+        self.in_doubt.extend(lost.map(|(seat, _)| seat));
     }
 
     fn watch(&mut self, frame: &Frame<'_>) {
@@ -384,7 +413,13 @@ impl Truth {
             && self.latest.get(&(entry.chat, entry.account)).is_some_and(|(_, is_in)| !is_in)
         {
             self.set_back.insert(entry.chat);
+            self.in_doubt.extend(added.iter().map(|account| (entry.chat, *account)));
         }
+        for account in &added {
+            let joined = self.joined.entry((entry.chat, *account)).or_default();
+            *joined = saved.seq.max(*joined);
+        }
+        self.vacated.extend(gone.iter().map(|account| (entry.chat, *account)));
         self.handed_on.extend(gone.contains(&creator).then_some(entry.chat));
         for (accounts, is_in) in [(added, true), (gone, false)] {
             for account in accounts {

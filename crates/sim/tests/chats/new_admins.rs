@@ -375,3 +375,22 @@ fn a_successor_who_was_out_at_a_return_does_not_undo_the_departure_after_it() {
         assert_eq!(members(&mut world, bob, chat), "bob", "{sees_it}");
     }
 }
+
+#[test]
+#[should_panic(expected = "a removed member is back")]
+fn known_issue_a_removal_outlasts_a_restore_although_only_an_admin_who_leaves_saw_it() {
+    let (mut world, [ada], chat) = club(20);
+    let [bob, eve] = ["bob", "eve"].map(|name| world.sign_up(name).0);
+    let backup = world.back_up();
+    world.chat(ada, add(chat, "bob"));
+    world.chat(ada, add(chat, "eve"));
+    for who in [bob, eve] {
+        world.sync(who);
+        world.crash(who);
+    }
+    world.chat(ada, remove(chat, "eve"));
+    restore(&mut world, &backup, &[]);
+    world.chat(ada, leave(chat));
+    [bob, eve].into_iter().for_each(|who| wake(&mut world, who));
+    assert_eq!(members(&mut world, bob, chat), "bob", "a removed member is back");
+}
