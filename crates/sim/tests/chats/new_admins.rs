@@ -1,5 +1,7 @@
 //! A restore sets back a group whose admin changes (D7).
 
+use lanternpost_sim::Backup;
+
 use super::restores::{leave, members, reads, restore, wake};
 use super::*;
 
@@ -202,7 +204,7 @@ fn known_issue_a_return_outlasts_a_restore_although_its_account_slept_through_it
 }
 
 /// Ada leaves after the backup, and bob, who is then the admin, adds her again.
-fn admin_leaves_and_returns(seed: u64) -> (World, [Who; 3], ChatId, lanternpost_sim::Backup) {
+fn admin_leaves_and_returns(seed: u64) -> (World, [Who; 3], ChatId, Backup) {
     let (mut world, [ada, bob, cyd], chat) = club(seed);
     let backup = world.back_up();
     world.chat(ada, leave(chat));
@@ -376,9 +378,8 @@ fn a_successor_who_was_out_at_a_return_does_not_undo_the_departure_after_it() {
     }
 }
 
-#[test]
-#[should_panic(expected = "a removed member is back")]
-fn known_issue_a_removal_outlasts_a_restore_although_only_an_admin_who_leaves_saw_it() {
+/// Bob sees eve join, and both sleep from then on. Ada may remove eve, and a restore loses all that.
+fn joiners_sleep_through_a_restore(is_removed: bool) -> (World, [Who; 3], ChatId, Backup) {
     let (mut world, [ada], chat) = club(20);
     let [bob, eve] = ["bob", "eve"].map(|name| world.sign_up(name).0);
     let backup = world.back_up();
@@ -388,9 +389,42 @@ fn known_issue_a_removal_outlasts_a_restore_although_only_an_admin_who_leaves_sa
         world.sync(who);
         world.crash(who);
     }
-    world.chat(ada, remove(chat, "eve"));
+    if is_removed {
+        world.chat(ada, remove(chat, "eve"));
+    }
     restore(&mut world, &backup, &[]);
+    (world, [ada, bob, eve], chat, backup)
+}
+
+#[test]
+fn a_successor_does_not_bring_back_someone_whose_removal_it_slept_through() {
+    for (is_removed, wakes_first) in [(true, false), (true, true), (false, false), (false, true)] {
+        let (mut world, [ada, bob, eve], chat, backup) =
+            joiners_sleep_through_a_restore(is_removed);
+        if wakes_first {
+            wake(&mut world, bob);
+            world.chat(ada, leave(chat));
+        } else {
+            world.chat(ada, leave(chat));
+            wake(&mut world, bob);
+        }
+        wake(&mut world, eve);
+        let all = if is_removed { "bob" } else { "bob eve" };
+        assert_eq!(members(&mut world, bob, chat), all, "{wakes_first}");
+        world.say(bob, "club", "hello");
+        world.sync(eve);
+        assert_eq!(reads(&mut world, eve, "hello"), !is_removed);
+        restore(&mut world, &backup, &[]);
+        assert_eq!(members(&mut world, bob, chat), all, "{wakes_first}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a removed member is back")]
+fn known_issue_a_removal_that_the_successor_slept_through_outlasts_a_second_restore() {
+    let (mut world, [ada, bob, eve], chat, backup) = joiners_sleep_through_a_restore(true);
     world.chat(ada, leave(chat));
+    restore(&mut world, &backup, &[]);
     [bob, eve].into_iter().for_each(|who| wake(&mut world, who));
     assert_eq!(members(&mut world, bob, chat), "bob", "a removed member is back");
 }

@@ -437,6 +437,36 @@ impl Ledger {
         }
     }
 
+    /// The admin leaves at `seq`, in an entry that is yet to be counted. It has repeated this account's
+    /// joining, and a leaving waits for all repeats. So whoever else it has not added again has gone
+    /// unseen, and must not be brought back by a successor.
+    pub fn forget_unrepeated(
+        self,
+        db: &mut Db,
+        (admin, me): (&AccountId, &AccountId),
+        (hash, seq): (&Hash, u64),
+        roster: &Roster,
+    ) {
+        let is_first_made = db.get::<Dated>(&date_key(self.chat, hash)).is_none();
+        let never_went = |it: Change| !it.is_out && it.departed.is_none();
+        let is_older = |it: &Change| it.date >> ERA_SHIFT < seq >> ERA_SHIFT;
+        let is_repeated = |it: &Change| it.logged.0 == self.reading && it.logged.1 > it.date;
+        let own = self.latest(db, me).filter(|it| !it.is_out && is_older(it) && is_repeated(it));
+        if let Some(own) = own
+            && is_first_made
+            && self.latest(db, admin).is_some_and(never_went)
+        {
+            for change in self.changes(db) {
+                let is_lost = change.logged.0 != self.reading
+                    && is_older(&change)
+                    && !roster.is_member(&change.account);
+                if is_lost && !change.is_out && change.date > own.date {
+                    self.disown(db, change.account);
+                }
+            }
+        }
+    }
+
     fn keep_leaving(self, db: &mut Db, change: &Change, signed: SignedLeaving) {
         db.put(Table::Leavings.of(self.chat).bytes(&change.account.0), &(change.date, signed));
     }

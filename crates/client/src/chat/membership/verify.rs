@@ -120,7 +120,16 @@ impl MemberState {
                 continue;
             }
             if counts && given.map_or(Ok(true), |it| self.may_come_back(cx, &it, &author))? {
-                let (ledger, db) = (self.ledger(), &mut cx.db);
+                let (ledger, me) = (self.ledger(), cx.me().account);
+                let db = &mut cx.db;
+                if given.is_none() && self.is_admin_with_all_read(&author, seq) {
+                    ledger.forget_unrepeated(
+                        db,
+                        (&author.account, &me),
+                        (&hash, seq),
+                        &self.roster,
+                    );
+                }
                 match given {
                     Some(given) => ledger.count_given_back(db, &given, seq),
                     None => ledger.count_leaving(db, (author.account, signed), &hash, seq),
@@ -133,6 +142,13 @@ impl MemberState {
             }
         }
         Ok(())
+    }
+
+    /// Whether the leaving at `seq` is the admin's, and every record before it has been verified.
+    fn is_admin_with_all_read(&self, author: &Author, seq: u64) -> bool {
+        let is_admin = |members: Members| members.get(&author.account).is_some_and(|it| it.admin);
+        self.roster.leaves_by.get(&seq) == Some(&self.roster.generation)
+            && self.roster.members(seq).is_some_and(is_admin)
     }
 
     /// Whether a leaving that `by` gives back is from its account's present stay (D7). It is on no
