@@ -1,13 +1,16 @@
 # A barred device blames the network when it changes a group
 
 ## How it showed
-An independent model tester found it, on real processes. On a barred device, `group leave` and `group remove` wait out their timeout, and exit 4 with "check the network". `send` names the bar at once.
+An independent model tester found it, on real processes. On a barred device, `group leave` and `group remove` waited out their timeout, and exited 4 with "check the network". `send` named the bar at once.
 
 ## The cause
-It has not been traced. A change of members seems to retry the bar as if it were an outage. Nothing is changed, so only the cause that is given is wrong.
+A bar may be lifted, so a barred device keeps its outbox, and gives up only what a user waits for. It took that to mean messages alone. A change of members stayed queued until its deadline, and then ended as in an outage.
 
 ## The fix
-None has been tried yet.
+It now also gives up every job that a command waits for: creating a group, adding, removing, leaving, and opening a conversation. A change that may already have reached the store still ends as unconfirmed.
+The same holds on a device whose account a restored cluster will not take back.
+
+**Cost.** Such a command no longer succeeds if the bar is lifted before its timeout. It has to be repeated, as a send has.
 
 ## The test
-`known_issue_a_barred_device_is_told_why_it_cannot_leave_a_group` is expected to fail.
+`a_barred_device_is_told_why_it_cannot_change_a_group` fails without the fix.

@@ -624,9 +624,8 @@ fn a_barred_device_cannot_open_an_epoch_with_a_removal_of_a_member_either() {
 }
 
 #[test]
-#[should_panic(expected = "it blames the network")]
-fn known_issue_a_barred_device_is_told_why_it_cannot_leave_a_group() {
-    use lanternpost_client::{ChatCommand, ChatRef};
+fn a_barred_device_is_told_why_it_cannot_change_a_group() {
+    use lanternpost_client::{ChatCommand, ChatRef, Person};
     let (mut world, [phone, lost, stolen], _) = ada_with(1);
     world.sign_up("dan");
     let chat = world.create_group(phone, "club", &["dan"]);
@@ -634,6 +633,16 @@ fn known_issue_a_barred_device_is_told_why_it_cannot_leave_a_group() {
     let targets = [lost, stolen].map(|it| id(&mut world, it)).to_vec();
     assert!(!world.change(&[phone], Command::Remove(targets)).is_confirmed());
     world.restart(stolen);
-    let left = world.call(stolen, Command::Chat(ChatCommand::LeaveGroup(ChatRef::Id(chat))));
-    assert!(matches!(left, Err(Error::Barred { .. })), "it blames the network: {left:?}");
+    let (chat, people) = (ChatRef::Id(chat), vec![Person::Name("dan".into())]);
+    for change in [
+        ChatCommand::LeaveGroup(chat.clone()),
+        ChatCommand::RemoveFromGroup { chat: chat.clone(), people: people.clone() },
+        ChatCommand::AddToGroup { chat, people },
+        ChatCommand::CreateGroup { title: "other".into(), people: Vec::new() },
+    ] {
+        let began_ms = world.now_ms();
+        let ended = world.call(stolen, Command::Chat(change));
+        assert!(matches!(ended, Err(Error::Barred { .. })), "it blames the network: {ended:?}");
+        assert!(world.now_ms() - began_ms < world.timeout_ms, "it waits out its timeout");
+    }
 }

@@ -100,8 +100,9 @@ impl Sender<'_> {
             self.outbox.jobs.iter_mut().for_each(|job| job.denied = Some(removed.clone()));
         } else if let Some(why) = cx.shut_out() {
             // That may end, so only what a user waits for is given up.
-            let messages = self.outbox.jobs.iter_mut().filter(|job| job.is_message());
-            messages.for_each(|job| job.denied = Some(why.clone()));
+            let jobs = self.outbox.jobs.iter_mut();
+            let awaited = jobs.filter(|job| job.is_message() || !job.commands.is_empty());
+            awaited.for_each(|job| job.denied = Some(why.clone()));
         }
         for job in self.outbox.take_expired(cx.now_ms) {
             let why = || job.denied.clone().unwrap_or_else(|| passing(&self.outbox.obstacle));
