@@ -26,3 +26,4 @@ And any other member who left and returned gets their old place in the line of s
 
 Two ways to cover those were rejected without being built. Ada could repeat her leaving herself, but she can't know that her successor has seen her return, and if he has not, she is out for good. The admin could remove and add again each member whose stay is too old,
 but all who joined later would have to follow to keep the order, and each would miss what is sent meanwhile. Both risk a member's place or messages to mend an order.
+A device can't mend the order for itself either. The store and every device work out the successor from the order in the signed records, and a record may not reorder its members. Allowing that would change the protocol, so it was not built.

@@ -420,11 +420,32 @@ fn a_successor_does_not_bring_back_someone_whose_removal_it_slept_through() {
 }
 
 #[test]
+fn a_successor_does_not_bring_back_someone_whose_removal_was_lost_with_the_admins_leaving() {
+    for is_removed in [true, false] {
+        let (mut world, [ada, bob, eve], chat, backup) =
+            joiners_sleep_through_a_restore(is_removed);
+        world.chat(ada, leave(chat));
+        restore(&mut world, &backup, &[]);
+        [bob, eve].into_iter().for_each(|who| wake(&mut world, who));
+        assert_eq!(members(&mut world, bob, chat), if is_removed { "bob" } else { "bob eve" });
+    }
+}
+
+#[test]
 #[should_panic(expected = "a removed member is back")]
-fn known_issue_a_removal_that_the_successor_slept_through_outlasts_a_second_restore() {
-    let (mut world, [ada, bob, eve], chat, backup) = joiners_sleep_through_a_restore(true);
-    world.chat(ada, leave(chat));
+fn known_issue_a_successor_whose_own_joining_was_kept_does_not_undo_a_removal_that_it_slept_through()
+ {
+    let (mut world, [ada, bob], chat) = club(21);
+    let (eve, _) = world.sign_up("eve");
+    let backup = world.back_up();
+    world.chat(ada, add(chat, "eve"));
+    for who in [bob, eve] {
+        world.sync(who);
+        world.crash(who);
+    }
+    world.chat(ada, remove(chat, "eve"));
     restore(&mut world, &backup, &[]);
+    world.chat(ada, leave(chat));
     [bob, eve].into_iter().for_each(|who| wake(&mut world, who));
     assert_eq!(members(&mut world, bob, chat), "bob", "a removed member is back");
 }

@@ -447,20 +447,19 @@ impl Ledger {
         (hash, seq): (&Hash, u64),
         roster: &Roster,
     ) {
-        let is_first_made = db.get::<Dated>(&date_key(self.chat, hash)).is_none();
+        let left = db.get::<Dated>(&date_key(self.chat, hash)).map_or(seq, |known| known.date);
         let never_went = |it: Change| !it.is_out && it.departed.is_none();
         let is_older = |it: &Change| it.date >> ERA_SHIFT < seq >> ERA_SHIFT;
         let is_repeated = |it: &Change| it.logged.0 == self.reading && it.logged.1 > it.date;
         let own = self.latest(db, me).filter(|it| !it.is_out && is_older(it) && is_repeated(it));
         if let Some(own) = own
-            && is_first_made
             && self.latest(db, admin).is_some_and(never_went)
         {
             for change in self.changes(db) {
                 let is_lost = change.logged.0 != self.reading
                     && is_older(&change)
                     && !roster.is_member(&change.account);
-                if is_lost && !change.is_out && change.date > own.date {
+                if is_lost && !change.is_out && change.date > own.date && change.date < left {
                     self.disown(db, change.account);
                 }
             }
