@@ -282,7 +282,7 @@ mod tests {
     use std::sync::Arc;
     use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-    use lanternpost_client::{ChatReply, Reply};
+    use lanternpost_client::{ChatReply, Message, MessageId, OwnChatRead, Reply};
     use tokio_util::sync::CancellationToken;
 
     use super::*;
@@ -337,6 +337,49 @@ mod tests {
         let (me, index, warned, is_aside) = Default::default();
         let app = App { device, home: folder.into(), me, index, warned, is_aside, syncs: false };
         assert_eq!(app.destination(&chat.to_string()).await, Ok(chat.into()));
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "it went through a group's whole backlog")]
+    async fn known_issue_a_name_is_checked_without_the_backlog_of_another_conversation() {
+        const BACKLOG: u64 = 4_000;
+        let in_group = |seq: u64| Message {
+            id: MessageId(u128::from(seq).to_be_bytes()),
+            chat: ChatId([7; 16]),
+            seq,
+            account: AccountId([3; 32]),
+            from: "cyd".into(),
+            device: Default::default(),
+            n: seq,
+            at_ms: 0,
+            content: "old".into(),
+            position: 0,
+            former_seqs: Vec::new(),
+            trail: 0,
+            is_repair: false,
+        };
+        let read = Arc::new(AtomicU64::new(0));
+        let count = read.clone();
+        let app = crate::model::app(Path::new("unused"), move |command| {
+            let Ask::Chat(command) = command else { return Ok(Reply::Done) };
+            Ok(Reply::Chat(match command {
+                ChatCommand::Era => ChatReply::Era(0),
+                ChatCommand::Info(_) => ChatReply::Info(book(2, true)),
+                ChatCommand::History { .. } => ChatReply::Messages(Vec::new()),
+                ChatCommand::ReadOwnChat { .. } => {
+                    let (is_current, early) = (true, Vec::new());
+                    ChatReply::OwnChat(OwnChatRead { is_current, is_held: false, early, inbox: 0 })
+                }
+                ChatCommand::Recorded { after, limit } => {
+                    let seqs = after + 1..=BACKLOG.min(after + limit as u64);
+                    count.fetch_max(*seqs.end(), Ordering::Relaxed);
+                    ChatReply::Recorded(seqs.map(|seq| (seq, in_group(seq))).collect())
+                }
+                _ => return Err(Error::Unreachable),
+            }))
+        });
+        app.destination("@bob").await.unwrap();
+        assert!(read.load(Ordering::Relaxed) < BACKLOG, "it went through a group's whole backlog");
     }
 
     #[tokio::test]
