@@ -129,7 +129,8 @@ And someone whose whole stay a restore has lost takes no record from an admin wh
 All these need a lost joining as well as a change of admin. About 4 in 100 stories end in one of them. So the mode `restores` exempts a group from the check of its members only if its creator has left, and
 a restore has lost a joining there or a departed admin has made one. Even there, all devices that can send must list the same members, and a refusal must give its true cause.
 That list may be wrong only about those joiners, or by lacking someone who had gone and returned. This last check found [a removed member who was added again](bug-new-successor-undoes-a-removal.md).
-One seed in 4,000 still fails it (7203683). There, over four restores, a past admin removes the rightful one, who sleeps. The removal is lost, and its target is the admin again and sends. Only the admin could repeat that removal, and it never saw it.
+One seed in 4,000 still fails it (7203683). There, over four restores, a past admin removes the rightful one, who sleeps. The removal is lost, and its target is the admin again and sends. Only the admin could repeat that removal, and it never saw it
+(`known_issue_a_past_admins_removal_of_the_rightful_one_outlasts_a_further_restore`).
 
 The forms in which a device can't rejoin were thought through once more, and nothing was built. In each, the device holds nothing that tells the true admin from a past one whom a store that lies has brought back.
 So any rule that lets it go on in the one case lets it send to a removed member in the other. A fix needs records that sign the line of admins across restores, which is a new format.

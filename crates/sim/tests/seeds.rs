@@ -229,3 +229,9 @@ fn members_are_compared_with_a_fact_that_is_stored_while_they_are_asked() {
     let marks = run(Mode::Aftermath, 106_255).unwrap().marks;
     assert!(marks.contains_key("a fact was stored while the members were compared"));
 }
+
+#[test]
+#[should_panic(expected = "who has gone")]
+fn known_issue_a_past_admins_removal_of_the_rightful_one_outlasts_a_further_restore() {
+    run(Mode::Restores, 7_203_683).unwrap();
+}

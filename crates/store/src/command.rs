@@ -112,8 +112,8 @@ pub enum Command {
     /// Changes nothing. Answered `Turn`, with its own index.
     StanceTurn { account: AccountId },
     /// As `Withdraw`, which version 0.2.0 logged, and a signature that is on its way is refused.
-    /// With a `mark`, a proposal that has another one stays.
-    Decline { account: AccountId, by: PublicKey, proposal: ProposalId, mark: Option<Hash> },
+    /// A proposal that has another `mark` stays.
+    Decline { account: AccountId, by: PublicKey, proposal: ProposalId, mark: Hash },
     /// As `Claim`, for an account that has had it before. It is never in doubt.
     Reclaim { claim: Claim, account: AccountId },
     /// Every shard has been reconciled since `shard` leapt `by` so much.

@@ -65,8 +65,14 @@ pub enum Request {
     Propose(Box<Proposal>),
     /// Answered `Proposals`.
     Proposals,
-    /// Forgets a proposal, unless another device made it to remove the caller. Answered `Done`.
-    Withdraw(ProposalId),
+    /// Forgets a proposal, unless another device made it to remove the caller, or it has been made
+    /// again since. Answered `Done`.
+    Decline {
+        /// The proposal.
+        proposal: ProposalId,
+        /// Its [`Proposal::mark`].
+        mark: Hash,
+    },
     /// How far the account's removals have come. Answered `Removal`.
     Removal,
 
@@ -182,13 +188,6 @@ pub enum Request {
     EndRuns {
         /// The number of the caller's own run.
         before: u64,
-    },
-    /// As `Withdraw`, but it leaves a proposal standing that has been made again since.
-    Decline {
-        /// The proposal.
-        proposal: ProposalId,
-        /// Its [`Proposal::mark`].
-        mark: Hash,
     },
 }
 

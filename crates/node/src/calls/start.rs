@@ -179,11 +179,8 @@ impl Node {
                 Step::Do(Command::Propose { account, by: key, proposal })
             }
             Request::Proposals if holder => Step::current(Query::Proposals { account }),
-            Request::Withdraw(proposal) if holder => {
-                Step::Do(Command::Decline { account, by: key, proposal, mark: None })
-            }
             Request::Decline { proposal, mark } if holder => {
-                Step::Do(Command::Decline { account, by: key, proposal, mark: Some(mark) })
+                Step::Do(Command::Decline { account, by: key, proposal, mark })
             }
             Request::Pending => Step::current(Query::Pending { caller: who, times: times? }),
             Request::Vote { devices, vote } => {

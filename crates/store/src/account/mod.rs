@@ -298,7 +298,7 @@ impl Accounts {
         &mut self,
         id: &AccountId,
         by: &PublicKey,
-        (proposal, mark): (&ProposalId, Option<Hash>),
+        (proposal, mark): (&ProposalId, Hash),
         kv: &mut Kv,
     ) -> Result<(Answer, Option<Change>), Denial> {
         let (_, journal) = self.load(id, kv)?;
@@ -311,7 +311,7 @@ impl Accounts {
             return Err(Denial::Fact(why.into()));
         }
         let held = Proposals::load(id, kv).into_list().into_iter().find(|it| it.id() == *proposal);
-        if held.as_ref().zip(mark).is_some_and(|(held, mark)| held.mark() != mark) {
+        if held.as_ref().is_some_and(|held| held.mark() != mark) {
             return Ok((Answer::Done, None));
         }
         let withdrawn = self.withdraw(id, by, proposal, kv)?;
