@@ -18,7 +18,7 @@ say that the same symptom has no other cause. A *rollback* is every disk being p
 |---|---|---|---|---|---|---|
 | Known before | 5 | 4 | 0 | 0 | 0 | 9 |
 | Bugs 1 to 79 | 48 | 29 | 0 | 0 | 1 | 78 |
-| Found since | 78 | 31 | 0 | 0 | 2 | 111 |
+| Found since | 84 | 33 | 0 | 0 | 1 | 118 |
 | Faults of tests and tools, from all three | 8 | 1 | 0 | 0 | 0 | 9 |
 
 ## Known before the model reviews of 0.2.0
@@ -99,7 +99,7 @@ say that the same symptom has no other cause. A *rollback* is every disk being p
 | 57 | [A stranger could put an accepted chat in anyone's list](bug-57-stranger-escapes-request.md) | fixed |  |
 | 58 | [A group's name could forge another person's line](bug-58-title-forges-a-line.md) | fixed |  |
 | 59 | [Idle connections locked commands out of a home, and stalled a node's health check](bug-59-idle-connections.md) | fixed |  |
-| 60 | [After a restore, an admin who had gone is the admin again](bug-60-departed-admin-returns.md) | partly fixed | The admin's leaving can't be given back once it has written a key: *tried and failed*. Nor can it if 0.2.0 wrote it, if a rollback lost a second one, or if its successor missed the other lost changes: *not reached*. Where the admin has changed, a joining or a return can stay lost, or a member can't send. In one such story 0.2.0 kept the member: *not reached*. A departed admin's `group add` succeeds and is undone: *impossible*. A member who dates its leaving back is added again after a restore: *impossible*. |
+| 60 | [After a restore, an admin who had gone is the admin again](bug-60-departed-admin-returns.md) | partly fixed | The admin's leaving can't be given back once it has written a key: *tried and failed*. Nor can it if 0.2.0 wrote it, if a rollback lost a second one, or if its successor missed the other lost changes: *not reached*. Where the admin has changed, a joining, a return or a past admin's removal can stay lost, or a member can't send: *not reached*. A departed admin's `group add` succeeds and is undone: *impossible*. A member who dates its leaving back is added again after a restore: *impossible*. |
 | 61 | [A message in a reused log file could be taken for a Raft batch](bug-61-planted-batch.md) | partly fixed | The one log file that 0.2.0 was writing when it stopped is read as it is: *not reached*. |
 | 62 | [What a lying store can do with old keys](bug-62-a-store-that-lies.md) | partly fixed | Replaced shares void the new ones: *impossible*. A removed device stops sending for as long as the store lies: *impossible*. A past member posts to a device that has not seen it go: *tried and failed*. |
 | 63 | [Two sound nodes of three had no majority](bug-63-sound-majority-waits.md) | fixed |  |
@@ -133,7 +133,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A node that woke called a dead backup fresh](bug-new-backup-looks-fresh-after-a-freeze.md) | fixed |  |
 | [A backup said more of itself than was true](bug-new-backup-says-more-than-it-holds.md) | fixed |  |
 | [One flipped bit in an inventory made a sound backup impossible to restore](bug-new-bad-inventory-stops-a-restore.md) | fixed |  |
-| [A barred device blames the network when it changes a group](bug-new-barred-device-blames-the-network.md) | not reached | `group leave` and `group remove` wait out their timeout, and give the wrong cause. |
+| [A barred device blames the network when it changes a group](bug-new-barred-device-blames-the-network.md) | fixed |  |
 | [A barred device could still write facts](bug-new-barred-device-writes-facts.md) | fixed |  |
 | [Blocking whoever added you hid a whole group](bug-new-block-hides-a-live-group.md) | fixed |  |
 | [Blocking a group's founder kept back the other members' messages](bug-new-block-keeps-back-other-members.md) | fixed |  |
@@ -149,6 +149,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A node that could take no copy held up the copies to others](bug-new-copy-held-up-by-another.md) | fixed |  |
 | [Damaged replicas waited for each other for ever](bug-new-damaged-replicas-wait-for-each-other.md) | fixed |  |
 | [A declined proposal was made after all](bug-new-declined-proposal-lands.md) | partly fixed | A late signature can list a declined proposal again, if the decliner is a target or the proposal has no note: *not reached*. |
+| [A restore revived a vote that had been declined](bug-new-declined-vote-revived.md) | partly fixed | The vote counts until its device connects, or if that device casts another first: *not reached*. |
 | [`dev` could not start again after one node's data was wiped](bug-new-dev-counts-its-end-as-a-reboot.md) | partly fixed | After `dev` is killed, a copy that is put back counts as an old disk until a reboot: *not reached*. |
 | [`dev` ran no node after a restore into its folders](bug-new-dev-forgets-restored-nodes.md) | fixed |  |
 | [An account could not read or write after facts had come back without their secrets](bug-new-epoch-shut-after-a-refill.md) | fixed |  |
@@ -171,6 +172,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A fellow that was behind made the only current replicas give themselves up](bug-new-lagging-fellow-costs-replicas.md) | fixed |  |
 | [A backup took a lagging replica for a fork](bug-new-lagging-replica-taken-for-a-fork.md) | fixed |  |
 | [A change of policy that was given up undid a later one](bug-new-late-policy-undoes-a-later-one.md) | partly fixed | A policy that a rollback lost can undo a later one: *impossible*. A replacement of the shares that was given up, and arrives late, repeats its old policy: *not reached*. |
+| [A vote or a decline that came late undid a later one](bug-new-late-vote-undoes-a-later-one.md) | partly fixed | A late vote counts again if its device is out, or its home was put back to a copy: *not reached*. |
 | [A device that removed itself lifted its bars](bug-new-leaving-lifts-the-bars.md) | fixed |  |
 | [An account passes its limit while its shard is slow](bug-new-limit-passed-behind-a-slow-shard.md) | fixed |  |
 | [A send to a group ended with no answer in an outage](bug-new-lines-unanswered-in-an-outage.md) | fixed |  |
@@ -181,13 +183,13 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A joining that a rollback has lost is said to come back by itself](bug-new-lost-joining-false-remedy.md) | fixed |  |
 | [A device whose link a restore had lost took very long to catch up](bug-new-lost-link-catches-up-slowly.md) | partly fixed | One cause is gone. The 100 s that were first seen were not reproduced or explained: *not reached*. |
 | [A device was stuck behind a lost policy from 0.2.0](bug-new-lost-policy-has-no-receipt.md) | partly fixed | A lost policy with one signer sticks its holder: *tried and failed*. So does one with too few signers, or with one who is out or barred: *not reached*. |
-| [After a rollback, a lost block overrode an unblock on devices that were linked later](bug-new-lost-setting-wins-on-a-later-device.md) | partly fixed | Of two lost settings about one person, the earlier can win: *not reached*. The crossing is still possible in two cases that were only read: *not reached*. |
+| [After a rollback, a lost block overrode an unblock on devices that were linked later](bug-new-lost-setting-wins-on-a-later-device.md) | partly fixed | Of two lost settings about one person, the earlier can win: *tried and failed*. The crossing remains while the account's own chat is held back: *tried and failed*. It also remains if a restore came just before the rollback. A fix for that passed its test, and was withdrawn as too risky: *not reached*. |
 | [A store that lies can have a skipped message shown after later ones](bug-new-lying-store-shows-a-skipped-message.md) | partly fixed | A skipped message before the last can still be shown late: *impossible*. |
 | [A one-to-one message from the time of a block was never printed](bug-new-message-lost-to-an-ended-block.md) | fixed |  |
 | [`sync` never printed a message that moved while it waited](bug-new-moved-message-never-printed.md) | fixed |  |
 | [A muted group was sometimes not found by its id](bug-new-muted-group-not-found.md) | fixed |  |
 | [A muted conversation's history was shown as news after a link or a rebuild](bug-new-muted-history-shown-as-news.md) | fixed |  |
-| [A muted group's message was not printed after the group had been named by its id](bug-new-named-muted-group-not-printed.md) | not reached | The message is in `history`, and `sync` never prints it. |
+| [A muted group's message was not printed after the group had been named by its id](bug-new-named-muted-group-not-printed.md) | fixed |  |
 | [A label or a group's name was read from an old view](bug-new-names-from-an-old-view.md) | partly fixed | A name goes to the old group if its newer namesake is on a shard that is down: *not reached*. |
 | [A new key was left unconfirmed in a group that the account had left](bug-new-new-key-unconfirmed-after-leaving.md) | fixed |  |
 | [An old copy of the operator's folder made a token that could not join](bug-new-old-folder-makes-a-dead-token.md) | fixed |  |
@@ -196,7 +198,9 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [Two changes at once left the cluster with the older stance](bug-new-older-stance-at-the-cluster.md) | partly fixed | If an account's shard alone goes back, a conversation may ignore stances for a time. That was only reasoned: *not reached*. |
 | [One cut link left removals unconfirmed and syncs failing](bug-new-one-cut-link.md) | partly fixed | If each replica of a shard lacks a link, some nodes are without that shard: *not reached*. |
 | [`watch` said `online` before it had caught up](bug-new-online-before-caught-up.md) | fixed |  |
+| [A device that had been outvoted put the others out](bug-new-outvoted-device-wins.md) | fixed |  |
 | [A killed sender left a file in `overdue/` for good](bug-new-overdue-drafts-stay.md) | fixed |  |
+| [A home whose disk stalled was said to be open in another process](bug-new-owner-greets-no-one.md) | fixed | That this was the cause in the first run is likely, and not shown. |
 | [The page let a user edit or discard a message that had been saved](bug-new-page-discards-a-saved-message.md) | fixed |  |
 | ["Keep the old ones" erased shares that were in force](bug-new-page-drops-shares-in-force.md) | fixed |  |
 | [The page's export was incomplete, and did not say so](bug-new-page-export-incomplete.md) | fixed |  |
@@ -212,17 +216,20 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A device that was rebuilt or recovered in an outage hid later messages](bug-new-rebuild-in-an-outage-hides-news.md) | partly fixed | With a wrong clock that no vote corrects, a new message is hidden or an old one is shown again: *tried and failed*. |
 | [`watch` said `released` before the message that had been held](bug-new-released-before-its-message.md) | fixed |  |
 | [A removed device never learned how an unconfirmed send had ended](bug-new-removed-device-never-settles.md) | fixed |  |
+| [A removed device waited out its timeout before it said so](bug-new-removed-device-waits-for-a-name.md) | fixed |  |
 | [A repaired message was printed again, after its sender's later ones](bug-new-repaired-text-out-of-order.md) | fixed |  |
 | [A repeated decline was done although the change had been made](bug-new-repeated-decline-misses-the-change.md) | fixed |  |
 | [A leaving that was replayed after an upgrade stored other bytes](bug-new-replayed-leaving-differs.md) | fixed |  |
-| [A restore dropped a pending removal and its bars](bug-new-restore-drops-a-pending-removal.md) | partly fixed | The targets are free until the device that asked connects: *impossible*. A device that is out does not repeat its vote: *not reached*. No one asks again after a rollback, or if the first answer never came: *tried and failed*. |
+| [A restore dropped a pending removal and its bars](bug-new-restore-drops-a-pending-removal.md) | partly fixed | The targets are free until the device that asked connects: *impossible*. A device that is out does not repeat its vote, and one that is barred first bars no one: *not reached*. No one asks again after a rollback, or if the device never heard that its vote had arrived: *tried and failed*. |
 | [An admin who had left and returned was the admin again after a restore](bug-new-returned-admin-keeps-the-post.md) | partly fixed | The admin keeps the post if it writes a key first: *tried and failed*. It does so too if 0.2.0 wrote its leaving or a rollback lost it, and any other member gets their seniority back: *not reached*. |
 | [An invitation was called revoked although no node had heard of it](bug-new-revoked-without-a-node.md) | fixed |  |
 | [`safe-to-stop` said 200 while another node was stopping](bug-new-safe-to-stop-while-another-stops.md) | fixed |  |
+| [A send by name outlasts its timeout behind another conversation's backlog](bug-new-send-by-name-waits-for-the-index.md) | not reached | The send takes as long as the index needs. Its answer is right. |
 | [After a restore, a send that others had seen ended as refused](bug-new-shown-send-called-refused.md) | partly fixed | After a rollback that leaves no trace, a send that was shown is called refused: *impossible*. After a restore, a send stays unconfirmed for good: *tried and failed*. So does a removed device's send under a new key: *not reached*. |
 | [A `watch` that was being stopped said `ready` with messages unshown](bug-new-stopped-watch-says-ready.md) | fixed |  |
 | [A story compared devices with a journal that had since grown](bug-new-story-compares-with-an-old-journal.md) | fixed † |  |
 | [A story expected a removed device to replace the shares](bug-new-story-expects-a-removed-device-to-act.md) | fixed † |  |
+| [After a restore, a successor added a removed member again](bug-new-successor-undoes-a-removal.md) | partly fixed | The successor still adds the removed member if its own joining was not lost, and in three cases that were only read: *not reached*. |
 | [A suspended account's send was slow to be refused](bug-new-suspended-send-waits.md) | fixed |  |
 | [A suspension hid later messages from a recovered device, and went untold](bug-new-suspension-hides-messages.md) | fixed |  |
 | [Two nodes that swapped addresses had no link for ten seconds](bug-new-swapped-nodes-wait-ten-seconds.md) | partly fixed | If all nodes take each other's addresses, they can still take 10 s to meet: *not reached*. |
@@ -243,5 +250,5 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A command said that nothing was changed after it had made its change](bug-new-unreachable-after-a-change.md) | fixed |  |
 | [Nodes with no disks at their first start after the upgrade founded an empty cluster](bug-new-upgrade-founds-an-empty-cluster.md) | fixed |  |
 | [A `watch` that was catching up ended behind a slow owner](bug-new-watch-ends-behind-a-slow-owner.md) | fixed |  |
-| [A `watch` that started under a suspension or a bar ended](bug-new-watch-ends-under-a-suspension.md) | partly fixed | With a link to finish, the first `offline` comes only after the timeout: *not reached*. |
+| [A `watch` that started under a suspension or a bar ended](bug-new-watch-ends-under-a-suspension.md) | fixed |  |
 | [A `watch` that started in an outage said nothing for ten seconds](bug-new-watch-starts-silent-in-an-outage.md) | partly fixed | If a node signs it in but can't bring it up to date, `offline` still waits for the timeout: *not reached*. |
