@@ -46,7 +46,7 @@ say that the same symptom has no other cause. A *rollback* is every disk being p
 | 4 | [One passing I/O error made a node set all its data aside](bug-04-passing-write-error.md) | fixed |  |
 | 5 | [Old nodes that outlived a restore went on saying `saved`](bug-05-old-nodes-outlive-a-restore.md) | partly fixed | An old majority that reaches no new node goes on saving: *impossible*. |
 | 6 | [A repeated restore founded a healthy, empty cluster](bug-06-repeated-restore-founds-an-empty-cluster.md) | fixed |  |
-| 7 | [A new disk in the only founder founded a second cluster](bug-07-second-founding.md) | partly fixed | The first token founds a second cluster in its first day, or with `--found`. The argument holds only while a token alone can found: *not reached*. |
+| 7 | [A new disk in the only founder founded a second cluster](bug-07-second-founding.md) | partly fixed | The first token founds a second cluster in its first day, or with `--found`. Only another way to set up a cluster could close that: *not reached*. |
 | 8 | [Tokens that were made at the same time shared one node number](bug-08-tokens-share-a-number.md) | fixed |  |
 | 9 | [A restart made a node forget that its disk was old](bug-09-restart-forgets-old-disk.md) | fixed |  |
 | 10 | [Shares were erased, or the old ones died, before the owner had the new ones](bug-10-shares-lost-before-shown.md) | fixed |  |
@@ -238,7 +238,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [One test's sockets used up the open files of another test's node](bug-new-test-leaks-sockets.md) | fixed † |  |
 | [The thieves' story counted the owner's devices too early](bug-new-thieves-story-counted-too-early.md) | fixed † |  |
 | [A write to the tree that ran out of space could destroy its manifest, and kept its half-written tables](bug-new-tree-write-out-of-space.md) | partly fixed | A flush and a compaction can still both fail to write the manifest in the moment before the exit: *not reached*. |
-| [`trust-disk` left three things undone](bug-new-trust-disk-ends-too-soon.md) | partly fixed | An old map returns if the trusted disks missed an earlier `trust-disk`: *not reached*. An invitation that was used under 0.2.0 can be freed: *not reached*. |
+| [`trust-disk` left three things undone](bug-new-trust-disk-ends-too-soon.md) | partly fixed | An old map returns if the clocks went back between two runs of `trust-disk`: *impossible*. An invitation that was used under 0.2.0 can be freed: *not reached*. |
 | [A bar that `trust-disk` lost stayed on other shards](bug-new-trust-disk-leaves-a-bar.md) | fixed |  |
 | [`trust-disk` let a replica that had been replaced go on alone](bug-new-trust-disk-picks-a-replaced-replica.md) | fixed |  |
 | [After `trust-disk`, what was saved later went astray](bug-new-trust-disk-takes-an-index-back.md) | fixed |  |
