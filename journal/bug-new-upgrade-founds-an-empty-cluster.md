@@ -18,3 +18,7 @@ A cluster that was set up with 0.2.0 and never ran can't be founded from those f
 
 ## Attempts to break it
 An independent model tester found that `node join --found` on such a folder exited 0 and did nothing. It now fails, and says what to do. Renewing a token during the upgrade still worked.
+
+Another found, on real processes, that leaving out the folders of a restore left a gap. If such a machine repeated its `node join --backup` at each start, and its disk was not mounted, the backup was loaded again and a second cluster was founded from it.
+A repeated join now loads no backup into a folder that 0.2.0 set up, and says so. The node then waits for its disk. `a_folder_that_0_2_0_restored_does_not_load_its_backup_again` shows it.
+The cost is that a node which 0.2.0 restored, and which lost its data before its cluster ever ran, has to join again in a new folder.

@@ -92,6 +92,12 @@ fn repeat(dir: &Path, token: &Token, options: &Joining, is_stopped: bool) -> Res
         if options.backup.is_some() {
             remark("This node has already been in its cluster, so the backup is not loaded again.");
         }
+    } else if token.restore.is_some() && settings.joined_at.is_none() {
+        // That version kept no note, so the data may only be out of sight.
+        remark(
+            "Version 0.2.0 set this folder up, so the backup is not loaded again. If the restored \
+             cluster has never run and this node's data is gone, join again in a new folder.",
+        );
     } else if token.restore.is_some() {
         ensure!(is_stopped, "the node in {} is already running", dir.display());
         if !runtime::is_restored(dir, &settings)? {

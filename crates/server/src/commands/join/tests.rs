@@ -145,8 +145,8 @@ fn a_folder_from_0_2_0_founds_nothing_although_its_data_folder_is_empty() {
     assert_fails(join(&node, &token, &Joining { found: true, ..Default::default() }), "new folder");
 }
 
-#[test]
-fn a_repeated_restore_fills_an_emptied_data_folder() {
+/// A node that was set up from a backup, and whose data folder is now empty.
+fn restored_and_emptied() -> (TempDir, PathBuf, Token, Joining) {
     let (root, _, token) = init();
     let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/backup-1.tar.gz");
     let mut tar = std::process::Command::new("tar");
@@ -156,8 +156,22 @@ fn a_repeated_restore_fills_an_emptied_data_folder() {
     let token = Token { restore: Some(restore), ..token };
     let options = Joining { backup: Some(backup), ..Default::default() };
     (0..2).for_each(|_| join(&node, &token, &options).unwrap());
-
     crate::files::empty_dir(&node.join("data")).unwrap();
+    (root, node, token, options)
+}
+
+#[test]
+fn a_folder_that_0_2_0_restored_does_not_load_its_backup_again() {
+    let (_root, node, token, options) = restored_and_emptied();
+    let old = Settings { joined_at: None, ..Settings::load(&node).unwrap() };
+    old.save(&node).unwrap();
+    join(&node, &token, &options).unwrap();
+    assert!(!runtime::is_restored(&node, &old).unwrap(), "it could found a second cluster");
+}
+
+#[test]
+fn a_repeated_restore_fills_an_emptied_data_folder() {
+    let (_root, node, token, options) = restored_and_emptied();
     assert_fails(join(&node, &token, &Joining::default()), "name its backup");
     join(&node, &token, &options).unwrap();
     assert!(runtime::is_restored(&node, &Settings::load(&node).unwrap()).unwrap());
