@@ -120,13 +120,15 @@ impl Operator {
     /// Makes an unused invitation useless, wherever it was made. Safe to repeat.
     pub fn revoke_invitation(&self, code: &str) -> Result<()> {
         let Invitation { id, era, .. } = parse(&self.invitation_keys()?, code)?;
-        // It makes no account any more, but one that the restore has lost may need it to return.
-        // Only the cluster can say so, since the folder may have seen a restore that was given up.
+        // The cluster's era counts, since the folder may have seen a restore that was given up.
         let map = self.contact(&mut self.roster()?)?.map;
-        if era.zip(map).is_some_and(|(era, map)| era_rank(era) < era_rank(map.era)) {
+        let has_ended = era.zip(map).is_some_and(|(era, map)| era_rank(era) < era_rank(map.era));
+        let mut desk = self.desk()?;
+        // Only whoever holds its claim can still use it. A free claim is left for a lost account.
+        if has_ended && desk.ask(Inquiry::Find(Claim::Invitation(id)))?.is_err() {
             return Ok(());
         }
-        if self.desk()?.ask(Inquiry::Revoke(id))?.is_err() {
+        if desk.ask(Inquiry::Revoke(id))?.is_err() {
             bail!("an account was already made with that invitation; suspend the account instead");
         }
         Ok(())

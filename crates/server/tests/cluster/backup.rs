@@ -143,6 +143,9 @@ fn an_invitation_that_was_used_after_the_backup_stays_used() {
     cluster.restore().unwrap();
     wait_until("the account returns", || cluster.operator().account("ada").is_ok());
     assert!(sign_up("bob").is_err(), "one invitation made two accounts");
+    let revoked = cluster.operator().revoke_invitation(invitation.as_ref().unwrap());
+    let error = revoked.expect_err("a used invitation was called revoked").to_string();
+    assert!(error.contains("already made"), "{error}");
 }
 
 #[test]
