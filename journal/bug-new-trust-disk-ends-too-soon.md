@@ -29,4 +29,12 @@ A revocation in the lost stretch is lost like any other command.
 
 ## Attempts to break it
 An independent model tester found a gap, on real processes. If the trusted disks date from before an earlier `trust-disk`, the map that was lost has leapt too. A node that returns with it then undoes later changes, such as a `drain`.
-`known_issue_no_old_map_returns_although_the_trusted_disk_missed_an_earlier_word` shows it. A leap that is drawn from the time should close it, but the code that keeps the map has no wall clock, and that was not tried.
+The word now comes with the time that the nodes agree on. The leap starts from 1,024 versions for each millisecond of Unix time, if that is above the map's own version, so a later word outranks an earlier one that it never heard of.
+`no_old_map_returns_although_the_trusted_disk_missed_an_earlier_word` was expected to fail until then. No format changed. The cost is versions of 16 digits, and up to one change to the map for each node that is given the word.
+
+## What is left
+If the clocks at the second word are behind those at the first, the old map still returns. `known_issue_no_old_map_returns_although_the_clocks_went_back_between_two_words` shows it.
+The trusted disks hold no trace of the first word, so only a clock can say which came later. For the same reason, a clock that was far ahead at a lost word now outranks any number of later ones.
+
+An invitation that was used under 0.2.0 is freed if its claim is lost. `known_issue_an_invitation_that_was_used_under_0_2_0_stays_used_although_its_claim_was_lost` shows it, by blanking the account's record of its invitation.
+Nothing that is left links that account to its code. The only cure would be to end all invitations of 0.2.0 at `trust-disk`. That was not built, since removing a node that was given up already ends them.

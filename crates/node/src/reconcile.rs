@@ -49,7 +49,7 @@ impl Reconciling {
 impl Node {
     /// As [`Host::trust_disk`](lanternpost_replica::Host::trust_disk), and mends what that can break.
     pub fn trust_disk(&mut self, gone: &[NodeId]) {
-        self.host.trust_disk(gone);
+        self.host.trust_disk(gone, self.clocks.unix_ms(self.now));
         self.reconciling.word = self.running_time.begin_generation(self.now.unix_ms);
         self.reconciling.to_leap.extend(0..self.shard_count());
     }

@@ -206,7 +206,7 @@ pub enum Admin {
     },
     /// Takes the version past any that nodes which were given up may bring back.
     Leap {
-        /// The version when they were given up.
+        /// The version when they were given up, or a higher one that stands for that time.
         seen: u64,
     },
 }

@@ -21,6 +21,9 @@ const ADMIN_TIMEOUT_MS: u64 = 10_000;
 /// How long a node that was given up for dead must stay up before it takes shards again.
 const PROBATION_MS: u64 = 5_000;
 
+/// Far more changes than a map can have in that time.
+const VERSIONS_PER_MS: u64 = 1 << 10;
+
 /// How many maps are remembered, so that a node that returns gets back the shards that it still has.
 const EARLIER_MAPS: usize = 64;
 
@@ -59,8 +62,11 @@ impl<M: Machine> Host<M> {
     }
 
     /// Has the map leap, however long it takes to find a leader.
-    pub(super) fn leap_map(&mut self) {
-        if let Some(seen) = self.cx.map().map(|map| map.version) {
+    ///
+    /// This disk may have missed an earlier leap. The time takes the version past that one too.
+    pub(super) fn leap_map(&mut self, unix_ms: u64) {
+        let by_time = unix_ms.saturating_mul(VERSIONS_PER_MS).min(u64::MAX / 2);
+        if let Some(seen) = self.cx.map().map(|map| map.version.max(by_time)) {
             let token = self.token();
             self.wishes.retain(|_, (request, _)| !matches!(request, Admin::Leap { .. }));
             self.wishes.insert(token.0, (Admin::Leap { seen }, u64::MAX));

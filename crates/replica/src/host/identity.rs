@@ -56,7 +56,7 @@ impl<M: Machine> Host<M> {
     /// Replicas that wait go on from the best log among those that are left, and shards that have
     /// lost their majority go on without it. Both kinds drop their voters on the nodes that are gone.
     /// Give every node the same word.
-    pub fn trust_disk(&mut self, gone: &[NodeId]) {
+    pub fn trust_disk(&mut self, gone: &[NodeId], unix_ms: u64) {
         let gone: BTreeSet<_> = gone.iter().copied().filter(|node| !self.cx.is_up(*node)).collect();
         let overruled: Vec<_> = (self.groups.iter())
             .flat_map(|(shard, group)| {
@@ -74,7 +74,7 @@ impl<M: Machine> Host<M> {
             self.with_group(shard, |group, cx| group.give_up(cx, id));
         }
         self.cx.trust = Some(Trust { gone, until_ms: self.cx.now_ms + TRUST_MS });
-        self.leap_map();
+        self.leap_map(unix_ms);
         self.ask_anew();
     }
 

@@ -129,7 +129,8 @@ fn two_stale_replicas_are_no_majority() {
 fn trusting_an_old_disk_loses_commands() {
     let mut world = roll_back(false);
     world.run(1_000);
-    world.host(2).trust_disk(&[1]);
+    let unix_ms = world.unix_ms();
+    world.host(2).trust_disk(&[1], unix_ms);
     world.run(3_000);
 }
 
@@ -265,7 +266,8 @@ fn a_lost_majority_waits_for_an_operator() {
     world.run(3_000);
     assert_eq!(world.host(3).status().leaderless, 6);
     assert!(world.host(3).status().waiting[0].contains("7 shards have lost most of their disks"));
-    world.host(3).trust_disk(&[]);
+    let unix_ms = world.unix_ms();
+    world.host(3).trust_disk(&[], unix_ms);
     world.settle();
 }
 

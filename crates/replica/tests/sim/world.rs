@@ -189,7 +189,19 @@ impl World {
 
     /// Gives every running node an operator's word.
     pub fn trust_disks(&mut self, gone: &[NodeId]) {
-        self.running().into_iter().for_each(|id| self.input(id, |host| host.trust_disk(gone)));
+        self.trust_disks_at(gone, self.unix_ms());
+    }
+
+    /// The same, when their clocks say `unix_ms`.
+    pub fn trust_disks_at(&mut self, gone: &[NodeId], unix_ms: u64) {
+        for id in self.running() {
+            self.input(id, |host| host.trust_disk(gone, unix_ms));
+        }
+    }
+
+    /// What a wall clock says.
+    pub fn unix_ms(&self) -> u64 {
+        1_800_000_000_000 + self.now_ms
     }
 
     /// Ends a node at once. Each of its writes that is under way is either kept or lost.

@@ -122,7 +122,8 @@ fn an_operators_word_picks_the_best_disk_that_is_left() {
     world.start(2);
     restart_on(&mut world, 1, old);
     assert!(!saves(&mut world));
-    world.host(1).trust_disk(&[3]);
+    let unix_ms = world.unix_ms();
+    world.host(1).trust_disk(&[3], unix_ms);
     world.run(500);
     assert!(is_waiting(&mut world, 1), "it must first catch up from node 2");
     world.trust_disks(&[3]);
@@ -343,8 +344,18 @@ fn resuming_a_node_that_is_down_ends_its_drain_and_then_leaves_the_map_alone() {
 }
 
 #[test]
+fn no_old_map_returns_although_the_trusted_disk_missed_an_earlier_word() {
+    assert_no_old_map_returns(0);
+}
+
+#[test]
 #[should_panic(expected = "an old map has undone a later change")]
-fn known_issue_no_old_map_returns_although_the_trusted_disk_missed_an_earlier_word() {
+fn known_issue_no_old_map_returns_although_the_clocks_went_back_between_two_words() {
+    assert_no_old_map_returns(60_000);
+}
+
+/// Node 3 misses a word, and is then given one, with its clock `behind_ms`.
+fn assert_no_old_map_returns(behind_ms: u64) {
     let mut world = World::serving(1, 3, 2, 3);
     world.load = 0.0;
     world.settle();
@@ -357,7 +368,7 @@ fn known_issue_no_old_map_returns_although_the_trusted_disk_missed_an_earlier_wo
     world.kill(1);
     world.start(3);
     world.run(500);
-    world.trust_disks(&[1, 2]);
+    world.trust_disks_at(&[1, 2], world.unix_ms() - behind_ms);
     world.run(1_000);
     world.host(3).admin(Admin::Reserve(info(4)));
     world.run_until(1_000, |world| world.host(3).map().unwrap().nodes.contains_key(&4));
