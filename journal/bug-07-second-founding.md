@@ -65,3 +65,6 @@ was harmed.
 `cluster token` for the first founder, before the founders had met, wrote over the only token that could found, and then advised using that
 token. It is now kept as `first-token` in the operator's folder, and deleted once that folder has seen the cluster.
 `a_token_that_is_made_again_leaves_the_first_in_the_folder_until_the_founders_have_met` shows it.
+
+A later model review asked whether the open form is beyond any fix. It is so only while a token alone can found a cluster, as the documented set-up has it. The limit on a token's age was the attempt within that set-up, and it narrowed the bug.
+An order from the operator's folder would close it for a copied token, though not for a copied folder. That changes how every cluster is set up, and was not built.

@@ -56,3 +56,5 @@ The product is unchanged. The comparison is too: excusing a device that is not c
 ## What is left
 
 While a cluster is offered far more than it can carry, a device that returns can stay behind for as long as that lasts. It says that it is not current.
+
+No expected-failure test shows that. The delay depends on how much work real processors get through in a second, and we found no count of work at a small size that stands for it.

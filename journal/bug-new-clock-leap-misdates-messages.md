@@ -33,6 +33,9 @@ After such a leap, calls wait until most nodes have been heard. That takes up to
 These are from reading. A reading carries no proof of its age, so readings that are all more than 2 s late still set a node back. A node that hears no majority within 2 s of a leap can still date a call wrongly, and so can
 one that finishes a sign-in which it had begun before the leap.
 
+`known_issue_a_jump_of_the_steady_clock_dates_nothing_although_no_peer_is_heard` now shows the form with no majority, in the pure core. No fix for it was built. By the table above, a node that is alone can't tell which clock to believe,
+so it could only wait for a vote, however long that takes. Its calls would then stop even for shards that could serve them.
+
 ## Attempts to break it
 An independent model tester found that a node whose clock was behind dated sends 2 s early after a freeze, since readings that had waited were set aside only if they put it ahead.
 Now they overrule its clock in neither direction. `a_clock_that_is_behind_is_not_set_by_readings_that_have_waited` shows it.

@@ -188,6 +188,22 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a call would be dated wrongly")]
+    fn known_issue_a_jump_of_the_steady_clock_dates_nothing_although_no_peer_is_heard() {
+        let (mut clocks, start) = (Clocks::default(), Time { steady_ms: 0, unix_ms: 50_000 });
+        clocks.advance(start);
+        clocks.hear(1, start.unix_ms, start);
+        clocks.sweep(start, 3);
+        for ms in (0..=10_000).step_by(100) {
+            let now = Time { steady_ms: 400_000 + ms, unix_ms: start.unix_ms + ms };
+            clocks.advance(now);
+            clocks.sweep(now, 3);
+            let is_right = clocks.unix_ms(now).abs_diff(now.unix_ms) <= TOLERANCE_MS;
+            assert!(clocks.are_in_doubt() || is_right, "a call would be dated wrongly at {ms} ms");
+        }
+    }
+
+    #[test]
     fn the_last_vote_runs_on_once_peers_are_gone() {
         let (mut clocks, start) = (Clocks::default(), Time::default());
         (1..=2).for_each(|peer| clocks.hear(peer, 50_000, start));
