@@ -72,6 +72,8 @@ impl Contact {
                 Ok(report) => node.report = Some(report.clone()),
                 Err(error) => node.error = Some(error),
             }
+            node.is_other_version =
+                matches!(self.answers.get(&info.addr), Some(Err(it)) if it.is::<OtherVersion>());
         }
         let members = self.map.iter().flat_map(|map| map.nodes.values());
         for member in members.filter(|member| member.state != NodeState::Reserved) {
@@ -211,6 +213,19 @@ mod tests {
         assert!(status.contains("upgrade"), "{status}");
         let restore = operator.ensure_stopped(&operator.roster()?, &[]).unwrap_err().to_string();
         assert!(restore.contains("first stop"), "{restore}");
+        Ok(())
+    }
+
+    #[test]
+    fn trust_disk_gives_up_no_node_that_answers_as_another_version() -> Result<()> {
+        let (dir, mut ports) = (tempfile::tempdir()?, crate::Ports::default());
+        let addr = ports.take()?;
+        let plan = Plan { shards: 2, replicas: 1, invitations: false };
+        let (operator, _) = Operator::init(dir.path(), plan, &[format!("a={addr}").parse()?])?;
+        let (roster, answers) = (operator.roster()?, [(addr, Err(anyhow::anyhow!(OtherVersion)))]);
+        let status = Contact::of(answers.into(), &roster).status(&roster);
+        let error = operator.trust_disk(&status, "a").unwrap_err().to_string();
+        assert!(error.contains("a runs another version"), "{error}");
         Ok(())
     }
 

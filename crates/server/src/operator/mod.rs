@@ -325,16 +325,13 @@ impl Operator {
         let roster = self.roster()?;
         let mut ids = Vec::new();
         for name in names {
-            // Version 0.2.0 struck an unused token from the roster alone.
-            let (node, state) = match status.node(name) {
-                Ok(node) => (&node.info, node.state),
-                Err(error) => (roster.struck(name, status.nodes[0].info.id).ok_or(error)?, None),
-            };
-            if state.is_none() {
-                // The map must have a number to refuse it.
-                self.change(&status, Admin::Reserve(node.clone()))?;
+            for (node, state) in to_remove(&status, &roster, name)? {
+                if state.is_none() {
+                    // The map must have a number to refuse it.
+                    self.change(&status, Admin::Reserve(node.clone()))?;
+                }
+                ids.push(node.id);
             }
-            ids.extend((state != Some(NodeState::Removed)).then_some(node.id));
         }
         // A removed node's certificate stops counting, so it must hold nothing by then.
         ids.iter().try_for_each(|id| self.set(&status, *id, NodeState::Draining))?;
@@ -406,6 +403,26 @@ fn lock(dir: &Path) -> Result<File> {
     folder.with_context(|| format!("can't lock {}", dir.display()))
 }
 
+/// The newest node of this name, with its state. If that is gone, every other that the map has not
+/// removed, since version 0.2.0 struck an unused token from the roster alone.
+fn to_remove<'a>(
+    status: &'a ClusterStatus,
+    roster: &'a Roster,
+    name: &str,
+) -> Result<Vec<(&'a NodeInfo, Option<NodeState>)>> {
+    let named = roster.named(name, status.nodes[0].info.id);
+    match status.node(name) {
+        Ok(node) if node.state != Some(NodeState::Removed) => {
+            return Ok(vec![(&node.info, node.state)]);
+        }
+        Err(error) if named.is_empty() => return Err(error),
+        _ => {}
+    }
+    let state = |id| status.nodes.iter().find(|node| node.info.id == id)?.state;
+    let named = named.into_iter().map(|node| (node, state(node.id)));
+    Ok(named.filter(|(_, state)| *state != Some(NodeState::Removed)).collect())
+}
+
 fn joined(status: &ClusterStatus, name: &str) -> Result<NodeId> {
     let node = status.node(name)?;
     ensure!(node.is_in_cluster(), "{name} is not in the cluster");
@@ -415,6 +432,29 @@ fn joined(status: &ClusterStatus, name: &str) -> Result<NodeId> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_removal_reaches_every_token_of_its_name_that_0_2_0_struck() {
+        let plan = Plan { shards: 1, replicas: 1, invitations: false };
+        let mut roster = Roster::new(plan, &["a=127.0.0.1:1".parse().unwrap()]).unwrap();
+        let founder = roster.current().next().unwrap().clone();
+        let [_, later] = [(); 2].map(|()| {
+            let node = roster.add(&"b=127.0.0.1:2".parse().unwrap()).unwrap();
+            roster.removed.insert(node.id);
+            node
+        });
+        let (active, removed) = (Some(NodeState::Active), Some(NodeState::Removed));
+        for (state, expected) in [(None, &[2, 3][..]), (removed, &[2]), (active, &[3])] {
+            let shown =
+                [(&founder, active), (&later, state)].into_iter().filter(|it| it.1.is_some());
+            let nodes =
+                shown.map(|(it, state)| (it.id, NodeStatus { state, ..status::unasked_node(it) }));
+            let status = ClusterStatus::of(1, None, nodes.collect());
+            let found = to_remove(&status, &roster, "b").unwrap();
+            assert_eq!(Vec::from_iter(found.iter().map(|it| it.0.id)), expected);
+            assert!(to_remove(&status, &roster, "c").is_err());
+        }
+    }
 
     #[test]
     fn sites_parse_or_name_their_fault() {

@@ -88,9 +88,9 @@ impl Roster {
         Ok(node)
     }
 
-    /// The last node of this name, unless it is from before the cluster's `first` founder.
-    pub fn struck(&self, name: &str, first: NodeId) -> Option<&NodeInfo> {
-        self.nodes.iter().rfind(|node| node.name == name && node.id > first)
+    /// The nodes of this name, but for those from before the cluster's `first` founder.
+    pub fn named(&self, name: &str, first: NodeId) -> Vec<&NodeInfo> {
+        self.nodes.iter().filter(|node| node.name == name && node.id > first).collect()
     }
 
     pub fn add(&mut self, site: &Site) -> Result<NodeInfo> {
@@ -159,6 +159,9 @@ impl Roster {
         self.nodes.sort_by_key(|node| node.id);
         let removed = map.nodes.iter().filter(|(_, member)| member.state == NodeState::Removed);
         self.removed.extend(removed.map(|(id, _)| *id));
+        // Disks that are put back can undo a removal. A map that only lags is corrected by the next.
+        let is_out = |state| matches!(state, NodeState::Removed | NodeState::Reserved);
+        self.removed.retain(|id| map.nodes.get(id).is_none_or(|member| is_out(member.state)));
     }
 }
 
@@ -186,6 +189,28 @@ mod tests {
         let (nodes, keepers, placement) = (Default::default(), Vec::new(), vec![Vec::new(); 4]);
         roster.follow(&ClusterMap { version: 1, era: 0, replicas: 1, nodes, placement, keepers });
         assert_eq!(roster.plan.shards, 4);
+    }
+
+    #[test]
+    fn a_node_is_asked_again_if_the_cluster_has_lost_its_removal() {
+        let plan = Plan { shards: 1, replicas: 1, invitations: false };
+        let mut roster = Roster::new(plan, &["a=127.0.0.1:1".parse().unwrap()]).unwrap();
+        let info = roster.nodes[0].clone();
+        let (removed, active) = ((NodeState::Removed, 0), (NodeState::Active, 1));
+        for (state, listed) in [removed, (NodeState::Reserved, 0), active, removed] {
+            let nodes =
+                [(info.id, lanternpost_replica::Member { info: info.clone(), state })].into();
+            let (keepers, placement) = (Vec::new(), vec![Vec::new()]);
+            roster.follow(&ClusterMap {
+                version: 1,
+                era: 0,
+                replicas: 1,
+                nodes,
+                placement,
+                keepers,
+            });
+            assert_eq!(roster.listed().count(), listed, "{state:?}");
+        }
     }
 
     #[test]

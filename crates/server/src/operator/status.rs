@@ -61,6 +61,9 @@ pub struct NodeStatus {
     pub report: Option<Report>,
     /// Why it doesn't answer.
     pub error: Option<String>,
+    /// Whether it has answered, but as another version.
+    #[serde(skip)]
+    pub(super) is_other_version: bool,
 }
 
 impl NodeStatus {
@@ -116,6 +119,7 @@ pub(super) fn unasked_node(info: &NodeInfo) -> NodeStatus {
         slow: None,
         report: None,
         error: None,
+        is_other_version: false,
     }
 }
 

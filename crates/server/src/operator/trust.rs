@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use lanternpost_replica::Liveness;
 
 use super::{ClusterStatus, NodeStatus, ORDER_TIMEOUT, Operator};
@@ -18,7 +18,8 @@ impl ClusterStatus {
             let mut reports = self.nodes.iter().flat_map(|node| &node.report);
             reports.any(|report| report.status.peers.contains(&(id, Liveness::Up)))
         };
-        self.nodes.iter().filter(move |node| node.report.is_none() && !is_heard(node.info.id))
+        let silent = self.nodes.iter().filter(|it| it.report.is_none() && !it.is_other_version);
+        silent.filter(move |node| !is_heard(node.info.id))
     }
 
     /// What an operator should know before trusting the disks, a line at a time.
@@ -55,6 +56,13 @@ impl Operator {
 
     /// The same for one node's replicas alone, without the wait.
     pub fn trust_disk(&self, status: &ClusterStatus, name: &str) -> Result<()> {
+        if let Some(node) = status.nodes.iter().find(|node| node.is_other_version) {
+            bail!(
+                "{} runs another version, and may be saving messages, so nothing was changed. \
+                 Upgrade it, or stop it to give it up",
+                node.info.name
+            );
+        }
         let order = Order::TrustDisk(status.gone().map(|node| node.info.id).collect());
         self.call(&status.node(name)?.info.addr, ORDER_TIMEOUT)?.ask(&order).map(drop)
     }
