@@ -192,6 +192,23 @@ fn a_sole_voter_that_has_had_fellows_since_does_not_go_on_alone() {
 }
 
 #[test]
+#[should_panic(expected = "a disk from before the cluster grew leads alone")]
+fn known_issue_a_sole_founder_that_reboots_on_a_disk_from_before_it_had_fellows_waits() {
+    let mut world = World::serving(1, 1, 4, 3);
+    world.load = 0.0;
+    world.run(500);
+    let old = world.node(1).disk.copy();
+    (2..=3).for_each(|id| world.start(id));
+    world.run_until(2_000, |world| world.host(1).map().is_some_and(|map| map.nodes.len() == 3));
+    world.settle();
+    partition(&mut world, &[1]);
+    reboot_on(&mut world, 1, old);
+    world.run(2_000);
+    let leads = world.host(1).status().shards.iter().any(|shard| shard.role == Role::Leader);
+    assert!(!leads, "a disk from before the cluster grew leads alone");
+}
+
+#[test]
 fn empty_disks_found_no_second_cluster() {
     // Either the counter or the node's own record is enough.
     for outside in [Outside::clone as fn(&Outside) -> Outside, Outside::rebooted] {
