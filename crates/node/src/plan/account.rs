@@ -40,7 +40,7 @@ pub(crate) fn sign_up(sign_up: SignUp, config: &Config, retired: &Retired, now_m
         let used = Denial::InvitationTerms("has been used".into());
         vacate(invitation.clone(), account, used, move || {
             vacate(Some(name.clone()), account, Denial::NameTaken, move || {
-                all(invitation.map(claim).into_iter().collect(), move |_| {
+                take(invitation.map(claim).into_iter().collect(), move || {
                     create(Command::Claim { claim: name, account }, fact, secrets, receipt)
                 })
             })
@@ -65,13 +65,27 @@ pub(crate) fn revoke(id: Hash) -> Planned {
 
 fn create(take_name: Command, fact: Fact, secrets: FactSecrets, receipt: Receipt) -> Planned {
     let account = fact.account();
+    let is_new = matches!(take_name, Command::Claim { .. });
     let recovery = Claim::recovery_in(&fact).map(|claim| Command::Claim { claim, account });
     let claims = [take_name].into_iter().chain(recovery);
     let invited = Some(receipt.1.clone()).filter(|code| !code.is_empty());
     let invited = invited.map(|code| Command::Invited { account, code });
     let claims = claims.chain(invited).map(Step::Do).collect();
     let create = Step::Do(Command::Create { account, fact: fact.into(), secrets: secrets.into() });
-    all(claims, move |_| create.then(move |_| Ok(Plan::Answer(Answer::Receipt(receipt)))))
+    let create = move || create.then(move |_| Ok(Plan::Answer(Answer::Receipt(receipt))));
+    if is_new { take(claims, create) } else { all(claims, |_| create()) }
+}
+
+/// Makes claims that [`vacate`] has just found free. A sign-up that took one in between may never
+/// finish, so the device is to ask again, and that look tells.
+fn take(claims: Vec<Step>, then: impl FnOnce() -> Planned + Send + 'static) -> Planned {
+    each(claims, |results| match results.into_iter().find_map(Result::err) {
+        Some(Failure::Denied(Denial::NameTaken | Denial::InvitationTerms(_))) => {
+            Err(Failure::Unknown)
+        }
+        Some(failure) => Err(failure),
+        None => then(),
+    })
 }
 
 /// S8. An account that was lost whole needs no second invitation. Soon after the restore it also
