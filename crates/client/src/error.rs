@@ -18,7 +18,9 @@ pub enum Error {
     #[error("this device has no account yet; sign up, link it, or recover an account")]
     NoAccount,
     /// The device has asked to join an account, and has not been added yet.
-    #[error("this device has not been approved yet; approve its code on a device of the account")]
+    #[error(
+        "this device has not been approved yet, or a restore has lost the approval; approve its code on a device of the account, or sync the one that did"
+    )]
     NotApproved,
     /// The device already belongs to an account.
     #[error("this device already belongs to an account; use another home for a second one")]

@@ -420,3 +420,38 @@ fn known_issue_an_approval_that_began_before_its_code_was_given_up_adds_no_devic
     let is_added = matches!(signed, Ok(Reply::Change(ChangeStatus::Done)));
     assert!(!is_added, "a device that will never act was added");
 }
+
+/// A restore loses an approval before the new device has connected. Returns the approver, which is
+/// off, the new device, and how its sync ends.
+fn lose_an_approval() -> (World, Who, Who, Result<Reply, Error>) {
+    let (mut world, [ada], _) = ada_with(31);
+    let backup = world.back_up();
+    let (phone, code) = world.offer("ada");
+    world.crash(phone);
+    assert_eq!(world.change(&[ada], Command::Approve { code }), ChangeStatus::Done);
+    world.crash(ada);
+    world.restore(&backup);
+    world.run_for(10_000);
+    world.restart(phone);
+    let synced = world.call(phone, Command::Sync);
+    (world, ada, phone, synced)
+}
+
+#[test]
+fn a_device_whose_approval_was_lost_names_the_restore_and_joins_once_the_approver_syncs() {
+    let (mut world, ada, phone, synced) = lose_an_approval();
+    let why = synced.unwrap_err().to_string();
+    assert!(why.contains("a restore has lost the approval"), "{why}");
+    world.restart(ada);
+    world.sync(ada);
+    assert_agree(&mut world, &[ada, phone]);
+}
+
+/// `watch` ends on this error, and waits on those of an outage.
+#[test]
+#[should_panic(expected = "it is taken for a device that was never approved")]
+fn known_issue_a_device_whose_approval_was_lost_waits_for_it() {
+    let (.., synced) = lose_an_approval();
+    let is_denied = matches!(synced, Err(Error::NotApproved));
+    assert!(!is_denied, "it is taken for a device that was never approved");
+}
