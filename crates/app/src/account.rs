@@ -30,6 +30,10 @@ impl App {
             invitation,
         };
         let made = ask!(self.device, Ask::SignUp(request), Reply::SignedUp(made) => made).await?;
+        // A lost account has returned, and its shares are the ones that the user has.
+        if made.shares.is_empty() {
+            return self.status(out).await;
+        }
         self.show_shares(made.shares, &shares, out).await
     }
 

@@ -279,7 +279,8 @@ pub struct SignedUp {
     pub account: AccountId,
     /// This device.
     pub device: DeviceId,
-    /// The recovery shares, as words. The device keeps no copy.
+    /// The recovery shares, as words. The device keeps no copy. There are none if the sign-up has
+    /// brought back a lost account, whose shares were handed out before.
     pub shares: Vec<String>,
 }
 

@@ -1,12 +1,12 @@
 //! Who can make an account, after a restore and with what is on a removed node's disk.
 
-use lanternpost_client::{Command, Error, SignUp};
+use lanternpost_client::{Command, Error, Reply, SignUp};
 use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, HolderKeys};
 use lanternpost_replica::Admin;
 use lanternpost_sim::{Frame, Setup, Verdict, Who, World};
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
-use lanternpost_wire::{LostFact, Receipt, Request};
+use lanternpost_wire::{Answer, FromNode, LostFact, Receipt, Request};
 
 /// The key that the simulator's nodes share.
 const KEY: [u8; 32] = [7; 32];
@@ -178,4 +178,138 @@ fn known_issue_an_old_nodes_receipt_makes_no_account_after_a_restore() {
     world.restore(&backup);
     world.run_for(10_000);
     assert!(!forges_an_account(&mut world, "eve", ""), "an old node's key made an account");
+}
+
+/// Makes an account whose devices get no receipts, as from version 0.2.0, and switches them off.
+fn without_receipts(world: &mut World) -> [Who; 2] {
+    world.filter(|_, frame| {
+        if let Frame::Down(FromNode::Answer { result: Ok(Answer::Facts(page)), .. }, _) = frame {
+            page.receipts.clear();
+        }
+        Verdict::Pass
+    });
+    let code = world.invite();
+    let ada = sign_up(world, "ada", &code).expect("the code is good");
+    let laptop = world.link(&[ada]);
+    // The new cache lacks the receipt that answered the sign-up.
+    world.rebuild(ada);
+    [ada, laptop].into_iter().for_each(|who| world.sync(who));
+    [ada, laptop].into_iter().for_each(|who| world.crash(who));
+    world.release();
+    [ada, laptop]
+}
+
+fn repeat_sign_up(world: &mut World, who: Who, code: &str) -> Result<Reply, Error> {
+    let invitation = Some(code.to_owned());
+    world.call(who, Command::SignUp(SignUp { invitation, ..SignUp::new("ada", "") }))
+}
+
+#[test]
+fn an_account_with_no_receipt_gets_one_at_its_next_sign_in_and_returns() {
+    for device in 0..2 {
+        let mut world = cluster();
+        let backup = world.back_up();
+        let who = without_receipts(&mut world)[device];
+        world.restart(who);
+        world.sync(who);
+        world.crash(who);
+        world.restore(&backup);
+        assert_returns(&mut world, who);
+    }
+}
+
+#[test]
+fn a_lost_account_with_no_receipt_returns_with_an_invitation() {
+    for device in 0..2 {
+        let mut world = cluster();
+        let backup = world.back_up();
+        let devices = without_receipts(&mut world);
+        let who = devices[device];
+        world.restore(&backup);
+        world.run_for(10_000);
+        world.restart(who);
+        for refused in [world.call(who, Command::Sync), repeat_sign_up(&mut world, who, "none")] {
+            let error = refused.unwrap_err();
+            assert!(matches!(&error, Error::AccountLost(why) if why.contains("--invitation")));
+        }
+        world.crash(who);
+        world.restart(who);
+        let code = world.invite();
+        let Reply::SignedUp(back) = repeat_sign_up(&mut world, who, &code).unwrap() else {
+            panic!("another reply")
+        };
+        assert!(back.shares.is_empty());
+        world.sync(who);
+        assert_returns(&mut world, devices[1 - device]);
+        assert_refused(sign_up(&mut world, "bob", &code), "has been used");
+    }
+}
+
+#[test]
+fn a_repeated_sign_up_spends_no_invitation_on_an_account_that_is_not_lost() {
+    let mut world = cluster();
+    let [ada, _] = without_receipts(&mut world);
+    world.restart(ada);
+    let code = world.invite();
+    assert_eq!(repeat_sign_up(&mut world, ada, &code).unwrap_err(), Error::HasAccount);
+    sign_up(&mut world, "bob", &code).unwrap();
+}
+
+/// Syncs a home that holds its lost first fact without the seals, as the sign-up of version 0.2.0 left it.
+fn sync_unused_home() -> Result<Reply, Error> {
+    let mut world = World::new(1, 3);
+    let backup = world.back_up();
+    let (ada, _) = world.sign_up("ada");
+    world.filter(|_, frame| match frame {
+        Frame::Down(_, Some(Request::Secrets(_))) => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    world.crash(ada);
+    world.storage(ada).clear_cache();
+    world.restart(ada);
+    world.run_for(2_000);
+    world.crash(ada);
+    world.restore(&backup);
+    world.release();
+    world.run_for(10_000);
+    world.restart(ada);
+    world.call(ada, Command::Sync)
+}
+
+#[test]
+fn a_home_that_cannot_give_its_account_back_says_so() {
+    let error = sync_unused_home().unwrap_err();
+    assert!(matches!(&error, Error::AccountLost(why) if why.contains("a new home")), "{error}");
+}
+
+#[test]
+#[should_panic(expected = "the account does not return")]
+fn known_issue_a_lost_account_returns_from_a_home_that_only_signed_up_under_0_2_0() {
+    assert!(sync_unused_home().is_ok(), "the account does not return");
+}
+
+#[test]
+fn sign_ups_that_cross_are_refused_only_for_what_an_account_has() {
+    for seed in 0..40 {
+        let mut world = World::with(seed, Setup { invitations: true, ..Setup::default() });
+        let codes = [world.invite(), world.invite()];
+        let asked = [("ada", 0), ("bob", 0), ("ada", 1)];
+        let tickets = asked.map(|(name, code)| {
+            let (who, invitation) = (world.add_device(), Some(codes[code].clone()));
+            world.start(who, Command::SignUp(SignUp { invitation, ..SignUp::new(name, "") }))
+        });
+        let ended = tickets.map(|ticket| world.finish(ticket).err());
+        let made = || asked.iter().zip(&ended).filter(|(_, error)| error.is_none());
+        for ((name, code), error) in asked.iter().zip(&ended) {
+            let is_true = match error {
+                None => true,
+                Some(Error::NameTaken(_)) => made().any(|(made, _)| made.0 == *name),
+                Some(error) => {
+                    error.to_string().contains("has been used")
+                        && made().any(|(made, _)| made.1 == *code)
+                }
+            };
+            assert!(is_true, "seed {seed}: {ended:?}");
+        }
+    }
 }

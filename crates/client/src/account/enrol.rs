@@ -7,10 +7,10 @@ use lanternpost_wire::{self as wire, Answer, Denial, Facts, Request};
 use rand::RngExt;
 
 use super::code::{LinkCode, Note, Offer, checked_label};
-use super::declined;
-use super::flow::{Env, Flow, call, done, sleep, synced, try_call, unexpected, when};
+use super::flow::{Env, Flow, call, done, sleep, try_call, unexpected, when};
 use super::profile::Stage;
 use super::submit::whole_key;
+use super::{declined, give_back};
 use crate::contacts::canonical_name;
 use crate::storage::{Key, Table};
 use crate::{CommandId, Error, Linking, Quorum, Reply, SignUp, SignedUp};
@@ -42,7 +42,14 @@ pub(super) fn sign_up(env: &mut Env<'_>, request: SignUp) -> Flow {
     let (name, quorum) = (canonical_name(&request.name)?, request.recovery);
     let full = match &env.own.profile.stage {
         Stage::Member { name: own, .. } if *own == name => {
-            return synced(move |env| hand_out_shares(env, quorum));
+            return give_back::with_invitation(
+                env,
+                request.invitation,
+                move |env, has_returned| match hand_out_shares(env, quorum) {
+                    Err(Error::HasAccount) if has_returned => signed_up(env, Vec::new()),
+                    handed_out => handed_out,
+                },
+            );
         }
         Stage::Member { .. } => return Err(Error::HasAccount),
         Stage::SigningUp(full) if full.fact.name() == Some(&name) => (**full).clone(),
@@ -234,6 +241,10 @@ fn hand_out_shares(env: &mut Env<'_>, quorum: Quorum) -> Flow {
         shares = secret.and_then(split).map_err(Error::invalid)?;
         env.cx.db.put(Table::Unshown.key(), &shares);
     }
+    signed_up(env, shares)
+}
+
+fn signed_up(env: &Env<'_>, shares: Vec<String>) -> Flow {
     done(Reply::SignedUp(SignedUp {
         account: env.cx.me().account,
         device: env.cx.me().device,

@@ -1,15 +1,16 @@
 //! Giving a restored cluster the facts that it has lost (S8).
 
-use lanternpost_identity::{Fact, FactId, FactSecrets, FullFact, Journal};
+use lanternpost_identity::{AccountId, Fact, FactId, FactSecrets, FullFact, Journal};
 use lanternpost_wire::limits::{MAX_SECRETS_ASKED, MAX_SUBMITTED_FACTS};
 use lanternpost_wire::{Answer, Denial, Facts, LostFact, Request, SignUp};
 
+use super::Tag;
 use super::acting::View;
-use super::flow::{Env, Flow, call, done, sleep, synced, try_call, unexpected};
+use super::flow::{Env, Flow, call, done, sleep, synced, try_call, unexpected, when};
 use super::submit::whole_key;
 use super::upkeep::RESUBMIT_PAUSE_MS;
 use crate::storage::Table;
-use crate::{Ctx, Error, Event, Reply, Warning};
+use crate::{Ctx, Error, Event, Lost, Reply, Warning, ctx};
 
 /// How many of the latest facts are offered again even though the cluster seems to have them.
 const NEWER_FACTS: usize = 64;
@@ -40,7 +41,76 @@ pub(super) fn resubmit_latest(
     let count = REJOIN_FACTS << env.own.rejoins.min(16);
     let latest = journal.ids().skip(1).rev().take(count).filter_map(|id| held(env, id));
     let first = journal.ids().next().and_then(|id| env.cx.db.get(&whole_key(id)));
+    if first.is_none() && journal.len() == 1 {
+        return check_unused_account(journal, then);
+    }
     resubmit_each(env, latest.chain(first).collect(), then)
+}
+
+/// The sign-up of version 0.2.0 kept none of the seals, so a home that ran nothing else has nothing
+/// to give back. A replica that is behind may have denied the sign-in, but not a name's lookup.
+fn check_unused_account(
+    journal: &Journal,
+    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
+) -> Flow {
+    let account = journal.account();
+    try_call(Request::FindName(journal.name().to_owned()), move |env, owner| {
+        if owner == Err(Denial::NoSuchAccount)
+            || matches!(owner, Ok(Answer::Account(owner)) if owner != account)
+        {
+            let why = "this home holds too little of the account to bring it back; sign up again in a new home";
+            report_loss(env, Error::AccountLost(why.into()));
+        }
+        then(env)
+    })
+}
+
+/// Version 0.2.0 gave no receipts, and a fact is not fetched twice. The first fact's receipt is
+/// what lets a lost account return without an invitation.
+pub(super) fn fetch_first_receipt(cx: &mut Ctx, account: AccountId) {
+    if cx.fact_cursor(account) > 0 && cx.receipt(FactId(account.0)).is_none() {
+        let request = Request::Facts { account, after: 0 };
+        cx.session.call(cx.now_ms, ctx::Tag::Account(Tag::Receipt), request);
+    }
+}
+
+/// After a failure, the next sign-in asks again.
+pub(super) fn keep_first_receipt(cx: &mut Ctx, answer: Result<Answer, Lost>) {
+    let (Ok(Answer::Facts(page)), Some(me)) = (answer, cx.member()) else { return };
+    let first = FactId(me.account.0);
+    if let Some((_, receipt)) = page.receipts.into_iter().find(|(fact, _)| *fact == first) {
+        cx.keep_receipt(first, receipt);
+    }
+}
+
+/// Spends `invitation` on this home's account, if that is lost and has no receipt to return with.
+/// `then` learns whether it was, once the device has synced.
+pub(super) fn with_invitation(
+    env: &mut Env<'_>,
+    invitation: Option<String>,
+    then: impl FnOnce(&mut Env<'_>, bool) -> Flow + Send + 'static,
+) -> Flow {
+    let first = FactId(env.cx.me().account.0);
+    let is_needed = invitation.is_some() && env.cx.receipt(first).is_none();
+    let whole = is_needed.then(|| env.cx.db.get(&whole_key(first))).flatten();
+    let Some(FullFact { fact, secrets }) = whole else { return synced(|env| then(env, false)) };
+    let round = env.own.want_round();
+    let has_synced = move |env: &Env<'_>| env.own.has_synced(round) || env.cx.standing.out;
+    let give_back = move |env: &mut Env<'_>| {
+        if env.cx.standing.lost.is_none() {
+            return synced(|env| then(env, false));
+        }
+        let request = Request::SignUp(Box::new(SignUp { fact, secrets, invitation }));
+        try_call(request, move |env, answer| {
+            let Answer::Receipt(receipt) = answer.map_err(loss)? else { return Err(unexpected()) };
+            env.cx.keep_receipt(first, receipt);
+            env.own.hurry();
+            // The sign-in ends the loss, once the facts that added this device are back too.
+            let is_back = |env: &Env<'_>| env.cx.standing.lost.is_none();
+            when(is_back, |_| synced(|env| then(env, true)))
+        })
+    };
+    when(move |env| has_synced(env) || env.cx.standing.lost.is_some(), give_back)
 }
 
 /// A fact with as much as this device has of its secrets.
@@ -183,7 +253,7 @@ fn resubmit_each(
             resubmit_merged(env, full, due, then)
         }
         Err(denial) if is_first => {
-            report_loss(env, denial);
+            report_loss(env, loss(denial));
             sleep(0, then)
         }
         _ => {
@@ -205,12 +275,20 @@ fn without_receipts(env: &Env<'_>, facts: Vec<(Fact, FactSecrets)>) -> Request {
     }
 }
 
-/// The account's first fact was refused, so nothing else can come back. The device keeps trying.
-fn report_loss(env: &mut Env<'_>, denial: Denial) {
-    let lost = Error::AccountLost(match denial {
+/// What it means that the account's first fact was refused.
+fn loss(denial: Denial) -> Error {
+    Error::AccountLost(match denial {
         Denial::NameTaken => "another account has taken its name since; this device keeps its messages, so sign up under another name in a new home, and tell your contacts".into(),
+        Denial::Invitation => "it needs a valid invitation; ask the cluster's operator for one, and repeat the sign-up in this home with --invitation".into(),
         denial => denial.to_string(),
-    });
+    })
+}
+
+/// Nothing else can come back without the first fact. The device keeps trying, and a sign-in ends it.
+fn report_loss(env: &mut Env<'_>, lost: Error) {
+    if env.own.is_signed_in() {
+        return;
+    }
     if env.cx.standing.lost.replace(lost.clone()).is_none() {
         env.cx.emit(Event::Warning(Warning::Failed(lost)));
     }

@@ -226,6 +226,10 @@ impl Own {
         cx.standing.out && self.role.is_some_and(|role| role != Role::Out)
     }
 
+    pub(super) fn is_signed_in(&self) -> bool {
+        self.role.is_some()
+    }
+
     pub(super) fn looks_unreachable(&self, cx: &Ctx) -> bool {
         cx.session.link().is_none() || self.failures > 0
     }
@@ -440,6 +444,9 @@ impl Own {
         }
         if welcome.role == Role::Member {
             cx.session.signed_in(cx.now_ms, welcome.home);
+        }
+        if welcome.role == Role::Member {
+            super::give_back::fetch_first_receipt(cx, account);
         }
         self.vouched = welcome.current;
         // A removal may have overtaken the count.
