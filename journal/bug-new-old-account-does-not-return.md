@@ -29,6 +29,10 @@ In the second form, commands now end at once, name the restore, and say to sign 
 because a replica that is behind can deny a sign-in. No loss is reported while the device is signed in, since a late denial could
 otherwise outlast the sign-in that ends it.
 
+The first version read the receipt at each sign-in, and `stored_data_of_every_format_still_opens` failed. Its fixture from an early build of 0.3.0
+holds receipts in a layout that has since changed. The sign-in now only looks whether there is one. By reading, such a home still reports a damaged
+record when a restore makes it read one, as it did before. No released version wrote that layout.
+
 ## What stays open
 
 In the second form the account does not return. This was only reasoned, and nothing was built. The first fact commits to the hash of its

@@ -19,6 +19,10 @@ impl Ctx {
         self.db.put(key(fact), &(receipt, self.era()));
     }
 
+    pub(crate) fn has_receipt(&self, fact: FactId) -> bool {
+        self.db.get::<()>(&key(fact)).is_some()
+    }
+
     pub(crate) fn receipt(&self, fact: FactId) -> Option<Receipt> {
         self.db.get::<(Receipt, u64)>(&key(fact)).map(|(receipt, _)| receipt)
     }

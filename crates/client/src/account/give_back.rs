@@ -68,7 +68,7 @@ fn check_unused_account(
 /// Version 0.2.0 gave no receipts, and a fact is not fetched twice. The first fact's receipt is
 /// what lets a lost account return without an invitation.
 pub(super) fn fetch_first_receipt(cx: &mut Ctx, account: AccountId) {
-    if cx.fact_cursor(account) > 0 && cx.receipt(FactId(account.0)).is_none() {
+    if cx.fact_cursor(account) > 0 && !cx.has_receipt(FactId(account.0)) {
         let request = Request::Facts { account, after: 0 };
         cx.session.call(cx.now_ms, ctx::Tag::Account(Tag::Receipt), request);
     }
@@ -91,7 +91,7 @@ pub(super) fn with_invitation(
     then: impl FnOnce(&mut Env<'_>, bool) -> Flow + Send + 'static,
 ) -> Flow {
     let first = FactId(env.cx.me().account.0);
-    let is_needed = invitation.is_some() && env.cx.receipt(first).is_none();
+    let is_needed = invitation.is_some() && !env.cx.has_receipt(first);
     let whole = is_needed.then(|| env.cx.db.get(&whole_key(first))).flatten();
     let Some(FullFact { fact, secrets }) = whole else { return synced(|env| then(env, false)) };
     let round = env.own.want_round();
