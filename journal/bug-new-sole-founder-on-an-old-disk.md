@@ -7,9 +7,21 @@ It called 11 and 12 messages saved in two runs, and those were lost. With the ot
 ## The cause
 After a reboot, a sole voter waits until it has heard every node in its map. That map names no other node.
 
-## Still open
-`known_issue_a_sole_founder_that_reboots_on_a_disk_from_before_it_had_fellows_waits` shows it. We only reasoned, and built no fix.
+## The fix
+Once a node's disk knows of another node, the file `joined` beside its settings says so, before any peer hears of that write. After a reboot, a disk that knows of no other node,
+beside that note, is an old one. The node then acts as it does when its counter shows the same: it waits for its fellows, or for `cluster trust-disk`.
 
+The first version left the map out of that test. It would then have called old every disk of 0.2.0 that an operator had gone back to after a trial of the upgrade, since those know of no incarnations. That was seen by reading.
+
+## The tests
+`a_sole_founder_that_reboots_on_a_disk_from_before_it_had_fellows_waits` was expected to fail until then. `a_sole_founder_whose_old_disk_was_trusted_needs_no_second_word` shows that the wait ends for good,
+and `a_folder_remembers_across_reboots_that_its_node_has_had_fellows` covers the file. The case was staged again on real processes. It lost three saved messages without the fix, and with it the node saved none while it was alone.
+
+## What it cost
+Each node writes one more small file, once. The counter in shared memory has one more byte.
+
+## What is left
 If the whole machine is put back, it holds exactly what a cluster of one holds after a power cut, and that must serve without an operator. So no fix is possible for that form.
-If only the data folder is put back, a note beside the node's settings could say that it has had fellows. That would be a new stored file, and a new reason for a replica to wait, which must end when a cluster shrinks to one node again.
-It remains to be tried.
+`known_issue_a_sole_founder_whose_whole_machine_is_from_before_it_had_fellows_waits` shows it.
+
+The note also does not help a disk that was already found to be old while its cluster had one node. Otherwise an operator who had trusted it would have to do so after every reboot.

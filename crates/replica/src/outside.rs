@@ -18,6 +18,8 @@ pub struct Outside {
     pub authority: u64,
     /// The node has been in a cluster, as it has once its counter has been written on any machine.
     pub has_joined: bool,
+    /// Its disk has known of another node, so one that knows of none is an old one.
+    pub has_had_fellows: bool,
     /// Its cluster is a restored one, so it founds only from a backup.
     pub needs_backup: bool,
     /// How long it waits before founding, so that a cluster that it already has can find it.
@@ -28,7 +30,9 @@ impl Outside {
     /// The same node after a reboot, or on another machine, with its counter in memory.
     pub fn rebooted(&self) -> Self {
         let has_joined = self.has_joined || !self.counter.read().is_empty();
-        Self { has_joined, counter: Self::default().counter, ..*self }
+        let has_had_fellows =
+            self.has_had_fellows || Count::read(&*self.counter).is_some_and(|it| it.has_fellows);
+        Self { has_joined, has_had_fellows, counter: Self::default().counter, ..*self }
     }
 }
 
@@ -38,6 +42,7 @@ impl Default for Outside {
             counter: Arc::new(Mutex::new(Vec::new())),
             authority: 0,
             has_joined: false,
+            has_had_fellows: false,
             needs_backup: false,
             found_after_ms: 0,
         }
@@ -53,6 +58,8 @@ pub trait Counter: Send + Sync {
     fn read(&self) -> Vec<u8>;
     /// Replaces the bytes, all at once.
     fn write(&self, bytes: &[u8]) -> io::Result<()>;
+    /// Keeps [`Outside::has_had_fellows`] for after a reboot. It is called at every later write too.
+    fn note_fellows(&self) {}
 }
 
 impl Counter for Mutex<Vec<u8>> {
@@ -73,6 +80,8 @@ pub(crate) struct Count {
     pub mark: Mark,
     /// The last run to start. It may have made one write more than was counted.
     pub run: u32,
+    /// The disk knows of another node.
+    pub has_fellows: bool,
 }
 
 impl Count {
@@ -81,6 +90,9 @@ impl Count {
     }
 
     pub(crate) fn write(&self, counter: &dyn Counter) -> Result<(), DiskError> {
+        if self.has_fellows {
+            counter.note_fellows();
+        }
         counter
             .write(&stored::encode(self))
             .map_err(|error| DiskError::Failed(format!("its writes can't be counted: {error}")))
@@ -116,7 +128,7 @@ mod tests {
         let incarnation = Incarnation::default().next(1, 7);
         let mark = |run, writes| Mark { disk: 1, run, writes };
         // Run 8 has started from what run 7 left, and has yet to count a write.
-        let count = Count { incarnation, mark: mark(7, 100), run: 8 };
+        let count = Count { incarnation, mark: mark(7, 100), run: 8, has_fellows: false };
         assert!(count.is_met_by(incarnation, mark(7, 100)));
         assert!(count.is_met_by(incarnation, mark(8, 101)));
         assert!(!count.is_met_by(incarnation, mark(7, 99)));

@@ -1,5 +1,5 @@
 //! What a node keeps outside its data folder: the count of its writes, in the machine's shared
-//! memory, and beside its settings a note that it has been in a cluster.
+//! memory, and beside its settings a note that it has been in a cluster, alone or not.
 
 use std::fs::{self, File};
 use std::io;
@@ -25,6 +25,8 @@ const JOINED: &str = "joined";
 const SHELVED: &str = "counter";
 const JOINED_TEXT: &str =
     "This node has been in a cluster, so it founds no other, even with an empty data folder.\n";
+const FELLOWS_TEXT: &str =
+    "It has met other nodes, so a data folder that knows of none is an old one.\n";
 /// Several of the pauses between two dials of a peer.
 const FOUND_AFTER_MS: u64 = 500;
 /// More than any count takes.
@@ -35,6 +37,15 @@ struct SharedMemory {
     file: Option<File>,
     joined: PathBuf,
     note_joining: Once,
+    note_fellows: Once,
+}
+
+impl SharedMemory {
+    fn note(&self, text: &str) {
+        if let Err(error) = files::write(&self.joined, text) {
+            tracing::warn!("{error:#}; renew the service with `lanternpost node unit`");
+        }
+    }
 }
 
 impl Counter for SharedMemory {
@@ -48,14 +59,24 @@ impl Counter for SharedMemory {
     fn write(&self, bytes: &[u8]) -> io::Result<()> {
         // The first count comes once the disk holds the cluster, and before any peer hears of that.
         self.note_joining.call_once(|| {
-            if !self.joined.exists()
-                && let Err(error) = files::write(&self.joined, JOINED_TEXT)
-            {
-                tracing::warn!("{error:#}; renew the service with `lanternpost node unit`");
+            if !self.joined.exists() {
+                self.note(JOINED_TEXT);
             }
         });
         self.file.as_ref().map_or(Ok(()), |file| file.write_all_at(bytes, 0))
     }
+
+    fn note_fellows(&self) {
+        self.note_fellows.call_once(|| {
+            if !tells_of_fellows(&self.joined) {
+                self.note(&format!("{JOINED_TEXT}{FELLOWS_TEXT}"));
+            }
+        });
+    }
+}
+
+fn tells_of_fellows(joined: &Path) -> bool {
+    fs::read_to_string(joined).is_ok_and(|text| text.ends_with(FELLOWS_TEXT))
 }
 
 /// Takes the counter of the node in `dir`. A process that was just killed has `patience` to let go.
@@ -82,9 +103,15 @@ pub(crate) fn open(dir: &Path, settings: &Settings, patience: Duration) -> Resul
     Ok(Outside {
         authority: authority(dir)?,
         has_joined: joined.exists() || may_have_joined,
+        has_had_fellows: tells_of_fellows(&joined),
         needs_backup,
         found_after_ms: FOUND_AFTER_MS,
-        counter: Arc::new(SharedMemory { file: file.ok(), joined, note_joining: Once::new() }),
+        counter: Arc::new(SharedMemory {
+            file: file.ok(),
+            joined,
+            note_joining: Once::new(),
+            note_fellows: Once::new(),
+        }),
     })
 }
 

@@ -147,6 +147,7 @@ impl<M: Machine> Host<M> {
             Some(count) if count.incarnation.number >= own.number => {
                 self.supersede(count.incarnation);
             }
+            _ if self.has_forgotten_fellows() => self.supersede(own),
             _ => {
                 self.identity.ends.push((own, self.found.writes));
                 self.save_ends();
@@ -156,13 +157,28 @@ impl<M: Machine> Host<M> {
         Ok(())
     }
 
+    /// A disk from before its cluster grew has no one to ask. One that was caught before, and has
+    /// met no one since, goes on only by an operator's word, which need not be given twice.
+    fn has_forgotten_fellows(&self) -> bool {
+        let known = &self.cx.incarnations;
+        let is_alone = self.cx.map().is_some_and(|map| {
+            map.nodes.iter().all(|(node, it)| *node == self.cx.me() || !it.state.is_in_cluster())
+        });
+        self.identity.outside.has_had_fellows
+            && is_alone
+            && known.others.is_empty()
+            && known.old_before == 0
+    }
+
     fn save_ends(&mut self) {
         self.cx.ops.push(LogOp::Put(NODE_SLOT, ENDS_KEY, stored::encode(&self.identity.ends)));
     }
 
     /// What the counter is raised to after a write. Outside a cluster there is nothing to forget.
     pub(super) fn count(&self, mark: Mark) -> Option<Count> {
-        let count = Count { incarnation: self.cx.incarnations.own, mark, run: mark.run };
+        let known = &self.cx.incarnations;
+        let has_fellows = !known.others.is_empty();
+        let count = Count { incarnation: known.own, mark, run: mark.run, has_fellows };
         self.cx.cluster.is_some().then_some(count)
     }
 

@@ -191,21 +191,60 @@ fn a_sole_voter_that_has_had_fellows_since_does_not_go_on_alone() {
     world.settle();
 }
 
-#[test]
-#[should_panic(expected = "a disk from before the cluster grew leads alone")]
-fn known_issue_a_sole_founder_that_reboots_on_a_disk_from_before_it_had_fellows_waits() {
+/// Grows a cluster from node 1, cuts that off and ends it. Returns its machine and disk from before.
+fn grown_from_one() -> (World, Outside, MemoryDisk) {
     let mut world = World::serving(1, 1, 4, 3);
-    world.load = 0.0;
     world.run(500);
-    let old = world.node(1).disk.copy();
+    let (machine, old) = (world.node(1).outside.rebooted(), world.node(1).disk.copy());
     (2..=3).for_each(|id| world.start(id));
     world.run_until(2_000, |world| world.host(1).map().is_some_and(|map| map.nodes.len() == 3));
     world.settle();
     partition(&mut world, &[1]);
-    reboot_on(&mut world, 1, old);
+    world.reboot(1);
+    (world, machine, old)
+}
+
+fn leads_alone(world: &mut World) -> bool {
+    // The checker would otherwise fail first, on a command that the old disk saves.
+    let load = std::mem::take(&mut world.load);
     world.run(2_000);
-    let leads = world.host(1).status().shards.iter().any(|shard| shard.role == Role::Leader);
-    assert!(!leads, "a disk from before the cluster grew leads alone");
+    world.load = load;
+    world.host(1).status().shards.iter().any(|shard| shard.role == Role::Leader)
+}
+
+#[test]
+fn a_sole_founder_that_reboots_on_a_disk_from_before_it_had_fellows_waits() {
+    let (mut world, _, old) = grown_from_one();
+    restart_on(&mut world, 1, old);
+    assert!(!leads_alone(&mut world));
+    world.reboot(1);
+    world.start(1);
+    assert!(!leads_alone(&mut world), "another reboot made it forget");
+    world.cuts.clear();
+    world.settle();
+    assert!(saves(&mut world));
+}
+
+#[test]
+fn a_sole_founder_whose_old_disk_was_trusted_needs_no_second_word() {
+    let (mut world, _, old) = grown_from_one();
+    restart_on(&mut world, 1, old);
+    assert!(!leads_alone(&mut world));
+    [2, 3].into_iter().for_each(|id| world.kill(id));
+    world.trust_disks(&[2, 3]);
+    assert!(leads_alone(&mut world));
+    world.reboot(1);
+    world.start(1);
+    assert!(leads_alone(&mut world));
+}
+
+#[test]
+#[should_panic(expected = "a machine from before the cluster grew leads alone")]
+fn known_issue_a_sole_founder_whose_whole_machine_is_from_before_it_had_fellows_waits() {
+    let (mut world, machine, old) = grown_from_one();
+    world.node(1).outside = machine;
+    restart_on(&mut world, 1, old);
+    assert!(!leads_alone(&mut world), "a machine from before the cluster grew leads alone");
 }
 
 #[test]

@@ -145,6 +145,26 @@ fn a_folder_from_0_2_0_founds_nothing_although_its_data_folder_is_empty() {
     assert_fails(join(&node, &token, &Joining { found: true, ..Default::default() }), "new folder");
 }
 
+#[test]
+fn a_folder_remembers_across_reboots_that_its_node_has_had_fellows() {
+    let (root, _, token) = init();
+    let node = root.path().join("node");
+    join(&node, &token, &Joining::default()).unwrap();
+    let settings = Settings::load(&node).unwrap();
+    let boot = || {
+        let outside = counter::open(&node, &settings, Duration::from_secs(60)).unwrap();
+        counter::forget(&node).unwrap();
+        outside
+    };
+    boot().counter.write(&[1]).unwrap();
+    let alone = boot();
+    assert!(alone.has_joined && !alone.has_had_fellows);
+    alone.counter.note_fellows();
+    boot().counter.write(&[1]).unwrap();
+    let grown = boot();
+    assert!(grown.has_joined && grown.has_had_fellows);
+}
+
 /// A node that was set up from a backup, and whose data folder is now empty.
 fn restored_and_emptied() -> (TempDir, PathBuf, Token, Joining) {
     let (root, _, token) = init();
