@@ -109,6 +109,8 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 
 ## Bugs
 
+[Where each bug stands](where-each-bug-stands.md) gives a verdict on each, and lists the forms that stay open.
+
 ### Found first, in 0.2.0 and its tests
 - [A browser test failed now and then on a locator that matched twice](bug-00-browser-locator.md)
 - ["Current" is said while a saved message is held back](bug-00-current-while-holding.md)
@@ -238,8 +240,10 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [A contact offered a lost fact only once, and then never wrote to that account again](bug-new-contact-offers-a-fact-once.md)
 - [A home that was put back saved the page's queued messages again](bug-new-copied-home-sends-its-queue-again.md)
 - [A node that could take no copy held up the copies to others](bug-new-copy-held-up-by-another.md)
+- [Sign-ups that crossed were refused for a false reason](bug-new-crossing-sign-ups.md)
 - [Damaged replicas waited for each other for ever](bug-new-damaged-replicas-wait-for-each-other.md)
 - [A declined proposal was made after all](bug-new-declined-proposal-lands.md)
+- [A restore revived a vote that had been declined](bug-new-declined-vote-revived.md)
 - [`dev` could not start again after one node's data was wiped](bug-new-dev-counts-its-end-as-a-reboot.md)
 - [`dev` ran no node after a restore into its folders](bug-new-dev-forgets-restored-nodes.md)
 - [An account could not read or write after facts had come back without their secrets](bug-new-epoch-shut-after-a-refill.md)
@@ -262,11 +266,13 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [A fellow that was behind made the only current replicas give themselves up](bug-new-lagging-fellow-costs-replicas.md)
 - [A backup took a lagging replica for a fork](bug-new-lagging-replica-taken-for-a-fork.md)
 - [A change of policy that was given up undid a later one](bug-new-late-policy-undoes-a-later-one.md)
+- [A vote or a decline that came late undid a later one](bug-new-late-vote-undoes-a-later-one.md)
 - [A device that removed itself lifted its bars](bug-new-leaving-lifts-the-bars.md)
 - [An account passes its limit while its shard is slow](bug-new-limit-passed-behind-a-slow-shard.md)
 - [A send to a group ended with no answer in an outage](bug-new-lines-unanswered-in-an-outage.md)
 - [A link to an account with over 10,000 conversations showed old messages as new](bug-new-link-note-is-too-short.md)
 - [A lost account with no signed invitation could never return](bug-new-lost-account-cannot-return.md)
+- [`watch` ends if a restore has lost the device's approval](bug-new-lost-approval-ends-watch.md)
 - [A block that a restore lost undid a later unblock](bug-new-lost-block-undoes-an-unblock.md)
 - [A removal from a group is called confirmed after a restore has lost it](bug-new-lost-group-removal-confirmed.md)
 - [A joining that a rollback has lost is said to come back by itself](bug-new-lost-joining-false-remedy.md)
@@ -281,13 +287,17 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [A muted group's message was not printed after the group had been named by its id](bug-new-named-muted-group-not-printed.md)
 - [A label or a group's name was read from an old view](bug-new-names-from-an-old-view.md)
 - [A new key was left unconfirmed in a group that the account had left](bug-new-new-key-unconfirmed-after-leaving.md)
+- [An account of 0.2.0 did not return after a restore](bug-new-old-account-does-not-return.md)
 - [An old copy of the operator's folder made a token that could not join](bug-new-old-folder-makes-a-dead-token.md)
 - [An old leaving was confirmed in place of a new one](bug-new-old-leaving-confirmed.md)
 - [Old state beside a newer log lost saved messages](bug-new-old-state-beside-a-new-log.md)
 - [Two changes at once left the cluster with the older stance](bug-new-older-stance-at-the-cluster.md)
 - [One cut link left removals unconfirmed and syncs failing](bug-new-one-cut-link.md)
 - [`watch` said `online` before it had caught up](bug-new-online-before-caught-up.md)
+- [The operator's commands overlooked nodes that were running, or could be](bug-new-operator-overlooks-nodes.md)
+- [A device that had been outvoted put the others out](bug-new-outvoted-device-wins.md)
 - [A killed sender left a file in `overdue/` for good](bug-new-overdue-drafts-stay.md)
+- [A home whose disk stalled was said to be open in another process](bug-new-owner-greets-no-one.md)
 - [The page let a user edit or discard a message that had been saved](bug-new-page-discards-a-saved-message.md)
 - ["Keep the old ones" erased shares that were in force](bug-new-page-drops-shares-in-force.md)
 - [The page's export was incomplete, and did not say so](bug-new-page-export-incomplete.md)
@@ -303,15 +313,22 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [A device that was rebuilt or recovered in an outage hid later messages](bug-new-rebuild-in-an-outage-hides-news.md)
 - [`watch` said `released` before the message that had been held](bug-new-released-before-its-message.md)
 - [A removed device never learned how an unconfirmed send had ended](bug-new-removed-device-never-settles.md)
+- [A removed device waited out its timeout before it said so](bug-new-removed-device-waits-for-a-name.md)
 - [A repaired message was printed again, after its sender's later ones](bug-new-repaired-text-out-of-order.md)
 - [A repeated decline was done although the change had been made](bug-new-repeated-decline-misses-the-change.md)
 - [A leaving that was replayed after an upgrade stored other bytes](bug-new-replayed-leaving-differs.md)
 - [A restore dropped a pending removal and its bars](bug-new-restore-drops-a-pending-removal.md)
 - [An admin who had left and returned was the admin again after a restore](bug-new-returned-admin-keeps-the-post.md)
+- [After a restore, `invitation revoke` said `revoked` and did nothing](bug-new-revoke-after-a-restore.md)
 - [An invitation was called revoked although no node had heard of it](bug-new-revoked-without-a-node.md)
 - [`safe-to-stop` said 200 while another node was stopping](bug-new-safe-to-stop-while-another-stops.md)
+- [A send by name outlasts its timeout behind another conversation's backlog](bug-new-send-by-name-waits-for-the-index.md)
 - [After a restore, a send that others had seen ended as refused](bug-new-shown-send-called-refused.md)
+- [A cluster's only founder serves alone on a disk from before the cluster grew](bug-new-sole-founder-on-an-old-disk.md)
 - [A `watch` that was being stopped said `ready` with messages unshown](bug-new-stopped-watch-says-ready.md)
+- [A story compared devices with a journal that had since grown](bug-new-story-compares-with-an-old-journal.md)
+- [A story expected a removed device to replace the shares](bug-new-story-expects-a-removed-device-to-act.md)
+- [After a restore, a successor added a removed member again](bug-new-successor-undoes-a-removal.md)
 - [A suspended account's send was slow to be refused](bug-new-suspended-send-waits.md)
 - [A suspension hid later messages from a recovered device, and went untold](bug-new-suspension-hides-messages.md)
 - [Two nodes that swapped addresses had no link for ten seconds](bug-new-swapped-nodes-wait-ten-seconds.md)

@@ -18,7 +18,7 @@ say that the same symptom has no other cause. A *rollback* is every disk being p
 |---|---|---|---|---|---|---|
 | Known before | 5 | 4 | 0 | 0 | 0 | 9 |
 | Bugs 1 to 79 | 48 | 29 | 0 | 0 | 1 | 78 |
-| Found since | 84 | 33 | 0 | 0 | 1 | 118 |
+| Found since | 86 | 35 | 0 | 0 | 3 | 124 |
 | Faults of tests and tools, from all three | 8 | 1 | 0 | 0 | 0 | 9 |
 
 ## Known before the model reviews of 0.2.0
@@ -147,6 +147,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A contact offered a lost fact only once, and then never wrote to that account again](bug-new-contact-offers-a-fact-once.md) | partly fixed | The contact waits until the fact's author connects or is removed: *impossible*. |
 | [A home that was put back saved the page's queued messages again](bug-new-copied-home-sends-its-queue-again.md) | fixed |  |
 | [A node that could take no copy held up the copies to others](bug-new-copy-held-up-by-another.md) | fixed |  |
+| [Sign-ups that crossed were refused for a false reason](bug-new-crossing-sign-ups.md) | fixed |  |
 | [Damaged replicas waited for each other for ever](bug-new-damaged-replicas-wait-for-each-other.md) | fixed |  |
 | [A declined proposal was made after all](bug-new-declined-proposal-lands.md) | partly fixed | A late signature can list a declined proposal again, if the decliner is a target or the proposal has no note: *not reached*. |
 | [A restore revived a vote that had been declined](bug-new-declined-vote-revived.md) | partly fixed | The vote counts until its device connects, or if that device casts another first: *not reached*. |
@@ -172,12 +173,13 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A fellow that was behind made the only current replicas give themselves up](bug-new-lagging-fellow-costs-replicas.md) | fixed |  |
 | [A backup took a lagging replica for a fork](bug-new-lagging-replica-taken-for-a-fork.md) | fixed |  |
 | [A change of policy that was given up undid a later one](bug-new-late-policy-undoes-a-later-one.md) | partly fixed | A policy that a rollback lost can undo a later one: *impossible*. A replacement of the shares that was given up, and arrives late, repeats its old policy: *not reached*. |
-| [A vote or a decline that came late undid a later one](bug-new-late-vote-undoes-a-later-one.md) | partly fixed | A late vote counts again if its device is out, or its home was put back to a copy: *not reached*. |
+| [A vote or a decline that came late undid a later one](bug-new-late-vote-undoes-a-later-one.md) | partly fixed | A late vote counts again if its device is out, or if its home was put back to a copy: *not reached*. |
 | [A device that removed itself lifted its bars](bug-new-leaving-lifts-the-bars.md) | fixed |  |
 | [An account passes its limit while its shard is slow](bug-new-limit-passed-behind-a-slow-shard.md) | fixed |  |
 | [A send to a group ended with no answer in an outage](bug-new-lines-unanswered-in-an-outage.md) | fixed |  |
 | [A link to an account with over 10,000 conversations showed old messages as new](bug-new-link-note-is-too-short.md) | fixed |  |
 | [A lost account with no signed invitation could never return](bug-new-lost-account-cannot-return.md) | fixed | The fix undid a part of bug 48's. |
+| [`watch` ends if a restore has lost the device's approval](bug-new-lost-approval-ends-watch.md) | not reached | The error now names the restore, but `watch` still ends. A fix was only reasoned. |
 | [A block that a restore lost undid a later unblock](bug-new-lost-block-undoes-an-unblock.md) | fixed |  |
 | [A removal from a group is called confirmed after a restore has lost it](bug-new-lost-group-removal-confirmed.md) | fixed |  |
 | [A joining that a rollback has lost is said to come back by itself](bug-new-lost-joining-false-remedy.md) | fixed |  |
@@ -192,12 +194,14 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A muted group's message was not printed after the group had been named by its id](bug-new-named-muted-group-not-printed.md) | fixed |  |
 | [A label or a group's name was read from an old view](bug-new-names-from-an-old-view.md) | partly fixed | A name goes to the old group if its newer namesake is on a shard that is down: *not reached*. |
 | [A new key was left unconfirmed in a group that the account had left](bug-new-new-key-unconfirmed-after-leaving.md) | fixed |  |
+| [An account of 0.2.0 did not return after a restore](bug-new-old-account-does-not-return.md) | partly fixed | A home that only signed up under 0.2.0 can't bring its account back: *not reached*. One that first connects after the restore needs an invitation: *impossible*. |
 | [An old copy of the operator's folder made a token that could not join](bug-new-old-folder-makes-a-dead-token.md) | fixed |  |
 | [An old leaving was confirmed in place of a new one](bug-new-old-leaving-confirmed.md) | fixed |  |
 | [Old state beside a newer log lost saved messages](bug-new-old-state-beside-a-new-log.md) | fixed |  |
 | [Two changes at once left the cluster with the older stance](bug-new-older-stance-at-the-cluster.md) | partly fixed | If an account's shard alone goes back, a conversation may ignore stances for a time. That was only reasoned: *not reached*. |
 | [One cut link left removals unconfirmed and syncs failing](bug-new-one-cut-link.md) | partly fixed | If each replica of a shard lacks a link, some nodes are without that shard: *not reached*. |
 | [`watch` said `online` before it had caught up](bug-new-online-before-caught-up.md) | fixed |  |
+| [The operator's commands overlooked nodes that were running, or could be](bug-new-operator-overlooks-nodes.md) | fixed |  |
 | [A device that had been outvoted put the others out](bug-new-outvoted-device-wins.md) | fixed |  |
 | [A killed sender left a file in `overdue/` for good](bug-new-overdue-drafts-stay.md) | fixed |  |
 | [A home whose disk stalled was said to be open in another process](bug-new-owner-greets-no-one.md) | fixed | That this was the cause in the first run is likely, and not shown. |
@@ -222,10 +226,12 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A leaving that was replayed after an upgrade stored other bytes](bug-new-replayed-leaving-differs.md) | fixed |  |
 | [A restore dropped a pending removal and its bars](bug-new-restore-drops-a-pending-removal.md) | partly fixed | The targets are free until the device that asked connects: *impossible*. A device that is out does not repeat its vote, and one that is barred first bars no one: *not reached*. No one asks again after a rollback, or if the device never heard that its vote had arrived: *tried and failed*. |
 | [An admin who had left and returned was the admin again after a restore](bug-new-returned-admin-keeps-the-post.md) | partly fixed | The admin keeps the post if it writes a key first: *tried and failed*. It does so too if 0.2.0 wrote its leaving or a rollback lost it, and any other member gets their seniority back: *not reached*. |
+| [After a restore, `invitation revoke` said `revoked` and did nothing](bug-new-revoke-after-a-restore.md) | partly fixed | A used invitation is still called revoked while its account is lost and has yet to return: *impossible*. |
 | [An invitation was called revoked although no node had heard of it](bug-new-revoked-without-a-node.md) | fixed |  |
 | [`safe-to-stop` said 200 while another node was stopping](bug-new-safe-to-stop-while-another-stops.md) | fixed |  |
 | [A send by name outlasts its timeout behind another conversation's backlog](bug-new-send-by-name-waits-for-the-index.md) | not reached | The send takes as long as the index needs. Its answer is right. |
 | [After a restore, a send that others had seen ended as refused](bug-new-shown-send-called-refused.md) | partly fixed | After a rollback that leaves no trace, a send that was shown is called refused: *impossible*. After a restore, a send stays unconfirmed for good: *tried and failed*. So does a removed device's send under a new key: *not reached*. |
+| [A cluster's only founder serves alone on a disk from before the cluster grew](bug-new-sole-founder-on-an-old-disk.md) | not reached | The node serves alone until a peer calls, and what it saves is lost. If the whole machine is put back: *impossible*. If only its data folder is: *not reached*. |
 | [A `watch` that was being stopped said `ready` with messages unshown](bug-new-stopped-watch-says-ready.md) | fixed |  |
 | [A story compared devices with a journal that had since grown](bug-new-story-compares-with-an-old-journal.md) | fixed † |  |
 | [A story expected a removed device to replace the shares](bug-new-story-expects-a-removed-device-to-act.md) | fixed † |  |
@@ -238,7 +244,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [One test's sockets used up the open files of another test's node](bug-new-test-leaks-sockets.md) | fixed † |  |
 | [The thieves' story counted the owner's devices too early](bug-new-thieves-story-counted-too-early.md) | fixed † |  |
 | [A write to the tree that ran out of space could destroy its manifest, and kept its half-written tables](bug-new-tree-write-out-of-space.md) | partly fixed | A flush and a compaction can still both fail to write the manifest in the moment before the exit: *not reached*. |
-| [`trust-disk` left three things undone](bug-new-trust-disk-ends-too-soon.md) | partly fixed | An old map returns if the clocks went back between two runs of `trust-disk`: *impossible*. An invitation that was used under 0.2.0 can be freed: *not reached*. |
+| [`trust-disk` left three things undone](bug-new-trust-disk-ends-too-soon.md) | partly fixed | An old map returns if the clocks went back between two runs of `trust-disk`, and the disks that are kept missed the first: *impossible*. An invitation that was used under 0.2.0 can be freed: *not reached*. |
 | [A bar that `trust-disk` lost stayed on other shards](bug-new-trust-disk-leaves-a-bar.md) | fixed |  |
 | [`trust-disk` let a replica that had been replaced go on alone](bug-new-trust-disk-picks-a-replaced-replica.md) | fixed |  |
 | [After `trust-disk`, what was saved later went astray](bug-new-trust-disk-takes-an-index-back.md) | fixed |  |
