@@ -18,7 +18,7 @@ say that the same symptom has no other cause. A *rollback* is every disk being p
 |---|---|---|---|---|---|---|
 | Known before | 5 | 4 | 0 | 0 | 0 | 9 |
 | Bugs 1 to 79 | 48 | 29 | 0 | 0 | 1 | 78 |
-| Found since | 86 | 35 | 0 | 0 | 3 | 124 |
+| Found since | 86 | 36 | 0 | 0 | 2 | 124 |
 | Faults of tests and tools, from all three | 8 | 1 | 0 | 0 | 0 | 9 |
 
 ## Known before the model reviews of 0.2.0
@@ -179,7 +179,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A send to a group ended with no answer in an outage](bug-new-lines-unanswered-in-an-outage.md) | fixed |  |
 | [A link to an account with over 10,000 conversations showed old messages as new](bug-new-link-note-is-too-short.md) | fixed |  |
 | [A lost account with no signed invitation could never return](bug-new-lost-account-cannot-return.md) | fixed | The fix undid a part of bug 48's. |
-| [`watch` ends if a restore has lost the device's approval](bug-new-lost-approval-ends-watch.md) | not reached | The error now names the restore, but `watch` still ends. A fix was only reasoned. |
+| [`watch` ends if a restore has lost the device's approval](bug-new-lost-approval-ends-watch.md) | not reached | `watch` still ends, though its error names the restore. A fix was only reasoned. |
 | [A block that a restore lost undid a later unblock](bug-new-lost-block-undoes-an-unblock.md) | fixed |  |
 | [A removal from a group is called confirmed after a restore has lost it](bug-new-lost-group-removal-confirmed.md) | fixed |  |
 | [A joining that a rollback has lost is said to come back by itself](bug-new-lost-joining-false-remedy.md) | fixed |  |
@@ -231,7 +231,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [`safe-to-stop` said 200 while another node was stopping](bug-new-safe-to-stop-while-another-stops.md) | fixed |  |
 | [A send by name outlasts its timeout behind another conversation's backlog](bug-new-send-by-name-waits-for-the-index.md) | not reached | The send takes as long as the index needs. Its answer is right. |
 | [After a restore, a send that others had seen ended as refused](bug-new-shown-send-called-refused.md) | partly fixed | After a rollback that leaves no trace, a send that was shown is called refused: *impossible*. After a restore, a send stays unconfirmed for good: *tried and failed*. So does a removed device's send under a new key: *not reached*. |
-| [A cluster's only founder serves alone on a disk from before the cluster grew](bug-new-sole-founder-on-an-old-disk.md) | not reached | The node serves alone until a peer calls, and what it saves is lost. If the whole machine is put back: *impossible*. If only its data folder is: *not reached*. |
+| [A cluster's only founder serves alone on a disk from before the cluster grew](bug-new-sole-founder-on-an-old-disk.md) | partly fixed | If the whole machine is put back, it serves alone until a peer calls, and what it saves is lost: *impossible*. So does a data folder that was already found to be old while its cluster had one node: *not reached*. |
 | [A `watch` that was being stopped said `ready` with messages unshown](bug-new-stopped-watch-says-ready.md) | fixed |  |
 | [A story compared devices with a journal that had since grown](bug-new-story-compares-with-an-old-journal.md) | fixed † |  |
 | [A story expected a removed device to replace the shares](bug-new-story-expects-a-removed-device-to-act.md) | fixed † |  |
