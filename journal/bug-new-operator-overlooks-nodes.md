@@ -10,7 +10,9 @@ It took a node with no readable report for a silent one. It now refuses while an
 ## The folder never took a removal back
 After all disks were put back to before a `cluster remove`, that node served again, but no command asked it. `status` called it unreachable for good, and `wait` never ended.
 The folder's list of removed nodes only grew. It now follows the map in both directions. `a_node_is_asked_again_if_the_cluster_has_lost_its_removal` shows it.
-The cost is that if only a lagging node answers, the folder lists a removed node again until it sees a newer map.
+
+That fix first took the word of any map, and another tester broke it. In an outage in which only a lagging node answered, `cluster token` gave out the number of a removed node, which then could not run.
+A removal is now taken back only if half of the map's keepers answer, and the same test covers that. The cost is that a node whose removal was lost stays unasked until they do.
 
 ## A repeated `remove` left an older token of that name working
 Version 0.2.0 struck an unused token from the folder alone, so the upgrade has the operator remove its name again. That took only the last number of the name, and an earlier token could still join.

@@ -32,6 +32,9 @@ An independent model tester found a gap, on real processes. If the trusted disks
 The word now comes with the time that the nodes agree on. The leap starts from 1,024 versions for each millisecond of Unix time, if that is above the map's own version, so a later word outranks an earlier one that it never heard of.
 `no_old_map_returns_although_the_trusted_disk_missed_an_earlier_word` was expected to fail until then. No format changed. The cost is versions of 16 digits, and up to one change to the map for each node that is given the word.
 
+An independent model tester broke that with right clocks. A leap of 2^24 stood for 16 s, and leaps add up, so three words in a row outranked any word of the next minute. The leap is now 2^16, which stands for 64 ms.
+`no_old_map_returns_although_the_word_that_was_missed_had_been_repeated` shows it. The cost is that where the clock is no help, nodes that were given up may have made only 65,535 changes of their own.
+
 ## What is left
 If the clocks at the second word are behind those at the first, the old map still returns. `known_issue_no_old_map_returns_although_the_clocks_went_back_between_two_words` shows it.
 The trusted disks hold no trace of the first word, so only a clock can say which came later. For the same reason, a clock that was far ahead at a lost word now outranks any number of later ones.

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::stored::MAP_GROUP;
 use crate::{NodeId, ShardId, placement};
 
-/// More changes than a map can have lost.
-const LEAP: u64 = 1 << 24;
+/// More changes than a map can have lost. Leaps add up, so one must stand for only a moment of time.
+const LEAP: u64 = 1 << 16;
 
 /// How to reach a node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -64,6 +64,10 @@ impl Contact {
         }
     }
 
+    fn has_map_from(&self, node: &NodeInfo) -> bool {
+        self.report(node).is_ok_and(|report| report.map.is_some())
+    }
+
     pub fn status(&self, roster: &Roster) -> ClusterStatus {
         let mut nodes = BTreeMap::new();
         for info in self.expected(roster) {
@@ -106,7 +110,8 @@ impl Operator {
         let answers = self.ask_all(roster.listed().map(|node| &node.addr));
         let mut contact = Contact::of(answers, roster);
         while let Some(map) = &contact.map {
-            roster.follow(map);
+            let heard = map.nodes.values().filter(|it| contact.has_map_from(&it.info));
+            roster.follow(map, &Vec::from_iter(heard.map(|it| it.info.id)));
             let listed = roster.listed().map(|node| &node.addr);
             let more = self.ask_all(listed.filter(|addr| !contact.answers.contains_key(*addr)));
             if more.is_empty() {

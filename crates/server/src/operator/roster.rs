@@ -145,8 +145,9 @@ impl Roster {
         self.is_met && era_rank(era) < era_rank(self.era)
     }
 
-    /// Takes the cluster's own word for its era, its nodes and its number of shards.
-    pub fn follow(&mut self, map: &ClusterMap) {
+    /// Takes the cluster's own word for its era, its nodes and its number of shards. The nodes
+    /// `heard` have answered, with no later map.
+    pub fn follow(&mut self, map: &ClusterMap, heard: &[NodeId]) {
         if map.era != self.era {
             self.removed = self.nodes.iter().map(|node| node.id).collect();
             self.removed.retain(|id| !map.nodes.contains_key(id));
@@ -159,9 +160,10 @@ impl Roster {
         self.nodes.sort_by_key(|node| node.id);
         let removed = map.nodes.iter().filter(|(_, member)| member.state == NodeState::Removed);
         self.removed.extend(removed.map(|(id, _)| *id));
-        // Disks that are put back can undo a removal. A map that only lags is corrected by the next.
-        let is_out = |state| matches!(state, NodeState::Removed | NodeState::Reserved);
-        self.removed.retain(|id| map.nodes.get(id).is_none_or(|member| is_out(member.state)));
+        // Disks that are put back can undo a removal. Under half of the keepers may only have missed it.
+        if 2 * map.keepers.iter().filter(|id| heard.contains(id)).count() >= map.keepers.len() {
+            self.removed.retain(|id| map.nodes.get(id).is_none_or(|it| !it.state.is_in_cluster()));
+        }
     }
 }
 
@@ -187,7 +189,8 @@ mod tests {
         let plan = Plan { shards: 1, replicas: 1, invitations: false };
         let mut roster = Roster::new(plan, &["a=127.0.0.1:1".parse().unwrap()]).unwrap();
         let (nodes, keepers, placement) = (Default::default(), Vec::new(), vec![Vec::new(); 4]);
-        roster.follow(&ClusterMap { version: 1, era: 0, replicas: 1, nodes, placement, keepers });
+        let map = ClusterMap { version: 1, era: 0, replicas: 1, nodes, placement, keepers };
+        roster.follow(&map, &[]);
         assert_eq!(roster.plan.shards, 4);
     }
 
@@ -196,20 +199,20 @@ mod tests {
         let plan = Plan { shards: 1, replicas: 1, invitations: false };
         let mut roster = Roster::new(plan, &["a=127.0.0.1:1".parse().unwrap()]).unwrap();
         let info = roster.nodes[0].clone();
-        let (removed, active) = ((NodeState::Removed, 0), (NodeState::Active, 1));
-        for (state, listed) in [removed, (NodeState::Reserved, 0), active, removed] {
+        let (most, one): (&[NodeId], &[NodeId]) = (&[2, 3], &[3]);
+        for (state, heard, listed) in [
+            (NodeState::Removed, most, 0),
+            (NodeState::Reserved, most, 0),
+            (NodeState::Active, one, 0),
+            (NodeState::Active, most, 1),
+            (NodeState::Removed, one, 0),
+        ] {
             let nodes =
                 [(info.id, lanternpost_replica::Member { info: info.clone(), state })].into();
-            let (keepers, placement) = (Vec::new(), vec![Vec::new()]);
-            roster.follow(&ClusterMap {
-                version: 1,
-                era: 0,
-                replicas: 1,
-                nodes,
-                placement,
-                keepers,
-            });
-            assert_eq!(roster.listed().count(), listed, "{state:?}");
+            let (keepers, placement) = (vec![2, 3, 4], vec![Vec::new()]);
+            let map = ClusterMap { version: 1, era: 0, replicas: 1, nodes, placement, keepers };
+            roster.follow(&map, heard);
+            assert_eq!(roster.listed().count(), listed, "{state:?}, by {heard:?}");
         }
     }
 

@@ -345,24 +345,31 @@ fn resuming_a_node_that_is_down_ends_its_drain_and_then_leaves_the_map_alone() {
 
 #[test]
 fn no_old_map_returns_although_the_trusted_disk_missed_an_earlier_word() {
-    assert_no_old_map_returns(0);
+    assert_no_old_map_returns(1, 0);
+}
+
+#[test]
+fn no_old_map_returns_although_the_word_that_was_missed_had_been_repeated() {
+    assert_no_old_map_returns(3, 0);
 }
 
 #[test]
 #[should_panic(expected = "an old map has undone a later change")]
 fn known_issue_no_old_map_returns_although_the_clocks_went_back_between_two_words() {
-    assert_no_old_map_returns(60_000);
+    assert_no_old_map_returns(1, 60_000);
 }
 
-/// Node 3 misses a word, and is then given one, with its clock `behind_ms`.
-fn assert_no_old_map_returns(behind_ms: u64) {
+/// Node 3 misses some `words`, and is then given one, with its clock `behind_ms`.
+fn assert_no_old_map_returns(words: usize, behind_ms: u64) {
     let mut world = World::serving(1, 3, 2, 3);
     world.load = 0.0;
     world.settle();
     [2, 3].into_iter().for_each(|id| world.kill(id));
     world.run(500);
-    world.trust_disks(&[2, 3]);
-    world.run(1_000);
+    for _ in 0..words {
+        world.trust_disks(&[2, 3]);
+        world.run(1_000);
+    }
     (5..9).for_each(|id| _ = world.host(1).admin(Admin::Reserve(info(id))));
     world.run_until(5_000, |world| world.host(1).map().unwrap().nodes.len() == 7);
     world.kill(1);
