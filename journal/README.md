@@ -295,6 +295,9 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [One cut link left removals unconfirmed and syncs failing](bug-new-one-cut-link.md)
 - [`watch` said `online` before it had caught up](bug-new-online-before-caught-up.md)
 - [The operator's commands overlooked nodes that were running, or could be](bug-new-operator-overlooks-nodes.md)
+- [A follower on a copy of a backup's folder was not waited for](bug-new-copied-backup-passes-for-its-source.md)
+- [A refused `cluster remove` left a node draining](bug-new-refused-removal-drains-a-node.md)
+- [Three of the operator's tasks need a step by hand](bug-new-operator-steps-need-a-hand.md)
 - [A device that had been outvoted put the others out](bug-new-outvoted-device-wins.md)
 - [A killed sender left a file in `overdue/` for good](bug-new-overdue-drafts-stay.md)
 - [A home whose disk stalled was said to be open in another process](bug-new-owner-greets-no-one.md)

@@ -18,7 +18,7 @@ say that the same symptom has no other cause. A *rollback* is every disk being p
 |---|---|---|---|---|---|---|
 | Known before | 5 | 4 | 0 | 0 | 0 | 9 |
 | Bugs 1 to 79 | 48 | 29 | 0 | 0 | 1 | 78 |
-| Found since | 86 | 36 | 0 | 0 | 2 | 124 |
+| Found since | 88 | 36 | 0 | 0 | 3 | 127 |
 | Faults of tests and tools, from all three | 8 | 1 | 0 | 0 | 0 | 9 |
 
 ## Known before the model reviews of 0.2.0
@@ -202,6 +202,9 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [One cut link left removals unconfirmed and syncs failing](bug-new-one-cut-link.md) | partly fixed | If each replica of a shard lacks a link, some nodes are without that shard: *not reached*. |
 | [`watch` said `online` before it had caught up](bug-new-online-before-caught-up.md) | fixed |  |
 | [The operator's commands overlooked nodes that were running, or could be](bug-new-operator-overlooks-nodes.md) | fixed |  |
+| [A follower on a copy of a backup's folder was not waited for](bug-new-copied-backup-passes-for-its-source.md) | fixed |  |
+| [A refused `cluster remove` left a node draining](bug-new-refused-removal-drains-a-node.md) | fixed | By reading, a node that dies at that moment can still stop the command halfway. |
+| [Three of the operator's tasks need a step by hand](bug-new-operator-steps-need-a-hand.md) | not reached | A load that was cut short needs an emptied folder, a follower needs a restart after all nodes move, and some programs of 0.2.0 don't say to upgrade. |
 | [A device that had been outvoted put the others out](bug-new-outvoted-device-wins.md) | fixed |  |
 | [A killed sender left a file in `overdue/` for good](bug-new-overdue-drafts-stay.md) | fixed |  |
 | [A home whose disk stalled was said to be open in another process](bug-new-owner-greets-no-one.md) | fixed | That this was the cause in the first run is likely, and not shown. |

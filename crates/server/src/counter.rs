@@ -20,7 +20,7 @@ use crate::pki::Credentials;
 use crate::settings::Settings;
 
 const MEMORY: &str = "/dev/shm";
-const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+pub(crate) const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const JOINED: &str = "joined";
 const SHELVED: &str = "counter";
 const JOINED_TEXT: &str =

@@ -76,6 +76,7 @@ pub struct Follower {
     run: u64,
     goal: Goal,
     log_limit: LogLimit,
+    place: u64,
     catalog: Catalog,
     /// What was last saved.
     on_disk: Catalog,
@@ -148,6 +149,7 @@ impl Follower {
             run,
             goal,
             log_limit: LogLimit::default(),
+            place: 0,
             catalog,
             on_disk,
             nodes,
@@ -173,9 +175,14 @@ impl Follower {
         self.log_limit = limit;
     }
 
+    /// Tells its folder from the copies of it, which have the same catalog, by a number for where it is.
+    pub fn at_place(self, place: u64) -> Self {
+        Self { place, ..self }
+    }
+
     /// What to pass to [`Node::export`](crate::Node::export).
     pub fn reader(&self) -> Reader {
-        Reader { folder: self.catalog.folder, goal: self.goal }
+        Reader { folder: self.catalog.folder ^ self.place, goal: self.goal }
     }
 
     /// A node's address.

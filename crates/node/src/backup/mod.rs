@@ -73,7 +73,7 @@ struct Saved {
 }
 
 /// Names a backup's folder to the nodes, which keep their logs for it.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reader {
     folder: u64,
     goal: Goal,

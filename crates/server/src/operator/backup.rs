@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::io::Write;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use lanternpost_crypto::Hash;
 use lanternpost_node::backup::{Action, Answer, Ask, Catalog, Follower, Goal, Pin, Point, Reader};
 use lanternpost_replica::{NodeId, ShardId};
 use rustls::ClientConfig;
@@ -17,6 +19,7 @@ use crate::archive::{
     Backup, BackupSummary, CopyError, CopyFiles, NewCopy, Writer, read_chunk, write_chunk,
 };
 use crate::control::{Order, Reply};
+use crate::counter::BOOT_ID;
 
 /// How long a node may take to answer before its connection is given up. Rounds don't wait so long.
 const ASK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -70,6 +73,20 @@ struct Driver<'a> {
     tell: &'a mut dyn FnMut(BackupEvent) -> Result<()>,
 }
 
+/// Nodes take a folder's new follower for the end of its last, so a copy must not pass for it.
+fn follower_of(
+    dir: &Path,
+    catalog: &Catalog,
+    goal: Goal,
+    nodes: BTreeMap<NodeId, String>,
+) -> Result<Follower> {
+    let (found, boot) = (dir.metadata()?, std::fs::read(BOOT_ID).unwrap_or_default());
+    let parts: [&[u8]; 3] = [&found.dev().to_be_bytes(), &found.ino().to_be_bytes(), &boot];
+    let hash = Hash::of("lanternpost 1 backup's place", &parts);
+    let place = u64::from_be_bytes(std::array::from_fn(|i| hash.0[i]));
+    Ok(Follower::new(rand::random(), goal, catalog.clone(), nodes).at_place(place))
+}
+
 impl Operator {
     /// Makes or extends a backup in `dir` while the cluster serves, until it holds all that was saved
     /// before the call.
@@ -104,7 +121,7 @@ impl Operator {
         let empty = Catalog::new(rand::random(), status.era, status.shards as u16);
         let writer = Writer::open(dir, &self.credentials.authority, empty)?;
         ensure!(writer.catalog().era == status.era, outdated(dir));
-        let follower = Follower::new(rand::random(), goal, writer.catalog().clone(), nodes);
+        let follower = follower_of(dir, writer.catalog(), goal, nodes)?;
         let ((inputs, arrivals), started) = (mpsc::channel(), Instant::now());
         let mut driver = Driver {
             dir,
@@ -302,4 +319,20 @@ fn start_asker(
         }
     });
     asker
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_of_a_folder_does_not_pass_for_that_folder() -> Result<()> {
+        let (near, far, catalog) =
+            (tempfile::tempdir()?, tempfile::tempdir()?, Catalog::new(1, 0, 1));
+        let reader =
+            |dir| follower_of(dir, &catalog, Goal::Follow, BTreeMap::new()).map(|it| it.reader());
+        assert_eq!(reader(near.path())?, reader(near.path())?);
+        assert_ne!(reader(near.path())?, reader(far.path())?);
+        Ok(())
+    }
 }

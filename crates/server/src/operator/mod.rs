@@ -333,6 +333,7 @@ impl Operator {
                 ids.push(node.id);
             }
         }
+        ensure_enough_stay(&status, &ids, roster.plan.replicas.into())?;
         // A removed node's certificate stops counting, so it must hold nothing by then.
         ids.iter().try_for_each(|id| self.set(&status, *id, NodeState::Draining))?;
         self.wait(timeout, |status| {
@@ -423,6 +424,14 @@ fn to_remove<'a>(
     Ok(named.filter(|(_, state)| *state != Some(NodeState::Removed)).collect())
 }
 
+/// The map would refuse only the drain that is one too many, and leave those before it running.
+fn ensure_enough_stay(status: &ClusterStatus, leaving: &[NodeId], replicas: usize) -> Result<()> {
+    let active = status.nodes.iter().filter(|node| node.state == Some(NodeState::Active));
+    let (go, stay): (Vec<_>, Vec<_>) = active.partition(|node| leaving.contains(&node.info.id));
+    ensure!(go.len() < 2 || stay.len() >= replicas, AdminError::TooFewNodes);
+    Ok(())
+}
+
 fn joined(status: &ClusterStatus, name: &str) -> Result<NodeId> {
     let node = status.node(name)?;
     ensure!(node.is_in_cluster(), "{name} is not in the cluster");
@@ -454,6 +463,20 @@ mod tests {
             assert_eq!(Vec::from_iter(found.iter().map(|it| it.0.id)), expected);
             assert!(to_remove(&status, &roster, "c").is_err());
         }
+    }
+
+    #[test]
+    fn a_removal_of_too_many_nodes_is_refused_before_any_is_drained() {
+        let plan = Plan { shards: 1, replicas: 3, invitations: false };
+        let sites = (1..=5).map(|n| format!("n{n}=127.0.0.1:{n}").parse().unwrap());
+        let roster = Roster::new(plan, &Vec::from_iter(sites)).unwrap();
+        let state = Some(NodeState::Active);
+        let nodes =
+            roster.current().map(|it| (it.id, NodeStatus { state, ..status::unasked_node(it) }));
+        let status = ClusterStatus::of(1, None, nodes.collect());
+        assert!(ensure_enough_stay(&status, &[1, 2, 9], 3).is_ok());
+        let error = ensure_enough_stay(&status, &[1, 2, 3], 3).unwrap_err();
+        assert_eq!(error.to_string(), AdminError::TooFewNodes.to_string());
     }
 
     #[test]

@@ -190,6 +190,20 @@ fn a_folder_that_0_2_0_restored_does_not_load_its_backup_again() {
 }
 
 #[test]
+#[should_panic(expected = "a restore needs an empty data folder")]
+fn known_issue_a_restore_that_was_cut_short_is_finished_by_a_repeat() {
+    let (_root, node, token, options) = restored_and_emptied();
+    let last = &options.backup.as_ref().unwrap().join("shard-1");
+    let whole = fs::read(last).unwrap();
+    fs::write(last, &whole[..whole.len() - 1]).unwrap();
+    assert_fails(join(&node, &token, &options), "can't restore into");
+    fs::write(last, whole).unwrap();
+    if let Err(error) = join(&node, &token, &options) {
+        panic!("{error:#}");
+    }
+}
+
+#[test]
 fn a_repeated_restore_fills_an_emptied_data_folder() {
     let (_root, node, token, options) = restored_and_emptied();
     assert_fails(join(&node, &token, &Joining::default()), "name its backup");
