@@ -11,7 +11,7 @@ pub(super) use self::decline::decline;
 use super::code::{Ends, LinkCode, Note};
 use super::flow::{Env, Flow, call, done, sleep, synced, synced_facts, try_call, unexpected, when};
 use super::submit::{Verdict, confirm_removals, submit};
-use super::{describe, link_note, pending, votes};
+use super::{approvals, describe, link_note, pending, votes};
 use crate::storage::Table;
 use crate::{ChangeStatus, Error, ProposalInfo, RemovalPreview, Reply};
 
@@ -332,7 +332,10 @@ fn post(env: &mut Env<'_>, mut proposal: Proposal, too_few: usize) -> Flow {
     proposal.attest(env.cx.keyring().keys());
     call(Request::Propose(Box::new(proposal.clone())), move |env, answer| {
         let Answer::Proposals(stored) = answer else { return Err(unexpected()) };
-        proposal.change.device().inspect(|new| pending::note_approval(env.cx, new.id));
+        stored
+            .iter()
+            .filter(|it| it.id() == proposal.id())
+            .for_each(|it| approvals::note(env.cx, it));
         // A proposal bars no one, and any device can decline it, so it is not made again.
         votes::forget(env.cx, proposal.change.removed());
         // Others may have signed meanwhile, each as short of the threshold as this device was.

@@ -1,6 +1,7 @@
 //! The device's own account: joining it, staying in step with it, and changing it.
 
 mod acting;
+mod approvals;
 mod backup;
 mod change;
 mod code;
@@ -375,7 +376,7 @@ fn begin(env: &mut Env<'_>, command: Command) -> Flow {
         Command::Proposals => change::list_proposals(),
         Command::Sign(proposal) => change::sign(proposal),
         Command::Decline(proposal) => change::decline(proposal),
-        Command::Sync if env.cx.removed() => syncing::settle_and_end(),
+        Command::Sync if env.cx.removed() => syncing::sync_when_out(env),
         _ if env.cx.standing.out => Err(env.denied(Denial::Removed)),
         Command::Joined => {
             let me = env.cx.me();

@@ -417,7 +417,7 @@ impl Own {
         let may_wait = welcome.proposals > 0 || is_stale;
         self.due.proposals |=
             may_wait || !self.announced.is_empty() || !super::votes::load(cx).is_empty();
-        self.waiting = may_wait || !super::pending::approvals(cx).is_empty();
+        self.waiting = may_wait || !super::approvals::load(cx).is_empty();
         Self::take_role(cx, welcome.role);
         self.profile.learn_nodes(cx, welcome.nodes_version, welcome.nodes);
         let last = cx.db.get::<LastSession>(&Table::Session.key());

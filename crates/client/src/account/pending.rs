@@ -6,9 +6,7 @@
 use std::collections::BTreeSet;
 
 use lanternpost_crypto::Hash;
-use lanternpost_identity::{
-    AccountId, Change, DeviceId, Invalid, MAX_MEMBERS, Proposal, ProposalId,
-};
+use lanternpost_identity::{AccountId, Change, DeviceId, MAX_MEMBERS, Proposal, ProposalId};
 use lanternpost_wire::{Answer, Pending, PendingRemoval, Request, Vote};
 
 use super::backup::report_pending;
@@ -17,9 +15,8 @@ use super::code::Note;
 use super::flow::{Env, Flow, after, call, sleep, synced, try_call, unexpected};
 use super::give_back::resubmit_latest;
 use super::submit::{FIRST_POLL_MS, LAST_POLL_MS};
-use super::votes;
-use crate::storage::Table;
-use crate::{ChangeInfo, ChangeStatus, Ctx, Error, Event, ProposalInfo, Warning};
+use super::{approvals, votes};
+use crate::{ChangeInfo, ChangeStatus, Error, ProposalInfo};
 
 /// A device that waits asks again this often, since its own clock may stop or jump.
 const RECHECK_MS: u64 = 3_600_000;
@@ -159,38 +156,6 @@ pub(super) fn answer(devices: Vec<DeviceId>) -> Flow {
     })
 }
 
-pub(super) fn approvals(cx: &Ctx) -> BTreeSet<DeviceId> {
-    cx.db.get(&Table::Approvals.key()).unwrap_or_default()
-}
-
-/// Notes that this device's approval of `device` has been left as a proposal.
-pub(super) fn note_approval(cx: &mut Ctx, device: DeviceId) {
-    let mut all = approvals(cx);
-    all.insert(device);
-    cx.db.put(Table::Approvals.key(), &all);
-}
-
-/// Forgets the approvals that no longer wait, and warns of those that lost the last free place.
-fn review_approvals(env: &mut Env<'_>, links: &[Proposal]) -> Result<(), Error> {
-    let waits = |device: &DeviceId| {
-        links.iter().any(|it| it.change.device().is_some_and(|new| new.id == *device))
-    };
-    let (waiting, ended): (BTreeSet<_>, BTreeSet<_>) =
-        approvals(env.cx).into_iter().partition(waits);
-    if !ended.is_empty() {
-        env.cx.db.put(Table::Approvals.key(), &waiting);
-    }
-    for device in ended {
-        let journal = env.journal()?;
-        if journal.members().len() >= MAX_MEMBERS && journal.device(device).is_none() {
-            let why =
-                Error::refused(format!("device {device:.8} was not added: {}", Invalid::Full));
-            env.cx.emit(Event::Warning(Warning::Failed(why)));
-        }
-    }
-    Ok(())
-}
-
 pub(super) fn has_voted(env: &Env<'_>, pending: &Pending, devices: &[DeviceId]) -> bool {
     let me = env.cx.me().device;
     pending.removals.iter().any(|it| devices.contains(&it.device) && it.signed_by.contains(&me))
@@ -219,13 +184,19 @@ pub(super) fn check_leaving(
     fetch(move |env, pending| {
         let others = pending.removals.iter().map(|it| it.device).filter(|it| *it != me);
         let voted = others.filter(|it| has_voted(env, &pending, &[*it]));
-        let voted: BTreeSet<_> = voted.chain(votes::bars_in_doubt(env)).collect();
+        let listed: BTreeSet<_> = voted.collect();
+        let (voted, state) = match listed.is_empty() {
+            true => {
+                (votes::bars_in_doubt(env), "was lost in a restore, and a sync asks for it again")
+            }
+            false => (Vec::from_iter(listed), "is still pending"),
+        };
         let voted: Vec<_> = voted.iter().map(|it| format!("{it:.8}")).collect();
         if voted.is_empty() {
             return then(env);
         }
         Err(Error::refused(format!(
-            "this device's removal of {} is still pending, and leaving would drop it and lift its bars; first see it confirmed, by another device's signature, by your shares or by a sync when its wait is over, or else decline it",
+            "this device's removal of {} {state}; leaving would drop it and lift its bars, so first see it confirmed, by another device's signature, by your shares or by a sync when its wait is over, or else decline it",
             voted.join(", ")
         )))
     })
@@ -267,13 +238,14 @@ fn finish_untried(env: &mut Env<'_>, mut tried: Vec<Change>, then: Then) -> Flow
     if !env.own.waiting || env.cx.standing.out {
         return then(env);
     }
+    let approved = approvals::load(env.cx);
     all_waiting(|_, mut links, pending| {
         synced(move |env| {
             let me = env.cx.me().device;
             links.retain(|it| {
                 it.change.device().is_some() && it.signers().any(|signer| signer == me)
             });
-            review_approvals(env, &links)?;
+            approvals::review(env, approved, &links)?;
             let mut signed = pending.removals;
             signed.retain(|removal| removal.signed_by.contains(&me) && removal.device != me);
 
@@ -282,14 +254,18 @@ fn finish_untried(env: &mut Env<'_>, mut tried: Vec<Change>, then: Then) -> Flow
             let removal = (!removal.removed().is_empty()).then_some((removal, String::new()));
             let may_link = pending.grants_wait_ms.is_none();
             let alone = links.iter().filter(|link| may_link && can_sign_alone(env, link));
+            let (alone, in_doubt): (Vec<_>, Vec<_>) =
+                alone.partition(|link| approvals::stands(env.cx, link));
             let label = |link| Note::decode(env.cx.keyring().proposal_note(&env.cx.db, link)).label;
-            let mut changes =
-                removal.into_iter().chain(alone.map(|link| (link.change.clone(), label(link))));
+            let mut changes = removal
+                .into_iter()
+                .chain(alone.into_iter().map(|link| (link.change.clone(), label(link))));
             if let Some((change, label)) = changes.find(|(change, _)| !tried.contains(change)) {
                 tried.push(change.clone());
                 let first = move |env: &mut Env<'_>| make(env, change, label, 0);
                 return after(first, |env| finish_untried(env, tried, then));
             }
+            in_doubt.into_iter().for_each(|link| approvals::warn_of_doubt(env.cx, link));
             let waits = signed.iter().filter_map(|removal| removal.wait_ms);
             let waits = waits.chain(pending.grants_wait_ms.filter(|_| !links.is_empty()));
             let wait_ms = waits.filter(|wait_ms| *wait_ms > 0).fold(RECHECK_MS, u64::min);

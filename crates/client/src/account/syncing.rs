@@ -1,6 +1,6 @@
 //! The two commands that ask whether the device is current.
 
-use lanternpost_wire::{Denial, Limit};
+use lanternpost_wire::{Denial, Limit, Request};
 
 use super::flow::{Env, Flow, done, sleep, synced, synced_if_possible, when, when_if_soon};
 use super::{describe, give_back, pending, submit, votes};
@@ -24,8 +24,21 @@ pub(super) fn sync(env: &mut Env<'_>) -> Flow {
     })
 }
 
+/// A device that is out may have a decline to repeat. Only its sign-in tells it of a restore.
+pub(super) fn sync_when_out(env: &mut Env<'_>) -> Flow {
+    if !votes::has_withdrawn(env.cx) {
+        return settle_and_end();
+    }
+    *env.at_deadline = Err(env.denied(Denial::Removed));
+    let is_signed_in = |env: &Env<'_>| env.own.can_ask(env.cx, &Request::Pending);
+    when_if_soon(is_signed_in, move |env| match is_signed_in(env) {
+        true => votes::review(env, |_| settle_and_end()),
+        false => settle_and_end(),
+    })
+}
+
 /// The process of a device that is out may end with this sync, so it first asks how its sends ended.
-pub(super) fn settle_and_end() -> Flow {
+fn settle_and_end() -> Flow {
     let removed = |env: &mut Env<'_>| Err(env.denied(Denial::Removed));
     // A device that has just been opened lists those sends at its first flush.
     sleep(1, move |env| {

@@ -3,6 +3,7 @@
 use lanternpost_wire::{Answer, ChatId, Request};
 use rand::RngExt;
 
+use super::approvals;
 use super::change::list_waiting;
 use super::flow::{Env, Flow, done, sleep, synced, try_call};
 use super::submit::{Verdict, confirm_removals, submit};
@@ -68,7 +69,7 @@ fn announce() -> Flow {
         let before = std::mem::take(&mut env.own.announced);
         env.own.announced = waiting.iter().map(|info| info.proposal).collect();
         env.own.waiting = waiting.iter().any(|info| info.signed_by.contains(&me))
-            || !pending::approvals(env.cx).is_empty();
+            || !approvals::load(env.cx).is_empty();
         env.own.due.waiting_ms = env.own.waiting.then_some(0);
         let ended = before.iter().filter(|id| !env.own.announced.contains(id));
         ended.for_each(|id| env.cx.emit(Event::ProposalEnded(*id)));

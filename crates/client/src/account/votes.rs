@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use lanternpost_identity::{Change, DeviceId, Fact, FactId};
 use lanternpost_wire::limits::MAX_WITHDRAWN_FACTS;
-use lanternpost_wire::{self as wire, Pending, Request};
+use lanternpost_wire::{self as wire, Answer, Pending, Request};
 use serde::{Deserialize, Serialize};
 
 use super::change::make;
@@ -58,6 +58,10 @@ fn is_barred(pending: &Pending, device: DeviceId) -> bool {
 fn has_barred(pending: &Pending, by: DeviceId, device: DeviceId) -> bool {
     is_barred(pending, device)
         && pending.removals.iter().any(|it| it.device == device && it.signed_by.contains(&by))
+}
+
+pub(super) fn has_withdrawn(cx: &Ctx) -> bool {
+    !withdrawals(cx).is_empty()
 }
 
 /// Whether a restore may have lost a vote or a withdrawal.
@@ -161,23 +165,10 @@ pub(super) fn review(
     then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
 ) -> Flow {
     let (before, era) = (load(env.cx), env.cx.standing.cluster_era);
-    if env.cx.standing.out {
-        return then(env);
+    if let Some((device, _)) = withdrawals(env.cx).into_iter().find(|(_, it)| it.0 != era) {
+        return withdraw_again(device, era, then);
     }
-    if let Some((device, (_, turn))) = withdrawals(env.cx).into_iter().find(|(_, it)| it.0 != era) {
-        // Its old turn keeps it from undoing a later vote.
-        let vote = wire::Vote::Withdraw { turn, facts: Vec::new() };
-        return try_call(Request::Vote { devices: vec![device], vote }, move |env, _| {
-            match env.journal()?.is_out(device) {
-                true => forget_withdrawals(env.cx, &[device]),
-                false => update_withdrawals(env.cx, |all| {
-                    all.entry(device).and_modify(|it| it.0 = era);
-                }),
-            }
-            review(env, then)
-        });
-    }
-    if before.is_empty() {
+    if before.is_empty() || env.cx.standing.out {
         return then(env);
     }
     fetch(move |_, pending| {
@@ -203,6 +194,41 @@ pub(super) fn review(
             }
             update(env.cx, |votes| *votes = kept);
             if lost.is_empty() { then(env) } else { ask_again(env, lost, then) }
+        })
+    })
+}
+
+/// Takes the vote against `device` back if a restore has revived it, and goes on with the review.
+fn withdraw_again(
+    device: DeviceId,
+    era: u64,
+    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
+) -> Flow {
+    // The old turn keeps it from undoing a vote that the backup has. A restore takes the count back,
+    // so only today's keeps a late copy from undoing one that is yet to be cast.
+    let turn_to_name = move |env: &Env<'_>, answer| {
+        let Ok(Answer::Pending(pending)) = answer else { return None };
+        let (_, turn) = withdrawals(env.cx).remove(&device)?;
+        has_voted(env, &pending, &[device]).then_some(turn.min(pending.turn))
+    };
+    let settle = move |env: &mut Env<'_>, then| {
+        match env.journal()?.is_out(device) {
+            true => forget_withdrawals(env.cx, &[device]),
+            false => update_withdrawals(env.cx, |all| {
+                all.entry(device).and_modify(|it| it.0 = era);
+            }),
+        }
+        review(env, then)
+    };
+    try_call(Request::Pending, move |env, answer| {
+        let Some(turn) = turn_to_name(env, answer) else { return settle(env, then) };
+        let vote = wire::Vote::Withdraw { turn, facts: Vec::new() };
+        try_call(Request::Vote { devices: vec![device], vote }, move |env, answer| {
+            match turn_to_name(env, answer) {
+                // A vote against another device came in between.
+                Some(next) if next > turn => withdraw_again(device, era, then),
+                _ => settle(env, then),
+            }
         })
     })
 }

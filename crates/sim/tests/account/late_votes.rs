@@ -8,6 +8,7 @@ use lanternpost_sim::{Frame, Verdict, Who, World};
 use lanternpost_wire::Request;
 
 use crate::lost_votes::{ask, can_send, signers};
+use crate::restores::restore;
 use crate::{ada_with, assert_agree, id, removal};
 
 /// Keeps a copy of the first vote, removal or decline of `who`. Until [`World::release`], the
@@ -48,6 +49,41 @@ fn a_late_withdrawal_lifts_no_later_bar() {
         assert!(!can_send(&mut world, stolen), "the bar is gone");
         world.call(phone, Command::Decline(proposal)).unwrap();
         assert!(can_send(&mut world, stolen));
+    }
+}
+
+#[test]
+fn a_withdrawal_that_is_repeated_after_a_restore_lifts_no_later_bar() {
+    // The backup has none of the device's two votes, or else the first.
+    for has_a_vote in [false, true] {
+        let (mut world, [phone, lost, stolen], _) = ada_with(7);
+        let early = world.back_up();
+        let proposal = ask(&mut world, phone, &[lost, stolen]);
+        let late = world.back_up();
+        ask(&mut world, phone, &[lost, stolen]);
+        world.call(phone, Command::Decline(proposal)).unwrap();
+        world.stop(phone);
+        restore(&mut world, if has_a_vote { &late } else { &early });
+        let (copies, seen) = std::sync::mpsc::channel();
+        world.filter(move |_, frame| {
+            if let Frame::Up(call) = frame
+                && matches!(call.request, Request::Vote { .. })
+            {
+                copies.send(call.request.clone()).unwrap();
+            }
+            Verdict::Pass
+        });
+        world.restart(phone);
+        world.sync(phone);
+        assert!(can_send(&mut world, stolen), "the declined bar is back");
+        ask(&mut world, phone, &[lost, stolen]);
+        world.release();
+        let (account, keys) = world.keys(phone);
+        for copy in seen.try_iter() {
+            world.ask(1, account, &keys, copy).unwrap();
+        }
+        world.run_for(1_000);
+        assert!(!can_send(&mut world, stolen), "the bar is gone");
     }
 }
 

@@ -276,6 +276,7 @@ fn a_device_cannot_leave_before_it_has_asked_again() {
     });
     let left = world.call(phone, Command::Remove(vec![own]));
     assert!(matches!(&left, Err(Error::Refused(why)) if why.contains("lift")), "{left:?}");
+    assert!(format!("{left:?}").contains("lost in a restore"), "{left:?}");
     world.release();
     world.sync(phone);
     assert!(!can_send(&mut world, stolen), "the bar is gone");
@@ -353,6 +354,40 @@ fn a_decline_that_a_restore_has_lost_is_repeated() {
         world.sync(phone);
         assert!(can_send(&mut world, tablet), "the bar is back");
     }
+}
+
+#[test]
+fn a_removed_device_repeats_a_decline_that_a_restore_has_lost() {
+    for command in [Command::Sync, Command::Proposals] {
+        let (mut world, [phone, laptop, tablet], _) = ada_with(23);
+        let out = removal(&mut world, laptop);
+        world.change(&[phone], out);
+        let proposal = ask(&mut world, laptop, &[phone]);
+        let backup = world.back_up();
+        world.call(laptop, Command::Decline(proposal)).unwrap();
+        world.stop(laptop);
+        restore(&mut world, &backup);
+        world.restart(laptop);
+        let is_sync = matches!(command, Command::Sync);
+        let ended = world.call(laptop, command);
+        assert_eq!(matches!(ended, Err(Error::Removed { .. })), is_sync, "{ended:?}");
+        world.crash(laptop);
+        assert!(signers(&mut world, tablet).is_empty(), "the vote is back");
+    }
+}
+
+#[test]
+fn a_removed_device_that_has_declined_is_told_that_it_is_out_while_it_is_offline() {
+    let (mut world, [phone, laptop, _], _) = ada_with(24);
+    let out = removal(&mut world, laptop);
+    world.change(&[phone], out);
+    let proposal = ask(&mut world, laptop, &[phone]);
+    world.call(laptop, Command::Decline(proposal)).unwrap();
+    world.set_online(laptop, false);
+    world.restart(laptop);
+    let began_ms = world.now_ms();
+    assert!(matches!(world.call(laptop, Command::Sync), Err(Error::Removed { .. })));
+    assert!(world.now_ms() - began_ms < 2_000);
 }
 
 #[test]

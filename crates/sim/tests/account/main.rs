@@ -4,6 +4,7 @@ mod bars;
 mod changes;
 mod clocks;
 mod cluster_files;
+mod declined_links;
 mod joining;
 mod late_votes;
 mod lost_facts;

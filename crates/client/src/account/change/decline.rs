@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{all_waiting, changed, not_waiting};
 use crate::account::flow::{Env, Flow, call, synced_facts};
-use crate::account::{declined, pending, votes};
+use crate::account::{approvals, declined, pending, votes};
 use crate::storage::{Key, Table};
 use crate::{ChangeStatus, Error};
 
@@ -40,6 +40,7 @@ fn decline_listed(id: ProposalId, has_reviewed: bool) -> Flow {
         }
         if let Some(proposal) = proposals.iter().find(|it| it.id() == id) {
             let change = proposal.change.clone();
+            change.device().inspect(|new| approvals::forget(env.cx, new.id));
             env.cx.db.put(key(id), &Declining { facts, change, is_vote: false });
             return withdraw(id, proposal.mark(), &proposal.change);
         }
