@@ -17,9 +17,21 @@ Asking for the removal again drops the note. If a home that was put back to a co
 
 **Cost.** One row in the vault, and after each restore one request for each declined target.
 
+## The repeat could lift a later bar
+An independent model tester found that the fix had brought a new bug. A restore takes the store's count of votes back, so the old count could be higher than today's. If the repeat stalled on its way, and the device
+then asked for the same removal, the late copy lifted the new bar. That happened in 14 accounts of 60 behind a connection that stalled, and in 1 of 570 with a paused node.
+
+The device now first fetches the pending removals. It repeats the withdrawal only if its vote is listed, and names the lower of the two counts, so any vote that it casts afterwards outranks the copy.
+`a_withdrawal_that_is_repeated_after_a_restore_lifts_no_later_bar` failed before, and the tester's script lifted no bar in 60 accounts. It costs one more request for each vote that a restore has revived.
+
+## A device that is out did not repeat its decline
+The same tester found this. A removed device keeps its vote for three days, and can decline. But its `sync` ended without signing in, and the review of votes passed over it. Its revived vote and one other then removed a device for good.
+
+It now repeats its withdrawals when it syncs or lists the proposals. `a_removed_device_repeats_a_decline_that_a_restore_has_lost` failed before. If such a device has ever declined a removal, its `sync` waits up to 1.5 s to sign in before it says that it is out.
+
 ## What is left
 Until that device connects, its vote counts, so a second vote can still make the removal final. `known_issue_a_declined_vote_does_not_count_after_a_restore_although_its_device_is_away` shows it.
-The old count also leaves the vote standing if the device casts another one first.
+The old count also leaves the vote standing if the device casts another one first. A device that is out repeats nothing in the background, or in a `sync` that takes longer than that to sign in.
 
 By reasoning only, the store would have to count no vote from before a restore until it is renewed. That changes who wins every dispute that is open at a restore, and we did not build it.
 Having a decline wait for a backup that follows would narrow the window, and we did not build that either.
