@@ -64,6 +64,8 @@ struct Parked {
     id: CommandId,
     deadline_ms: u64,
     round: u64,
+    /// The account that the device was joining.
+    account: Option<AccountId>,
     command: Command,
 }
 
@@ -166,7 +168,8 @@ impl Account {
                 });
             }
             command if joining && !matches!(command, Command::LocalStatus) => {
-                self.parked.push(Parked { id, deadline_ms, round: self.own.want_round(), command });
+                let (round, account) = (self.own.want_round(), self.own.profile.account());
+                self.parked.push(Parked { id, deadline_ms, round, account, command });
                 self.own.hurry();
             }
             Command::LocalStatus => cx.reply(id, Err(Error::NoAccount)),
@@ -244,7 +247,14 @@ impl Account {
             let Parked { id, deadline_ms, round, .. } = parked;
             let (unapproved, expired) =
                 (self.own.unapproved_round >= round, cx.now_ms >= deadline_ms);
-            if cx.member().is_some() {
+            if matches!(parked.command, Command::Joined)
+                && parked.account != self.own.profile.account()
+            {
+                cx.reply(
+                    id,
+                    Err(Error::refused("another command in this home has given up this link")),
+                );
+            } else if cx.member().is_some() {
                 cx.signals.push_back(Signal::Resume(id, deadline_ms, Box::new(parked.command)));
             } else if self.own.declined && unapproved {
                 let why = "a device of the account declined this one; to have it approved after all, link it again";

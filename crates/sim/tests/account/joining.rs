@@ -388,6 +388,26 @@ fn a_code_that_its_home_has_given_up_adds_no_device() {
 }
 
 #[test]
+fn a_wait_for_approval_ends_when_its_home_turns_to_another_account() {
+    for way in 0..4 {
+        let (mut world, [_], _) = ada_with(9);
+        let (_, shares) = world.sign_up("bob");
+        let (new, _) = world.offer("ada");
+        let waiting = world.start(new, Command::Joined);
+        let other = match way {
+            0 => sign_up("cyd"),
+            1 => sign_up("bob"),
+            2 => Command::Link { name: "bob".into(), label: String::new() },
+            _ => Command::Recover { shares, label: String::new() },
+        };
+        assert_eq!(world.call(new, other).is_ok(), way != 1);
+        let ended = world.finish(waiting);
+        let is_told = matches!(&ended, Err(Error::Refused(why)) if why.contains("given up"));
+        assert!(is_told, "{way}: {ended:?}");
+    }
+}
+
+#[test]
 fn a_home_that_has_withdrawn_its_code_can_be_linked_with_a_new_one() {
     // The sign-up either fails, or ends before the home has left its link.
     for is_cut_short in [false, true] {

@@ -8,6 +8,7 @@ mod declined_links;
 mod joining;
 mod late_votes;
 mod lost_facts;
+mod lost_links;
 mod lost_votes;
 mod many_cuts;
 mod names;
