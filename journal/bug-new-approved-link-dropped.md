@@ -27,6 +27,11 @@ At first the approver asked for the withdrawal itself. That cost every approval 
 **Cost.** Giving a link up takes a write, so it waits for a majority of the offer's shard. If the link had been approved after all, a repeat of that approval is refused, although the device is a member.
 Someone who has seen a code can withdraw it, as they could already spoil it.
 
+## A `link` that was still waiting
+Another independent model tester saw that a waiting `link` went on waiting after another command in its home had given the code up. If that command made or recovered another account, `link` exited 0 as `linked`.
+The wait asked only whether the device had joined, and not which account. It is now refused once the home has left the account that it asked for. `a_wait_for_approval_ends_when_its_home_turns_to_another_account` failed before.
+By reading, it still waits if the other command withdraws the code and then ends before the home has left its link. Running `link` again gives a new code, whose approval ends both waits.
+
 ## What is left
 An approval that fetched the offer before the withdrawal still adds the device. The longest such window is a proposal that waits for a second signature, since `proposal sign` does not know the code.
 `known_issue_an_approval_that_began_before_its_code_was_given_up_adds_no_device` shows it. By reasoning only: a withdrawal under the device's id would reach that signer, but anyone could leave one, and a new link would have to take it back.

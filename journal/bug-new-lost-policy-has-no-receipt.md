@@ -32,3 +32,12 @@ A lost policy that the rule leaves out still sticks its holder: one with a singl
 
 To mend it, set `grant` back to what it was, let the stuck device sync, and raise it again. `a_lost_policy_with_one_signer_comes_back_once_the_grant_is_as_it_was` shows that.
 Three other devices signed there. We did not try an account that needs the stuck device's own signature for that.
+
+## A lost link does the same
+Another independent model tester found that a lost link from 0.2.0 sticks its last signer in the same way, and leaves the new device out. That happened in three accounts of three. A lost policy that such a link follows stays stuck with it.
+
+We tried the same rule for a link, within the three days after the restore: it names no restore, it has as many trusted signers as the `grant` of its time, and every later policy names a restore. Both devices then carried on.
+But a link is not harmless, as an outranked policy is. With no receipt, the store can't tell a lost one from one that it never admitted. A stolen device kept a link with two signatures, which the owner had declined, and got it
+past a `grant` of 3 by calling it lost. That is worse than the wait, so we took the change out. `a_link_that_was_never_admitted_does_not_get_past_a_raised_grant_by_being_called_lost` fails with it.
+
+`known_issue_a_lost_link_with_no_receipt_comes_back_although_the_grant_has_been_raised` shows the bug. Setting `grant` back mends it (`a_lost_link_with_no_receipt_comes_back_once_the_grant_is_as_it_was`), and the stuck device's warning now says so.

@@ -49,7 +49,7 @@ fn settle_and_end() -> Flow {
 
 fn warn_of_lost_facts(env: &mut Env<'_>) {
     if env.own.holds_lost_facts(env.cx) && !env.cx.standing.out {
-        let why = "the cluster lost a change to this account in a restore, and has not taken it back; if that was a removal, repeat it on another device, or recover with your shares";
+        let why = "the cluster lost a change to this account in a restore, and has not taken it back; if that was a removal, repeat it on another device, or recover with your shares; if grant has been raised since the restore, set it back until this device has synced";
         env.cx.emit(Event::Warning(Warning::Failed(Error::refused(why))));
     }
 }
