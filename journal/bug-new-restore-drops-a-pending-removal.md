@@ -50,7 +50,7 @@ A second independent model tester found five more, on real processes. The test f
 - **A lost answer lay dormant for ever**, could not be declined, and was cast under any later bar. A thief could so get a second vote against an innocent device. Our fix for answers, above, had caused that.
   An answer is now repeated only if its target has voted for the bar. It is forgotten once the cluster has no dispute, and `proposal decline` finds it by its full id
   (`a_lost_answer_is_not_cast_under_another_devices_bar`, `a_lost_answer_ends_when_it_is_declined_or_its_three_days_are_over`).
-- **The device could remove itself before it had asked again.** The check before leaving now counts the noted bars too (`a_device_cannot_leave_before_it_has_asked_again`).
+- **The device could remove itself before it had asked again.** The check before leaving now counts the noted bars too (`a_device_cannot_leave_before_it_has_asked_again`). Its refusal says that a restore has lost the removal, and no longer calls it pending.
 - **`proposal list` did not ask again**, so a short id, which is looked up in that list, could not be declined. It now does (`listing_the_proposals_brings_the_bars_back`).
 - **Two removals came back under one new id**, and neither old id could be declined. A full id now stands for any set of the device's own votes (`a_removal_can_be_declined_although_it_has_come_back_together_with_another`).
 - **A vote whose answer was lost was never noted**, even after the device had listed it. The device now notes each of its votes that the cluster lists (`a_device_asks_again_for_a_lost_removal_that_it_has_only_seen_listed`).
