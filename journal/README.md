@@ -243,6 +243,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Sign-ups that crossed were refused for a false reason](bug-new-crossing-sign-ups.md)
 - [Damaged replicas waited for each other for ever](bug-new-damaged-replicas-wait-for-each-other.md)
 - [A declined proposal was made after all](bug-new-declined-proposal-lands.md)
+- [A link that had been declined joined by itself](bug-new-declined-link-joins-by-itself.md)
 - [A restore revived a vote that had been declined](bug-new-declined-vote-revived.md)
 - [`dev` could not start again after one node's data was wiped](bug-new-dev-counts-its-end-as-a-reboot.md)
 - [`dev` ran no node after a restore into its folders](bug-new-dev-forgets-restored-nodes.md)

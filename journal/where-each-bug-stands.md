@@ -18,7 +18,7 @@ say that the same symptom has no other cause. A *rollback* is every disk being p
 |---|---|---|---|---|---|---|
 | Known before | 5 | 4 | 0 | 0 | 0 | 9 |
 | Bugs 1 to 79 | 48 | 29 | 0 | 0 | 1 | 78 |
-| Found since | 88 | 36 | 0 | 0 | 3 | 127 |
+| Found since | 88 | 37 | 0 | 0 | 3 | 128 |
 | Faults of tests and tools, from all three | 8 | 1 | 0 | 0 | 0 | 9 |
 
 ## Known before the model reviews of 0.2.0
@@ -150,6 +150,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [Sign-ups that crossed were refused for a false reason](bug-new-crossing-sign-ups.md) | fixed |  |
 | [Damaged replicas waited for each other for ever](bug-new-damaged-replicas-wait-for-each-other.md) | fixed |  |
 | [A declined proposal was made after all](bug-new-declined-proposal-lands.md) | partly fixed | A late signature can list a declined proposal again, if the decliner is a target or the proposal has no note: *not reached*. |
+| [A link that had been declined joined by itself](bug-new-declined-link-joins-by-itself.md) | partly fixed | The proposal is still listed again. After a rollback, it completes by itself if its approver never saw the decline: *not reached*. |
 | [A restore revived a vote that had been declined](bug-new-declined-vote-revived.md) | partly fixed | The vote counts until its device connects, or if that device casts another first: *not reached*. |
 | [`dev` could not start again after one node's data was wiped](bug-new-dev-counts-its-end-as-a-reboot.md) | partly fixed | After `dev` is killed, a copy that is put back counts as an old disk until a reboot: *not reached*. |
 | [`dev` ran no node after a restore into its folders](bug-new-dev-forgets-restored-nodes.md) | fixed |  |
@@ -184,7 +185,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A removal from a group is called confirmed after a restore has lost it](bug-new-lost-group-removal-confirmed.md) | fixed |  |
 | [A joining that a rollback has lost is said to come back by itself](bug-new-lost-joining-false-remedy.md) | fixed |  |
 | [A device whose link a restore had lost took very long to catch up](bug-new-lost-link-catches-up-slowly.md) | partly fixed | One cause is gone. The 100 s that were first seen were not reproduced or explained: *not reached*. |
-| [A device was stuck behind a lost policy from 0.2.0](bug-new-lost-policy-has-no-receipt.md) | partly fixed | A lost policy with one signer sticks its holder: *tried and failed*. So does one with too few signers, or with one who is out or barred: *not reached*. |
+| [A device was stuck behind a lost policy from 0.2.0](bug-new-lost-policy-has-no-receipt.md) | partly fixed | A lost link, or a lost policy with one signer, sticks its holder: *tried and failed*. So does a policy with too few signers, or with one who is out or barred: *not reached*. |
 | [After a rollback, a lost block overrode an unblock on devices that were linked later](bug-new-lost-setting-wins-on-a-later-device.md) | partly fixed | Of two lost settings about one person, the earlier can win: *tried and failed*. The crossing remains while the account's own chat is held back: *tried and failed*. It also remains if a restore came just before the rollback. A fix for that passed its test, and was withdrawn as too risky: *not reached*. |
 | [A store that lies can have a skipped message shown after later ones](bug-new-lying-store-shows-a-skipped-message.md) | partly fixed | A skipped message before the last can still be shown late: *impossible*. |
 | [A one-to-one message from the time of a block was never printed](bug-new-message-lost-to-an-ended-block.md) | fixed |  |
