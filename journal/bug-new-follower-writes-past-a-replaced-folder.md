@@ -19,8 +19,15 @@ open. If not, it exits with the cause, and goes on from the copy when it is star
 `a_writer_saves_nothing_once_a_copy_has_taken_the_place_of_its_log_or_folder`.
 
 ## What it cost
-Three more `stat` calls in each round. A folder that is replaced in the middle of one save can still get that one manifest.
-The follower then exits in its next round.
+Three more `stat` calls in each round.
+
+## In the middle of a save
+A folder that was replaced between the check and the end of a save still got that one manifest, and lost the files that the save freed. More checks could only narrow that.
+The manifest is now written, and files are freed, through the handle of the open folder, so a save can't reach another. The check is repeated afterwards, so that such a save does not count.
+`a_copy_that_takes_the_folders_place_in_the_middle_of_a_save_stays_whole` left a copy that `verify` refused before.
+
+That costs a few more `stat` calls. The folders above the backup's are now synced when it is opened, and no longer at each save.
+Replacing or writing over *single files* in the middle of a save is damage like any other. The follower exits if it is the newest log file, and `verify` finds it.
 
 ## What else we tried
 On real processes, two followers were killed about 50 times at random, under load, with short logs and slow copies, while nodes

@@ -6,6 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use rustix::fs::{Mode, OFlags, openat, renameat};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use walkdir::WalkDir;
@@ -29,6 +30,17 @@ pub(crate) fn write(path: &Path, text: &str) -> Result<()> {
     put(path, text.as_bytes(), File::sync_all)?;
     lanternpost_replica::sync_path(parent(path))
         .with_context(|| format!("can't write {}", path.display()))
+}
+
+/// As [`write()`], in an open folder that has no other writer, wherever that has been moved.
+pub(crate) fn write_in(folder: &File, name: &str, text: &str) -> std::io::Result<()> {
+    let unfinished = format!(".tmp-{name}");
+    let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC | OFlags::CLOEXEC;
+    let mut file = File::from(openat(folder, &unfinished, flags, Mode::RUSR | Mode::WUSR)?);
+    file.write_all(text.as_bytes())?;
+    file.sync_all()?;
+    renameat(folder, &unfinished, folder, name)?;
+    folder.sync_all()
 }
 
 /// Writes a file that only its owner can read, so that a reader sees all of it or none.

@@ -123,10 +123,12 @@ impl Manifest {
         Ok(names)
     }
 
-    fn save(&self, dir: &Path) -> Result<()> {
+    /// Saves it in `folder`, which was opened as `dir`.
+    fn save(&self, folder: &std::fs::File, dir: &Path) -> Result<()> {
         let (version, blake3) = (Version { version: VERSION }, digest(self));
         let checked = Checked { version, blake3, manifest: self.clone() };
-        files::write(&dir.join(MANIFEST), &(serde_json::to_string(&checked)? + "\n"))
+        files::write_in(folder, MANIFEST, &(serde_json::to_string(&checked)? + "\n"))
+            .with_context(|| format!("can't write {}", dir.join(MANIFEST).display()))
     }
 }
 

@@ -211,6 +211,25 @@ fn a_writer_saves_nothing_once_a_copy_has_taken_the_place_of_its_log_or_folder()
 }
 
 #[test]
+fn a_copy_that_takes_the_folders_place_in_the_middle_of_a_save_stays_whole() {
+    let root = tempfile::tempdir().unwrap();
+    let [dir, old, new] = ["live", "old", "new"].map(|name| root.path().join(name));
+    let mut writer = written(&dir);
+    crate::files::copy_dir(&dir, &new).unwrap();
+    // This save also frees the first copy's files, which the other folder still needs.
+    copy(&mut writer, 2, &[b"", b"b"]);
+    (2..=5).for_each(|index| writer.append(&Stretch { copy: 2, ..stretch(index) }).unwrap());
+    let mut catalog = cut_at(5);
+    catalog.cut.as_mut().unwrap().points[0].copy = 2;
+    fs::rename(&dir, &old).unwrap();
+    fs::rename(&new, &dir).unwrap();
+    let saved = writer.commit(catalog, true);
+    assert_eq!(verify_backup(&dir).unwrap().entries, 8);
+    assert!(saved.unwrap_err().to_string().contains("was replaced"));
+    verify_backup(&old).unwrap();
+}
+
+#[test]
 fn a_writer_saves_nothing_once_an_older_copy_has_been_written_over_its_log() {
     let dir = tempfile::tempdir().unwrap();
     let mut writer = written(dir.path());

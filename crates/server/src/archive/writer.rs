@@ -8,7 +8,8 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
 use lanternpost_node::backup::{Catalog, Stretch};
-use lanternpost_replica::ShardId;
+use lanternpost_replica::{ShardId, sync_path};
+use rustix::fs::{AtFlags, unlinkat};
 
 use super::chunks::check_in_place;
 use super::copy::inventory_name;
@@ -52,9 +53,9 @@ impl Writer {
             let (copies, log) = Default::default();
             let authority = authority.into();
             Manifest { version: VERSION, authority, taken_at_s: 0, catalog: empty, copies, log }
-                .save(dir)?;
-            File::open(dir.join(".."))?.sync_all()?;
+                .save(&folder, dir)?;
         }
+        sync_path(dir).with_context(|| format!("can't write {place}"))?;
         let (manifest, _) = Manifest::load(dir)?;
         ensure!(
             manifest.version == VERSION,
@@ -114,8 +115,17 @@ impl Writer {
 
     /// Commits the log and `catalog`. `is_current` says that its cut has just been made.
     pub fn save(&mut self, catalog: Catalog, is_current: bool) -> Result<()> {
+        self.check_in_place()?;
+        self.commit(catalog, is_current)
+    }
+
+    fn check_in_place(&self) -> Result<()> {
         check_in_place(&self.folder, &self.dir)?;
-        self.log.check_in_place()?;
+        self.log.check_in_place()
+    }
+
+    /// Changes only the folder that is open, whatever has taken its place since the last check.
+    pub(super) fn commit(&mut self, catalog: Catalog, is_current: bool) -> Result<()> {
         self.manifest.log = self.log.end;
         let (before, now_s) = (self.manifest.clone(), UNIX_EPOCH.elapsed()?.as_secs());
         let whole = before.copies.iter().filter(|(_, copy)| copy.files.is_some());
@@ -141,12 +151,13 @@ impl Writer {
         if manifest.copies != self.saved.copies || manifest.log.file != self.saved.log.file {
             self.folder.sync_all()?;
         }
-        manifest.save(&self.dir)?;
+        manifest.save(&self.folder, &self.dir)?;
         self.saved = manifest.clone();
+        self.check_in_place()?;
         let names = |manifest: &Manifest| manifest.names(&self.dir, |it| thinned.contains(&it));
         Ok(names(&before)?
             .difference(&names(&self.saved)?)
-            .try_for_each(|name| fs::remove_file(self.dir.join(name)))?)
+            .try_for_each(|name| unlinkat(&self.folder, name, AtFlags::empty()))?)
     }
 
     /// Keeps the cut that was last saved as a backup of its own, if there is one, and says where.
@@ -175,8 +186,9 @@ impl Writer {
                 File::open(to)?.sync_all()?;
             }
         }
-        File::open(kept)?.sync_all()?;
-        self.saved.save(kept)?;
+        let folder = File::open(kept)?;
+        folder.sync_all()?;
+        self.saved.save(&folder, kept)?;
         Ok(self.folder.sync_all()?)
     }
 }
