@@ -14,4 +14,10 @@ The command returns early only if no one holds the claim. No sign-up can take it
 `an_invitation_that_was_used_after_the_backup_stays_used` now also asks to revoke the used code, and expects a refusal. It is on real processes, since the operator's commands are not simulated.
 
 ## What it cost
-Revoking an invitation from before a restore now needs the shard that has its claim. If its account was lost and has yet to return, the cluster can't know of the use, and still says `revoked`.
+Revoking an invitation from before a restore now needs the shard that has its claim.
+
+## An account that has yet to return
+If the invitation's account was lost, the cluster can't know of the use, and the command still said `revoked`. We called that impossible to fix, but only the knowledge is impossible, and the answer need not claim it.
+For an invitation from before a restore the command now says `expired`, and that an account which was made with it since the backup can still return. The same test checks that with a second account, which stays away.
+
+After a rollback nothing marks the loss, so such an invitation [counts as unused](bug-new-invitation-open-after-a-restore.md), and is called revoked.

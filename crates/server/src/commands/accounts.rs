@@ -12,6 +12,8 @@ use serde_json::{json, to_value};
 use super::say;
 use crate::{AccountInfo, InvitationStatus, Issued, Operator};
 
+const ENDED: &str = "has expired with a restore. If it was used since the backup, that account can still return; suspend it then.";
+
 #[derive(Subcommand, Debug)]
 pub(super) enum Command {
     /// Print invitations, each good for one account
@@ -134,9 +136,11 @@ impl Command {
             }
             Self::Invitation(InvitationCommand::Revoke { codes }) => {
                 codes.iter().try_for_each(|code| {
-                    operator.revoke_invitation(code)?;
-                    let row = json!({"invitation": code, "status": "revoked"});
-                    say(json, row, format_args!("Revoked {code}."))
+                    let (status, text) = match operator.revoke_invitation(code)? {
+                        InvitationStatus::Expired => ("expired", format!("{code} {ENDED}")),
+                        _ => ("revoked", format!("Revoked {code}.")),
+                    };
+                    say(json, json!({"invitation": code, "status": status}), text)
                 })
             }
             Self::Account(command) => command.run(operator, json),

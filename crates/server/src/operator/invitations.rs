@@ -118,20 +118,23 @@ impl Operator {
     }
 
     /// Makes an unused invitation useless, wherever it was made. Safe to repeat.
-    pub fn revoke_invitation(&self, code: &str) -> Result<()> {
+    ///
+    /// One from before a restore is called expired, since the restore may have lost its use.
+    pub fn revoke_invitation(&self, code: &str) -> Result<InvitationStatus> {
         let Invitation { id, era, .. } = parse(&self.invitation_keys()?, code)?;
         // The cluster's era counts, since the folder may have seen a restore that was given up.
         let map = self.contact(&mut self.roster()?)?.map;
-        let has_ended = era.zip(map).is_some_and(|(era, map)| era_rank(era) < era_rank(map.era));
+        let is_old = map.is_some_and(|map| era_rank(era.unwrap_or(0)) < era_rank(map.era));
+        let has_ended = is_old && era.is_some();
         let mut desk = self.desk()?;
         // Only whoever holds its claim can still use it. A free claim is left for a lost account.
         if has_ended && desk.ask(Inquiry::Find(Claim::Invitation(id)))?.is_err() {
-            return Ok(());
+            return Ok(InvitationStatus::Expired);
         }
         if desk.ask(Inquiry::Revoke(id))?.is_err() {
             bail!("an account was already made with that invitation; suspend the account instead");
         }
-        Ok(())
+        Ok(if is_old { InvitationStatus::Expired } else { InvitationStatus::Revoked })
     }
 
     /// The cluster's era, by its own word if any node answers.

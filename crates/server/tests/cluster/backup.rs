@@ -128,24 +128,28 @@ fn a_backup_follows_while_its_output_is_blocked_or_closed() {
 fn an_invitation_that_was_used_after_the_backup_stays_used() {
     let mut cluster = Cluster::with(1, |options| options.invitations = true);
     cluster.operator().back_up(&cluster.backup_dir(), &mut |_| Ok(())).unwrap();
-    let invitation = Some(cluster.operator().invite(1, None, None).unwrap().remove(0).invitation);
+    let [invitation, lost] =
+        [(); 2].map(|()| cluster.operator().invite(1, None, None).unwrap().remove(0).invitation);
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _entered = runtime.enter();
     let file = read_cluster_file(&cluster.cluster_file());
-    let sign_up = |name| {
+    let sign_up = |name, code: &String| {
         let client = Client::open(Options::memory(file.clone()), drop).unwrap();
         let client = client.with_timeout(PATIENCE);
-        let sign_up = SignUp { invitation: invitation.clone(), ..SignUp::new(name, "phone") };
+        let sign_up = SignUp { invitation: Some(code.clone()), ..SignUp::new(name, "phone") };
         runtime.block_on(client.sign_up(sign_up)).map(|_| client)
     };
-    let _ada = sign_up("ada").unwrap();
+    let _ada = sign_up("ada", &invitation).unwrap();
+    runtime.block_on(sign_up("cyd", &lost).unwrap().close());
     cluster.kill(0).unwrap();
     cluster.restore().unwrap();
     wait_until("the account returns", || cluster.operator().account("ada").is_ok());
-    assert!(sign_up("bob").is_err(), "one invitation made two accounts");
-    let revoked = cluster.operator().revoke_invitation(invitation.as_ref().unwrap());
+    assert!(sign_up("bob", &invitation).is_err(), "one invitation made two accounts");
+    let revoked = cluster.operator().revoke_invitation(&invitation);
     let error = revoked.expect_err("a used invitation was called revoked").to_string();
     assert!(error.contains("already made"), "{error}");
+    let status = cluster.operator().revoke_invitation(&lost).unwrap();
+    assert_eq!(status, lanternpost_server::InvitationStatus::Expired, "its account may return");
 }
 
 #[test]
