@@ -33,6 +33,7 @@ a log file's name. Spares that 0.2.0 left are recognised by their header, and ar
 
 Each byte of the log is now written twice. The zeros are written 8 MiB at a time between flushes, off the path of a send.
 The effect on latency was not measured. The one file that 0.2.0 was writing when it stopped is still read as it is.
+`known_issue_no_command_in_the_file_that_0_2_0_was_writing_is_taken_for_a_write` puts the old bytes back behind the last write, and gets the planted vote.
 
 ## Attempts to break it
 A model review found that the fix had brought a race. A survey could open a spare just as the log took it, read the new header, take the

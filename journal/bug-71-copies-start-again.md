@@ -27,7 +27,9 @@ shows the form that was left.
 ## Cost
 
 A copy that resumes first compares what the receiver has, at 4,096 keys or 128 logs a round trip. A link that breaks more
-often than that comparison takes would still keep a copy from ending.
+often than that comparison takes still keeps a copy from ending. In
+`known_issue_a_copy_ends_although_its_link_breaks_before_all_that_it_has_is_compared`, a link with a round trip of 140 ms breaks each second.
+A shard of 5,000 keys is copied in 4 s. One of 20,000 had not been after 120 s, and the test gives it 30.
 
 ## Attempts to break it
 

@@ -38,8 +38,20 @@ Before the fix, 75 of its runs failed, two of them with data set aside.
 
 ## Cost
 
-None in format or speed. A flush and a compaction can still meet in the moment between the failed sync and the exit, if
-both fail to write the manifest just then.
+None in format or speed.
+
+## What is left
+
+A compaction that is already merging when a flush fails that sync goes on, and begins manifest N + 1 again. If the disk is still full, the next start sets the node's data aside.
+We first called this a moment, but it lasts as long as the compaction. `known_issue_a_disk_that_fills_during_a_flush_and_a_compaction_costs_no_data` holds a compaction at its first write, and shows it.
+It takes a file system that reports a full disk from a sync, and costs one replica, which the other nodes rebuild.
+
+| Option | Outcome |
+|---|---|
+| Point `current` back at manifest N, in place, once both have ended | Built. That write fails too while the disk is full, and the test lost the data as before. |
+| Let no flush run during a compaction | Not built. Every flush would wait for the longest compaction. |
+| Have a start fall back to manifest N | Not built. It can't tell this from damage to a manifest whose flush was acknowledged, without a new mark on the full disk. |
+| Have `lsm-tree` never use a number twice | That would end it, but needs a changed library. |
 
 ## Attempts to break it
 

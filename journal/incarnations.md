@@ -58,6 +58,10 @@ A rule that refuses the one refuses the other.
 3. **All founders set up again from their tokens, on machines that have rebooted.** That is the first day, byte for byte. An expiry in the
    token would only narrow it, and would let a clock stop a founding.
 
+The replica simulator shows the first two, and its checker finds saved commands lost in each: `known_issue_most_disks_that_are_put_back_across_a_reboot_lose_nothing` and
+`known_issue_a_machine_that_is_put_back_with_its_memory_and_meets_no_witness_loses_nothing`. The same schedule with one disk and no memory is safe (`one_disk_that_is_put_back_and_meets_no_witness_waits`).
+[Bug 7](bug-07-second-founding.md) has the third.
+
 ## Safety against availability
 **Two old disks of three** used to recover from the third by themselves. That can lose what only the two had, so now they wait. One
 command then takes the best log, where the old `trust-disk` cleared a replica blindly.

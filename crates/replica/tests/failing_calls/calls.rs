@@ -1,9 +1,10 @@
 //! Stands in for the C library's file calls in this program, so that chosen ones can fail.
 #![allow(unsafe_code, reason = "the storage libraries offer no other way in")]
 
+use std::cell::Cell;
 use std::ffi::{c_char, c_int, c_long, c_uint, c_void};
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -43,6 +44,24 @@ pub fn synced(work: impl FnOnce()) -> Vec<PathBuf> {
     SYNCED.lock().unwrap().take().unwrap()
 }
 
+type Watcher = Box<dyn FnMut(&Path)>;
+
+thread_local! {
+    static WATCHER: Cell<Option<Watcher>> = const { Cell::new(None) };
+}
+
+/// Runs `work`, and shows `watcher` each file just before this thread writes or syncs it.
+pub fn watched(watcher: impl FnMut(&Path) + 'static, work: impl FnOnce()) {
+    WATCHER.set(Some(Box::new(watcher)));
+    work();
+    WATCHER.set(None);
+}
+
+/// Within [`failing`], has every further call of its kind fail.
+pub fn fail_from_now() {
+    PLAN.lock().unwrap().as_mut().unwrap().failing = 0..u64::MAX;
+}
+
 fn note_sync(fd: c_int) -> Kind {
     if let Some(synced) = &mut *SYNCED.lock().unwrap() {
         synced.push(path_of(fd));
@@ -52,6 +71,10 @@ fn note_sync(fd: c_int) -> Kind {
 
 fn kind_of_write(fd: c_int) -> Kind {
     let path = path_of(fd);
+    if let Ok(Some(mut watcher)) = WATCHER.try_with(Cell::take) {
+        watcher(&path);
+        WATCHER.set(Some(watcher));
+    }
     match fd {
         ..=2 => Kind::Print,
         _ if path.iter().any(|name| name == "tables") => Kind::TableWrite,

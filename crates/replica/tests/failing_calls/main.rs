@@ -17,9 +17,10 @@ mod world;
 use std::fs;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
-use std::sync::Mutex;
+use std::sync::{Mutex, mpsc};
+use std::time::Duration;
 
-use lanternpost_replica::Disk;
+use lanternpost_replica::{Disk, Lane};
 use tempfile::TempDir;
 
 use crate::calls::Kind;
@@ -134,6 +135,43 @@ fn no_failing_call_costs_any_data() {
         }
     }
     assert!(losses.is_empty(), "{} of these errors and calls cost data: {losses:?}", losses.len());
+}
+
+#[test]
+#[should_panic(expected = "data was set aside")]
+fn known_issue_a_disk_that_fills_during_a_flush_and_a_compaction_costs_no_data() {
+    let _turn = TURN.lock();
+    let (dir, mut world) = lived_in();
+    // Regrouping would wait for the compaction.
+    world.config.tuning.regroup_after_bytes = 1 << 30;
+    world.start_on(1, Disk::open(dir.path()).unwrap());
+    world.node(1).holds_compaction = true;
+    // So much that the compaction writes while it merges. Its last write is under a lock that flushes need.
+    (world.command_bytes, world.load) = (toy::COLD_COMMAND_BYTES, 0.5);
+    world.run(2_000);
+    let (_, compaction) = world.node(1).jobs.remove(&Lane::Bulk).unwrap();
+    let ((has_begun, begun), (go_on, told)) = (mpsc::channel(), mpsc::channel::<()>());
+    // The compaction stops at its first write, until `go_on` is dropped.
+    let pause = move |_: &Path| {
+        has_begun.send(()).ok();
+        told.recv_timeout(Duration::from_secs(60)).ok();
+    };
+    // The disk is full once a flush has switched to its new manifest, and syncs that.
+    let mut go_on = Some(go_on);
+    let fill = move |file: &Path| {
+        if file.ends_with("tree/current") {
+            calls::fail_from_now();
+            go_on.take();
+        }
+    };
+    calls::failing(0..0, libc::ENOSPC, Kind::ManifestWrite, || {
+        let compacting = std::thread::spawn(|| calls::watched(pause, || drop(compaction.run())));
+        begun.recv().expect("there is something to compact");
+        calls::watched(fill, || _ = world.run_until(1_000, |world| world.running().is_empty()));
+        compacting.join().unwrap();
+    });
+    Disk::open(dir.path()).unwrap();
+    assert!(!dir.path().join("damaged").exists(), "data was set aside");
 }
 
 #[test]

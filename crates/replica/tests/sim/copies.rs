@@ -7,7 +7,7 @@ use rand::RngExt;
 use tempfile::TempDir;
 
 use crate::real_disk::{self, files, folder};
-use crate::toy::HUGE_COMMAND_BYTES;
+use crate::toy::{COLD_COMMAND_BYTES, HUGE_COMMAND_BYTES};
 use crate::world::World;
 
 const COMMAND_BYTES: u64 = 50_000;
@@ -94,6 +94,34 @@ fn a_node_that_was_replaced_gets_its_shards_back_and_only_what_it_missed() {
     assert_eq!(shards(&mut world, 6), held);
     let copied = copied(&mut world) - replacing;
     assert!((missed..missed * 12 / 10).contains(&copied), "{copied} for {missed}");
+}
+
+/// Whether a wiped node gets a copy of `keys` keys within 30 s, while its links break each second.
+fn is_copied_over_breaking_links(keys: u64) -> bool {
+    let mut world = World::serving(1, 3, 1, 3);
+    world.config.tuning.replace_after_ms = 600_000;
+    (world.command_bytes, world.load) = (COLD_COMMAND_BYTES, 0.0);
+    let (leader, wiped) = (world.host(1).leader(0).expect("a leader"), a_follower(&mut world));
+    while world.checker.length(0) < keys {
+        (0..100).for_each(|_| _ = world.propose(leader, 0));
+        world.run(20);
+    }
+    world.run(2_000);
+    world.kill(wiped);
+    (world.node(wiped).disk, world.node(wiped).drag.delay_ms) = (MemoryDisk::new(), 140);
+    world.start(wiped);
+    (0..30).any(|_| {
+        world.run(1_000);
+        (1..=3).for_each(|other| world.close(wiped, other));
+        world.host(wiped).applied(0) == Some(world.checker.length(0))
+    })
+}
+
+#[test]
+#[should_panic(expected = "the copy does not end")]
+fn known_issue_a_copy_ends_although_its_link_breaks_before_all_that_it_has_is_compared() {
+    assert!(is_copied_over_breaking_links(5_000), "a small copy does not resume either");
+    assert!(is_copied_over_breaking_links(20_000), "the copy does not end");
 }
 
 #[test]

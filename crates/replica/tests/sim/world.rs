@@ -59,7 +59,9 @@ pub struct Node {
     pub holds_log: bool,
     /// The same for the reads that commands wait for.
     pub holds_loads: bool,
-    jobs: BTreeMap<Lane, (u64, Job)>,
+    /// The same for compaction.
+    pub holds_compaction: bool,
+    pub jobs: BTreeMap<Lane, (u64, Job)>,
     loads: Vec<(u64, Job)>,
     has_input: bool,
 }
@@ -441,8 +443,10 @@ impl World {
             }
         }
         let (is_hung, holds_log) = (node.disk.is_hung(), node.holds_log);
+        let holds_compaction = node.holds_compaction;
         let is_done = |lane: &Lane, (at_ms, job): &mut (u64, Job)| {
-            *at_ms <= now_ms && !(is_hung && job.writes() || holds_log && *lane == Lane::Log)
+            let is_held = is_hung || holds_compaction && *lane == Lane::Bulk;
+            *at_ms <= now_ms && !(is_held && job.writes() || holds_log && *lane == Lane::Log)
         };
         let loads = node.loads.extract_if(.., |(at_ms, _)| *at_ms <= now_ms && !node.holds_loads);
         for (_, job) in node.jobs.extract_if(.., is_done).map(|(_, job)| job).chain(loads) {

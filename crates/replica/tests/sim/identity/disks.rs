@@ -72,6 +72,48 @@ fn a_machine_that_is_put_back_with_its_memory_is_caught_by_a_peer_that_remembers
     world.settle();
 }
 
+/// Saves commands on nodes 1 and 2 alone, and has `put_back` take the cluster to before them.
+fn save_and_go_back(put_back: impl FnOnce(&mut World, [(Outside, MemoryDisk); 2])) {
+    let mut world = World::serving(1, 3, 4, 3);
+    partition(&mut world, &[3]);
+    world.run(1_000);
+    let old = [1, 2].map(|id| {
+        let node = world.node(id);
+        let machine = node.outside.rebooted();
+        machine.counter.write(&node.outside.counter.read()).unwrap();
+        (machine, node.disk.copy())
+    });
+    assert!(saves(&mut world));
+    [1, 2].into_iter().for_each(|id| world.kill(id));
+    world.cuts.clear();
+    put_back(&mut world, old);
+    assert!(!saves(&mut world));
+}
+
+#[test]
+#[should_panic(expected = "lost commands")]
+fn known_issue_most_disks_that_are_put_back_across_a_reboot_lose_nothing() {
+    save_and_go_back(|world, old| {
+        (1..).zip(old).for_each(|(id, (_, disk))| reboot_on(world, id, disk));
+    });
+}
+
+#[test]
+#[should_panic(expected = "lost commands")]
+fn known_issue_a_machine_that_is_put_back_with_its_memory_and_meets_no_witness_loses_nothing() {
+    save_and_go_back(|world, [(machine, disk), _]| {
+        world.node(1).outside = machine;
+        restart_on(world, 1, disk);
+    });
+}
+
+#[test]
+fn one_disk_that_is_put_back_and_meets_no_witness_waits() {
+    for start_on in [restart_on, reboot_on] {
+        save_and_go_back(|world, [(_, disk), _]| start_on(world, 1, disk));
+    }
+}
+
 #[test]
 fn an_old_disk_is_known_after_a_reboot_too_if_a_peer_saw_more() {
     let mut world = World::serving(1, 3, 4, 3);
