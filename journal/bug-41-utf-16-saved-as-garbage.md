@@ -13,6 +13,8 @@ may say, so a file with no mark is still taken for the UTF-8 that it also is.
 
 **Cost.** None.
 
+**Left.** `known_issue_a_utf_16_file_with_no_mark_is_refused` shows the file with no mark.
+
 ## Attempts to break it
 
 Files of Cyrillic and Latin lines in UTF-16 of both byte orders, and in UTF-32, had every line refused. UTF-8 with its

@@ -22,7 +22,8 @@ hands over single bytes meanwhile, since a line with no end is not seen otherwis
 ## Cost
 
 A prompt for shares takes 300 ms longer, and drops what is typed ahead in that time. A paste that stalls for longer
-than that, as on a bad remote connection, can still leave its tail to the shell.
+than that, as on a bad remote connection, can still leave its tail to the shell
+(`known_issue_a_paste_that_stalls_is_discarded_to_its_end`, which is told of the pause and does not wait for it).
 
 ## Attempts to break it
 

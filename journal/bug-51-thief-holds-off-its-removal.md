@@ -39,7 +39,9 @@ still has to fetch all that it wrote before the recovery ends or the removal is 
 ## Left
 
 A removal still needs the public facts, of 1 to 3 KB each. A thief who adds those faster than the owner's line brings
-them was not tested.
+them holds it off, and no limit refuses small rotations. In
+`known_issue_a_device_removes_a_thief_who_adds_facts_faster_than_its_line_brings_them`, each attempt brings eight facts. A thief who adds
+four between attempts is removed, and one who adds twelve is still in after 20. The owner needs a line that outruns the thief.
 
 ## Attempts to break it
 

@@ -49,3 +49,5 @@ A fourth model review ran the app on a model of the device and the cluster. `the
 `the_check_after_a_removal_undoes_no_change_by_another_process` both fail with the first form of the check. That `watch` and the page try again has no test.
 It also read whether a thief can drop an account from the list by making it a stranger, or have the check block the owner's own account. Neither works: the store keeps the row,
 and a node refuses a stance on oneself. It found [the same race between two ordinary changes](bug-new-older-stance-at-the-cluster.md).
+
+**Left.** `known_issue_a_thiefs_block_ends_with_its_removal_for_a_program_on_the_library` shows a sync that ends without bob's message. The library keeps no list of blocks, so it can't tell a thief's from the program's own.

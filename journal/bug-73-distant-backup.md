@@ -18,7 +18,8 @@ node cost that long.
 `a_backup_ends_and_is_whole_however_far_its_nodes_are`, in the simulator, with up to 1.2 s to one node or 0.9 s to all.
 
 ## What it cost
-If a late node freezes, one round takes 5 s. A node that takes over 5 s to answer still can't be backed up from.
+If a late node freezes, one round takes 5 s. A node that takes over 5 s to answer still can't be backed up from:
+`known_issue_a_backup_is_made_although_a_node_takes_over_5_s_to_answer`.
 
 ## Attempts to break it
 In the simulator we tried six more patterns of delay, from just around 300 ms to 4.8 s, each on three seeds, with and

@@ -38,3 +38,9 @@ It is refused if a fact since then has made the change. The command line also re
 ## Tests
 
 `a_signature_that_was_given_up_does_not_complete_a_declined_proposal`, `a_signature_that_was_given_up_does_not_bring_back_a_declined_proposal` and `a_proposal_that_was_completed_meanwhile_is_not_called_declined`, in the simulator.
+
+## What is left
+
+A late signature lists a declined proposal again once 64 others have been declined since: `known_issue_a_late_signature_does_not_list_a_declined_proposal_however_many_follow_it`.
+Remembering every decline would let one device grow that row without end. The same happens if the proposal has no note, or if its decliner is a target.
+We could not reach the last with our own client: a target may decline only its own proposal, and the client proposes no removal of itself that needs other signatures.

@@ -28,6 +28,7 @@ After a restore, each device fetches its secrets of every fact once, at 512 fact
 ## What is left
 
 A member can supply only the facts that it holds whole: those that it wrote, or fetched while they were among the latest 64.
+In `known_issue_a_fact_that_a_contact_gave_back_gets_its_secrets_from_a_member_that_fetched_it_late`, the oldest of 70 stays without its seal. A rebuilt and a recovered device still read the older history in that story.
 
 ## Attempts to break it
 

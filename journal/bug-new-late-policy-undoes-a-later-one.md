@@ -17,6 +17,8 @@ Setting the policy in force now writes a fact, if this device can set it alone. 
 **Cost.** Repeating `policy set` adds a fact. Of two changes that cross, the first to be saved now always wins.
 
 A replacement of the shares repeats the policy, and nothing may delay the shares. So one that is given up and arrives late is not refused by this rule.
+We listed that as open, wrongly. It brings in a holder, so it must leave one head (S2), and the store answers it with the facts that it has missed.
+`new_shares_that_were_given_up_do_not_undo_a_later_policy` was written to show the fault, and passes on six seeds, with and without an earlier restore.
 
 ## Attempts to break it
 An independent model tester found two gaps, on real processes. The first fix asked for a signature whenever a proposal of a policy waited, and after any lone removal, where 0.2.0 said `done`. The device now goes by the facts that it has itself submitted.

@@ -42,3 +42,7 @@ A write by title in the client crate waits in the same way for a namesake that i
 `a_title_is_not_given_to_one_group_while_the_accounts_message_in_another_is_unread`.
 
 **Cost.** A name that two groups share waits for their backlogs, even if one is a stranger's. The id works at once.
+
+## What is left
+While a newer namesake's shard is down, a device that has not heard of that group sends to the older one: `known_issue_a_title_that_a_newer_group_shares_sends_nothing_while_that_ones_shard_is_down`.
+Only that shard knows the group's name. The device could refuse every write by name while any shard is down, but one shard's outage would then stop such writes in all the others.

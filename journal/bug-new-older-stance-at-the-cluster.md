@@ -29,7 +29,8 @@ afterwards, and anyone with a later turn has read that setting. So the highest t
 | Compare and set | It needs a read for each account, and still a number for the conversations, whose commands also cross. |
 | A turn | Chosen. One serves a whole batch. A made-up turn counts as the present one, and indexes rise across a restore. |
 
-If an account's shard alone goes back, with no restore, a conversation may hold a turn that the shard has yet to reach again, and ignores stances until it has. That was only reasoned.
+We feared that after `trust-disk` a conversation could hold a turn that the account's shard had yet to reach again, and would ignore stances until then. It can't, since turns [leap](bug-new-trust-disk-takes-an-index-back.md) with the shard's index.
+`a_stance_after_its_accounts_shard_went_back_holds_on_other_shards` passes, and fails if turns are taken without the leap. A shard that goes back [with no one noticing](incarnations.md#what-no-design-can-detect) does not leap, and loses saved messages too.
 
 ## The tests
 

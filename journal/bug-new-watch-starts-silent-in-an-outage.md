@@ -17,3 +17,5 @@ Being behind does not count there, or every start with a long backlog would be c
 
 ## What it cost
 Nothing. A starting `watch` whose node signs it in, but can't bring it up to date, still says `offline` only when its sync gives up. The manual says so.
+
+That form has no test. It is a matter of two timers on the app's real clock, which the simulator does not run, so a test would depend on real time.

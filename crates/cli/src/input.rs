@@ -189,6 +189,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "UTF-16 was taken for text")]
+    fn known_issue_a_utf_16_file_with_no_mark_is_refused() {
+        let bytes: Vec<_> = "hello\r\nthere".encode_utf16().flat_map(u16::to_le_bytes).collect();
+        let read = all_lines(&bytes);
+        assert!(read.iter().all(Result::is_err), "UTF-16 was taken for text: {read:?}");
+    }
+
+    #[test]
     fn every_line_of_a_utf_16_file_is_refused() {
         for order in [u16::to_le_bytes, u16::to_be_bytes] {
             let bytes: Vec<_> = "\u{feff}a\r\nb\r\nc".encode_utf16().flat_map(order).collect();
@@ -217,6 +225,27 @@ mod tests {
         let (reader, writer) = UnixStream::pair().unwrap();
         reader.set_nonblocking(true).unwrap();
         assert_eq!(io::read_to_string(Patient(Late(reader, Some(writer)))).unwrap(), "late");
+    }
+
+    #[test]
+    #[should_panic(expected = "the rest went to the shell")]
+    fn known_issue_a_paste_that_stalls_is_discarded_to_its_end() {
+        use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
+        let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
+        let keyboard = openpt(flags).unwrap();
+        unlockpt(&keyboard).unwrap();
+        let terminal = ioctl_tiocgptpeer(&keyboard, flags).unwrap();
+        // Nothing comes in the second wait.
+        let mut parts = [Some("one share\n"), None, Some("and another\n")].into_iter();
+        let type_one = || match parts.next().flatten() {
+            Some(part) => {
+                rustix::io::write(&keyboard, part.as_bytes())?;
+                has_input_within(&terminal, &Timespec { tv_sec: 20, tv_nsec: 0 })
+            }
+            None => Ok(false),
+        };
+        discard_typed(&terminal, type_one).unwrap();
+        assert_eq!(parts.len(), 0, "the rest went to the shell");
     }
 
     #[test]

@@ -684,3 +684,17 @@ fn a_removal_does_not_wait_for_a_followers_earlier_run() {
         assert!(took_ms < 1_000, "it took {took_ms} ms, with restarts: {restarts_node}");
     }
 }
+
+#[test]
+#[should_panic(expected = "no backup with a node that is 6000 ms away")]
+fn known_issue_a_backup_is_made_although_a_node_takes_over_5_s_to_answer() {
+    for delay_ms in [4_000, 6_000] {
+        let mut world = World::with(1, Setup { shards: 3, ..Setup::default() });
+        world.run_for(10_000);
+        assert!((0..3).any(|shard| world.leader(shard) == Some(3)));
+        world.delay_backups(3, delay_ms);
+        world.start_following(None);
+        let is_ready = world.run_until(300_000, |world| world.is_followed());
+        assert!(is_ready, "no backup with a node that is {delay_ms} ms away");
+    }
+}

@@ -65,6 +65,18 @@ fn set_stance(world: &mut World, who: Who, other: Who, stance: Stance) {
 }
 
 #[test]
+#[should_panic(expected = "a thief's block has outlasted its removal")]
+fn known_issue_a_thiefs_block_ends_with_its_removal_for_a_program_on_the_library() {
+    let (mut world, ada, bob) = ada_and_bob(13);
+    let stolen = world.link(&[ada]);
+    set_stance(&mut world, stolen, bob, Stance::Blocked);
+    world.remove(&[ada], stolen);
+    world.say(bob, "@ada", "hello");
+    world.sync(ada);
+    assert_eq!(world.shown(ada), ["hello"], "a thief's block has outlasted its removal");
+}
+
+#[test]
 fn having_written_on_a_linked_device_keeps_a_group_from_being_muted() {
     let (mut world, ada, bob) = ada_and_bob(4);
     let cyd = world.sign_up("cyd").0;

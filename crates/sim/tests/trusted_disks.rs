@@ -1,6 +1,6 @@
 //! What follows `trust-disk` when a shard has lost the end of its log, and others have not.
 
-use lanternpost_client::{ChangeStatus, Command, Error, Reply, SendStatus, SignUp};
+use lanternpost_client::{ChangeStatus, Command, Error, Reply, SendStatus, SignUp, Stance};
 use lanternpost_replica::{Admin, ShardId};
 use lanternpost_sim::{Setup, Who, World};
 use lanternpost_store::{Claim, Placed};
@@ -137,6 +137,30 @@ fn a_removal_after_its_accounts_shard_went_back_holds_on_other_shards() {
                 "seed {seed}"
             );
         }
+    }
+}
+
+#[test]
+fn a_stance_after_its_accounts_shard_went_back_holds_on_other_shards() {
+    for (early, late) in [(Stance::Blocked, Stance::Stranger), (Stance::Stranger, Stance::Blocked)]
+    {
+        let mut world = cluster(0);
+        let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+        let (lost, account) = (shard_of(&mut world, bob), world.keys(ada).0);
+        let padding = group(&mut world, ada, &[], |_, shard| shard == lost);
+        let club = group(&mut world, ada, &["bob"], spared_by(lost));
+        let tell = |world: &mut World, stance| {
+            let Ok(Reply::Count(turn)) = world.call(bob, Command::StanceTurn) else { panic!() };
+            world.call(bob, Command::SetStance { account, stance, turn }).unwrap();
+        };
+        lose_end(&mut world, lost, |world| {
+            fill(world, ada, &padding);
+            tell(world, early);
+        });
+        tell(&mut world, late);
+        world.say(ada, &club, "afterwards");
+        world.sync(bob);
+        assert_eq!(world.shown(bob).is_empty(), late == Stance::Blocked, "{late:?} was ignored");
     }
 }
 

@@ -433,3 +433,30 @@ impl Dialler {
         Ok(Some(Stream::new(socket, tls, Vec::new())?.closing_first(self.shared.peers_fd)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::task::{Context, Waker};
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "8 addresses hold up all others")]
+    fn known_issue_a_few_addresses_that_stall_their_handshakes_hold_up_no_other() {
+        let (limits, mut cx) = (crate::Limits::default(), Context::from_waker(Waker::noop()));
+        let sources = Sources::new(limits.handshakes_per_address, 1);
+        let gates = Gates::new(limits.handshakes, Arc::new(Semaphore::new(1)), sources);
+        let from = |host| gates.sources.enter([127, 0, 0, host].into());
+        let mut stalled = Vec::new();
+        for host in 1..=8 {
+            for _ in 0..2 * limits.handshakes_per_address {
+                let never = std::future::pending();
+                let mut handshake = Box::pin(in_turn(gates.clone(), from(host), None, never));
+                assert!(handshake.as_mut().poll(&mut cx).is_pending());
+                stalled.push(handshake);
+            }
+            let other = std::pin::pin!(in_turn(gates.clone(), from(99), None, async {}));
+            assert!(other.poll(&mut cx).is_ready(), "{host} addresses hold up all others");
+        }
+    }
+}

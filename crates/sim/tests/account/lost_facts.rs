@@ -187,6 +187,13 @@ fn rejoin_past_a_note(seed: u64) -> (World, [Who; 2], Vec<String>) {
 }
 
 #[test]
+#[should_panic(expected = "it shows a placeholder")]
+fn known_issue_a_device_that_rejoins_reads_what_was_saved_meanwhile_with_no_holder_of_its_key() {
+    let (mut world, [_, laptop], _) = rejoin_past_a_note(8);
+    assert_eq!(world.texts(laptop, "@ada"), ["note"], "it shows a placeholder");
+}
+
+#[test]
 fn a_device_that_rejoins_reads_what_was_saved_meanwhile_once_a_holder_of_its_key_connects() {
     let (mut world, [tablet, laptop], _) = rejoin_past_a_note(8);
     world.restart(tablet);
@@ -465,6 +472,37 @@ fn lose_facts_that_a_contact_holds(seed: u64, rotations: usize) -> (World, [Who;
     [phone, stolen, bob].into_iter().for_each(|who| world.crash(who));
     restore(&mut world, &backup);
     (world, [phone, bob])
+}
+
+#[test]
+#[should_panic(expected = "one of 70 lost facts has no secrets")]
+fn known_issue_a_fact_that_a_contact_gave_back_gets_its_secrets_from_a_member_that_fetched_it_late()
+{
+    for rotations in [10, 70] {
+        let (mut world, [phone, tablet], _) = ada_with(23);
+        let (bob, _) = world.sign_up("bob");
+        world.say(phone, "@bob", "kept");
+        let backup = world.back_up();
+        world.crash(tablet);
+        (0..rotations).for_each(|_| _ = world.change(&[phone], Command::Rotate));
+        world.say(bob, "@ada", "lost");
+        world.restart(tablet);
+        world.sync(tablet);
+        [phone, tablet, bob].into_iter().for_each(|who| world.crash(who));
+        restore(&mut world, &backup);
+        world.restart(bob);
+        world.send(bob, "@ada", "this gives the facts back");
+        world.restart(tablet);
+        world.run_for(30_000);
+        let (account, keys) = world.keys(tablet);
+        let facts = world.ask(1, account, &keys, Request::Facts { account, after: 0 });
+        let Ok(Answer::Facts(page)) = facts else { panic!() };
+        assert!(page.facts.len() >= 2 + rotations);
+        let lost = Request::Secrets(page.facts[2..].iter().map(|fact| fact.id()).collect());
+        let Ok(Answer::Secrets(own)) = world.ask(1, account, &keys, lost) else { panic!() };
+        let is_whole = own.iter().all(|(_, secrets)| secrets.seal.is_some());
+        assert!(is_whole, "one of {rotations} lost facts has no secrets");
+    }
 }
 
 #[test]
@@ -817,23 +855,30 @@ fn a_contact_writes_again_once_the_owner_has_recovered_from_a_use_of_the_old_sha
 
 /// A restore loses the phone's link and removal of a laptop, which only a contact has seen. By the
 /// time that the contact writes, a link takes two signatures. The phone never connects again.
+/// A restore loses the phone's link and removal of a laptop, which bob has seen. After `away_ms` the
+/// tablet links a desktop. Returns those two and bob, and the command that removes the phone.
+fn lose_a_link_that_a_contact_holds(away_ms: u64) -> (World, [Who; 3], Command) {
+    let (mut world, [phone, tablet], _) = ada_with(31);
+    let (bob, _) = world.sign_up("bob");
+    world.say(bob, "@ada", "kept");
+    let (backup, remove) = (world.back_up(), removal(&mut world, phone));
+    world.crash(tablet);
+    let laptop = world.link(&[phone]);
+    world.remove(&[phone], laptop);
+    world.say(phone, "@bob", "lost");
+    world.sync(bob);
+    [phone, laptop, bob].into_iter().for_each(|who| world.crash(who));
+    restore_and_wait_for(&mut world, &backup, away_ms);
+    world.restart(tablet);
+    let desktop = world.link(&[tablet]);
+    world.restart(bob);
+    (world, [tablet, desktop, bob], remove)
+}
+
 #[test]
 fn a_contact_that_holds_a_lost_link_and_its_removal_writes_again_once_their_author_is_removed() {
     for away_ms in [0, 2 * REMOVAL_WAIT_MS] {
-        let (mut world, [phone, tablet], _) = ada_with(31);
-        let (bob, _) = world.sign_up("bob");
-        world.say(bob, "@ada", "kept");
-        let (backup, remove) = (world.back_up(), removal(&mut world, phone));
-        world.crash(tablet);
-        let laptop = world.link(&[phone]);
-        world.remove(&[phone], laptop);
-        world.say(phone, "@bob", "lost");
-        world.sync(bob);
-        [phone, laptop, bob].into_iter().for_each(|who| world.crash(who));
-        restore_and_wait_for(&mut world, &backup, away_ms);
-        world.restart(tablet);
-        let desktop = world.link(&[tablet]);
-        world.restart(bob);
+        let (mut world, [tablet, desktop, bob], remove) = lose_a_link_that_a_contact_holds(away_ms);
         let status = world.send(bob, "@ada", "this offers the facts").status;
         assert_eq!(status == SendStatus::Saved, away_ms == 0, "{status:?}");
 
@@ -842,6 +887,20 @@ fn a_contact_that_holds_a_lost_link_and_its_removal_writes_again_once_their_auth
         }
         world.say(bob, "@ada", "after");
     }
+}
+
+#[test]
+#[should_panic(expected = "the contact can't write")]
+fn known_issue_a_contact_that_holds_a_lost_link_and_its_removal_writes_while_their_author_is_away()
+{
+    let (mut world, [.., bob], _) = lose_a_link_that_a_contact_holds(2 * REMOVAL_WAIT_MS);
+    world.send(bob, "@ada", "this offers the facts");
+    world.run_for(60_000);
+    assert_eq!(
+        world.send(bob, "@ada", "after").status,
+        SendStatus::Saved,
+        "the contact can't write"
+    );
 }
 
 #[test]

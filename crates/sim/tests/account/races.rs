@@ -413,6 +413,33 @@ fn a_policy_that_was_given_up_does_not_undo_a_later_one_that_is_called_done() {
     }
 }
 
+#[test]
+fn new_shares_that_were_given_up_do_not_undo_a_later_policy() {
+    // Which fact would rank higher depends on the seed.
+    for (seed, is_restored) in (50..56).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let (mut world, [phone, tablet], shares) = ada_with(seed);
+        if is_restored {
+            let backup = world.back_up();
+            crate::restores::restore(&mut world, &backup);
+        }
+        let (late, seen) = std::sync::mpsc::channel();
+        world.filter(move |_, frame| match frame {
+            Frame::Up(call) if matches!(call.request, Request::Submit(_)) => {
+                late.send(call.request.clone()).unwrap();
+                Verdict::Drop
+            }
+            _ => Verdict::Pass,
+        });
+        assert_eq!(world.replace_shares(phone, &shares), Err(Error::Unconfirmed));
+        world.release();
+        assert_eq!(world.change(&[phone], set_grant(3)), ChangeStatus::Done);
+        let (account, keys) = world.keys(phone);
+        let answer = world.ask(1, account, &keys, seen.recv().unwrap());
+        assert_eq!(assert_agree(&mut world, &[phone, tablet]).grant, 3, "seed {seed}");
+        assert!(matches!(answer, Ok(Answer::Missed(_))), "{answer:?}");
+    }
+}
+
 /// The tablet's last signature on a policy reaches the store just before, or after, it declines that.
 fn sign_and_decline(is_signed_first: bool) -> (Result<ChangeStatus, Error>, u8) {
     let (mut world, [phone, tablet, _], _) = ada_with(60);
@@ -507,6 +534,24 @@ fn a_late_signature_does_not_list_a_removal_that_has_been_made() {
     let sign = pending(&mut world, phone, remove);
     let late = give_up_a_signature(&mut world, tablet, sign.clone());
     assert_eq!(world.change(&[laptop, desk], sign), ChangeStatus::Confirmed);
+    assert_lists_nothing_after(&mut world, tablet, late);
+}
+
+#[test]
+#[should_panic(expected = "it is listed again")]
+fn known_issue_a_late_signature_does_not_list_a_declined_proposal_however_many_follow_it() {
+    let (mut world, [phone, tablet, laptop, _], _) = ada_with(63);
+    world.change(&[phone, tablet], set_grant(3));
+    let ChangeStatus::Pending(first) = world.change(&[phone], set_grant(1)) else { panic!() };
+    let late = give_up_a_signature(&mut world, tablet, Command::Sign(first));
+    world.change(&[laptop], Command::Decline(first));
+    for _ in 0..64 {
+        world.change(&[phone], Command::Rotate);
+        let ChangeStatus::Pending(next) = world.change(&[phone], set_grant(2)) else { panic!() };
+        assert_eq!(world.change(&[phone], Command::Decline(next)), ChangeStatus::Done);
+    }
+    let Ok(Reply::Proposals(listed)) = world.call(tablet, Command::Proposals) else { panic!() };
+    assert!(listed.is_empty());
     assert_lists_nothing_after(&mut world, tablet, late);
 }
 

@@ -15,7 +15,7 @@ use lanternpost_identity::{
 use lanternpost_sim::{Frame, Verdict, Who, World, thief};
 use lanternpost_store::SavedEntry;
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
-use lanternpost_wire::{Answer, Append, Request, encode};
+use lanternpost_wire::{Answer, Append, FromNode, Request, encode};
 
 use crate::{ada_with, assert_agree, at_every_step, count_events, hold_submissions};
 
@@ -475,6 +475,53 @@ fn long_notes_delay_no_removal_and_a_repeated_recovery_gets_through_them() {
     world.restart(heir);
     assert_eq!(world.texts(heir, "@bob"), ["hello"]);
     assert_agree(&mut world, &[heir]);
+}
+
+/// Whether the owner's removal gets the thief out in 20 turns. In each, the thief adds `added` facts,
+/// and the owner's line brings eight.
+fn outruns_a_thief(added: usize) -> bool {
+    let (mut world, [ada, stolen], _) = ada_with(12);
+    let (removal, (account, keys)) = (crate::removal(&mut world, stolen), world.keys(stolen));
+    let mut loot = crate::races::Loot::take(&mut world, stolen);
+    let keyring = loot.keyring.clone();
+    [ada, stolen].into_iter().for_each(|who| world.crash(who));
+    let mut add = |world: &mut World, count| {
+        let sign = |_| loot.sign(world, &keyring, Change::EpochRotated);
+        let batch = (0..count).map(sign).map(|full| (full.fact, full.secrets)).collect();
+        world.ask(1, account, &keys, Request::Submit(batch)) == Ok(Answer::Done)
+    };
+    assert!(add(&mut world, 32));
+    for _ in 0..20 {
+        let mut room = 8;
+        world.filter(move |_, frame| match frame {
+            Frame::Down(FromNode::Answer { result: Ok(Answer::Facts(page)), .. }, _) => {
+                if room == 0 && !page.facts.is_empty() {
+                    return Verdict::Drop;
+                }
+                let cut = page.facts.split_off(room.min(page.facts.len())).len();
+                (page.next, page.more) = (page.next - cut as u64, page.more || cut > 0);
+                room -= page.facts.len();
+                Verdict::Pass
+            }
+            _ => Verdict::Pass,
+        });
+        world.restart(ada);
+        world.call(ada, removal.clone()).ok();
+        world.crash(ada);
+        world.release();
+        if !add(&mut world, added) {
+            world.restart(stolen);
+            return world.status(stolen).removed;
+        }
+    }
+    false
+}
+
+#[test]
+#[should_panic(expected = "the thief is still in")]
+fn known_issue_a_device_removes_a_thief_who_adds_facts_faster_than_its_line_brings_them() {
+    assert!(outruns_a_thief(4), "a slower thief holds off its removal too");
+    assert!(outruns_a_thief(12), "the thief is still in");
 }
 
 #[test]

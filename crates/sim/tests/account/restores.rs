@@ -12,6 +12,22 @@ use crate::races::Loot;
 use crate::{ada_with, assert_agree, count_events, id};
 
 #[test]
+#[should_panic(expected = "a removed device has read a new message")]
+fn known_issue_a_removal_outlasts_a_restore_from_an_older_backup_while_its_author_is_away() {
+    let (mut world, [phone, stolen], _) = ada_with(5);
+    let (bob, _) = world.sign_up("bob");
+    let (backup, remove) = (world.back_up(), crate::removal(&mut world, stolen));
+    world.crash(stolen);
+    assert_eq!(world.change(&[phone], remove), ChangeStatus::Confirmed);
+    world.crash(phone);
+    restore(&mut world, &backup);
+    world.send(bob, "@ada", "after");
+    world.restart(stolen);
+    world.run_for(10_000);
+    assert!(world.shown(stolen).is_empty(), "a removed device has read a new message");
+}
+
+#[test]
 fn a_store_that_lost_a_removal_gets_it_back_from_its_author() {
     let (mut world, [a, b, stolen], _) = ada_with(6);
     let (bob, _) = world.sign_up("bob");

@@ -270,6 +270,30 @@ fn a_running_device_finds_a_group_that_was_made_while_its_connection_was_dead() 
 }
 
 #[test]
+#[should_panic(expected = "the text went to the older group")]
+fn known_issue_a_title_that_a_newer_group_shares_sends_nothing_while_that_ones_shard_is_down() {
+    use lanternpost_store::Placed;
+    const SHARDS: u16 = 16;
+    let setup = lanternpost_sim::Setup { nodes: 7, shards: SHARDS, replicas: 1, ..<_>::default() };
+    let mut world = World::with(48, setup);
+    let [phone, bob, _] = ["ada", "bob", "cyd"].map(|name| world.sign_up(name).0);
+    let older = world.create_group(phone, "club", &["bob"]);
+    let laptop = world.link(&[phone]);
+    world.stop(laptop);
+    let newer = world.create_group(phone, "club", &["cyd"]);
+    let down = world.leader(newer.shard(SHARDS)).expect("it has a leader");
+    let needed = [older.shard(SHARDS), world.keys(phone).0.shard(SHARDS)];
+    assert!(needed.iter().all(|shard| world.leader(*shard) != Some(down)));
+    world.kill_node(down);
+    world.restart(laptop);
+    let ticket = world.start_send(laptop, "Club", "not for bob");
+    world.finish(ticket).ok();
+    world.start_node(down);
+    world.run_for(10_000);
+    assert!(world.texts(bob, "club").is_empty(), "the text went to the older group");
+}
+
+#[test]
 fn looking_for_groups_fails_while_the_cluster_is_away() {
     let (mut world, [ada, _], _) = club(45);
     world.sync(ada);
