@@ -18,7 +18,7 @@ say that the same symptom has no other cause. A *rollback* is every disk being p
 |---|---|---|---|---|---|---|
 | Known before | 5 | 4 | 0 | 0 | 0 | 9 |
 | Bugs 1 to 79 | 48 | 29 | 0 | 0 | 1 | 78 |
-| Found since | 88 | 37 | 0 | 0 | 3 | 128 |
+| Found since | 91 | 34 | 0 | 0 | 3 | 128 |
 | Faults of tests and tools, from all three | 8 | 1 | 0 | 0 | 0 | 9 |
 
 ## Known before the model reviews of 0.2.0
@@ -90,7 +90,7 @@ say that the same symptom has no other cause. A *rollback* is every disk being p
 | 48 | [Removed nodes got back in, and devices trusted them for ever](bug-48-removed-nodes-get-back-in.md) | partly fixed | A node's key can change the list of nodes: *tried and failed*. A removed or old node's key can pass a new account off as a lost one: *tried and failed*. A device that has not connected since a removal trusts that node: *impossible*. |
 | 49 | [A home was called encrypted, or was given a key, and opened without it](bug-49-home-opens-without-its-key.md) | fixed |  |
 | 50 | [Pasted shares ended up in the shell's history](bug-50-pasted-shares-reach-the-shell.md) | partly fixed | The rest of a paste that stalls for 300 ms still reaches the shell: *not reached*. |
-| 51 | [A thief held off recovery, or kept its own removal from being confirmed](bug-51-thief-holds-off-its-removal.md) | partly fixed | A thief who adds public facts faster than the owner's line brings them was not tested: *not reached*. |
+| 51 | [A thief held off recovery, or kept its own removal from being confirmed](bug-51-thief-holds-off-its-removal.md) | partly fixed | A thief who adds public facts faster than the owner's line brings them holds off its removal: *not reached*. |
 | 52 | [A thief's block outlasted recovery](bug-52-thiefs-block-outlasts-recovery.md) | partly fixed | A program that uses only the library keeps a block that a thief told the cluster of: *not reached*. |
 | 53 | [A blocked stranger's edits stopped all of an account's reading](bug-53-edits-of-nothing.md) | fixed |  |
 | 54 | [One member could silence a group, and outrun its own removal](bug-54-member-outruns-the-group.md) | partly fixed | A member who rotates without pause holds back messages: *tried and failed*. So does one who replaces devices without pause: *not reached*. |
@@ -149,7 +149,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A node that could take no copy held up the copies to others](bug-new-copy-held-up-by-another.md) | fixed |  |
 | [Sign-ups that crossed were refused for a false reason](bug-new-crossing-sign-ups.md) | fixed |  |
 | [Damaged replicas waited for each other for ever](bug-new-damaged-replicas-wait-for-each-other.md) | fixed |  |
-| [A declined proposal was made after all](bug-new-declined-proposal-lands.md) | partly fixed | A late signature can list a declined proposal again, if the decliner is a target or the proposal has no note: *not reached*. |
+| [A declined proposal was made after all](bug-new-declined-proposal-lands.md) | partly fixed | A late signature can list a declined proposal again, if 64 others have been declined since, the decliner is a target or the proposal has no note: *not reached*. |
 | [A link that had been declined joined by itself](bug-new-declined-link-joins-by-itself.md) | partly fixed | The proposal is still listed again. After a rollback, it completes by itself if its approver never saw the decline: *not reached*. |
 | [A restore revived a vote that had been declined](bug-new-declined-vote-revived.md) | partly fixed | The vote counts until its device connects, or if that device casts another first: *not reached*. |
 | [`dev` could not start again after one node's data was wiped](bug-new-dev-counts-its-end-as-a-reboot.md) | partly fixed | After `dev` is killed, a copy that is put back counts as an old disk until a reboot: *not reached*. |
@@ -159,7 +159,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [`export` left out one's own messages to a blocked account](bug-new-export-omits-own-messages.md) | fixed |  |
 | [Facts that a contact gave back stay without their secrets](bug-new-facts-stay-without-secrets.md) | partly fixed | A member supplies only the secrets of facts that it holds whole: *not reached*. |
 | [A follower counted a sound fellow as missing for good](bug-new-follower-misses-a-return.md) | fixed |  |
-| [A follower whose folder was replaced by a copy spoiled it, and said that it kept up](bug-new-follower-writes-past-a-replaced-folder.md) | partly fixed | A folder that is replaced during a save can get that one manifest: *not reached*. |
+| [A follower whose folder was replaced by a copy spoiled it, and said that it kept up](bug-new-follower-writes-past-a-replaced-folder.md) | fixed |  |
 | [A key that had been saved was refused on a device that may not read](bug-new-forgotten-key-refused-when-shut-out.md) | fixed |  |
 | [A backup dropped what only it had, after a fork in a trimmed log](bug-new-fork-in-a-trimmed-log.md) | fixed |  |
 | [Nodes that had been given up served for two seconds](bug-new-given-up-majority-serves.md) | partly fixed | A majority that was given up, and reaches no node that was left, goes on saving: *impossible*. |
@@ -173,7 +173,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [The lab waited for ever for a send that had ended as unconfirmed](bug-new-lab-waits-for-an-unknowable-send.md) | fixed † |  |
 | [A fellow that was behind made the only current replicas give themselves up](bug-new-lagging-fellow-costs-replicas.md) | fixed |  |
 | [A backup took a lagging replica for a fork](bug-new-lagging-replica-taken-for-a-fork.md) | fixed |  |
-| [A change of policy that was given up undid a later one](bug-new-late-policy-undoes-a-later-one.md) | partly fixed | A policy that a rollback lost can undo a later one: *impossible*. A replacement of the shares that was given up, and arrives late, repeats its old policy: *not reached*. |
+| [A change of policy that was given up undid a later one](bug-new-late-policy-undoes-a-later-one.md) | partly fixed | A policy that a rollback lost can undo a later one: *impossible*. |
 | [A vote or a decline that came late undid a later one](bug-new-late-vote-undoes-a-later-one.md) | partly fixed | A late vote counts again if its device is out, or if its home was put back to a copy: *not reached*. |
 | [A device that removed itself lifted its bars](bug-new-leaving-lifts-the-bars.md) | fixed |  |
 | [An account passes its limit while its shard is slow](bug-new-limit-passed-behind-a-slow-shard.md) | fixed |  |
@@ -199,7 +199,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [An old copy of the operator's folder made a token that could not join](bug-new-old-folder-makes-a-dead-token.md) | fixed |  |
 | [An old leaving was confirmed in place of a new one](bug-new-old-leaving-confirmed.md) | fixed |  |
 | [Old state beside a newer log lost saved messages](bug-new-old-state-beside-a-new-log.md) | fixed |  |
-| [Two changes at once left the cluster with the older stance](bug-new-older-stance-at-the-cluster.md) | partly fixed | If an account's shard alone goes back, a conversation may ignore stances for a time. That was only reasoned: *not reached*. |
+| [Two changes at once left the cluster with the older stance](bug-new-older-stance-at-the-cluster.md) | fixed |  |
 | [One cut link left removals unconfirmed and syncs failing](bug-new-one-cut-link.md) | partly fixed | If each replica of a shard lacks a link, some nodes are without that shard: *not reached*. |
 | [`watch` said `online` before it had caught up](bug-new-online-before-caught-up.md) | fixed |  |
 | [The operator's commands overlooked nodes that were running, or could be](bug-new-operator-overlooks-nodes.md) | fixed |  |
@@ -230,7 +230,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A leaving that was replayed after an upgrade stored other bytes](bug-new-replayed-leaving-differs.md) | fixed |  |
 | [A restore dropped a pending removal and its bars](bug-new-restore-drops-a-pending-removal.md) | partly fixed | The targets are free until the device that asked connects: *impossible*. A device that is out does not repeat its vote, and one that is barred first bars no one: *not reached*. No one asks again after a rollback, or if the device never heard that its vote had arrived: *tried and failed*. |
 | [An admin who had left and returned was the admin again after a restore](bug-new-returned-admin-keeps-the-post.md) | partly fixed | The admin keeps the post if it writes a key first: *tried and failed*. It does so too if 0.2.0 wrote its leaving or a rollback lost it, and any other member gets their seniority back: *not reached*. |
-| [After a restore, `invitation revoke` said `revoked` and did nothing](bug-new-revoke-after-a-restore.md) | partly fixed | A used invitation is still called revoked while its account is lost and has yet to return: *impossible*. |
+| [After a restore, `invitation revoke` said `revoked` and did nothing](bug-new-revoke-after-a-restore.md) | fixed | After a rollback, [a used invitation counts as unused](bug-new-invitation-open-after-a-restore.md), which has its own row. |
 | [An invitation was called revoked although no node had heard of it](bug-new-revoked-without-a-node.md) | fixed |  |
 | [`safe-to-stop` said 200 while another node was stopping](bug-new-safe-to-stop-while-another-stops.md) | fixed |  |
 | [A send by name outlasts its timeout behind another conversation's backlog](bug-new-send-by-name-waits-for-the-index.md) | not reached | The send takes as long as the index needs. Its answer is right. |
@@ -247,7 +247,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [On a slow line, `sync` never got anywhere](bug-new-sync-on-a-slow-line.md) | partly fixed | A removal's answer waits behind a backlog: *not reached*. |
 | [One test's sockets used up the open files of another test's node](bug-new-test-leaks-sockets.md) | fixed † |  |
 | [The thieves' story counted the owner's devices too early](bug-new-thieves-story-counted-too-early.md) | fixed † |  |
-| [A write to the tree that ran out of space could destroy its manifest, and kept its half-written tables](bug-new-tree-write-out-of-space.md) | partly fixed | A flush and a compaction can still both fail to write the manifest in the moment before the exit: *not reached*. |
+| [A write to the tree that ran out of space could destroy its manifest, and kept its half-written tables](bug-new-tree-write-out-of-space.md) | partly fixed | A compaction that is under way when a flush fails to sync the manifest can still destroy it: *tried and failed*. |
 | [`trust-disk` left three things undone](bug-new-trust-disk-ends-too-soon.md) | partly fixed | An old map returns if the clocks went back between two runs of `trust-disk`, and the disks that are kept missed the first: *impossible*. An invitation that was used under 0.2.0 can be freed: *not reached*. |
 | [A bar that `trust-disk` lost stayed on other shards](bug-new-trust-disk-leaves-a-bar.md) | fixed |  |
 | [`trust-disk` let a replica that had been replaced go on alone](bug-new-trust-disk-picks-a-replaced-replica.md) | fixed |  |
