@@ -45,4 +45,5 @@ A write by title in the client crate waits in the same way for a namesake that i
 
 ## What is left
 While a newer namesake's shard is down, a device that has not heard of that group sends to the older one: `known_issue_a_title_that_a_newer_group_shares_sends_nothing_while_that_ones_shard_is_down`.
-Only that shard knows the group's name. The device could refuse every write by name while any shard is down, but one shard's outage would then stop such writes in all the others.
+Only that shard knows the group's name. We tried having a write by name wait for an answer from every shard. With one unrelated shard down, a send to a name that only one group had was then not delivered, and the search said that the cluster was unreachable.
+That breaks [the promise](../docs/promises.md) that a device sends elsewhere while a shard is down, so we took it out. A fix would have the account's own shard list its groups, which is a new protocol.

@@ -193,7 +193,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A muted group was sometimes not found by its id](bug-new-muted-group-not-found.md) | fixed |  |
 | [A muted conversation's history was shown as news after a link or a rebuild](bug-new-muted-history-shown-as-news.md) | fixed |  |
 | [A muted group's message was not printed after the group had been named by its id](bug-new-named-muted-group-not-printed.md) | fixed |  |
-| [A label or a group's name was read from an old view](bug-new-names-from-an-old-view.md) | partly fixed | A name goes to the old group if its newer namesake is on a shard that is down: *not reached*. |
+| [A label or a group's name was read from an old view](bug-new-names-from-an-old-view.md) | partly fixed | A name goes to the old group if its newer namesake is on a shard that is down: *tried and failed*. |
 | [A new key was left unconfirmed in a group that the account had left](bug-new-new-key-unconfirmed-after-leaving.md) | fixed |  |
 | [An account of 0.2.0 did not return after a restore](bug-new-old-account-does-not-return.md) | partly fixed | A home that only signed up under 0.2.0 can't bring its account back: *not reached*. One that first connects after the restore needs an invitation: *impossible*. |
 | [An old copy of the operator's folder made a token that could not join](bug-new-old-folder-makes-a-dead-token.md) | fixed |  |
